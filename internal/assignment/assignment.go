@@ -1,0 +1,74 @@
+// Package assignment defines what the catalog tells a broker and what a broker reports back. The
+// values cross goroutines and are immutable once built.
+package assignment
+
+import "github.com/hivelane/hivelane/internal/wire"
+
+// Table is the catalog's state as brokers need it. A broker ignores a Table whose Version is not
+// higher than the last one, so it never re-creates a member that it has destroyed.
+type Table struct {
+	Version   uint64         `json:"version"`
+	Directory wire.Directory `json:"directory"`
+	// Shards is indexed by shard ID. It is empty until enough machines have joined.
+	Shards []Shard `json:"shards"`
+}
+
+// Shard is the catalog's record of one group.
+type Shard struct {
+	Generation wire.Generation `json:"generation"`
+	// Recreated is set unless Generation is the shard's first in this cluster.
+	Recreated bool `json:"recreated,omitempty"`
+	// Founders is the generation's first configuration, in order of leader preference.
+	Founders []wire.Member `json:"founders"`
+	// Members are the members on record. A broker holds a replica for each one that names its NodeID,
+	// at most one per shard, and the leader replicates to all of them. A member outside Target may be
+	// deleted once a leader reports Converged for the current TargetVersion and every Target member
+	// reports no missing bytes (or the member itself is dead).
+	Members []wire.Member `json:"members"`
+	// Target is the intended configuration, a subset of Members in order of leader preference. The
+	// leader adopts it by joint consensus once the new members have caught up, and then transfers
+	// leadership to its first member that is in sync.
+	Target []wire.Member `json:"target"`
+	// TargetVersion increases whenever Target or its order changes. It is 0 while Target is Founders.
+	// A leader never adopts a target older than its configuration.
+	TargetVersion uint64 `json:"target_version"`
+	// Fenced orders every member to refuse this generation permanently. Fenced replicas serve reads.
+	Fenced bool `json:"fenced,omitempty"`
+	// Survivors are the brokers that were fenced in the previous generation. They serve its messages
+	// until the retention window has passed.
+	Survivors []wire.NodeID `json:"survivors,omitempty"`
+}
+
+// Report is one broker's state.
+type Report struct {
+	Node wire.NodeID `json:"node"`
+	// TableVersion is the Version of the Table that the broker has applied.
+	TableVersion     uint64          `json:"table_version"`
+	MemoryBytes      int64           `json:"memory_bytes"`
+	MemoryLimitBytes int64           `json:"memory_limit_bytes"`
+	Replicas         []ReplicaReport `json:"replicas"`
+}
+
+// ReplicaReport is one replica's state.
+type ReplicaReport struct {
+	Shard      wire.ShardID    `json:"shard"`
+	Generation wire.Generation `json:"generation"`
+	Member     wire.MemberID   `json:"member"`
+	Term       uint64          `json:"term"`
+	// Leader is the leader that this replica is in contact with, itself included, or 0.
+	Leader wire.MemberID `json:"leader,omitempty"`
+	// Voters and OldVoters are the replica's latest configuration. Voters is empty on a learner that
+	// has no state yet, and OldVoters is empty unless the configuration is joint.
+	Voters    []wire.MemberID `json:"voters,omitempty"`
+	OldVoters []wire.MemberID `json:"old_voters,omitempty"`
+	// TargetVersion is the version of the target that the latest configuration came from.
+	TargetVersion uint64 `json:"target_version,omitempty"`
+	// Converged is set by a leader whose latest configuration is committed and not joint.
+	Converged bool `json:"converged,omitempty"`
+	// InSync is set by a leader: the members, itself included, that follow its log.
+	InSync []wire.MemberID `json:"in_sync,omitempty"`
+	Fenced bool            `json:"fenced,omitempty"`
+	// RetainedBytes is the size of the retention window, of which MissingBytes await backfill.
+	RetainedBytes int64 `json:"retained_bytes,omitempty"`
+	MissingBytes  int64 `json:"missing_bytes,omitempty"`
+}

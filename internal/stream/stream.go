@@ -1,0 +1,89 @@
+// Package stream is the boundary between the sans-I/O tiers and their driver: the socket event loop
+// in production, the simulator in tests.
+//
+// A driver calls every Handler and Machine method from one goroutine, never from inside a Conn or
+// Network method, so a tier needs no lock and is never re-entered.
+package stream
+
+import (
+	"math"
+	"time"
+)
+
+// Never is the deadline of a Machine that has no timer.
+const Never time.Duration = math.MaxInt64
+
+// Clock is the time as the driver last read it. Tiers share one Clock and only read it.
+type Clock struct {
+	// Now is monotonic and starts near zero with the process.
+	Now time.Duration
+	// UnixMicro is the wall clock. It can step, so it only labels messages and orders nothing.
+	UnixMicro int64
+}
+
+// Urgency tells the driver how long queued bytes may wait for more bytes to share their packet.
+// Bytes on one connection always leave in order, at the highest urgency among them.
+type Urgency uint8
+
+const (
+	// Deferred is for bytes that no delivery waits for, such as acknowledgments. They leave at once
+	// on an idle node and may wait a few milliseconds on a busy one.
+	Deferred Urgency = iota
+	// Normal is for deliveries to clients. The driver writes them in short slices between reads.
+	Normal
+	// Immediate is for peer links. They are written first in each loop iteration.
+	Immediate
+)
+
+// Conn is one ordered byte stream. Its send queue is unbounded: the tier that writes to it checks
+// QueuedBytes and states the overflow policy. After Close or HandleClose, writes are discarded.
+type Conn interface {
+	// Buffer returns the tail of the send queue with room for at least sizeHint+256 more bytes. The
+	// caller appends to it and passes the result to Commit before any other call to the driver.
+	Buffer(sizeHint int) []byte
+	// Commit queues the bytes that the caller appended to the slice returned by Buffer.
+	Commit(buffer []byte, urgency Urgency)
+	// QueuedBytes returns the number of committed bytes that the kernel has not accepted yet.
+	QueuedBytes() int
+	// NotifyWhenDrained requests one HandleDrain call once QueuedBytes is zero.
+	NotifyWhenDrained()
+	// SetReadPaused stops or restarts HandleData calls. On restart, unconsumed bytes are offered again.
+	SetReadPaused(paused bool)
+	// Close writes what the kernel accepts at once and closes. HandleClose follows with a nil error.
+	Close()
+	// RemoteAddress returns the other end's host and port, for logs.
+	RemoteAddress() string
+}
+
+// Handler receives the events of one Conn.
+type Handler interface {
+	// HandleData receives all unconsumed bytes and returns how many it consumed; the rest is offered
+	// again with the next bytes. data is valid only during the call. The handler enforces its frame
+	// size limit, which bounds the driver's buffer.
+	HandleData(data []byte) (consumedBytes int)
+	// HandleDrain answers NotifyWhenDrained.
+	HandleDrain()
+	// HandleClose is the last call, made exactly once.
+	HandleClose(err error)
+}
+
+// Acceptor creates the Handler of a new connection. It may write to conn.
+type Acceptor func(conn Conn) Handler
+
+// Network is what a tier can ask of its driver.
+type Network interface {
+	// DialPeer opens a link connection to a node. Later, exactly one of accept and fail is called.
+	DialPeer(address string, accept Acceptor, fail func(err error))
+	// Offload runs work on another goroutine and then done on the driver's.
+	Offload(work, done func())
+	// PendingWriteCount returns the number of writable connections that wait for a write of Normal
+	// urgency. Bulk producers, such as a hot topic's fan-out, wait while it is high.
+	PendingWriteCount() int
+}
+
+// Machine is the state machine that a driver runs.
+type Machine interface {
+	// Poll runs once per loop iteration, after the reads and before the writes. It returns the Clock
+	// time by which it must run again; a time that is not in the future means more work is ready.
+	Poll() (deadline time.Duration)
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+)
+
+// NodeID names one incarnation of a node: it is drawn at random at process start and is never zero.
+// A restarted node is therefore a different peer and cannot answer for the state that it lost.
+type NodeID uint64
+
+// String returns the ID in hexadecimal.
+func (id NodeID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MemberID names one admission of one broker incarnation to one group. It is never zero or reused.
+type MemberID uint64
+
+// ShardID is a shard's index, below Cluster.ShardCount.
+type ShardID uint16
+
+// Generation names one lifetime of a shard's log: max(previous + 1, Unix seconds).
+type Generation uint32
+
+// Member is one replica of a group.
+type Member struct {
+	ID   MemberID `json:"id"`
+	Node NodeID   `json:"node"`
+}
+
+// Roles is a set of node roles.
+type Roles uint8
+
+// The node roles.
+const (
+	RoleBroker Roles = 1 << iota
+	RoleIngress
+	RoleEgress
+)
+
+// Has reports whether the set contains at least one of roles.
+func (r Roles) Has(roles Roles) bool { return r&roles != 0 }
+
+// Cluster holds the settings that are fixed when a cluster is created.
+type Cluster struct {
+	ID           uint64        `json:"id"`
+	ShardCount   int           `json:"shard_count"`
+	ReplicaCount int           `json:"replica_count"`
+	Retention    time.Duration `json:"retention"`
+}
+
+// NodeInfo describes a node to its peers.
+type NodeInfo struct {
+	ID    NodeID `json:"id"`
+	Name  string `json:"name"`
+	Roles Roles  `json:"roles"`
+	// Address is the peer address that other nodes dial.
+	Address      string `json:"address"`
+	AdminAddress string `json:"admin_address"`
+	Machine      string `json:"machine"`
+	Zone         string `json:"zone"`
+}
+
+// Directory lists the current incarnation of every broker. A higher Version replaces a lower one.
+type Directory struct {
+	Version uint64     `json:"version"`
+	Brokers []NodeInfo `json:"brokers"`
+}
