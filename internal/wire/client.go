@@ -1,0 +1,139 @@
+package wire
+
+import "fmt"
+
+// ClientProtocolVersion is the version of the client protocol that this build speaks.
+const ClientProtocolVersion = 1
+
+// clientMagic starts a Hello, so that another protocol's bytes get a clear error.
+const clientMagic = "HVLN"
+
+// Frames of the client protocol use types 1 to 63.
+const (
+	TypeHello Type = 1 + iota
+	TypeWelcome
+	// TypePing has no body. The gateway answers with a Pong.
+	TypePing
+	TypePong
+	TypeFailure
+	TypePublish
+	TypePublishResult
+	TypeSubscribe
+	TypeUnsubscribe
+	TypeSubscribed
+	TypeMessage
+	TypeGap
+	TypeSubscribeFailure
+	TypeRefreshToken
+	// TypeGoAway has no body. It asks the client to move to another gateway now.
+	TypeGoAway
+)
+
+// Hello is a client's first frame.
+type Hello struct {
+	Version uint16
+	// KeepaliveMillis is the longest time for which the client sends nothing.
+	KeepaliveMillis uint32
+	// Producer is random and stays the same across the client's connections.
+	Producer uint64
+	Name     string
+	Token    string
+}
+
+// Append appends the frame.
+func (f *Hello) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeHello)
+	buffer = AppendUint32(AppendUint16(append(buffer, clientMagic...), f.Version), f.KeepaliveMillis)
+	return EndFrame(AppendBytes16(AppendBytes16(AppendUint64(buffer, f.Producer), f.Name), f.Token), start)
+}
+
+// Decode parses the frame's body.
+func (f *Hello) Decode(body []byte) error {
+	r := NewReader(body)
+	if magic := r.ReadBytes(len(clientMagic)); string(magic) != clientMagic {
+		return fmt.Errorf("%w hello frame: starts with %q, expected %q", ErrMalformed, magic, clientMagic)
+	}
+	f.Version, f.KeepaliveMillis, f.Producer = r.ReadUint16(), r.ReadUint32(), r.ReadUint64()
+	f.Name, f.Token = r.ReadString(), r.ReadString()
+	return r.Finish("hello frame")
+}
+
+// Welcome accepts a Hello.
+type Welcome struct {
+	// ClockMillis is the gateway's monotonic clock, modulo 2^32. See Publish.SentAtMillis.
+	ClockMillis uint32
+	Roles       Roles
+	ClusterID   uint64
+	ShardCount  uint32
+	NodeName    string
+}
+
+// Append appends the frame.
+func (f *Welcome) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeWelcome)
+	buffer = AppendUint64(append(AppendUint32(buffer, f.ClockMillis), byte(f.Roles)), f.ClusterID)
+	return EndFrame(AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName), start)
+}
+
+// Decode parses the frame's body.
+func (f *Welcome) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ClockMillis, f.Roles, f.ClusterID = r.ReadUint32(), Roles(r.ReadUint8()), r.ReadUint64()
+	f.ShardCount, f.NodeName = r.ReadUint32(), r.ReadString()
+	return r.Finish("welcome frame")
+}
+
+// Pong answers a ping. One also precedes a StatusTooOld, in case the client's estimate has drifted.
+type Pong struct {
+	ClockMillis uint32
+}
+
+// Append appends the frame.
+func (f *Pong) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypePong)
+	return EndFrame(AppendUint32(buffer, f.ClockMillis), start)
+}
+
+// Decode parses the frame's body.
+func (f *Pong) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ClockMillis = r.ReadUint32()
+	return r.Finish("pong frame")
+}
+
+// Failure is a gateway's last frame. Unless Status.IsTransient, connecting again will not help.
+type Failure struct {
+	Status Status
+	Detail string
+}
+
+// Append appends the frame.
+func (f *Failure) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFailure)
+	return EndFrame(AppendBytes16(append(buffer, byte(f.Status)), f.Detail), start)
+}
+
+// Decode parses the frame's body.
+func (f *Failure) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Status, f.Detail = Status(r.ReadUint8()), r.ReadString()
+	return r.Finish("failure frame")
+}
+
+// RefreshToken replaces the token of an open connection with one for the same subject.
+type RefreshToken struct {
+	Token string
+}
+
+// Append appends the frame.
+func (f *RefreshToken) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeRefreshToken)
+	return EndFrame(AppendBytes16(buffer, f.Token), start)
+}
+
+// Decode parses the frame's body.
+func (f *RefreshToken) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Token = r.ReadString()
+	return r.Finish("token refresh frame")
+}

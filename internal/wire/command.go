@@ -1,0 +1,98 @@
+package wire
+
+import "time"
+
+// These bounds let a broker forget a producer: no copy of a publish reaches a log later than their
+// sum after its first attempt.
+const (
+	// MaxRetryAge is the longest time after its first attempt for which a publish is sent again.
+	MaxRetryAge = 2 * time.Minute
+	// MaxTransitAge bounds the time from a client's send to the moment that ingress forwards the copy.
+	MaxTransitAge = 20 * time.Second
+	// MaxLinkAge bounds the time that a frame spends on a peer link; the link enforces it.
+	MaxLinkAge = 10 * time.Second
+)
+
+// CommandKind is the first byte of a command, the input of a shard's state machine.
+type CommandKind uint8
+
+// The command kinds.
+const (
+	// CommandTick only advances log time. A new leader's no-op is a tick.
+	CommandTick CommandKind = iota
+	// CommandConfiguration changes the group's voters; to the state machine it is a tick.
+	CommandConfiguration
+	// CommandPublish is followed by a PublishCommand.
+	CommandPublish
+	// CommandTouch is followed by a topic name. It creates the topic's record or extends its life.
+	CommandTouch
+	// CommandSetQuota is followed by the per-topic quota in 8 bytes.
+	CommandSetQuota
+	// CommandRecord operates on a keyed record, such as a session or a checkpoint.
+	CommandRecord
+)
+
+// PublishFlags modify a publish.
+type PublishFlags uint8
+
+// PublishRetain keeps the message as the topic's retained message, beyond the retention window.
+const PublishRetain PublishFlags = 1
+
+// PublishHeader holds the fields that make a publish idempotent and ordered.
+type PublishHeader struct {
+	// Counter starts at 1 and increases with each publish of the producer, across topics.
+	Counter uint64
+	// PreviousCounter is the producer's latest unresolved publish on the topic, or 0.
+	PreviousCounter uint64
+	// LowestCounter is the producer's lowest unresolved counter; positions below it are forgotten.
+	LowestCounter uint64
+	// RetryAgeMillis is 0 if no earlier attempt may have reached a log. Otherwise it is the time since
+	// the first attempt, rounded up; ingress adds the time in transit and the time that it held the copy.
+	RetryAgeMillis uint32
+	Flags          PublishFlags
+}
+
+func (h *PublishHeader) append(buffer []byte) []byte {
+	buffer = AppendUint64(AppendUint64(AppendUint64(buffer, h.Counter), h.PreviousCounter), h.LowestCounter)
+	return append(AppendUint32(buffer, h.RetryAgeMillis), byte(h.Flags))
+}
+
+func (h *PublishHeader) read(r *Reader) {
+	h.Counter, h.PreviousCounter, h.LowestCounter = r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
+	h.RetryAgeMillis, h.Flags = r.ReadUint32(), PublishFlags(r.ReadUint8())
+}
+
+// PublishCommand appends a message to a topic.
+type PublishCommand struct {
+	Producer uint64
+	PublishHeader
+	Topic []byte
+	// Content is an encoded Content. It is last, so an encoder may leave it empty and append it.
+	Content []byte
+}
+
+// Append appends the command with its kind.
+func (c *PublishCommand) Append(buffer []byte) []byte {
+	buffer = c.append(AppendUint64(append(buffer, byte(CommandPublish)), c.Producer))
+	return append(AppendBytes16(buffer, c.Topic), c.Content...)
+}
+
+// Decode parses a command, including its kind.
+func (c *PublishCommand) Decode(command []byte) error {
+	r := NewReader(command)
+	r.ReadUint8()
+	c.Producer = r.ReadUint64()
+	c.read(&r)
+	c.Topic, c.Content = r.ReadBytes16(), r.ReadRest()
+	return r.Finish("publish command")
+}
+
+// AppendTouchCommand appends a CommandTouch.
+func AppendTouchCommand(buffer, topic []byte) []byte {
+	return append(append(buffer, byte(CommandTouch)), topic...)
+}
+
+// AppendSetQuotaCommand appends a CommandSetQuota.
+func AppendSetQuotaCommand(buffer []byte, quotaBytes int64) []byte {
+	return AppendUint64(append(buffer, byte(CommandSetQuota)), uint64(quotaBytes))
+}

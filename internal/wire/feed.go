@@ -1,0 +1,196 @@
+package wire
+
+// Frames between egress and its sources, brokers or relays, use types 96 to 127.
+const (
+	TypeOpenFeed Type = 96 + iota
+	TypeFeedOpened
+	TypeFeedMessage
+	TypeFeedClosed
+	TypeCloseFeed
+	TypeFetch
+	TypeFetchResult
+)
+
+// OpenFeed asks for a topic's live messages. A session has at most one feed per topic: a second
+// OpenFeed replaces the first. A feed ends with a FeedClosed or with the session, never silently.
+type OpenFeed struct {
+	// Feed is chosen by the sender, anew for each OpenFeed, and names the feed in the answers.
+	Feed uint64
+	// After is the last position that the sender has, or zero. A source that holds a short backlog
+	// after it starts the feed there, which saves a Fetch after a failover.
+	After Position
+	// Direct forbids a redirection to a relay.
+	Direct bool
+	Topic  []byte
+}
+
+// Append appends the frame.
+func (f *OpenFeed) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeOpenFeed)
+	buffer = AppendBool(AppendPosition(AppendUint64(buffer, f.Feed), f.After), f.Direct)
+	return EndFrame(AppendBytes16(buffer, f.Topic), start)
+}
+
+// Decode parses the frame's body.
+func (f *OpenFeed) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Feed, f.After, f.Direct, f.Topic = r.ReadUint64(), r.ReadPosition(), r.ReadBool(), r.ReadBytes16()
+	return r.Finish("open feed frame")
+}
+
+// FeedOpened says that every message after Cursor follows in order. Cursor is committed. It is
+// OpenFeed.After or the source's head, which can be later, in another epoch, or earlier if it lags.
+type FeedOpened struct {
+	Feed   uint64
+	Cursor Position
+}
+
+// Append appends the frame.
+func (f *FeedOpened) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFeedOpened)
+	return EndFrame(AppendPosition(AppendUint64(buffer, f.Feed), f.Cursor), start)
+}
+
+// Decode parses the frame's body.
+func (f *FeedOpened) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Feed, f.Cursor = r.ReadUint64(), r.ReadPosition()
+	return r.Finish("feed opened frame")
+}
+
+// FeedMessage carries a feed's next message.
+type FeedMessage struct {
+	Feed     uint64
+	Sequence uint64
+	// Content is an encoded Content.
+	Content []byte
+}
+
+// Append appends the frame.
+func (f *FeedMessage) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFeedMessage)
+	return EndFrame(append(AppendUint64(AppendUint64(buffer, f.Feed), f.Sequence), f.Content...), start)
+}
+
+// Decode parses the frame's body.
+func (f *FeedMessage) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Feed, f.Sequence, f.Content = r.ReadUint64(), r.ReadUint64(), r.ReadRest()
+	return r.Finish("feed message frame")
+}
+
+// FeedClosed refuses or cancels a feed. Without a Relay, the receiver opens it again after a short
+// delay, on another source if it has one.
+type FeedClosed struct {
+	Feed uint64
+	// Relay is an egress node that has the feed, named by a source that is at its fan-out limit.
+	Relay        NodeID
+	RelayAddress string
+}
+
+// Append appends the frame.
+func (f *FeedClosed) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFeedClosed)
+	return EndFrame(AppendBytes16(AppendUint64(AppendUint64(buffer, f.Feed), uint64(f.Relay)), f.RelayAddress), start)
+}
+
+// Decode parses the frame's body.
+func (f *FeedClosed) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Feed, f.Relay, f.RelayAddress = r.ReadUint64(), NodeID(r.ReadUint64()), r.ReadString()
+	return r.Finish("feed closed frame")
+}
+
+// CloseFeed ends the session's feed of Topic, open or pending. It has no answer.
+type CloseFeed struct {
+	Topic []byte
+}
+
+// Append appends the frame.
+func (f *CloseFeed) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeCloseFeed)
+	return EndFrame(AppendBytes16(buffer, f.Topic), start)
+}
+
+// Decode parses the frame's body.
+func (f *CloseFeed) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Topic = r.ReadBytes16()
+	return r.Finish("close feed frame")
+}
+
+// Fetch reads retained messages from any replica, with or without a leader. It is answered by one
+// FetchResult unless the session ends.
+type Fetch struct {
+	Request uint64
+	After   Position
+	// MaxBytes bounds the result, which still has one message if that one is larger.
+	MaxBytes uint32
+	// AcceptLoss is set once every replica has answered FetchNotHere. The replica then reports what it
+	// lacks as GapLost.
+	AcceptLoss bool
+	Topic      []byte
+}
+
+// Append appends the frame.
+func (f *Fetch) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFetch)
+	buffer = AppendUint32(AppendPosition(AppendUint64(buffer, f.Request), f.After), f.MaxBytes)
+	return EndFrame(AppendBytes16(AppendBool(buffer, f.AcceptLoss), f.Topic), start)
+}
+
+// Decode parses the frame's body.
+func (f *Fetch) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Request, f.After, f.MaxBytes = r.ReadUint64(), r.ReadPosition(), r.ReadUint32()
+	f.AcceptLoss, f.Topic = r.ReadBool(), r.ReadBytes16()
+	return r.Finish("fetch frame")
+}
+
+// FetchStatus is the kind of a FetchResult.
+type FetchStatus uint8
+
+const (
+	// FetchServed has the messages after Cursor; there are none if Cursor is the replica's head.
+	FetchServed FetchStatus = iota
+	// FetchNotHere means that the replica lacks the next message: it awaits backfill, or the cursor is
+	// of an earlier generation. Another of Route.Replicas may have it.
+	FetchNotHere
+	// FetchUnavailable means that the replica cannot tell now: it lags the cursor, has no leader to
+	// confirm its head, or is overloaded. Ask again later or elsewhere; it does not count as a loss.
+	FetchUnavailable
+	// FetchBeyondHead means that the cursor is past a head that a quorum confirmed after the request.
+	FetchBeyondHead
+)
+
+// FetchResult answers a Fetch.
+type FetchResult struct {
+	Request uint64
+	Status  FetchStatus
+	// Gap is GapNone if Cursor equals Fetch.After.
+	Gap    GapReason
+	Cursor Position
+	// Messages holds consecutive encoded Contents, each written by AppendBytes32. It is last, so an
+	// encoder may call Begin, append the messages and call EndFrame.
+	Messages []byte
+}
+
+// Begin appends the frame up to its messages.
+func (f *FetchResult) Begin(buffer []byte) (extended []byte, start int) {
+	buffer, start = BeginFrame(buffer, TypeFetchResult)
+	return AppendPosition(append(AppendUint64(buffer, f.Request), byte(f.Status), byte(f.Gap)), f.Cursor), start
+}
+
+// Append appends the frame.
+func (f *FetchResult) Append(buffer []byte) []byte {
+	buffer, start := f.Begin(buffer)
+	return EndFrame(append(buffer, f.Messages...), start)
+}
+
+// Decode parses the frame's body.
+func (f *FetchResult) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Request, f.Status, f.Gap = r.ReadUint64(), FetchStatus(r.ReadUint8()), GapReason(r.ReadUint8())
+	f.Cursor, f.Messages = r.ReadPosition(), r.ReadRest()
+	return r.Finish("fetch result frame")
+}

@@ -1,0 +1,71 @@
+// Package wire encodes the frames of the client protocol and of peer links, and the entries of a
+// shard's log. Integers are little-endian.
+//
+// Each frame type has an Append method, which adds the whole frame to a buffer, and a Decode method,
+// which parses a body without copying: decoded byte slices alias the body, and a caller that retains
+// one must copy it. Decoders ignore trailing bytes after a fixed-size body, so that a later version
+// can add fields.
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+// Type identifies a frame.
+type Type uint8
+
+const (
+	// HeaderBytes is the size of a frame's header: the type, then the body size in 24 bits.
+	HeaderBytes = 4
+	// MaxClientBodyBytes admits the largest payload with the largest topic name and headers.
+	MaxClientBodyBytes = MaxPayloadBytes + 64<<10
+	// MaxPeerBodyBytes admits a batch that one largest message took past its size target.
+	MaxPeerBodyBytes = 4 << 20
+)
+
+// BeginFrame appends a header whose size EndFrame fills in, and returns the header's offset.
+func BeginFrame(buffer []byte, frameType Type) (extended []byte, start int) {
+	return append(buffer, byte(frameType), 0, 0, 0), len(buffer)
+}
+
+// EndFrame records that the frame at start ends at the end of buffer.
+func EndFrame(buffer []byte, start int) []byte {
+	bodyBytes := uint32(len(buffer) - start - HeaderBytes)
+	binary.LittleEndian.PutUint32(buffer[start:], bodyBytes<<8|uint32(buffer[start]))
+	return buffer
+}
+
+// AppendEmptyFrame appends a frame without a body.
+func AppendEmptyFrame(buffer []byte, frameType Type) []byte {
+	return append(buffer, byte(frameType), 0, 0, 0)
+}
+
+// FrameSizeError reports a header that announces a body above the limit.
+type FrameSizeError struct {
+	Type       Type
+	BodyBytes  int
+	LimitBytes int
+}
+
+func (e *FrameSizeError) Error() string {
+	return fmt.Sprintf("frame of type %d has a body of %d bytes, above the limit of %d bytes", e.Type, e.BodyBytes, e.LimitBytes)
+}
+
+// SplitFrame returns the first frame of data, or frameBytes = 0 if it is incomplete. An oversized
+// frame is refused from its header alone.
+func SplitFrame(data []byte, limitBytes int) (frameType Type, body []byte, frameBytes int, err error) {
+	if len(data) < HeaderBytes {
+		return 0, nil, 0, nil
+	}
+	header := binary.LittleEndian.Uint32(data)
+	bodyBytes := int(header >> 8)
+	if bodyBytes > limitBytes {
+		return 0, nil, 0, &FrameSizeError{Type: Type(header), BodyBytes: bodyBytes, LimitBytes: limitBytes}
+	}
+	frameBytes = HeaderBytes + bodyBytes
+	if len(data) < frameBytes {
+		return 0, nil, 0, nil
+	}
+	return Type(header), data[HeaderBytes:frameBytes:frameBytes], frameBytes, nil
+}

@@ -1,0 +1,100 @@
+package wire
+
+import "time"
+
+// The range of peer protocol versions that this build speaks. Two nodes link if their ranges overlap.
+const (
+	MinPeerProtocolVersion = 1
+	PeerProtocolVersion    = 1
+)
+
+// Frames of the link itself use types 64 to 79.
+const (
+	TypeHandshake Type = 64 + iota
+	TypeHeartbeat
+	// TypeDirectoryRequest has no body. The peer answers with its Directory.
+	TypeDirectoryRequest
+	TypeDirectory
+)
+
+// Handshake is the first frame in each direction of a link.
+type Handshake struct {
+	MinVersion uint16
+	MaxVersion uint16
+	ClusterID  uint64
+	Node       NodeInfo
+}
+
+// Append appends the frame.
+func (f *Handshake) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeHandshake)
+	buffer = AppendUint64(AppendUint16(AppendUint16(buffer, f.MinVersion), f.MaxVersion), f.ClusterID)
+	return EndFrame(f.Node.append(buffer), start)
+}
+
+// Decode parses the frame's body.
+func (f *Handshake) Decode(body []byte) error {
+	r := NewReader(body)
+	f.MinVersion, f.MaxVersion, f.ClusterID = r.ReadUint16(), r.ReadUint16(), r.ReadUint64()
+	f.Node.read(&r)
+	return r.Finish("handshake frame")
+}
+
+func (n *NodeInfo) append(buffer []byte) []byte {
+	buffer = append(AppendUint64(buffer, uint64(n.ID)), byte(n.Roles))
+	for _, text := range [...]string{n.Name, n.Address, n.AdminAddress, n.Machine, n.Zone} {
+		buffer = AppendBytes16(buffer, text)
+	}
+	return buffer
+}
+
+func (n *NodeInfo) read(r *Reader) {
+	n.ID, n.Roles = NodeID(r.ReadUint64()), Roles(r.ReadUint8())
+	n.Name, n.Address, n.AdminAddress = r.ReadString(), r.ReadString(), r.ReadString()
+	n.Machine, n.Zone = r.ReadString(), r.ReadString()
+}
+
+// Heartbeat proves that a peer is alive and bounds the age of the frames behind it.
+type Heartbeat struct {
+	// Clock is the sender's monotonic clock.
+	Clock time.Duration
+	// Echo is the latest Clock that the sender has received on this session, or 0.
+	Echo             time.Duration
+	DirectoryVersion uint64
+}
+
+// Append appends the frame.
+func (f *Heartbeat) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeHeartbeat)
+	buffer = AppendUint64(AppendUint64(buffer, uint64(f.Clock)), uint64(f.Echo))
+	return EndFrame(AppendUint64(buffer, f.DirectoryVersion), start)
+}
+
+// Decode parses the frame's body.
+func (f *Heartbeat) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Clock, f.Echo, f.DirectoryVersion = time.Duration(r.ReadUint64()), time.Duration(r.ReadUint64()), r.ReadUint64()
+	return r.Finish("heartbeat frame")
+}
+
+// Append appends the directory as a frame.
+func (d *Directory) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeDirectory)
+	buffer = AppendUint64(buffer, d.Version)
+	for index := range d.Brokers {
+		buffer = d.Brokers[index].append(buffer)
+	}
+	return EndFrame(buffer, start)
+}
+
+// Decode parses the frame's body.
+func (d *Directory) Decode(body []byte) error {
+	r := NewReader(body)
+	d.Version, d.Brokers = r.ReadUint64(), nil
+	for r.HasMore() {
+		var broker NodeInfo
+		broker.read(&r)
+		d.Brokers = append(d.Brokers, broker)
+	}
+	return r.Finish("directory frame")
+}

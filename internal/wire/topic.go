@@ -1,0 +1,61 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// MaxTopicBytes limits a topic name, which every broker of its group keeps in memory.
+const MaxTopicBytes = 1024
+
+// ErrInvalidTopic is wrapped by the errors of ValidateTopic.
+var ErrInvalidTopic = errors.New("invalid topic name")
+
+// FindShard returns the shard that holds topic. Changing the hash would move every topic.
+func FindShard(topic []byte, shardCount int) ShardID {
+	return ShardID(xxhash.Sum64(topic) >> 32 * uint64(shardCount) >> 32)
+}
+
+// isPlainTopicByte marks the ASCII characters that a topic name may contain.
+var isPlainTopicByte = func() (table [256]bool) {
+	for character := ' '; character <= '~'; character++ {
+		table[character] = character != '+' && character != '#'
+	}
+	return table
+}()
+
+// ValidateTopic checks a name that a client publishes or subscribes to. It does not retain topic.
+func ValidateTopic(topic []byte) error {
+	if len(topic) == 0 || len(topic) > MaxTopicBytes {
+		return fmt.Errorf("%w: length is %d bytes, expected 1 to %d", ErrInvalidTopic, len(topic), MaxTopicBytes)
+	}
+	if topic[0] == '$' {
+		return newTopicError(topic, "names that start with $ are reserved")
+	}
+	for _, character := range topic {
+		if !isPlainTopicByte[character] {
+			return validateUnusualTopic(topic)
+		}
+	}
+	return nil
+}
+
+func validateUnusualTopic(topic []byte) error {
+	switch {
+	case !utf8.Valid(topic):
+		return newTopicError(topic, "it is not UTF-8")
+	case bytes.ContainsAny(topic, "+#"):
+		return newTopicError(topic, "the wildcards + and # are only allowed in a filter")
+	case bytes.ContainsFunc(topic, func(character rune) bool { return character < ' ' || character == 0x7f }):
+		return newTopicError(topic, "it contains a control character")
+	}
+	return nil
+}
+
+func newTopicError(topic []byte, reason string) error {
+	return fmt.Errorf("%w %q: %s", ErrInvalidTopic, string(topic), reason)
+}
