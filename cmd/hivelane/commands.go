@@ -1,0 +1,43 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "hivelane",
+		Short: "A replicated in-memory publish/subscribe network",
+		Long: `Hivelane is a publish/subscribe network with ordered, resumable topics that are replicated in memory.
+
+Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'hivelane pub'.`,
+		Version:           getVersion(),
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
+	}
+	addCommandGroup(root, "Run a cluster:", []*cobra.Command{
+		// node, dev
+	})
+	addCommandGroup(root, "Publish and subscribe:", []*cobra.Command{
+		// pub, sub
+	})
+	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
+		// status, topic, placement, lifecycle
+	})
+	addCommandGroup(root, "Secure a cluster:", []*cobra.Command{
+		// credentials
+	})
+	addCommandGroup(root, "Check the guarantees:", []*cobra.Command{
+		// demo, verify
+	})
+	root.AddCommand(newVersionCommand())
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands []*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}

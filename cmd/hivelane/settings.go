@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/spf13/viper"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// settingAnnotation marks the flags that the environment and the configuration file can set.
+	settingAnnotation = "hivelane_setting"
+	configFlagName    = "config"
+)
+
+// addSettings adds flags to command and lets a HIVELANE_* variable supply each value.
+func addSettings(command *cobra.Command, flags *pflag.FlagSet) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		flag.Annotations = map[string][]string{settingAnnotation: nil}
+	})
+	command.Flags().SortFlags = false
+	command.Flags().AddFlagSet(flags)
+}
+
+// newSettingSet returns an empty set that --help lists in the order of definition.
+func newSettingSet() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SortFlags = false
+	return flags
+}
+
+// addConfigFlag lets a configuration file supply the other settings in flags.
+func addConfigFlag(flags *pflag.FlagSet) {
+	flags.String(configFlagName, "", "TOML `file` whose keys are the names of these flags")
+}
+
+func isSetting(flag *pflag.Flag) bool {
+	_, ok := flag.Annotations[settingAnnotation]
+	return ok
+}
+
+func getVariableName(flagName string) string {
+	return "HIVELANE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// applySettings fills the settings that the command line left unset, from the environment and then
+// from the configuration file. Every value passes through its flag's parser, whatever its source.
+func applySettings(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := getVariableName(flag.Name)
+		if value := os.Getenv(variable); value != "" && isSetting(flag) && !flag.Changed {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
+			}
+		}
+	})
+	if flag := flags.Lookup(configFlagName); flag != nil && flag.Value.String() != "" {
+		if err := applyConfigFile(flags, flag.Value.String()); err != nil {
+			errs = append(errs, fmt.Errorf("configuration file %s: %w", flag.Value, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func applyConfigFile(flags *pflag.FlagSet, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer file.Close()
+	settings := viper.New()
+	settings.SetConfigType("toml")
+	if err := settings.ReadConfig(transform.NewReader(file, unicode.BOMOverride(transform.Nop))); err != nil {
+		if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := decodeError.Position()
+			return fmt.Errorf("line %d: %w\n%s", line, decodeError, decodeError.String())
+		}
+		return err
+	}
+	values := settings.AllSettings()
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
+		if flag == nil || !isSetting(flag) || flag.Name == configFlagName {
+			return fmt.Errorf("unknown key %q: the keys are the flag names", key)
+		}
+		if flag.Changed {
+			continue
+		}
+		value := settings.GetString(key)
+		switch values[key].(type) {
+		case []any:
+			value = strings.Join(settings.GetStringSlice(key), ",")
+		case map[string]any:
+			return fmt.Errorf("key %q is a table, expected a value", key)
+		}
+		if err := flags.Set(flag.Name, value); err != nil {
+			return fmt.Errorf("key %q: %w", key, err)
+		}
+	}
+	return nil
+}
