@@ -43,10 +43,11 @@ type Shard struct {
 type Report struct {
 	Node wire.NodeID `json:"node"`
 	// TableVersion is the Version of the Table that the broker has applied.
-	TableVersion     uint64          `json:"table_version"`
-	MemoryBytes      int64           `json:"memory_bytes"`
-	MemoryLimitBytes int64           `json:"memory_limit_bytes"`
-	Replicas         []ReplicaReport `json:"replicas"`
+	TableVersion     uint64 `json:"table_version"`
+	MemoryBytes      int64  `json:"memory_bytes"`
+	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
+	// Replicas is sorted by shard and omits those of earlier generations.
+	Replicas []ReplicaReport `json:"replicas"`
 }
 
 // ReplicaReport is one replica's state.
@@ -57,6 +58,9 @@ type ReplicaReport struct {
 	Term       uint64          `json:"term"`
 	// Leader is the leader that this replica is in contact with, itself included, or 0.
 	Leader wire.MemberID `json:"leader,omitempty"`
+	// LastTerm and LastIndex name the last log entry. They are set only while Leader is 0.
+	LastTerm  uint64 `json:"last_term,omitempty"`
+	LastIndex uint64 `json:"last_index,omitempty"`
 	// Voters and OldVoters are the replica's latest configuration. Voters is empty on a learner that
 	// has no state yet, and OldVoters is empty unless the configuration is joint.
 	Voters    []wire.MemberID `json:"voters,omitempty"`

@@ -1,0 +1,141 @@
+package link
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// timing is the failure detection budget of one kind of link.
+type timing struct {
+	// heartbeatInterval is the silence after which the next tick sends a heartbeat.
+	heartbeatInterval time.Duration
+	// The timeout grows from minTimeout on a link with jitter. maxTimeout leaves time for an election
+	// within the 2 s that a failover may take.
+	minTimeout, maxTimeout time.Duration
+}
+
+var (
+	// betweenBrokers is short because a silent leader stops its shards.
+	betweenBrokers = timing{heartbeatInterval: 25 * time.Millisecond, minTimeout: 300 * time.Millisecond, maxTimeout: 1200 * time.Millisecond}
+	// withGateway is longer because a broker has hundreds of these links, and because gateways learn
+	// of a silent broker earlier, from the routes that its peers announce.
+	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, maxTimeout: 1500 * time.Millisecond}
+)
+
+const (
+	// Sessions share a tick, so that a node wakes once for all its heartbeats.
+	brokerTickInterval  = 50 * time.Millisecond
+	gatewayTickInterval = 100 * time.Millisecond
+	// clockEchoInterval spaces heartbeats on a busy link, where they only bound the age of frames.
+	clockEchoInterval = time.Second
+	handshakeTimeout  = 3 * time.Second
+	// maxQueuedBytes ends a session whose peer is alive but does not keep up. Tiers throttle far below it.
+	maxQueuedBytes = 512 << 20
+	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
+	jitterMemory = 30 * time.Second
+	// A peer that links again within falseAlarmWindow of its timeout was only delayed. Each such false
+	// alarm extends every timeout by falseAlarmPenalty.
+	falseAlarmWindow  = 500 * time.Millisecond
+	falseAlarmPenalty = 150 * time.Millisecond
+)
+
+// liveness is the detector's state for one session.
+type liveness struct {
+	lastReceivedAt  time.Duration
+	lastHeartbeatAt time.Duration
+	// longestSilence is a decaying maximum of the silences that ended without a timeout.
+	longestSilence time.Duration
+	currentSilence time.Duration
+	// peerClock is the peer's latest clock, to be echoed.
+	peerClock time.Duration
+	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
+	echoedAt time.Duration
+}
+
+type detector struct {
+	nextTickAt time.Duration
+	penalty    time.Duration
+	// lastTimedOut and lastTimeoutAt name the latest suspicion.
+	lastTimedOut  wire.NodeID
+	lastTimeoutAt time.Duration
+}
+
+func (d *detector) notePeerReturn(id wire.NodeID, now time.Duration) {
+	if id == d.lastTimedOut && now-d.lastTimeoutAt < falseAlarmWindow {
+		d.penalty = min(d.penalty+falseAlarmPenalty, betweenBrokers.maxTimeout)
+		d.lastTimedOut = 0
+	}
+}
+
+func (m *Manager) checkSessions() {
+	now, tickInterval := m.clock.Now, gatewayTickInterval
+	isBroker := m.config.Self.Roles.Has(wire.RoleBroker)
+	if isBroker {
+		tickInterval = brokerTickInterval
+	}
+	// While this node was paused or overloaded it could not listen, so that time is not silence.
+	lateness := now - m.detector.nextTickAt
+	m.detector.nextTickAt = now + tickInterval
+	decayDivisor := jitterMemory / tickInterval
+	m.detector.penalty -= m.detector.penalty / decayDivisor
+
+	for _, peer := range m.sessions {
+		state := &peer.liveness
+		state.lastReceivedAt = min(state.lastReceivedAt+lateness, now)
+		silence := now - state.lastReceivedAt
+		state.longestSilence -= state.longestSilence / decayDivisor
+		if silence < state.currentSilence {
+			state.longestSilence = max(state.longestSilence, state.currentSilence)
+		}
+		state.currentSilence = silence
+
+		budget := withGateway
+		if isBroker && peer.Info.Roles.Has(wire.RoleBroker) {
+			budget = betweenBrokers
+		}
+		switch peer.state {
+		case sessionHandshaking:
+			if now-state.echoedAt > handshakeTimeout {
+				peer.close(fmt.Errorf("no handshake within %s", handshakeTimeout))
+			}
+		case sessionEstablished:
+			m.checkEstablishedSession(peer, budget)
+		case sessionClosed:
+		}
+	}
+}
+
+func (m *Manager) checkEstablishedSession(peer *Peer, budget timing) {
+	now, state := m.clock.Now, &peer.liveness
+	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, budget.maxTimeout)
+	switch {
+	case state.currentSilence >= timeout:
+		m.statistics.TimeoutCount++
+		m.detector.lastTimedOut, m.detector.lastTimeoutAt = peer.Info.ID, now
+		peer.close(fmt.Errorf("nothing received for %s", state.currentSilence))
+	case peer.QueuedBytes() > maxQueuedBytes:
+		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.QueuedBytes(), maxQueuedBytes))
+	case now-peer.lastSentAt >= budget.heartbeatInterval || now-state.lastHeartbeatAt >= clockEchoInterval:
+		m.sendHeartbeat(peer)
+	}
+}
+
+func (m *Manager) sendHeartbeat(peer *Peer) {
+	peer.liveness.lastHeartbeatAt = m.clock.Now
+	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
+	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
+}
+
+func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
+	var heartbeat wire.Heartbeat
+	if err := heartbeat.Decode(body); err != nil {
+		return err
+	}
+	peer.liveness.peerClock = heartbeat.Clock
+	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
+	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
+	return nil
+}

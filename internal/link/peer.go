@@ -1,0 +1,197 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxHandshakeBytes keeps a connection that has not named its cluster from holding a large buffer.
+const maxHandshakeBytes = 8 << 10
+
+var (
+	errDuplicateSession = errors.New("the node has another session")
+	errUnusedSession    = errors.New("the link is no longer used")
+)
+
+type sessionState uint8
+
+const (
+	sessionHandshaking sessionState = iota
+	sessionEstablished
+	sessionClosed
+)
+
+// sendQueue is the part of a stream.Conn that the in-memory session also has.
+type sendQueue interface {
+	Buffer(sizeHint int) []byte
+	Commit(buffer []byte, urgency stream.Urgency)
+	QueuedBytes() int
+}
+
+// Frame is anything that appends itself to a buffer as a whole frame.
+type Frame interface {
+	Append(buffer []byte) []byte
+}
+
+// Peer is one session with a node. Once it is closed, writes are discarded.
+type Peer struct {
+	queue      sendQueue
+	clock      *stream.Clock
+	lastSentAt time.Duration
+	state      sessionState
+
+	// Info describes the node.
+	Info wire.NodeInfo
+
+	manager *Manager
+	conn    stream.Conn
+	// target is set if this node dialed.
+	target   *dialTarget
+	liveness liveness
+}
+
+// Buffer returns the tail of the send queue, as stream.Conn.Buffer does.
+func (p *Peer) Buffer(sizeHint int) []byte { return p.queue.Buffer(sizeHint) }
+
+// Commit queues whole frames, as stream.Conn.Commit does.
+func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
+	p.lastSentAt = p.clock.Now
+	p.queue.Commit(buffer, urgency)
+}
+
+// Send queues a small frame for an immediate write. frame escapes to the heap, so the message path
+// uses Buffer and Commit.
+func (p *Peer) Send(frame Frame) { p.Commit(frame.Append(p.Buffer(0)), stream.Immediate) }
+
+// QueuedBytes returns the size of the send queue.
+func (p *Peer) QueuedBytes() int { return p.queue.QueuedBytes() }
+
+// IsClosed reports whether the session has ended.
+func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
+
+func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
+	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target}
+	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.Now, m.clock.Now
+	m.sessions = append(m.sessions, peer)
+	peer.Send(&wire.Handshake{
+		MinVersion: wire.MinPeerProtocolVersion, MaxVersion: wire.PeerProtocolVersion,
+		ClusterID: m.config.ClusterID, Node: m.config.Self,
+	})
+	return peer
+}
+
+// HandleData implements stream.Handler.
+func (p *Peer) HandleData(data []byte) int {
+	p.liveness.lastReceivedAt = p.clock.Now
+	if age := p.clock.Now - p.liveness.echoedAt; age > wire.MaxLinkAge {
+		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
+	}
+	consumedBytes := 0
+	for p.state != sessionClosed {
+		limitBytes := wire.MaxPeerBodyBytes
+		if p.state == sessionHandshaking {
+			limitBytes = maxHandshakeBytes
+		}
+		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], limitBytes)
+		if err == nil && frameBytes == 0 {
+			return consumedBytes
+		}
+		if err == nil {
+			err = p.dispatchFrame(frameType, body)
+		}
+		if err != nil {
+			p.reject(err)
+		}
+		consumedBytes += frameBytes
+	}
+	return len(data)
+}
+
+func (p *Peer) dispatchFrame(frameType wire.Type, body []byte) error {
+	if p.state == sessionHandshaking {
+		return p.handleHandshake(frameType, body)
+	}
+	if handler := p.manager.handlers[frameType]; handler != nil {
+		return handler(p, body)
+	}
+	return nil
+}
+
+// HandleDrain implements stream.Handler.
+func (p *Peer) HandleDrain() {}
+
+// HandleClose implements stream.Handler.
+func (p *Peer) HandleClose(err error) { p.close(err) }
+
+func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
+	m := p.manager
+	if frameType != wire.TypeHandshake {
+		return fmt.Errorf("first frame has type %d, expected a handshake (%d)", frameType, wire.TypeHandshake)
+	}
+	var handshake wire.Handshake
+	if err := handshake.Decode(body); err != nil {
+		return err
+	}
+	p.Info = handshake.Node
+	switch {
+	case handshake.MinVersion > wire.PeerProtocolVersion || handshake.MaxVersion < wire.MinPeerProtocolVersion:
+		return fmt.Errorf("the node speaks protocol versions %d to %d, and this node speaks %d to %d",
+			handshake.MinVersion, handshake.MaxVersion, wire.MinPeerProtocolVersion, wire.PeerProtocolVersion)
+	case handshake.ClusterID != m.config.ClusterID:
+		return fmt.Errorf("the node belongs to cluster %016x, and this node to cluster %016x", handshake.ClusterID, m.config.ClusterID)
+	case p.Info.ID == 0:
+		return errors.New("the node's ID is 0")
+	}
+	if p.target != nil {
+		p.target.node = p.Info.ID
+	}
+	if existing := m.peers[p.Info.ID]; existing != nil {
+		if !p.supersedes(existing) {
+			p.close(errDuplicateSession)
+			return nil
+		}
+		existing.close(errDuplicateSession)
+	}
+	m.config.Logger.Debug("peer linked", "peer", p.Info.Name, "peer_id", p.Info.ID)
+	m.detector.notePeerReturn(p.Info.ID, m.clock.Now)
+	m.sendHeartbeat(p)
+	m.addPeer(p)
+	return nil
+}
+
+// supersedes decides between two sessions with one node, alike at both ends: a redial replaces the
+// dialer's earlier session, and of two crossed dials the one by the lower NodeID stays.
+func (p *Peer) supersedes(existing *Peer) bool {
+	self := p.manager.config.Self.ID
+	if p.Info.ID == self {
+		return false
+	}
+	isDialer := p.target != nil
+	return isDialer == (existing.target != nil) || isDialer == (self < p.Info.ID)
+}
+
+func (p *Peer) reject(err error) {
+	p.manager.statistics.RejectionCount++
+	p.manager.config.Logger.Error("peer rejected", "peer", p.Info.Name, "address", p.conn.RemoteAddress(), "error", err)
+	p.close(err)
+}
+
+func (p *Peer) close(cause error) {
+	previousState := p.state
+	if previousState == sessionClosed {
+		return
+	}
+	p.state = sessionClosed
+	p.conn.Close()
+	if p.target != nil {
+		p.manager.endDial(p.target, previousState == sessionEstablished)
+	}
+	if previousState == sessionEstablished {
+		p.manager.config.Logger.Info("peer lost", "peer", p.Info.Name, "peer_id", p.Info.ID, "cause", cause)
+		p.manager.removePeer(p)
+	}
+}
