@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"math"
+	"slices"
+)
+
+// chooseInitialLeaders gives each group of a new cluster the leader that so far leads the fewest groups
+// with the same followers. Otherwise some brokers rarely follow a leader and cannot succeed it.
+func (p *planner) chooseInitialLeaders() {
+	leaderCounts := make([]int, len(p.Brokers))
+	followerCounts := newPairCounter(len(p.Brokers))
+	for _, group := range p.groups {
+		best, bestCost := 0, math.MaxInt
+		for index, candidate := range group {
+			cost := leaderCounts[candidate]
+			for _, follower := range group {
+				if follower != candidate {
+					cost += followerCounts.get(candidate, follower)
+				}
+			}
+			if cost < bestCost {
+				best, bestCost = index, cost
+			}
+		}
+		group[0], group[best] = group[best], group[0]
+		leaderCounts[group[0]]++
+		for _, follower := range group[1:] {
+			followerCounts.add(group[0], follower, 1)
+		}
+	}
+}
+
+// balanceLeaders orders the groups so that leader counts differ by at most one wherever the replicas
+// allow it, and changes few leaders.
+func (p *planner) balanceLeaders() {
+	if len(p.included) == 0 {
+		return
+	}
+	leaderCounts := make([]int, len(p.Brokers))
+	for _, group := range p.groups {
+		if len(group) > 0 {
+			leaderCounts[group[0]]++
+		}
+	}
+	// One linear pass makes the direct transfers; the search below is left with the few indirect ones.
+	meanCount := p.ShardCount / len(p.included)
+	for shard, group := range p.groups {
+		if len(group) == 0 || leaderCounts[group[0]] <= meanCount+1 {
+			continue
+		}
+		best := group[0]
+		for _, follower := range group[1:] {
+			if !p.Brokers[follower].Excluded && leaderCounts[follower] < leaderCounts[best] {
+				best = follower
+			}
+		}
+		if leaderCounts[best] < meanCount {
+			p.setLeader(shard, best, leaderCounts)
+		}
+	}
+	isExhausted := make([]bool, len(p.Brokers))
+	for {
+		source := p.findMaximum(isExhausted, func(broker int) int { return leaderCounts[broker] })
+		if source < 0 {
+			return
+		}
+		isExhausted[source] = !p.transferLeadershipFrom(source, leaderCounts)
+	}
+}
+
+// transferLeadershipFrom finds, breadth first, the shortest chain of transfers from source to a broker
+// that leads at least two shards fewer, and applies it. Brokers inside the chain keep their counts.
+func (p *planner) transferLeadershipFrom(source int, leaderCounts []int) bool {
+	if !slices.ContainsFunc(p.included, func(broker int) bool { return leaderCounts[broker]+2 <= leaderCounts[source] }) {
+		return false
+	}
+	// reachedThrough[broker] is the shard that broker would take over.
+	reachedThrough := slices.Repeat([]int{-1}, len(p.Brokers))
+	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
+		for _, shard := range p.brokerShards[queue[0]] {
+			if p.groups[shard][0] != queue[0] {
+				continue
+			}
+			for _, follower := range p.groups[shard][1:] {
+				if follower == source || reachedThrough[follower] >= 0 || p.Brokers[follower].Excluded {
+					continue
+				}
+				reachedThrough[follower] = shard
+				if leaderCounts[follower]+2 > leaderCounts[source] {
+					queue = append(queue, follower)
+					continue
+				}
+				for broker := follower; broker != source; {
+					broker = p.setLeader(reachedThrough[broker], broker, leaderCounts)
+				}
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// setLeader moves broker to the front of the shard's group and returns the previous leader.
+func (p *planner) setLeader(shard, broker int, leaderCounts []int) int {
+	group := p.groups[shard]
+	previousLeader := group[0]
+	group[slices.Index(group, broker)] = previousLeader
+	group[0] = broker
+	leaderCounts[previousLeader]--
+	leaderCounts[broker]++
+	return previousLeader
+}
+
+// balanceSuccessors spreads the second choices of each broker's leaderships over its followers, so
+// that its crash adds few leaderships to any one survivor.
+func (p *planner) balanceSuccessors() {
+	successorCounts := newPairCounter(len(p.Brokers))
+	for _, group := range p.groups {
+		if len(group) > 1 {
+			successorCounts.add(group[0], group[1], 1)
+		}
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for _, group := range p.groups {
+			for index := 2; index < len(group); index++ {
+				leader, successor, candidate := group[0], group[1], group[index]
+				if p.Brokers[candidate].Excluded || successorCounts.get(leader, candidate)+2 > successorCounts.get(leader, successor) {
+					continue
+				}
+				successorCounts.add(leader, successor, -1)
+				successorCounts.add(leader, candidate, 1)
+				group[1], group[index] = candidate, successor
+				hasChanged = true
+			}
+		}
+	}
+}
