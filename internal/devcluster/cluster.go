@@ -40,7 +40,7 @@ const loopbackHost = "127.0.0.1"
 
 // Cluster is a set of running nodes.
 type Cluster struct {
-	// Nodes lists the brokers, then the gateways, the ingress nodes and the egress nodes.
+	// Nodes lists the brokers, then the combined nodes, the gateways, the ingress nodes and the egress nodes.
 	Nodes []*Node
 	// Directory holds the nodes' data directories and logs.
 	Directory string
@@ -53,17 +53,34 @@ type Cluster struct {
 // Start starts every node and returns once all are ready, so that the cluster accepts publishes. ctx
 // limits only the start; the caller must call Close.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	if err := options.Validate(); err != nil {
+	cluster, err := Plan(options)
+	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Nodes: options.planNodes(), Directory: options.Directory}
-	if err := cluster.start(ctx, &options); err != nil {
+	for _, node := range cluster.Nodes {
+		if err := node.Start(); err != nil {
+			return nil, errors.Join(err, cluster.Close())
+		}
+	}
+	if err := cluster.WaitUntilReady(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
 }
 
-func (c *Cluster) start(ctx context.Context, options *Options) error {
+// Plan reserves the ports and builds the commands, and starts no node. The caller must call Close.
+func Plan(options Options) (*Cluster, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Nodes: options.planNodes(), Directory: options.Directory}
+	if err := cluster.prepareNodes(&options); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) prepareNodes(options *Options) error {
 	if err := c.createDirectory(); err != nil {
 		return err
 	}
@@ -75,7 +92,7 @@ func (c *Cluster) start(ctx context.Context, options *Options) error {
 		if err != nil {
 			return err
 		}
-		options.BrokerMemoryBytes = limit / int64(options.Brokers)
+		options.BrokerMemoryBytes = limit / int64(options.countBrokers())
 	}
 	// Brokers get the last ports, so that the first gateway's client port is the base port.
 	for index, node := range slices.Concat(c.Nodes[options.Brokers:], c.Nodes[:options.Brokers]) {
@@ -90,12 +107,7 @@ func (c *Cluster) start(ctx context.Context, options *Options) error {
 			options.ConfigureNode(node)
 		}
 	}
-	for _, node := range c.Nodes {
-		if err := node.Start(); err != nil {
-			return err
-		}
-	}
-	return c.WaitUntilReady(ctx)
+	return nil
 }
 
 func (c *Cluster) createDirectory() (err error) {
@@ -126,7 +138,7 @@ func (c *Cluster) assignAddresses(node *Node, index, basePort int) error {
 	}
 	node.AdminAddress, node.PeerAddress = addresses[adminPortOffset], addresses[peerPortOffset]
 	node.networkArguments = []string{"--listen", node.PeerAddress, "--admin-listen", node.AdminAddress}
-	if !node.HasRole(RoleBroker) {
+	if node.HasRole(RoleIngress) || node.HasRole(RoleEgress) {
 		node.ClientAddress, node.MQTTAddress = addresses[clientPortOffset], addresses[mqttPortOffset]
 		node.WebSocketURL = "ws://" + addresses[webSocketPortOffset] + "/mqtt"
 		node.networkArguments = append(node.networkArguments, "--client-listen", node.ClientAddress,
@@ -145,7 +157,7 @@ func (c *Cluster) assignAddresses(node *Node, index, basePort int) error {
 
 // selectFounders returns the peer addresses of an odd number of brokers on distinct machines.
 func (c *Cluster) selectFounders(options *Options) []string {
-	count := min(options.Brokers, maxFounderCount)
+	count := min(options.countBrokers(), maxFounderCount)
 	if options.Machines != 0 {
 		count = min(count, options.Machines)
 	}

@@ -23,6 +23,8 @@ const (
 	logTailLineCount      = 30
 )
 
+var errNotStarted = errors.New("the node was never started")
+
 // NodeState is a node's entry in the state file.
 type NodeState struct {
 	Name    string   `json:"name"`
@@ -153,6 +155,9 @@ func (n *Node) Kill() error {
 // first, in which case it kills the node.
 func (n *Node) Terminate(ctx context.Context) error {
 	p := n.process.Load()
+	if p == nil {
+		return fmt.Errorf("terminate node %s: %w", n.Name, errNotStarted)
+	}
 	p.isExitExpected.Store(true)
 	if err := n.sendSignal(syscall.SIGTERM); err != nil {
 		return err
@@ -175,7 +180,11 @@ func (n *Node) Pause() error { return n.sendSignal(syscall.SIGSTOP) }
 func (n *Node) Resume() error { return n.sendSignal(syscall.SIGCONT) }
 
 func (n *Node) sendSignal(signal syscall.Signal) error {
-	if err := n.process.Load().command.Process.Signal(signal); err != nil {
+	err := errNotStarted
+	if p := n.process.Load(); p != nil {
+		err = p.command.Process.Signal(signal)
+	}
+	if err != nil {
 		return fmt.Errorf("send signal %q to node %s: %w", signal, n.Name, err)
 	}
 	return nil
@@ -184,6 +193,9 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 // WaitUntilReady polls /readyz until it succeeds. It fails at once if the process ends.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	p := n.process.Load()
+	if p == nil {
+		return fmt.Errorf("wait for node %s: %w", n.Name, errNotStarted)
+	}
 	for {
 		err := n.CheckReadiness(ctx)
 		if err == nil {

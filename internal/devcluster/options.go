@@ -28,6 +28,8 @@ type Options struct {
 
 	// Brokers, Gateways, Ingress and Egress are node counts. A gateway has the ingress and egress roles.
 	Brokers, Gateways, Ingress, Egress int
+	// Combined is the number of nodes with all three roles.
+	Combined int
 	// Machines is the number of simulated machines, which get the nodes round-robin, brokers first.
 	// 0 gives each node its own.
 	Machines int
@@ -57,16 +59,16 @@ type Options struct {
 func (o *Options) Validate() error {
 	replicas := cmp.Or(o.Replicas, DefaultReplicas)
 	switch {
-	case min(o.Brokers, o.Gateways, o.Ingress, o.Egress, o.Machines) < 0:
+	case min(o.Brokers, o.Combined, o.Gateways, o.Ingress, o.Egress, o.Machines) < 0:
 		return fmt.Errorf("brokers=%d, gateways=%d, ingress=%d, egress=%d, machines=%d: a count is negative",
 			o.Brokers, o.Gateways, o.Ingress, o.Egress, o.Machines)
 	case replicas < 0 || replicas%2 == 0:
 		return fmt.Errorf("replicas=%d, expected a positive odd number (2f+1)", replicas)
-	case o.Brokers < replicas:
-		return fmt.Errorf("brokers=%d is less than replicas=%d: each replica of a group needs its own broker", o.Brokers, replicas)
+	case o.countBrokers() < replicas:
+		return fmt.Errorf("brokers=%d is less than replicas=%d: each replica of a group needs its own broker", o.countBrokers(), replicas)
 	case o.Machines != 0 && o.Machines < replicas:
 		return fmt.Errorf("machines=%d is less than replicas=%d: each replica of a group needs its own machine", o.Machines, replicas)
-	case o.Gateways == 0 && (o.Ingress == 0 || o.Egress == 0):
+	case o.Gateways+o.Combined == 0 && (o.Ingress == 0 || o.Egress == 0):
 		return fmt.Errorf("gateways=0, ingress=%d, egress=%d: clients need both an ingress and an egress node", o.Ingress, o.Egress)
 	case o.Retention < 0:
 		return fmt.Errorf("retention=%s, expected a positive duration", o.Retention)
@@ -76,8 +78,12 @@ func (o *Options) Validate() error {
 	return nil
 }
 
+func (o *Options) countBrokers() int {
+	return o.Brokers + o.Combined
+}
+
 func (o *Options) countNodes() int {
-	return o.Brokers + o.Gateways + o.Ingress + o.Egress
+	return o.countBrokers() + o.Gateways + o.Ingress + o.Egress
 }
 
 // planNodes returns the nodes with their names, roles and machines.
@@ -94,6 +100,7 @@ func (o *Options) planNodes() []*Node {
 		}
 	}
 	addNodes("broker", o.Brokers, RoleBroker)
+	addNodes("node", o.Combined, RoleBroker, RoleIngress, RoleEgress)
 	addNodes("gateway", o.Gateways, RoleIngress, RoleEgress)
 	addNodes("ingress", o.Ingress, RoleIngress)
 	addNodes("egress", o.Egress, RoleEgress)
