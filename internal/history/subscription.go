@@ -1,0 +1,140 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+type subscription struct {
+	id          uint64
+	topic       *topic
+	start       wire.Start
+	isSlow      bool
+	atLeastOnce bool
+	// cursor is zero before the confirmation, and after one without a position until the first message.
+	cursor      wire.Position
+	startedAt   time.Duration
+	confirmedAt time.Duration
+	advancedAt  time.Duration
+}
+
+func (c *Checker) startSubscription(event *Event) {
+	if c.subscriptions[event.Subscription] != nil {
+		c.addViolation(CheckRecord, "subscription %d started twice", event.Subscription)
+	}
+	c.subscriptions[event.Subscription] = &subscription{
+		id: event.Subscription, topic: c.getTopic(event.Topic), start: event.Start, cursor: event.Position,
+		isSlow: event.Slow, atLeastOnce: event.AtLeastOnce, startedAt: c.now, confirmedAt: never,
+	}
+	c.report.SubscriptionCount++
+	if event.Start == wire.StartAfter {
+		c.report.ResumeCount++
+	}
+}
+
+func (c *Checker) updateSubscription(event *Event) {
+	s := c.subscriptions[event.Subscription]
+	switch {
+	case s == nil:
+		c.addViolation(CheckRecord, "%s event for subscription %d, which is not open", event.Kind, event.Subscription)
+	case event.Kind == Confirmed:
+		c.confirmSubscription(s, event.Position)
+	case event.Kind == Delivered:
+		c.deliverMessage(s, event.Position, event.Message)
+	case event.Kind == Gap:
+		c.skipGap(s, event.Position, event.Reason)
+	default:
+		if event.Kind == Failed {
+			c.addViolation(CheckCompleteness, "topic %q: subscription %d failed at cursor %s: %s", s.topic.name, s.id, s.cursor, event.Detail)
+		}
+		delete(c.subscriptions, s.id)
+	}
+}
+
+func (c *Checker) confirmSubscription(s *subscription, cursor wire.Position) {
+	s.confirmedAt, s.advancedAt = min(s.confirmedAt, c.now), c.now
+	switch {
+	case cursor.IsZero() || cursor == s.cursor:
+	case !s.cursor.IsZero():
+		c.addViolation(CheckResumeCursor, "topic %q: subscription %d resumed after %s, expected %s", s.topic.name, s.id, cursor, s.cursor)
+	default:
+		c.setFirstCursor(s, cursor)
+	}
+}
+
+func (c *Checker) setFirstCursor(s *subscription, cursor wire.Position) {
+	s.cursor = cursor
+	slot := c.getSlot(s.topic, cursor)
+	if slot == nil {
+		return
+	}
+	slot.confirmedAt = min(slot.confirmedAt, s.confirmedAt)
+	if s.start == wire.StartEarliest && !c.isLossPermitted(s.topic) {
+		slot.expiredAt = min(slot.expiredAt, c.now)
+	}
+	if s.start == wire.StartNext {
+		epoch := s.topic.getEpoch(cursor.Epoch)
+		epoch.subscribedAt = max(epoch.subscribedAt, s.startedAt)
+	}
+}
+
+func (c *Checker) deliverMessage(s *subscription, position wire.Position, message MessageID) {
+	c.report.DeliveredCount++
+	startedAt := c.observeMessage(s.topic, position, message)
+	previous := wire.Position{Epoch: position.Epoch, Sequence: position.Sequence - 1}
+	switch {
+	case s.cursor.IsZero():
+		c.setFirstCursor(s, previous)
+	case s.atLeastOnce && !s.cursor.Before(position):
+		return
+	case s.cursor != previous:
+		c.addViolation(CheckSequence, "topic %q: subscription %d received %s after %s", s.topic.name, s.id, position, s.cursor)
+	}
+	if startedAt != never && !s.isSlow && s.confirmedAt != never {
+		c.addPause(s.topic, max(startedAt, s.advancedAt), "a subscription received nothing")
+		if startedAt >= s.confirmedAt {
+			// The value is within the histogram's range, the only cause of an error.
+			_ = c.latencyMicros.RecordValue(min(c.now-startedAt, maxLatency).Microseconds())
+		}
+	}
+	s.cursor, s.advancedAt = position, c.now
+}
+
+func (c *Checker) skipGap(s *subscription, cursor wire.Position, reason wire.GapReason) {
+	c.report.GapCount++
+	topic := s.topic
+	switch {
+	case !s.cursor.Before(cursor):
+		c.addViolation(CheckSequence, "topic %q: a gap moved subscription %d from %s back to %s", topic.name, s.id, s.cursor, cursor)
+	case reason != wire.GapExpired:
+		if !c.isLossPermitted(topic) {
+			c.addViolation(CheckLoss, "topic %q: subscription %d skipped from %s to %s (%s) with at most f replicas failed", topic.name, s.id, s.cursor, cursor, reason)
+		}
+	default:
+		if slot := c.getSlot(topic, cursor); slot != nil {
+			slot.expiredAt = min(slot.expiredAt, c.now)
+		}
+		if cursor.Epoch != s.cursor.Epoch && topic.pruned.Epoch <= s.cursor.Epoch {
+			if subscribedAt := topic.getEpoch(s.cursor.Epoch).subscribedAt; c.now < subscribedAt+c.limits.Retention {
+				c.addViolation(CheckEarlyExpiry, "topic %q: epoch %d expired for subscription %d, but it had a new subscriber at %s", topic.name, s.cursor.Epoch, s.id, subscribedAt)
+			}
+		}
+	}
+	s.cursor, s.advancedAt = cursor, c.now
+}
+
+func (c *Checker) visitLaggingSubscriptions(visit violationFunc) {
+	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
+		s := c.subscriptions[id]
+		switch {
+		case s.confirmedAt == never:
+			visit(CheckCompleteness, "topic %q: subscription %d, started at %s, is not confirmed", s.topic.name, id, s.startedAt)
+		case s.cursor.IsZero() && s.topic.headStartedAt <= s.confirmedAt:
+		case s.cursor.Before(s.topic.head):
+			visit(CheckCompleteness, "topic %q: subscription %d is at %s since %s, expected %s", s.topic.name, id, s.cursor, s.advancedAt, s.topic.head)
+		}
+	}
+}
