@@ -1,0 +1,77 @@
+package producer
+
+import (
+	"math"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const unlimitedWindow = math.MaxInt32
+
+// topicQueue holds one topic's unresolved publishes in counter order, and exists only while there
+// are some. Topics are told apart by a 64-bit hash: after a collision a publish names a later
+// predecessor than it needs, which delays it until that one is resolved and reorders nothing.
+type topicQueue struct {
+	byHash    tableLink[topicQueue]
+	inReady   listLink[topicQueue]
+	publishes list[publish]
+	// nextUnsent is the first publish without a current attempt, or nil.
+	nextUnsent    *publish
+	inFlightCount int32
+	// window limits inFlightCount. A failure sets it to 1 and each answered publish adds 1, so that it
+	// doubles per round trip. Without it, each failure would resend the whole queue.
+	window int32
+	// failureCount counts rewinds since the last answered publish.
+	failureCount int32
+	isReady      bool
+	isDelayed    bool
+}
+
+var topicQueuePool = sync.Pool{New: func() any { return new(topicQueue) }}
+
+func (p *Producer) findOrCreateTopic(name []byte) *topicQueue {
+	hash := xxhash.Sum64(name)
+	topic := p.topics.find(hash)
+	if topic == nil {
+		topic = topicQueuePool.Get().(*topicQueue)
+		*topic = topicQueue{window: unlimitedWindow}
+		topic.byHash.key, topic.byHash.owner, topic.inReady.owner = hash, topic, topic
+		p.topics.insert(&topic.byHash)
+	}
+	return topic
+}
+
+// rewind supersedes the current attempts of first and of all later publishes.
+func (t *topicQueue) rewind(first *publish) {
+	for entry := first; entry != nil && entry.isInFlight; entry = entry.inTopic.next.getOwner() {
+		entry.isInFlight = false
+		t.inFlightCount--
+	}
+	t.nextUnsent = first
+}
+
+// updateTopic restores the invariant that the ready list has exactly the topics that can send, and
+// releases an empty topic.
+func (p *Producer) updateTopic(topic *topicQueue) {
+	isReady := topic.nextUnsent != nil && !topic.isDelayed && topic.inFlightCount < topic.window
+	if isReady && !topic.isReady {
+		p.ready.insertAfter(p.ready.tail, &topic.inReady)
+	} else if !isReady && topic.isReady {
+		p.ready.remove(&topic.inReady)
+	}
+	topic.isReady = isReady
+	if topic.publishes.head == nil {
+		p.topics.remove(&topic.byHash)
+		topicQueuePool.Put(topic)
+	}
+}
+
+// insertInOrder searches from the tail, where every publish with a new counter belongs.
+func insertInOrder(publishes *list[publish], link *listLink[publish]) {
+	previous := publishes.tail
+	for previous != nil && previous.owner.getCounter() > link.owner.getCounter() {
+		previous = previous.previous
+	}
+	publishes.insertAfter(previous, link)
+}
