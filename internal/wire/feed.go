@@ -40,21 +40,25 @@ func (f *OpenFeed) Decode(body []byte) error {
 
 // FeedOpened says that every message after Cursor follows in order. Cursor is committed. It is
 // OpenFeed.After or the source's head, which can be later, in another epoch, or earlier if it lags.
+// A relay sends it again when its own feed skips messages.
 type FeedOpened struct {
 	Feed   uint64
 	Cursor Position
+	// Head is the source's head. It is after Cursor if a backlog follows, which a subscriber that
+	// starts now must not receive.
+	Head Position
 }
 
 // Append appends the frame.
 func (f *FeedOpened) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeFeedOpened)
-	return EndFrame(AppendPosition(AppendUint64(buffer, f.Feed), f.Cursor), start)
+	return EndFrame(AppendPosition(AppendPosition(AppendUint64(buffer, f.Feed), f.Cursor), f.Head), start)
 }
 
 // Decode parses the frame's body.
 func (f *FeedOpened) Decode(body []byte) error {
 	r := NewReader(body)
-	f.Feed, f.Cursor = r.ReadUint64(), r.ReadPosition()
+	f.Feed, f.Cursor, f.Head = r.ReadUint64(), r.ReadPosition(), r.ReadPosition()
 	return r.Finish("feed opened frame")
 }
 
@@ -123,7 +127,8 @@ func (f *CloseFeed) Decode(body []byte) error {
 // FetchResult unless the session ends.
 type Fetch struct {
 	Request uint64
-	After   Position
+	// After is zero to read from the oldest retained message of the topic's current record.
+	After Position
 	// MaxBytes bounds the result, which still has one message if that one is larger.
 	MaxBytes uint32
 	// AcceptLoss is set once every replica has answered FetchNotHere. The replica then reports what it
