@@ -72,10 +72,21 @@ func (s *LoadSampler) FinishWindow() map[string]Load {
 
 // RankLoads returns up to limit loads, the one with the most messages first.
 func RankLoads(loads map[string]Load, limit int) []Load {
-	ranked := slices.SortedFunc(maps.Values(loads), func(a, b Load) int {
+	// An empty result is not nil, so that its JSON is a list.
+	ranked := slices.AppendSeq(make([]Load, 0, len(loads)), maps.Values(loads))
+	slices.SortFunc(ranked, func(a, b Load) int {
 		return cmp.Or(cmp.Compare(b.MessageCount, a.MessageCount), cmp.Compare(a.Name, b.Name))
 	})
 	return ranked[:min(limit, len(ranked))]
+}
+
+// MergeLoads sums the loads that have the same name and ranks the sums.
+func MergeLoads(loads []Load, limit int) []Load {
+	sums := map[string]Load{}
+	for _, load := range loads {
+		addLoad(sums, load)
+	}
+	return RankLoads(sums, limit)
 }
 
 func addLoad(loads map[string]Load, load Load) {
