@@ -1,0 +1,141 @@
+package auth
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// subjectTemplate in a pattern stands for the token's subject.
+const subjectTemplate = "{sub}"
+
+// Verifier authenticates clients.
+type Verifier interface {
+	// VerifyToken checks a token's signature and claims. It is safe for concurrent use. It is slow
+	// and may fetch keys, so a tier calls it through stream.Network.Offload.
+	VerifyToken(token string) (*Identity, error)
+}
+
+// Permissions lists what a client may do. A pattern has the syntax of a filter ("+" is one level,
+// a final "#" is any number of levels) and may contain "{sub}". An empty list permits nothing.
+type Permissions struct {
+	// Publish lists the topics that the client may publish to.
+	Publish []string `json:"publish,omitempty"`
+	// Subscribe lists the topics that the client may subscribe to by name.
+	Subscribe []string `json:"subscribe,omitempty"`
+	// Filter lists the filters that the client may subscribe to, along with all narrower ones.
+	// Subscribe does not imply it, because a filter costs work on every shard.
+	Filter []string `json:"filter,omitempty"`
+}
+
+// Identity is an authenticated client. It is immutable. A nil *Identity, which stands for a cluster
+// without authentication, permits everything.
+type Identity struct {
+	Subject   string
+	ExpiresAt time.Time
+
+	publish, subscribe, filter patternSet
+}
+
+// NewIdentity validates permissions and substitutes subject into their patterns.
+func NewIdentity(subject string, expiresAt time.Time, permissions Permissions) (*Identity, error) {
+	if subject == "" || len(subject) > MaxSubjectBytes || !utf8.ValidString(subject) || strings.Contains(subject, "\x00") {
+		return nil, fmt.Errorf("subject %.64q must be 1 to %d bytes of UTF-8 without NUL", subject, MaxSubjectBytes)
+	}
+	identity := &Identity{Subject: subject, ExpiresAt: expiresAt}
+	var err error
+	if identity.publish, err = compilePatterns(permissions.Publish, subject); err != nil {
+		return nil, fmt.Errorf("publish permission: %w", err)
+	}
+	if identity.subscribe, err = compilePatterns(permissions.Subscribe, subject); err != nil {
+		return nil, fmt.Errorf("subscribe permission: %w", err)
+	}
+	if identity.filter, err = compilePatterns(permissions.Filter, subject); err != nil {
+		return nil, fmt.Errorf("filter permission: %w", err)
+	}
+	return identity, nil
+}
+
+// MaxSubjectBytes limits a subject, which is stored with every message that it publishes.
+const MaxSubjectBytes = 255
+
+// CanPublish reports whether the client may publish to topic.
+func (i *Identity) CanPublish(topic []byte) bool { return i == nil || i.publish.covers(topic) }
+
+// CanSubscribe reports whether the client may subscribe to topic, a name without wildcards.
+func (i *Identity) CanSubscribe(topic []byte) bool { return i == nil || i.subscribe.covers(topic) }
+
+// CanFilter reports whether one filter permission covers every topic that filter can match.
+func (i *Identity) CanFilter(filter []byte) bool { return i == nil || i.filter.covers(filter) }
+
+// patternSet holds validated patterns, with the subject substituted.
+type patternSet []string
+
+func compilePatterns(patterns []string, subject string) (patternSet, error) {
+	var set patternSet
+	for _, pattern := range patterns {
+		if err := validatePattern(pattern); err != nil {
+			return nil, err
+		}
+		// A subject is often chosen by its user. With a separator, "user/{sub}/#" would reach into
+		// another user's topics, and with a wildcard or "$" into everybody's or the system's.
+		if strings.Contains(pattern, subjectTemplate) && (strings.ContainsAny(subject, "/+#") || subject[0] == '$') {
+			return nil, fmt.Errorf(`pattern %q: subject %q must not contain "/", "+" or "#", or start with "$"`, pattern, subject)
+		}
+		set = append(set, strings.ReplaceAll(pattern, subjectTemplate, subject))
+	}
+	return set, nil
+}
+
+func validatePattern(pattern string) error {
+	if pattern == "" {
+		return fmt.Errorf("pattern %q is empty", pattern)
+	}
+	if strings.ContainsAny(strings.ReplaceAll(pattern, subjectTemplate, ""), "{}") {
+		return fmt.Errorf("pattern %q has a template other than %s", pattern, subjectTemplate)
+	}
+	levels := strings.Split(pattern, "/")
+	for index, level := range levels {
+		isWildcard := level == "+" || (level == "#" && index == len(levels)-1)
+		if !isWildcard && strings.ContainsAny(level, "+#") {
+			return fmt.Errorf(`pattern %q: "+" must be a whole level, and "#" the whole last level`, pattern)
+		}
+	}
+	return nil
+}
+
+func (s patternSet) covers(name []byte) bool {
+	for _, pattern := range s {
+		if coversName(pattern, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// coversName reports whether pattern matches every topic that name, a topic or a filter, matches.
+// As in MQTT, "a/#" matches "a", and a leading wildcard matches no name that starts with "$".
+func coversName(pattern string, name []byte) bool {
+	if len(name) > 0 && name[0] == '$' && (pattern[0] == '+' || pattern[0] == '#') {
+		return false
+	}
+	for {
+		patternLevel, patternRest, patternContinues := strings.Cut(pattern, "/")
+		if patternLevel == "#" {
+			return true
+		}
+		nameLevel, nameRest, nameContinues := bytes.Cut(name, []byte{'/'})
+		if string(nameLevel) == "#" || (patternLevel != "+" && patternLevel != string(nameLevel)) {
+			return false
+		}
+		if !nameContinues {
+			return !patternContinues || patternRest == "#"
+		}
+		if !patternContinues {
+			return false
+		}
+		pattern, name = patternRest, nameRest
+	}
+}
