@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"io"
+	"os"
+	"time"
+)
+
+const (
+	// One read takes at most this much, so that a connection cannot hog an iteration.
+	maxPeerReadBytes   = 256 << 10
+	maxClientReadBytes = 64 << 10
+	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.
+	readSlice   = 250 * time.Microsecond
+	notifySlice = 250 * time.Microsecond
+)
+
+// reader holds the connections that have bytes to read, and the buffers that they share.
+type reader struct {
+	peers, clients fifo[*conn]
+	buffer         [maxPeerReadBytes]byte
+	// plaintext receives what TLS decrypts from buffer.
+	plaintext [maxPeerReadBytes]byte
+}
+
+func (r *reader) hasWork() bool { return r.peers.length+r.clients.length > 0 }
+
+func (c *conn) scheduleRead() {
+	if c.inReadQueue || !c.readable || c.paused || c.closing {
+		return
+	}
+	c.inReadQueue = true
+	if c.isPeer {
+		c.loop.reader.peers.push(c)
+	} else {
+		c.loop.reader.clients.push(c)
+	}
+}
+
+// readConnections reads every ready peer once, and then ready clients in turn for one slice.
+func (l *Loop) readConnections() {
+	r := &l.reader
+	for remaining := r.peers.length; remaining > 0; remaining-- {
+		r.peers.pop().read(r.buffer[:maxPeerReadBytes])
+	}
+	if r.clients.length == 0 {
+		return
+	}
+	sliceEnd := l.readTime() + readSlice
+	for remaining := r.clients.length; remaining > 0; remaining-- {
+		r.clients.pop().read(r.buffer[:maxClientReadBytes])
+		if l.readTime() >= sliceEnd {
+			return
+		}
+	}
+}
+
+func (c *conn) read(buffer []byte) {
+	c.inReadQueue = false
+	// After a resume, the unconsumed bytes come first: the socket may hold only the end of the stream.
+	if c.paused || c.resumed || c.closing {
+		return
+	}
+	byteCount, err := readSocket(c.descriptor, buffer)
+	c.loop.statistics.ReadCount++
+	c.loop.statistics.ReadBytes += uint64(byteCount)
+	switch {
+	case isRetryable(err):
+		c.readable = false
+	case err != nil:
+		c.closeWithError(os.NewSyscallError("read", err))
+	case byteCount == 0:
+		c.closeWithError(io.EOF)
+	default:
+		// A short read emptied the socket, which saves the call that would confirm it.
+		c.readable = byteCount == len(buffer) || c.hungUp
+		c.receive(buffer[:byteCount])
+		c.scheduleRead()
+	}
+}
+
+// receive passes bytes from the socket to the handler. It may overwrite data.
+func (c *conn) receive(data []byte) {
+	if c.codec == nil {
+		c.deliver(data)
+		return
+	}
+	c.codec.decode(c, data)
+	c.closeIfInputEnded()
+}
+
+// deliver offers data to the handler, without a copy if nothing is left over from earlier reads.
+func (c *conn) deliver(data []byte) {
+	switch {
+	case c.closing || len(data) == 0:
+	case c.unconsumed != nil || c.paused:
+		c.unconsumed = appendToChunk(c.unconsumed, data)
+		c.offerUnconsumed()
+	default:
+		if rest := data[c.handler.HandleData(data):]; len(rest) > 0 {
+			c.unconsumed = appendToChunk(nil, rest)
+		}
+	}
+}
+
+func (c *conn) offerUnconsumed() {
+	if c.unconsumed == nil || c.paused {
+		return
+	}
+	c.unconsumed.offset += c.handler.HandleData(c.unconsumed.getBytes())
+	if len(c.unconsumed.getBytes()) == 0 {
+		releaseChunk(c.unconsumed)
+		c.unconsumed = nil
+	}
+}
+
+// closeIfInputEnded closes a connection whose TLS or WebSocket stream has ended, unless the handler
+// has paused and so has yet to see the bytes before the end.
+func (c *conn) closeIfInputEnded() {
+	if c.codec != nil && c.codec.inputErr != nil && !c.paused && !c.resumed {
+		c.closeWithError(c.codec.inputErr)
+	}
+}

@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"os"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/stream"
+)
+
+const (
+	// One write takes at most this much, so that a connection cannot hog an iteration.
+	maxPeerWriteBytes   = 1 << 20
+	maxClientWriteBytes = 256 << 10
+	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
+	writeSlice = 250 * time.Microsecond
+	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
+	deferredDelay = 2 * time.Millisecond
+)
+
+// writer holds the connections that have bytes to write and room for them.
+type writer struct {
+	// queues is indexed by urgency. A connection whose urgency rose stays in the lower queue too.
+	queues [stream.Immediate + 1]fifo[*conn]
+	// The first dueCount connections of the Deferred queue are due, and the others at deferredDeadline.
+	dueCount         int
+	deferredDeadline time.Duration
+
+	vectors [maxVectorCount][]byte
+	// scratch is where a codec assembles a frame, and where writes to closed connections go.
+	scratch []byte
+}
+
+func (w *writer) getScratch(size int) []byte {
+	if cap(w.scratch) < size {
+		w.scratch = make([]byte, 0, max(size, 2*cap(w.scratch)))
+	}
+	return w.scratch[:0]
+}
+
+// PendingWriteCount implements stream.Network.
+func (l *Loop) PendingWriteCount() int { return l.writer.queues[stream.Normal].length }
+
+func (c *conn) scheduleWrite() {
+	if c.inWriteQueue[c.urgency] || c.blocked {
+		return
+	}
+	w := &c.loop.writer
+	if c.urgency == stream.Deferred && w.queues[stream.Deferred].length == w.dueCount {
+		w.deferredDeadline = c.loop.clock.Now + deferredDelay
+	}
+	c.inWriteQueue[c.urgency] = true
+	w.queues[c.urgency].push(c)
+}
+
+// writeConnections writes in order of urgency and returns the time by which it must run again.
+func (l *Loop) writeConnections() time.Duration {
+	w := &l.writer
+	immediate, normal, deferred := &w.queues[stream.Immediate], &w.queues[stream.Normal], &w.queues[stream.Deferred]
+	for remaining := immediate.length; remaining > 0; remaining-- {
+		immediate.pop().writeInTurn(stream.Immediate)
+	}
+	l.writeForSlice(stream.Normal, normal.length)
+	if !l.busy || l.clock.Now >= w.deferredDeadline {
+		w.dueCount = deferred.length
+	}
+	w.dueCount -= l.writeForSlice(stream.Deferred, w.dueCount)
+	switch {
+	case immediate.length+normal.length+w.dueCount > 0:
+		return 0
+	case deferred.length > 0:
+		return w.deferredDeadline
+	}
+	return stream.Never
+}
+
+// writeForSlice serves up to maxCount connections of one queue and returns how many it served.
+func (l *Loop) writeForSlice(urgency stream.Urgency, maxCount int) (count int) {
+	if maxCount == 0 {
+		return 0
+	}
+	sliceEnd := l.readTime() + writeSlice
+	for count < maxCount {
+		l.writer.queues[urgency].pop().writeInTurn(urgency)
+		if count++; l.readTime() >= sliceEnd {
+			break
+		}
+	}
+	return count
+}
+
+// writeInTurn serves a connection that was taken from the queue of urgency.
+func (c *conn) writeInTurn(urgency stream.Urgency) {
+	c.inWriteQueue[urgency] = false
+	if c.closing || c.blocked {
+		return
+	}
+	c.write()
+	if c.QueuedBytes() > 0 {
+		c.urgency = max(c.urgency, stream.Normal) // The rest has waited already.
+		c.scheduleWrite()
+		return
+	}
+	c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
+	c.urgency = stream.Deferred
+	if c.wantsDrain {
+		c.scheduleNotification()
+	}
+}
+
+func (c *conn) writeUntilBlocked() {
+	for c.blocked = false; !c.blocked && c.QueuedBytes() > 0; {
+		c.write()
+	}
+}
+
+// write makes at most one system call.
+func (c *conn) write() {
+	w := &c.loop.writer
+	queue := &c.queue
+	if c.codec != nil {
+		c.codec.encode(queue, w)
+		queue = &c.codec.encoded
+	}
+	maxBytes := maxClientWriteBytes
+	if c.isPeer {
+		maxBytes = maxPeerWriteBytes
+	}
+	vectors, byteCount := queue.gather(w.vectors[:0], maxBytes)
+	if byteCount == 0 {
+		return
+	}
+	writtenBytes, err := writeSocket(c.descriptor, vectors)
+	c.loop.statistics.WriteCount++
+	c.loop.statistics.WrittenBytes += uint64(writtenBytes)
+	queue.discard(writtenBytes)
+	// After a short write the kernel reports when there is room again.
+	c.blocked = writtenBytes < byteCount
+	if err != nil && !isRetryable(err) {
+		c.closeWithError(os.NewSyscallError("write", err))
+	}
+}
