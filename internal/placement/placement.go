@@ -33,7 +33,8 @@ type Input struct {
 	Brokers      []Broker
 	ShardCount   int
 	ReplicaCount int
-	// Previous is nil for a new cluster. Otherwise it has ShardCount groups, which may be incomplete.
+	// Previous is nil for a new cluster. Otherwise it has ShardCount lists of the brokers to keep, in
+	// order of priority; a list may be shorter or longer than ReplicaCount.
 	Previous Placement
 	// Rebalance also moves replicas between included brokers, to even the load and restore the zone
 	// spread. Without it, only missing and excluded replicas move.

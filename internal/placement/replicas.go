@@ -22,7 +22,7 @@ func (p *planner) keepPreviousReplicas() {
 	}
 	for shard, group := range p.Previous {
 		for _, broker := range group {
-			if !p.Brokers[broker].Excluded && p.canJoin(shard, broker, -1, zoneLimit) {
+			if len(p.groups[shard]) < p.ReplicaCount && !p.Brokers[broker].Excluded && p.canJoin(shard, broker, -1, zoneLimit) {
 				p.addReplica(shard, broker)
 			}
 		}

@@ -1,0 +1,243 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// ReportInterval is the longest time between two reports of a running broker.
+	ReportInterval = time.Second
+	// SilenceTimeout is the age at which a report no longer counts as evidence of anything.
+	SilenceTimeout = 5 * ReportInterval / 2
+	// PlanInterval is the longest time between two Plan calls.
+	PlanInterval = 250 * time.Millisecond
+	// maxUptimeStep is the most that one gap between calls adds to the controller's uptime. A paused
+	// controller has heard nobody, which says nothing about the brokers.
+	maxUptimeStep = 2 * PlanInterval
+)
+
+// Options are the controller's delays.
+type Options struct {
+	// RepairDelay is how long a broker must be unreachable before its replicas are rebuilt elsewhere.
+	RepairDelay time.Duration
+	// MassFailureDelay replaces a shorter RepairDelay while half of the brokers or more are
+	// unreachable: a network fault is then more likely, and the rest may not have room for their data.
+	MassFailureDelay time.Duration
+	// RebalanceDelay is how long no broker must have joined before a rebalance, so that a batch of new
+	// brokers causes only one. MaxRebalanceDelay bounds the total wait.
+	RebalanceDelay    time.Duration
+	MaxRebalanceDelay time.Duration
+}
+
+// DefaultOptions returns the production delays.
+func DefaultOptions() Options {
+	return Options{
+		RepairDelay:       4 * time.Second,
+		MassFailureDelay:  30 * time.Second,
+		RebalanceDelay:    2 * time.Second,
+		MaxRebalanceDelay: 20 * time.Second,
+	}
+}
+
+// Controller plans changes during one term of one catalog leader. All that it holds is rebuilt from
+// reports, so a new leader starts with a new Controller. The caller must commit each returned Change
+// before the next call that returns one, or discard the Controller.
+type Controller struct {
+	options          Options
+	startUnixSeconds int64
+	// uptime is the time that the controller has been running, without its pauses.
+	uptime, lastCallAt time.Duration
+	observations       map[wire.NodeID]*observation
+	// voters and leader are the data directories in the catalog's Raft configuration.
+	voters []uint64
+	leader uint64
+
+	// plannedState is the state that Plan saw last, and hasNewEvidence is set until Plan has examined
+	// the latest reports.
+	plannedState   *State
+	hasNewEvidence bool
+	// isPlacementStale is set from a change of the brokers until the targets reflect it.
+	isPlacementStale bool
+	// deferredShards need a new target but have no leader to adopt it.
+	deferredShards []wire.ShardID
+	// isRebalancePending is set while a rebalance waits for its delay, which began at rebalancePendingSince.
+	isRebalancePending                bool
+	rebalancePendingSince, lastJoinAt time.Duration
+}
+
+// observation is what the controller knows first hand about one incarnation.
+type observation struct {
+	isConnected bool
+	heardAt     time.Duration
+	heardUptime time.Duration
+	report      assignment.Report
+}
+
+// NewController returns a controller that has heard from no broker. unixSeconds is the wall clock at
+// or after the start of the process.
+func NewController(options Options, now time.Duration, unixSeconds int64) *Controller {
+	return &Controller{
+		options:          options,
+		startUnixSeconds: unixSeconds,
+		lastCallAt:       now,
+		lastJoinAt:       now,
+		observations:     map[wire.NodeID]*observation{},
+	}
+}
+
+func (c *Controller) advanceUptime(now time.Duration) {
+	c.uptime += min(now-c.lastCallAt, maxUptimeStep)
+	c.lastCallAt = now
+}
+
+// recordContact notes that node has just been heard on an open session.
+func (c *Controller) recordContact(now time.Duration, node wire.NodeID) *observation {
+	c.advanceUptime(now)
+	c.hasNewEvidence = c.hasNewEvidence || !c.isLive(now, node)
+	o := c.observations[node]
+	if o == nil {
+		o = &observation{}
+		c.observations[node] = o
+	}
+	o.isConnected, o.heardAt, o.heardUptime = true, now, c.uptime
+	return o
+}
+
+// HandleReport records a broker's latest report, which also serves as its heartbeat. It returns whether
+// Plan has something new to examine.
+func (c *Controller) HandleReport(now time.Duration, report assignment.Report) bool {
+	o := c.recordContact(now, report.Node)
+	if report.TableVersion != o.report.TableVersion || !slices.EqualFunc(report.Replicas, o.report.Replicas, AreReplicasEquivalent) {
+		c.hasNewEvidence = true
+	}
+	o.report = report
+	return c.hasNewEvidence
+}
+
+// HandleDisconnect records that a broker's session has closed.
+func (c *Controller) HandleDisconnect(node wire.NodeID) {
+	if o := c.observations[node]; o != nil {
+		o.isConnected = false
+	}
+}
+
+// AreReplicasEquivalent compares the fields that the controller reads. RetainedBytes changes with every
+// message and is left out.
+func AreReplicasEquivalent(a, b assignment.ReplicaReport) bool {
+	return a.Shard == b.Shard && a.Generation == b.Generation && a.Member == b.Member && a.Term == b.Term &&
+		a.Leader == b.Leader && a.LastTerm == b.LastTerm && a.LastIndex == b.LastIndex &&
+		a.TargetVersion == b.TargetVersion && a.Converged == b.Converged && a.Fenced == b.Fenced && a.MissingBytes == b.MissingBytes &&
+		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.OldVoters, b.OldVoters) && slices.Equal(a.InSync, b.InSync)
+}
+
+func (c *Controller) isLive(now time.Duration, node wire.NodeID) bool {
+	o := c.observations[node]
+	return o != nil && o.isConnected && now-o.heardAt <= SilenceTimeout
+}
+
+// getSilence returns for how long the running controller has not heard from node.
+func (c *Controller) getSilence(node wire.NodeID) time.Duration {
+	if o := c.observations[node]; o != nil {
+		return c.uptime - o.heardUptime
+	}
+	return c.uptime
+}
+
+// Plan returns the next change, or nil. After committing a change, the caller calls Plan again.
+func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *Change {
+	c.advanceUptime(now)
+	c.observeState(now, state)
+	if change := c.planLiveness(now, state); change != nil {
+		return change
+	}
+	if len(state.Shards) == 0 {
+		return c.planFirstPlacement(now, unixSeconds, state)
+	}
+	isRebalanceDue := c.isRebalancePending && c.canRebalance(now, state)
+	if !c.hasNewEvidence && !c.isPlacementStale && !isRebalanceDue {
+		return nil
+	}
+	c.hasNewEvidence = false
+	view := c.NewView(now, state)
+	change := state.newChange()
+	resets := c.planMembers(view, unixSeconds, change)
+	if len(change.Shards) > 0 {
+		return change
+	}
+	hasDeferredLeader := slices.ContainsFunc(c.deferredShards, func(id wire.ShardID) bool { return view.findLeader(id) != nil })
+	if c.isPlacementStale || isRebalanceDue || hasDeferredLeader || len(resets) > 0 {
+		c.planTargets(now, view, resets, change)
+	}
+	if len(change.Shards) > 0 {
+		return change
+	}
+	return nil
+}
+
+// observeState notes what has changed since the last call.
+func (c *Controller) observeState(now time.Duration, state *State) {
+	previous := c.plannedState
+	if previous == state {
+		return
+	}
+	c.plannedState, c.hasNewEvidence = state, true
+	if previous != nil && slices.Equal(previous.Brokers, state.Brokers) {
+		return
+	}
+	c.isPlacementStale = true
+	observations := make(map[wire.NodeID]*observation, len(state.Brokers))
+	for _, broker := range state.Brokers {
+		if o := c.observations[broker.Info.ID]; o != nil {
+			observations[broker.Info.ID] = o
+		}
+		if previous != nil {
+			if old, exists := previous.FindBroker(broker.Info.Name); !broker.isExcluded() && (!exists || old.isExcluded()) {
+				c.lastJoinAt = now
+			}
+		}
+	}
+	c.observations = observations
+}
+
+func (b *Broker) isExcluded() bool { return b.Down || b.Draining }
+
+// planLiveness sets and clears Broker.Down.
+func (c *Controller) planLiveness(now time.Duration, state *State) *Change {
+	var returned, silent []Broker
+	upCount, longestSilence := 0, time.Duration(0)
+	for _, broker := range state.Brokers {
+		isLive := c.isLive(now, broker.Info.ID)
+		if broker.Down {
+			if isLive && !broker.Lost {
+				broker.Down, broker.ActiveVersion = false, state.Version+1
+				returned = append(returned, broker)
+			}
+			continue
+		}
+		upCount++
+		if silence := c.getSilence(broker.Info.ID); silence > SilenceTimeout || !isLive && silence > ReportInterval {
+			broker.Down = true
+			silent = append(silent, broker)
+			longestSilence = max(longestSilence, silence)
+		}
+	}
+	delay := c.options.RepairDelay
+	if len(silent) > 1 && 2*len(silent) >= upCount {
+		delay = max(delay, c.options.MassFailureDelay)
+	}
+	// Brokers that failed shortly after the first one go down with it, so that they receive none of
+	// its replicas.
+	if longestSilence < delay {
+		silent = nil
+	}
+	if len(returned)+len(silent) == 0 {
+		return nil
+	}
+	change := state.newChange()
+	change.Brokers = append(returned, silent...)
+	return change
+}

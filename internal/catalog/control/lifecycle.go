@@ -1,0 +1,186 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+var (
+	// ErrRetry means that the request cannot be decided yet and should be repeated.
+	ErrRetry = errors.New("retry later")
+	// ErrUnknownNode means that no node has the given name.
+	ErrUnknownNode = errors.New("unknown node")
+)
+
+// Registration is a broker's request to be the current incarnation of its name.
+type Registration struct {
+	Info        wire.NodeInfo
+	DirectoryID uint64
+	StartCount  uint64
+	// WasRegistered is set if the catalog has accepted this process before.
+	WasRegistered bool
+	// RetryDuration is how long this request has been answered with ErrRetry.
+	RetryDuration time.Duration
+}
+
+// Register admits a broker process. The change is nil if the process is already on record. Any error
+// other than ErrRetry is final, and the process must exit.
+func (c *Controller) Register(now time.Duration, state *State, registration Registration) (*Change, error) {
+	c.advanceUptime(now)
+	info := registration.Info
+	previous, exists := state.FindBroker(info.Name)
+	switch {
+	case exists && previous.Info.ID == info.ID && previous.Lost:
+		return nil, fmt.Errorf("broker %q was declared lost by `hivelane recover`; restart it to join as a new process", info.Name)
+	case exists && previous.Info.ID == info.ID:
+		c.recordContact(now, info.ID)
+		return nil, nil
+	case registration.WasRegistered:
+		return nil, fmt.Errorf("this process is no longer broker %q: the name was removed, or taken by another process while this one was unreachable", info.Name)
+	}
+	if err := c.checkConflicts(now, state, registration); err != nil {
+		return nil, err
+	}
+
+	change := state.newChange()
+	incarnation := Incarnation{DirectoryID: registration.DirectoryID, StartCount: registration.StartCount}
+	change.Brokers = []Broker{{Incarnation: incarnation, Info: info, Draining: previous.Draining, ActiveVersion: change.Version}}
+	predecessors := state.Predecessors
+	if exists {
+		replaced := Predecessor{Incarnation: previous.Incarnation, Node: previous.Info.ID, Name: info.Name, Gone: previous.Lost}
+		predecessors = append(slices.Clone(predecessors), replaced)
+	}
+	for _, predecessor := range predecessors {
+		if predecessor.Name != info.Name {
+			continue
+		}
+		if !predecessor.Gone && incarnation.IsSuccessorOf(predecessor.Incarnation) {
+			predecessor.Gone, change.HasLoss = true, true
+		}
+		change.Predecessors = append(change.Predecessors, predecessor)
+	}
+	c.recordContact(now, info.ID)
+	return change, nil
+}
+
+// checkConflicts refuses a name or an address that a running broker uses. The check applies to a
+// successor in the same data directory too, because the directory may be a copy.
+func (c *Controller) checkConflicts(now time.Duration, state *State, registration Registration) error {
+	info := registration.Info
+	for _, broker := range state.Brokers {
+		hasSameName, hasSameAddress := broker.Info.Name == info.Name, broker.Info.Address == info.Address && info.Address != ""
+		if broker.Down || !hasSameName && !hasSameAddress {
+			continue
+		}
+		isLive := c.isLive(now, broker.Info.ID)
+		if isLive && registration.RetryDuration > SilenceTimeout+ReportInterval {
+			if hasSameName {
+				return fmt.Errorf("the name %q is in use by a running broker at %s; give each node its own --name", info.Name, broker.Info.Address)
+			}
+			return fmt.Errorf("the address %s is in use by the running broker %q; check --advertise", info.Address, broker.Info.Name)
+		}
+		isSuccessor := Incarnation{DirectoryID: registration.DirectoryID, StartCount: registration.StartCount}.IsSuccessorOf(broker.Incarnation)
+		if isLive || !hasSameAddress && !isSuccessor && c.getSilence(broker.Info.ID) < c.options.RepairDelay {
+			return fmt.Errorf("broker %q at %s may still be running: %w", broker.Info.Name, broker.Info.Address, ErrRetry)
+		}
+	}
+	return nil
+}
+
+func (s *State) getBroker(name string) (Broker, error) {
+	broker, exists := s.FindBroker(name)
+	if !exists {
+		return Broker{}, fmt.Errorf("%w: no broker is named %q", ErrUnknownNode, name)
+	}
+	return broker, nil
+}
+
+// SetDraining starts or ends the draining of a broker. The change is nil if there is nothing to do.
+// A broker cannot be drained if the remaining machines are too few for a group.
+func (s *State) SetDraining(name string, isDraining bool) (*Change, error) {
+	broker, err := s.getBroker(name)
+	if err != nil || broker.Draining == isDraining {
+		return nil, err
+	}
+	broker.Draining = isDraining
+	change := s.newChange()
+	change.Brokers = []Broker{broker}
+	next, err := s.Apply(change)
+	if err != nil {
+		return nil, err
+	}
+	if machineCount := next.countIncludedMachines(); isDraining && machineCount < s.Cluster.ReplicaCount {
+		return nil, fmt.Errorf("cannot drain %q: %d machines would remain for groups of %d replicas; add a broker first", name, machineCount, s.Cluster.ReplicaCount)
+	}
+	return change, nil
+}
+
+// checkStopped fails unless the controller has seen the broker's session close or time out.
+func (c *Controller) checkStopped(now time.Duration, broker Broker) error {
+	c.advanceUptime(now)
+	id := broker.Info.ID
+	switch {
+	case broker.Lost:
+		return nil
+	case c.isLive(now, id):
+		return fmt.Errorf("broker %q is running at %s; stop it first", broker.Info.Name, broker.Info.Address)
+	case !broker.Down && c.observations[id] == nil && c.uptime < SilenceTimeout:
+		return fmt.Errorf("the new catalog leader has not yet determined whether broker %q is running: %w", broker.Info.Name, ErrRetry)
+	}
+	return nil
+}
+
+// RemoveBroker deletes the record of a stopped broker that has no member on record.
+func (c *Controller) RemoveBroker(now time.Duration, state *State, name string) (*Change, error) {
+	broker, err := state.getBroker(name)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkStopped(now, broker); err != nil {
+		return nil, err
+	}
+	if state.collectMemberNodes()[broker.Info.ID] || slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == name }) {
+		return nil, fmt.Errorf("broker %q still has replicas on record; wait until they are rebuilt on other brokers (`hivelane status --wait`)", name)
+	}
+	change := state.newChange()
+	change.RemovedBrokers = []string{name}
+	return change, nil
+}
+
+// DeclareLost declares that the named brokers' unreachable incarnations will never return. A running
+// broker keeps its replicas: only those of its predecessors are declared lost.
+func (c *Controller) DeclareLost(now time.Duration, state *State, names []string) (*Change, error) {
+	change := state.newChange()
+	for _, name := range names {
+		broker, err := state.getBroker(name)
+		if err != nil {
+			return nil, err
+		}
+		hasPredecessor := state.declarePredecessorsLost(name, change)
+		if err := c.checkStopped(now, broker); err == nil {
+			declareBrokerLost(broker, change)
+		} else if !hasPredecessor || errors.Is(err, ErrRetry) {
+			return nil, err
+		}
+	}
+	return change, nil
+}
+
+func (s *State) declarePredecessorsLost(name string, change *Change) (hasPredecessor bool) {
+	for _, predecessor := range s.Predecessors {
+		if predecessor.Name == name {
+			predecessor.Gone, change.HasLoss, hasPredecessor = true, true, true
+			change.Predecessors = append(change.Predecessors, predecessor)
+		}
+	}
+	return hasPredecessor
+}
+
+func declareBrokerLost(broker Broker, change *Change) {
+	broker.Down, broker.Lost, change.HasLoss = true, true, true
+	change.Brokers = append(change.Brokers, broker)
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// planMembers adds fences and member deletions to change. It returns the next generation of each shard
+// that can be re-created now.
+func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) map[wire.ShardID]wire.Generation {
+	resets := map[wire.ShardID]wire.Generation{}
+	for index := range view.state.Shards {
+		id, shard := wire.ShardID(index), view.state.Shards[index]
+		switch {
+		case view.isTerminated(id):
+			if int64(shard.Generation) == unixSeconds {
+				// A generation ahead of the clock could be issued again after the loss of every disk.
+				c.hasNewEvidence = true
+				continue
+			}
+			resets[id] = max(shard.Generation+1, wire.Generation(unixSeconds))
+		case shard.Fenced:
+		case view.isQuorumImpossible(id):
+			shard.Fenced = true
+			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
+		case len(shard.Members) > len(shard.Target):
+			if members := view.listNeededMembers(id); len(members) < len(shard.Members) {
+				shard.Members = members
+				change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
+			}
+		}
+	}
+	return resets
+}
+
+// isTerminated reports whether every member on record is gone or has confirmed the fence. Both facts
+// are permanent, so the age of a report does not matter.
+func (v *View) isTerminated(id wire.ShardID) bool {
+	shard := &v.state.Shards[id]
+	for _, member := range shard.Members {
+		if v.nodes[member.Node].isGone {
+			continue
+		}
+		if !shard.Fenced {
+			return false
+		}
+		if replica := v.findReplica(id, member); replica == nil || !replica.Fenced {
+			return false
+		}
+	}
+	return true
+}
+
+// isQuorumImpossible reports whether the shard provably can never have a leader again. Each member that
+// is not gone must have reported since the last loss; an unreachable one may hold any configuration.
+func (v *View) isQuorumImpossible(id wire.ShardID) bool {
+	shard := &v.state.Shards[id]
+	if !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.nodes[member.Node].isGone }) {
+		return false
+	}
+	for _, member := range shard.Members {
+		node := v.nodes[member.Node]
+		if node.isGone {
+			continue
+		}
+		replica := v.findLiveReplica(id, member)
+		if replica == nil || node.report.TableVersion < v.state.LossVersion || replica.Leader != 0 || v.isElectable(id, replica) {
+			return false
+		}
+	}
+	return true
+}
+
+// isElectable reports whether the members that are not gone, and whose logs are not more recent than
+// the candidate's, form a quorum of the candidate's configuration.
+func (v *View) isElectable(id wire.ShardID, candidate *assignment.ReplicaReport) bool {
+	return hasQuorum(&v.state.Shards[id], candidate, func(member wire.Member) bool {
+		if v.nodes[member.Node].isGone {
+			return false
+		}
+		voter := v.findReplica(id, member)
+		return voter == nil || voter.LastTerm < candidate.LastTerm || voter.LastTerm == candidate.LastTerm && voter.LastIndex <= candidate.LastIndex
+	})
+}
+
+// isConverged reports whether leader has committed the shard's current target.
+func isConverged(shard *assignment.Shard, leader *assignment.ReplicaReport) bool {
+	return leader.Converged && leader.TargetVersion == shard.TargetVersion
+}
+
+// listNeededMembers returns the members that must stay on record.
+func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
+	shard := &v.state.Shards[id]
+	leader := v.findLeader(id)
+	if leader == nil {
+		return shard.Members
+	}
+	fullCount := countMatches(shard.Target, func(member wire.Member) bool { return v.hasFullWindow(id, member) })
+	return slices.DeleteFunc(slices.Clone(shard.Members), func(member wire.Member) bool {
+		broker := v.getBrokerOf(member)
+		switch {
+		case slices.Contains(shard.Target, member):
+			return false
+		case v.nodes[member.Node].isGone:
+			// Without the second condition, a broker that keeps crashing as a learner would grow the record.
+			return isConverged(shard, leader) || !slices.Contains(leader.Voters, member.ID) && !slices.Contains(leader.OldVoters, member.ID)
+		case broker.Down || broker.Info.ID != member.Node:
+			// It may yet return, so it stays while it could hold the only copy of some messages.
+			return isConverged(shard, leader) && fullCount > 0
+		default:
+			return isConverged(shard, leader) && fullCount == len(shard.Target)
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// CheckReady returns nil if the broker process has its share of the replicas, complete and in sync,
+// and the cluster tolerates the stop of any one broker. Otherwise the error gives the reason.
+func (v *View) CheckReady(id wire.NodeID) error {
+	node := v.nodes[id]
+	if !node.isLive || v.state.Brokers[node.brokerIndex].Down {
+		return errors.New("the catalog leader has no current report from this broker")
+	}
+	status := v.BuildStatus()
+	if !status.Healthy {
+		return errors.New(status.Problems[0])
+	}
+	if v.isRebalancePending {
+		return errors.New("a rebalance is about to start")
+	}
+	pendingCount := 0
+	for index := range v.state.Shards {
+		shard := &v.state.Shards[index]
+		if slices.ContainsFunc(shard.Target, func(member wire.Member) bool { return member.Node == id }) {
+			pendingCount += countIf(!isConverged(shard, v.findLeader(wire.ShardID(index))))
+		}
+	}
+	if pendingCount > 0 {
+		return fmt.Errorf("%d of this broker's groups are changing their members", pendingCount)
+	}
+	liveCount := v.countLiveVoters(func(*Broker) bool { return false })
+	if len(v.voters) > 1 && !isMajority(liveCount-1, len(v.voters)) {
+		return fmt.Errorf("only %d of the catalog's %d voters are running", liveCount, len(v.voters))
+	}
+	return nil
+}
+
+// StopVerdict says whether a set of nodes can be stopped together.
+type StopVerdict struct {
+	Safe  bool     `json:"safe"`
+	Nodes []string `json:"nodes"`
+	// Reasons is empty if Safe.
+	Reasons []string `json:"reasons"`
+}
+
+// CheckStop decides whether every shard keeps a quorum and a complete copy of its retained messages,
+// and the catalog its majority, without the named brokers.
+func (v *View) CheckStop(names []string) *StopVerdict {
+	isStopped := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
+	isMemberStopped := func(member wire.Member) bool {
+		broker := v.getBrokerOf(member)
+		return broker.Info.ID == member.Node && isStopped(broker)
+	}
+	quorumLossCount, dataLossCount := 0, 0
+	for index := range v.state.Shards {
+		id, shard := wire.ShardID(index), &v.state.Shards[index]
+		if !slices.ContainsFunc(shard.Members, isMemberStopped) {
+			continue
+		}
+		leader := v.findLeader(id)
+		// The leader may adopt the target at any moment, so the target needs a majority too.
+		remainingTargetCount := countMatches(shard.Target, func(member wire.Member) bool { return v.nodes[member.Node].isLive && !isMemberStopped(member) })
+		remains := func(member wire.Member) bool { return !isMemberStopped(member) && v.isInSync(id, leader, member) }
+		switch {
+		case leader == nil || !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)):
+			quorumLossCount++
+		case !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasFullWindow(id, member) }):
+			dataLossCount++
+		}
+	}
+	verdict := &StopVerdict{Nodes: names, Reasons: []string{}}
+	if quorumLossCount > 0 {
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would be without a majority of in-sync replicas", quorumLossCount))
+	}
+	if dataLossCount > 0 {
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would lose their last complete copy of the retained messages", dataLossCount))
+	}
+	if liveCount := v.countLiveVoters(isStopped); len(v.voters) > 0 && !isMajority(liveCount, len(v.voters)) {
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the catalog would have %d of its %d voters running", liveCount, len(v.voters)))
+	}
+	verdict.Safe = len(verdict.Reasons) == 0
+	return verdict
+}
+
+// LossImpact describes the shards that have members on incarnations which are gone or declared lost.
+type LossImpact struct {
+	// RepairedShardCount counts the shards that keep a quorum and lose nothing.
+	RepairedShardCount int `json:"repaired_shard_count"`
+	// RecreatedShardCount counts the shards that get a new generation: their subscribers receive a gap
+	// notice, and acknowledged messages that no survivor knows to be committed are lost.
+	RecreatedShardCount int `json:"recreated_shard_count"`
+	// ErasedShardCount counts those among them that have no surviving replica at all.
+	ErasedShardCount int `json:"erased_shard_count"`
+	// BlockedShardCount counts the shards that stay unavailable because of the unreachable BlockingNodes.
+	BlockedShardCount int      `json:"blocked_shard_count"`
+	BlockingNodes     []string `json:"blocking_nodes"`
+}
+
+// EstimateLossImpact predicts what the controller will do in a state that includes a declaration of loss.
+func (v *View) EstimateLossImpact() LossImpact {
+	impact := LossImpact{BlockingNodes: []string{}}
+	for index := range v.state.Shards {
+		id, shard := wire.ShardID(index), &v.state.Shards[index]
+		goneCount, hasElectable := 0, false
+		var blockingNames []string
+		for _, member := range shard.Members {
+			if node := v.nodes[member.Node]; node.isGone {
+				goneCount++
+			} else if !node.isLive {
+				blockingNames = append(blockingNames, v.getBrokerOf(member).Info.Name)
+			} else if replica := v.findReplica(id, member); replica != nil && !shard.Fenced {
+				hasElectable = hasElectable || hasQuorum(shard, replica, func(voter wire.Member) bool { return v.nodes[voter.Node].isLive })
+			}
+		}
+		switch {
+		case goneCount == 0:
+		case hasElectable:
+			impact.RepairedShardCount++
+		case len(blockingNames) > 0:
+			impact.BlockedShardCount++
+			impact.BlockingNodes = append(impact.BlockingNodes, blockingNames...)
+		default:
+			impact.RecreatedShardCount++
+			impact.ErasedShardCount += countIf(goneCount == len(shard.Members))
+		}
+	}
+	slices.Sort(impact.BlockingNodes)
+	impact.BlockingNodes = slices.Compact(impact.BlockingNodes)
+	return impact
+}

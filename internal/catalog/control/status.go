@@ -1,0 +1,280 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Status summarizes the cluster.
+type Status struct {
+	// Healthy means that every shard is available with all its replicas and the catalog has a leader.
+	Healthy bool `json:"healthy"`
+	// Settled means Healthy with no replica or leadership left to move.
+	Settled      bool   `json:"settled"`
+	ClusterID    string `json:"cluster_id"`
+	Version      uint64 `json:"version"`
+	ShardCount   int    `json:"shard_count"`
+	ReplicaCount int    `json:"replica_count"`
+	// UnderReplicatedShardCount counts the shards with fewer complete, in-sync voters than
+	// ReplicaCount, which includes the unavailable ones.
+	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
+	// UnavailableShardCount counts the shards that refuse publishes.
+	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// MovingShardCount counts the shards whose members or leader differ from the placement.
+	MovingShardCount int           `json:"moving_shard_count"`
+	Catalog          CatalogStatus `json:"catalog"`
+	// Problems explains, for an operator, what is wrong.
+	Problems []string     `json:"problems"`
+	Nodes    []NodeStatus `json:"nodes"`
+}
+
+// CatalogStatus describes the catalog's Raft group. Leader and Voters are empty unless it is Available.
+type CatalogStatus struct {
+	Available bool     `json:"available"`
+	Leader    string   `json:"leader,omitempty"`
+	Voters    []string `json:"voters,omitempty"`
+}
+
+// The values of NodeStatus.State.
+const (
+	NodeUp          = "up"
+	NodeDraining    = "draining"
+	NodeDrained     = "drained"
+	NodeUnreachable = "unreachable"
+	NodeDown        = "down"
+	NodeLost        = "lost"
+)
+
+// NodeStatus describes one node. The counters are zero for a node without the broker role.
+type NodeStatus struct {
+	Name         string   `json:"name"`
+	Roles        []string `json:"roles"`
+	Machine      string   `json:"machine"`
+	Zone         string   `json:"zone,omitempty"`
+	Address      string   `json:"address"`
+	AdminAddress string   `json:"admin_address"`
+	State        string   `json:"state"`
+	// Reachable is set for the states up, draining and drained.
+	Reachable        bool  `json:"reachable"`
+	ReplicaCount     int   `json:"replica_count"`
+	LeaderCount      int   `json:"leader_count"`
+	MemoryBytes      int64 `json:"memory_bytes"`
+	MemoryLimitBytes int64 `json:"memory_limit_bytes"`
+	// MissingBytes is the retained data that the broker has yet to copy.
+	MissingBytes int64 `json:"missing_bytes"`
+}
+
+// NewNodeStatus returns the status of a running node without its counters.
+func NewNodeStatus(info wire.NodeInfo) NodeStatus {
+	status := NodeStatus{
+		Name: info.Name, Machine: info.Machine, Zone: info.Zone, Address: info.Address, AdminAddress: info.AdminAddress,
+		State: NodeUp, Reachable: true,
+	}
+	for bit, name := range []string{"broker", "ingress", "egress"} {
+		if info.Roles.Has(wire.RoleBroker << bit) {
+			status.Roles = append(status.Roles, name)
+		}
+	}
+	return status
+}
+
+// shardHealth is the condition of one shard.
+type shardHealth struct {
+	// leader is nil if no live broker reports that it leads.
+	leader                                   *assignment.ReplicaReport
+	isAvailable, isFullyReplicated, isMoving bool
+}
+
+// isInSync reports whether both the leader and the member itself say that the member follows the log.
+func (v *View) isInSync(id wire.ShardID, leader *assignment.ReplicaReport, member wire.Member) bool {
+	replica := v.findLiveReplica(id, member)
+	return replica != nil && replica.Term == leader.Term && slices.Contains(leader.InSync, member.ID)
+}
+
+func (v *View) getShardHealth(id wire.ShardID) shardHealth {
+	shard, leader := &v.state.Shards[id], v.findLeader(id)
+	if leader == nil {
+		return shardHealth{}
+	}
+	health := shardHealth{leader: leader}
+	health.isAvailable = hasQuorum(shard, leader, func(member wire.Member) bool { return v.isInSync(id, leader, member) })
+	// The old half of a joint configuration counts too: a dead member there is one failure already.
+	isComplete := func(voter wire.MemberID) bool {
+		index := slices.IndexFunc(shard.Members, func(member wire.Member) bool { return member.ID == voter })
+		return index >= 0 && v.isInSync(id, leader, shard.Members[index]) && v.hasFullWindow(id, shard.Members[index])
+	}
+	health.isFullyReplicated = health.isAvailable && countMatches(leader.Voters, isComplete) >= v.state.Cluster.ReplicaCount &&
+		countMatches(leader.OldVoters, isComplete) == len(leader.OldVoters)
+	health.isMoving = !isConverged(shard, leader) || len(shard.Members) > len(shard.Target) || leader.Member != shard.Target[0].ID
+	return health
+}
+
+// BuildStatus is NewView followed by View.BuildStatus.
+func (c *Controller) BuildStatus(now time.Duration, state *State) *Status {
+	return c.NewView(now, state).BuildStatus()
+}
+
+// BuildStatus summarizes the brokers and the shards.
+func (v *View) BuildStatus() *Status {
+	state := v.state
+	status := &Status{
+		ClusterID: fmt.Sprintf("%016x", state.Cluster.ID), Version: state.Version,
+		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount,
+		Catalog: v.buildCatalogStatus(), Problems: []string{}, Nodes: make([]NodeStatus, len(state.Brokers)),
+	}
+	for index, broker := range state.Brokers {
+		status.Nodes[index] = NewNodeStatus(broker.Info)
+	}
+	if len(state.Shards) == 0 {
+		status.UnavailableShardCount, status.UnderReplicatedShardCount = status.ShardCount, status.ShardCount
+	}
+	isBlocking := make([]bool, len(state.Brokers))
+	for index := range state.Shards {
+		health := v.getShardHealth(wire.ShardID(index))
+		status.UnavailableShardCount += countIf(!health.isAvailable)
+		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
+		status.MovingShardCount += countIf(health.isMoving)
+		for _, member := range state.Shards[index].Members {
+			node := v.nodes[member.Node]
+			status.Nodes[node.brokerIndex].ReplicaCount += countIf(state.Brokers[node.brokerIndex].Info.ID == member.Node)
+			status.Nodes[node.brokerIndex].LeaderCount += countIf(health.leader != nil && health.leader.Member == member.ID)
+			if !health.isAvailable && !node.isLive && !node.isGone {
+				isBlocking[node.brokerIndex] = true
+			}
+		}
+	}
+	var blockingNames []string
+	for index := range state.Brokers {
+		v.fillBrokerStatus(&state.Brokers[index], &status.Nodes[index])
+		if isBlocking[index] {
+			blockingNames = append(blockingNames, state.Brokers[index].Info.Name)
+		}
+	}
+	status.Healthy = status.UnderReplicatedShardCount == 0
+	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.isRebalancePending
+	v.describeProblems(status, blockingNames)
+	return status
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (v *View) buildCatalogStatus() CatalogStatus {
+	status := CatalogStatus{Available: true}
+	for _, voter := range v.voters {
+		name := fmt.Sprintf("directory %016x", voter)
+		if broker := v.state.findBrokerByDirectory(voter); broker != nil {
+			name = broker.Info.Name
+		}
+		status.Voters = append(status.Voters, name)
+		if voter == v.leader {
+			status.Leader = name
+		}
+	}
+	slices.Sort(status.Voters)
+	return status
+}
+
+func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
+	node := v.nodes[broker.Info.ID]
+	status.Reachable = node.isLive
+	switch {
+	case broker.Lost:
+		status.State = NodeLost
+	case !node.isLive && broker.Down:
+		status.State = NodeDown
+	case !node.isLive:
+		status.State = NodeUnreachable
+	case broker.Draining && status.ReplicaCount > 0:
+		status.State = NodeDraining
+	case broker.Draining:
+		status.State = NodeDrained
+	}
+	if node.isLive {
+		status.MemoryBytes, status.MemoryLimitBytes = node.report.MemoryBytes, node.report.MemoryLimitBytes
+		for index := range node.report.Replicas {
+			status.MissingBytes += node.report.Replicas[index].MissingBytes
+		}
+	}
+}
+
+func (v *View) describeProblems(status *Status, blockingNames []string) {
+	state := v.state
+	addProblem := func(format string, values ...any) {
+		status.Problems = append(status.Problems, fmt.Sprintf(format, values...))
+	}
+	if machineCount := state.countIncludedMachines(); machineCount < status.ReplicaCount {
+		addProblem("too few machines: groups of %d replicas need brokers on %d distinct machines, but only %d can take replicas",
+			status.ReplicaCount, status.ReplicaCount, machineCount)
+	}
+	if len(state.Shards) == 0 {
+		addProblem("the shards are not placed yet, so publishes are refused; %d brokers have registered, and the cluster has %d founders",
+			len(state.Brokers), state.FounderCount)
+		return
+	}
+	if len(blockingNames) > 0 {
+		addProblem("%d shards are unavailable and have unreachable replicas on %s; restore those processes, restart them with their data directories, "+
+			"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
+	} else if status.UnavailableShardCount > 0 {
+		addProblem("%d shards are unavailable until they elect a leader or are re-created", status.UnavailableShardCount)
+	}
+	if count := status.UnderReplicatedShardCount - status.UnavailableShardCount; count > 0 {
+		addProblem("%d available shards have fewer than %d complete replicas", count, status.ReplicaCount)
+	}
+}
+
+// TopicStatus describes the group that holds a topic.
+type TopicStatus struct {
+	Topic      string          `json:"topic"`
+	Shard      wire.ShardID    `json:"shard"`
+	Generation wire.Generation `json:"generation"`
+	Available  bool            `json:"available"`
+	// Leader is empty while the group has none.
+	Leader string `json:"leader"`
+	// Replicas are the voters, in order of leader preference. Without a leader they are the target.
+	Replicas []string `json:"replicas"`
+	InSync   []string `json:"in_sync"`
+	// Target is the placement that the group is moving to, or has reached.
+	Target []string `json:"target"`
+}
+
+// BuildTopicStatus describes the group of a valid topic name.
+func (v *View) BuildTopicStatus(topic string) *TopicStatus {
+	id := wire.FindShard([]byte(topic), v.state.Cluster.ShardCount)
+	status := &TopicStatus{Topic: topic, Shard: id, Replicas: []string{}, InSync: []string{}, Target: []string{}}
+	if len(v.state.Shards) == 0 {
+		return status
+	}
+	shard, health := &v.state.Shards[id], v.getShardHealth(id)
+	status.Generation, status.Available = shard.Generation, health.isAvailable
+	for _, member := range shard.Target {
+		status.Target = append(status.Target, v.getBrokerOf(member).Info.Name)
+	}
+	if health.leader == nil {
+		status.Replicas = status.Target
+		return status
+	}
+	outgoing := slices.DeleteFunc(slices.Clone(shard.Members), func(member wire.Member) bool { return slices.Contains(shard.Target, member) })
+	for _, member := range slices.Concat(shard.Target, outgoing) {
+		name := v.getBrokerOf(member).Info.Name
+		if member.ID == health.leader.Member {
+			status.Leader = name
+		}
+		if slices.Contains(health.leader.Voters, member.ID) {
+			status.Replicas = append(status.Replicas, name)
+		}
+		if v.isInSync(id, health.leader, member) {
+			status.InSync = append(status.InSync, name)
+		}
+	}
+	return status
+}

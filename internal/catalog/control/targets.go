@@ -1,0 +1,188 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/invariant"
+	"github.com/hivelane/hivelane/internal/placement"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// firstPlacementDelay is how long the first placement waits for further brokers once more than the
+// founders have registered.
+const firstPlacementDelay = 300 * time.Millisecond
+
+func (s *State) buildPlacementInput() placement.Input {
+	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount}
+	for _, broker := range s.Brokers {
+		input.Brokers = append(input.Brokers, placement.Broker{Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded()})
+	}
+	return input
+}
+
+// countIncludedMachines returns the number of machines that can receive replicas.
+func (s *State) countIncludedMachines() int {
+	machines := map[string]bool{}
+	for _, broker := range s.Brokers {
+		if !broker.isExcluded() {
+			machines[broker.Info.Machine] = true
+		}
+	}
+	return len(machines)
+}
+
+func (c *Controller) planFirstPlacement(now time.Duration, unixSeconds int64, state *State) *Change {
+	awaitsFounders := len(state.Brokers) < state.FounderCount
+	awaitsJoiners := len(state.Brokers) > state.FounderCount && now-c.lastJoinAt < firstPlacementDelay
+	if (awaitsFounders || awaitsJoiners) && c.uptime < c.options.MaxRebalanceDelay {
+		return nil
+	}
+	// An erased cluster may have used the second in which this process started as its generation.
+	if unixSeconds == c.startUnixSeconds || state.countIncludedMachines() < state.Cluster.ReplicaCount {
+		return nil
+	}
+	change := state.newChange()
+	for id, group := range computePlacement(state.buildPlacementInput()) {
+		change.Shards = append(change.Shards, ShardChange{ID: wire.ShardID(id), Shard: foundShard(state, wire.Generation(unixSeconds), group, change)})
+	}
+	return change
+}
+
+// computePlacement runs placement.Compute on an input that has enough machines or a previous placement.
+func computePlacement(input placement.Input) placement.Placement {
+	groups, err := placement.Compute(input)
+	if err != nil {
+		invariant.Panicf("compute the placement of %d brokers: %v", len(input.Brokers), err)
+	}
+	return groups
+}
+
+func foundShard(state *State, generation wire.Generation, group []int, change *Change) assignment.Shard {
+	founders := make([]wire.Member, len(group))
+	for index, brokerIndex := range group {
+		founders[index] = change.addMember(state.Brokers[brokerIndex].Info.ID)
+	}
+	return assignment.Shard{Generation: generation, Founders: founders, Members: founders, Target: founders}
+}
+
+// canRebalance reports whether the set of brokers has been stable for long enough.
+func (c *Controller) canRebalance(now time.Duration, state *State) bool {
+	if c.isRebalancePending && now-c.rebalancePendingSince >= c.options.MaxRebalanceDelay {
+		return true
+	}
+	return now-c.lastJoinAt >= c.options.RebalanceDelay && !slices.ContainsFunc(state.Brokers, func(broker Broker) bool {
+		return !broker.Down && !c.isLive(now, broker.Info.ID)
+	})
+}
+
+// planTargets adds the new targets and the new generations to change.
+func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.ShardID]wire.Generation, change *Change) {
+	state := view.state
+	input := state.buildPlacementInput()
+	input.Previous = make(placement.Placement, len(state.Shards))
+	for id := range state.Shards {
+		input.Previous[id] = view.listPreferredBrokers(wire.ShardID(id))
+	}
+	input.Rebalance = true
+	groups := computePlacement(input)
+	isRebalancePending := false
+	if !c.canRebalance(now, state) {
+		balancedGroups := groups
+		input.Rebalance = false
+		groups = computePlacement(input)
+		isRebalancePending = !slices.EqualFunc(groups, balancedGroups, slices.Equal)
+	}
+	if isRebalancePending && !c.isRebalancePending {
+		c.rebalancePendingSince = now
+	}
+	c.isRebalancePending, c.isPlacementStale, c.deferredShards = isRebalancePending, false, nil
+
+	for index, group := range groups {
+		id := wire.ShardID(index)
+		generation, isReset := resets[id]
+		switch {
+		case len(group) < state.Cluster.ReplicaCount:
+		case isReset:
+			view.planGeneration(id, generation, group, change)
+		case view.isTarget(id, group):
+		case view.findLeader(id) == nil:
+			// Learners could not catch up, and each one on record would be one more to fence.
+			c.deferredShards = append(c.deferredShards, id)
+		default:
+			view.planTarget(id, group, change)
+		}
+	}
+}
+
+// listPreferredBrokers returns the brokers that the shard should keep, best first: its target, the
+// outgoing members that still have its data, and last the brokers that are down.
+func (v *View) listPreferredBrokers(id wire.ShardID) []int {
+	shard := &v.state.Shards[id]
+	brokers := make([]int, 0, len(shard.Members))
+	appendBrokers := func(members []wire.Member, matches func(wire.Member) bool) {
+		for _, member := range members {
+			if index := v.nodes[member.Node].brokerIndex; !slices.Contains(brokers, index) && matches(member) {
+				brokers = append(brokers, index)
+			}
+		}
+	}
+	isLive := func(member wire.Member) bool { return v.nodes[member.Node].isLive }
+	if shard.Fenced {
+		// Survivors become founders, so that subscribers find both generations on one broker.
+		appendBrokers(shard.Members, isLive)
+	}
+	appendBrokers(shard.Target, func(member wire.Member) bool { return !v.getBrokerOf(member).Down })
+	appendBrokers(shard.Members, isLive)
+	appendBrokers(shard.Target, func(wire.Member) bool { return true })
+	return brokers
+}
+
+// findMember returns the member on record that can stand for the broker in a target. A broker that
+// is down cannot create a replica, so its predecessor's member stays.
+func (v *View) findMember(id wire.ShardID, brokerIndex int) (wire.Member, bool) {
+	shard, broker := &v.state.Shards[id], &v.state.Brokers[brokerIndex]
+	for _, member := range slices.Backward(shard.Members) {
+		if member.Node == broker.Info.ID || broker.Down && v.nodes[member.Node].brokerIndex == brokerIndex {
+			return member, true
+		}
+	}
+	return wire.Member{}, false
+}
+
+func (v *View) isTarget(id wire.ShardID, group []int) bool {
+	return slices.EqualFunc(v.state.Shards[id].Target, group, func(target wire.Member, brokerIndex int) bool {
+		member, _ := v.findMember(id, brokerIndex)
+		return member == target
+	})
+}
+
+func (v *View) planTarget(id wire.ShardID, group []int, change *Change) {
+	shard := v.state.Shards[id]
+	shard.Members, shard.Target, shard.TargetVersion = slices.Clone(shard.Members), nil, change.Version
+	for _, brokerIndex := range group {
+		member, exists := v.findMember(id, brokerIndex)
+		if !exists {
+			member = change.addMember(v.state.Brokers[brokerIndex].Info.ID)
+			shard.Members = append(shard.Members, member)
+		}
+		shard.Target = append(shard.Target, member)
+	}
+	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
+}
+
+// planGeneration re-creates a terminated shard, unless too few of its new founders are up to elect a leader.
+func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group []int, change *Change) {
+	if upCount := countMatches(group, func(index int) bool { return !v.state.Brokers[index].Down }); !isMajority(upCount, len(group)) {
+		return
+	}
+	shard := foundShard(v.state, generation, group, change)
+	shard.Recreated = true
+	for _, member := range v.state.Shards[id].Members {
+		if !v.nodes[member.Node].isGone {
+			shard.Survivors = append(shard.Survivors, member.Node)
+		}
+	}
+	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
+}

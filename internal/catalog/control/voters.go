@@ -1,0 +1,101 @@
+package control
+
+import (
+	"slices"
+	"time"
+)
+
+// The catalog has minVoterCount voters, or maxVoterCount when there are enough machines. It has four
+// after the loss of one of five without a spare machine, and one while it has fewer than three machines.
+const (
+	minVoterCount = 3
+	maxVoterCount = 5
+)
+
+// VoterChange adds or removes one catalog voter.
+type VoterChange struct {
+	DirectoryID uint64
+	IsRemoval   bool
+}
+
+// SetVoters tells the controller the catalog's Raft configuration, as data directory IDs.
+func (c *Controller) SetVoters(leader uint64, voters []uint64) {
+	c.leader, c.voters = leader, voters
+}
+
+// PlanVoterChange returns the next step toward voters that are live and on distinct machines, spread
+// over the zones. A dead voter is removed before its replacement is added, so that no step depends on
+// the new voter for its quorum. Directories in unusable are not added.
+func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable []uint64) (VoterChange, bool) {
+	var kept []*Broker
+	var dead, surplus []uint64
+	machines, zoneCounts := map[string]bool{}, map[string]int{}
+	areAllLive := true
+	for _, voter := range c.voters {
+		broker := state.findBrokerByDirectory(voter)
+		switch {
+		case voter == c.leader && (broker == nil || broker.Down):
+			return VoterChange{}, false // The leader's own registration comes first.
+		case broker == nil || broker.Down:
+			dead = append(dead, voter)
+			continue
+		case broker.Draining || machines[broker.Info.Machine]:
+			surplus = append(surplus, voter)
+		default:
+			kept = append(kept, broker)
+			machines[broker.Info.Machine] = true
+			zoneCounts[broker.Info.Zone]++
+		}
+		areAllLive = areAllLive && c.isLive(now, broker.Info.ID)
+	}
+
+	var best *Broker
+	candidateCount := 0
+	for index := range state.Brokers {
+		broker := &state.Brokers[index]
+		if broker.isExcluded() || machines[broker.Info.Machine] || !c.isLive(now, broker.Info.ID) || slices.Contains(unusable, broker.DirectoryID) {
+			continue
+		}
+		machines[broker.Info.Machine] = true
+		candidateCount++
+		if best == nil || zoneCounts[broker.Info.Zone] < zoneCounts[best.Info.Zone] {
+			best = broker
+		}
+	}
+
+	switch {
+	case len(kept)+candidateCount < minVoterCount:
+	case len(dead) > 0:
+		return VoterChange{DirectoryID: dead[0], IsRemoval: true}, true
+	case len(surplus) > 0 && areAllLive:
+		return VoterChange{DirectoryID: surplus[0], IsRemoval: true}, true
+	case best == nil || !areAllLive:
+	case len(kept) < maxVoterCount && (len(kept)%2 == 0 || candidateCount > 1):
+		return VoterChange{DirectoryID: best.DirectoryID}, true
+	default:
+		// Make room for a voter in a zone that has too few.
+		for _, broker := range kept {
+			if broker.DirectoryID != c.leader && zoneCounts[broker.Info.Zone] >= zoneCounts[best.Info.Zone]+2 {
+				return VoterChange{DirectoryID: broker.DirectoryID, IsRemoval: true}, true
+			}
+		}
+	}
+	return VoterChange{}, false
+}
+
+func (s *State) findBrokerByDirectory(directoryID uint64) *Broker {
+	for index := range s.Brokers {
+		if s.Brokers[index].DirectoryID == directoryID {
+			return &s.Brokers[index]
+		}
+	}
+	return nil
+}
+
+// countLiveVoters returns the number of live catalog voters that do not satisfy isStopped.
+func (v *View) countLiveVoters(isStopped func(*Broker) bool) int {
+	return countMatches(v.voters, func(voter uint64) bool {
+		broker := v.state.findBrokerByDirectory(voter)
+		return broker != nil && v.nodes[broker.Info.ID].isLive && !isStopped(broker)
+	})
+}
