@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// chain is the path of a broadcast: the leader sends to head, which forwards along tail.
+type chain struct {
+	head  *follower
+	tail  []wire.Member
+	flags wire.AppendFlags
+}
+
+// planChains arranges the healthy voters in chains just long enough to complete a quorum with the
+// leader. Every other streaming follower gets the broadcast directly.
+func (g *Group) planChains() {
+	l, latest := g.leadership, g.configurations.getLatest()
+	var candidates, others []*follower
+	for _, f := range l.followers {
+		switch {
+		case f.state != followerStreaming:
+		case latest.isVoter(f.ID) && f.matchIndex >= f.sentIndex && f.bypassedUntil == 0 && !f.isLeaving:
+			candidates = append(candidates, f)
+		default:
+			others = append(others, f)
+		}
+	}
+	// Under a joint configuration, only some followers complete a quorum alone. Those come first.
+	completesQuorum := func(f *follower) bool { return latest.isQuorum([]wire.MemberID{g.self.ID, f.ID}) }
+	candidates = slices.Concat(
+		slices.DeleteFunc(slices.Clone(candidates), func(f *follower) bool { return !completesQuorum(f) }),
+		slices.DeleteFunc(candidates, completesQuorum))
+
+	l.chains = nil
+	holders, start := []wire.MemberID{g.self.ID}, 0
+	for index, f := range candidates {
+		if holders = append(holders, f.ID); latest.isQuorum(holders) {
+			next := chain{head: candidates[start]}
+			for _, member := range candidates[start+1 : index+1] {
+				next.tail = append(next.tail, member.Member)
+			}
+			l.chains, holders, start = append(l.chains, next), holders[:1], index+1
+		}
+	}
+	l.commitChainCount = len(l.chains)
+	if l.commitChainCount > 0 {
+		l.chains[int(g.shard)%l.commitChainCount].flags = wire.AppendAcknowledge
+	}
+	for _, f := range slices.Concat(candidates[start:], others) {
+		l.chains = append(l.chains, chain{head: f})
+	}
+
+	// The follower that was to acknowledge the entries in flight may be gone. A second Result is harmless.
+	g.acknowledgeIndex = g.log.lastIndex
+	g.requestSupervision()
+	g.machine.HandleGroupChange()
+}
+
+// AppendCommitPoints appends the nodes that learn of a commit first. Only the leader knows them.
+func (g *Group) AppendCommitPoints(nodes []wire.NodeID) []wire.NodeID {
+	l := g.leadership
+	if l.commitChainCount == 0 {
+		return append(nodes, g.self.Node)
+	}
+	for _, c := range l.chains[:l.commitChainCount] {
+		if len(c.tail) == 0 {
+			nodes = append(nodes, c.head.Node)
+		} else {
+			nodes = append(nodes, c.tail[len(c.tail)-1].Node)
+		}
+	}
+	return nodes
+}
+
+// ListMembers returns the voters and the members on record, including this one.
+func (g *Group) ListMembers() []wire.Member {
+	return mergeMembers(g.record.Members, g.configurations.getLatest().listVoters())
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/invariant"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// StateMachine is a group's application. Its methods must not call Group.Propose.
+type StateMachine interface {
+	// Apply runs one committed entry, which is valid only during the call. If acknowledge is set,
+	// this replica answers the proposal.
+	Apply(entry *wire.Entry, acknowledge bool)
+	// AppendSnapshot appends the state after the last applied entry.
+	AppendSnapshot(buffer []byte) []byte
+	// Restore replaces the state with a snapshot, skipping the entries before it.
+	Restore(snapshot []byte) error
+	// HandleGroupChange is called when the leader, the members or the commit points may have changed.
+	HandleGroupChange()
+}
+
+type role uint8
+
+const (
+	roleFollower role = iota
+	rolePreCandidate
+	roleCandidate
+	roleLeader
+	// roleFenced is final: the member takes no further part in its generation.
+	roleFenced
+)
+
+// foundingIndex is the founders' first log index. A learner starts below it, so that it always
+// receives a snapshot, and with it a configuration.
+const foundingIndex = 1
+
+// Group is this broker's replica of one shard.
+type Group struct {
+	set        *Set
+	machine    StateMachine
+	shard      wire.ShardID
+	role       role
+	generation wire.Generation
+	self       wire.Member
+	term       uint64
+
+	log log
+	// commitIndex is also the last applied index: entries are applied as they commit.
+	commitIndex uint64
+	// acknowledgeIndex is the index up to which this replica answers the proposals that it applies.
+	acknowledgeIndex uint64
+	// Log time is storedLogTime plus the monotonic time since storedAt.
+	storedLogTime, storedAt time.Duration
+	configurations          configurationHistory
+
+	// leader is set while this member is the leader or is in contact with it.
+	leader wire.Member
+	// hasReaders is set while a delivery may wait for this replica to learn of a commit.
+	hasReaders bool
+
+	following  following
+	leadership *leadership
+	election   election
+	record     *assignment.Shard
+}
+
+// GetLeader returns the leader that this member is in contact with, or the zero Member.
+func (g *Group) GetLeader() wire.Member { return g.leader }
+
+// IsLeader reports whether this member leads.
+func (g *Group) IsLeader() bool { return g.role == roleLeader }
+
+// HasState reports whether the member is a founder or has received a snapshot.
+func (g *Group) HasState() bool { return g.commitIndex >= foundingIndex }
+
+// GetTerm returns the current term.
+func (g *Group) GetTerm() uint64 { return g.term }
+
+// GetLogTime returns the shard's clock. On a follower it lags the leader's by the replication delay.
+func (g *Group) GetLogTime() time.Duration { return g.storedLogTime + g.set.clock.Now - g.storedAt }
+
+// SetHasReaders says whether deliveries wait for this replica. If it is not a commit point, it then
+// gets the commit index at once rather than with later traffic.
+func (g *Group) SetHasReaders(hasReaders bool) { g.hasReaders = hasReaders }
+
+// TrimLog releases log capacity that was not used since the last call, and returns the capacity.
+func (g *Group) TrimLog() int {
+	g.log.trim()
+	return cap(g.log.data)
+}
+
+// Update adopts the catalog's latest record of the group's generation.
+func (g *Group) Update(record *assignment.Shard) {
+	g.record = record
+	switch {
+	case record.Fenced:
+		g.Fence()
+	case g.role == roleLeader:
+		g.updateFollowers()
+	}
+}
+
+// Fence ends the member's part in its generation.
+func (g *Group) Fence() {
+	if g.role != roleFenced {
+		g.becomeFollower(g.term)
+		g.role = roleFenced
+	}
+}
+
+// BuildReport returns the group's part of a broker's report.
+func (g *Group) BuildReport() assignment.ReplicaReport {
+	latest := g.configurations.getLatest()
+	report := assignment.ReplicaReport{
+		Shard: g.shard, Generation: g.generation, Member: g.self.ID, Term: g.term, Leader: g.leader.ID,
+		Voters: listIDs(latest.Voters), OldVoters: listIDs(latest.OldVoters), TargetVersion: latest.TargetVersion,
+		Fenced: g.role == roleFenced,
+	}
+	if g.leader.ID == 0 {
+		report.LastTerm, report.LastIndex = g.log.lastTerm, g.log.lastIndex
+	}
+	if g.role == roleLeader {
+		report.Converged = g.isConfigurationCommitted() && !latest.isJoint()
+		report.InSync = g.selectMembers(nil, (*follower).isCaughtUp)
+	}
+	return report
+}
+
+func listIDs(members []wire.Member) []wire.MemberID {
+	if len(members) == 0 {
+		return nil
+	}
+	ids := make([]wire.MemberID, len(members))
+	for index, member := range members {
+		ids[index] = member.ID
+	}
+	return ids
+}
+
+func (g *Group) makeHeader(to wire.MemberID) wire.GroupHeader {
+	return wire.GroupHeader{Shard: g.shard, Generation: g.generation, To: to, From: g.self.ID, Term: g.term}
+}
+
+// sendSignal sends a frame that has only a header.
+func (g *Group) sendSignal(link Link, to wire.MemberID, frameType wire.Type) {
+	header := g.makeHeader(to)
+	link.Commit(wire.EndFrame(header.Begin(link.Buffer(0), frameType)), stream.Immediate)
+}
+
+// commitThrough applies the entries up to index.
+func (g *Group) commitThrough(index uint64) {
+	if index > g.log.lastIndex {
+		invariant.Panicf("shard %d: commitIndex=%d exceeds lastIndex=%d", g.shard, index, g.log.lastIndex)
+	}
+	entry := &g.set.appliedEntry
+	for g.commitIndex < index {
+		entry.Load(g.log.getBytes(g.commitIndex, g.commitIndex+1))
+		g.commitIndex++
+		g.set.statistics.CommittedEntryCount++
+		g.machine.Apply(entry, g.commitIndex <= g.acknowledgeIndex)
+	}
+	if len(g.configurations) > 1 {
+		g.configurations = g.configurations.commitThrough(g.commitIndex)
+	}
+}
+
+// handleTimer runs when the deadline given to Set.schedule has passed.
+func (g *Group) handleTimer() {
+	switch {
+	case g.role == roleLeader:
+		g.superviseFollowers()
+	case g.role != roleFenced && g.leader.ID == 0:
+		g.startPreVote()
+	}
+}
+
+func (g *Group) handleLinkChange(node wire.NodeID, link Link) {
+	switch {
+	case g.role == roleLeader:
+		g.setFollowerLink(node, link)
+	case g.role == roleFenced:
+	case link == nil && g.leader.Node == node:
+		g.loseLeader()
+	case link != nil && g.leader.ID == 0:
+		g.scheduleCampaign()
+	}
+}

@@ -1,0 +1,282 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A leader supervises its followers while one of them is behind. Delays are counted in supervisions
+// rather than in time, so that the leader's own pause is not blamed on them.
+const (
+	supervisionInterval = 100 * time.Millisecond
+	// maxLagCount supervisions without the awaited progress make the leader route around a follower.
+	maxLagCount = 5
+	// maxSilenceCount supervisions without an answer to a probe remove a follower from check-quorum.
+	maxSilenceCount = 10
+	// bypassDuration keeps a follower that lagged out of the chains, so that routes do not flap.
+	bypassDuration = 3 * time.Second
+)
+
+type followerState uint8
+
+const (
+	followerUnreachable followerState = iota
+	// followerProbing waits for the follower to say how much of the log it has.
+	followerProbing
+	// followerCatchingUp sends a snapshot or old entries, paced by the Set's transfer queue.
+	followerCatchingUp
+	// followerStreaming receives every broadcast.
+	followerStreaming
+)
+
+// follower is what a leader knows about another member.
+type follower struct {
+	wire.Member
+	link       Link
+	state      followerState
+	matchIndex uint64
+	// sentIndex is the last entry sent while catching up. A streaming follower that has not reported
+	// it yet is still behind.
+	sentIndex uint64
+	// snapshot is being sent from snapshotOffset on. The log is kept from snapshotIndex.
+	snapshot       []byte
+	snapshotOffset int
+	snapshotIndex  uint64
+	// isQueued is set while the follower is in the transfer queue.
+	isQueued bool
+
+	// lagCount is the number of supervisions that have waited for awaitedIndex or a probe reply.
+	awaitedIndex   uint64
+	lagCount       int
+	bypassedUntil  time.Duration
+	streamingSince time.Duration
+	isLeaving      bool
+}
+
+func (f *follower) isResponsive() bool {
+	return f.state != followerUnreachable && f.lagCount < maxSilenceCount
+}
+
+func (f *follower) isCaughtUp() bool {
+	return f.state == followerStreaming && f.matchIndex >= f.sentIndex && f.matchIndex > 0
+}
+
+func (l *leadership) findFollower(id wire.MemberID) *follower {
+	for _, f := range l.followers {
+		if f.ID == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// selectMembers appends the leader and the followers that satisfy predicate to ids.
+func (g *Group) selectMembers(ids []wire.MemberID, predicate func(*follower) bool) []wire.MemberID {
+	ids = append(ids, g.self.ID)
+	for _, f := range g.leadership.followers {
+		if predicate(f) {
+			ids = append(ids, f.ID)
+		}
+	}
+	return ids
+}
+
+// updateFollowers replicates to the voters and to every member on record, in order of preference.
+func (g *Group) updateFollowers() {
+	l := g.leadership
+	previous := l.followers
+	l.followers = nil
+	for _, member := range mergeMembers(g.record.Target, g.configurations.getLatest().listVoters(), g.record.Members) {
+		if index := slices.IndexFunc(previous, func(f *follower) bool { return f.ID == member.ID }); index >= 0 {
+			l.followers = append(l.followers, previous[index])
+			previous = slices.Delete(previous, index, index+1)
+		} else if member.ID != g.self.ID {
+			l.followers = append(l.followers, g.createFollower(member))
+		}
+	}
+	for _, f := range previous {
+		g.releaseFollower(f)
+	}
+	g.planChains()
+}
+
+func (g *Group) createFollower(member wire.Member) *follower {
+	l, f := g.leadership, &follower{Member: member, link: g.set.links[member.Node]}
+	switch {
+	case f.link == nil:
+	case l.sentIndex < l.noOpIndex && g.configurations.getLatest().isVoter(f.ID):
+		// After an election the logs nearly always match, and a probe would delay the failover. This
+		// direct frame establishes contact with a follower that is later at the end of a chain.
+		f.state, f.streamingSince = followerStreaming, g.set.clock.Now
+		g.sendEntries(f, l.sentIndex, l.sentIndex, 0, nil)
+	default:
+		g.sendProbe(f)
+	}
+	return f
+}
+
+func (g *Group) releaseFollower(f *follower) {
+	if f.link != nil {
+		g.sendSignal(f.link, f.ID, wire.TypeStepDown)
+	}
+	f.state, f.link, f.snapshot = followerUnreachable, nil, nil
+}
+
+func (g *Group) setFollowerLink(node wire.NodeID, link Link) {
+	for _, f := range g.leadership.followers {
+		if f.Node != node {
+			continue
+		}
+		f.link, f.state, f.snapshot, f.snapshotIndex = link, followerUnreachable, nil, 0
+		if link != nil {
+			g.sendProbe(f)
+		}
+		g.planChains()
+	}
+	g.checkQuorum()
+}
+
+// checkQuorum resigns unless a quorum is responsive, so that publishes are refused rather than held.
+func (g *Group) checkQuorum() {
+	if !g.configurations.getLatest().isQuorum(g.selectMembers(g.set.memberIDs[:0], (*follower).isResponsive)) {
+		g.set.logger.Debug("leader lost its quorum", "shard", g.shard, "term", g.term)
+		g.becomeFollower(g.term)
+	}
+}
+
+func (g *Group) probe(f *follower) {
+	g.sendProbe(f)
+	g.planChains()
+}
+
+func (g *Group) sendProbe(f *follower) {
+	if f.state != followerProbing {
+		f.state, f.lagCount, f.snapshot = followerProbing, 0, nil
+	}
+	g.sendEntries(f, g.log.baseIndex, g.log.baseIndex, wire.AppendProbe, nil)
+}
+
+func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) error {
+	var progress wire.Progress
+	if err := progress.Read(r); err != nil {
+		return err
+	}
+	if term > g.term {
+		g.becomeFollower(term)
+	}
+	if term < g.term || g.role != roleLeader {
+		return nil
+	}
+	l := g.leadership
+	f := l.findFollower(from.ID)
+	if f == nil || f.link == nil {
+		return nil
+	}
+	if progress.MatchIndex > l.sentIndex {
+		return fmt.Errorf("shard %d: member %d reports matchIndex=%d beyond sentIndex=%d", g.shard, f.ID, progress.MatchIndex, l.sentIndex)
+	}
+	wasCaughtUp := f.isCaughtUp()
+	f.matchIndex = max(f.matchIndex, progress.MatchIndex)
+	if progress.Flags != 0 {
+		g.handleProgressFlags(f, progress.Flags)
+	}
+	if !wasCaughtUp && f.isCaughtUp() {
+		g.planChains()
+		g.advanceMembership()
+	}
+	g.advanceCommit()
+	if l.handOver.successor == f {
+		g.completeHandOver()
+	}
+	return nil
+}
+
+func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
+	if flags&wire.ProgressAwaitsCommit != 0 {
+		if g.set.clock.Now >= g.leadership.urgentUntil {
+			g.requestBroadcast()
+		}
+		g.leadership.urgentUntil = g.set.clock.Now + urgencyDuration
+	}
+	if flags&wire.ProgressLeaving != 0 && !f.isLeaving {
+		f.isLeaving = true
+		g.planChains()
+	}
+	switch {
+	case flags&wire.ProgressProbeReply != 0 && f.state == followerProbing:
+		g.startCatchUp(f)
+	case flags&wire.ProgressRejected != 0 && f.state != followerProbing && f.snapshot == nil:
+		g.probe(f)
+	}
+}
+
+// requestSupervision aligns the groups' timers, so that they share a wake-up and their frames a packet.
+func (g *Group) requestSupervision() {
+	if !g.leadership.isSupervised {
+		g.leadership.isSupervised = true
+		g.set.schedule(g, (g.set.clock.Now/supervisionInterval+1)*supervisionInterval)
+	}
+}
+
+func (g *Group) superviseFollowers() {
+	l, now := g.leadership, g.set.clock.Now
+	isPeriodic := now >= l.nextSupervisionAt
+	l.isSupervised = false
+	isSettled := isPeriodic
+	if isPeriodic {
+		l.nextSupervisionAt = (now/supervisionInterval + 1) * supervisionInterval
+		for _, f := range l.followers {
+			isSettled = g.superviseFollower(f) && isSettled
+		}
+		g.compactLog()
+		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
+			isSettled = false
+			if !l.hasBroadcast {
+				g.requestBroadcast()
+			}
+		}
+		l.hasBroadcast = false
+	}
+	g.advanceMembership()
+	if isBalanced := g.balanceLeadership(); !isBalanced || !isSettled {
+		g.requestSupervision()
+	}
+	g.checkQuorum()
+}
+
+// superviseFollower reports whether the follower needs no further supervision.
+func (g *Group) superviseFollower(f *follower) bool {
+	now := g.set.clock.Now
+	if f.bypassedUntil != 0 && now >= f.bypassedUntil {
+		f.bypassedUntil = 0
+		g.planChains()
+	}
+	switch {
+	case f.state == followerUnreachable:
+		return true
+	case f.state == followerCatchingUp:
+		return false
+	case f.state == followerProbing:
+		// The member may not exist yet. A backlog on the link means that the last probe is still in it.
+		f.lagCount++
+		if (f.lagCount < maxSilenceCount || f.lagCount%5 == 0) && f.link.QueuedBytes() < transferBacklogBytes {
+			g.sendProbe(f)
+		}
+		return false
+	case f.matchIndex >= f.awaitedIndex:
+		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
+	case f.matchIndex == 0:
+		// A founder that did not exist yet at the election.
+		g.probe(f)
+	case f.lagCount < maxLagCount:
+		f.lagCount++
+	default:
+		g.set.statistics.BypassCount++
+		f.bypassedUntil = now + bypassDuration
+		g.probe(f)
+	}
+	return f.state == followerStreaming && f.matchIndex >= g.leadership.sentIndex && f.bypassedUntil == 0
+}

@@ -1,0 +1,88 @@
+package wire
+
+// Frames between brokers that do not belong to the group protocol use types 144 to 159.
+const (
+	TypeCredit Type = 144 + iota
+	TypeBackfillRequest
+	TypeBackfillReply
+)
+
+// Credit tells the other brokers whether the sender has memory for more messages. It is sent on each
+// new session and when a field changes.
+type Credit struct {
+	IsExhausted bool
+	LimitBytes  int64
+}
+
+// Append appends the frame.
+func (f *Credit) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeCredit)
+	return EndFrame(AppendUint64(AppendBool(buffer, f.IsExhausted), uint64(f.LimitBytes)), start)
+}
+
+// Decode parses the frame's body.
+func (f *Credit) Decode(body []byte) error {
+	r := NewReader(body)
+	f.IsExhausted, f.LimitBytes = r.ReadBool(), int64(r.ReadUint64())
+	return r.Finish("credit frame")
+}
+
+// RetentionRange names bytes of a shard's retention stream, which is the same on all its replicas.
+type RetentionRange struct {
+	Shard      ShardID
+	Generation Generation
+	Offset     uint64
+	Length     uint32
+}
+
+func (s *RetentionRange) append(buffer []byte) []byte {
+	return AppendUint32(AppendUint64(AppendUint32(AppendUint16(buffer, uint16(s.Shard)), uint32(s.Generation)), s.Offset), s.Length)
+}
+
+func (s *RetentionRange) read(r *Reader) {
+	s.Shard, s.Generation, s.Offset, s.Length = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64(), r.ReadUint32()
+}
+
+// BackfillRequest asks a replica for a range. It is answered unless the session ends.
+type BackfillRequest struct {
+	RetentionRange
+}
+
+// Append appends the frame.
+func (f *BackfillRequest) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeBackfillRequest)
+	return EndFrame(f.append(buffer), start)
+}
+
+// Decode parses the frame's body.
+func (f *BackfillRequest) Decode(body []byte) error {
+	r := NewReader(body)
+	f.read(&r)
+	return r.Finish("backfill request frame")
+}
+
+// BackfillReply answers a BackfillRequest with the last part of the range that the replica holds.
+type BackfillReply struct {
+	// RetentionRange repeats the request.
+	RetentionRange
+	// IsLagging means that the replica has not applied the whole range yet, and may hold it later.
+	IsLagging bool
+	// DataOffset is the offset of Data, which is empty if the replica holds none of the range.
+	DataOffset uint64
+	// Data is last, so an encoder may call Begin, append the data and call EndFrame.
+	Data []byte
+}
+
+// Begin appends the frame up to its data.
+func (f *BackfillReply) Begin(buffer []byte) (extended []byte, start int) {
+	buffer, start = BeginFrame(buffer, TypeBackfillReply)
+	return AppendUint64(AppendBool(f.append(buffer), f.IsLagging), f.DataOffset), start
+}
+
+// Decode parses the frame's body.
+func (f *BackfillReply) Decode(body []byte) error {
+	r := NewReader(body)
+	f.read(&r)
+	f.IsLagging, f.DataOffset, f.Data = r.ReadBool(), r.ReadUint64(), r.ReadRest()
+	return r.Finish("backfill reply frame")
+}

@@ -1,0 +1,90 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+// EntryHeaderBytes is the size of an encoded Entry without its command.
+const EntryHeaderBytes = 36
+
+// Entry is one element of a shard's log. Logs and Append frames hold the same encoding, so
+// replication copies bytes.
+type Entry struct {
+	Term    uint64
+	LogTime time.Duration
+	// Origin and Cookie let any replica answer the proposal.
+	Origin NodeID
+	Cookie uint64
+	// Command is not empty.
+	Command []byte
+}
+
+// Append appends the encoded entry.
+func (e *Entry) Append(buffer []byte) []byte {
+	buffer = AppendUint64(AppendUint64(AppendUint32(buffer, uint32(len(e.Command))), e.Term), uint64(e.LogTime))
+	return append(AppendUint64(AppendUint64(buffer, uint64(e.Origin)), e.Cookie), e.Command...)
+}
+
+// MeasureEntry returns the size of the first entry of data, or 0 if it is truncated or has no command.
+func MeasureEntry(data []byte) int {
+	if len(data) <= EntryHeaderBytes {
+		return 0
+	}
+	commandBytes := int(binary.LittleEndian.Uint32(data))
+	if commandBytes == 0 || commandBytes > len(data)-EntryHeaderBytes {
+		return 0
+	}
+	return EntryHeaderBytes + commandBytes
+}
+
+// Load parses exactly one entry, whose size MeasureEntry returned.
+func (e *Entry) Load(encoded []byte) {
+	header := encoded[:EntryHeaderBytes]
+	e.Term, e.LogTime = binary.LittleEndian.Uint64(header[4:]), time.Duration(binary.LittleEndian.Uint64(header[12:]))
+	e.Origin, e.Cookie = NodeID(binary.LittleEndian.Uint64(header[20:])), binary.LittleEndian.Uint64(header[28:])
+	e.Command = encoded[EntryHeaderBytes:]
+}
+
+// Configuration is a group's set of voters, and the body of a CommandConfiguration.
+type Configuration struct {
+	Voters []Member
+	// OldVoters is not empty while the configuration is joint.
+	OldVoters []Member
+	// TargetVersion is the version of the catalog's target that Voters came from.
+	TargetVersion uint64
+}
+
+// Append appends the configuration as a command.
+func (c *Configuration) Append(buffer []byte) []byte {
+	buffer = AppendUint64(append(buffer, byte(CommandConfiguration)), c.TargetVersion)
+	return appendMembers(appendMembers(buffer, c.Voters), c.OldVoters)
+}
+
+// Decode parses a command, including its kind.
+func (c *Configuration) Decode(command []byte) error {
+	r := NewReader(command)
+	r.ReadUint8()
+	c.TargetVersion, c.Voters, c.OldVoters = r.ReadUint64(), readMembers(&r, nil), readMembers(&r, nil)
+	if len(c.Voters) == 0 {
+		return fmt.Errorf("%w configuration: it has no voters", ErrMalformed)
+	}
+	return r.Finish("configuration")
+}
+
+func appendMembers(buffer []byte, members []Member) []byte {
+	buffer = append(buffer, uint8(len(members)))
+	for _, member := range members {
+		buffer = AppendUint64(AppendUint64(buffer, uint64(member.ID)), uint64(member.Node))
+	}
+	return buffer
+}
+
+func readMembers(r *Reader, members []Member) []Member {
+	members = members[:0]
+	for range r.ReadUint8() {
+		members = append(members, Member{ID: MemberID(r.ReadUint64()), Node: NodeID(r.ReadUint64())})
+	}
+	return members
+}
