@@ -1,0 +1,147 @@
+// Package route is a gateway's view of who serves each shard. It keeps the latest route that the
+// brokers announced, resolves its nodes to link sessions, and tells ingress and egress of changes.
+//
+// A route affects speed only: a stale one costs a retry, never a wrong answer. The package is
+// sans-I/O and runs on the driver's goroutine.
+package route
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Change describes what happened to one shard.
+type Change struct {
+	Shard wire.ShardID
+	// IsInterruption is set if an outstanding request may never be answered: the term or the leader
+	// changed, a commit point left the route, or the session with one of them ended.
+	IsInterruption bool
+}
+
+// Observer is told after a shard's route, or the session with one of its nodes, has changed.
+type Observer interface {
+	HandleRouteChange(change Change)
+}
+
+// Statistics are a Table's counters.
+type Statistics struct {
+	// LeaderlessShardCount is the number of shards without a reachable leader.
+	LeaderlessShardCount int
+	// UpdateCount is the number of routes that were adopted.
+	UpdateCount uint64
+}
+
+// Table holds the latest route of every shard.
+type Table struct {
+	links   *link.Manager
+	cluster wire.Cluster
+	// leaders is apart from routes, so that the publish path reads 8 bytes per shard.
+	leaders   []*link.Peer
+	routes    []wire.Route
+	observers []Observer
+	// spare lends its lists to the decoder.
+	spare       wire.Route
+	updateCount uint64
+}
+
+// New returns a Table that learns its routes from links.
+func New(links *link.Manager, cluster wire.Cluster) *Table {
+	t := &Table{
+		links: links, cluster: cluster,
+		leaders: make([]*link.Peer, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
+	}
+	links.Handle(wire.TypeRoute, t.handleRoute)
+	links.Observe(t)
+	return t
+}
+
+// Observe adds an observer.
+func (t *Table) Observe(observer Observer) { t.observers = append(t.observers, observer) }
+
+// GetCluster returns the cluster's settings.
+func (t *Table) GetCluster() wire.Cluster { return t.cluster }
+
+// FindShard returns the shard that holds topic.
+func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(topic, len(t.routes)) }
+
+// GetRoute returns a shard's route, which is empty until the first announcement. The caller must not
+// modify it, or keep its lists beyond the next change.
+func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shard] }
+
+// GetLeader returns the session with a shard's leader, or nil if it has no reachable leader.
+func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
+
+// GetStatistics returns the current counters.
+func (t *Table) GetStatistics() Statistics {
+	statistics := Statistics{UpdateCount: t.updateCount}
+	for _, leader := range t.leaders {
+		if leader == nil {
+			statistics.LeaderlessShardCount++
+		}
+	}
+	return statistics
+}
+
+func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
+	if err := t.spare.Decode(body); err != nil {
+		return err
+	}
+	shard := t.spare.Shard
+	if int(shard) >= len(t.routes) {
+		return fmt.Errorf("route names shard %d, expected one below %d", shard, len(t.routes))
+	}
+	if !supersedes(&t.spare, &t.routes[shard], peer.Info.ID) {
+		return nil
+	}
+	t.routes[shard], t.spare = t.spare, t.routes[shard]
+	t.updateCount++
+	t.publishChange(Change{Shard: shard, IsInterruption: interrupts(&t.routes[shard], &t.spare)})
+	return nil
+}
+
+func compareTerms(a, b *wire.Route) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term))
+}
+
+func supersedes(next, current *wire.Route, sender wire.NodeID) bool {
+	if order := compareTerms(next, current); order != 0 {
+		return order > 0
+	}
+	if next.Leader == 0 {
+		return current.Leader == sender
+	}
+	return current.Leader == 0 || next.Version > current.Version
+}
+
+func interrupts(next, previous *wire.Route) bool {
+	return next.Leader != previous.Leader || compareTerms(next, previous) != 0 ||
+		slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool { return !slices.Contains(next.CommitPoints, id) })
+}
+
+// HandlePeerUp implements link.Observer.
+func (t *Table) HandlePeerUp(peer *link.Peer) { t.refreshShardsOf(peer) }
+
+// HandlePeerDown implements link.Observer.
+func (t *Table) HandlePeerDown(peer *link.Peer) { t.refreshShardsOf(peer) }
+
+func (t *Table) refreshShardsOf(peer *link.Peer) {
+	id := peer.Info.ID
+	for shard := range t.routes {
+		route := &t.routes[shard]
+		isOnPath := route.Leader == id || slices.Contains(route.CommitPoints, id)
+		if isOnPath || slices.Contains(route.Replicas, id) {
+			t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: isOnPath && peer.IsClosed()})
+		}
+	}
+}
+
+func (t *Table) publishChange(change Change) {
+	t.leaders[change.Shard] = t.links.GetPeer(t.routes[change.Shard].Leader)
+	for _, observer := range t.observers {
+		observer.HandleRouteChange(change)
+	}
+}
