@@ -1,0 +1,64 @@
+package client
+
+import (
+	"sync"
+
+	"github.com/hivelane/hivelane/internal/clientcore"
+)
+
+// eventBatches are held only from the first queued event to the end of its dispatch.
+var eventBatches = sync.Pool{New: func() any { return new([]clientcore.Event) }}
+
+// queueEvent runs under mutex.
+func (c *Conn) queueEvent(event *clientcore.Event) {
+	if c.events == nil {
+		c.events = eventBatches.Get().(*[]clientcore.Event)
+	}
+	*c.events = append(*c.events, *event)
+}
+
+// dispatchAndUnlock runs the queued callbacks. The caller holds dispatchMutex and mutex.
+func (c *Conn) dispatchAndUnlock() {
+	defer c.dispatchMutex.Unlock()
+	batch := c.events
+	c.events, c.hasDispatcher = nil, false
+	c.mutex.Unlock()
+	if batch == nil {
+		return
+	}
+	for index := range *batch {
+		event := &(*batch)[index]
+		switch receiver := event.Context.(type) {
+		case func(Position, error):
+			receiver(event.Position, event.Err)
+		case *Subscription:
+			receiver.dispatchEvent(event, &c.names)
+		case *flushRequest:
+			close(receiver.done)
+		}
+	}
+	clear(*batch)
+	*batch = (*batch)[:0]
+	eventBatches.Put(batch)
+}
+
+// maxCachedNameCount bounds a nameCache, which is emptied on overflow.
+const maxCachedNameCount = 1 << 16
+
+// nameCache saves the allocation of a string for a publisher or a topic that was seen before.
+type nameCache map[string]string
+
+func (n *nameCache) getString(name []byte) string {
+	if len(name) == 0 {
+		return ""
+	}
+	text, found := (*n)[string(name)]
+	if !found {
+		if *n == nil || len(*n) == maxCachedNameCount {
+			*n = make(nameCache)
+		}
+		text = string(name)
+		(*n)[text] = text
+	}
+	return text
+}

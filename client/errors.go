@@ -1,0 +1,69 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The outcomes of a publish that was not acknowledged. Its error matches exactly one of them.
+var (
+	// ErrRefused means that the message will never be delivered, so publishing it again is safe.
+	ErrRefused = clientcore.ErrRefused
+	// ErrUnknown means that the message may be delivered, though never after a later acknowledged
+	// publish of this Conn on the same topic. Publishing it again can duplicate it; RetryPublish cannot.
+	ErrUnknown = clientcore.ErrUnknown
+)
+
+// The causes of a failure, for errors.Is.
+var (
+	// ErrClosed means that the application closed the Conn.
+	ErrClosed = errors.New("the connection is closed")
+	// ErrTimeout means that the publish timeout passed.
+	ErrTimeout = producer.ErrTimeout
+	// ErrInvalidTopic means that a name is empty, too long, reserved or has a forbidden character.
+	ErrInvalidTopic = wire.ErrInvalidTopic
+	// ErrUnavailable means that the topic's shard has no majority of its replicas.
+	ErrUnavailable error = &clientcore.StatusError{Status: wire.StatusUnavailable}
+	// ErrMemoryLimit means that a broker of the topic's shard is full until messages expire.
+	ErrMemoryLimit error = &clientcore.StatusError{Status: wire.StatusMemoryLimit}
+	// ErrTopicQuota means that the topic retains as many bytes as its quota allows.
+	ErrTopicQuota error = &clientcore.StatusError{Status: wire.StatusTopicQuota}
+	// ErrForbidden means that the token is missing, invalid, expired or lacks the permission.
+	ErrForbidden error = &clientcore.StatusError{Status: wire.StatusForbidden}
+	// ErrRateLimit means that the connection is above a limit of its server.
+	ErrRateLimit error = &clientcore.StatusError{Status: wire.StatusRateLimit}
+)
+
+// PublishError is the error of a publish. Its fields are Topic and Cause.
+type PublishError = clientcore.PublishError
+
+// GapReason says why messages cannot be delivered. Its String method returns "expired" or "lost".
+type GapReason = wire.GapReason
+
+const (
+	// GapExpired means that the messages left the retention window.
+	GapExpired = wire.GapExpired
+	// GapLost means that more replicas failed than the cluster tolerates.
+	GapLost = wire.GapLost
+)
+
+// GapError reports that a subscription missed messages. The subscription continues.
+type GapError struct {
+	// Topic is the subscription's topic or filter.
+	Topic  string
+	Reason GapReason
+	// After is the cursor before the gap, and Next the cursor after it: the next message follows Next.
+	// If their epochs differ, the number of missed messages is unknown. Both are zero for a filter.
+	After, Next Position
+}
+
+func (e *GapError) Error() string {
+	if e.Next.IsZero() {
+		return fmt.Sprintf("gap in %q: messages %v", e.Topic, e.Reason)
+	}
+	return fmt.Sprintf("gap in topic %q: messages after position %v %v; continuing after position %v", e.Topic, e.After, e.Reason, e.Next)
+}

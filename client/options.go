@@ -1,0 +1,121 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	minKeepalive = 10 * time.Millisecond
+	maxKeepalive = 24 * time.Hour
+	maxNameBytes = 256
+)
+
+// Option configures a Conn.
+type Option func(*connSettings)
+
+type connSettings struct {
+	core        clientcore.Config
+	transport   transportOptions
+	tokenSource TokenSource
+}
+
+type transportOptions struct {
+	dialer    func(ctx context.Context, address string) (net.Conn, error)
+	tlsConfig *tls.Config
+}
+
+// WithKeepalive sets the idle time after which the client pings. It leaves a server that is silent
+// for three times as long. The default of 500 ms suits services; phones should use 30 s or more.
+func WithKeepalive(interval time.Duration) Option {
+	return func(s *connSettings) { s.core.Keepalive = interval }
+}
+
+// WithPublishTimeout bounds the time for which a publish is retried. The default is 30 s and the
+// limit is 2 minutes.
+func WithPublishTimeout(timeout time.Duration) Option {
+	return func(s *connSettings) { s.core.PublishTimeout = timeout }
+}
+
+// WithPublishBuffer bounds the bytes of unresolved publishes, each counted with 128 bytes of
+// overhead. A publish waits while the buffer is full. The default is 16 MiB.
+func WithPublishBuffer(sizeBytes int) Option {
+	return func(s *connSettings) { s.core.MaxBufferedBytes = sizeBytes }
+}
+
+// WithDialer replaces the default TCP dialer. WithTLS applies on top of it.
+func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
+	return func(s *connSettings) { s.transport.dialer = dial }
+}
+
+// WithTLS encrypts the connection unless config is nil. ServerName defaults to the dialed host.
+func WithTLS(config *tls.Config) Option {
+	return func(s *connSettings) { s.transport.tlsConfig = config }
+}
+
+// WithToken authenticates with a JWT. See also Conn.RefreshToken and WithTokenSource.
+func WithToken(token string) Option { return func(s *connSettings) { s.core.Token = token } }
+
+// WithTokenSource authenticates with the JWTs of source, and refreshes each on the open connection
+// after two thirds of its remaining lifetime.
+func WithTokenSource(source TokenSource) Option {
+	return func(s *connSettings) { s.tokenSource = source }
+}
+
+// WithName names the client in the server's logs.
+func WithName(name string) Option { return func(s *connSettings) { s.core.Name = name } }
+
+// WithLogger logs connects and disconnects. By default nothing is logged. The logger must not use
+// the Conn.
+func WithLogger(logger *slog.Logger) Option { return func(s *connSettings) { s.core.Logger = logger } }
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	// The protocol's own keepalive makes TCP's redundant.
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
+func resolveOptions(servers []string, options []Option) (*connSettings, error) {
+	s := &connSettings{transport: transportOptions{dialer: dialTCP}, core: clientcore.Config{
+		Keepalive: clientcore.DefaultKeepalive, PublishTimeout: producer.DefaultTimeout, MaxBufferedBytes: producer.DefaultMaxBufferedBytes,
+	}}
+	for _, option := range options {
+		option(s)
+	}
+	for _, server := range servers {
+		if _, _, err := net.SplitHostPort(server); err != nil {
+			return nil, fmt.Errorf("server %q is not a HOST:PORT: %w", server, err)
+		}
+	}
+	switch config := &s.core; {
+	case len(servers) == 0:
+		return nil, errors.New("the list of servers is empty")
+	case s.transport.dialer == nil:
+		return nil, errors.New("the dialer is nil")
+	case config.Keepalive < minKeepalive || config.Keepalive > maxKeepalive:
+		return nil, fmt.Errorf("keepalive is %v, expected %v to %v", config.Keepalive, minKeepalive, maxKeepalive)
+	case config.PublishTimeout <= 0 || config.PublishTimeout > wire.MaxRetryAge:
+		return nil, fmt.Errorf("publish timeout is %v, expected above 0 and at most %v", config.PublishTimeout, wire.MaxRetryAge)
+	case config.MaxBufferedBytes <= 0:
+		return nil, fmt.Errorf("publish buffer has %d bytes, expected at least 1", config.MaxBufferedBytes)
+	case len(config.Name) > maxNameBytes:
+		return nil, fmt.Errorf("client name has %d bytes, above the limit of %d bytes", len(config.Name), maxNameBytes)
+	}
+	return s, validateToken(s.core.Token)
+}
+
+func validateToken(token string) error {
+	if len(token) > math.MaxUint16 {
+		return fmt.Errorf("token has %d bytes, above the limit of %d bytes", len(token), math.MaxUint16)
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+)
+
+// deliveryOverheadBytes is charged per queued item, so that the byte limit also bounds their number.
+const deliveryOverheadBytes = 192
+
+// delivery is a message or a gap notice.
+type delivery struct {
+	message Message
+	err     error
+}
+
+func (d *delivery) getSize() int {
+	return len(d.message.Payload) + len(d.message.Headers.encoded) + deliveryOverheadBytes
+}
+
+// ReceiveMessages iterates over the subscription's messages. A *GapError is followed by further
+// messages. Any other error is the last item: ctx ended, the Conn was closed or the server ended the
+// subscription. After Subscription.Close the iteration ends without an error.
+//
+// After a break or the end of ctx, another call continues with the next message. Only one loop may
+// run at a time.
+func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, error] {
+	return func(yield func(Message, error) bool) {
+		if s.queue == nil {
+			yield(Message{}, errors.New("ReceiveMessages is not available on a subscription with a handler"))
+			return
+		}
+		if !s.queue.isReceiving.CompareAndSwap(false, true) {
+			yield(Message{}, errors.New("another ReceiveMessages loop is running on the subscription"))
+			return
+		}
+		defer s.queue.isReceiving.Store(false)
+		for {
+			item, hasDrained, err := s.queue.take(ctx)
+			if hasDrained {
+				s.updatePause()
+			}
+			if s.isClosed.Load() {
+				return
+			}
+			if err != nil {
+				yield(Message{}, err)
+				return
+			}
+			if !yield(item.message, item.err) {
+				return
+			}
+		}
+	}
+}
+
+// receiveQueue passes deliveries from the reader to ReceiveMessages. It is full from limitBytes until
+// it has drained to half of that; it still accepts the rest of the read that filled it.
+type receiveQueue struct {
+	limitBytes  int
+	available   chan struct{}
+	isFull      atomic.Bool
+	isReceiving atomic.Bool
+
+	// mutex guards the remaining fields and the writes to isFull.
+	mutex sync.Mutex
+	// items[headIndex:] are queued.
+	items       []delivery
+	headIndex   int
+	queuedBytes int
+	hasEnded    bool
+	endErr      error
+}
+
+func newReceiveQueue(limitBytes int) *receiveQueue {
+	return &receiveQueue{limitBytes: limitBytes, available: make(chan struct{}, 1)}
+}
+
+func (q *receiveQueue) notify() {
+	select {
+	case q.available <- struct{}{}:
+	default:
+	}
+}
+
+// push reports whether item filled the queue.
+func (q *receiveQueue) push(item *delivery) (hasFilled bool) {
+	q.mutex.Lock()
+	if q.headIndex > 0 && 2*q.headIndex >= len(q.items) {
+		remainingCount := copy(q.items, q.items[q.headIndex:])
+		q.items, q.headIndex = q.items[:remainingCount], 0
+	}
+	q.items = append(q.items, *item)
+	q.queuedBytes += item.getSize()
+	hasFilled = q.queuedBytes >= q.limitBytes && !q.isFull.Swap(true)
+	q.mutex.Unlock()
+	q.notify()
+	return hasFilled
+}
+
+// end makes take return err once the queue is empty.
+func (q *receiveQueue) end(err error) {
+	q.mutex.Lock()
+	q.hasEnded, q.endErr = true, err
+	q.mutex.Unlock()
+	q.notify()
+}
+
+// take waits for the next item, and reports whether taking it ended the full state.
+func (q *receiveQueue) take(ctx context.Context) (item delivery, hasDrained bool, err error) {
+	for ctx.Err() == nil {
+		q.mutex.Lock()
+		if q.headIndex < len(q.items) {
+			item, q.items[q.headIndex] = q.items[q.headIndex], delivery{}
+			q.headIndex++
+			q.queuedBytes -= item.getSize()
+			hasDrained = q.queuedBytes <= q.limitBytes/2 && q.isFull.Load() && q.isFull.Swap(false)
+			q.mutex.Unlock()
+			return item, hasDrained, nil
+		}
+		hasEnded, endErr := q.hasEnded, q.endErr
+		q.mutex.Unlock()
+		if hasEnded {
+			return item, false, endErr
+		}
+		select {
+		case <-q.available:
+		case <-ctx.Done():
+		}
+	}
+	return item, false, context.Cause(ctx)
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/hivelane/hivelane/internal/clientcore"
+)
+
+// Subscription receives the messages of one topic, in order and without duplicates, across
+// reconnects. Messages that it cannot deliver are reported by a *GapError.
+type Subscription struct {
+	conn  *Conn
+	topic string
+	// Exactly one of handler and queue is set.
+	handler  func(Message, error)
+	queue    *receiveQueue
+	isClosed atomic.Bool
+
+	// Conn.mutex guards the remaining fields.
+	state *clientcore.Subscription
+	// confirmed receives the result of Subscribe, and is nil afterwards.
+	confirmed     chan error
+	startPosition Position
+}
+
+// Subscribe subscribes to topic and waits for the confirmation, which ctx bounds. The subscription
+// receives every message that is acknowledged after that, or starts where an option says.
+func (c *Conn) Subscribe(ctx context.Context, topic string, options ...SubscribeOption) (*Subscription, error) {
+	s, err := c.openSubscription(ctx, topic, options)
+	if err != nil {
+		return nil, fmt.Errorf("subscribe to %.200q: %w", topic, err)
+	}
+	return s, nil
+}
+
+func (c *Conn) openSubscription(ctx context.Context, topic string, options []SubscribeOption) (*Subscription, error) {
+	settings, err := resolveSubscribeOptions(options)
+	if err != nil {
+		return nil, err
+	}
+	confirmed := make(chan error, 1)
+	s := &Subscription{conn: c, topic: topic, handler: settings.handler, confirmed: confirmed}
+	if s.handler == nil {
+		s.queue = newReceiveQueue(settings.receiveBufferBytes)
+	}
+	c.mutex.Lock()
+	s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)
+	c.pollAndUnlock()
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err = <-confirmed:
+		return s, err
+	case <-ctx.Done():
+		s.Close()
+		return nil, context.Cause(ctx)
+	}
+}
+
+// StartPosition returns the position that precedes the subscription's first message.
+func (s *Subscription) StartPosition() Position { return s.startPosition }
+
+// Close ends the subscription, and any ReceiveMessages loop. It does not wait for a running handler,
+// so a handler may call it. The error is always nil.
+func (s *Subscription) Close() error {
+	s.isClosed.Store(true)
+	s.conn.mutex.Lock()
+	s.conn.core.Unsubscribe(s.state)
+	s.conn.pollAndUnlock()
+	if s.queue != nil {
+		s.queue.end(nil)
+	}
+	return nil
+}
+
+// handleEvent runs under Conn.mutex.
+func (s *Subscription) handleEvent(event *clientcore.Event) {
+	if s.confirmed == nil {
+		s.conn.queueEvent(event)
+		return
+	}
+	// The first event is the confirmation or the end.
+	s.startPosition = event.Position
+	s.confirmed <- event.Err
+	s.confirmed = nil
+}
+
+// dispatchEvent runs under Conn.dispatchMutex.
+func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) {
+	if s.isClosed.Load() {
+		return
+	}
+	item := delivery{message: Message{Topic: s.topic}}
+	switch event.Kind {
+	case clientcore.EventMessage:
+		content := event.Content
+		if s.queue != nil {
+			content = append([]byte(nil), content...)
+		}
+		item.message.Position = event.Position
+		item.message.setContent(content, names)
+	case clientcore.EventGap:
+		item.err = &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
+	case clientcore.EventSubscriptionEnded:
+		item.err = fmt.Errorf("subscription to %q ended: %w", s.topic, event.Err)
+		if s.queue != nil {
+			s.queue.end(item.err)
+			return
+		}
+		if errors.Is(event.Err, ErrClosed) {
+			return
+		}
+	}
+	if s.queue == nil {
+		s.handler(item.message, item.err)
+	} else if s.queue.push(&item) {
+		s.updatePause()
+	}
+}
+
+// updatePause applies the queue's state. Reading it under Conn.mutex orders concurrent updates.
+func (s *Subscription) updatePause() {
+	s.conn.mutex.Lock()
+	s.conn.core.SetPaused(s.state, s.queue.isFull.Load())
+	s.conn.pollAndUnlock()
+}
