@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/auth"
+)
+
+func newCredentialsCommand() *cobra.Command {
+	var hosts []string
+	var renew, rotateTokenKey bool
+	command := &cobra.Command{
+		Use:   "credentials DIR",
+		Short: "Generate or renew the certificates, keys and tokens of a cluster",
+		Long: `Generate a complete set of credentials in DIR, which must be empty or absent:
+
+  DIR/node/    for every node (--credentials DIR/node): certificates, token keys and the admin token
+  DIR/client/  for clients: the CA to trust, and a token with every permission that lasts 7 days
+  DIR/issuer/  the private keys of the CAs and of the token issuer; keep them off the nodes
+
+--renew and --rotate-token-key change an existing set. Copy DIR/node to the nodes afterwards;
+they reload it without a restart.`,
+		Example: `  hivelane credentials secrets --host pubsub.example.com --host 10.0.0.11
+  hivelane credentials secrets --renew --host 10.0.0.12
+  hivelane credentials secrets --rotate-token-key`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			report, err := changeCredentials(arguments[0], hosts, renew, rotateTokenKey)
+			if err == nil {
+				_, err = fmt.Fprint(command.OutOrStdout(), report)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&hosts, "host", nil, "DNS `name` or IP address by which clients and operators reach nodes (repeatable; loopback is included)")
+	flags.BoolVar(&renew, "renew", false, "replace the node certificates, keeping the CAs and the hosts")
+	flags.BoolVar(&rotateTokenKey, "rotate-token-key", false, "replace the token signing key; tokens of the previous key stay valid")
+	command.MarkFlagsMutuallyExclusive("rotate-token-key", "renew")
+	command.MarkFlagsMutuallyExclusive("rotate-token-key", "host")
+	return command
+}
+
+// changeCredentials returns a report that tells the operator what to do next.
+func changeCredentials(directory string, hosts []string, renew, rotateTokenKey bool) (string, error) {
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	expiry := time.Now().Add(auth.CertificateValidity).Format(time.DateOnly)
+	switch {
+	case renew:
+		return fmt.Sprintf("Renewed the certificates until %s. Copy %s to every node.\n", expiry, getPath(auth.NodeDirectory)),
+			auth.RenewCertificates(directory, hosts)
+	case rotateTokenKey:
+		return fmt.Sprintf("Rotated the token key. Copy %s to every node before you issue new tokens.\n", getPath(auth.NodeDirectory)),
+			auth.RotateTokenKey(directory)
+	}
+	return fmt.Sprintf(`Generated credentials. The certificates expire on %s.
+
+Nodes:       hivelane node --credentials %s ...
+Clients:     hivelane sub --tls-ca %s --token-file %s TOPIC
+Operators:   export HIVELANE_TLS_CA=%[3]s HIVELANE_ADMIN_TOKEN=$(cat %[5]s)
+More tokens: hivelane token --key %s --subject NAME --subscribe PATTERN
+`, expiry, getPath(auth.NodeDirectory), getPath(auth.ClientCAPath), getPath(auth.ClientTokenPath),
+		getPath(auth.AdminTokenPath), getPath(auth.SigningKeyPath)), auth.Generate(directory, hosts)
+}

@@ -1,0 +1,81 @@
+package auth
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// reloadInterval is how often, at most, credential files are read again.
+const reloadInterval = time.Second
+
+// reloadable is a value parsed from files that may be replaced. They are checked on use, so an idle
+// node reads nothing, and by content, so it does not matter how they were replaced.
+type reloadable[T any] struct {
+	paths  []string
+	parse  func(contents [][]byte) (T, error)
+	logger *slog.Logger
+
+	mutex     sync.Mutex // Guards the remaining fields.
+	value     T
+	contents  [][]byte
+	lastError string
+	nextCheck time.Time
+}
+
+func loadReloadable[T any](logger *slog.Logger, parse func(contents [][]byte) (T, error), paths ...string) (*reloadable[T], error) {
+	r := &reloadable[T]{paths: paths, parse: parse, logger: logger}
+	_, err := r.reload()
+	return r, err
+}
+
+// getValue returns the value of the latest valid files.
+func (r *reloadable[T]) getValue() T {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Now().Before(r.nextCheck) {
+		return r.value
+	}
+	changed, err := r.reload()
+	switch {
+	case err == nil:
+		r.lastError = ""
+		if changed {
+			r.logger.Info("credentials reloaded", "paths", r.paths)
+		}
+	case err.Error() != r.lastError:
+		r.lastError = err.Error()
+		r.logger.Error("credentials not reloaded, the previous ones stay in use", "error", err)
+	}
+	return r.value
+}
+
+func (r *reloadable[T]) reload() (changed bool, err error) {
+	r.nextCheck = time.Now().Add(reloadInterval)
+	contents := make([][]byte, len(r.paths))
+	for index, path := range r.paths {
+		if contents[index], err = readTextFile(path); err != nil {
+			return false, err
+		}
+	}
+	if slices.EqualFunc(contents, r.contents, bytes.Equal) {
+		return false, nil
+	}
+	value, err := r.parse(contents)
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", strings.Join(r.paths, ", "), err)
+	}
+	r.value, r.contents = value, contents
+	return true, nil
+}
+
+// readTextFile drops a byte order mark, which would hide a PEM file's first block.
+func readTextFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.TrimPrefix(content, []byte("\ufeff")), err
+}
