@@ -25,7 +25,8 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		// status, topic, placement, lifecycle
 	})
 	addCommandGroup(root, "Secure a cluster:", []*cobra.Command{
-		// credentials
+		newCredentialsCommand(),
+		newTokenCommand(),
 	})
 	addCommandGroup(root, "Check the guarantees:", []*cobra.Command{
 		// demo, verify
