@@ -1,0 +1,21 @@
+# The benchmark is its own Go module, so that its peers' libraries stay out of the product's.
+MODULES := . bench
+
+.PHONY: build test lint release
+
+build:
+	CGO_ENABLED=0 go build -o bin/hivelane ./cmd/hivelane
+
+test:
+	for module in $(MODULES); do go test -C $$module -race ./... || exit 1; done
+
+# Needs golangci-lint, shellcheck, promtool and `npm ci`; .ci/run installs them.
+lint:
+	for module in $(MODULES); do (cd $$module && go vet ./... && golangci-lint run ./...) || exit 1; done
+	npm run lint
+	git grep -lI -E '^#!/(usr/)?bin/(env )?(ba)?sh' | xargs shellcheck
+	promtool test rules deploy/monitoring/alerts_test.yml
+
+# Writes the archives and their checksums to dist/. VERSION defaults to the nearest v* tag.
+release:
+	deploy/build-release.sh dist $(VERSION)
