@@ -71,6 +71,7 @@ func addServerFlags(command *cobra.Command) *serverFlags {
 	flags := newSettingSet()
 	flags.StringSliceVar(&f.servers, "server", []string{defaultServerAddress}, "client `addresses` of gateways, separated by commas ($HIVELANE_SERVER)")
 	flags.StringVar(&f.token, "token", "", "`JWT` that authenticates the client ($HIVELANE_TOKEN)")
+	flags.Var(fileContent{&f.token}, "token-file", "read --token from this file")
 	f.addFlags(flags)
 	addSettings(command, flags)
 	return f
@@ -88,6 +89,7 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 	flags := newSettingSet()
 	flags.StringVar(&f.address, "admin", defaultAdminAddress, "admin `address` of any node ($HIVELANE_ADMIN)")
 	flags.StringVar(&f.token, "admin-token", "", "`token` that authorizes changes ($HIVELANE_ADMIN_TOKEN)")
+	flags.Var(fileContent{&f.token}, "admin-token-file", "read --admin-token from the first line of this file")
 	f.addFlags(flags)
 	addSettings(command, flags)
 	return f

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,8 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/spf13/viper"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const (
@@ -57,8 +56,11 @@ func getVariableName(flagName string) string {
 func applySettings(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
+		// --token and --token-file set one value, so either overrides the variables of both.
+		baseName := strings.TrimSuffix(flag.Name, "-file")
+		isSet := flags.Changed(baseName) || flags.Changed(baseName+"-file")
 		variable := getVariableName(flag.Name)
-		if value := os.Getenv(variable); value != "" && isSetting(flag) && !flag.Changed {
+		if value := os.Getenv(variable); value != "" && isSetting(flag) && !isSet {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("environment variable %s: %w", variable, err))
 			}
@@ -73,14 +75,13 @@ func applySettings(flags *pflag.FlagSet) error {
 }
 
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	file, err := os.Open(path)
+	data, err := readTextFile(path)
 	if err != nil {
-		return errors.Unwrap(err)
+		return err
 	}
-	defer file.Close()
 	settings := viper.New()
 	settings.SetConfigType("toml")
-	if err := settings.ReadConfig(transform.NewReader(file, unicode.BOMOverride(transform.Nop))); err != nil {
+	if err := settings.ReadConfig(bytes.NewReader(data)); err != nil {
 		if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := decodeError.Position()
 			return fmt.Errorf("line %d: %w\n%s", line, decodeError, decodeError.String())

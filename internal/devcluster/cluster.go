@@ -103,6 +103,11 @@ func (c *Cluster) prepareNodes(options *Options) error {
 	founders := c.selectFounders(options)
 	for _, node := range c.Nodes {
 		c.buildCommand(node, founders, options)
+		if options.Credentials != "" {
+			if err := node.useCredentials(options.Credentials); err != nil {
+				return err
+			}
+		}
 		if options.ConfigureNode != nil {
 			options.ConfigureNode(node)
 		}
@@ -128,7 +133,7 @@ func (c *Cluster) assignAddresses(node *Node, index, basePort int) error {
 	for offset := range addresses {
 		port := basePort + index*portsPerNode + offset
 		if basePort == 0 {
-			reservedPort, reservation, err := reservePort()
+			reservedPort, reservation, err := ReservePort()
 			if err != nil {
 				return err
 			}

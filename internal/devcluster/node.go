@@ -3,18 +3,24 @@ package devcluster
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/auth"
 )
 
 const (
@@ -59,6 +65,8 @@ type Node struct {
 	Environment []string
 
 	networkArguments []string
+	// adminTLS is nil if the admin port speaks plain HTTP.
+	adminTLS         *tls.Config
 	onUnexpectedExit func(node *Node, err error)
 
 	startMutex sync.Mutex // Serializes Start.
@@ -72,6 +80,30 @@ type process struct {
 	exited         chan struct{}
 	// exitError is the result of Wait, valid once exited is closed.
 	exitError error
+}
+
+func (n *Node) useCredentials(directory string) error {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return err
+	}
+	authority, err := os.ReadFile(filepath.Join(directory, auth.ClientCAPath))
+	if err != nil {
+		return fmt.Errorf("%s is not a directory from `hivelane credentials`: %w", directory, err)
+	}
+	n.adminTLS = &tls.Config{RootCAs: x509.NewCertPool()}
+	n.adminTLS.RootCAs.AppendCertsFromPEM(authority)
+	n.Command = append(n.Command, "--credentials", filepath.Join(directory, auth.NodeDirectory))
+	n.WebSocketURL = strings.Replace(n.WebSocketURL, "ws:", "wss:", 1)
+	return nil
+}
+
+// GetAdminURL returns the URL of the admin port, without a path.
+func (n *Node) GetAdminURL() string {
+	if n.adminTLS != nil {
+		return "https://" + n.AdminAddress
+	}
+	return "http://" + n.AdminAddress
 }
 
 // Start starts the node with its existing data directory, and does not wait until it is ready.
@@ -216,12 +248,12 @@ func (n *Node) CheckReadiness(ctx context.Context) error {
 	// The request outlives ctx, so that the last error of a wait is the node's reason and not a timeout.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readinessTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.AdminAddress+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetAdminURL()+"/readyz", nil)
 	if err != nil {
 		return err
 	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: n.adminTLS, DisableKeepAlives: true}}
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,9 @@ type Options struct {
 	// require. It adds a hop, so it is for fault tests and not for latency measurements. Linux only.
 	PeerProxy bool
 
+	// Credentials, if set, is a directory from auth.Generate. The nodes then require TLS and tokens.
+	Credentials string
+
 	// NodeArguments are appended to every node's command.
 	NodeArguments []string
 	// ConfigureNode, if set, may change a node's Command, CPUs and Environment before its first start.

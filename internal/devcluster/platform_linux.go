@@ -26,10 +26,10 @@ func startChild(command *exec.Cmd, cpus []int) error {
 	return command.Start()
 }
 
-// reservePort binds a loopback port without listening. Until the reservation is closed, the kernel
+// ReservePort binds a loopback port without listening. Until the reservation is closed, the kernel
 // gives the port to no other socket by itself, but a listener with SO_REUSEADDR can ask for it. So
 // the port stays the node's even while the node is dead, and connections to it are refused.
-func reservePort() (port int, reservation io.Closer, err error) {
+func ReservePort() (port int, reservation io.Closer, err error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, nil, os.NewSyscallError("socket", err)

@@ -26,9 +26,9 @@ func startChild(command *exec.Cmd, cpus []int) error {
 	return command.Start()
 }
 
-// reservePort returns a port that was free. BSD sockets cannot share an address by SO_REUSEADDR, so
+// ReservePort returns a port that was free. BSD sockets cannot share an address by SO_REUSEADDR, so
 // nothing holds the port; the kernel's sequential allocation makes a collision unlikely.
-func reservePort() (port int, reservation io.Closer, err error) {
+func ReservePort() (port int, reservation io.Closer, err error) {
 	listener, err := net.Listen("tcp", loopbackHost+":0")
 	if err != nil {
 		return 0, nil, err

@@ -13,10 +13,14 @@ const proxyBufferBytes = 64 << 10
 // BlockTraffic stalls everything that from sends to to, on existing and new connections, until Heal.
 // Neither node sees an error, as when a network drops packets. It requires Options.PeerProxy.
 func (c *Cluster) BlockTraffic(from, to *Node) {
+	c.blockTraffic(direction{from, to}, from)
+}
+
+func (c *Cluster) blockTraffic(path direction, cause *Node) {
 	if c.proxy == nil {
 		panic("devcluster: blocking traffic requires Options.PeerProxy")
 	}
-	c.proxy.block(direction{from, to})
+	c.proxy.block(path, cause)
 }
 
 // Isolate blocks both directions between nodes and all other nodes. Clients still reach every node.
@@ -26,20 +30,32 @@ func (c *Cluster) Isolate(nodes ...*Node) {
 			continue
 		}
 		for _, node := range nodes {
-			c.BlockTraffic(node, other)
-			c.BlockTraffic(other, node)
+			c.blockTraffic(direction{node, other}, node)
+			c.blockTraffic(direction{other, node}, node)
 		}
 	}
 }
 
 // Heal ends every block. Stalled bytes are delivered late, as TCP retransmission would deliver them.
 func (c *Cluster) Heal() {
+	c.Rejoin(c.Nodes...)
+}
+
+// Rejoin ends the Isolate of nodes. Nodes that another call has isolated stay isolated.
+func (c *Cluster) Rejoin(nodes ...*Node) {
 	if c.proxy != nil {
-		c.proxy.unblockAll()
+		c.proxy.unblock(nodes)
 	}
 }
 
 type direction struct{ from, to *Node }
+
+// block stalls one direction.
+type block struct {
+	// causes are the isolated nodes for which the block exists.
+	causes []*Node
+	ended  chan struct{}
+}
 
 // peerProxy listens on each node's advertised address. It recognizes the dialing node by its source
 // address, which is a distinct address in 127.0.0.0/8.
@@ -50,13 +66,12 @@ type peerProxy struct {
 
 	mutex        sync.Mutex // Guards the fields below.
 	nodeBySource map[netip.Addr]*Node
-	// blocks holds, for each blocked direction, a channel that is closed when the block ends.
-	blocks map[direction]chan struct{}
+	blocks       map[direction]*block
 }
 
 func newPeerProxy() *peerProxy {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &peerProxy{ctx: ctx, cancel: cancel, nodeBySource: map[netip.Addr]*Node{}, blocks: map[direction]chan struct{}{}}
+	return &peerProxy{ctx: ctx, cancel: cancel, nodeBySource: map[netip.Addr]*Node{}, blocks: map[direction]*block{}}
 }
 
 // addNode returns the address that forwards to listenAddress, and the source that node must dial from.
@@ -124,31 +139,35 @@ func (p *peerProxy) copyBytes(destination, source net.Conn, path direction) {
 
 func (p *peerProxy) waitUntilUnblocked(path direction) {
 	p.mutex.Lock()
-	unblocked := p.blocks[path]
+	current := p.blocks[path]
 	p.mutex.Unlock()
-	if unblocked != nil {
+	if current != nil {
 		select {
-		case <-unblocked:
+		case <-current.ended:
 		case <-p.ctx.Done():
 		}
 	}
 }
 
-func (p *peerProxy) block(path direction) {
+func (p *peerProxy) block(path direction, cause *Node) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.blocks[path] == nil {
-		p.blocks[path] = make(chan struct{})
+		p.blocks[path] = &block{ended: make(chan struct{})}
 	}
+	p.blocks[path].causes = append(p.blocks[path].causes, cause)
 }
 
-func (p *peerProxy) unblockAll() {
+func (p *peerProxy) unblock(causes []*Node) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, unblocked := range p.blocks {
-		close(unblocked)
+	for path, current := range p.blocks {
+		current.causes = slices.DeleteFunc(current.causes, func(cause *Node) bool { return slices.Contains(causes, cause) })
+		if len(current.causes) == 0 {
+			close(current.ended)
+			delete(p.blocks, path)
+		}
 	}
-	clear(p.blocks)
 }
 
 func (p *peerProxy) close() {

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+type catchingUpNode struct{}
+
+func (catchingUpNode) CheckHealth(context.Context) error    { return nil }
+func (catchingUpNode) CheckReadiness(context.Context) error { return errors.New("catching up") }
+
+func newTestConfig() Config {
+	return Config{
+		Node:        catchingUpNode{},
+		Metrics:     prometheus.NewRegistry(),
+		GetOverview: func(context.Context) (*Overview, error) { return &Overview{}, nil },
+		ClusterAPI:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+		IsLoopback:  true,
+	}
+}
+
+func TestAccessRules(t *testing.T) {
+	secured := newTestConfig()
+	secured.IsLoopback, secured.CheckToken = false, func(token string) bool { return token == "secret" }
+	local := newTestConfig()
+	tests := []struct {
+		name           string
+		config         Config
+		request        string
+		header         string
+		expectedStatus int
+		expectedText   string
+	}{
+		{"health", local, "GET http://127.0.0.1:7401/healthz", "", 200, "ok"},
+		{"readiness gives its reason", local, "GET http://localhost:7401/readyz", "", 503, "catching up"},
+		{"IPv6 loopback", local, "GET http://[::1]:7401/", "", 200, "<title>"},
+		{"change without credentials", local, "POST http://localhost:7401/v1/cluster/drain", "", 200, ""},
+		{"rebound DNS name", local, "GET http://site.example:7401/v1/overview", "", 403, `"site.example:7401"`},
+		{"own origin", local, "POST http://localhost:7401/v1/cluster/drain", "Origin: http://localhost:7401", 200, ""},
+		{"foreign origin", local, "POST http://localhost:7401/v1/cluster/drain", "Origin: https://site.example", 403, "site.example"},
+		{"origin on another port", local, "POST http://localhost:7401/v1/cluster/drain", "Origin: http://localhost:3000", 403, "3000"},
+		{"sandboxed frame", local, "POST http://localhost:7401/v1/cluster/drain", "Origin: null", 403, "null"},
+		{"foreign image", local, "GET http://localhost:7401/debug/pprof/heap", "Sec-Fetch-Site: cross-site", 403, "cross-site"},
+		{"foreign link to the page", local, "GET http://localhost:7401/", "Sec-Fetch-Site: cross-site", 200, "<title>"},
+		{"read needs no token", secured, "GET https://broker.example/metrics", "", 200, ""},
+		{"change without a token", secured, "POST https://broker.example/v1/cluster/drain", "", 401, "--admin-token"},
+		{"change with a wrong token", secured, "DELETE https://broker.example/v1/cluster/drain", "Authorization: Bearer other", 401, ""},
+		{"change with the token", secured, "POST https://broker.example/v1/cluster/drain", "Authorization: Bearer secret", 200, ""},
+		{"profile without a token", secured, "GET https://broker.example/debug/pprof/heap", "", 401, ""},
+		{"profile with the token", secured, "GET https://broker.example/debug/pprof/goroutine?debug=1", "Authorization: Bearer secret", 200, "goroutine profile"},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			method, target, _ := strings.Cut(test.request, " ")
+			request := httptest.NewRequest(method, target, nil)
+			if name, value, found := strings.Cut(test.header, ": "); found {
+				request.Header.Set(name, value)
+			}
+			response := httptest.NewRecorder()
+			NewHandler(test.config).ServeHTTP(response, request)
+			if response.Code != test.expectedStatus || !strings.Contains(response.Body.String(), test.expectedText) {
+				t.Errorf("%s = %d %.200q, expected %d with %q", test.request, response.Code, response.Body, test.expectedStatus, test.expectedText)
+			}
+		})
+	}
+}
