@@ -41,7 +41,8 @@ type epollPoller struct {
 	gate           *os.File
 	gateConn       syscall.RawConn
 	gateOpen       bool
-	openGateOnce   func(uintptr) bool
+	// These tell the runtime whether a park is over. They are fields so that a park allocates nothing.
+	isParkOver, isYieldOver func(uintptr) bool
 
 	// idle is set if the last wait was long. The next one then parks without a direct wait first.
 	idle bool
@@ -68,14 +69,24 @@ func newEpollPoller(dispatch func(descriptor int, ready events)) (poller, error)
 		p.close()
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
-	p.openGateOnce = func(uintptr) (done bool) {
-		done = p.gateOpen
-		if !done {
-			p.setGate(true)
+	p.isParkOver = func(uintptr) bool {
+		if p.gateOpen {
+			return true
 		}
-		return done
+		p.setGate(true)
+		// The runtime sees only edges, and an event that preceded the opening may not make one.
+		eventCount, _ := p.callEpollWait(p.gateDescriptor, 0)
+		return eventCount != 0
 	}
-	_, errno := p.callEpollWait(0)
+	p.isYieldOver = func(uintptr) bool {
+		if p.gateOpen {
+			return true
+		}
+		p.setGate(true)
+		p.wake()
+		return false
+	}
+	_, errno := p.callEpollWait(p.descriptor, 0)
 	p.millisecondTimeouts = errno != 0 && errno != unix.EINTR
 	return p, nil
 }
@@ -112,14 +123,14 @@ func (p *epollPoller) wait(timeout time.Duration) {
 		timeout -= maxDirectWait
 	}
 	start := time.Now()
-	p.park(start.Add(timeout))
+	p.park(start.Add(timeout), p.isParkOver)
 	p.idle = time.Since(start) > maxDirectWait
 	p.waitDirectly(0)
 }
 
 // waitDirectly reports whether the wait ended before timeout.
 func (p *epollPoller) waitDirectly(timeout time.Duration) bool {
-	eventCount, errno := p.callEpollWait(timeout)
+	eventCount, errno := p.callEpollWait(p.descriptor, timeout)
 	if errno == unix.EINTR {
 		return true
 	}
@@ -142,22 +153,22 @@ func (p *epollPoller) waitDirectly(timeout time.Duration) bool {
 	return eventCount > 0
 }
 
-func (p *epollPoller) callEpollWait(timeout time.Duration) (int, unix.Errno) {
+func (p *epollPoller) callEpollWait(epoll int, timeout time.Duration) (int, unix.Errno) {
 	if p.millisecondTimeouts {
-		eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.buffer)),
+		eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.buffer)),
 			uintptr(len(p.buffer)), uintptr((timeout+time.Millisecond-1)/time.Millisecond), 0, 0)
 		return int(eventCount), errno
 	}
 	timespec := unix.NsecToTimespec(int64(timeout))
-	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.buffer)),
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(epoll), uintptr(unsafe.Pointer(&p.buffer)),
 		uintptr(len(p.buffer)), uintptr(unsafe.Pointer(&timespec)), 0, 0)
 	return int(eventCount), errno
 }
 
 // park suspends the goroutine until an event is ready or deadline has passed.
-func (p *epollPoller) park(deadline time.Time) {
+func (p *epollPoller) park(deadline time.Time, isOver func(uintptr) bool) {
 	_ = p.gate.SetReadDeadline(deadline)
-	if err := p.gateConn.Read(p.openGateOnce); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+	if err := p.gateConn.Read(isOver); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		invariant.Panicf("park on epoll descriptor %d: %v", p.gateDescriptor, err)
 	}
 	p.setGate(false)
@@ -189,8 +200,7 @@ func (p *epollPoller) yield(now time.Duration) {
 	// which raw system calls do not wake.
 	if !p.parkedSinceYield {
 		if p.singleProcessor = runtime.GOMAXPROCS(0) == 1; p.singleProcessor {
-			p.wake()
-			p.park(time.Time{})
+			p.park(time.Time{}, p.isYieldOver)
 		} else {
 			runtime.Gosched() // Starts an idle thread, which ends up waiting for the network.
 		}
