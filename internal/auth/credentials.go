@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"time"
@@ -43,6 +44,9 @@ type Config struct {
 	// Issuer and Audience, if set, must match a token's "iss" and "aud" claims.
 	Issuer, Audience string
 	Logger           *slog.Logger
+
+	// httpClient fetches the JWKS. Tests set it to trust their server.
+	httpClient *http.Client
 }
 
 // Credentials holds a node's credentials. A replaced file takes effect within a second, for new

@@ -65,6 +65,7 @@ func loadJWKS(ctx context.Context, config Config) (jwt.Keyfunc, error) {
 		return nil, fmt.Errorf("JWKS URL %q is not an https URL", config.JWKSURL)
 	}
 	keys, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{config.JWKSURL}, keyfunc.Override{
+		Client:            config.httpClient,
 		HTTPTimeout:       jwksTimeout,
 		RefreshInterval:   jwksRefreshInterval,
 		RefreshUnknownKID: rate.NewLimiter(rate.Every(jwksUnknownKeyInterval), 1),

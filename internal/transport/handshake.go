@@ -249,7 +249,7 @@ func (s *Listener) negotiate(c *conn, socket io.ReadWriter) error {
 	if s.config.TLS != nil {
 		c.codec.tls = tls.Server(&c.codec.records, s.config.TLS)
 		// The loop enforces the timeout and aborts the socket, so no context is needed.
-		if err := c.codec.tls.Handshake(); err != nil { //nolint:noctx
+		if err := c.codec.tls.Handshake(); err != nil {
 			return fmt.Errorf("TLS handshake: %w", err)
 		}
 		socket = c.codec.tls

@@ -45,14 +45,17 @@ func upgradeClient(t testing.TB, conn net.Conn) *websocketClient {
 
 func (c *websocketClient) Read(buffer []byte) (int, error) {
 	for len(c.unread) == 0 {
-		frame, err := ws.ReadFrame(c.reader)
+		header, err := ws.ReadHeader(c.reader)
 		if err != nil {
 			return 0, err
 		}
-		if frame.Header.OpCode != ws.OpBinary {
-			return 0, fmt.Errorf("frame with opcode %d", frame.Header.OpCode)
+		if header.OpCode != ws.OpBinary {
+			return 0, fmt.Errorf("frame with opcode %d", header.OpCode)
 		}
-		c.unread = frame.Payload
+		c.unread = make([]byte, header.Length)
+		if _, err := io.ReadFull(c.reader, c.unread); err != nil {
+			return 0, err
+		}
 	}
 	byteCount := copy(buffer, c.unread)
 	c.unread = c.unread[byteCount:]
