@@ -1,0 +1,94 @@
+package retention
+
+import "slices"
+
+// byteStream holds the bytes [start, end) of an append-only sequence in pooled chunks.
+type byteStream struct {
+	// tail is the unwritten rest of the last chunk; it may be empty although that chunk has room.
+	tail       []byte
+	start, end uint64
+	pool       *Pool
+	// chunks[0] holds the byte at start. An entry is zero, or absent at the end, until it is written.
+	chunks []ChunkID
+}
+
+func (s *byteStream) append(data []byte) {
+	for {
+		copiedBytes := copy(s.tail, data)
+		s.tail, s.end, data = s.tail[copiedBytes:], s.end+uint64(copiedBytes), data[copiedBytes:]
+		if len(data) == 0 {
+			return
+		}
+		s.tail = s.getWritable(s.end)
+	}
+}
+
+// writeAt overwrites bytes within [start, end).
+func (s *byteStream) writeAt(offset uint64, data []byte) {
+	for len(data) > 0 {
+		copiedBytes := copy(s.getWritable(offset), data)
+		offset, data = offset+uint64(copiedBytes), data[copiedBytes:]
+	}
+}
+
+// getWritable returns the bytes from offset to the end of its chunk, which it allocates if necessary.
+func (s *byteStream) getWritable(offset uint64) []byte {
+	index := s.getChunkIndex(offset)
+	if index >= len(s.chunks) {
+		s.chunks = append(s.chunks, make([]ChunkID, index+1-len(s.chunks))...)
+	}
+	if s.chunks[index] == 0 {
+		s.chunks[index] = s.pool.allocateStreamChunk()
+	}
+	return s.getContiguous(offset)
+}
+
+func (s *byteStream) getChunkIndex(offset uint64) int {
+	return int(offset/ChunkBytes - s.start/ChunkBytes)
+}
+
+// getContiguous returns the bytes from offset, which was written, to the end of its chunk.
+func (s *byteStream) getContiguous(offset uint64) []byte {
+	return s.pool.getChunk(s.chunks[s.getChunkIndex(offset)])[offset%ChunkBytes:]
+}
+
+// appendRange appends written bytes to buffer.
+func (s *byteStream) appendRange(buffer []byte, offset uint64, length int) []byte {
+	buffer = slices.Grow(buffer, length)
+	for length > 0 {
+		part := s.getContiguous(offset)
+		part = part[:min(len(part), length)]
+		buffer, offset, length = append(buffer, part...), offset+uint64(len(part)), length-len(part)
+	}
+	return buffer
+}
+
+// viewRange returns written bytes. It copies them to the end of scratch only if they cross a chunk
+// boundary, and returns the extended scratch.
+func (s *byteStream) viewRange(scratch []byte, offset uint64, length int) (view, extended []byte) {
+	if length > 0 && offset%ChunkBytes+uint64(length) <= ChunkBytes {
+		return s.getContiguous(offset)[:length:length], scratch
+	}
+	extended = s.appendRange(scratch, offset, length)
+	return extended[len(scratch):len(extended):len(extended)], extended
+}
+
+// discardBefore advances start, and end if necessary, to offset. An empty stream holds no chunk.
+func (s *byteStream) discardBefore(offset uint64) {
+	if offset < s.start {
+		return
+	}
+	chunkCount := min(s.getChunkIndex(offset), len(s.chunks))
+	if offset >= s.end {
+		chunkCount, s.end, s.tail = len(s.chunks), offset, nil
+	}
+	for _, id := range s.chunks[:chunkCount] {
+		if id != 0 {
+			s.pool.freeStreamChunk(id)
+		}
+	}
+	s.start, s.chunks = offset, slices.Delete(s.chunks, 0, chunkCount)
+	if len(s.chunks) < cap(s.chunks)/4 || len(s.chunks) == 0 {
+		s.chunks = append([]ChunkID(nil), s.chunks...)
+	}
+}

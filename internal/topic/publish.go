@@ -1,0 +1,88 @@
+package topic
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/retention"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
+	var publish wire.PublishCommand
+	if publish.Decode(command) != nil || !isValidName(publish.Topic) || len(publish.Content) > wire.MaxClientBodyBytes ||
+		publish.PreviousCounter >= publish.Counter {
+		return wire.StatusInvalid, wire.Position{}
+	}
+	key := producerKey{publish.Producer, xxhash.Sum64(publish.Topic)}
+	producer := s.producers.find(key)
+	slot, record := s.topics.find(publish.Topic)
+
+	var lastCounter uint64
+	if producer != nil {
+		lastCounter = producer.latest.lastCounter
+	}
+	switch {
+	case publish.Counter <= lastCounter:
+		if creation, sequence, found := s.producers.findAccepted(producer, publish.Counter); found {
+			return wire.StatusAcknowledged, s.makePosition(creation, sequence)
+		}
+		return wire.StatusUnknown, wire.Position{}
+	case publish.RetryAgeMillis > 0 && !s.remembersAttempts(time.Duration(publish.RetryAgeMillis)*time.Millisecond):
+		return wire.StatusUnknown, wire.Position{}
+	case publish.PreviousCounter > lastCounter:
+		return wire.StatusPredecessorMissing, wire.Position{}
+	case !s.hasQuota(record, &publish):
+		return wire.StatusTopicQuota, wire.Position{}
+	}
+
+	if record == nil {
+		slot, record = s.findOrCreateTopic(publish.Topic)
+	}
+	if record == nil || producer == nil && s.producers.isFull() {
+		return wire.StatusMemoryLimit, wire.Position{}
+	}
+	if producer == nil {
+		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), key)
+		s.scheduleSweep(&s.producers.sweep, producerLifetime, key.topicHash)
+	}
+	accepted := run{publish.Counter, record.chain.Sequence + 1, s.now + producerLifetime, record.creation, 1}
+	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)
+	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// remembersAttempts reports whether an accepted first attempt of that age would still be on record.
+func (s *Shard) remembersAttempts(retryAge time.Duration) bool {
+	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge+wire.MaxLinkAge)
+}
+
+func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool {
+	chain := &retention.Chain{}
+	if record != nil {
+		chain = &record.chain
+	}
+	return s.store.HasQuota(chain, len(publish.Content)) &&
+		(publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(publish.Topic, publish.Content))
+}
+
+func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {
+	offset := s.store.Append(s.now, &record.chain, slot, publish.Content)
+	if offset == s.store.StartOffset() {
+		s.deadline = min(s.deadline, s.store.NextDeadline())
+	}
+	record.expiresAt = s.now + s.topicLifetime
+	position := s.getHead(record)
+	if publish.Flags&wire.PublishRetain != 0 {
+		s.retained.put(wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content})
+	}
+	if s.config.Observer != nil {
+		message := &s.message
+		message.Tag, message.Topic, message.Position = record.tag, publish.Topic, position
+		message.Offset, message.EndOffset, message.Content = offset, s.store.EndOffset(), publish.Content
+		s.config.Observer.HandleMessage(message)
+		// The command's buffer must not stay reachable from an idle shard.
+		message.Topic, message.Content = nil, nil
+	}
+	return position
+}

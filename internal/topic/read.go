@@ -1,0 +1,165 @@
+package topic
+
+import "github.com/hivelane/hivelane/internal/wire"
+
+// ReadStatus is the kind of a ReadResult or a ScanResult.
+type ReadStatus uint8
+
+const (
+	// ReadServed has the messages after the cursor; there are none if the cursor is the head.
+	ReadServed ReadStatus = iota
+	// ReadMissing means that the next message is in a range that this replica lacks.
+	ReadMissing
+	// ReadAhead means that this replica has not reached the cursor: the topic has no record, or the
+	// cursor is past the head or of a later epoch.
+	ReadAhead
+	// ReadInvalid means that no message starts at the offset given to Scan.
+	ReadInvalid
+)
+
+// ReadResult is the answer of Read.
+type ReadResult struct {
+	Status ReadStatus
+	// Gap is wire.GapNone if Cursor is the requested position.
+	Gap wire.GapReason
+	// Cursor is the position before the first of Contents.
+	Cursor wire.Position
+	// Head is zero if the topic has no record.
+	Head wire.Position
+	// Contents are consecutive encoded wire.Contents.
+	Contents [][]byte
+}
+
+// Read returns a topic's messages after a position, up to maxBytes of content but at least one, in the
+// storage of contents. A cursor that cannot be served gives a gap and the oldest retained messages.
+// With acceptLoss, missing messages are such a gap.
+func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss bool, contents [][]byte) ReadResult {
+	result := ReadResult{Status: ReadAhead, Cursor: after, Contents: contents[:0]}
+	_, record := s.topics.find(name)
+	if record == nil {
+		return result
+	}
+	if result.Head = s.getHead(record); result.Head.Before(after) {
+		return result
+	}
+	sequence, gap := after.Sequence, wire.GapNone
+	if after.Epoch < result.Head.Epoch {
+		sequence, gap = 0, wire.GapExpired
+		if !after.IsZero() && wire.GetGeneration(after) < s.config.Generation {
+			gap = wire.GapLost
+		}
+	}
+	stored := s.store.Read(&record.chain, sequence, maxBytes, acceptLoss, contents)
+	if stored.IsMissing {
+		result.Status = ReadMissing
+		return result
+	}
+	return ReadResult{ReadServed, max(gap, stored.Gap), s.makePosition(record.creation, stored.Cursor), result.Head, stored.Contents}
+}
+
+// StartOffset returns the offset of the oldest retained message, or EndOffset if there is none.
+func (s *Shard) StartOffset() uint64 { return s.store.StartOffset() }
+
+// EndOffset returns the offset that the next message will have.
+func (s *Shard) EndOffset() uint64 { return s.store.EndOffset() }
+
+// ScanResult is the answer of Scan.
+type ScanResult struct {
+	Status ReadStatus
+	// Gap is wire.GapNone if Offset is the requested one.
+	Gap wire.GapReason
+	// Offset and EndOffset delimit the visited messages. The next Scan starts at EndOffset.
+	Offset, EndOffset uint64
+}
+
+// Scan visits the messages of all topics in commit order from offset, until it has passed maxBytes
+// of the stream. A gap is always before the visited messages. offset may come from a client: Scan
+// checks that a message starts there. message is valid only during the call of visit.
+func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(message *Message)) ScanResult {
+	result := s.findScanStart(offset, acceptLoss)
+	for result.Status == ReadServed && result.EndOffset-result.Offset < uint64(max(maxBytes, 1)) {
+		if _, found := s.loadMessage(result.EndOffset); !found {
+			break
+		}
+		result.EndOffset = s.message.EndOffset
+		visit(&s.message)
+	}
+	s.message = Message{}
+	return result
+}
+
+func (s *Shard) findScanStart(requested uint64, acceptLoss bool) ScanResult {
+	offset, gap := requested, wire.GapNone
+	if offset > s.EndOffset() {
+		return ScanResult{ReadAhead, gap, requested, requested}
+	}
+	if offset < s.StartOffset() {
+		offset, gap = s.StartOffset(), wire.GapExpired
+	}
+	for offset < s.EndOffset() {
+		status := s.checkMessageStart(offset)
+		if status == ReadServed {
+			break
+		}
+		if status == ReadInvalid || !acceptLoss {
+			return ScanResult{status, wire.GapNone, requested, requested}
+		}
+		offset, gap = s.store.FindNextBoundary(offset), wire.GapLost
+	}
+	return ScanResult{ReadServed, gap, offset, offset}
+}
+
+// checkMessageStart asks the topic's own back links, because a payload can imitate a header and
+// claim the messages of other topics as its content.
+func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
+	if record, found := s.loadMessage(offset); found {
+		if offset == s.StartOffset() || s.store.FindNextBoundary(offset-1) == offset {
+			return ReadServed
+		}
+		if linkedOffset, gap := s.store.FindOffset(&record.chain, s.message.Position.Sequence); gap == wire.GapNone && linkedOffset == offset {
+			return ReadServed
+		}
+	}
+	if s.store.HasHoleAfter(offset) {
+		return ReadMissing
+	}
+	return ReadInvalid
+}
+
+// loadMessage sets s.message to the message at offset and returns the record of its topic.
+func (s *Shard) loadMessage(offset uint64) (record *topicRecord, found bool) {
+	stored, found := s.store.ReadMessage(offset)
+	slot := int(stored.TopicSlot)
+	if !found || !s.topics.used.Contains(slot) {
+		return nil, false
+	}
+	if record = s.topics.get(slot); stored.Sequence == 0 || stored.Sequence > record.chain.Sequence {
+		return nil, false
+	}
+	s.message = Message{record.tag, s.topics.getName(slot, record), s.makePosition(record.creation, stored.Sequence), offset, stored.EndOffset, stored.Content}
+	return record, true
+}
+
+// MissingBytes returns the size of the ranges that await backfill.
+func (s *Shard) MissingBytes() int64 { return s.store.MissingBytes() }
+
+// NextMissingRange returns the newest range that awaits backfill, or length 0. Reads follow back
+// links, so filling a range from its end makes messages readable soonest.
+func (s *Shard) NextMissingRange() (offset uint64, length int64) { return s.store.NextMissingRange() }
+
+// AppendRaw appends a range of the message stream to buffer. It returns false if a byte of the range
+// is missing, expired or past the end.
+func (s *Shard) AppendRaw(buffer []byte, offset uint64, length int) ([]byte, bool) {
+	return s.store.AppendRaw(buffer, offset, length)
+}
+
+// WriteRaw stores the result of AppendRaw on another replica. It ignores bytes that are not missing.
+func (s *Shard) WriteRaw(offset uint64, data []byte) { s.store.WriteRaw(offset, data) }
+
+// AbandonRange stops counting a range that no replica has as missing. Reads still report it.
+func (s *Shard) AbandonRange(offset uint64, length int64) { s.store.AbandonRange(offset, length) }
+
+// FindHeldRange returns the last contiguous part of a range that AppendRaw can serve, or heldLength 0.
+func (s *Shard) FindHeldRange(offset uint64, length int64) (heldOffset uint64, heldLength int64) {
+	return s.store.FindHeldRange(offset, length)
+}

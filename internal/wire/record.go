@@ -1,0 +1,117 @@
+package wire
+
+const (
+	// MaxRecordKeyBytes limits the key of a record.
+	MaxRecordKeyBytes = 2 << 10
+	// MaxRecordValueBytes limits the value of a record. It admits a will with the largest content.
+	MaxRecordValueBytes = MaxClientBodyBytes
+)
+
+// RecordOperation selects what a RecordCommand does.
+//
+// The Result of an operation on a record has the record's version afterwards in Position, which is
+// zero if there is no record. Versions increase and are never reused, even across generations. A
+// failed precondition gives StatusConflict. RecordGet and a conflict return the record's Value.
+type RecordOperation uint8
+
+// The record operations.
+const (
+	// RecordGet reads the record.
+	RecordGet RecordOperation = iota
+	// RecordPut creates or replaces the record. A delayed copy can overwrite a later write.
+	RecordPut
+	// RecordSwap is a RecordPut on the condition that the version is Expected; zero means no record.
+	RecordSwap
+	// RecordRenew is a RecordSwap that changes only the time to live, and needs a record. A time to
+	// live of 0 expires the record at once, which publishes a will.
+	RecordRenew
+	// RecordDelete removes the record without publishing its will, if Expected is zero or its version.
+	RecordDelete
+	// RecordGetRetained returns the retained message of the topic Key as a RetainedList.
+	RecordGetRetained
+	// RecordListRetained returns the retained messages that match the filter Key, as a RetainedList in
+	// order of topic name, starting after the name in Value.
+	RecordListRetained
+)
+
+// RecordCommand operates on a keyed record of the shard to which it is proposed. Keys are independent
+// of topic names; each user of records has its own key prefix.
+type RecordCommand struct {
+	Operation RecordOperation
+	// Request makes a write idempotent: if it is not zero and equals that of the record's latest write,
+	// the command is acknowledged with no effect. The writer draws it at random for each write.
+	Request  uint64
+	Expected Position
+	// TimeToLiveMillis counts from the write, in log time. 0 keeps a written record until it is deleted.
+	TimeToLiveMillis uint64
+	Key              []byte
+	// WillTopic, a topic of the same shard, makes the record a will: when it expires, Value, an encoded
+	// Content, is published there once with WillFlags and with its timestamp advanced by the record's
+	// age. An empty record stays for some minutes, so that a delayed RecordSwap cannot create it again.
+	WillTopic []byte
+	WillFlags PublishFlags
+	Value     []byte
+}
+
+// Append appends the command with its kind.
+func (c *RecordCommand) Append(buffer []byte) []byte {
+	buffer = AppendPosition(AppendUint64(append(buffer, byte(CommandRecord), byte(c.Operation)), c.Request), c.Expected)
+	buffer = AppendBytes16(AppendBytes16(AppendUint64(buffer, c.TimeToLiveMillis), c.Key), c.WillTopic)
+	return append(append(buffer, byte(c.WillFlags)), c.Value...)
+}
+
+// Decode parses a command, including its kind.
+func (c *RecordCommand) Decode(command []byte) error {
+	r := NewReader(command)
+	r.ReadUint8()
+	c.Operation, c.Request, c.Expected = RecordOperation(r.ReadUint8()), r.ReadUint64(), r.ReadPosition()
+	c.TimeToLiveMillis, c.Key, c.WillTopic = r.ReadUint64(), r.ReadBytes16(), r.ReadBytes16()
+	c.WillFlags, c.Value = PublishFlags(r.ReadUint8()), r.ReadRest()
+	return r.Finish("record command")
+}
+
+// RetainedMessage is a topic's latest message that was published with PublishRetain.
+type RetainedMessage struct {
+	Topic    []byte
+	Position Position
+	// Content is an encoded Content.
+	Content []byte
+}
+
+// Append appends the message.
+func (m *RetainedMessage) Append(buffer []byte) []byte {
+	return AppendBytes32(AppendPosition(AppendBytes16(buffer, m.Topic), m.Position), m.Content)
+}
+
+// ReadRetainedMessage returns the next RetainedMessage.
+func (r *Reader) ReadRetainedMessage() RetainedMessage {
+	return RetainedMessage{Topic: r.ReadBytes16(), Position: r.ReadPosition(), Content: r.ReadBytes32()}
+}
+
+// RetainedList is one page of retained messages. An empty list is encoded as no bytes.
+type RetainedList struct {
+	// HasMore means that another RecordListRetained continues after the last topic.
+	HasMore  bool
+	Messages []RetainedMessage
+}
+
+// Append appends the list.
+func (l *RetainedList) Append(buffer []byte) []byte {
+	if len(l.Messages) > 0 {
+		buffer = AppendBool(buffer, l.HasMore)
+	}
+	for index := range l.Messages {
+		buffer = l.Messages[index].Append(buffer)
+	}
+	return buffer
+}
+
+// Decode parses the Value of a Result.
+func (l *RetainedList) Decode(value []byte) error {
+	r := NewReader(value)
+	l.HasMore, l.Messages = r.HasMore() && r.ReadBool(), l.Messages[:0]
+	for r.HasMore() {
+		l.Messages = append(l.Messages, r.ReadRetainedMessage())
+	}
+	return r.Finish("retained message list")
+}
