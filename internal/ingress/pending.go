@@ -58,7 +58,7 @@ func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag
 	entry := &t.entries[slot]
 	t.firstFree = entry.next
 	t.count++
-	t.lastCookie = (t.lastCookie | slotMask + 1) | uint64(slot)
+	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits | uint64(slot)
 	entry.cookie, entry.sink, entry.tag, entry.forwardedAt = t.lastCookie, sink, tag, now
 	entry.previous, entry.next, entry.shard = list.last, 0, shard
 	if list.last == 0 {

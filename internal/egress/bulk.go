@@ -1,0 +1,140 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/fifo"
+)
+
+const (
+	// Work is counted in units of about 50 ns: a message, or bytesPerCost bytes of one.
+	bytesPerCost = 512
+	costPerVisit = 2
+	costPerPoll  = 2048
+	// costPerTurn is the most that one subscription receives before the next one's turn.
+	costPerTurn = 128
+	// visitsPerSlice is the turn of one hot topic.
+	visitsPerSlice = 16
+
+	// maxPendingWriteCount stops bulk work while that many connections wait for a write. A write takes
+	// about 15 µs, so a small topic's message waits for at most 0.5 ms behind bulk work.
+	maxPendingWriteCount = 32
+	// After starvationTimeout without a turn, bulk work takes one regardless of the pending writes.
+	starvationTimeout = 500 * time.Microsecond
+)
+
+// bulkScheduler shares the write capacity that small topics leave between hot topics and catch-up.
+type bulkScheduler struct {
+	// sweeps has the topics whose subscriptions are being visited.
+	sweeps fifo.Queue[*topic]
+	// subscribers may have a runnable subscription.
+	subscribers fifo.Queue[*Subscriber]
+	// finishedFetches have waiters to wake.
+	finishedFetches fifo.Queue[*fetch]
+
+	spentCost    int
+	lastTurnAt   time.Duration
+	isSweepsTurn bool
+}
+
+func (b *bulkScheduler) hasWork() bool {
+	return b.sweeps.Len() > 0 || b.subscribers.Len() > 0 || b.finishedFetches.Len() > 0
+}
+
+func (b *bulkScheduler) scheduleSubscriber(subscriber *Subscriber) {
+	if !subscriber.isScheduled && !subscriber.isBlocked && subscriber.runnable.first != nil {
+		subscriber.isScheduled = true
+		b.subscribers.Push(subscriber)
+	}
+}
+
+// scheduleSweep makes sure that every subscription is visited from now on. A sweep in progress
+// continues and delivers all new messages in one write, so a topic that falls behind gets cheaper.
+func (b *bulkScheduler) scheduleSweep(t *topic) {
+	if t.isSweeping {
+		t.needsAnotherSweep = t.needsAnotherSweep || int(t.sweepCount) < len(t.subscriptions)
+		return
+	}
+	t.isSweeping, t.sweepCount = true, int32(len(t.subscriptions))
+	t.referenceCount++
+	b.sweeps.Push(t)
+}
+
+// visitTopic lets each subscription react to a change of the feed.
+func (e *Egress) visitTopic(t *topic) {
+	if t.isHot() {
+		e.bulk.scheduleSweep(t)
+		return
+	}
+	for _, s := range t.subscriptions {
+		e.visitSubscription(s)
+	}
+}
+
+func (e *Egress) visitSubscription(s *Subscription) {
+	switch {
+	case s.subscriber.isRemoved:
+	case s.lag == nil:
+		if e.advanceCursor(s) != progressCaughtUp {
+			e.beginLag(s)
+		}
+	case s.lag.fetch != nil && s.topic.isOpen && !s.cursor.Before(s.topic.head) && s.isConfirmed:
+		// The feed has made its fetch unnecessary.
+		e.leaveFetch(s.lag)
+	}
+}
+
+func (e *Egress) runBulkWork() {
+	b := &e.bulk
+	isStarved := e.clock.Now-b.lastTurnAt >= starvationTimeout
+	for b.spentCost = 0; b.hasWork() && b.spentCost < costPerPoll; isStarved = false {
+		if !isStarved && e.network.PendingWriteCount() >= maxPendingWriteCount {
+			return
+		}
+		b.lastTurnAt, b.isSweepsTurn = e.clock.Now, !b.isSweepsTurn
+		if b.isSweepsTurn && b.sweeps.Len() > 0 {
+			e.sweepSlice(b.sweeps.Pop())
+		} else if !b.isSweepsTurn {
+			e.catchUpSlice()
+		}
+	}
+}
+
+func (e *Egress) sweepSlice(t *topic) {
+	b := &e.bulk
+	t.sweepCount = min(t.sweepCount, int32(len(t.subscriptions)))
+	for visitCount := 0; visitCount < visitsPerSlice && t.sweepCount > 0 && b.spentCost < costPerPoll; visitCount++ {
+		t.sweepCount--
+		b.spentCost += costPerVisit
+		e.visitSubscription(t.subscriptions[t.sweepCount])
+	}
+	if t.sweepCount == 0 && t.needsAnotherSweep {
+		t.sweepCount, t.needsAnotherSweep = int32(len(t.subscriptions)), false
+	}
+	if t.sweepCount > 0 {
+		b.sweeps.Push(t)
+		return
+	}
+	t.isSweeping = false
+	e.topics.releaseReference(t)
+}
+
+func (e *Egress) catchUpSlice() {
+	b := &e.bulk
+	for visitCount := 0; visitCount < visitsPerSlice && b.spentCost < costPerPoll; visitCount++ {
+		if b.finishedFetches.Len() == 0 && b.subscribers.Len() == 0 {
+			return
+		}
+		b.spentCost += 2 * costPerVisit
+		if b.finishedFetches.Len() > 0 {
+			if f := b.finishedFetches.Get(0); f.waiters.first != nil {
+				e.finishWaiter(f)
+			} else {
+				b.finishedFetches.Pop()
+			}
+		}
+		if b.subscribers.Len() > 0 {
+			e.runSubscriber(b.subscribers.Pop())
+		}
+	}
+}

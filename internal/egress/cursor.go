@@ -1,0 +1,110 @@
+package egress
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// progress says why advanceCursor stopped.
+type progress uint8
+
+const (
+	// progressCaughtUp means that the next event comes from the feed.
+	progressCaughtUp progress = iota
+	// progressInterrupted means that the sink is full or the turn is over.
+	progressInterrupted
+	progressNeedsFetch
+)
+
+// advanceCursor confirms a subscription if it can, and delivers from the cache for one turn.
+func (e *Egress) advanceCursor(s *Subscription) progress {
+	t := s.topic
+	if t.isOpen {
+		if !s.isConfirmed {
+			e.resolveStart(s)
+		}
+		if s.isConfirmed {
+			s.isAtReplicaHead = false
+			if s.cursor == t.head {
+				return progressCaughtUp
+			}
+		}
+	}
+	for turnEnd := e.bulk.spentCost + costPerTurn; e.bulk.spentCost < turnEnd; {
+		content, found := e.findMessage(s)
+		if !found {
+			if needsFetch(s) {
+				return progressNeedsFetch
+			}
+			return progressCaughtUp
+		}
+		confirmSubscription(s)
+		if !e.deliverMessage(s, content) {
+			break
+		}
+		e.bulk.spentCost += 1 + len(content)/bytesPerCost
+	}
+	return progressInterrupted
+}
+
+// resolveStart sets the cursor from an open feed. A start at a retained message is confirmed only
+// once that message has been found, so that its expiry is no gap.
+func (e *Egress) resolveStart(s *Subscription) {
+	newest := s.topic.getNewestPosition()
+	if s.cursor.IsZero() {
+		s.cursor = newest
+		if s.start == wire.StartEarliest {
+			s.cursor.Sequence = 0
+		} else if s.start == wire.StartLatest && newest.Sequence > 0 {
+			s.cursor.Sequence--
+		}
+	}
+	if s.cursor == newest || s.start == wire.StartAfter && s.cursor.Before(newest) {
+		confirmSubscription(s)
+	}
+}
+
+func confirmSubscription(s *Subscription) {
+	if !s.isConfirmed {
+		s.isConfirmed = true
+		s.subscriber.Sink.ConfirmSubscription(s)
+	}
+}
+
+func needsFetch(s *Subscription) bool {
+	t := s.topic
+	switch {
+	case s.cursor.IsZero():
+		return t.isOrphaned && s.start == wire.StartEarliest
+	case s.cursor.Before(t.head):
+		return true
+	case t.isOpen:
+		// Either the source lags or the client has invented its cursor.
+		return !s.isConfirmed && t.getNewestPosition().Before(s.cursor)
+	}
+	return t.isOrphaned && !s.isAtReplicaHead
+}
+
+// applyPage handles what a fetch says besides its messages. It returns false if that ends the subscription.
+func (e *Egress) applyPage(s *Subscription, p *page) bool {
+	switch {
+	case s.cursor != p.after:
+		return true
+	case p.isBeyondHead:
+		detail := fmt.Sprintf("position %s is after the last message of topic %q", s.cursor, s.topic.name)
+		s.subscriber.Sink.FailSubscription(s, wire.StatusInvalid, detail)
+		e.removeSubscription(s)
+		return false
+	case !s.isConfirmed && s.start != wire.StartAfter:
+		s.cursor = p.start
+	}
+	confirmSubscription(s)
+	s.isAtReplicaHead = p.isEmpty()
+	if s.cursor != p.start {
+		s.cursor = p.start
+		e.statistics.GapCount++
+		s.subscriber.Sink.ReportGap(s, p.gapReason)
+	}
+	return true
+}

@@ -1,0 +1,121 @@
+package egress
+
+// maxSubscriberFetchCount bounds what is fetched ahead of a sink that may then be full. On overflow,
+// the Subscriber's other lagging subscriptions wait.
+const maxSubscriberFetchCount = 64
+
+// lagState is the state of a subscription that has left the feed. It is in the waiters of its fetch
+// if it has one, and otherwise in its Subscriber's runnable list.
+type lagState struct {
+	subscription   *Subscription
+	previous, next *lagState
+	fetch          *fetch
+	page           *page
+	// failureCount is the number of consecutive fetches that no replica could answer.
+	failureCount int
+	// isCounted is set while the fetch counts toward maxSubscriberFetchCount. A retry does not, so
+	// that an unavailable shard delays only its own topics.
+	isCounted bool
+}
+
+type lagList struct{ first, last *lagState }
+
+func (l *lagList) pushBack(lag *lagState) { l.insert(lag, l.last, nil) }
+
+func (l *lagList) pushFront(lag *lagState) { l.insert(lag, nil, l.first) }
+
+func (l *lagList) insert(lag, previous, next *lagState) {
+	lag.previous, lag.next = previous, next
+	l.link(previous, lag)
+	l.link(lag, next)
+}
+
+func (l *lagList) remove(lag *lagState) {
+	l.link(lag.previous, lag.next)
+	lag.previous, lag.next = nil, nil
+}
+
+func (l *lagList) link(previous, next *lagState) {
+	if previous == nil {
+		l.first = next
+	} else {
+		previous.next = next
+	}
+	if next == nil {
+		l.last = previous
+	} else {
+		next.previous = previous
+	}
+}
+
+func (e *Egress) beginLag(s *Subscription) {
+	s.lag = &lagState{subscription: s}
+	s.topic.laggingCount++
+	e.statistics.LaggingCount++
+	s.subscriber.runnable.pushBack(s.lag)
+	e.bulk.scheduleSubscriber(s.subscriber)
+}
+
+func (e *Egress) endLag(s *Subscription) {
+	if s.lag.fetch != nil {
+		e.leaveFetch(s.lag)
+	}
+	s.subscriber.runnable.remove(s.lag)
+	s.lag = nil
+	e.statistics.LaggingCount--
+	t := s.topic
+	if t.laggingCount--; t.laggingCount == 0 && !t.isHot() && !t.isSweeping {
+		t.history = nil
+	}
+}
+
+// leaveFetch makes a waiter runnable. It goes first, so that its page is read before it is evicted.
+func (e *Egress) leaveFetch(lag *lagState) {
+	subscriber := lag.subscription.subscriber
+	if lag.isCounted {
+		subscriber.fetchCount--
+	}
+	lag.fetch.waiters.remove(lag)
+	lag.fetch, lag.isCounted = nil, false
+	subscriber.runnable.pushFront(lag)
+	e.bulk.scheduleSubscriber(subscriber)
+}
+
+// runSubscriber gives one turn to a Subscriber's first runnable subscription.
+func (e *Egress) runSubscriber(subscriber *Subscriber) {
+	subscriber.isScheduled = false
+	lag := subscriber.runnable.first
+	if lag == nil || subscriber.isBlocked {
+		return
+	}
+	switch e.advanceCursor(lag.subscription) {
+	case progressCaughtUp:
+		e.endLag(lag.subscription)
+	case progressInterrupted:
+		if lag.page == nil {
+			subscriber.runnable.remove(lag)
+			subscriber.runnable.pushBack(lag)
+		}
+	case progressNeedsFetch:
+		if lag.failureCount == 0 && subscriber.fetchCount >= maxSubscriberFetchCount {
+			return
+		}
+		subscriber.runnable.remove(lag)
+		e.joinFetch(lag)
+	}
+	e.bulk.scheduleSubscriber(subscriber)
+}
+
+// finishWaiter hands the outcome of a finished fetch to its first waiter.
+func (e *Egress) finishWaiter(f *fetch) {
+	lag := f.waiters.first
+	e.leaveFetch(lag)
+	if f.page == nil {
+		lag.failureCount++
+		return
+	}
+	lag.failureCount = 0
+	if s := lag.subscription; !s.subscriber.isRemoved && e.applyPage(s, f.page) {
+		lag.page = f.page
+	}
+}

@@ -1,0 +1,195 @@
+package egress
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxUnindexedSubscriptions saves a phone's connection the memory of a map.
+	maxUnindexedSubscriptions = 8
+	// removalsPerPoll bounds the work after a close to about 100 µs per Poll.
+	removalsPerPoll = 256
+)
+
+// Sink is the connection behind a Subscriber. Its methods must not call the Egress; they may close
+// the connection, since HandleClose comes later.
+type Sink interface {
+	// ConfirmSubscription precedes a subscription's messages and gaps. GetCursor returns its start.
+	ConfirmSubscription(subscription *Subscription)
+	// DeliverMessage passes the message after the cursor; content is an encoded wire.Content, valid
+	// only during the call. A full sink returns false and gets no message until ResumeSubscriber.
+	DeliverMessage(subscription *Subscription, sequence uint64, content []byte) (isAccepted bool)
+	// ReportGap says that the cursor has moved past messages that cannot be delivered.
+	ReportGap(subscription *Subscription, reason wire.GapReason)
+	// FailSubscription says that the subscription has been removed.
+	FailSubscription(subscription *Subscription, status wire.Status, detail string)
+}
+
+// Subscriber holds the subscriptions of one connection. Its owner embeds it and sets Sink. It must not
+// be copied, or used again after RemoveSubscriber.
+type Subscriber struct {
+	Sink Sink
+	// isBlocked is set from a refused message to ResumeSubscriber, and after removal.
+	isBlocked bool
+	isRemoved bool
+	// isScheduled is set while the Subscriber is in bulkScheduler.subscribers.
+	isScheduled bool
+	// fetchCount is the number of its subscriptions with lagState.isCounted.
+	fetchCount int32
+	// runnable has the lagging subscriptions that do not wait for a fetch.
+	runnable      lagList
+	subscriptions []*Subscription
+	byID          map[uint32]*Subscription
+}
+
+// CountSubscriptions returns the number of subscriptions, confirmed or not.
+func (s *Subscriber) CountSubscriptions() int { return len(s.subscriptions) }
+
+// FindSubscription returns nil if no subscription has the ID.
+func (s *Subscriber) FindSubscription(id uint32) *Subscription {
+	if s.byID != nil {
+		return s.byID[id]
+	}
+	for _, subscription := range s.subscriptions {
+		if subscription.id == id {
+			return subscription
+		}
+	}
+	return nil
+}
+
+func (s *Subscriber) add(subscription *Subscription) {
+	subscription.subscriberIndex = int32(len(s.subscriptions))
+	s.subscriptions = append(s.subscriptions, subscription)
+	if s.byID != nil {
+		s.byID[subscription.id] = subscription
+	} else if len(s.subscriptions) > maxUnindexedSubscriptions {
+		s.byID = make(map[uint32]*Subscription)
+		for _, existing := range s.subscriptions {
+			s.byID[existing.id] = existing
+		}
+	}
+}
+
+func (s *Subscriber) remove(subscription *Subscription) {
+	s.subscriptions[len(s.subscriptions)-1].subscriberIndex = subscription.subscriberIndex
+	s.subscriptions = removeBySwap(s.subscriptions, subscription.subscriberIndex)
+	delete(s.byID, subscription.id)
+}
+
+// removeBySwap moves the last value to index. A scan from the end to the start misses no value.
+func removeBySwap[T any](values []*T, index int32) []*T {
+	last := len(values) - 1
+	values[index] = values[last]
+	values[last] = nil
+	return values[:last]
+}
+
+// Subscription is a cursor on one topic. It fits one cache line.
+type Subscription struct {
+	subscriber *Subscriber
+	// cursor is zero until the start has been resolved.
+	cursor wire.Position
+	// lag is nil while the subscription follows the feed.
+	lag   *lagState
+	topic *topic
+	id    uint32
+	start wire.Start
+
+	isConfirmed bool
+	// isAtReplicaHead is set once a fetch has found nothing after a cursor that the feed cannot vouch for.
+	isAtReplicaHead bool
+
+	topicIndex, subscriberIndex int32
+}
+
+// GetID returns the ID that was passed to Subscribe.
+func (s *Subscription) GetID() uint32 { return s.id }
+
+// GetTopic returns the topic's name.
+func (s *Subscription) GetTopic() string { return s.topic.name }
+
+// GetCursor returns the position after which the next message is delivered, once confirmed.
+func (s *Subscription) GetCursor() wire.Position { return s.cursor }
+
+// Subscribe adds a subscription, which may be confirmed and served before the call returns. The
+// caller has checked the permission and its limit on subscriptions. An error means a malformed request.
+func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) error {
+	if err := wire.ValidateTopic(request.Topic); err != nil {
+		return err
+	}
+	switch {
+	case request.Start > wire.StartLatest:
+		return fmt.Errorf("start is %d, expected 0 to %d", request.Start, wire.StartLatest)
+	case request.Start == wire.StartAfter && request.After.Epoch == 0:
+		return fmt.Errorf("position %s to resume after has no epoch", request.After)
+	case subscriber.FindSubscription(request.ID) != nil:
+		return fmt.Errorf("subscription ID %d is in use", request.ID)
+	}
+	s := &Subscription{subscriber: subscriber, id: request.ID, start: request.Start}
+	if request.Start == wire.StartAfter {
+		s.cursor = request.After
+	}
+	t := e.topics.byName[string(request.Topic)]
+	if t == nil {
+		t = e.createTopic(request.Topic)
+		e.openFeedAtBroker(t, s.cursor)
+	}
+	s.topic, s.topicIndex = t, int32(len(t.subscriptions))
+	t.subscriptions = append(t.subscriptions, s)
+	subscriber.add(s)
+	e.statistics.SubscriptionCount++
+	if len(t.subscriptions) == hotSubscriptionCount {
+		e.statistics.HotTopicCount++
+	}
+	e.visitSubscription(s)
+	return nil
+}
+
+// Unsubscribe removes the subscription with the ID, if there is one.
+func (e *Egress) Unsubscribe(subscriber *Subscriber, id uint32) {
+	if s := subscriber.FindSubscription(id); s != nil {
+		e.removeSubscription(s)
+	}
+}
+
+// ResumeSubscriber restarts delivery to a sink that has refused a message.
+func (e *Egress) ResumeSubscriber(subscriber *Subscriber) {
+	subscriber.isBlocked = subscriber.isRemoved
+	e.bulk.scheduleSubscriber(subscriber)
+}
+
+// RemoveSubscriber ends all subscriptions. The sink gets no further call.
+func (e *Egress) RemoveSubscriber(subscriber *Subscriber) {
+	if !subscriber.isRemoved && len(subscriber.subscriptions) > 0 {
+		e.removing.Push(subscriber)
+	}
+	subscriber.isRemoved, subscriber.isBlocked = true, true
+}
+
+func (e *Egress) removeSubscriptions() {
+	for budget := removalsPerPoll; budget > 0 && e.removing.Len() > 0; budget-- {
+		if subscriptions := e.removing.Get(0).subscriptions; len(subscriptions) > 0 {
+			e.removeSubscription(subscriptions[len(subscriptions)-1])
+		} else {
+			e.removing.Pop()
+		}
+	}
+}
+
+func (e *Egress) removeSubscription(s *Subscription) {
+	t := s.topic
+	if s.lag != nil {
+		e.endLag(s)
+	}
+	if len(t.subscriptions) == hotSubscriptionCount {
+		e.statistics.HotTopicCount--
+	}
+	t.subscriptions[len(t.subscriptions)-1].topicIndex = s.topicIndex
+	t.subscriptions = removeBySwap(t.subscriptions, s.topicIndex)
+	s.subscriber.remove(s)
+	e.statistics.SubscriptionCount--
+	e.closeTopicIfUnused(t)
+}

@@ -1,0 +1,133 @@
+package egress
+
+import (
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// hotSubscriptionCount is the fan-out from which a topic is delivered in slices. Below it, the
+	// writes of one message delay the other topics by at most about 250 µs.
+	hotSubscriptionCount = 17
+	topicsPerBlock       = 256
+)
+
+// topic is the state of one feed. The fields that a live message needs come first.
+type topic struct {
+	// feed names the latest OpenFeed: a serial number above the topic's slot. It is 0 without a source.
+	feed uint64
+	// sourceSequence is the feed's last message. It is below head.Sequence while the source lags.
+	sourceSequence uint64
+	// head is the latest position that a feed has reached, or zero. It never moves back.
+	head          wire.Position
+	subscriptions []*Subscription
+	laggingCount  int32
+	isOpen        bool
+	// isOrphaned is set while the topic has no feed and its shard no leader, so that only fetches help.
+	isOrphaned bool
+	isSweeping bool
+	// needsAnotherSweep is set if the head moved after the current sweep began.
+	needsAnotherSweep bool
+	// inlineSubscriptions backs subscriptions in the usual case of a driver and a rider.
+	inlineSubscriptions [2]*Subscription
+	// history is nil unless the topic is hot or has lagging subscriptions.
+	history *history
+	relay   *relayState
+	source  *link.Peer
+
+	// announcedHead is the source's head when the feed opened. A backlog leads up to it.
+	announcedHead wire.Position
+	// name is empty once the topic is closed.
+	name       string
+	shard      wire.ShardID
+	slot       uint32
+	shardIndex int32
+	// sweepCount is the number of subscriptions that the current sweep has not visited.
+	sweepCount int32
+	// referenceCount counts the sweep, the fetches and the relay entry, which keep the slot in use.
+	referenceCount int32
+}
+
+func (t *topic) isHot() bool { return len(t.subscriptions) >= hotSubscriptionCount }
+
+// getNewestPosition returns the latest position that is known to be committed.
+func (t *topic) getNewestPosition() wire.Position {
+	if t.head.Before(t.announcedHead) {
+		return t.announcedHead
+	}
+	return t.head
+}
+
+// topicTable allocates topics in blocks, so that a feed's ID leads to its topic with one cache miss
+// and no hash, and so that the garbage collector sees few objects.
+type topicTable struct {
+	blocks     []*[topicsPerBlock]topic
+	freeSlots  []uint32
+	byName     map[string]*topic
+	feedSerial uint32
+}
+
+func newTopicTable() topicTable { return topicTable{byName: make(map[string]*topic)} }
+
+// findFeed returns nil if the feed has been closed or replaced.
+func (table *topicTable) findFeed(feed uint64) *topic {
+	slot := uint32(feed)
+	if block := int(slot / topicsPerBlock); block < len(table.blocks) && feed != 0 {
+		if t := &table.blocks[block][slot%topicsPerBlock]; t.feed == feed {
+			return t
+		}
+	}
+	return nil
+}
+
+func (table *topicTable) assignFeed(t *topic) {
+	table.feedSerial = max(table.feedSerial+1, 1)
+	t.feed = uint64(table.feedSerial)<<32 | uint64(t.slot)
+}
+
+func (table *topicTable) allocate(name string) *topic {
+	if len(table.freeSlots) == 0 {
+		table.blocks = append(table.blocks, new([topicsPerBlock]topic))
+		for index := range topicsPerBlock {
+			table.freeSlots = append(table.freeSlots, uint32(len(table.blocks)*topicsPerBlock-1-index))
+		}
+	}
+	slot := table.freeSlots[len(table.freeSlots)-1]
+	table.freeSlots = table.freeSlots[:len(table.freeSlots)-1]
+	t := &table.blocks[slot/topicsPerBlock][slot%topicsPerBlock]
+	t.name, t.slot, t.subscriptions, t.referenceCount = name, slot, t.inlineSubscriptions[:0], 1
+	table.byName[name] = t
+	return t
+}
+
+func (table *topicTable) releaseReference(t *topic) {
+	if t.referenceCount--; t.referenceCount == 0 {
+		table.freeSlots = append(table.freeSlots, t.slot)
+		*t = topic{}
+	}
+}
+
+func (e *Egress) createTopic(name []byte) *topic {
+	t := e.topics.allocate(string(name))
+	t.shard = e.routes.FindShard(name)
+	shard := &e.sources.shards[t.shard]
+	t.shardIndex, t.isOrphaned = int32(len(shard.topics)), shard.isOrphaned
+	shard.topics = append(shard.topics, t)
+	return t
+}
+
+func (e *Egress) closeTopicIfUnused(t *topic) {
+	if len(t.subscriptions) > 0 || t.hasChildren() || t.name == "" {
+		return
+	}
+	e.closeFeed(t)
+	shard := &e.sources.shards[t.shard]
+	shard.topics[len(shard.topics)-1].shardIndex = t.shardIndex
+	shard.topics = removeBySwap(shard.topics, t.shardIndex)
+	delete(e.topics.byName, t.name)
+	t.name = ""
+	if t.relay != nil {
+		e.relays.checkAt = e.clock.Now
+	}
+	e.topics.releaseReference(t)
+}
