@@ -23,7 +23,6 @@ linters:
     - predeclared
     - revive
     - sloglint
-    - thelper
     - unconvert
     - unparam
     - usestdlibvars
@@ -59,11 +58,6 @@ linters:
     sloglint:
       static-msg: true
       key-naming-case: snake
-    thelper:
-      test:
-        name: false
-      tb:
-        name: false
   exclusions:
     presets:
       - std-error-handling # Close, Flush, Remove and printing to the terminal
