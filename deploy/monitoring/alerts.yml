@@ -1,0 +1,70 @@
+# docs/operations.md says what to do about each alert.
+groups:
+  - name: hivelane
+    rules:
+      - alert: HivelaneShardsUnavailable
+        expr: max by (job) (hivelane_cluster_unavailable_shards) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards refuse publishes"
+      - alert: HivelaneShardsUnderReplicated
+        expr: max by (job) (hivelane_cluster_under_replicated_shards) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a replica"
+      - alert: HivelaneCatalogUnavailable
+        expr: max by (job) (hivelane_catalog_available) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog has no leader, so nothing is repaired"
+      - alert: HivelaneNodeDown
+        expr: up{job="hivelane"} == 0 or hivelane_node_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not serving"
+      - alert: HivelaneGatewayCutOff
+        expr: hivelane_leaderless_shards > 0 unless on (job) max by (job) (hivelane_cluster_unavailable_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not reach {{ $value }} available shards"
+      - alert: HivelaneMemoryHigh
+        expr: hivelane_broker_memory_bytes / hivelane_broker_memory_limit_bytes > 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
+      - alert: HivelanePublishesRefused
+        expr: sum by (job, reason) (rate(hivelane_refusals_total{reason=~"memory_limit|topic_quota"}[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Publishes are refused: {{ $labels.reason }}"
+      - alert: HivelaneLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(hivelane_latency_seconds_bucket{stage="acknowledgment"}[5m]))) > 0.005
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 acknowledgment latency is above 5 ms"
+      - alert: HivelaneNodeSaturated
+        expr: rate(hivelane_loop_busy_seconds_total[5m]) > 0.95
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} has no idle time"
+      - alert: HivelaneSubscribersLagging
+        expr: hivelane_lagging_subscriptions > 100 and hivelane_lagging_subscriptions / hivelane_subscriptions > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} subscriptions on {{ $labels.instance }} are behind"
+      - alert: HivelaneConnectionsNearLimit
+        expr: hivelane_connections / hivelane_connection_limit > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of its connection limit"

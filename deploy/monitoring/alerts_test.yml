@@ -1,0 +1,42 @@
+# promtool test rules alerts_test.yml
+rule_files:
+  - alerts.yml
+evaluation_interval: 15s
+
+tests:
+  - name: a broker dies and is repaired within three minutes, and nothing fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hivelane", instance="a"}', values: 1 0 0 1x20}
+      - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="b"}', values: 0 600 300 100 0x20}
+      - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x20}
+      - {series: 'hivelane_catalog_available{job="hivelane", instance="b"}', values: 1x20}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
+        eval_time: 20m
+        exp_samples: []
+
+  - name: every alert fires on its condition
+    input_series:
+      - {series: 'hivelane_cluster_unavailable_shards{job="other", instance="a"}', values: 3x40}
+      - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="a"}', values: 3x40}
+      - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x40}
+      - {series: 'up{job="hivelane", instance="b"}', values: 0x40}
+      - {series: 'hivelane_leaderless_shards{job="hivelane", instance="g"}', values: 5x40}
+      - {series: 'hivelane_broker_memory_bytes{job="hivelane", instance="a"}', values: 80x40}
+      - {series: 'hivelane_broker_memory_limit_bytes{job="hivelane", instance="a"}', values: 100x40}
+      - {series: 'hivelane_refusals_total{job="hivelane", instance="g", reason="topic_quota"}', values: 0+10x40}
+      - {series: 'hivelane_latency_seconds_bucket{job="hivelane", stage="acknowledgment", le="0.005"}', values: 0+90x40}
+      - {series: 'hivelane_latency_seconds_bucket{job="hivelane", stage="acknowledgment", le="0.01"}', values: 0+100x40}
+      - {series: 'hivelane_latency_seconds_bucket{job="hivelane", stage="acknowledgment", le="+Inf"}', values: 0+100x40}
+      - {series: 'hivelane_loop_busy_seconds_total{job="hivelane", instance="g"}', values: 0+29.5x40}
+      - {series: 'hivelane_lagging_subscriptions{job="hivelane", instance="g"}', values: 200x40}
+      - {series: 'hivelane_subscriptions{job="hivelane", instance="g"}', values: 1000x40}
+      - {series: 'hivelane_connections{job="hivelane", instance="g"}', values: 90x40}
+      - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
+    interval: 30s
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 20m
+        exp_samples:
+          - {labels: "{}", value: 11}
