@@ -213,7 +213,7 @@ func (c *Controller) planLiveness(now time.Duration, state *State) *Change {
 		isLive := c.isLive(now, broker.Info.ID)
 		if broker.Down {
 			if isLive && !broker.Lost {
-				broker.Down, broker.ActiveVersion = false, state.Version+1
+				broker.Down = false
 				returned = append(returned, broker)
 			}
 			continue

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -37,7 +38,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	case exists && previous.Info.ID == info.ID && previous.Lost:
 		return nil, fmt.Errorf("broker %q was declared lost by `hivelane recover`; restart it to join as a new process", info.Name)
 	case exists && previous.Info.ID == info.ID:
-		c.recordContact(now, info.ID)
+		// This is not contact yet: it would make the previous session's report count as current.
 		return nil, nil
 	case registration.WasRegistered:
 		return nil, fmt.Errorf("this process is no longer broker %q: the name was removed, or taken by another process while this one was unreachable", info.Name)
@@ -48,7 +49,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 
 	change := state.newChange()
 	incarnation := Incarnation{DirectoryID: registration.DirectoryID, StartCount: registration.StartCount}
-	change.Brokers = []Broker{{Incarnation: incarnation, Info: info, Draining: previous.Draining, ActiveVersion: change.Version}}
+	change.Brokers = []Broker{{Incarnation: incarnation, Info: info, Draining: previous.Draining}}
 	predecessors := state.Predecessors
 	if exists {
 		replaced := Predecessor{Incarnation: previous.Incarnation, Node: previous.Info.ID, Name: info.Name, Gone: previous.Lost}
@@ -99,22 +100,25 @@ func (s *State) getBroker(name string) (Broker, error) {
 	return broker, nil
 }
 
-// SetDraining starts or ends the draining of a broker. The change is nil if there is nothing to do.
-// A broker cannot be drained if the remaining machines are too few for a group.
-func (s *State) SetDraining(name string, isDraining bool) (*Change, error) {
-	broker, err := s.getBroker(name)
-	if err != nil || broker.Draining == isDraining {
-		return nil, err
-	}
-	broker.Draining = isDraining
+// SetDraining starts or ends the draining of the named brokers. They cannot be drained if the remaining
+// machines are too few for a group.
+func (s *State) SetDraining(names []string, isDraining bool) (*Change, error) {
 	change := s.newChange()
-	change.Brokers = []Broker{broker}
+	for _, name := range names {
+		broker, err := s.getBroker(name)
+		if err != nil {
+			return nil, err
+		}
+		broker.Draining = isDraining
+		change.Brokers = append(change.Brokers, broker)
+	}
 	next, err := s.Apply(change)
 	if err != nil {
 		return nil, err
 	}
 	if machineCount := next.countIncludedMachines(); isDraining && machineCount < s.Cluster.ReplicaCount {
-		return nil, fmt.Errorf("cannot drain %q: %d machines would remain for groups of %d replicas; add a broker first", name, machineCount, s.Cluster.ReplicaCount)
+		return nil, fmt.Errorf("cannot drain %s: %d machines would remain for groups of %d replicas; add a broker first",
+			strings.Join(names, ", "), machineCount, s.Cluster.ReplicaCount)
 	}
 	return change, nil
 }
@@ -134,20 +138,23 @@ func (c *Controller) checkStopped(now time.Duration, broker Broker) error {
 	return nil
 }
 
-// RemoveBroker deletes the record of a stopped broker that has no member on record.
-func (c *Controller) RemoveBroker(now time.Duration, state *State, name string) (*Change, error) {
-	broker, err := state.getBroker(name)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.checkStopped(now, broker); err != nil {
-		return nil, err
-	}
-	if state.collectMemberNodes()[broker.Info.ID] || slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == name }) {
-		return nil, fmt.Errorf("broker %q still has replicas on record; wait until they are rebuilt on other brokers (`hivelane status --wait`)", name)
+// RemoveBrokers deletes the records of stopped brokers that have no member on record.
+func (c *Controller) RemoveBrokers(now time.Duration, state *State, names []string) (*Change, error) {
+	memberNodes := state.collectMemberNodes()
+	for _, name := range names {
+		broker, err := state.getBroker(name)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.checkStopped(now, broker); err != nil {
+			return nil, err
+		}
+		if memberNodes[broker.Info.ID] || slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == name }) {
+			return nil, fmt.Errorf("broker %q still has replicas on record; wait until they are rebuilt on other brokers (`hivelane status --wait`)", name)
+		}
 	}
 	change := state.newChange()
-	change.RemovedBrokers = []string{name}
+	change.RemovedBrokers = names
 	return change, nil
 }
 

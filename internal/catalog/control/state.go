@@ -64,8 +64,6 @@ type Broker struct {
 	Down bool
 	// Lost is the operator's declaration that this incarnation will never return. It implies Down.
 	Lost bool
-	// ActiveVersion is the Version at which the broker registered or last ceased to be Down.
-	ActiveVersion uint64
 }
 
 // Predecessor is an incarnation whose name a later one has taken.

@@ -172,7 +172,7 @@ func (v *View) buildCatalogStatus() CatalogStatus {
 	status := CatalogStatus{Available: true}
 	for _, voter := range v.voters {
 		name := fmt.Sprintf("directory %016x", voter)
-		if broker := v.state.findBrokerByDirectory(voter); broker != nil {
+		if broker := v.state.FindBrokerByDirectory(voter); broker != nil {
 			name = broker.Info.Name
 		}
 		status.Voters = append(status.Voters, name)

@@ -32,7 +32,7 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	machines, zoneCounts := map[string]bool{}, map[string]int{}
 	areAllLive := true
 	for _, voter := range c.voters {
-		broker := state.findBrokerByDirectory(voter)
+		broker := state.FindBrokerByDirectory(voter)
 		switch {
 		case voter == c.leader && (broker == nil || broker.Down):
 			return VoterChange{}, false // The leader's own registration comes first.
@@ -83,7 +83,8 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	return VoterChange{}, false
 }
 
-func (s *State) findBrokerByDirectory(directoryID uint64) *Broker {
+// FindBrokerByDirectory returns the broker that uses the data directory, or nil.
+func (s *State) FindBrokerByDirectory(directoryID uint64) *Broker {
 	for index := range s.Brokers {
 		if s.Brokers[index].DirectoryID == directoryID {
 			return &s.Brokers[index]
@@ -95,7 +96,7 @@ func (s *State) findBrokerByDirectory(directoryID uint64) *Broker {
 // countLiveVoters returns the number of live catalog voters that do not satisfy isStopped.
 func (v *View) countLiveVoters(isStopped func(*Broker) bool) int {
 	return countMatches(v.voters, func(voter uint64) bool {
-		broker := v.state.findBrokerByDirectory(voter)
+		broker := v.state.FindBrokerByDirectory(voter)
 		return broker != nil && v.nodes[broker.Info.ID].isLive && !isStopped(broker)
 	})
 }

@@ -1,0 +1,324 @@
+// Package catalog runs the cluster's control plane on one node.
+//
+// Every node has an Agent. It discovers the cluster and keeps a session with the catalog's leader. A
+// broker's agent also owns the data directory, takes part in the catalog's Raft group when it is a
+// voter, and caches the latest state, so that discovery and status work without a leader. The leader
+// runs the controller of package control. Nothing here is on the path of a message.
+//
+// An Agent is safe for concurrent use. It owns its goroutines, and Close waits for them.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// DialFunc connects to one service on the peer port of the node at address.
+type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
+
+// Config describes a node to its Agent.
+type Config struct {
+	Self wire.NodeInfo
+	// DataDirectory is required on a broker. It is created if necessary, and locked.
+	DataDirectory string
+	// Bootstrap lists the peer addresses of the founding brokers, and Join those of any brokers.
+	// Exactly one is set. Join never creates a cluster.
+	Bootstrap, Join []string
+	// Cluster holds the settings for a new cluster. Its ID is ignored.
+	Cluster wire.Cluster
+	// RepairDelay overrides control.Options.RepairDelay unless it is zero.
+	RepairDelay time.Duration
+	// RPCListener and RaftListener are required on a broker. The Agent closes them.
+	RPCListener, RaftListener net.Listener
+	DialRPC, DialRaft         DialFunc
+	Logger                    *slog.Logger
+}
+
+// Agent is one node's part of the control plane.
+type Agent struct {
+	config    Config
+	logger    *slog.Logger
+	isBroker  bool
+	seeds     []string
+	startedAt time.Time
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	failed     chan error
+	// discovered is closed once WaitForCluster can return.
+	discovered     chan struct{}
+	markDiscovered func()
+	// connectSignal ends the backoff between sessions, reportSignal requests a report, and saveSignal
+	// requests a write of the state summary.
+	connectSignal, reportSignal, saveSignal signal
+
+	// raftMutex serializes opening and closing the Raft node and guards the data directory's identity
+	// file. It is acquired before mutex.
+	raftMutex     sync.Mutex
+	dataDirectory *dataDirectory
+
+	// brokerMutex guards the callbacks and orders their calls. It is acquired before mutex.
+	brokerMutex    sync.Mutex
+	buildReport    func(context.Context) (assignment.Report, error)
+	applyTable     func(*assignment.Table)
+	appliedVersion uint64
+
+	// statusMutex guards the cached status and is held while it is refreshed.
+	statusMutex    sync.Mutex
+	cachedStatus   *control.Status
+	cachedStatusAt time.Time
+
+	// mutex guards the fields below and is never held during I/O.
+	mutex sync.Mutex
+	// identity is kept in memory only on a node without the broker role.
+	identity identity
+	// state is the latest that a leader has sent to this process, and savedState the summary that an
+	// earlier process left on disk. Either may be nil.
+	state, savedState *control.State
+	directory         wire.Directory
+	// peerAddresses maps a data directory to the address at which its broker has been seen. It is needed
+	// when brokers restart on new addresses while there is no leader to record them.
+	peerAddresses map[uint64]string
+	raftNode      *raftNode
+	leader        *leader
+	// session is open, and pendingSession is being opened. At most one is set.
+	session, pendingSession *session
+	// leaderHint is the address of a leader that has announced itself.
+	leaderHint    string
+	promisedEpoch uint64
+	wasRegistered bool
+	wasReady      bool
+	// connectError explains why there is no session.
+	connectError error
+}
+
+// Start opens the data directory of a broker and starts to look for the cluster.
+func Start(config Config) (*Agent, error) {
+	a := &Agent{
+		config:        config,
+		logger:        config.Logger,
+		isBroker:      config.Self.Roles.Has(wire.RoleBroker),
+		seeds:         removeDuplicates(slices.Concat(config.Bootstrap, config.Join)),
+		startedAt:     time.Now(),
+		failed:        make(chan error, 1),
+		discovered:    make(chan struct{}),
+		connectSignal: newSignal(),
+		reportSignal:  newSignal(),
+		saveSignal:    newSignal(),
+		peerAddresses: map[uint64]string{},
+		connectError:  errors.New("the node is starting"),
+	}
+	a.markDiscovered = sync.OnceFunc(func() { close(a.discovered) })
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	if err := a.open(); err != nil {
+		a.Close()
+		return nil, err
+	}
+	if a.isBroker {
+		a.goroutines.Go(func() { a.acceptConnections(config.RPCListener, a.serveRequest) })
+		a.goroutines.Go(func() { a.acceptConnections(config.RaftListener, a.serveRaft) })
+		a.goroutines.Go(a.saveStates)
+	}
+	a.goroutines.Go(a.runSessions)
+	return a, nil
+}
+
+func (a *Agent) open() (err error) {
+	if (len(a.config.Bootstrap) == 0) == (len(a.config.Join) == 0) {
+		return errors.New("exactly one of --bootstrap and --join must list addresses")
+	}
+	if !a.isBroker {
+		return nil
+	}
+	if a.dataDirectory, a.identity, err = openDataDirectory(a.config.DataDirectory, a.config.Self.Name); err != nil {
+		return err
+	}
+	if a.savedState, err = a.dataDirectory.loadState(); err != nil {
+		// The summary only helps to find peers and to rebuild the catalog.
+		a.logger.Warn("ignoring the saved cluster state", "error", err)
+	}
+	if a.savedState != nil && a.savedState.Cluster.ID != a.identity.Cluster.ID {
+		a.savedState = nil
+	}
+	if a.savedState != nil {
+		a.directory = a.savedState.BuildDirectory()
+	}
+	return nil
+}
+
+// WaitForCluster blocks until the node knows its cluster. It does not need a catalog leader.
+func (a *Agent) WaitForCluster(ctx context.Context) (wire.Cluster, wire.Directory, error) {
+	select {
+	case <-a.discovered:
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return a.identity.Cluster, a.directory, nil
+	case <-a.ctx.Done():
+		return wire.Cluster{}, wire.Directory{}, a.getFailure()
+	case <-ctx.Done():
+		return wire.Cluster{}, wire.Directory{}, ctx.Err()
+	}
+}
+
+// AttachBroker connects the broker to the catalog. The calls to both functions are serialized, and a
+// report must reflect every table applied before it. applyTable must not block.
+func (a *Agent) AttachBroker(buildReport func(context.Context) (assignment.Report, error), applyTable func(*assignment.Table)) {
+	a.brokerMutex.Lock()
+	a.buildReport, a.applyTable = buildReport, applyTable
+	a.brokerMutex.Unlock()
+	a.reportSignal.notify()
+}
+
+// syncBroker gives the broker the latest table, if it is new, and returns the broker's report.
+func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
+	a.brokerMutex.Lock()
+	defer a.brokerMutex.Unlock()
+	if a.buildReport == nil {
+		return assignment.Report{Node: a.config.Self.ID}, nil
+	}
+	if state := a.getState(); state != nil && state.Version > a.appliedVersion {
+		a.appliedVersion = state.Version
+		a.applyTable(state.BuildTable())
+	}
+	return a.buildReport(ctx)
+}
+
+// Failed delivers the error that has stopped the agent for good, such as a duplicate name, a wrong
+// cluster or a declaration of loss. The process should exit.
+func (a *Agent) Failed() <-chan error { return a.failed }
+
+func (a *Agent) fail(err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.ctx.Err() == nil {
+		a.connectError = err
+		a.failed <- err
+		a.cancel()
+	}
+}
+
+func (a *Agent) getFailure() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.connectError
+}
+
+// Close hands over the catalog's leadership, if this node has it, and releases everything.
+func (a *Agent) Close() {
+	a.closeOnce.Do(func() {
+		a.mutex.Lock()
+		currentLeader := a.leader
+		a.mutex.Unlock()
+		if currentLeader != nil {
+			currentLeader.transferLeadership()
+		}
+		a.cancel()
+		for _, listener := range []net.Listener{a.config.RPCListener, a.config.RaftListener} {
+			if listener != nil {
+				listener.Close()
+			}
+		}
+		a.raftMutex.Lock()
+		a.closeRaft()
+		a.raftMutex.Unlock()
+		a.goroutines.Wait()
+		if a.dataDirectory != nil {
+			a.dataDirectory.close()
+		}
+	})
+}
+
+func (a *Agent) getState() *control.State {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.state
+}
+
+func (a *Agent) getIdentity() identity {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.identity
+}
+
+func (a *Agent) getRaftNode() *raftNode {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.raftNode
+}
+
+// getNow returns the monotonic time that the controller runs on.
+func (a *Agent) getNow() time.Duration { return time.Since(a.startedAt) }
+
+// acceptState caches a state from the leader, unless the node has moved on to a later epoch.
+func (a *Agent) acceptState(state *control.State) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if epoch := control.GetEpoch(state.Version); epoch != a.identity.Epoch {
+		return fmt.Errorf("received a state of catalog epoch %d in epoch %d", epoch, a.identity.Epoch)
+	}
+	previous := a.state
+	if previous != nil && state.Version <= previous.Version {
+		return nil
+	}
+	a.state = state
+	if previous == nil || previous.DirectoryVersion != state.DirectoryVersion || len(previous.Shards) != len(state.Shards) {
+		a.directory = state.BuildDirectory()
+		clear(a.peerAddresses)
+		a.saveSignal.notify()
+	}
+	a.markDiscovered()
+	return nil
+}
+
+// saveInterval spaces the writes of the state summary while many brokers join.
+const saveInterval = time.Second
+
+func (a *Agent) saveStates() {
+	for {
+		select {
+		case <-a.saveSignal:
+		case <-a.ctx.Done():
+			return
+		}
+		if err := a.dataDirectory.saveState(a.getState()); err != nil {
+			a.logger.Warn("cannot save the cluster state", "error", err)
+		}
+		sleep(a.ctx, saveInterval, nil)
+	}
+}
+
+// signal wakes one goroutine. Notifications that it has not yet received collapse into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for duration or for wake, which may be nil. It returns false if ctx has ended.
+func sleep(ctx context.Context, duration time.Duration, wake signal) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// formatVersion is the layout of the data directory that this build reads and writes.
+const formatVersion = 1
+
+const (
+	lockFileName        = "lock"
+	identityFileName    = "identity.json"
+	stateFileName       = "cluster.json"
+	raftDirectoryPrefix = "raft-"
+)
+
+// identity is what a broker must remember to be the same catalog member after a restart.
+type identity struct {
+	FormatVersion int    `json:"format_version"`
+	Name          string `json:"name"`
+	DirectoryID   uint64 `json:"directory_id"`
+	StartCount    uint64 `json:"start_count"`
+	// Cluster.ID is zero until the node has found or created its cluster.
+	Cluster wire.Cluster `json:"cluster"`
+	// Epoch counts the rebuilds of the catalog. Each epoch is a separate Raft group.
+	Epoch uint64 `json:"epoch"`
+}
+
+// dataDirectory is a broker's locked directory. It holds no messages.
+type dataDirectory struct {
+	path string
+	lock *flock.Flock
+}
+
+// newID returns a random ID that is not zero.
+func newID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
+
+// openDataDirectory locks the directory and durably counts this process start.
+func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
+	if path == "" {
+		return nil, identity{}, errors.New("a broker needs --data-dir")
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, identity{}, fmt.Errorf("create the data directory: %w", err)
+	}
+	directory := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
+	if isLocked, err := directory.lock.TryLock(); err != nil {
+		return nil, identity{}, fmt.Errorf("lock the data directory %s: %w", path, err)
+	} else if !isLocked {
+		return nil, identity{}, fmt.Errorf("the data directory %s is in use by another process", path)
+	}
+	loaded, err := directory.loadIdentity(name)
+	if err == nil {
+		loaded.StartCount++
+		err = directory.saveIdentity(loaded)
+	}
+	if err != nil {
+		directory.close()
+		return nil, identity{}, err
+	}
+	return directory, loaded, nil
+}
+
+func (d *dataDirectory) close() { d.lock.Close() }
+
+func (d *dataDirectory) loadIdentity(name string) (identity, error) {
+	var loaded identity
+	switch err := d.readFile(identityFileName, &loaded); {
+	case errors.Is(err, fs.ErrNotExist):
+		return identity{FormatVersion: formatVersion, Name: name, DirectoryID: newID()}, nil
+	case err != nil:
+		return identity{}, fmt.Errorf("%w; to join as a new broker, start with an empty data directory", err)
+	case loaded.FormatVersion != formatVersion:
+		return identity{}, fmt.Errorf("the data directory %s has format version %d, but this build supports version %d", d.path, loaded.FormatVersion, formatVersion)
+	case loaded.Name != name:
+		return identity{}, fmt.Errorf("the data directory %s belongs to node %q, not to %q", d.path, loaded.Name, name)
+	}
+	return loaded, nil
+}
+
+func (d *dataDirectory) saveIdentity(value identity) error {
+	return d.writeFile(identityFileName, value)
+}
+
+// getRaftPath names the Raft storage after the voter and the epoch, so that no other one can open it.
+func (d *dataDirectory) getRaftPath(value identity) string {
+	return filepath.Join(d.path, fmt.Sprintf("%s%016x-%d", raftDirectoryPrefix, value.DirectoryID, value.Epoch))
+}
+
+// stateSummary is a State without its members, which are meaningless once every broker has restarted.
+// Only then does a catalog rebuild depend on it.
+type stateSummary struct {
+	State control.State `json:"state"`
+	// Generation is the highest of any shard, or zero before the first placement.
+	Generation wire.Generation `json:"generation"`
+}
+
+func (d *dataDirectory) saveState(state *control.State) error {
+	summary := stateSummary{State: *state}
+	summary.State.Shards, summary.State.Predecessors = nil, nil
+	for index := range state.Shards {
+		summary.Generation = max(summary.Generation, state.Shards[index].Generation)
+	}
+	return d.writeFile(stateFileName, summary)
+}
+
+// loadState returns nil if no state has been saved.
+func (d *dataDirectory) loadState() (*control.State, error) {
+	var summary stateSummary
+	if err := d.readFile(stateFileName, &summary); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if summary.Generation != 0 {
+		summary.State.Shards = slices.Repeat([]assignment.Shard{{Generation: summary.Generation}}, summary.State.Cluster.ShardCount)
+	}
+	return &summary.State, nil
+}
+
+// removeRaftExcept deletes the Raft storage of earlier epochs and voters.
+func (d *dataDirectory) removeRaftExcept(current identity) error {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		path := filepath.Join(d.path, entry.Name())
+		var directoryID, epoch uint64
+		_, parseError := fmt.Sscanf(strings.TrimPrefix(entry.Name(), raftDirectoryPrefix), "%16x-%d", &directoryID, &epoch)
+		if parseError == nil && path == d.getRaftPath(identity{DirectoryID: directoryID, Epoch: epoch}) && path != d.getRaftPath(current) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func (d *dataDirectory) readFile(name string, value any) error {
+	path := filepath.Join(d.path, name)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("decode %s: %w", path, err)
+	}
+	return nil
+}
+
+// writeFile replaces a file atomically and durably.
+func (d *dataDirectory) writeFile(name string, value any) error {
+	content, err := json.Marshal(value)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", name, err)
+	}
+	path := filepath.Join(d.path, name)
+	temporaryPath := path + ".tmp"
+	if err := os.WriteFile(temporaryPath, append(content, '\n'), 0o600); err != nil {
+		return err
+	}
+	if err := syncPath(temporaryPath); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return syncPath(d.path)
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}

@@ -1,0 +1,283 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// probeCount is the number of seeds, and of other brokers, that one round of discovery asks. Sampling
+// keeps a thousand nodes without a leader from all calling the same brokers.
+const probeCount = 3
+
+// description is a broker's answer to kindDescribe.
+type description struct {
+	// Cluster holds the settings for a new cluster while its ID is zero.
+	Cluster wire.Cluster `json:"cluster"`
+	// Founders is the sorted --bootstrap list of a broker that has no cluster yet.
+	Founders      []string `json:"founders,omitempty"`
+	LeaderAddress string   `json:"leader_address,omitempty"`
+	// Directory is set if it is more recent than the requester's.
+	Directory *wire.Directory `json:"directory,omitempty"`
+	// PeerAddresses is set while there is no leader.
+	PeerAddresses map[uint64]string `json:"peer_addresses,omitempty"`
+	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
+	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
+}
+
+func (a *Agent) buildDescription(message *request) description {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.identity.Cluster.ID == 0 {
+		answer := description{Cluster: a.config.Cluster}
+		answer.Cluster.ID = 0
+		if len(a.config.Bootstrap) > 0 {
+			answer.Founders = a.seeds
+		}
+		return answer
+	}
+	answer := description{Cluster: a.identity.Cluster}
+	switch {
+	case a.leader != nil:
+		answer.LeaderAddress = a.config.Self.Address
+	case a.session != nil:
+		answer.LeaderAddress = a.session.leaderAddress
+	default:
+		answer.PeerAddresses = maps.Clone(a.peerAddresses)
+	}
+	if directory := a.directory; directory.Version > message.DirectoryVersion {
+		answer.Directory = &directory
+	}
+	if state := cmp.Or(a.state, a.savedState); state != nil {
+		if broker := state.FindBrokerByDirectory(message.Sender.DirectoryID); broker != nil && broker.Info.ID != message.Sender.Node.ID {
+			answer.RecordedStartCount = broker.StartCount
+		}
+	}
+	return answer
+}
+
+// reply is one broker's answer to a request that was sent to several.
+type reply[T any] struct {
+	address string
+	sender  header
+	body    T
+	err     error
+}
+
+// callAll sends a request to all addresses in parallel and returns the replies in order of arrival.
+// It abandons the rest once a successful reply satisfies isEnough, which may be nil.
+func callAll[T any](ctx context.Context, a *Agent, addresses []string, message request, isEnough func(*reply[T]) bool) []reply[T] {
+	ctx, cancel := context.WithCancel(ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	arrivals := make(chan reply[T], len(addresses))
+	for _, address := range addresses {
+		calls.Go(func() {
+			result := reply[T]{address: address}
+			result.sender, result.err = a.call(ctx, requestTimeout, address, message, &result.body)
+			arrivals <- result
+		})
+	}
+	replies := make([]reply[T], 0, len(addresses))
+	for range addresses {
+		result := <-arrivals
+		replies = append(replies, result)
+		if result.err == nil && isEnough != nil && isEnough(&result) {
+			break
+		}
+	}
+	return replies
+}
+
+func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough func(*reply[description]) bool) []reply[description] {
+	a.mutex.Lock()
+	message := request{Kind: kindDescribe, DirectoryVersion: a.directory.Version}
+	a.mutex.Unlock()
+	return callAll(ctx, a, addresses, message, isEnough)
+}
+
+// listPeerAddresses returns the addresses of the brokers that this node has heard of, without the seeds.
+func (a *Agent) listPeerAddresses() []string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	addresses := slices.Collect(maps.Values(a.peerAddresses))
+	for _, broker := range a.directory.Brokers {
+		addresses = append(addresses, broker.Address)
+	}
+	return removeDuplicates(addresses)
+}
+
+func removeDuplicates(values []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}
+
+func (a *Agent) sampleAddresses() []string {
+	var sample []string
+	for _, addresses := range [][]string{slices.Clone(a.seeds), a.listPeerAddresses()} {
+		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+		sample = append(sample, addresses[:min(probeCount, len(addresses))]...)
+	}
+	return removeDuplicates(sample)
+}
+
+// fatalError is an error after which the agent must stop.
+type fatalError struct{ error }
+
+// discoverLeader runs one round of discovery and returns the address of a leader. On the way it joins
+// or creates the cluster, if the node has none, and starts the Raft node.
+func (a *Agent) discoverLeader() (string, error) {
+	addresses := a.sampleAddresses()
+	isNew := a.getIdentity().Cluster.ID == 0
+	isFounder := isNew && a.isBroker && len(a.config.Bootstrap) > 0
+	if isFounder {
+		addresses = removeDuplicates(append(addresses, a.seeds[0]))
+	}
+	needsAnyMember := isNew || a.isBroker && a.getRaftNode() == nil
+	replies := a.describePeers(a.ctx, addresses, func(result *reply[description]) bool {
+		return result.body.LeaderAddress != "" || needsAnyMember && a.isOtherMember(result)
+	})
+	if isFounder && slices.ContainsFunc(replies, func(result reply[description]) bool {
+		return result.address == a.seeds[0] && result.sender.Node.ID == a.config.Self.ID
+	}) {
+		// The first founder creates the cluster, and needs an answer from every other one.
+		replies = a.describePeers(a.ctx, a.seeds, a.isOtherMember)
+		if !slices.ContainsFunc(replies, func(result reply[description]) bool { return a.isOtherMember(&result) }) {
+			return a.config.Self.Address, a.createCluster(replies)
+		}
+	}
+
+	var members []description
+	var failures []error
+	for _, result := range replies {
+		if a.isOtherMember(&result) {
+			members = append(members, result.body)
+		} else if result.err != nil {
+			failures = append(failures, result.err)
+		}
+	}
+	if len(members) == 0 {
+		if err := a.checkSeeds(replies); err != nil {
+			return "", fatalError{err}
+		}
+		if isNew {
+			return "", errors.Join(append([]error{fmt.Errorf("no broker among %v belongs to a cluster yet", addresses)}, failures...)...)
+		}
+	}
+	if err := a.enterCluster(members); err != nil {
+		return "", fatalError{err}
+	}
+	for _, result := range replies {
+		if result.body.LeaderAddress != "" {
+			return result.body.LeaderAddress, nil
+		}
+	}
+	return "", errors.Join(append([]error{errNoLeader}, failures...)...)
+}
+
+func (a *Agent) isOtherMember(result *reply[description]) bool {
+	return result.err == nil && result.body.Cluster.ID != 0 && result.sender.Node.ID != a.config.Self.ID
+}
+
+// checkSeeds returns an error if the node was pointed at another cluster or an incompatible version.
+// A broker that has registered holds data, so it stays, whoever answers at the seeds' addresses.
+func (a *Agent) checkSeeds(replies []reply[description]) error {
+	a.mutex.Lock()
+	wasRegistered := a.wasRegistered
+	a.mutex.Unlock()
+	var mismatch error
+	for _, result := range replies {
+		switch {
+		case !slices.Contains(a.seeds, result.address):
+		case errors.Is(result.err, errIncompatible):
+			mismatch = result.err
+		case wasRegistered:
+			return nil
+		}
+	}
+	if wasRegistered && a.isBroker {
+		return nil
+	}
+	return mismatch
+}
+
+// createCluster creates a cluster if every founder has reported an empty data directory.
+func (a *Agent) createCluster(replies []reply[description]) error {
+	settings := a.config.Cluster
+	settings.ID = 0
+	founders := map[uint64]bool{}
+	for _, result := range replies {
+		switch {
+		case errors.Is(result.err, errIncompatible):
+			return fatalError{result.err}
+		case result.err != nil:
+			return fmt.Errorf("a new cluster needs every founder, and %s has not answered: %w", result.address, result.err)
+		case !slices.Equal(result.body.Founders, a.seeds):
+			return fatalError{fmt.Errorf("founder %q has --bootstrap %v, but this node has %v", result.sender.Node.Name, result.body.Founders, a.seeds)}
+		case result.body.Cluster != settings:
+			other := result.body.Cluster
+			return fatalError{fmt.Errorf("founder %q has --shards %d --replicas %d --retention %s, but this node has --shards %d --replicas %d --retention %s",
+				result.sender.Node.Name, other.ShardCount, other.ReplicaCount, other.Retention, settings.ShardCount, settings.ReplicaCount, settings.Retention)}
+		}
+		founders[result.sender.DirectoryID] = true
+	}
+	settings.ID = newID()
+	a.raftMutex.Lock()
+	defer a.raftMutex.Unlock()
+	next := a.getIdentity()
+	next.Cluster = settings
+	if err := a.replaceIdentity(next, control.NewState(settings, len(founders))); err != nil {
+		return fatalError{err}
+	}
+	a.logger.Info("created the cluster", "cluster_id", fmt.Sprintf("%016x", settings.ID), "founder_count", len(founders))
+	return nil
+}
+
+// enterCluster learns from the descriptions of other members, which may be none after a restart.
+func (a *Agent) enterCluster(members []description) error {
+	a.raftMutex.Lock()
+	defer a.raftMutex.Unlock()
+	current := a.getIdentity()
+	next := current
+	for _, member := range members {
+		next.Cluster = cmp.Or(next.Cluster, member.Cluster)
+		if a.isBroker && a.getRaftNode() == nil && member.RecordedStartCount >= current.StartCount {
+			// The directory may have forgotten Raft votes and entries, so it becomes a new voter.
+			a.logger.Warn("the data directory is an old copy; discarding its catalog data", "start_count", current.StartCount, "recorded_start_count", member.RecordedStartCount)
+			next.DirectoryID = newID()
+		}
+	}
+	var err error
+	if next != current {
+		err = a.replaceIdentity(next, nil)
+	} else if a.isBroker && a.getRaftNode() == nil {
+		err = a.openRaft()
+	}
+	if err != nil {
+		return err
+	}
+
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, member := range members {
+		if member.Directory != nil && member.Directory.Version > a.directory.Version {
+			a.directory = *member.Directory
+		}
+		for directoryID, address := range member.PeerAddresses {
+			a.peerAddresses[directoryID] = cmp.Or(a.peerAddresses[directoryID], address)
+		}
+	}
+	// A broker waits briefly for its registration, so that its first directory includes itself.
+	if !a.isBroker && len(a.directory.Brokers) > 0 || a.isBroker && a.getNow() > control.SilenceTimeout {
+		a.markDiscovered()
+	}
+	return nil
+}

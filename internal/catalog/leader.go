@@ -1,0 +1,279 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// minPlanInterval lets the reports that one event causes share one Plan call.
+	minPlanInterval = 10 * time.Millisecond
+	// announceInterval spaces the announcements to brokers that have no session.
+	announceInterval = 2 * time.Second
+	// unusableVoterDelay is how long a broker that could not be dialed is not made a voter.
+	unusableVoterDelay = 10 * time.Second
+)
+
+// leader runs the controller for one Raft term.
+type leader struct {
+	agent       *Agent
+	node        *raftNode
+	epoch, term uint64
+	startedAt   time.Time
+	ctx         context.Context
+	cancel      context.CancelFunc
+	planSignal  signal
+	// pollRequests carries the channel on which runPolls returns the brokers that did not answer.
+	pollRequests chan chan []wire.NodeID
+	pollSignal   signal
+	// unusableVoters, which only runController uses, expires at unusableUntil.
+	unusableVoters []uint64
+	unusableUntil  time.Time
+
+	// commitMutex is held from the planning of a change until it has been applied. It is acquired before mutex.
+	commitMutex sync.Mutex
+	// mutex guards the fields below and those of the sessions, and is never held during I/O.
+	mutex      sync.Mutex
+	controller *control.Controller
+	sessions   map[wire.NodeID]*leaderSession
+	pollNumber uint64
+}
+
+// runLeaders runs a leader whenever the Raft node leads, until the node is closed.
+func (a *Agent) runLeaders(node *raftNode) {
+	for ctx := node.streams.ctx; ctx.Err() == nil; {
+		if node.raft.State() == raft.Leader {
+			a.runLeader(node)
+			sleep(ctx, minRetryDelay, nil)
+			continue
+		}
+		select {
+		case <-node.raft.LeaderCh():
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (a *Agent) runLeader(node *raftNode) {
+	options := control.DefaultOptions()
+	options.RepairDelay = cmp.Or(a.config.RepairDelay, options.RepairDelay)
+	l := &leader{
+		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),
+		planSignal: newSignal(), pollRequests: make(chan chan []wire.NodeID), pollSignal: newSignal(),
+		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()),
+		sessions:   map[wire.NodeID]*leaderSession{},
+	}
+	l.ctx, l.cancel = context.WithCancel(node.streams.ctx)
+	defer l.cancel()
+	// After the barrier, the state machine has applied every entry of the earlier terms.
+	if err := await(l.ctx, node.raft.Barrier(raftCallTimeout)); err != nil {
+		a.logger.Warn("cannot take over the catalog", "term", l.term, "error", err)
+		return
+	}
+	l.controller.SetVoters(node.identity.DirectoryID, node.listVoters())
+	a.mutex.Lock()
+	a.leader = l
+	a.mutex.Unlock()
+	a.logger.Info("leading the catalog", "term", l.term, "version", node.fsm.getState().Version)
+	a.handleAnnouncement(a.config.Self.Address, l.term)
+
+	var tasks sync.WaitGroup
+	tasks.Go(l.runController)
+	tasks.Go(l.runPolls)
+	tasks.Go(l.runAnnouncements)
+	for l.ctx.Err() == nil && node.raft.State() == raft.Leader && node.raft.CurrentTerm() == l.term {
+		select {
+		case <-node.raft.LeaderCh():
+		case <-l.ctx.Done():
+		}
+	}
+	l.cancel()
+	a.mutex.Lock()
+	if a.leader == l {
+		a.leader = nil
+	}
+	a.mutex.Unlock()
+	tasks.Wait()
+	a.logger.Info("stopped leading the catalog", "term", l.term)
+}
+
+// runAnnouncements tells the brokers without a session where the leader is.
+func (l *leader) runAnnouncements() {
+	for {
+		var addresses []string
+		l.mutex.Lock()
+		for _, broker := range l.node.fsm.getState().Brokers {
+			if l.sessions[broker.Info.ID] == nil {
+				addresses = append(addresses, broker.Info.Address)
+			}
+		}
+		l.mutex.Unlock()
+		callAll[any](l.ctx, l.agent, addresses, request{Kind: kindAnnounce, Term: l.term}, nil)
+		if !sleep(l.ctx, announceInterval, nil) {
+			return
+		}
+	}
+}
+
+func (l *leader) runController() {
+	for {
+		if l.changeVoters() {
+			continue
+		}
+		hasCommitted, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+			return l.controller.Plan(now, time.Now().Unix(), state), nil
+		})
+		if err != nil || !sleep(l.ctx, minPlanInterval, nil) {
+			return
+		}
+		if !hasCommitted {
+			// A new generation can be waiting for the next wall-clock second.
+			untilNextSecond := time.Second - time.Duration(time.Now().Nanosecond())
+			sleep(l.ctx, min(control.PlanInterval-minPlanInterval, untilNextSecond), l.planSignal)
+		}
+	}
+}
+
+// commit calls plan with the controller locked, and commits the change unless it is nil. If the outcome
+// is unknown, it ends this leader, whose controller may assume the change.
+func (l *leader) commit(plan func(now time.Duration, state *control.State) (*control.Change, error)) (hasCommitted bool, err error) {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	if l.ctx.Err() != nil {
+		return false, errNoLeader
+	}
+	state := l.node.fsm.getState()
+	l.mutex.Lock()
+	change, err := plan(l.agent.getNow(), state)
+	l.mutex.Unlock()
+	if change == nil || err != nil {
+		return false, err
+	}
+	if err := l.replicate(change); err != nil {
+		if l.ctx.Err() == nil {
+			l.agent.logger.Warn("cannot commit a catalog change", "version", change.Version, "error", err)
+		}
+		l.cancel()
+		return false, fmt.Errorf("%w: the change may or may not have been committed: %w", errNoLeader, err)
+	}
+	l.logChange(state, change)
+	l.notifySessions()
+	l.planSignal.notify()
+	return true, nil
+}
+
+func (l *leader) replicate(change *control.Change) error {
+	encoded, err := encodeGob(update{Change: change})
+	if err != nil {
+		return err
+	}
+	future := l.node.raft.Apply(encoded, raftCallTimeout)
+	if err := await(l.ctx, future); err != nil {
+		return err
+	}
+	err, _ = future.Response().(error)
+	return err
+}
+
+func (l *leader) logChange(previous *control.State, change *control.Change) {
+	logger := l.agent.logger.With("version", change.Version)
+	for _, broker := range change.Brokers {
+		logger.Info("broker record changed", "broker", broker.Info.Name, "node_id", broker.Info.ID.String(),
+			"down", broker.Down, "draining", broker.Draining, "lost", broker.Lost)
+	}
+	for _, name := range change.RemovedBrokers {
+		logger.Info("broker removed", "broker", name)
+	}
+	var retargetedCount, fencedCount, recreatedCount int
+	for _, changed := range change.Shards {
+		switch {
+		case len(previous.Shards) == 0 || changed.Shard.TargetVersion == change.Version:
+			retargetedCount++
+		case changed.Shard.Generation != previous.Shards[changed.ID].Generation:
+			recreatedCount++
+		case changed.Shard.Fenced:
+			fencedCount++
+		}
+	}
+	if retargetedCount > 0 {
+		logger.Info("placement changed", "shard_count", retargetedCount, "new_replica_count", change.NextMemberID-previous.NextMemberID)
+	}
+	if fencedCount > 0 {
+		logger.Warn("fencing shards that have lost their quorum", "shard_count", fencedCount)
+	}
+	if recreatedCount > 0 {
+		logger.Warn("re-created shards under a new generation", "shard_count", recreatedCount)
+	}
+}
+
+// changeVoters makes at most one change to the Raft configuration and returns whether it did.
+func (l *leader) changeVoters() bool {
+	if time.Now().After(l.unusableUntil) {
+		l.unusableVoters = nil
+	}
+	state, self := l.node.fsm.getState(), l.node.identity.DirectoryID
+	l.mutex.Lock()
+	l.controller.SetVoters(self, l.node.listVoters())
+	change, isNeeded := l.controller.PlanVoterChange(l.agent.getNow(), state, l.unusableVoters)
+	l.mutex.Unlock()
+	if !isNeeded || l.ctx.Err() != nil {
+		return false
+	}
+	voter := formatVoter(change.DirectoryID)
+	var err error
+	switch {
+	case change.IsRemoval && change.DirectoryID == self:
+		l.transferLeadership()
+		return false
+	case change.IsRemoval:
+		err = await(l.ctx, l.node.raft.RemoveServer(raft.ServerID(voter), 0, raftCallTimeout))
+	default:
+		err = l.addVoter(state.FindBrokerByDirectory(change.DirectoryID))
+	}
+	if err != nil {
+		l.agent.logger.Warn("cannot change the catalog's voters", "directory_id", voter, "is_removal", change.IsRemoval, "error", err)
+		l.unusableVoters, l.unusableUntil = append(l.unusableVoters, change.DirectoryID), time.Now().Add(unusableVoterDelay)
+		return false
+	}
+	l.agent.logger.Info("catalog voters changed", "directory_id", voter, "is_removal", change.IsRemoval)
+	return true
+}
+
+// addVoter first dials the broker: its session shows only that it can dial the leader.
+func (l *leader) addVoter(broker *control.Broker) error {
+	voter := formatVoter(broker.DirectoryID)
+	conn, err := l.node.streams.Dial(raft.ServerAddress(voter), requestTimeout)
+	if err != nil {
+		return fmt.Errorf("dial broker %q at its advertised address %s: %w", broker.Info.Name, broker.Info.Address, err)
+	}
+	conn.Close()
+	return await(l.ctx, l.node.raft.AddVoter(raft.ServerID(voter), raft.ServerAddress(voter), 0, raftCallTimeout))
+}
+
+// transferLeadership hands the catalog to a voter that has a session, to spare it an election timeout.
+func (l *leader) transferLeadership() {
+	state, voters := l.node.fsm.getState(), l.node.listVoters()
+	l.mutex.Lock()
+	index := slices.IndexFunc(state.Brokers, func(broker control.Broker) bool {
+		return !broker.Draining && broker.DirectoryID != l.node.identity.DirectoryID && l.sessions[broker.Info.ID] != nil && slices.Contains(voters, broker.DirectoryID)
+	})
+	l.mutex.Unlock()
+	if index < 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(l.agent.ctx, transferTimeout)
+	defer cancel()
+	voter := formatVoter(state.Brokers[index].DirectoryID)
+	if err := await(ctx, l.node.raft.LeadershipTransferToServer(raft.ServerID(voter), raft.ServerAddress(voter))); err != nil {
+		l.agent.logger.Debug("cannot transfer the catalog's leadership", "broker", state.Brokers[index].Info.Name, "error", err)
+	}
+}

@@ -1,0 +1,217 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+)
+
+// inspection is a broker's answer to kindInspect.
+type inspection struct {
+	StartCount uint64 `json:"start_count"`
+	HasLeader  bool   `json:"has_leader"`
+	// Report is a gob-encoded assignment.Report.
+	Report []byte `json:"report"`
+	// State is an encoded update, set if the broker's state is more recent than the requester's.
+	// IsSummary marks one that an earlier process saved.
+	State     []byte `json:"state,omitempty"`
+	IsSummary bool   `json:"is_summary,omitempty"`
+}
+
+func (a *Agent) buildInspection(message *request) (*inspection, error) {
+	if message.PromisedEpoch != 0 {
+		if err := a.promiseEpoch(message.PromisedEpoch); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
+	defer cancel()
+	report, err := a.syncBroker(ctx)
+	if err != nil {
+		return nil, err
+	}
+	a.mutex.Lock()
+	state, answer := a.state, &inspection{StartCount: a.identity.StartCount, HasLeader: a.leader != nil}
+	if state == nil && message.StateVersion == 0 {
+		state, answer.IsSummary = a.savedState, true
+	}
+	a.mutex.Unlock()
+	if answer.Report, err = encodeGob(report); err == nil && state != nil && state.Version > message.StateVersion {
+		answer.State, err = encodeGob(update{State: state})
+	}
+	return answer, err
+}
+
+// promiseEpoch grants an epoch to one rebuild only. Afterwards the broker accepts no earlier state.
+func (a *Agent) promiseEpoch(epoch uint64) error {
+	a.mutex.Lock()
+	isTaken := epoch <= a.promisedEpoch || epoch < a.identity.Epoch || a.state != nil && epoch <= control.GetEpoch(a.state.Version)
+	a.promisedEpoch = max(a.promisedEpoch, epoch)
+	a.mutex.Unlock()
+	if isTaken {
+		return fmt.Errorf("broker %q has given catalog epoch %d to another recovery", a.config.Self.Name, epoch)
+	}
+	return a.advanceEpoch(epoch)
+}
+
+// survey is what the brokers know without a leader.
+type survey struct {
+	// state is the most recent. It is a summary only if no running process has had a state.
+	state     *control.State
+	isSummary bool
+	replies   []reply[inspection]
+}
+
+// surveyBrokers inspects every broker that this node or the most recent state knows of.
+func (a *Agent) surveyBrokers(ctx context.Context, promisedEpoch uint64) (*survey, error) {
+	result := &survey{state: a.getState()}
+	var asked []string
+	addresses := append(a.listPeerAddresses(), a.config.Self.Address)
+	if promisedEpoch == 0 {
+		addresses = append(addresses, a.seeds...)
+	}
+	for len(addresses) > 0 {
+		message := request{Kind: kindInspect, PromisedEpoch: promisedEpoch}
+		if result.state != nil && !result.isSummary {
+			message.StateVersion = result.state.Version
+		}
+		for _, answer := range callAll[inspection](ctx, a, removeDuplicates(addresses), message, nil) {
+			if err := result.addReply(answer); err != nil {
+				return nil, err
+			}
+		}
+		if result.state == nil {
+			return nil, fmt.Errorf("%w, and no reachable broker has the cluster's state", errNoLeader)
+		}
+		asked, addresses = append(asked, addresses...), nil
+		for _, broker := range result.state.Brokers {
+			if !slices.Contains(asked, broker.Info.Address) {
+				addresses = append(addresses, broker.Info.Address)
+			}
+		}
+	}
+	return result, nil
+}
+
+func (s *survey) addReply(answer reply[inspection]) error {
+	if answer.err != nil {
+		return nil //nolint:nilerr // A broker without an answer counts as unreachable.
+	}
+	s.replies = append(s.replies, answer)
+	if answer.body.State == nil {
+		return nil
+	}
+	state, err := applyUpdate(nil, answer.body.State)
+	if err != nil {
+		return err
+	}
+	if s.state == nil || s.isSummary && !answer.body.IsSummary || s.isSummary == answer.body.IsSummary && state.Version > s.state.Version {
+		s.state, s.isSummary = state, answer.body.IsSummary
+	}
+	return nil
+}
+
+// buildView joins the survey's reports with state.
+func (s *survey) buildView(state *control.State) (*control.View, error) {
+	controller := control.NewController(control.DefaultOptions(), 0, 0)
+	for _, answer := range s.replies {
+		var report assignment.Report
+		if err := decodeGob(answer.body.Report, &report); err != nil {
+			return nil, fmt.Errorf("decode the report of broker %q: %w", answer.sender.Node.Name, err)
+		}
+		controller.HandleReport(0, report)
+	}
+	return controller.NewView(0, state), nil
+}
+
+// answerWithoutLeader runs a query from a survey.
+func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
+	result, err := a.surveyBrokers(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if q.Operation == operationRebuild {
+		return a.rebuildCatalog(ctx, q, result)
+	}
+	view, err := result.buildView(result.state)
+	if err != nil {
+		return nil, err
+	}
+	if q.Operation == operationTopic {
+		return view.BuildTopicStatus(q.Topic), nil
+	}
+	status := view.BuildStatus()
+	status.Healthy, status.Settled, status.Catalog = false, false, control.CatalogStatus{}
+	status.Problems = slices.Insert(status.Problems, 0, errNoLeader.Error()+
+		", so repairs and rebalancing wait; if most of its voters have lost their data directories, use `hivelane recover --catalog`")
+	return status, nil
+}
+
+// rebuildCatalog starts a new catalog epoch, with this broker as its first voter, from the most recent
+// state that any broker holds. Every broker that is not declared lost must first promise to ignore the
+// old epoch, so no running broker has acted on a change that the new catalog does not know.
+func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *survey) (*RecoverResponse, error) {
+	epoch := a.getIdentity().Epoch + 1
+	state, err := result.planRebuild(epoch, q.Names)
+	if err != nil {
+		return nil, err
+	}
+	view, err := result.buildView(state)
+	if err != nil {
+		return nil, err
+	}
+	answer := &RecoverResponse{Nodes: q.Names, LossImpact: view.EstimateLossImpact()}
+	if q.DryRun {
+		return answer, nil
+	}
+	if result, err = a.surveyBrokers(ctx, epoch); err == nil {
+		state, err = result.planRebuild(epoch, q.Names)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the recovery was interrupted; run it again: %w", err)
+	}
+	a.raftMutex.Lock()
+	defer a.raftMutex.Unlock()
+	own := a.getIdentity()
+	if own.Epoch != epoch {
+		return nil, fmt.Errorf("another recovery has started catalog epoch %d", own.Epoch)
+	}
+	if err := a.replaceIdentity(own, state); err != nil {
+		a.fail(err)
+		return nil, err
+	}
+	a.logger.Warn("rebuilt the catalog", "epoch", epoch, "lost_brokers", q.Names)
+	answer.Applied = true
+	return answer, nil
+}
+
+// planRebuild checks that each broker on record has answered, is provably gone or is named as lost.
+func (s *survey) planRebuild(epoch uint64, lostNames []string) (*control.State, error) {
+	if slices.ContainsFunc(s.replies, func(answer reply[inspection]) bool { return answer.body.HasLeader }) {
+		return nil, errors.New("the catalog has a leader and needs no rebuild; run the command without --catalog")
+	}
+	var missingNames []string
+	for _, broker := range s.state.Brokers {
+		isRunning, isGone := false, broker.Lost
+		for _, answer := range s.replies {
+			isRunning = isRunning || answer.sender.Node.ID == broker.Info.ID
+			isGone = isGone || control.Incarnation{DirectoryID: answer.sender.DirectoryID, StartCount: answer.body.StartCount}.IsSuccessorOf(broker.Incarnation)
+		}
+		isNamed := slices.Contains(lostNames, broker.Info.Name)
+		if isRunning && isNamed {
+			return nil, fmt.Errorf("broker %q is running at %s and has lost nothing", broker.Info.Name, broker.Info.Address)
+		}
+		if !isRunning && !isGone && !isNamed {
+			missingNames = append(missingNames, broker.Info.Name)
+		}
+	}
+	if len(missingNames) > 0 {
+		return nil, fmt.Errorf("the brokers %s are unreachable or have new data directories; restore them, or name them as lost too", strings.Join(missingNames, ", "))
+	}
+	return s.state.Rebuild(epoch, lostNames)
+}

@@ -1,0 +1,266 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// queryTimeout covers two polls, or the inspections of a catalog rebuild.
+	queryTimeout = 10 * time.Second
+	// electionWait is how long a query that needs a leader waits for one.
+	electionWait = 5 * time.Second
+	// statusCacheLifetime bounds the rate of queries that dashboards and scrapes cause.
+	statusCacheLifetime = 500 * time.Millisecond
+)
+
+type operation string
+
+const (
+	operationStatus       operation = "status"
+	operationCachedStatus operation = "cached_status"
+	operationTopic        operation = "topic"
+	operationReady        operation = "ready"
+	operationSafeToStop   operation = "safe_to_stop"
+	operationDrain        operation = "drain"
+	operationUndrain      operation = "undrain"
+	operationRemove       operation = "remove"
+	operationRecover      operation = "recover"
+	operationRebuild      operation = "rebuild"
+)
+
+// query is an operator's request. Each operation reads only its own fields.
+type query struct {
+	Operation operation   `json:"operation"`
+	Names     []string    `json:"names,omitempty"`
+	Zone      string      `json:"zone,omitempty"`
+	Topic     string      `json:"topic,omitempty"`
+	Node      wire.NodeID `json:"node,omitempty"`
+	DryRun    bool        `json:"dry_run,omitempty"`
+}
+
+// GetStatus returns the cluster's status from reports built after the call. Without a catalog leader,
+// it asks the brokers directly.
+func (a *Agent) GetStatus(ctx context.Context) (*control.Status, error) {
+	return a.queryStatus(ctx, operationStatus)
+}
+
+// GetCachedStatus is GetStatus from the periodic reports, which are up to a second old. The caller
+// must not modify the result.
+func (a *Agent) GetCachedStatus(ctx context.Context) (*control.Status, error) {
+	a.statusMutex.Lock()
+	defer a.statusMutex.Unlock()
+	if a.cachedStatus == nil || time.Since(a.cachedStatusAt) > statusCacheLifetime {
+		status, err := a.queryStatus(ctx, operationCachedStatus)
+		if err != nil {
+			return nil, err
+		}
+		a.cachedStatus, a.cachedStatusAt = status, time.Now()
+	}
+	return a.cachedStatus, nil
+}
+
+func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Status, error) {
+	status := &control.Status{}
+	if err := a.queryAnyBroker(ctx, query{Operation: kind}, status); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == a.config.Self.Name }) {
+		status.Nodes = append(status.Nodes, control.NewNodeStatus(a.config.Self))
+	}
+	return status, nil
+}
+
+// CheckReady returns nil once the broker has caught up and stopping another broker is safe; otherwise
+// the error gives the reason. The verdict comes from fresh reports and lasts as long as the session. A
+// node that also serves clients stays ready, or a catalog outage would take it out of its load balancer.
+func (a *Agent) CheckReady(ctx context.Context) error {
+	a.mutex.Lock()
+	current, wasReady := a.session, a.wasReady
+	a.mutex.Unlock()
+	if current != nil && current.isReady.Load() || wasReady && a.config.Self.Roles != wire.RoleBroker {
+		return nil
+	}
+	if err := a.queryLeader(ctx, query{Operation: operationReady, Node: a.config.Self.ID}, nil); err != nil {
+		return err
+	}
+	if current != nil {
+		current.isReady.Store(true)
+	}
+	a.mutex.Lock()
+	a.wasReady = true
+	a.mutex.Unlock()
+	return nil
+}
+
+// queryLeader returns errNoLeader unless the leader of the current session answers.
+func (a *Agent) queryLeader(ctx context.Context, q query, body any) error {
+	a.mutex.Lock()
+	current, reason := a.session, a.connectError
+	a.mutex.Unlock()
+	if current == nil {
+		if errors.Is(reason, errNoLeader) {
+			return errNoLeader
+		}
+		return fmt.Errorf("%w: %s", errNoLeader, reason.Error())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	_, err := a.call(ctx, queryTimeout, current.leaderAddress, request{Kind: kindQuery, Query: q}, body)
+	if _, isAnswer := errors.AsType[*remoteError](err); err != nil && !isAnswer {
+		return fmt.Errorf("%w: %w", errNoLeader, err)
+	}
+	return err
+}
+
+// queryLeaderWithRetry repeats an idempotent query through a catalog election.
+func (a *Agent) queryLeaderWithRetry(ctx context.Context, q query, body any) error {
+	for deadline := time.Now().Add(electionWait); ; {
+		err := a.queryLeader(ctx, q, body)
+		if !errors.Is(err, errNoLeader) && !errors.Is(err, control.ErrRetry) || time.Now().After(deadline) || !sleep(ctx, 2*pollInterval, nil) {
+			return err
+		}
+	}
+}
+
+// queryAnyBroker asks the leader or, failing that, any broker.
+func (a *Agent) queryAnyBroker(ctx context.Context, q query, body any) error {
+	if err := a.queryLeader(ctx, q, body); !errors.Is(err, errNoLeader) {
+		return err
+	}
+	return a.queryWithoutLeader(ctx, q, body)
+}
+
+func (a *Agent) queryWithoutLeader(ctx context.Context, q query, body any) error {
+	if a.getIdentity().Cluster.ID == 0 {
+		return fmt.Errorf("%w: %s", errNoLeader, a.getFailure().Error())
+	}
+	address := a.config.Self.Address
+	if !a.isBroker {
+		addresses := removeDuplicates(slices.Concat(a.seeds, a.listPeerAddresses()))
+		replies := a.describePeers(ctx, addresses, a.isOtherMember)
+		last := &replies[len(replies)-1]
+		if !a.isOtherMember(last) {
+			return fmt.Errorf("%w, and none of the %d known brokers answers node %q", errNoLeader, len(addresses), a.config.Self.Name)
+		}
+		address = last.address
+	}
+	_, err := a.call(ctx, queryTimeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
+	return err
+}
+
+// answerQuery runs a query on the leader.
+func (l *leader) answerQuery(q query) (any, error) {
+	switch q.Operation {
+	case operationCachedStatus:
+		return l.buildStatus(l.buildView(nil)), nil
+	case operationReady:
+		// Old reports suffice to refuse, which spares the brokers a poll for each probe of a starting one.
+		if err := l.buildView(nil).CheckReady(q.Node); err != nil {
+			return nil, err
+		}
+	case operationDrain, operationUndrain, operationRemove:
+		return nil, l.changeBrokers(q)
+	}
+	unresponsive, err := l.pollBrokers()
+	if err != nil {
+		return nil, err
+	}
+	view := l.buildView(unresponsive)
+	switch q.Operation {
+	case operationStatus:
+		return l.buildStatus(view), nil
+	case operationTopic:
+		return view.BuildTopicStatus(q.Topic), nil
+	case operationReady:
+		return nil, view.CheckReady(q.Node)
+	case operationSafeToStop:
+		names, err := selectNodes(l.buildStatus(view).Nodes, q)
+		if err != nil {
+			return nil, err
+		}
+		return view.CheckStop(names), nil
+	case operationRecover:
+		return l.declareLost(q, unresponsive)
+	}
+	return nil, fmt.Errorf("the catalog leader does not support the operation %q", q.Operation)
+}
+
+func (l *leader) buildView(unresponsive []wire.NodeID) *control.View {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.controller.NewView(l.agent.getNow(), l.node.fsm.getState(), unresponsive...)
+}
+
+// buildStatus adds the gateways, which only the sessions know, after the brokers.
+func (l *leader) buildStatus(view *control.View) *control.Status {
+	status := view.BuildStatus()
+	brokerCount := len(status.Nodes)
+	l.mutex.Lock()
+	for _, current := range l.sessions {
+		if !current.isBroker {
+			status.Nodes = append(status.Nodes, control.NewNodeStatus(current.info))
+		}
+	}
+	l.mutex.Unlock()
+	slices.SortFunc(status.Nodes[brokerCount:], func(a, b control.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
+	return status
+}
+
+// selectNodes returns the query's names and those of the nodes in its zone.
+func selectNodes(nodes []control.NodeStatus, q query) ([]string, error) {
+	for _, name := range q.Names {
+		if !slices.ContainsFunc(nodes, func(node control.NodeStatus) bool { return node.Name == name }) {
+			return nil, fmt.Errorf("%w: no node is named %q", control.ErrUnknownNode, name)
+		}
+	}
+	names := slices.Clone(q.Names)
+	for _, node := range nodes {
+		if q.Zone != "" && node.Zone == q.Zone {
+			names = append(names, node.Name)
+		}
+	}
+	if q.Zone != "" && len(names) == len(q.Names) {
+		return nil, fmt.Errorf("%w: no node is in the zone %q", control.ErrUnknownNode, q.Zone)
+	}
+	return removeDuplicates(names), nil
+}
+
+// changeBrokers drains, undrains or removes the named brokers, all or none.
+func (l *leader) changeBrokers(q query) error {
+	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+		if q.Operation == operationRemove {
+			return l.controller.RemoveBrokers(now, state, q.Names)
+		}
+		return state.SetDraining(q.Names, q.Operation == operationDrain)
+	})
+	return err
+}
+
+func (l *leader) declareLost(q query, unresponsive []wire.NodeID) (*RecoverResponse, error) {
+	result := &RecoverResponse{Nodes: q.Names, Applied: !q.DryRun}
+	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+		change, err := l.controller.DeclareLost(now, state, q.Names)
+		if err != nil {
+			return nil, err
+		}
+		next, err := state.Apply(change)
+		if err != nil {
+			return nil, err
+		}
+		result.LossImpact = l.controller.NewView(now, next, unresponsive...).EstimateLossImpact()
+		if q.DryRun {
+			return nil, nil
+		}
+		return change, nil
+	})
+	return result, err
+}

@@ -1,0 +1,216 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+)
+
+const (
+	// The wait between attempts to open a session grows from minRetryDelay to maxRetryDelay. A new
+	// leader ends it for brokers by announcing itself.
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = time.Second
+	// warningInterval spaces the log records about a missing session.
+	warningInterval = 10 * time.Second
+	// registrationTimeout covers the queue of registrations in the cold start of a large cluster.
+	registrationTimeout = 10 * time.Second
+
+	// A broker reports at once after a new table, then at intervals that double from minReportInterval:
+	// up to busyReportInterval while its replicas keep changing, and up to control.ReportInterval otherwise.
+	minReportInterval  = 10 * time.Millisecond
+	busyReportInterval = 100 * time.Millisecond
+)
+
+// session is a node's connection to the leader.
+type session struct {
+	leaderAddress string
+	term          uint64
+	ctx           context.Context
+	cancel        context.CancelFunc
+	pollNumber    atomic.Uint64
+	// isReady records that the leader has found this broker ready during the session.
+	isReady atomic.Bool
+}
+
+// runSessions keeps a session open until the agent stops.
+func (a *Agent) runSessions() {
+	delay, warnedAt := minRetryDelay, time.Now().Add(control.SilenceTimeout-warningInterval)
+	var retryingSince time.Time
+	for {
+		address, err := a.findLeaderAddress()
+		wasOpen := false
+		if err == nil {
+			wasOpen, err = a.runSession(address, retryingSince)
+		}
+		var fatal fatalError
+		if errors.As(err, &fatal) {
+			a.fail(fatal.error)
+		}
+		if a.ctx.Err() != nil {
+			return
+		}
+		if !errors.Is(err, control.ErrRetry) {
+			retryingSince = time.Time{}
+		} else if retryingSince.IsZero() {
+			retryingSince = time.Now()
+		}
+		a.mutex.Lock()
+		a.connectError = err
+		a.mutex.Unlock()
+		if wasOpen {
+			a.logger.Info("catalog session closed", "leader_address", address, "error", err)
+			delay, warnedAt = minRetryDelay, time.Now().Add(control.SilenceTimeout-warningInterval)
+		} else if time.Since(warnedAt) > warningInterval {
+			a.logger.Warn("waiting for the catalog", "error", err)
+			warnedAt = time.Now()
+		}
+		sleep(a.ctx, delay/2+rand.N(delay/2), a.connectSignal)
+		delay = min(delay*5/4, maxRetryDelay)
+	}
+}
+
+func (a *Agent) findLeaderAddress() (string, error) {
+	a.mutex.Lock()
+	hint := a.leaderHint
+	a.leaderHint = ""
+	canUseHint := hint != "" && a.raftNode != nil
+	a.mutex.Unlock()
+	if canUseHint {
+		return hint, nil
+	}
+	return a.discoverLeader()
+}
+
+// handleAnnouncement moves the session to a new leader without waiting for the old one to time out.
+func (a *Agent) handleAnnouncement(address string, term uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.session != nil {
+		if a.session.term >= term {
+			return
+		}
+		a.session.cancel()
+	}
+	if a.pendingSession != nil && a.pendingSession.leaderAddress != address {
+		a.pendingSession.cancel()
+	}
+	a.leaderHint = address
+	a.connectSignal.notify()
+}
+
+// runSession opens a session and runs it until it fails. retryingSince is the time of the first of the
+// consecutive answers ErrRetry before this attempt, if any.
+func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen bool, err error) {
+	message := request{Kind: kindSession}
+	current := &session{leaderAddress: address}
+	current.ctx, current.cancel = context.WithCancel(a.ctx)
+	defer current.cancel()
+	a.mutex.Lock()
+	if a.isBroker {
+		message.Registration = &control.Registration{
+			Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
+		}
+		if !retryingSince.IsZero() {
+			message.Registration.RetryDuration = time.Since(retryingSince)
+		}
+	}
+	state := a.state
+	a.pendingSession = current
+	a.mutex.Unlock()
+	if state != nil {
+		message.StateVersion = state.Version
+	}
+
+	ctx, cancel := context.WithTimeout(current.ctx, registrationTimeout)
+	var term uint64
+	conn, _, err := a.openConnection(ctx, a.config.DialRPC, address, message, &term)
+	cancel()
+	a.mutex.Lock()
+	a.pendingSession = nil
+	if err == nil {
+		current.term, a.session, a.wasRegistered = term, current, true
+	}
+	a.mutex.Unlock()
+	if errors.Is(err, errRefused) {
+		return false, fatalError{err}
+	} else if err != nil {
+		return false, err
+	}
+	a.logger.Debug("catalog session opened", "leader_address", address, "term", term)
+
+	stream := newMessageStream(conn, a.isBroker)
+	context.AfterFunc(current.ctx, func() { conn.Close() })
+	sendResult := make(chan error, 1)
+	go func() {
+		sendResult <- a.sendReports(current, stream)
+		current.cancel()
+	}()
+	err = a.receiveUpdates(current, stream, state)
+	current.cancel()
+	a.mutex.Lock()
+	a.session = nil
+	a.mutex.Unlock()
+	return true, fmt.Errorf("%w: the session with %s has ended: %w", errNoLeader, address, errors.Join(err, <-sendResult))
+}
+
+// receiveUpdates applies the leader's updates to state, which the session started from.
+func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *control.State) error {
+	for {
+		var message leaderMessage
+		err := stream.receive(&message)
+		if err != nil {
+			return err
+		}
+		for _, encoded := range message.Updates {
+			if state, err = applyUpdate(state, encoded); err != nil {
+				return err
+			}
+		}
+		if len(message.Updates) > 0 {
+			if err := a.acceptState(state); err != nil {
+				return err
+			}
+		}
+		if current.pollNumber.Swap(message.PollNumber) != message.PollNumber || len(message.Updates) > 0 {
+			a.reportSignal.notify()
+		}
+	}
+}
+
+// sendReports sends heartbeats. A broker's are built on its event loop, so they stop if the loop does.
+func (a *Agent) sendReports(current *session, stream *messageStream) error {
+	var previous assignment.Report
+	for interval := minReportInterval; ; {
+		pollNumber := current.pollNumber.Load()
+		report, err := a.syncBroker(current.ctx)
+		if err != nil {
+			return fmt.Errorf("build the broker's report: %w", err)
+		}
+		message := diffReports(previous, report)
+		message.PollNumber = pollNumber
+		if err := stream.send(&message); err != nil {
+			return err
+		}
+		switch {
+		case !a.isBroker:
+			interval = gatewayHeartbeatInterval
+		case report.TableVersion != previous.TableVersion:
+			interval = minReportInterval
+		case message.hasReplicaChanges():
+			interval = min(2*interval, busyReportInterval)
+		default:
+			interval = min(2*interval, control.ReportInterval)
+		}
+		previous = report
+		if !sleep(current.ctx, interval, a.reportSignal) {
+			return nil
+		}
+	}
+}
