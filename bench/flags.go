@@ -1,0 +1,185 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/bench/internal/runner"
+	"github.com/hivelane/hivelane/bench/internal/target"
+	"github.com/hivelane/hivelane/bench/internal/workload"
+)
+
+const (
+	defaultServerCoreCount = 6
+	workerTokenVariable    = "HIVELANE_BENCH_TOKEN"
+)
+
+// runFlags are the flags that run and capacity share.
+type runFlags struct {
+	options         runner.Options
+	serverCoreCount int
+	p99Limits       map[string]string
+	startTime       int64
+	isJSON          bool
+}
+
+func (f *runFlags) register(command *cobra.Command) {
+	flags, options, servers := command.Flags(), &f.options, &f.options.Servers
+	flags.SortFlags = false
+	flags.StringVar(&servers.Target.Name, "target", target.Hivelane, "product under test: "+strings.Join(target.Names, ", "))
+	flags.IntVar(&f.serverCoreCount, "server-cores", 0, "cores for the servers; the others generate the load (default: 6, or half of fewer than 12)")
+	flags.Int64Var(&options.Workload.Seed.Value, "seed", 0, "replace the file's seed")
+	flags.Float64Var(&options.Workload.DurationSeconds.Value, "duration-s", 0, "replace the file's duration_s")
+	flags.Float64Var(&options.Workload.WarmupSeconds.Value, "warmup-s", 0, "replace the file's warmup_s")
+	flags.Float64Var(&options.Workload.DrainSeconds.Value, "drain-s", 0, "replace the file's drain_s")
+	flags.StringToStringVar(&f.p99Limits, "p99-limit", nil, "replace the 5 ms limit of a subscriber group, as `GROUP=MS`")
+	flags.BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
+	flags.DurationVar(&options.PhoneKeepalive, "phone-keepalive", 30*time.Second, "keepalive of phone connections; services use the library's default")
+
+	flags.StringVar(&servers.HivelaneBinary, "hivelane-binary", "", "`PATH` of the build under test (default: hivelane beside this program, or on the PATH)")
+	flags.IntVar(&servers.Topology.Brokers, "brokers", 0, "Hivelane broker nodes (default: by cores and workload)")
+	flags.IntVar(&servers.Topology.Gateways, "gateways", 0, "Hivelane nodes with the ingress and egress roles (default: by cores and workload)")
+	flags.IntVar(&servers.Topology.Ingress, "ingress", 0, "Hivelane nodes with the ingress role alone")
+	flags.IntVar(&servers.Topology.Egress, "egress", 0, "Hivelane nodes with the egress role alone")
+	flags.IntVar(&servers.Topology.Combined, "combined", 0, "Hivelane nodes with all three roles")
+	flags.IntVar(&servers.NATSServerCount, "nats-servers", 0, "NATS servers (default: as few as sockets, faults and replicas allow)")
+	flags.IntVar(&servers.Target.StreamCount, "nats-streams", 6, "JetStream streams over which the topics are spread")
+	flags.StringArrayVar(&servers.Arguments, "node-arg", nil, "append an `ARGUMENT` to every server's command; repeatable")
+	flags.StringVar(&servers.Directory, "log-dir", "", "keep the servers' logs under this `DIRECTORY`")
+
+	flags.StringSliceVar(&options.PublishAddresses, "server", nil, "client `ADDRS` of a running cluster, instead of starting one")
+	flags.StringSliceVar(&options.SubscribeAddresses, "subscribe-server", nil, "`ADDRS` for subscribers, if they differ from --server")
+	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "with --server: something else applies the file's server faults on schedule")
+	flags.StringSliceVar(&options.Workers, "workers", nil, "with --server: `ADDRS` of workers that generate the load; $"+workerTokenVariable+" is their token")
+	flags.IntVar(&options.WorkerCoreCount, "worker-cores", 1, "cores of each worker")
+}
+
+// buildOptions validates the flags and the workload file at the given scale.
+func (f *runFlags) buildOptions(command *cobra.Command, path string, scale float64) (runner.Options, *workload.Plan, error) {
+	options, flags := f.options, command.Flags()
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return options, nil, err
+	}
+	parameters := &options.Workload
+	parameters.Text, parameters.Scale = string(text), scale
+	parameters.Seed.IsSet, parameters.DurationSeconds.IsSet = flags.Changed("seed"), flags.Changed("duration-s")
+	parameters.WarmupSeconds.IsSet, parameters.DrainSeconds.IsSet = flags.Changed("warmup-s"), flags.Changed("drain-s")
+	plan, err := workload.NewPlan(*parameters)
+	if err != nil {
+		return options, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	options.WorkloadName, options.Progress, options.WorkerToken = filepath.Base(path), command.ErrOrStderr(), os.Getenv(workerTokenVariable)
+	if f.startTime != 0 {
+		options.StartTime = time.Unix(f.startTime, 0)
+	}
+	if options.P99Limits, err = parseP99Limits(f.p99Limits, plan); err != nil {
+		return options, nil, err
+	}
+	if err := f.validate(); err != nil {
+		return options, nil, err
+	}
+	err = f.resolveHost(&options)
+	return options, plan, err
+}
+
+func (f *runFlags) validate() error {
+	options, servers := &f.options, &f.options.Servers
+	if _, err := target.NewClient(servers.Target); err != nil {
+		return err
+	}
+	topology := servers.Topology
+	if count := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, servers.NATSServerCount); count < 0 {
+		return fmt.Errorf("node count %d is negative", count)
+	}
+	if servers.Target.StreamCount < 1 || options.WorkerCoreCount < 1 {
+		return fmt.Errorf("--nats-streams=%d and --worker-cores=%d must be at least 1", servers.Target.StreamCount, options.WorkerCoreCount)
+	}
+	if len(options.PublishAddresses) == 0 && (len(options.Workers)+len(options.SubscribeAddresses) > 0 || options.HasExternalFaults) {
+		return errors.New("--workers, --subscribe-server and --external-faults require --server")
+	}
+	return nil
+}
+
+// resolveHost fills in what depends on this host: the cores and the executables.
+func (f *runFlags) resolveHost(options *runner.Options) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options.GeneratorCommand, options.Servers.NATSCommand = []string{executable, generatorCommandName}, []string{executable, natsServerCommandName}
+	if len(options.PublishAddresses) > 0 {
+		if len(options.SubscribeAddresses) == 0 {
+			options.SubscribeAddresses = options.PublishAddresses
+		}
+		options.GeneratorCores, err = host.ListCores()
+		if f.serverCoreCount != 0 {
+			options.GeneratorCores, _, err = divideCores(f.serverCoreCount)
+		}
+		return err
+	}
+	if options.GeneratorCores, options.Servers.Cores, err = divideCores(f.serverCoreCount); err != nil {
+		return err
+	}
+	if options.Servers.Target.Name == target.Hivelane {
+		options.Servers.HivelaneBinary, err = findHivelaneBinary(options.Servers.HivelaneBinary, executable)
+	}
+	return err
+}
+
+// divideCores gives the servers the last cores on which this process may run. Both sets are the same on a one-core host.
+func divideCores(serverCoreCount int) (generatorCores, serverCores []int, err error) {
+	cores, err := host.ListCores()
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(cores) == 1 && (serverCoreCount == 0 || serverCoreCount == 1) {
+		return cores, cores, nil
+	}
+	if serverCoreCount == 0 {
+		serverCoreCount = min(defaultServerCoreCount, len(cores)/2)
+	}
+	if serverCoreCount < 1 || serverCoreCount >= len(cores) {
+		return nil, nil, fmt.Errorf("--server-cores=%d: of the %d available cores, the servers and the generator each need at least one", serverCoreCount, len(cores))
+	}
+	return cores[:len(cores)-serverCoreCount], cores[len(cores)-serverCoreCount:], nil
+}
+
+func findHivelaneBinary(path, executable string) (string, error) {
+	if path == "" {
+		if sibling, err := exec.LookPath(filepath.Join(filepath.Dir(executable), "hivelane")); err == nil {
+			return sibling, nil
+		}
+		path = "hivelane"
+	}
+	found, err := exec.LookPath(path)
+	if err != nil {
+		return "", fmt.Errorf("%w; build it with 'go build -o bin/hivelane ./cmd/hivelane', or set --hivelane-binary", err)
+	}
+	return filepath.Abs(found)
+}
+
+func parseP99Limits(texts map[string]string, plan *workload.Plan) (map[string]float64, error) {
+	limits := map[string]float64{}
+	for name, text := range texts {
+		if !slices.ContainsFunc(plan.Groups, func(group *workload.Group) bool { return group.Name == name }) {
+			return nil, fmt.Errorf("--p99-limit %s=%s: the workload has no subscriber group %q", name, text, name)
+		}
+		limit, err := strconv.ParseFloat(text, 64)
+		if err != nil || !(limit > 0 && limit < 1e9) {
+			return nil, fmt.Errorf("--p99-limit %s=%s: expected a positive number of milliseconds", name, text)
+		}
+		limits[name] = limit
+	}
+	return limits, nil
+}

@@ -1,0 +1,167 @@
+package generator
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/bench/internal/target"
+	"github.com/hivelane/hivelane/bench/internal/workload"
+)
+
+const (
+	retryInterval = 100 * time.Millisecond
+	// sourceAddressCount keeps each address of a process far below its 28,000 ephemeral ports, where connect slows down.
+	sourceAddressCount = 4
+
+	slowReceiveBufferBytes = 16 << 10
+	// slowReadBytes keeps the library's own buffer from hiding the read limit.
+	slowReadBytes = 512
+	// slowReadCredit makes up for sleeps that overshoot.
+	slowReadCredit = 10 * time.Millisecond
+)
+
+// dialer opens one client connection.
+type dialer struct {
+	generator *Generator
+	number    int
+	addresses []string
+	keepalive time.Duration
+	gate      *gate // nil unless the workload interferes with the socket
+}
+
+// newDialer takes doubled, which is a list of addresses twice in a row, so that each rotation is a subslice.
+func (g *Generator) newDialer(doubled []string, number int, isPhone bool) *dialer {
+	count := len(doubled) / 2
+	d := &dialer{generator: g, number: number, addresses: doubled[number%count:][:count:count]}
+	if isPhone {
+		d.keepalive = g.config.PhoneKeepalive
+	}
+	return d
+}
+
+// connect retries until it succeeds, and returns nil if ctx ends first. It calls reportFailure once if the
+// connection is not established within ResponseTimeout. The connection is closed when ctx ends.
+func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFailure func(error)) target.Connection {
+	g := d.generator
+	defer g.acquireSetupSlot(scheduled, g.connectSlots)()
+	deadline := host.ReadClock() + workload.ResponseTimeout
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, workload.ResponseTimeout)
+		client, err := g.client.Connect(attemptContext, target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, Keepalive: d.keepalive})
+		cancel()
+		if err == nil {
+			g.connectionCount.Add(1)
+			context.AfterFunc(ctx, func() {
+				g.connectionCount.Add(-1)
+				client.Close()
+			})
+			return client
+		}
+		if host.SleepUntil(ctx, host.ReadClock()+retryInterval) != nil {
+			return nil
+		}
+		if host.ReadClock() > deadline {
+			deadline = workload.Never
+			reportFailure(fmt.Errorf("connect to %s: %w", d.addresses[0], err))
+		}
+	}
+}
+
+func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	if d.gate != nil && d.gate.waitIfFrozen() {
+		return nil, net.ErrClosed
+	}
+	socketDialer := net.Dialer{KeepAlive: -1, Control: d.configureSocket}
+	if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().Is4() && server.Addr().IsLoopback() {
+		process := d.generator.config.ProcessIndex
+		source := d.number / d.generator.config.Layout.CountProcesses() % sourceAddressCount
+		socketDialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(16+process>>8), byte(process), byte(1+source))}
+	}
+	socket, err := socketDialer.DialContext(ctx, "tcp", address)
+	if err != nil || d.gate == nil {
+		return socket, err
+	}
+	return &gatedSocket{socket, d.gate}, nil
+}
+
+func (d *dialer) configureSocket(_, _ string, connection syscall.RawConn) error {
+	var optionErr error
+	err := connection.Control(func(descriptor uintptr) {
+		// Without this, bind would reserve the port for all destinations.
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+		if optionErr == nil && d.gate != nil && d.gate.readInterval > 0 {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, slowReceiveBufferBytes)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return optionErr
+}
+
+// gate applies a read limit and a disconnect fault to the sockets of one session, underneath the client library.
+type gate struct {
+	generator *Generator
+	ctx       context.Context // of the session
+	// readInterval is the time that one message adds to nextReadTime, or 0 without a read limit.
+	readInterval time.Duration
+	nextReadTime atomic.Int64 // on the host's clock
+	isFrozen     atomic.Bool
+}
+
+func (g *gate) chargeMessage() {
+	g.nextReadTime.Store(max(g.nextReadTime.Load(), int64(host.ReadClock()-slowReadCredit)) + int64(g.readInterval))
+}
+
+// waitIfFrozen blocks until the session ends, and then returns true, if the gate is frozen.
+func (g *gate) waitIfFrozen() bool {
+	if !g.isFrozen.Load() {
+		return false
+	}
+	<-g.ctx.Done()
+	return true
+}
+
+type gatedSocket struct {
+	net.Conn
+	gate *gate
+}
+
+func (s *gatedSocket) Read(buffer []byte) (int, error) {
+	g := s.gate
+	if drainTime := g.generator.getOrigin() + g.generator.plan.End; g.readInterval > 0 && host.ReadClock() < drainTime {
+		if host.SleepUntil(g.ctx, min(time.Duration(g.nextReadTime.Load()), drainTime)) != nil {
+			return 0, net.ErrClosed
+		}
+		buffer = buffer[:min(len(buffer), slowReadBytes)]
+	}
+	count, err := s.Conn.Read(buffer)
+	if g.waitIfFrozen() {
+		return 0, net.ErrClosed
+	}
+	return count, err
+}
+
+func (s *gatedSocket) Write(buffer []byte) (int, error) {
+	if s.gate.waitIfFrozen() {
+		return 0, net.ErrClosed
+	}
+	return s.Conn.Write(buffer)
+}
+
+// Close keeps a frozen socket open until the session ends, even if the library gives up on it.
+func (s *gatedSocket) Close() error {
+	if s.gate.isFrozen.Load() {
+		context.AfterFunc(s.gate.ctx, func() { s.Conn.Close() })
+		return nil
+	}
+	return s.Conn.Close()
+}

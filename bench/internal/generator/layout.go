@@ -1,0 +1,83 @@
+package generator
+
+import "github.com/hivelane/hivelane/bench/internal/workload"
+
+const (
+	// MaxSocketsPerProcess leaves a quarter of a 20,000-file limit for sockets that are closing.
+	MaxSocketsPerProcess = 15_000
+	// backgroundFanOut is the number of phones on one topic whose reads take a process about a millisecond.
+	backgroundFanOut = 200
+)
+
+// Layout assigns the connections of a plan to generator processes, foreground processes first.
+//
+// One message to a hot topic makes thousands of sockets readable at once. A process that held those
+// beside other clients would delay them by tens of milliseconds, and the servers would get the blame.
+// So the phones of hot topics have processes of their own, which run at background priority.
+type Layout struct {
+	ForegroundCount int
+	BackgroundCount int
+}
+
+func isBackground(group *workload.Group) bool {
+	return group.ArePhones && group.MaxSubscribersPerTopic >= backgroundFanOut
+}
+
+// NewLayout returns the layout for coreCount cores: one process of each kind per core, and more if the sockets need them.
+func NewLayout(plan *workload.Plan, coreCount int) Layout {
+	foregroundSockets, subscriberSockets := plan.CountConnections()
+	backgroundSockets := 0
+	for _, group := range plan.Groups {
+		if isBackground(group) {
+			backgroundSockets += group.ConnectionCount
+		}
+	}
+	foregroundSockets += subscriberSockets - backgroundSockets
+	countProcesses := func(socketCount int) int {
+		return max(min(coreCount, socketCount), (socketCount+MaxSocketsPerProcess-1)/MaxSocketsPerProcess)
+	}
+	return Layout{max(countProcesses(foregroundSockets), 1), countProcesses(backgroundSockets)}
+}
+
+// CountProcesses returns the total of both kinds.
+func (l Layout) CountProcesses() int {
+	return l.ForegroundCount + l.BackgroundCount
+}
+
+// share is the part of one table that a process owns: connections first, first + stride, and so on.
+type share struct {
+	first  int
+	stride int
+	count  int
+	// offset is the number of connections in earlier tables, which rotates the choice of a server.
+	offset int
+}
+
+// findLocalIndex returns the index of a connection among those of the share.
+func (s share) findLocalIndex(connection int) (int, bool) {
+	if s.count == 0 || connection%s.stride != s.first {
+		return 0, false
+	}
+	return connection / s.stride, true
+}
+
+// dealer hands out the connections of consecutive tables round-robin, so no process gets two more than another.
+type dealer struct {
+	layout       Layout
+	processIndex int
+	offsets      [2]int // foreground, background
+}
+
+func (d *dealer) dealConnections(connectionCount int, isBackground bool) share {
+	index, stride, offset := d.processIndex, d.layout.ForegroundCount, &d.offsets[0]
+	if isBackground {
+		index, stride, offset = index-stride, d.layout.BackgroundCount, &d.offsets[1]
+	}
+	result := share{offset: *offset}
+	*offset += connectionCount
+	if index >= 0 && index < stride {
+		result.stride, result.first = stride, (index+stride-result.offset%stride)%stride
+		result.count = (connectionCount + stride - 1 - result.first) / stride
+	}
+	return result
+}

@@ -1,0 +1,96 @@
+package generator
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/bench/internal/workload"
+)
+
+const (
+	// minSleep separates two batches of events. The client libraries write and read in that time, and at
+	// high rates it trades 15 µs of mean send lag for fewer timer system calls.
+	minSleep = 30 * time.Microsecond
+	// maxBatchDuration keeps a pacer that is behind from starving those writers and readers.
+	maxBatchDuration = 500 * time.Microsecond
+)
+
+// eventSource is a publisher, a stream of churn or reconnect events, or a single action.
+type eventSource interface {
+	// fire runs on the pacer's goroutine without the generator's mutex. It returns the time of the
+	// source's next event, or Never.
+	fire(scheduled, now time.Duration) time.Duration
+}
+
+// action is a single event. It runs with the generator's mutex held.
+type action struct {
+	generator *Generator
+	run       func()
+}
+
+func (a action) fire(_, _ time.Duration) time.Duration {
+	a.generator.mutex.Lock()
+	defer a.generator.mutex.Unlock()
+	if !a.generator.isFinished {
+		a.run()
+	}
+	return workload.Never
+}
+
+type event struct {
+	time   time.Duration
+	source eventSource
+}
+
+// eventQueue is a binary min-heap. container/heap would allocate per push and call through an interface per level.
+type eventQueue []event
+
+func (q *eventQueue) push(t time.Duration, source eventSource) {
+	if t == workload.Never {
+		return
+	}
+	*q = append(*q, event{})
+	events, index := *q, len(*q)-1
+	for ; index > 0 && events[(index-1)/2].time > t; index = (index - 1) / 2 {
+		events[index] = events[(index-1)/2]
+	}
+	events[index] = event{t, source}
+}
+
+func (q *eventQueue) pop() event {
+	first, last := (*q)[0], (*q)[len(*q)-1]
+	events, index := (*q)[:len(*q)-1], 0
+	for child := 1; child < len(events); child = 2*index + 1 {
+		if child+1 < len(events) && events[child+1].time < events[child].time {
+			child++
+		}
+		if events[child].time >= last.time {
+			break
+		}
+		events[index], index = events[child], child
+	}
+	(*q)[index] = last
+	*q = events
+	return first
+}
+
+// scheduleAction must be called before the start or on the pacer's goroutine.
+func (g *Generator) scheduleAction(t time.Duration, run func()) {
+	g.events.push(t, action{g, run})
+}
+
+// runPacer fires every event at its time. It returns after the last event, or once the timer is closed.
+func (g *Generator) runPacer() {
+	for len(g.events) > 0 {
+		now := g.readTime()
+		for batchEnd := now + maxBatchDuration; len(g.events) > 0 && g.events[0].time <= now && now < batchEnd; now = g.readTime() {
+			next := g.events.pop()
+			g.events.push(next.source.fire(next.time, now), next.source)
+		}
+		if len(g.events) > 0 && g.timer.WaitUntil(g.getOrigin()+max(g.events[0].time, now+minSleep)) != nil {
+			return
+		}
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isPacerDone = true
+}

@@ -1,0 +1,161 @@
+// Package report defines the result of a run, decides whether it passes and prints it.
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hivelane/hivelane/bench/internal/audit"
+	"github.com/hivelane/hivelane/bench/internal/histogram"
+)
+
+// Limits of a passing run.
+const (
+	DefaultP99LimitMilliseconds = 5.0
+	pauseLimitMilliseconds      = 2000.0
+)
+
+// Report is the result of a run. docs/benchmark.md describes each field.
+type Report struct {
+	Workload        string  `json:"workload"`
+	Target          string  `json:"target"`
+	Seed            int64   `json:"seed"`
+	Scale           float64 `json:"scale"`
+	DurationSeconds float64 `json:"duration_s"`
+	Valid           bool    `json:"valid"`
+	Correct         bool    `json:"correct"`
+	Passed          bool    `json:"passed"`
+	// Failures has every reason why the run is invalid, is incorrect or does not pass.
+	Failures []string `json:"failures"`
+	// Faults describes the server faults as they were applied.
+	Faults []string `json:"faults"`
+
+	SetupSeconds        float64 `json:"setup_s"`
+	PublishRate         float64 `json:"publishes_per_s"`
+	DeliveryRate        float64 `json:"deliveries_per_s"`
+	SubscribeRate       float64 `json:"subscribes_per_s"`
+	PeakConnectionCount int64   `json:"peak_connection_count"`
+
+	Generator        Generator        `json:"generator"`
+	Servers          Servers          `json:"servers"`
+	Timeline         []Second         `json:"timeline"`
+	TopicClasses     map[string]Class `json:"topic_classes"`
+	SubscriberGroups map[string]Group `json:"subscriber_groups"`
+}
+
+// CoreUse describes a set of cores of this host during the measurement.
+type CoreUse struct {
+	CoreCount int `json:"core_count"`
+	// BusyPercent includes other programs on the same cores.
+	BusyPercent  float64 `json:"busy_percent"`
+	StealPercent float64 `json:"steal_percent"`
+}
+
+// Generator describes the load generator.
+type Generator struct {
+	CoreUse
+	SendLag                histogram.Summary `json:"send_lag_ms"`
+	CPUSeconds             float64           `json:"cpu_s"`
+	ClockErrorMilliseconds float64           `json:"clock_error_ms"`
+	ProcessCount           int               `json:"process_count"`
+	CollectionCount        int64             `json:"garbage_collection_count"`
+}
+
+// Servers describes the servers that the benchmark started.
+type Servers struct {
+	CoreUse
+	CPUSeconds   float64 `json:"cpu_s"`
+	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
+	Nodes        []Node  `json:"nodes"`
+}
+
+// Node describes one server.
+type Node struct {
+	Name         string   `json:"name"`
+	Roles        []string `json:"roles"`
+	Cores        string   `json:"cores"`
+	CPUSeconds   float64  `json:"cpu_s"`
+	PeakRSSBytes uint64   `json:"peak_rss_bytes"`
+}
+
+// Second describes one second of scheduled time.
+type Second struct {
+	Time     int    `json:"t_s"`
+	RSSBytes uint64 `json:"rss_bytes"`
+	audit.SecondResult
+	// P99 omits the groups that have no sample in this second.
+	P99 map[string]float64 `json:"p99_ms"`
+}
+
+// Deliveries describes the subscriptions of one group, or of all the groups of a class.
+type Deliveries struct {
+	Latency              histogram.Summary `json:"latency_ms"`
+	SteadyLatency        histogram.Summary `json:"steady_latency_ms"`
+	SubscribeLatency     histogram.Summary `json:"subscribe_latency_ms"`
+	ResumeLatency        histogram.Summary `json:"resume_latency_ms"`
+	MaxPauseMilliseconds float64           `json:"max_pause_ms"`
+	audit.GroupResult
+	SubscribeFailureCount int64 `json:"subscribe_failure_count"`
+}
+
+// Class describes a topic class.
+type Class struct {
+	AckLatency histogram.Summary `json:"ack_latency_ms"`
+	audit.ClassResult
+	Deliveries
+}
+
+// Group describes a subscriber group.
+type Group struct {
+	Deliveries
+	// P99LimitMilliseconds is 0 for a group with a read limit, whose latency and pause are not judged.
+	P99LimitMilliseconds float64 `json:"p99_limit_ms"`
+}
+
+// Judge sets Valid, Correct, Passed and Failures. invalidReasons are the reasons why the run is not valid.
+func (r *Report) Judge(invalidReasons []string) {
+	r.Failures = append([]string{}, invalidReasons...)
+	r.Valid, r.Correct = len(invalidReasons) == 0, true
+	addFailure := func(isFailure bool, format string, arguments ...any) {
+		if isFailure {
+			r.Failures = append(r.Failures, fmt.Sprintf(format, arguments...))
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.TopicClasses)) {
+		class := r.TopicClasses[name]
+		if violations := class.describeViolations(); violations != "" {
+			r.Correct = false
+			addFailure(true, "class %s: %s", name, violations)
+		}
+		addFailure(class.SteadyFailureCount > 0, "class %s: %d publishes refused or unknown outside faults", name, class.SteadyFailureCount)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.SubscriberGroups)) {
+		group := r.SubscriberGroups[name]
+		addFailure(group.SubscribeFailureCount > 0, "group %s: %d subscribes failed", name, group.SubscribeFailureCount)
+		if limit := group.P99LimitMilliseconds; limit > 0 {
+			addFailure(group.SteadyLatency.P99 >= limit, "group %s: steady p99 of %.2f ms, limit %g ms", name, group.SteadyLatency.P99, limit)
+			addFailure(group.MaxPauseMilliseconds > pauseLimitMilliseconds, "group %s: pause of %.0f ms, limit %g ms", name, group.MaxPauseMilliseconds, pauseLimitMilliseconds)
+		}
+	}
+	r.Passed = len(r.Failures) == 0
+}
+
+func (d Deliveries) describeViolations() string {
+	if d.LostCount+d.GapCount+d.ReorderedCount+d.MismatchCount+d.EarlyExpiredCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("lost %d, gaps %d, reordered %d, mismatches %d, expired early %d",
+		d.LostCount, d.GapCount, d.ReorderedCount, d.MismatchCount, d.EarlyExpiredCount)
+}
+
+// GetWorstSteadyLatency returns the steady latency of the judged group with the highest p99.
+func (r *Report) GetWorstSteadyLatency() histogram.Summary {
+	var worst histogram.Summary
+	for _, group := range r.SubscriberGroups {
+		if group.P99LimitMilliseconds > 0 && group.SteadyLatency.P99 > worst.P99 {
+			worst = group.SteadyLatency
+		}
+	}
+	return worst
+}

@@ -1,0 +1,68 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/hivelane/hivelane/bench/internal/histogram"
+)
+
+const bytesPerMiB = 1 << 20
+
+// FormatVerdict returns the outcome and its reasons on one line.
+func (r *Report) FormatVerdict() string {
+	verdict := "correct, but did not pass"
+	switch {
+	case r.Passed:
+		return "passed"
+	case !r.Correct:
+		verdict = "INCORRECT"
+	case !r.Valid:
+		verdict = "INVALID"
+	}
+	return verdict + ": " + strings.Join(r.Failures, "; ")
+}
+
+func formatQuantiles(summary histogram.Summary) string {
+	return fmt.Sprintf("%.2f\t%.2f\t%.2f\t%.2f", summary.P50, summary.P99, summary.P999, summary.Max)
+}
+
+// WriteText prints the report without its timeline, as tables.
+func (r *Report) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s on %s at scale %g: %.0f publishes/s, %.0f deliveries/s, %.0f subscribes/s, %d connections\n",
+		r.Workload, r.Target, r.Scale, r.PublishRate, r.DeliveryRate, r.SubscribeRate, r.PeakConnectionCount)
+
+	fmt.Fprint(table, "\nclass\tacknowledged\trefused\tunknown\tack p50 ms\tp99\tp99.9\tmax\n")
+	for _, name := range slices.Sorted(maps.Keys(r.TopicClasses)) {
+		class := r.TopicClasses[name]
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", name, class.AcknowledgedCount, class.RefusedCount, class.UnknownCount, formatQuantiles(class.AckLatency))
+	}
+	fmt.Fprint(table, "\ngroup\tdelivered\tlost\tp50 ms\tp99\tp99.9\tmax\tsteady p99\tpause\tsubscribe p99\tresume p99\n")
+	for _, name := range slices.Sorted(maps.Keys(r.SubscriberGroups)) {
+		group := r.SubscriberGroups[name]
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%.2f\t%.0f\t%.2f\t%.2f\n", name, group.DeliveredCount, group.LostCount, formatQuantiles(group.Latency),
+			group.SteadyLatency.P99, group.MaxPauseMilliseconds, group.SubscribeLatency.P99, group.ResumeLatency.P99)
+	}
+	if servers := r.Servers; len(servers.Nodes) > 0 {
+		fmt.Fprint(table, "\nnode\tcores\tCPU %\tpeak RSS MiB\n")
+		for _, node := range servers.Nodes {
+			fmt.Fprintf(table, "%s\t%s\t%.0f\t%d\n", node.Name, node.Cores, 100*node.CPUSeconds/r.DurationSeconds, node.PeakRSSBytes/bytesPerMiB)
+		}
+		fmt.Fprintf(table, "\nservers: %s, %.2f µs per publish", servers.format(servers.CPUSeconds/r.DurationSeconds),
+			1e6*servers.CPUSeconds/max(r.PublishRate*r.DurationSeconds, 1))
+	}
+	generator := r.Generator
+	fmt.Fprintf(table, "\ngenerator: %s, send lag p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
+		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max)
+	fmt.Fprintln(table, r.FormatVerdict())
+	return table.Flush()
+}
+
+func (c CoreUse) format(usedCores float64) string {
+	return fmt.Sprintf("%.2f of %d cores (all programs %.0f%%, steal %.1f%%)", usedCores, c.CoreCount, c.BusyPercent, c.StealPercent)
+}

@@ -1,0 +1,121 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hivelane/hivelane/bench/internal/generator"
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/bench/internal/worker"
+	"github.com/hivelane/hivelane/bench/internal/workload"
+)
+
+// maxConcurrentClockProbes keeps the probes from queueing behind each other, which would widen the bound.
+const maxConcurrentClockProbes = 8
+
+// fleet is the generator processes of a run, on this host or on workers.
+type fleet struct {
+	layout    generator.Layout
+	remotes   []*generator.Remote
+	processes []*host.Process // empty with workers
+	// clockOffsets has each process's clock minus this one's.
+	clockOffsets []time.Duration
+	clockError   time.Duration
+}
+
+func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options) error {
+	f.layout = generator.NewLayout(plan, len(options.GeneratorCores))
+	if len(options.Workers) > 0 {
+		f.layout = generator.NewLayout(plan, len(options.Workers)*options.WorkerCoreCount)
+	}
+	count := f.layout.CountProcesses()
+	f.remotes, f.clockOffsets = make([]*generator.Remote, count), make([]time.Duration, count)
+	if len(options.Workers) > 0 {
+		return f.callAll(ctx, func(ctx context.Context, index int, _ *generator.Remote) error {
+			address := options.Workers[index%len(options.Workers)]
+			connection, err := worker.Dial(ctx, address, options.WorkerToken, index >= f.layout.ForegroundCount)
+			if err == nil {
+				f.remotes[index] = generator.NewRemote("worker "+address, connection)
+			}
+			return err
+		})
+	}
+	for index := range count {
+		scheduling := host.Scheduling{Cores: options.GeneratorCores, IsBackground: index >= f.layout.ForegroundCount}
+		connection, process, err := worker.StartLocalGenerator(options.GeneratorCommand, scheduling)
+		if err != nil {
+			return err
+		}
+		f.remotes[index], f.processes = generator.NewRemote(fmt.Sprintf("generator %d", index), connection), append(f.processes, process)
+	}
+	return nil
+}
+
+func (f *fleet) callAll(ctx context.Context, call func(ctx context.Context, index int, remote *generator.Remote) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, remote := range f.remotes {
+		group.Go(func() error { return call(ctx, index, remote) })
+	}
+	return group.Wait()
+}
+
+// collectReplies calls every process at once and merges the replies one at a time.
+func collectReplies[Reply any](ctx context.Context, f *fleet, call func(*generator.Remote, context.Context) (*Reply, error), merge func(*Reply)) error {
+	var mutex sync.Mutex
+	return f.callAll(ctx, func(ctx context.Context, _ int, remote *generator.Remote) error {
+		reply, err := call(remote, ctx)
+		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			merge(reply)
+		}
+		return err
+	})
+}
+
+func (f *fleet) getProgress(ctx context.Context) (generator.Progress, error) {
+	var total generator.Progress
+	err := collectReplies(ctx, f, (*generator.Remote).GetProgress, func(progress *generator.Progress) { total.Merge(*progress) })
+	return total, err
+}
+
+// measureClocks sets the offsets on its first call. A later call adds the drift since then to the error bound.
+func (f *fleet) measureClocks(ctx context.Context) error {
+	if len(f.processes) > 0 {
+		return nil
+	}
+	isFirst := f.clockError == 0
+	bounds, slots := make([]time.Duration, len(f.remotes)), make(chan struct{}, maxConcurrentClockProbes)
+	err := f.callAll(ctx, func(ctx context.Context, index int, remote *generator.Remote) error {
+		slots <- struct{}{}
+		defer func() { <-slots }()
+		offset, bound, err := remote.MeasureClock(ctx)
+		if isFirst {
+			f.clockOffsets[index] = offset
+		}
+		bounds[index] = bound + (offset - f.clockOffsets[index]).Abs()
+		return err
+	})
+	for _, bound := range bounds {
+		// A latency compares the clocks of two processes, each of which may be off by the bound.
+		f.clockError = max(f.clockError, 2*bound)
+	}
+	return err
+}
+
+func (f *fleet) close() {
+	for _, remote := range f.remotes {
+		if remote != nil {
+			remote.Close()
+		}
+	}
+	var kills sync.WaitGroup
+	for _, process := range f.processes {
+		kills.Go(process.Kill)
+	}
+	kills.Wait()
+}

@@ -1,0 +1,176 @@
+// Package servers starts the servers of a target on this host, pins them to cores, measures their
+// resource usage and applies a workload's faults to them. A Cluster is safe for concurrent use.
+package servers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/bench/internal/target"
+	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/devcluster"
+)
+
+const startTimeout = time.Minute
+
+// Options describe the servers. A zero count is derived from the cores and the plan.
+type Options struct {
+	Target target.Config
+	Cores  []int
+	// Directory keeps the logs and the data. If it is empty, a temporary directory is used and removed.
+	Directory string
+	// Arguments are appended to the command of every server.
+	Arguments []string
+
+	HivelaneBinary string
+	Topology       Topology
+
+	// NATSCommand starts a NATS server when its flags are appended.
+	NATSCommand     []string
+	NATSServerCount int
+}
+
+// Cluster is a set of running servers.
+type Cluster struct {
+	PublishAddresses   []string
+	SubscribeAddresses []string
+	// MQTTAddresses is empty if the servers do not speak MQTT.
+	MQTTAddresses []string
+
+	nodes     []*node
+	directory string
+	closers   []func()
+	// findReplicas returns the names of the nodes that hold a topic, leader first. It may be nil.
+	findReplicas func(ctx context.Context, topic string) ([]string, error)
+	// isolator is nil unless the traffic between the nodes can be blocked.
+	isolator *devcluster.Cluster
+}
+
+// node is a server and its resource usage over all its starts.
+type node struct {
+	*devcluster.Node
+	// faultMutex is held for the length of a fault.
+	faultMutex sync.Mutex
+	isStopped  atomic.Bool // by a fault
+	// faultEnd belongs to the goroutine of ApplyFaults.
+	faultEnd time.Duration
+
+	usageMutex      sync.Mutex // Guards the fields below.
+	processID       int
+	earlierCPUTime  time.Duration
+	latestCPUTime   time.Duration
+	highestRSSBytes uint64
+}
+
+// NodeUsage is the usage of one node over all its starts.
+type NodeUsage struct {
+	host.Usage
+	Name  string
+	Roles []string
+	Cores []int
+}
+
+// Start returns once the servers accept publishes. The caller must call Close.
+func Start(ctx context.Context, plan *workload.Plan, options Options) (*Cluster, error) {
+	c := &Cluster{directory: options.Directory}
+	var err error
+	if c.directory == "" {
+		c.directory, err = os.MkdirTemp("", "hivelane-bench-")
+		c.closers = append(c.closers, func() { os.RemoveAll(c.directory) })
+	} else if err = os.MkdirAll(c.directory, 0o700); err == nil {
+		// Every run needs empty data directories.
+		c.directory, err = os.MkdirTemp(c.directory, time.Now().Format("20060102-150405-"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if options.Target.Name == target.Hivelane {
+		err = c.startHivelane(ctx, plan, options)
+	} else {
+		err = c.startNATS(ctx, plan, options)
+	}
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("start the servers of %s: %w", options.Target.Name, err)
+	}
+	return c, nil
+}
+
+func (c *Cluster) startNodes(nodes []*devcluster.Node) error {
+	for _, n := range nodes {
+		c.nodes = append(c.nodes, &node{Node: n, faultEnd: workload.AtSetup})
+		if n.HasRole(devcluster.RoleIngress) {
+			c.PublishAddresses = append(c.PublishAddresses, n.ClientAddress)
+		}
+		if n.HasRole(devcluster.RoleEgress) {
+			c.SubscribeAddresses = append(c.SubscribeAddresses, n.ClientAddress)
+		}
+		if n.MQTTAddress != "" && n.HasRole(devcluster.RoleIngress) && n.HasRole(devcluster.RoleEgress) {
+			c.MQTTAddresses = append(c.MQTTAddresses, n.MQTTAddress)
+		}
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) addCloser(closer io.Closer) {
+	c.closers = append(c.closers, func() { closer.Close() })
+}
+
+// Close kills the servers. It may be called more than once, but not concurrently.
+func (c *Cluster) Close() {
+	var kills sync.WaitGroup
+	for _, n := range c.nodes {
+		kills.Go(func() { _ = n.Kill() }) // A node that cannot be signaled still dies with this process.
+	}
+	kills.Wait()
+	for _, closer := range slices.Backward(c.closers) {
+		closer()
+	}
+	c.closers = nil
+}
+
+// ReadUsage samples every node.
+func (c *Cluster) ReadUsage() []NodeUsage {
+	usages := make([]NodeUsage, len(c.nodes))
+	for i, n := range c.nodes {
+		usages[i] = NodeUsage{n.readUsage(), n.Name, n.Roles, n.CPUs}
+	}
+	return usages
+}
+
+func (n *node) readUsage() host.Usage {
+	n.usageMutex.Lock()
+	defer n.usageMutex.Unlock()
+	if processID := n.GetPID(); processID != n.processID {
+		n.processID, n.earlierCPUTime, n.latestCPUTime = processID, n.earlierCPUTime+n.latestCPUTime, 0
+	}
+	var rssBytes uint64
+	if usage, err := host.ReadUsage(n.processID); err == nil && n.IsRunning() {
+		n.latestCPUTime, n.highestRSSBytes, rssBytes = usage.CPUTime, max(n.highestRSSBytes, usage.PeakRSSBytes), usage.RSSBytes
+	}
+	return host.Usage{CPUTime: n.earlierCPUTime + n.latestCPUTime, RSSBytes: rssBytes, PeakRSSBytes: n.highestRSSBytes}
+}
+
+// CheckNodes returns an error for each node that has ended without a fault.
+func (c *Cluster) CheckNodes() error {
+	var errs []error
+	for _, n := range c.nodes {
+		if !n.isStopped.Load() && !n.IsRunning() && !n.isStopped.Load() {
+			errs = append(errs, fmt.Errorf("node %s ended by itself; the end of its log:\n%s", n.Name, n.ReadLogTail()))
+		}
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,65 @@
+package servers
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+
+	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/devcluster"
+)
+
+func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, options Options) error {
+	topology := completeTopology(options.Topology, plan, len(options.Cores))
+	clusterOptions := devcluster.Options{
+		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention,
+		Brokers: topology.Brokers, Gateways: topology.Gateways, Ingress: topology.Ingress, Egress: topology.Egress, Combined: topology.Combined,
+		// A machine fault then takes gateways with it, as on real hardware.
+		Machines:  topology.Brokers + topology.Combined,
+		PeerProxy: slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action == workload.ActionIsolate }),
+	}
+	cluster, err := devcluster.Plan(clusterOptions)
+	if err != nil {
+		return err
+	}
+	c.addCloser(cluster)
+	if clusterOptions.PeerProxy {
+		c.isolator = cluster
+	}
+	c.findReplicas = func(ctx context.Context, topic string) ([]string, error) {
+		return c.findHivelaneReplicas(ctx, options.HivelaneBinary, topic)
+	}
+	assignCores(cluster.Nodes, options.Cores)
+	if err := c.startNodes(cluster.Nodes); err != nil {
+		return err
+	}
+	return cluster.WaitUntilReady(ctx)
+}
+
+// findHivelaneReplicas asks the binary under test, whose command line is stable across versions.
+func (c *Cluster) findHivelaneReplicas(ctx context.Context, binary, topic string) ([]string, error) {
+	index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.ClientAddress != "" && n.isFreeOfFaults() })
+	if index < 0 {
+		return nil, errors.New("no node without a fault can be asked")
+	}
+	var diagnostics bytes.Buffer
+	command := exec.CommandContext(ctx, binary, "topic", "--json", "--admin", c.nodes[index].AdminAddress, "--", topic)
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, bytes.TrimSpace(diagnostics.Bytes()))
+	}
+	var route struct {
+		Leader   string   `json:"leader"`
+		Replicas []string `json:"replicas"`
+	}
+	if err := json.Unmarshal(output, &route); err != nil {
+		return nil, err
+	}
+	followers := slices.DeleteFunc(route.Replicas, func(name string) bool { return name == route.Leader })
+	return append([]string{route.Leader}, followers...), nil
+}

@@ -1,0 +1,186 @@
+package servers
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nats-io/nats.go"
+	"github.com/nats-io/nats.go/jetstream"
+
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/bench/internal/target"
+	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/devcluster"
+)
+
+const (
+	peerPollInterval   = 100 * time.Millisecond
+	peerRequestTimeout = time.Second
+	// natsGCPercent trades memory for fewer collections; Go's default is 100.
+	natsGCPercent = 400
+)
+
+// countNATSServers returns as few servers as the sockets, the faults and the replicas allow, because a route adds a hop.
+func countNATSServers(plan *workload.Plan, isJetStream bool) int {
+	count := countSocketNodes(plan) + countFaulted(plan, func(string) bool { return true })
+	if isJetStream {
+		return max(count, devcluster.DefaultReplicas)
+	}
+	return count
+}
+
+func (c *Cluster) reserveAddress() (string, error) {
+	port, reservation, err := devcluster.ReservePort()
+	if err != nil {
+		return "", err
+	}
+	c.addCloser(reservation)
+	return "127.0.0.1:" + strconv.Itoa(port), nil
+}
+
+// newPeerNodes returns nodes with all roles, each on its own machine, pinned and with addresses but without a command.
+func (c *Cluster) newPeerNodes(prefix string, count int, cores []int) ([]*devcluster.Node, error) {
+	nodes := make([]*devcluster.Node, count)
+	for i := range nodes {
+		name := prefix + "-" + strconv.Itoa(i)
+		nodes[i] = &devcluster.Node{NodeState: devcluster.NodeState{
+			Name: name, Machine: name, Roles: []string{devcluster.RoleBroker, devcluster.RoleIngress, devcluster.RoleEgress},
+			DataDirectory: filepath.Join(c.directory, name), LogPath: filepath.Join(c.directory, name+".log"),
+		}}
+		for _, address := range []*string{&nodes[i].ClientAddress, &nodes[i].PeerAddress} {
+			var err error
+			if *address, err = c.reserveAddress(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	assignCores(nodes, cores)
+	return nodes, nil
+}
+
+func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Options) error {
+	isJetStream := options.Target.Name == target.NATSJetStream
+	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, isJetStream)), options.Cores)
+	if err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		path := n.DataDirectory + ".conf"
+		if err := os.WriteFile(path, []byte(formatNATSConfig(n, nodes, isJetStream)), 0o600); err != nil {
+			return err
+		}
+		n.Command = slices.Concat(options.NATSCommand, []string{"--config", path}, options.Arguments)
+		n.Environment = []string{
+			"GOGC=" + cmp.Or(os.Getenv("GOGC"), strconv.Itoa(natsGCPercent)),
+			"GOMAXPROCS=" + strconv.Itoa(min(len(n.CPUs), divideRoundingUp(len(options.Cores), len(nodes)))),
+		}
+	}
+	if err := c.startNodes(nodes); err != nil {
+		return err
+	}
+	connection, err := c.waitForNATSRoutes(ctx)
+	if err != nil {
+		return err
+	}
+	c.closers = append(c.closers, connection.Close)
+	if isJetStream {
+		return c.createStreams(ctx, connection, options.Target.StreamCount, plan.Retention)
+	}
+	return nil
+}
+
+func formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node, isJetStream bool) string {
+	config := fmt.Sprintf("server_name: %q\nlisten: %q\nmax_payload: 2MB\n", n.Name, n.ClientAddress)
+	if len(nodes) > 1 {
+		var routes []string
+		for _, other := range nodes {
+			routes = append(routes, strconv.Quote("nats://"+other.PeerAddress))
+		}
+		config += fmt.Sprintf("cluster {\n name: bench\n listen: %q\n compression: off\n routes: [%s]\n}\n", n.PeerAddress, strings.Join(routes, ", "))
+	}
+	if isJetStream {
+		config += fmt.Sprintf("jetstream {\n store_dir: %q\n}\n", n.DataDirectory)
+	}
+	return config
+}
+
+// retryUntilSuccess calls attempt until it succeeds, a node ends or ctx ends.
+func (c *Cluster) retryUntilSuccess(ctx context.Context, attempt func(ctx context.Context) error) error {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, peerRequestTimeout)
+		err := attempt(attemptContext)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if nodeErr := c.CheckNodes(); nodeErr != nil {
+			return nodeErr
+		}
+		if host.SleepUntil(ctx, host.ReadClock()+peerPollInterval) != nil {
+			return err
+		}
+	}
+}
+
+// waitForNATSRoutes returns a connection once a request from each server has been answered on each other server.
+func (c *Cluster) waitForNATSRoutes(ctx context.Context) (*nats.Conn, error) {
+	connections := make([]*nats.Conn, len(c.nodes))
+	for i, n := range c.nodes {
+		if err := c.retryUntilSuccess(ctx, func(context.Context) (err error) {
+			connections[i], err = nats.Connect(n.ClientAddress)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		defer connections[i].Close()
+		if _, err := connections[i].Subscribe("probe."+n.Name, func(request *nats.Msg) { _ = request.Respond(nil) }); err != nil {
+			return nil, err
+		}
+	}
+	for _, connection := range connections {
+		for _, n := range c.nodes {
+			if err := c.retryUntilSuccess(ctx, func(ctx context.Context) error {
+				_, err := connection.RequestWithContext(ctx, "probe."+n.Name, nil)
+				return err
+			}); err != nil {
+				return nil, fmt.Errorf("wait for a route to %s: %w", n.Name, err)
+			}
+		}
+	}
+	return nats.Connect(strings.Join(c.PublishAddresses, ","), nats.MaxReconnects(-1))
+}
+
+func (c *Cluster) createStreams(ctx context.Context, connection *nats.Conn, streamCount int, retention time.Duration) error {
+	manager, err := jetstream.New(connection)
+	if err != nil {
+		return err
+	}
+	for index := range streamCount {
+		if err := c.retryUntilSuccess(ctx, func(ctx context.Context) error {
+			_, err := manager.CreateStream(ctx, target.NewStreamConfig(index, retention))
+			return err
+		}); err != nil {
+			return fmt.Errorf("create stream %d: %w", index, err)
+		}
+	}
+	c.findReplicas = func(ctx context.Context, topic string) ([]string, error) {
+		stream, err := manager.Stream(ctx, target.GetStreamName(topic, streamCount))
+		if err != nil {
+			return nil, err
+		}
+		group := stream.CachedInfo().Cluster
+		names := []string{group.Leader}
+		for _, replica := range group.Replicas {
+			names = append(names, replica.Name)
+		}
+		return names, nil
+	}
+	return nil
+}

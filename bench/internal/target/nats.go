@@ -1,0 +1,96 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/nats-io/nats.go"
+)
+
+const (
+	natsReconnectWait = 50 * time.Millisecond
+	natsDialTimeout   = 5 * time.Second
+	// natsInterestDelay covers the time in which a subscription reaches the other servers, which no reply confirms.
+	natsInterestDelay = 100 * time.Millisecond
+)
+
+// subjectEscaper turns a topic into one subject token, so that the server's lookup is one hash probe.
+var subjectEscaper = strings.NewReplacer("%", "%25", ".", "%2E", " ", "%20", "*", "%2A", ">", "%3E", "$", "%24")
+
+// natsClient is core NATS: no acknowledgment, no numbers and no history. A publish counts as acknowledged
+// once the library has accepted it.
+type natsClient struct{}
+
+func (natsClient) GetGuarantees() Guarantees {
+	return Guarantees{Numbering: Unnumbered, ConfirmationDelay: natsInterestDelay}
+}
+
+type natsDialer DialFunc
+
+func (dial natsDialer) Dial(_, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), natsDialTimeout)
+	defer cancel()
+	return dial(ctx, address)
+}
+
+func connectNATS(options ConnectOptions, extra ...nats.Option) (*nats.Conn, error) {
+	extra = append(extra,
+		nats.SetCustomDialer(natsDialer(options.Dial)), nats.DontRandomize(), nats.SkipHostLookup(), nats.IgnoreDiscoveredServers(),
+		nats.Timeout(natsDialTimeout), nats.MaxReconnects(-1), nats.ReconnectWait(natsReconnectWait), nats.SkipSubjectValidation(),
+		// The audit counts what a slow consumer loses; the default handler would print each occurrence.
+		nats.ErrorHandler(func(*nats.Conn, *nats.Subscription, error) {}))
+	return nats.Connect(strings.Join(options.Addresses, ","), extra...)
+}
+
+func (natsClient) Connect(_ context.Context, options ConnectOptions) (Connection, error) {
+	connection, err := connectNATS(options)
+	if err != nil {
+		return nil, err
+	}
+	return natsConnection{connection}, nil
+}
+
+type natsConnection struct {
+	connection *nats.Conn
+}
+
+func (c natsConnection) Publish(_ context.Context, topic string, payload []byte, completion Completion) {
+	if c.connection.Publish(subjectEscaper.Replace(topic), payload) != nil {
+		completion.Complete(Unknown, Position{})
+		return
+	}
+	completion.Complete(Acknowledged, Position{})
+}
+
+func (c natsConnection) Subscribe(ctx context.Context, topic string, _ *Position, handler Handler) (Subscription, error) {
+	unsubscribe, err := subscribeNATS(ctx, c.connection, subjectEscaper.Replace(topic), func(message *nats.Msg) {
+		handler.HandleMessage(Position{}, message.Data)
+	})
+	return Subscription{Close: unsubscribe}, err
+}
+
+// subscribeNATS returns once the connected server has answered a PING that follows the SUB.
+func subscribeNATS(ctx context.Context, connection *nats.Conn, subject string, handler nats.MsgHandler) (unsubscribe func(), err error) {
+	subscription, err := connection.Subscribe(subject, handler)
+	if err != nil {
+		return nil, err
+	}
+	unsubscribe = func() { _ = subscription.Unsubscribe() } // It fails only on a closed connection.
+	// A reconnect fails the pending flushes and sends the SUB again.
+	for connection.FlushWithContext(ctx) != nil {
+		select {
+		case <-time.After(natsReconnectWait):
+		case <-ctx.Done():
+			unsubscribe()
+			return nil, fmt.Errorf("wait for PONG: %w", ctx.Err())
+		}
+	}
+	return unsubscribe, nil
+}
+
+func (c natsConnection) Close() {
+	c.connection.Close()
+}
