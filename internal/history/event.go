@@ -82,6 +82,17 @@ type Event struct {
 	Detail      string `json:"detail,omitempty"`
 }
 
+// BuildOutcome returns the event that ends a publish with position or with err.
+func BuildOutcome(message MessageID, position wire.Position, err error, isUnknown bool) Event {
+	switch {
+	case err == nil:
+		return Event{Kind: Acknowledged, Message: message, Position: position}
+	case isUnknown:
+		return Event{Kind: Unknown, Message: message, Detail: err.Error()}
+	}
+	return Event{Kind: Refused, Message: message, Detail: err.Error()}
+}
+
 // Limits are the parameters of the promises.
 type Limits struct {
 	// Retention is the cluster's retention window.
