@@ -2,6 +2,7 @@ package egress
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -115,11 +116,8 @@ func (s *Subscription) GetTopic() string { return s.topic.name }
 func (s *Subscription) GetCursor() wire.Position { return s.cursor }
 
 // Subscribe adds a subscription, which may be confirmed and served before the call returns. The
-// caller has checked the permission and its limit on subscriptions. An error means a malformed request.
+// caller has checked the topic name, the permission and its limit. An error means a malformed request.
 func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) error {
-	if err := wire.ValidateTopic(request.Topic); err != nil {
-		return err
-	}
 	switch {
 	case request.Start > wire.StartLatest:
 		return fmt.Errorf("start is %d, expected 0 to %d", request.Start, wire.StartLatest)
@@ -152,6 +150,16 @@ func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) erro
 func (e *Egress) Unsubscribe(subscriber *Subscriber, id uint32) {
 	if s := subscriber.FindSubscription(id); s != nil {
 		e.removeSubscription(s)
+	}
+}
+
+// RevokeSubscriptions fails the subscriptions whose topics are no longer permitted.
+func (e *Egress) RevokeSubscriptions(subscriber *Subscriber, isPermitted func(topic []byte) bool) {
+	for _, s := range slices.Backward(subscriber.subscriptions) {
+		if !isPermitted(e.borrowName(s.topic)) {
+			subscriber.Sink.FailSubscription(s, wire.StatusForbidden, fmt.Sprintf("the new token does not permit subscribing to topic %q", s.topic.name))
+			e.removeSubscription(s)
+		}
 	}
 }
 

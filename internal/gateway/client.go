@@ -1,0 +1,224 @@
+package gateway
+
+import (
+	"container/heap"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const maxNameBytes = 128
+
+// Protocol is the protocol-specific side of a Client.
+type Protocol interface {
+	// SendFailure writes the last frame. The Client then closes the connection.
+	SendFailure(status wire.Status, detail string)
+	// SendGoAway asks the client to move to another gateway.
+	SendGoAway()
+	// SendHeartbeat shows the client that the gateway is alive while it does not read the client's pings.
+	SendHeartbeat()
+}
+
+// Refusal says why a request is not allowed.
+type Refusal struct {
+	Status wire.Status
+	Detail string
+}
+
+// Client is the state of one connection that does not depend on its protocol. A session embeds it,
+// passes it to Gateway.Register, and calls Release from HandleClose.
+type Client struct {
+	Conn    stream.Conn
+	gateway *Gateway
+	// identity is nil without authentication. publisher is its subject.
+	identity  *auth.Identity
+	publisher []byte
+	// publishDebtUntil is the time at which the rate limit will have paid for every publish so far.
+	publishDebtUntil time.Duration
+	lastReceivedAt   time.Duration
+
+	pauseReasons pauseReason
+	isActive     bool
+	isClosed     bool
+	isMoving     bool
+	heapIndex    int32
+
+	protocol Protocol
+	name     string
+	// idleTimeout and heartbeatInterval are 0 if they do not apply.
+	idleTimeout, heartbeatInterval time.Duration
+	// closeAt ends the handshake or the move to another gateway, and expiresAt the token's validity.
+	closeAt, expiresAt time.Duration
+	checkAt            time.Duration
+}
+
+// Register starts the handshake timeout of a new connection.
+func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
+	now := g.Clock.Now
+	*c = Client{Conn: conn, gateway: g, protocol: protocol, lastReceivedAt: now, closeAt: now + g.config.HandshakeTimeout, expiresAt: stream.Never}
+	c.checkAt = roundDeadline(c.closeAt)
+	heap.Push(&g.clients, c)
+	g.statistics.AcceptedCount++
+}
+
+// Activate ends the handshake. name labels the client in logs and load reports. The connection is closed
+// after idleTimeout without data, and gets a heartbeat each heartbeatInterval while ingress holds back its
+// reads; 0 disables either. Activate returns false if it has closed the connection instead.
+func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Duration) bool {
+	if c.gateway.isDraining {
+		c.closeForShutdown()
+		return false
+	}
+	c.name = strings.Clone(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
+	c.isActive, c.closeAt = true, stream.Never
+	c.idleTimeout, c.heartbeatInterval = idleTimeout, heartbeatInterval
+	c.scheduleCheck()
+	return true
+}
+
+// IsClosed reports whether the connection has been closed by either side.
+func (c *Client) IsClosed() bool { return c.isClosed }
+
+// Release forgets a closed connection.
+func (c *Client) Release() {
+	if !c.isClosed {
+		c.isClosed = true
+		heap.Remove(&c.gateway.clients, int(c.heapIndex))
+	}
+}
+
+// Disconnect tells the client why, and closes the connection.
+func (c *Client) Disconnect(status wire.Status, detail string) {
+	if c.isClosed {
+		return
+	}
+	if status.IsRefusal() {
+		c.gateway.statistics.RejectedCount++
+	}
+	// Any client can cause this entry, so it is not at a level that is on by default.
+	c.gateway.Logger.Debug("client disconnected", "name", c.name, "address", c.Conn.RemoteAddress(), "cause", detail)
+	c.protocol.SendFailure(status, detail)
+	c.Conn.Close()
+	c.Release()
+}
+
+func (c *Client) closeForShutdown() { c.Disconnect(wire.StatusBusy, "the gateway is shutting down") }
+
+func (c *Client) requestMove() {
+	if !c.isActive {
+		c.closeForShutdown()
+	} else if !c.isClosed {
+		c.isMoving, c.closeAt = true, c.gateway.Clock.Now+goAwayTimeout
+		c.scheduleCheck()
+		c.protocol.SendGoAway()
+	}
+}
+
+// GetIdentity returns nil if authentication is off.
+func (c *Client) GetIdentity() *auth.Identity { return c.identity }
+
+// GetPublisher returns the subject to store with the client's messages, which the caller must not modify.
+func (c *Client) GetPublisher() []byte { return c.publisher }
+
+// Authenticate verifies the first token, or a later one for the same subject. Reads pause meanwhile.
+// done is called unless the connection closes first, and at once if authentication is off.
+func (c *Client) Authenticate(token string, done func(err error)) {
+	verifier := c.gateway.config.Verifier
+	if verifier == nil {
+		done(nil)
+		return
+	}
+	var identity *auth.Identity
+	var err error
+	c.pauseReads(pausedForToken)
+	c.gateway.Network.Offload(func() { identity, err = verifier.VerifyToken(token) }, func() {
+		if c.isClosed {
+			return
+		}
+		if err == nil {
+			err = c.adoptIdentity(identity)
+		}
+		done(err)
+		c.resumeReads(pausedForToken)
+	})
+}
+
+func (c *Client) adoptIdentity(identity *auth.Identity) error {
+	if c.identity != nil && identity.Subject != c.identity.Subject {
+		return fmt.Errorf("the new token is for subject %q, expected %q", identity.Subject, c.identity.Subject)
+	}
+	const maxLifetime = 100 * 365 * 24 * time.Hour
+	clock := c.gateway.Clock
+	c.identity, c.publisher = identity, []byte(identity.Subject)
+	c.expiresAt = clock.Now + min(identity.ExpiresAt.Sub(time.UnixMicro(clock.UnixMicro)), maxLifetime)
+	c.scheduleCheck()
+	return nil
+}
+
+// BindProducer maps a producer ID that the client chose into the client's identity, so that no other
+// subject can use up its counters.
+func (c *Client) BindProducer(producer uint64) uint64 {
+	if c.identity == nil {
+		return producer
+	}
+	digest := sha256.Sum256(append(wire.AppendUint64(nil, producer), c.publisher...))
+	return binary.LittleEndian.Uint64(digest[:])
+}
+
+// CheckPublish counts a publish against the rate limit. It returns nil if the publish is allowed.
+func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
+	g := c.gateway
+	debtUntil := max(c.publishDebtUntil, g.Clock.Now) + g.publishInterval
+	switch {
+	case g.Ingress == nil:
+		return g.refuse(wire.StatusWrongRole, "node %q has no ingress role, so it accepts no publishes", g.Self.Name)
+	case payloadBytes > g.config.MaxPayloadBytes:
+		return g.refuse(wire.StatusInvalid, "payload has %d bytes, above the limit of %d bytes", payloadBytes, g.config.MaxPayloadBytes)
+	case debtUntil > g.Clock.Now+time.Second:
+		return g.refuse(wire.StatusRateLimit, "the connection is above its limit of %d publishes per second", g.config.MaxPublishRate)
+	case !c.identity.CanPublish(topic):
+		return g.refuse(wire.StatusForbidden, "the token of subject %q does not permit publishing to topic %.256q", c.identity.Subject, string(topic))
+	}
+	c.publishDebtUntil = debtUntil
+	if weight := g.ClientLoad.Sample(1); weight > 0 {
+		g.ClientLoad.Add(c.formatLabel(), weight, payloadBytes)
+	}
+	return nil
+}
+
+func (c *Client) formatLabel() string {
+	return strings.Join(strings.Fields(c.name+" "+string(c.publisher)+" "+c.Conn.RemoteAddress()), " ")
+}
+
+// CheckSubscribe returns nil if a client that has subscriptionCount subscriptions may add one to topic.
+func (c *Client) CheckSubscribe(topic []byte, subscriptionCount int) *Refusal {
+	if err := wire.ValidateTopic(topic); err != nil {
+		return c.gateway.refuse(wire.StatusInvalid, "%v", err)
+	}
+	if !c.identity.CanSubscribe(topic) {
+		return c.gateway.refuse(wire.StatusForbidden, "the token of subject %q does not permit subscribing to topic %q", c.identity.Subject, string(topic))
+	}
+	return c.CheckSubscriptionLimit(subscriptionCount)
+}
+
+// CheckSubscriptionLimit is the part of CheckSubscribe that also applies to a filter.
+func (c *Client) CheckSubscriptionLimit(subscriptionCount int) *Refusal {
+	switch g := c.gateway; {
+	case g.Egress == nil:
+		return g.refuse(wire.StatusWrongRole, "node %q has no egress role, so it accepts no subscriptions", g.Self.Name)
+	case subscriptionCount >= g.config.MaxSubscriptionCount:
+		return g.refuse(wire.StatusRateLimit, "the connection is at its limit of %d subscriptions", g.config.MaxSubscriptionCount)
+	}
+	return nil
+}
+
+func (g *Gateway) refuse(status wire.Status, format string, arguments ...any) *Refusal {
+	g.statistics.RefusedRequestCount++
+	return &Refusal{Status: status, Detail: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The default limits. They contain a faulty client and are above what a backend service needs; a
+// gateway that faces the Internet should lower them.
+const (
+	DefaultMaxPayloadBytes      = wire.MaxPayloadBytes
+	DefaultMaxSubscriptionCount = 500_000
+	DefaultMaxPublishRate       = 5_000_000
+	DefaultHandshakeTimeout     = 10 * time.Second
+)
+
+// Config holds the limits of each client connection. A zero field has its default.
+type Config struct {
+	// Verifier authenticates clients. Without one, every client may do everything.
+	Verifier auth.Verifier
+	// MaxPayloadBytes limits a publish's payload, and with it the size of a frame.
+	MaxPayloadBytes      int
+	MaxSubscriptionCount int
+	// MaxPublishRate is in publishes per second, with a burst of one second.
+	MaxPublishRate int
+	// HandshakeTimeout limits the time from the connection to its accepted hello.
+	HandshakeTimeout time.Duration
+}
+
+// Validate checks that each limit is in its range.
+func (c Config) Validate() error {
+	switch {
+	case c.MaxPayloadBytes < 0 || c.MaxPayloadBytes > wire.MaxPayloadBytes:
+		return fmt.Errorf("payload limit is %d bytes, expected 1 to %d", c.MaxPayloadBytes, wire.MaxPayloadBytes)
+	case c.MaxSubscriptionCount < 0:
+		return fmt.Errorf("subscription limit is %d, expected a positive number", c.MaxSubscriptionCount)
+	case c.MaxPublishRate < 0:
+		return fmt.Errorf("publish rate limit is %d per second, expected a positive number", c.MaxPublishRate)
+	case c.HandshakeTimeout < 0:
+		return fmt.Errorf("handshake timeout is %s, expected a positive duration", c.HandshakeTimeout)
+	}
+	return nil
+}
+
+func (c Config) applyDefaults() Config {
+	c.MaxPayloadBytes = cmp.Or(c.MaxPayloadBytes, DefaultMaxPayloadBytes)
+	c.MaxSubscriptionCount = cmp.Or(c.MaxSubscriptionCount, DefaultMaxSubscriptionCount)
+	c.MaxPublishRate = cmp.Or(c.MaxPublishRate, DefaultMaxPublishRate)
+	c.HandshakeTimeout = cmp.Or(c.HandshakeTimeout, DefaultHandshakeTimeout)
+	return c
+}

@@ -1,0 +1,84 @@
+package gateway
+
+const (
+	// A connection's deliveries are limited to minDeliveryQueueBytes, plus a share for each subscription
+	// so that a service's burst fits. On overflow, its subscriptions fall back to cursor reads.
+	minDeliveryQueueBytes          = 256 << 10
+	deliveryQueueSubscriptionBytes = 1 << 10
+	maxDeliveryQueueBytes          = 4 << 20
+	// maxAnswerQueueBytes is the room above that for one largest message and the answers to requests. On
+	// overflow, no further request is read.
+	maxAnswerQueueBytes = 2 << 20
+)
+
+// pauseReason is a set of reasons for which a connection is not read.
+type pauseReason uint8
+
+const (
+	pausedForToken pauseReason = 1 << iota
+	pausedForIngress
+	pausedForSendQueue
+	pausedToYield
+)
+
+func computeDeliveryLimit(subscriptionCount int) int {
+	return min(minDeliveryQueueBytes+subscriptionCount*deliveryQueueSubscriptionBytes, maxDeliveryQueueBytes)
+}
+
+// CanDeliver reports whether the send queue has room for a message. If not, HandleDrain follows.
+func (c *Client) CanDeliver(subscriptionCount int) bool {
+	if c.Conn.QueuedBytes() < computeDeliveryLimit(subscriptionCount) {
+		return true
+	}
+	c.Conn.NotifyWhenDrained()
+	return false
+}
+
+// NoteData is the first call of HandleData. It restarts the idle timeout, and pauses the reads of a
+// client that does not read its answers.
+func (c *Client) NoteData(subscriptionCount int) {
+	c.lastReceivedAt = c.gateway.Clock.Now
+	if c.Conn.QueuedBytes() >= computeDeliveryLimit(subscriptionCount)+maxAnswerQueueBytes {
+		c.pauseReads(pausedForSendQueue)
+		c.Conn.NotifyWhenDrained()
+	}
+}
+
+// NoteDrain is the first call of HandleDrain.
+func (c *Client) NoteDrain() { c.resumeReads(pausedForSendQueue) }
+
+// CanRead reports whether HandleData may process another frame.
+func (c *Client) CanRead() bool { return c.pauseReasons == 0 && !c.isClosed }
+
+// PauseProposals stops reading after ingress has returned false. The frame is offered again later.
+func (c *Client) PauseProposals() {
+	c.pauseReads(pausedForIngress)
+	c.scheduleCheck()
+}
+
+// ResumeProposals implements that method of ingress.Sink.
+func (c *Client) ResumeProposals() { c.resumeReads(pausedForIngress) }
+
+// Yield stops reading until the next Poll, so that a long batch of requests does not delay other clients.
+func (c *Client) Yield() {
+	c.pauseReads(pausedToYield)
+	c.gateway.yielded.Push(c)
+}
+
+func (c *Client) pauseReads(reason pauseReason) {
+	if c.CanRead() {
+		c.Conn.SetReadPaused(true)
+	}
+	c.pauseReasons |= reason
+}
+
+func (c *Client) resumeReads(reason pauseReason) {
+	if c.pauseReasons&reason == 0 {
+		return
+	}
+	c.pauseReasons &^= reason
+	c.lastReceivedAt = c.gateway.Clock.Now
+	if c.CanRead() {
+		c.Conn.SetReadPaused(false)
+	}
+}

@@ -1,0 +1,123 @@
+// Package gateway serves client connections. A session speaks the native protocol on top of ingress
+// and egress. A Client holds what every protocol needs: identity, limits, keepalive, flow control and
+// shutdown.
+//
+// A faulty client is refused or disconnected alone, and the memory that it can hold is bounded even if
+// it never reads. The package is sans-I/O and runs on the driver's goroutine.
+package gateway
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/ingress"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/telemetry"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// clientsPerPoll bounds each kind of timer work in one Poll; a close costs a system call.
+	clientsPerPoll = 32
+	// goAwayTimeout is the time for which a client that was asked to move can collect its results.
+	goAwayTimeout = 2 * time.Second
+)
+
+// Dependencies are the parts of the node that a Gateway uses.
+type Dependencies struct {
+	Clock   *stream.Clock
+	Network stream.Network
+	Self    wire.NodeInfo
+	Cluster wire.Cluster
+	// Ingress and Egress are nil on a node without that role.
+	Ingress *ingress.Ingress
+	Egress  *egress.Egress
+	Logger  *slog.Logger
+}
+
+// Statistics are a Gateway's counters, over all protocols.
+type Statistics struct {
+	ConnectionCount int
+	AcceptedCount   uint64
+	// RejectedCount counts the connections that were closed for a protocol error or their token.
+	RejectedCount uint64
+	// TimeoutCount counts the connections that were closed for silence.
+	TimeoutCount uint64
+	// RefusedRequestCount counts the publishes and subscribes that a limit or a permission refused.
+	RefusedRequestCount uint64
+}
+
+// Gateway owns a node's client connections.
+type Gateway struct {
+	Dependencies
+	// ClientLoad samples the publishes by client.
+	ClientLoad telemetry.LoadSampler
+
+	config          Config
+	publishInterval time.Duration
+	// clients has every open connection.
+	clients deadlineHeap
+	// timeoutsSuspendedUntil lets this node read its sockets after it was paused itself.
+	timeoutsSuspendedUntil time.Duration
+	yielded                fifo.Queue[*Client]
+
+	isDraining bool
+	// undrained have not been asked to move. The next one is due at drainAt.
+	undrained              []*Client
+	drainAt, drainInterval time.Duration
+
+	statistics Statistics
+}
+
+// New returns a Gateway. config must be valid.
+func New(dependencies Dependencies, config Config) *Gateway {
+	config = config.applyDefaults()
+	return &Gateway{Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate)}
+}
+
+// GetConfig returns the limits, with their defaults applied.
+func (g *Gateway) GetConfig() Config { return g.config }
+
+// GetStatistics returns the current counters.
+func (g *Gateway) GetStatistics() Statistics {
+	statistics := g.statistics
+	statistics.ConnectionCount = len(g.clients)
+	return statistics
+}
+
+// Accept is the stream.Acceptor for connections of the native protocol.
+func (g *Gateway) Accept(conn stream.Conn) stream.Handler {
+	s := new(session)
+	s.subscriber.Sink = s
+	g.Register(&s.Client, conn, s)
+	return s
+}
+
+// Drain asks the clients to move to other gateways, evenly over period so that those see no
+// reconnect storm, and turns new clients away. Each connection ends goAwayTimeout after its request.
+func (g *Gateway) Drain(period time.Duration) {
+	if !g.isDraining {
+		g.isDraining, g.undrained = true, slices.Clone(g.clients)
+		g.drainAt, g.drainInterval = g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
+	}
+}
+
+// Poll runs the clients' timers and returns the next deadline.
+func (g *Gateway) Poll() time.Duration {
+	for range g.yielded.Len() {
+		g.yielded.Pop().resumeReads(pausedToYield)
+	}
+	for budget := clientsPerPoll; budget > 0 && len(g.undrained) > 0 && g.Clock.Now >= g.drainAt; budget-- {
+		g.undrained[0].requestMove()
+		g.undrained, g.drainAt = g.undrained[1:], g.drainAt+g.drainInterval
+	}
+	g.checkDeadlines()
+	deadline := g.clients.getDeadline()
+	if len(g.undrained) > 0 {
+		deadline = min(deadline, g.drainAt)
+	}
+	return deadline
+}
