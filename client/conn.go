@@ -157,6 +157,8 @@ func (c *Conn) handleEvent(event clientcore.Event) {
 			c.timer.Stop()
 			c.tokens.stop()
 		}
+	case clientcore.EventCheckpointSaved:
+		event.Context.(chan error) <- event.Err
 	default:
 		event.Context.(*Subscription).handleEvent(&event)
 	}

@@ -6,19 +6,27 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+
+	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // deliveryOverheadBytes is charged per queued item, so that the byte limit also bounds their number.
-const deliveryOverheadBytes = 192
+const deliveryOverheadBytes = 256
 
-// delivery is a message or a gap notice.
+// delivery is a message, a gap notice, or the progress of a filter.
 type delivery struct {
 	message Message
 	err     error
+	// span or spans advance a filter's cursor once the application has processed the delivery.
+	span  wire.Span
+	spans wire.Spans
+	// isSilent is set for progress, which the application does not see.
+	isSilent bool
 }
 
 func (d *delivery) getSize() int {
-	return len(d.message.Payload) + len(d.message.Headers.encoded) + deliveryOverheadBytes
+	return len(d.message.Payload) + len(d.message.Headers.encoded) + len(d.spans) + deliveryOverheadBytes
 }
 
 // ReceiveMessages iterates over the subscription's messages. A *GapError is followed by further
@@ -38,6 +46,8 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 			return
 		}
 		defer s.queue.isReceiving.Store(false)
+		s.progress.advance(s.queue.interrupted.span, s.queue.interrupted.spans)
+		s.queue.interrupted = delivery{}
 		for {
 			item, hasDrained, err := s.queue.take(ctx)
 			if hasDrained {
@@ -50,9 +60,12 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 				yield(Message{}, err)
 				return
 			}
-			if !yield(item.message, item.err) {
+			if !item.isSilent && !yield(item.message, item.err) {
+				// The loop may have ended because the item failed, so a saved cursor must not cover it yet.
+				s.queue.interrupted = item
 				return
 			}
+			s.progress.advance(item.span, item.spans)
 		}
 	}
 }
@@ -64,12 +77,12 @@ type receiveQueue struct {
 	available   chan struct{}
 	isFull      atomic.Bool
 	isReceiving atomic.Bool
+	// interrupted is the item at which the last loop ended. It belongs to the running loop.
+	interrupted delivery
 
 	// mutex guards the remaining fields and the writes to isFull.
-	mutex sync.Mutex
-	// items[headIndex:] are queued.
-	items       []delivery
-	headIndex   int
+	mutex       sync.Mutex
+	items       fifo.Queue[delivery]
 	queuedBytes int
 	hasEnded    bool
 	endErr      error
@@ -89,11 +102,7 @@ func (q *receiveQueue) notify() {
 // push reports whether item filled the queue.
 func (q *receiveQueue) push(item *delivery) (hasFilled bool) {
 	q.mutex.Lock()
-	if q.headIndex > 0 && 2*q.headIndex >= len(q.items) {
-		remainingCount := copy(q.items, q.items[q.headIndex:])
-		q.items, q.headIndex = q.items[:remainingCount], 0
-	}
-	q.items = append(q.items, *item)
+	q.items.Push(*item)
 	q.queuedBytes += item.getSize()
 	hasFilled = q.queuedBytes >= q.limitBytes && !q.isFull.Swap(true)
 	q.mutex.Unlock()
@@ -113,9 +122,8 @@ func (q *receiveQueue) end(err error) {
 func (q *receiveQueue) take(ctx context.Context) (item delivery, hasDrained bool, err error) {
 	for ctx.Err() == nil {
 		q.mutex.Lock()
-		if q.headIndex < len(q.items) {
-			item, q.items[q.headIndex] = q.items[q.headIndex], delivery{}
-			q.headIndex++
+		if q.items.Len() > 0 {
+			item = q.items.Pop()
 			q.queuedBytes -= item.getSize()
 			hasDrained = q.queuedBytes <= q.limitBytes/2 && q.isFull.Load() && q.isFull.Swap(false)
 			q.mutex.Unlock()

@@ -3,11 +3,16 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const defaultReceiveBufferBytes = 4 << 20
+const (
+	defaultReceiveBufferBytes = 4 << 20
+	defaultCheckpointInterval = time.Second
+)
 
 // SubscribeOption configures a Subscription.
 type SubscribeOption func(*subscribeSettings)
@@ -19,6 +24,15 @@ type subscribeSettings struct {
 	after              Position
 	handler            func(Message, error)
 	receiveBufferBytes int
+
+	// isFilter is set by the options that only a filter has.
+	isFilter           bool
+	partition          wire.Partition
+	cursors            []Cursor
+	checkpoint         string
+	checkpointInterval time.Duration
+	// err is an invalid argument of an option.
+	err error
 }
 
 func (s *subscribeSettings) setStart(start wire.Start) {
@@ -56,12 +70,59 @@ func WithReceiveBuffer(sizeBytes int) SubscribeOption {
 	return func(s *subscribeSettings) { s.receiveBufferBytes = sizeBytes }
 }
 
-func resolveSubscribeOptions(options []SubscribeOption) (*subscribeSettings, error) {
-	s := &subscribeSettings{receiveBufferBytes: defaultReceiveBufferBytes}
+// WithPartition limits a filter to part index, from 0, of count disjoint parts of its topics. A topic
+// is always in the same part for the same count, which may be up to the cluster's number of shards.
+func WithPartition(index, count int) SubscribeOption {
+	return func(s *subscribeSettings) {
+		s.isFilter, s.partition = true, wire.Partition{Index: uint32(index), Count: uint32(count)}
+		if index < 0 || index >= count || count > math.MaxUint16+1 {
+			s.err = fmt.Errorf("partition has index %d and count %d, expected 0 <= index < count <= 65536", index, count)
+		}
+	}
+}
+
+// WithCursor resumes a filter after the messages that cursors cover. Several cursors are merged, so
+// those of all the parts of one partitioning resume any part of another. Topics that no cursor
+// covers start with their oldest retained message.
+func WithCursor(cursors ...Cursor) SubscribeOption {
+	return func(s *subscribeSettings) { s.setStart(wire.StartEarliest); s.isFilter, s.cursors = true, cursors }
+}
+
+// WithCheckpoint resumes a filter from the cursor that the cluster stores for name, the filter and
+// the token's subject, and saves the subscription's cursor there every second. A new checkpoint
+// starts with the oldest retained messages. It is independent of WithPartition, so the number of
+// instances can change. Messages after the last save are delivered again after a restart; see
+// Subscription.SaveCheckpoint.
+func WithCheckpoint(name string) SubscribeOption {
+	return func(s *subscribeSettings) {
+		s.setStart(wire.StartEarliest)
+		if s.isFilter, s.checkpoint = true, name; name == "" || len(name) > wire.MaxCheckpointNameBytes {
+			s.err = fmt.Errorf("checkpoint name has %d bytes, expected 1 to %d", len(name), wire.MaxCheckpointNameBytes)
+		}
+	}
+}
+
+// WithCheckpointInterval sets how often WithCheckpoint saves. 0 leaves it to SaveCheckpoint, for an
+// application that finishes a message after the handler or the loop body has returned.
+func WithCheckpointInterval(interval time.Duration) SubscribeOption {
+	return func(s *subscribeSettings) { s.checkpointInterval = interval }
+}
+
+func resolveSubscribeOptions(topic string, options []SubscribeOption) (*subscribeSettings, error) {
+	s := &subscribeSettings{
+		receiveBufferBytes: defaultReceiveBufferBytes, checkpointInterval: defaultCheckpointInterval,
+		isFilter: IsFilter(topic), partition: wire.AllShards,
+	}
 	for _, option := range options {
 		option(s)
 	}
 	switch {
+	case s.err != nil:
+		return nil, s.err
+	case s.isFilter && (s.start == wire.StartAfter || s.start == wire.StartLatest):
+		return nil, errors.New("a filter cannot start after a position or at the latest message; it resumes from a cursor or a checkpoint")
+	case s.checkpointInterval < 0:
+		return nil, fmt.Errorf("checkpoint interval is %v, expected at least 0", s.checkpointInterval)
 	case s.startCount > 1:
 		return nil, errors.New("more than one option selects the first message")
 	case s.start == wire.StartAfter && s.after.Epoch == 0:

@@ -1,16 +1,18 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Subscription receives the messages of one topic, in order and without duplicates, across
-// reconnects. Messages that it cannot deliver are reported by a *GapError.
+// Subscription receives the messages of one topic or filter, each topic in order and without
+// duplicates, across reconnects. Messages that it cannot deliver are reported by a *GapError.
 type Subscription struct {
 	conn  *Conn
 	topic string
@@ -18,6 +20,8 @@ type Subscription struct {
 	handler  func(Message, error)
 	queue    *receiveQueue
 	isClosed atomic.Bool
+	// progress is nil unless topic is a filter.
+	progress *filterProgress
 
 	// Conn.mutex guards the remaining fields.
 	state *clientcore.Subscription
@@ -28,6 +32,9 @@ type Subscription struct {
 
 // Subscribe subscribes to topic and waits for the confirmation, which ctx bounds. The subscription
 // receives every message that is acknowledged after that, or starts where an option says.
+//
+// topic may be a filter, in which "+" matches one level and a final "#" any number of levels. A filter
+// costs memory and work for every shard, so prefer a topic where one will do.
 func (c *Conn) Subscribe(ctx context.Context, topic string, options ...SubscribeOption) (*Subscription, error) {
 	s, err := c.openSubscription(ctx, topic, options)
 	if err != nil {
@@ -37,7 +44,7 @@ func (c *Conn) Subscribe(ctx context.Context, topic string, options ...Subscribe
 }
 
 func (c *Conn) openSubscription(ctx context.Context, topic string, options []SubscribeOption) (*Subscription, error) {
-	settings, err := resolveSubscribeOptions(options)
+	settings, err := resolveSubscribeOptions(topic, options)
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +53,17 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	if s.handler == nil {
 		s.queue = newReceiveQueue(settings.receiveBufferBytes)
 	}
+	if settings.isFilter {
+		if s.progress, err = newFilterProgress(topic, settings); err != nil {
+			return nil, err
+		}
+	}
 	c.mutex.Lock()
-	s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)
+	if settings.isFilter {
+		s.state, err = c.core.SubscribeFilter(topic, settings.start, settings.checkpoint, s.progress.cursor.Clone(), s)
+	} else {
+		s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)
+	}
 	c.pollAndUnlock()
 	if err != nil {
 		return nil, err
@@ -61,7 +77,8 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	}
 }
 
-// StartPosition returns the position that precedes the subscription's first message.
+// StartPosition returns the position that precedes the subscription's first message. It is zero for
+// a filter, which has a Cursor instead.
 func (s *Subscription) StartPosition() Position { return s.startPosition }
 
 // Close ends the subscription, and any ReceiveMessages loop. It does not wait for a running handler,
@@ -70,6 +87,7 @@ func (s *Subscription) Close() error {
 	s.isClosed.Store(true)
 	s.conn.mutex.Lock()
 	s.conn.core.Unsubscribe(s.state)
+	s.stopSaving()
 	s.conn.pollAndUnlock()
 	if s.queue != nil {
 		s.queue.end(nil)
@@ -79,12 +97,18 @@ func (s *Subscription) Close() error {
 
 // handleEvent runs under Conn.mutex.
 func (s *Subscription) handleEvent(event *clientcore.Event) {
+	if event.Kind == clientcore.EventSubscriptionEnded {
+		s.stopSaving()
+	}
 	if s.confirmed == nil {
 		s.conn.queueEvent(event)
 		return
 	}
 	// The first event is the confirmation or the end.
-	s.startPosition = event.Position
+	if s.startPosition = event.Position; s.progress != nil && event.Err == nil {
+		s.progress.advance(wire.Span{}, event.Content)
+		s.startSaving()
+	}
 	s.confirmed <- event.Err
 	s.confirmed = nil
 }
@@ -99,11 +123,17 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 	case clientcore.EventMessage:
 		content := event.Content
 		if s.queue != nil {
-			content = append([]byte(nil), content...)
+			content = bytes.Clone(content)
+		}
+		if s.progress != nil {
+			item.message.Topic, item.span = names.getString(event.Topic), event.Span
 		}
 		item.message.Position = event.Position
 		item.message.setContent(content, names)
+	case clientcore.EventProgress:
+		item.isSilent, item.spans = true, bytes.Clone(event.Content)
 	case clientcore.EventGap:
+		item.spans = bytes.Clone(event.Content)
 		item.err = &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
 	case clientcore.EventSubscriptionEnded:
 		item.err = fmt.Errorf("subscription to %q ended: %w", s.topic, event.Err)
@@ -116,7 +146,10 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		}
 	}
 	if s.queue == nil {
-		s.handler(item.message, item.err)
+		if !item.isSilent {
+			s.handler(item.message, item.err)
+		}
+		s.progress.advance(item.span, item.spans)
 	} else if s.queue.push(&item) {
 		s.updatePause()
 	}

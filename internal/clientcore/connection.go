@@ -153,6 +153,8 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		// After the handshake, a new connection shows whether the cause persists.
 		c.server.isRefusing = c.state != stateEstablished && !failure.Status.IsTransient()
 		return &StatusError{Status: failure.Status, Detail: failure.Detail}
+	case wire.TypeCheckpointResult:
+		return c.core.handleCheckpointResult(body)
 	case wire.TypeGoAway:
 		return errGoAway
 	default:

@@ -71,6 +71,10 @@ const (
 	EventGap
 	// EventSubscriptionEnded reports that a subscription failed permanently, with Err.
 	EventSubscriptionEnded
+	// EventProgress moves the cursors of a filter without a message.
+	EventProgress
+	// EventCheckpointSaved answers SaveCheckpoint, with Err if some cursor may not be stored.
+	EventCheckpointSaved
 )
 
 // Event is an output of the Core. Its byte slices alias the data passed to HandleData.
@@ -84,6 +88,10 @@ type Event struct {
 	// Content is a valid encoded wire.Content.
 	Content []byte
 	Err     error
+	// A filter's message has Topic and Span. Its confirmation, gap and progress have no position;
+	// their Content is a wire.Spans. The end of each span is its shard's new cursor.
+	Topic []byte
+	Span  wire.Span
 }
 
 // Core is one client: one producer ID and any number of subscriptions.
@@ -106,6 +114,9 @@ type Core struct {
 	// delayedIDs and unsentIDs may name subscriptions that have since been closed or renumbered.
 	delayedIDs timer.Queue[uint32]
 	unsentIDs  []uint32
+	// checkpointSaves are the unanswered requests on the egress connection.
+	checkpointSaves       []checkpointSave
+	lastCheckpointRequest uint32
 
 	// now is the time of the current call, for the producer's callback.
 	now      time.Duration
@@ -224,3 +235,6 @@ func (c *Core) Close(now time.Duration, cause error) {
 	c.endAllSubscriptions(cause)
 	c.config.HandleEvent(Event{Kind: EventClosed, Err: cause})
 }
+
+// GetLogger returns the logger, which is never nil. It is safe for concurrent use.
+func (c *Core) GetLogger() *slog.Logger { return c.config.Logger }

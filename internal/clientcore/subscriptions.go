@@ -21,6 +21,8 @@ type Subscription struct {
 	context any
 	topic   string
 	cursor  subscription.Cursor
+	// filter replaces cursor if topic is a filter.
+	filter *filterState
 	// id changes whenever the subscription is closed on a live connection, so that frames still in
 	// transit are dropped. It is 0 once the subscription has ended.
 	id           uint32
@@ -94,6 +96,7 @@ func (c *Core) resetSubscriptions() {
 	for _, s := range c.subscriptions {
 		s.isSent = false
 	}
+	c.failCheckpointSaves()
 }
 
 func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
@@ -103,6 +106,10 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 			continue
 		}
 		s.isSent = true
+		if s.filter != nil {
+			buffer = s.filter.appendSubscribe(buffer, s)
+			continue
+		}
 		frame := wire.Subscribe{ID: s.id, Topic: []byte(s.topic)}
 		frame.Start, frame.After = s.cursor.GetStart()
 		buffer = frame.Append(buffer)
@@ -141,6 +148,12 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 	if s == nil || !s.isSent {
 		return nil
 	}
+	if frameType == wire.TypeSubscribeFailure {
+		return c.handleSubscribeFailure(now, s, body)
+	}
+	if s.filter != nil {
+		return c.handleFilterFrame(now, s, frameType, body)
+	}
 	event := Event{Context: s.context}
 	var verdict subscription.Verdict
 	switch frameType {
@@ -170,8 +183,6 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 		}
 		event.Kind, event.Reason, event.Position = EventGap, frame.Reason, frame.Cursor
 		event.Previous, verdict = s.cursor.AdvanceOverGap(frame.Cursor)
-	case wire.TypeSubscribeFailure:
-		return c.handleSubscribeFailure(now, s, body)
 	default:
 		return nil
 	}

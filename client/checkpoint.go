@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/subscription"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// checkpointRefreshInterval is how often unchanged cursors are saved too, which restores those that
+	// the cluster lost and keeps the others from expiring.
+	checkpointRefreshInterval = time.Minute
+	checkpointRetryDelay      = 50 * time.Millisecond
+)
+
+type checkpointWriter struct {
+	name     string
+	interval time.Duration
+	// cancel stops the periodic saves. Conn.mutex guards it.
+	cancel context.CancelFunc
+
+	// lock serializes saves and guards the remaining fields.
+	lock        chan struct{}
+	saved       *subscription.FilterCursor
+	refreshedAt time.Time
+}
+
+// SaveCheckpoint stores what Cursor would return in the checkpoint of WithCheckpoint, and waits until
+// that is replicated. Call it before a planned exit, also after Close, so that nothing is repeated.
+func (s *Subscription) SaveCheckpoint(ctx context.Context) error {
+	return s.SaveCheckpointAt(ctx, s.Cursor())
+}
+
+// SaveCheckpointAt is SaveCheckpoint for an earlier result of Cursor.
+func (s *Subscription) SaveCheckpointAt(ctx context.Context, cursor Cursor) error {
+	if s.progress == nil || s.progress.checkpoint == nil {
+		return fmt.Errorf("save the checkpoint of %q: the subscription has none", s.topic)
+	}
+	spans, err := decodeCursor(s.topic, cursor)
+	if err != nil {
+		return err
+	}
+	decoded := subscription.NewFilterCursor(s.progress.cursor.GetPartition())
+	decoded.AdvanceAll(spans)
+	return s.saveCursor(ctx, decoded)
+}
+
+func (s *Subscription) saveCursor(ctx context.Context, cursor *subscription.FilterCursor) error {
+	for {
+		err := s.attemptSave(ctx, cursor)
+		if err == nil {
+			return nil
+		}
+		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
+		if errors.Is(err, clientcore.ErrDisconnected) || isStatus && !statusErr.Status.IsRefusal() {
+			select {
+			case <-time.After(checkpointRetryDelay):
+				continue
+			case <-ctx.Done():
+				err = fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), err)
+			}
+		}
+		return fmt.Errorf("save checkpoint %q of %q: %w", s.progress.checkpoint.name, s.topic, err)
+	}
+}
+
+func (s *Subscription) attemptSave(ctx context.Context, cursor *subscription.FilterCursor) error {
+	w := s.progress.checkpoint
+	select {
+	case w.lock <- struct{}{}:
+		defer func() { <-w.lock }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if time.Since(w.refreshedAt) > checkpointRefreshInterval {
+		w.saved, w.refreshedAt = nil, time.Now()
+	}
+	if changed := cursor.ListCursors(w.saved); len(changed) > 0 {
+		if err := s.sendCursors(ctx, changed); err != nil {
+			// Some shards may have stored theirs.
+			w.saved = nil
+			return err
+		}
+	}
+	w.saved = cursor
+	return nil
+}
+
+func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans) error {
+	result := make(chan error, 1)
+	s.conn.mutex.Lock()
+	err := s.conn.core.SaveCheckpoint(s.state, cursors, result)
+	s.conn.pollAndUnlock()
+	if err != nil {
+		return err
+	}
+	select {
+	case err = <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// startSaving runs under Conn.mutex. A failed save is left to the next one.
+func (s *Subscription) startSaving() {
+	w := s.progress.checkpoint
+	if w == nil || w.interval == 0 {
+		return
+	}
+	var ctx context.Context
+	ctx, w.cancel = context.WithCancel(context.Background())
+	s.conn.goroutines.Go(func() {
+		for {
+			select {
+			case <-time.After(w.interval):
+			case <-ctx.Done():
+				return
+			}
+			if err := s.attemptSave(ctx, s.progress.copyCursor()); err != nil && ctx.Err() == nil {
+				s.conn.core.GetLogger().Warn("checkpoint not saved", "checkpoint", w.name, "filter", s.topic, "error", err)
+			}
+		}
+	})
+}
+
+// stopSaving runs under Conn.mutex.
+func (s *Subscription) stopSaving() {
+	if s.progress != nil && s.progress.checkpoint != nil && s.progress.checkpoint.cancel != nil {
+		s.progress.checkpoint.cancel()
+	}
+}

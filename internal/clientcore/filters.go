@@ -1,0 +1,132 @@
+package clientcore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/filter"
+	"github.com/hivelane/hivelane/internal/subscription"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// ErrDisconnected means that a checkpoint's save had no connection, or lost it. It can be repeated.
+var ErrDisconnected = errors.New("not connected to a server with the egress role")
+
+type filterState struct {
+	cursor     *subscription.FilterCursor
+	start      wire.Start
+	checkpoint string
+}
+
+// SubscribeFilter opens a subscription to a filter, and takes ownership of cursor. The other
+// parameters are those of wire.SubscribeFilter.
+func (c *Core) SubscribeFilter(pattern string, start wire.Start, checkpoint string, cursor *subscription.FilterCursor, context any) (*Subscription, error) {
+	if err := cmp.Or(c.closeErr, filter.Validate(pattern)); err != nil {
+		return nil, err
+	}
+	return c.addSubscription(&Subscription{context: context, topic: pattern, filter: &filterState{cursor, start, checkpoint}}), nil
+}
+
+func (f *filterState) appendSubscribe(buffer []byte, s *Subscription) []byte {
+	frame := wire.SubscribeFilter{
+		ID: s.id, Start: f.start, Partition: f.cursor.GetPartition(),
+		Filter: []byte(s.topic), Checkpoint: []byte(f.checkpoint), Cursors: f.cursor.ListCursors(nil),
+	}
+	if s.isConfirmed {
+		// A shard that the confirmation gave no cursor must not skip what it has accepted since.
+		frame.Start = wire.StartEarliest
+	}
+	return frame.Append(buffer)
+}
+
+func (c *Core) handleFilterFrame(now time.Duration, s *Subscription, frameType wire.Type, body []byte) error {
+	switch frameType {
+	case wire.TypeFilterMessage:
+		var frame wire.FilterMessage
+		if err := frame.Decode(body); err != nil {
+			return err
+		}
+		if err := new(wire.Content).Decode(frame.Content); err != nil {
+			return err
+		}
+		verdict := s.filter.cursor.Check(frame.Span, false)
+		if verdict == subscription.Accepted && s.isConfirmed {
+			s.filter.cursor.Advance(frame.Span)
+		}
+		c.applyVerdict(now, s, verdict, &Event{
+			Kind: EventMessage, Context: s.context, Position: frame.Position, Content: frame.Content, Topic: frame.Topic, Span: frame.Span,
+		})
+	case wire.TypeFilterProgress:
+		var frame wire.FilterProgress
+		if err := frame.Decode(body); err != nil {
+			return err
+		}
+		c.handleFilterProgress(now, s, &frame)
+	}
+	return nil
+}
+
+func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *wire.FilterProgress) {
+	event := Event{Kind: EventProgress, Context: s.context, Content: frame.Spans}
+	switch {
+	case frame.Kind == wire.ProgressGap:
+		event.Kind, event.Reason = EventGap, frame.Gap
+	case frame.Kind == wire.ProgressConfirmation && !s.isConfirmed:
+		event.Kind = EventSubscribed
+	}
+	verdict := subscription.Accepted
+	for span := range frame.Spans.All() {
+		if s.filter.cursor.Check(span, event.Kind == EventGap) == subscription.Jump {
+			verdict = subscription.Jump
+		}
+	}
+	if verdict == subscription.Accepted && (s.isConfirmed || event.Kind == EventSubscribed) {
+		s.filter.cursor.AdvanceAll(frame.Spans)
+	}
+	c.applyVerdict(now, s, verdict, &event)
+}
+
+type checkpointSave struct {
+	request uint32
+	context any
+}
+
+// SaveCheckpoint makes one attempt to store cursors in the checkpoint of s. Unless it returns an
+// error, one EventCheckpointSaved with context follows.
+func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) error {
+	if c.egress == nil {
+		return cmp.Or(c.closeErr, ErrDisconnected)
+	}
+	c.lastCheckpointRequest++
+	c.checkpointSaves = append(c.checkpointSaves, checkpointSave{c.lastCheckpointRequest, context})
+	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest, Filter: []byte(s.topic), Checkpoint: []byte(s.filter.checkpoint), Cursors: cursors}
+	c.egress.control = frame.Append(c.egress.control)
+	return nil
+}
+
+func (c *Core) handleCheckpointResult(body []byte) error {
+	var frame wire.CheckpointResult
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(c.checkpointSaves, func(save checkpointSave) bool { return save.request == frame.Request })
+	if index < 0 {
+		return nil
+	}
+	event := Event{Kind: EventCheckpointSaved, Context: c.checkpointSaves[index].context}
+	if frame.Status != wire.StatusAcknowledged {
+		event.Err = &StatusError{Status: frame.Status, Detail: frame.Detail}
+	}
+	c.checkpointSaves = slices.Delete(c.checkpointSaves, index, index+1)
+	c.config.HandleEvent(event)
+	return nil
+}
+
+func (c *Core) failCheckpointSaves() {
+	for _, save := range c.checkpointSaves {
+		c.config.HandleEvent(Event{Kind: EventCheckpointSaved, Context: save.context, Err: cmp.Or(c.closeErr, ErrDisconnected)})
+	}
+	c.checkpointSaves = nil
+}

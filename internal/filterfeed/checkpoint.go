@@ -1,0 +1,164 @@
+package filterfeed
+
+import (
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/ingress"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// checkpointLifetime far exceeds the retention window, so that a service that returns late is told
+	// of its gap.
+	checkpointLifetime = 7 * 24 * time.Hour
+	// checkpointRetryDelay paces the reads of an unavailable shard.
+	checkpointRetryDelay = 100 * time.Millisecond
+)
+
+// makeCheckpointKey hashes the names, since every shard stores the key.
+func makeCheckpointKey(subject string, filter, name []byte) []byte {
+	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(nil, subject), filter), name))
+	return append([]byte("checkpoint/"), digest[:]...)
+}
+
+// proposeRecord answers backpressure as StatusBusy, since both of its callers repeat failures.
+func (t *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command *wire.RecordCommand) {
+	tag := ingress.Tag{Counter: uint64(shard)}
+	t.command = command.Append(t.command[:0])
+	if !t.ingress.Propose(sink, tag, shard, t.command) {
+		sink.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
+	}
+}
+
+// checkpointLoad reads the stored cursors of a subscription. Each shard starts when its own is read.
+type checkpointLoad struct {
+	subscription *Subscription
+	key          []byte
+	pendingCount int
+	// absentShards have no stored cursor. They wait for the other shards until isOverdue.
+	absentShards []wire.ShardID
+	isOverdue    bool
+	// oldestGeneration is the lowest among the subscription's cursors, or 0 if it has none.
+	oldestGeneration wire.Generation
+}
+
+func (l *checkpointLoad) start() {
+	s := l.subscription
+	var shards []wire.ShardID
+	for index := range s.cursors {
+		if s.cursors[index].state == cursorUnset {
+			shards = append(shards, s.feed.partition.GetShard(index))
+		}
+	}
+	l.pendingCount = len(shards)
+	s.feed.tier.schedule(maxStartDelay, func() {
+		l.isOverdue = true
+		l.startAbsentShards()
+	})
+	for _, shard := range shards {
+		l.readCursor(shard)
+	}
+}
+
+func (l *checkpointLoad) readCursor(shard wire.ShardID) {
+	if s := l.subscription; !s.isClosed {
+		s.feed.tier.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGet, Key: l.key})
+	}
+}
+
+// HandleResult implements ingress.Sink.
+func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
+	s, shard := l.subscription, wire.ShardID(tag.Counter)
+	if s.isClosed {
+		return
+	}
+	if status != wire.StatusAcknowledged {
+		s.feed.tier.schedule(checkpointRetryDelay, func() { l.readCursor(shard) })
+		return
+	}
+	l.pendingCount--
+	if len(value) == 0 {
+		l.absentShards = append(l.absentShards, shard)
+	}
+	for stored := range wire.Spans(value).All() {
+		if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
+			l.oldestGeneration = stored.Generation
+		}
+		l.startShard(shard, stored.GetEnd())
+	}
+	if l.pendingCount == 0 || l.isOverdue {
+		l.startAbsentShards()
+	}
+}
+
+// ResumeProposals implements ingress.Sink.
+func (l *checkpointLoad) ResumeProposals() {}
+
+// startAbsentShards starts a new checkpoint at the oldest retained messages. If other shards have
+// cursors, an absent one was never saved or was lost with its shard: it starts at the beginning of
+// their generation, so that whatever is gone since then is reported as a gap.
+func (l *checkpointLoad) startAbsentShards() {
+	s := l.subscription
+	for _, shard := range l.absentShards {
+		if !s.isClosed {
+			l.startShard(shard, wire.ShardCursor{Generation: min(l.oldestGeneration, s.feed.tier.routes.GetRoute(shard).Generation)})
+		}
+	}
+	l.absentShards = nil
+}
+
+func (l *checkpointLoad) startShard(shard wire.ShardID, cursor wire.ShardCursor) {
+	s := l.subscription
+	index := s.feed.partition.GetShardIndex(shard)
+	s.cursors[index].set(cursor)
+	if cursor.Generation != 0 {
+		// The client saves the cursor again, which keeps that of an idle shard from expiring.
+		s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(wire.MakeEmptySpan(shard, cursor))})
+	}
+	s.catchUp(index)
+}
+
+// checkpointSave collects the results of one SaveCheckpoint.
+type checkpointSave struct {
+	pendingCount int
+	status       wire.Status
+	done         func(status wire.Status)
+}
+
+// SaveCheckpoint stores cursors for the identity subject, whose permission the caller has checked.
+// Unless it returns an error, it calls done once, possibly before it returns. A delayed write can
+// move a cursor back, which repeats messages and skips none.
+func (t *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, done func(status wire.Status)) *RequestError {
+	if len(request.Checkpoint) == 0 {
+		return newInvalidError(errors.New("the checkpoint name is empty"))
+	}
+	if err := t.validateCursors(request.Filter, request.Checkpoint, request.Cursors); err != nil {
+		return newInvalidError(err)
+	}
+	// The extra count keeps an immediate result from completing the save early.
+	save := &checkpointSave{pendingCount: 1, done: done}
+	command := wire.RecordCommand{
+		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
+		Key: makeCheckpointKey(subject, request.Filter, request.Checkpoint),
+	}
+	for span := range request.Cursors.All() {
+		save.pendingCount++
+		command.Value = wire.Spans(command.Value[:0]).Add(span)
+		t.proposeRecord(save, span.Shard, &command)
+	}
+	save.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
+	return nil
+}
+
+// HandleResult implements ingress.Sink.
+func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.Position, _ []byte) {
+	s.status = max(s.status, status)
+	if s.pendingCount--; s.pendingCount == 0 {
+		s.done(s.status)
+	}
+}
+
+// ResumeProposals implements ingress.Sink.
+func (s *checkpointSave) ResumeProposals() {}

@@ -1,0 +1,234 @@
+package filterfeed
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/timer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	initialRetryDelay = 4 * time.Millisecond
+	maxRetryDelay     = 250 * time.Millisecond
+)
+
+type feedKey struct {
+	filter    string
+	partition wire.Partition
+}
+
+// feedShard is one shard of a feed. It is packed because a feed has one for every shard.
+type feedShard struct {
+	// source is the broker that was asked for the shard, or nil.
+	source *link.Peer
+	// offset and generation are the furthest cursor that any source has reported.
+	offset     uint64
+	generation wire.Generation
+	// refusalCount selects the next source.
+	refusalCount uint8
+	isOpen       bool
+}
+
+func (s *feedShard) getHead() wire.ShardCursor {
+	return wire.ShardCursor{Generation: s.generation, Offset: s.offset}
+}
+
+type feed struct {
+	feedKey
+	tier        *Feeds
+	id          uint32
+	indexInTier int
+	// shards is indexed by wire.Partition.GetShardIndex.
+	shards []feedShard
+	// unknownHeadCount is the number of shards that no source has reported.
+	unknownHeadCount int
+	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
+	subscriptions []*Subscription
+	retryCount    int
+	lastRetryAt   time.Duration
+	isChanged     bool
+	hasRetryTimer bool
+}
+
+func (t *Feeds) findOrCreateFeed(key feedKey) *feed {
+	if f := t.feedsByKey[key]; f != nil {
+		return f
+	}
+	t.lastFeedID++
+	for t.feedsByID[t.lastFeedID] != nil {
+		t.lastFeedID++
+	}
+	count := key.partition.CountShards(t.shardCount)
+	f := &feed{feedKey: key, tier: t, id: t.lastFeedID, indexInTier: len(t.feeds), shards: make([]feedShard, count), unknownHeadCount: count}
+	t.feeds, t.feedsByKey[key], t.feedsByID[f.id] = append(t.feeds, f), f, f
+	return f
+}
+
+func (t *Feeds) removeFeed(f *feed) {
+	lastIndex := len(t.feeds) - 1
+	t.feeds[f.indexInTier] = t.feeds[lastIndex]
+	t.feeds[f.indexInTier].indexInTier = f.indexInTier
+	t.feeds = slices.Delete(t.feeds, lastIndex, lastIndex+1)
+	delete(t.feedsByKey, f.feedKey)
+	delete(t.feedsByID, f.id)
+}
+
+func (f *feed) markChanged() {
+	if !f.isChanged && f.tier.feedsByID[f.id] == f {
+		f.isChanged = true
+		f.tier.changedFeeds.Push(f)
+	}
+}
+
+// reconcile gives each shard a suitable source, or none if no subscription is left, with one frame
+// per broker.
+func (f *feed) reconcile() {
+	f.isChanged = false
+	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *Subscription) bool { return s.isClosed })
+	var peers []*link.Peer
+	updates := make(map[*link.Peer]*wire.UpdateFilterFeed)
+	getUpdate := func(peer *link.Peer) *wire.UpdateFilterFeed {
+		if updates[peer] == nil {
+			peers, updates[peer] = append(peers, peer), &wire.UpdateFilterFeed{ID: f.id, Filter: []byte(f.filter)}
+		}
+		return updates[peer]
+	}
+	for index := range f.shards {
+		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
+		var source *link.Peer
+		if len(f.subscriptions) > 0 {
+			source = f.selectSource(span.Shard, shard)
+		}
+		if source == shard.source {
+			continue
+		}
+		if shard.source != nil && !shard.source.IsClosed() {
+			update := getUpdate(shard.source)
+			update.Removed = update.Removed.Add(span)
+		}
+		if shard.source, shard.isOpen = source, false; source != nil {
+			update := getUpdate(source)
+			update.Added = update.Added.Add(span)
+		}
+	}
+	for _, peer := range peers {
+		update := updates[peer]
+		peer.Commit(update.Append(peer.Buffer(len(update.Filter)+len(update.Added)+len(update.Removed))), stream.Immediate)
+	}
+	if len(f.subscriptions) == 0 {
+		f.tier.removeFeed(f)
+	}
+	f.confirmSubscriptions()
+}
+
+// selectSource prefers the current source, and commit points to other replicas. It returns nil if no
+// replica is reachable; a route change follows when one is.
+func (f *feed) selectSource(id wire.ShardID, shard *feedShard) *link.Peer {
+	route := f.tier.routes.GetRoute(id)
+	for _, nodes := range [...][]wire.NodeID{route.CommitPoints, route.Replicas} {
+		if shard.source != nil && !shard.source.IsClosed() && slices.Contains(nodes, shard.source.Info.ID) {
+			return shard.source
+		}
+		for offset := range nodes {
+			if peer := f.tier.links.GetPeer(nodes[(offset+int(id)+int(f.id)+int(shard.refusalCount))%len(nodes)]); peer != nil {
+				return peer
+			}
+		}
+	}
+	return nil
+}
+
+func (f *feed) confirmSubscriptions() {
+	if f.unknownHeadCount == 0 {
+		for _, s := range f.subscriptions {
+			s.confirm()
+		}
+	}
+}
+
+// recordSpan updates the head of a span's shard and returns the shard's index.
+func (f *feed) recordSpan(span wire.Span) (index int, err error) {
+	if int(span.Shard) >= f.tier.shardCount || !f.partition.Contains(span.Shard) {
+		return 0, fmt.Errorf("%w filter feed: shard %d is not in partition %d of %d", wire.ErrMalformed, span.Shard, f.partition.Index, f.partition.Count)
+	}
+	index = f.partition.GetShardIndex(span.Shard)
+	if shard := &f.shards[index]; span.Generation != 0 && shard.getHead().Compare(span.GetEnd()) < 0 {
+		if shard.generation == 0 {
+			f.unknownHeadCount--
+		}
+		shard.generation, shard.offset = span.Generation, span.EndOffset
+	}
+	return index, nil
+}
+
+func (t *Feeds) handleMessage(_ *link.Peer, body []byte) error {
+	message := &t.message
+	if err := message.Decode(body); err != nil {
+		return err
+	}
+	f := t.feedsByID[message.ID]
+	if f == nil {
+		return nil
+	}
+	index, err := f.recordSpan(message.Span)
+	if err != nil {
+		return err
+	}
+	for _, s := range f.subscriptions {
+		if !s.deliverMessage(index, message) {
+			s.catchUp(index)
+		}
+	}
+	return nil
+}
+
+func (t *Feeds) handleProgress(peer *link.Peer, body []byte) error {
+	var progress wire.FilterProgress
+	if err := progress.Decode(body); err != nil {
+		return err
+	}
+	f := t.feedsByID[progress.ID]
+	if f == nil {
+		return nil
+	}
+	for span := range progress.Spans.All() {
+		index, err := f.recordSpan(span)
+		if err != nil {
+			return err
+		}
+		if shard := &f.shards[index]; shard.source == peer {
+			if shard.isOpen = progress.Kind != wire.ProgressClosure; !shard.isOpen {
+				f.handleClosure(span.Shard, shard)
+			}
+		}
+	}
+	for _, s := range f.subscriptions {
+		s.deliverWatermarks(progress.Spans)
+	}
+	f.confirmSubscriptions()
+	return nil
+}
+
+func (f *feed) handleClosure(id wire.ShardID, shard *feedShard) {
+	// The closure may be older than a later request to the same broker, which must not stay open.
+	shard.source.Send(&wire.UpdateFilterFeed{ID: f.id, Removed: wire.Spans(nil).Add(wire.Span{Shard: id})})
+	shard.source = nil
+	shard.refusalCount++
+	if f.hasRetryTimer {
+		return
+	}
+	now := f.tier.clock.Now
+	if now-f.lastRetryAt > 2*maxRetryDelay {
+		f.retryCount = 0
+	}
+	f.hasRetryTimer, f.lastRetryAt = true, now
+	f.tier.schedule(timer.ComputeBackoff(initialRetryDelay, maxRetryDelay, f.retryCount, uint64(f.id)), func() {
+		f.hasRetryTimer = false
+		f.markChanged()
+	})
+	f.retryCount++
+}

@@ -1,0 +1,219 @@
+package filterfeed
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/timer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxScansPerSubscription bounds what is read in vain when a sink becomes full.
+	maxScansPerSubscription = 8
+	// maxScansPerBroker bounds how long this node's scans can delay a broker's live messages.
+	maxScansPerBroker = 4
+	// lossDelay is how long an unreachable replica may be the only holder of a message before the
+	// message is reported as lost.
+	lossDelay = 5 * time.Second
+)
+
+// scan reads one shard for a subscription until its cursor has reached the feed's head.
+type scan struct {
+	subscription *Subscription
+	shardIndex   int
+	// requested is the cursor in the outstanding request.
+	requested wire.ShardCursor
+
+	// The remaining fields describe the failures since the last progress. A round asks every replica.
+	askedCount, roundCount int
+	// isInconclusive and hasUnreachableReplica describe the current round.
+	isInconclusive, hasUnreachableReplica bool
+	// missingSince is the end of the first of the consecutive rounds in which no replica had the message.
+	missingSince time.Duration
+	acceptLoss   bool
+}
+
+// scanQueue holds the scans for one broker, which answers in order.
+type scanQueue struct {
+	waiting, sent fifo.Queue[*scan]
+}
+
+func (s *Subscription) startScans() {
+	for s.canDeliver() && s.activeScanCount < maxScansPerSubscription && s.waitingScans.Len() > 0 {
+		c, t := s.waitingScans.Pop(), s.feed.tier
+		if !s.isBehind(c.shardIndex) {
+			s.cursors[c.shardIndex].state = cursorLive
+			continue
+		}
+		peer := c.selectReplica()
+		if peer == nil {
+			c.finishRound()
+			continue
+		}
+		queue := t.scanQueues[peer]
+		if queue == nil {
+			queue = new(scanQueue)
+			t.scanQueues[peer] = queue
+		}
+		s.activeScanCount++
+		queue.waiting.Push(c)
+		t.sendScans(peer, queue)
+	}
+}
+
+// selectReplica returns nil at the end of a round. The feed's source comes first: its answer is
+// ordered with the feed, so a scan that reaches its head has caught up.
+func (c *scan) selectReplica() *link.Peer {
+	f := c.subscription.feed
+	if c.askedCount == 0 {
+		c.askedCount++
+		if source := f.shards[c.shardIndex].source; source != nil && !source.IsClosed() {
+			return source
+		}
+	}
+	for replicas := f.tier.routes.GetRoute(f.partition.GetShard(c.shardIndex)).Replicas; c.askedCount <= len(replicas); {
+		c.askedCount++
+		if peer := f.tier.links.GetPeer(replicas[c.askedCount-2]); peer != nil {
+			return peer
+		}
+		c.hasUnreachableReplica = true
+	}
+	return nil
+}
+
+// finishRound schedules the next round. Meanwhile the scan leaves its slot to other shards.
+func (c *scan) finishRound() {
+	s, t := c.subscription, c.subscription.feed.tier
+	if c.isInconclusive {
+		c.missingSince = 0
+	} else if c.missingSince == 0 {
+		c.missingSince = t.clock.Now
+	}
+	c.acceptLoss = !c.isInconclusive && (!c.hasUnreachableReplica || t.clock.Now-c.missingSince >= lossDelay)
+	c.askedCount, c.isInconclusive, c.hasUnreachableReplica = 0, false, false
+	t.schedule(timer.ComputeBackoff(initialRetryDelay, maxRetryDelay, c.roundCount, uint64(c.shardIndex)), func() {
+		if !s.isClosed {
+			s.waitingScans.Push(c)
+			s.startScans()
+		}
+	})
+	c.roundCount++
+}
+
+func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
+	for queue.sent.Len() < maxScansPerBroker && queue.waiting.Len() > 0 {
+		c := queue.waiting.Pop()
+		s := c.subscription
+		if s.isClosed {
+			continue
+		}
+		c.requested = s.cursors[c.shardIndex].get()
+		request := wire.Scan{Shard: s.feed.partition.GetShard(c.shardIndex), Cursor: c.requested, AcceptLoss: c.acceptLoss, Filter: []byte(s.feed.filter)}
+		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
+		queue.sent.Push(c)
+		t.statistics.ScanCount++
+	}
+}
+
+func (t *Feeds) abortScans(peer *link.Peer) {
+	queue := t.scanQueues[peer]
+	if queue == nil {
+		return
+	}
+	delete(t.scanQueues, peer)
+	for _, scans := range [...]*fifo.Queue[*scan]{&queue.sent, &queue.waiting} {
+		for scans.Len() > 0 {
+			c := scans.Pop()
+			c.isInconclusive = true
+			c.requeue()
+		}
+	}
+}
+
+// requeue gives the scan's slot to the subscription's next scan.
+func (c *scan) requeue() {
+	if s := c.subscription; !s.isClosed {
+		s.activeScanCount--
+		s.waitingScans.Push(c)
+		s.startScans()
+	}
+}
+
+func (t *Feeds) handleScanResult(peer *link.Peer, body []byte) error {
+	var result wire.ScanResult
+	if err := result.Decode(body); err != nil {
+		return err
+	}
+	queue := t.scanQueues[peer]
+	if queue == nil || queue.sent.Len() == 0 {
+		return fmt.Errorf("%w scan result: no scan is outstanding", wire.ErrMalformed)
+	}
+	c := queue.sent.Pop()
+	err := c.applyResult(&result)
+	c.requeue()
+	t.sendScans(peer, queue)
+	return err
+}
+
+func (c *scan) applyResult(result *wire.ScanResult) error {
+	s, index := c.subscription, c.shardIndex
+	if s.isClosed {
+		return nil
+	}
+	// A live span may have moved the cursor, which makes a gap or a failure obsolete.
+	isCurrent := s.cursors[index].get() == c.requested
+	switch {
+	case !isCurrent:
+	case result.Status == wire.FetchBeyondHead:
+		s.failCursor(index, "is not at the start of a message")
+		return nil
+	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(c.requested) <= 0:
+		c.isInconclusive = c.isInconclusive || result.Status != wire.FetchNotHere
+		return nil
+	case result.Range.Shard != s.feed.partition.GetShard(index):
+		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, s.feed.partition.GetShard(index))
+	default:
+		if err := s.deliverRange(index, result); err != nil {
+			return err
+		}
+	}
+	*c = scan{subscription: s, shardIndex: index}
+	return nil
+}
+
+// deliverRange delivers as much of a result as the sink takes.
+func (s *Subscription) deliverRange(index int, result *wire.ScanResult) error {
+	t, rest := s.feed.tier, result.Range
+	if rest.GetStart() != s.cursors[index].get() {
+		t.spans = t.spans[:0].Add(wire.MakeEmptySpan(rest.Shard, rest.GetStart()))
+		progress := wire.FilterProgress{Gap: result.Gap, Spans: t.spans}
+		if result.Gap != wire.GapNone {
+			progress.Kind = wire.ProgressGap
+		}
+		if !s.deliverProgress(progress) {
+			return nil
+		}
+		if result.Gap != wire.GapNone {
+			t.statistics.GapCount++
+		}
+	}
+	for frames := result.Messages; len(frames) > 0; {
+		_, body, frameBytes, err := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
+		if err == nil {
+			err = t.message.Decode(body)
+		}
+		if err != nil || !s.deliverMessage(index, &t.message) {
+			return err
+		}
+		frames, rest.StartOffset = frames[frameBytes:], t.message.Span.EndOffset
+	}
+	if rest.StartOffset < rest.EndOffset {
+		t.spans = t.spans[:0].Add(rest)
+		s.deliverProgress(wire.FilterProgress{Spans: t.spans})
+	}
+	return nil
+}

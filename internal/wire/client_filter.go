@@ -1,0 +1,258 @@
+package wire
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+)
+
+// The frames of filter subscriptions. FilterMessage and FilterProgress also travel from broker to egress.
+const (
+	TypeSubscribeFilter Type = 32 + iota
+	TypeFilterMessage
+	TypeFilterProgress
+	TypeSaveCheckpoint
+	TypeCheckpointResult
+)
+
+const (
+	// MaxCheckpointNameBytes limits the name of a checkpoint.
+	MaxCheckpointNameBytes = 256
+	// MaxFilterShardCount keeps one Span per shard of a partition within a client frame.
+	MaxFilterShardCount = 1 << 15
+
+	spanBytes = 22
+)
+
+// ShardCursor is a point between two messages of a shard's stream, which is identical on all
+// replicas. The zero ShardCursor precedes the oldest retained message of any generation.
+type ShardCursor struct {
+	Generation Generation
+	Offset     uint64
+}
+
+// Compare orders two cursors of one shard.
+func (c ShardCursor) Compare(other ShardCursor) int {
+	return cmp.Or(cmp.Compare(c.Generation, other.Generation), cmp.Compare(c.Offset, other.Offset))
+}
+
+// Span is a range of a shard's stream in which no message matches the filter, except the one that the
+// span is sent with. That holds whoever sends it and whenever it arrives, so a receiver advances its
+// cursor over a span that contains the cursor, and otherwise has missed something.
+type Span struct {
+	Shard       ShardID
+	Generation  Generation
+	StartOffset uint64
+	EndOffset   uint64
+}
+
+// MakeEmptySpan returns the span that only states a cursor.
+func MakeEmptySpan(shard ShardID, cursor ShardCursor) Span {
+	return Span{Shard: shard, Generation: cursor.Generation, StartOffset: cursor.Offset, EndOffset: cursor.Offset}
+}
+
+// GetStart returns the cursor before the span.
+func (s Span) GetStart() ShardCursor { return ShardCursor{s.Generation, s.StartOffset} }
+
+// GetEnd returns the cursor after the span.
+func (s Span) GetEnd() ShardCursor { return ShardCursor{s.Generation, s.EndOffset} }
+
+func (r *Reader) readSpan() Span {
+	return Span{ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64(), r.ReadUint64()}
+}
+
+// Spans is an encoded list of spans.
+type Spans []byte
+
+// Add appends span.
+func (s Spans) Add(span Span) Spans {
+	s = AppendUint32(AppendUint16(s, uint16(span.Shard)), uint32(span.Generation))
+	return AppendUint64(AppendUint64(s, span.StartOffset), span.EndOffset)
+}
+
+// All iterates over the spans in order.
+func (s Spans) All() iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		for r := NewReader(s[:len(s)/spanBytes*spanBytes]); r.HasMore(); {
+			if !yield(r.readSpan()) {
+				return
+			}
+		}
+	}
+}
+
+// readSpans returns the remaining bytes, and fails if they end inside a span.
+func (r *Reader) readSpans() Spans {
+	spans := r.ReadRest()
+	r.failed = r.failed || len(spans)%spanBytes != 0
+	return spans
+}
+
+// Partition is the set of shards whose ID is Index modulo Count.
+type Partition struct {
+	Index, Count uint32
+}
+
+// AllShards is the partition of an unpartitioned filter.
+var AllShards = Partition{Count: 1}
+
+// Contains reports whether shard is in the partition.
+func (p Partition) Contains(shard ShardID) bool { return uint32(shard)%p.Count == p.Index }
+
+// GetShardIndex returns the number of the partition's shards that are below shard, which it contains.
+func (p Partition) GetShardIndex(shard ShardID) int { return int(uint32(shard) / p.Count) }
+
+// GetShard is the inverse of GetShardIndex.
+func (p Partition) GetShard(shardIndex int) ShardID {
+	return ShardID(uint32(shardIndex)*p.Count + p.Index)
+}
+
+// CountShards returns the size of the partition in a cluster with shardCount shards.
+func (p Partition) CountShards(shardCount int) int {
+	return (shardCount - int(p.Index) + int(p.Count) - 1) / int(p.Count)
+}
+
+// Validate checks the partition for a cluster with shardCount shards.
+func (p Partition) Validate(shardCount int) error {
+	if p.Index >= p.Count || int64(p.Count) > int64(shardCount) {
+		return fmt.Errorf("partition has index %d and count %d, expected 0 <= index < count <= %d, the number of shards", p.Index, p.Count, shardCount)
+	}
+	if count := p.CountShards(shardCount); count > MaxFilterShardCount {
+		return fmt.Errorf("partition has %d shards, above the limit of %d: use more partitions", count, MaxFilterShardCount)
+	}
+	return nil
+}
+
+// SubscribeFilter opens a subscription to every topic that matches Filter in Partition. It shares its
+// IDs, Unsubscribe and SubscribeFailure with Subscribe.
+type SubscribeFilter struct {
+	ID uint32
+	// Start, StartNext or StartEarliest, applies to the shards that have neither a cursor nor a checkpoint.
+	Start     Start
+	Partition Partition
+	Filter    []byte
+	// Checkpoint, if not empty, names the stored cursors for the shards that Cursors lacks.
+	Checkpoint []byte
+	// Cursors are empty spans. Those of other partitions are ignored.
+	Cursors Spans
+}
+
+// Append appends the frame.
+func (f *SubscribeFilter) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeSubscribeFilter)
+	buffer = AppendUint32(AppendUint32(append(AppendUint32(buffer, f.ID), byte(f.Start)), f.Partition.Index), f.Partition.Count)
+	return EndFrame(append(AppendBytes16(AppendBytes16(buffer, f.Filter), f.Checkpoint), f.Cursors...), start)
+}
+
+// Decode parses the frame's body.
+func (f *SubscribeFilter) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Start, f.Partition = r.ReadUint32(), Start(r.ReadUint8()), Partition{r.ReadUint32(), r.ReadUint32()}
+	f.Filter, f.Checkpoint, f.Cursors = r.ReadBytes16(), r.ReadBytes16(), r.readSpans()
+	return r.Finish("subscribe filter frame")
+}
+
+// FilterMessage delivers the matching message with which Span ends.
+type FilterMessage struct {
+	ID       uint32
+	Span     Span
+	Position Position
+	Topic    []byte
+	// Content is an encoded Content.
+	Content []byte
+}
+
+// Append appends the frame.
+func (f *FilterMessage) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFilterMessage)
+	buffer = AppendPosition(Spans(AppendUint32(buffer, f.ID)).Add(f.Span), f.Position)
+	return EndFrame(append(AppendBytes16(buffer, f.Topic), f.Content...), start)
+}
+
+// Decode parses the frame's body.
+func (f *FilterMessage) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Span, f.Position = r.ReadUint32(), r.readSpan(), r.ReadPosition()
+	f.Topic, f.Content = r.ReadBytes16(), r.ReadRest()
+	return r.Finish("filter message frame")
+}
+
+// ProgressKind is the kind of a FilterProgress.
+type ProgressKind uint8
+
+const (
+	// ProgressWatermark advances cursors over spans without a match, so that they do not expire.
+	ProgressWatermark ProgressKind = iota
+	// ProgressConfirmation is a subscription's first frame. It has the cursors that StartNext chose.
+	ProgressConfirmation
+	// ProgressGap moves cursors past messages that cannot be delivered, for the reason in Gap.
+	ProgressGap
+	// ProgressClosure is from a broker that refuses or cancels the feed of these shards. Each span is
+	// empty, and is the replica's head or has no generation.
+	ProgressClosure
+)
+
+// FilterProgress moves cursors without a message.
+type FilterProgress struct {
+	ID    uint32
+	Kind  ProgressKind
+	Gap   GapReason
+	Spans Spans
+}
+
+// Append appends the frame.
+func (f *FilterProgress) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFilterProgress)
+	return EndFrame(append(append(AppendUint32(buffer, f.ID), byte(f.Kind), byte(f.Gap)), f.Spans...), start)
+}
+
+// Decode parses the frame's body.
+func (f *FilterProgress) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Kind, f.Gap, f.Spans = r.ReadUint32(), ProgressKind(r.ReadUint8()), GapReason(r.ReadUint8()), r.readSpans()
+	return r.Finish("filter progress frame")
+}
+
+// SaveCheckpoint stores cursors under the client's identity, Filter and Checkpoint. Each is stored in
+// its own shard, so the checkpoint does not depend on a partitioning. One CheckpointResult answers it.
+type SaveCheckpoint struct {
+	Request    uint32
+	Filter     []byte
+	Checkpoint []byte
+	// Cursors are empty spans.
+	Cursors Spans
+}
+
+// Append appends the frame.
+func (f *SaveCheckpoint) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeSaveCheckpoint)
+	buffer = AppendBytes16(AppendBytes16(AppendUint32(buffer, f.Request), f.Filter), f.Checkpoint)
+	return EndFrame(append(buffer, f.Cursors...), start)
+}
+
+// Decode parses the frame's body.
+func (f *SaveCheckpoint) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Request, f.Filter, f.Checkpoint, f.Cursors = r.ReadUint32(), r.ReadBytes16(), r.ReadBytes16(), r.readSpans()
+	return r.Finish("save checkpoint frame")
+}
+
+// CheckpointResult has StatusAcknowledged if every cursor is committed. Otherwise some may be.
+type CheckpointResult struct {
+	Request uint32
+	Status  Status
+	Detail  string
+}
+
+// Append appends the frame.
+func (f *CheckpointResult) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeCheckpointResult)
+	return EndFrame(AppendBytes16(append(AppendUint32(buffer, f.Request), byte(f.Status)), f.Detail), start)
+}
+
+// Decode parses the frame's body.
+func (f *CheckpointResult) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Request, f.Status, f.Detail = r.ReadUint32(), Status(r.ReadUint8()), r.ReadString()
+	return r.Finish("checkpoint result frame")
+}

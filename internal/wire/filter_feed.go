@@ -1,0 +1,81 @@
+package wire
+
+// Frames from egress to brokers for filters use types 160 to 175.
+const (
+	TypeUpdateFilterFeed Type = 160 + iota
+	TypeScan
+	TypeScanResult
+)
+
+// UpdateFilterFeed adds shards to a session's feed of a filter's live messages, or removes them.
+// Each added shard is answered by an empty span at its head, in a watermark or a closure. Its
+// FilterMessage and FilterProgress frames then follow until a closure or the end of the session.
+type UpdateFilterFeed struct {
+	// ID names one filter for as long as the feed has a shard.
+	ID     uint32
+	Filter []byte
+	// Only the Shard of these spans is used. Removals are applied first.
+	Removed, Added Spans
+}
+
+// Append appends the frame.
+func (f *UpdateFilterFeed) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeUpdateFilterFeed)
+	buffer = AppendBytes32(AppendBytes16(AppendUint32(buffer, f.ID), f.Filter), []byte(f.Removed))
+	return EndFrame(append(buffer, f.Added...), start)
+}
+
+// Decode parses the frame's body.
+func (f *UpdateFilterFeed) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Filter, f.Removed, f.Added = r.ReadUint32(), r.ReadBytes16(), r.ReadBytes32(), r.readSpans()
+	return r.Finish("update filter feed frame")
+}
+
+// Scan reads a shard's retained messages that match Filter. A session's scans are answered in order.
+type Scan struct {
+	Shard  ShardID
+	Cursor ShardCursor
+	// AcceptLoss is as in Fetch.
+	AcceptLoss bool
+	Filter     []byte
+}
+
+// Append appends the frame.
+func (f *Scan) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeScan)
+	buffer = AppendBool(Spans(buffer).Add(MakeEmptySpan(f.Shard, f.Cursor)), f.AcceptLoss)
+	return EndFrame(AppendBytes16(buffer, f.Filter), start)
+}
+
+// Decode parses the frame's body.
+func (f *Scan) Decode(body []byte) error {
+	r := NewReader(body)
+	span := r.readSpan()
+	f.Shard, f.Cursor, f.AcceptLoss, f.Filter = span.Shard, span.GetEnd(), r.ReadBool(), r.ReadBytes16()
+	return r.Finish("scan frame")
+}
+
+// ScanResult answers a Scan. FetchBeyondHead means that no message starts at the cursor.
+type ScanResult struct {
+	Status FetchStatus
+	// Gap says why Range starts after the cursor.
+	Gap GapReason
+	// Range is the part of the stream that was read.
+	Range Span
+	// Messages holds the range's matches as whole FilterMessage frames.
+	Messages []byte
+}
+
+// Append appends the frame.
+func (f *ScanResult) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeScanResult)
+	return EndFrame(append(Spans(append(buffer, byte(f.Status), byte(f.Gap))).Add(f.Range), f.Messages...), start)
+}
+
+// Decode parses the frame's body.
+func (f *ScanResult) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Status, f.Gap, f.Range, f.Messages = FetchStatus(r.ReadUint8()), GapReason(r.ReadUint8()), r.readSpan(), r.ReadRest()
+	return r.Finish("scan result frame")
+}
