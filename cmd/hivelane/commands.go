@@ -22,7 +22,14 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		// pub, sub
 	})
 	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
-		// status, topic, placement, lifecycle
+		newStatusCommand(),
+		newTopicCommand(),
+		newPlacementCommand(),
+		newSafeToStopCommand(),
+		newDrainCommand(),
+		newUndrainCommand(),
+		newRemoveCommand(),
+		newRecoverCommand(),
 	})
 	addCommandGroup(root, "Secure a cluster:", []*cobra.Command{
 		newCredentialsCommand(),

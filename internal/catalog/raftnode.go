@@ -51,11 +51,12 @@ func (a *Agent) advanceEpoch(epoch uint64) error {
 	}
 	a.logger.Warn("following a rebuilt catalog", "previous_epoch", next.Epoch, "epoch", epoch)
 	next.Epoch = epoch
-	err := a.replaceIdentity(next, nil)
-	if err != nil {
+	if err := a.replaceIdentity(next, nil); err != nil {
 		a.fail(err)
+		// The failure is this node's, so a peer must not take it for a final refusal.
+		return fmt.Errorf("%w: %w", errNoLeader, err)
 	}
-	return err
+	return nil
 }
 
 // replaceIdentity makes next durable and starts its Raft node with an empty log or, if seed is not

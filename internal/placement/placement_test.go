@@ -37,21 +37,9 @@ func computeChecked(t *testing.T, input Input) Placement {
 	}
 	input.Previous = groups
 	if repeated, _ := Compute(input); !reflect.DeepEqual(repeated, groups) {
-		t.Fatalf("Compute changed its own result: %d replicas moved", countMoves(groups, repeated))
+		t.Fatalf("Compute changed its own result: %d replicas moved", CountMoves(groups, repeated))
 	}
 	return groups
-}
-
-func countMoves(before, after Placement) int {
-	moveCount := 0
-	for shard, group := range after {
-		for _, broker := range group {
-			if !slices.Contains(before[shard], broker) {
-				moveCount++
-			}
-		}
-	}
-	return moveCount
 }
 
 func checkBalance(t *testing.T, quality Quality) {
@@ -112,7 +100,7 @@ func TestScaleOutMovesCloseToTheMinimum(t *testing.T) {
 			before := computeChecked(t, Input{Brokers: brokers[:test.before], ShardCount: 1024, ReplicaCount: 3})
 			after := computeChecked(t, Input{Brokers: brokers, ShardCount: 1024, ReplicaCount: 3, Previous: before, Rebalance: true})
 			quality := MeasureQuality(after, test.after)
-			ratio := float64(countMoves(before, after)) / (3072 * float64(test.after-test.before) / float64(test.after))
+			ratio := float64(CountMoves(before, after)) / (3072 * float64(test.after-test.before) / float64(test.after))
 			t.Logf("moved %.3f times the proportional share: %+v", ratio, quality)
 			checkBalance(t, quality)
 			if ratio > 1.02 {
@@ -138,7 +126,7 @@ func TestRepeatedRepairAndReturnKeepQuality(t *testing.T) {
 			if slices.Contains(input.Previous[shard], victim) {
 				expectedMoves = 1
 			}
-			if slices.Contains(group, victim) || countMoves(input.Previous[shard:shard+1], Placement{group}) != expectedMoves {
+			if slices.Contains(group, victim) || CountMoves(input.Previous[shard:shard+1], Placement{group}) != expectedMoves {
 				t.Fatalf("round %d: repair of broker %d changed shard %d from %v to %v", round, victim, shard, input.Previous[shard], group)
 			}
 		}

@@ -61,3 +61,16 @@ func MeasureQuality(groups Placement, brokerCount int) Quality {
 	}
 	return quality
 }
+
+// CountMoves returns the number of replicas in after whose broker does not hold the shard in before.
+func CountMoves(before, after Placement) int {
+	moveCount := 0
+	for shard, group := range after {
+		for _, broker := range group {
+			if !slices.Contains(before[shard], broker) {
+				moveCount++
+			}
+		}
+	}
+	return moveCount
+}

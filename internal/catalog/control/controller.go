@@ -15,6 +15,8 @@ const (
 	SilenceTimeout = 5 * ReportInterval / 2
 	// PlanInterval is the longest time between two Plan calls.
 	PlanInterval = 250 * time.Millisecond
+	// DefaultRepairDelay outlasts an ordinary process restart, so that one moves no data to other brokers.
+	DefaultRepairDelay = 4 * time.Second
 	// maxUptimeStep is the most that one gap between calls adds to the controller's uptime. A paused
 	// controller has heard nobody, which says nothing about the brokers.
 	maxUptimeStep = 2 * PlanInterval
@@ -36,7 +38,7 @@ type Options struct {
 // DefaultOptions returns the production delays.
 func DefaultOptions() Options {
 	return Options{
-		RepairDelay:       4 * time.Second,
+		RepairDelay:       DefaultRepairDelay,
 		MassFailureDelay:  30 * time.Second,
 		RebalanceDelay:    2 * time.Second,
 		MaxRebalanceDelay: 20 * time.Second,

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/catalog"
+)
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover NODE...",
+		Short: "Declare the replicas of brokers lost, so that their shards accept publishes again",
+		Long: `Declare that the named brokers' unreachable processes will never return, after showing what that affects.
+
+Shards that cannot reach a majority without them are re-created: subscribers receive the messages that
+survived, then a gap notice. Make sure first that the processes have stopped; one that is only cut off
+can go on acknowledging publishes that the new shard will not have.
+
+A broker that restarts with its data directory needs no recovery. With --catalog, the command also
+rebuilds a catalog that has lost the majority of its voters; every unreachable broker must be named.`,
+		Example: "  hivelane recover broker-1 broker-3 --dry-run\n  hivelane recover broker-1 broker-3 --yes",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "only show what would be affected")
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	rebuildsCatalog := command.Flags().Bool("catalog", false, "also rebuild the catalog, which has lost its majority")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		var result catalog.RecoverResponse
+		send := func(dryRun bool) error {
+			request := catalog.RecoverRequest{Nodes: names, DryRun: dryRun, Catalog: *rebuildsCatalog}
+			return admin.call(command.Context(), http.MethodPost, catalog.RecoverPath, request, &result)
+		}
+		if !*isDryRun && !*isConfirmed {
+			if err := send(true); err != nil {
+				return err
+			}
+			printLossImpact(command.ErrOrStderr(), &result)
+			if err := askConfirmation(command); err != nil {
+				return err
+			}
+		}
+		if err := send(*isDryRun); err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(command.OutOrStdout(), result)
+		}
+		if *isDryRun || *isConfirmed {
+			printLossImpact(command.OutOrStdout(), &result)
+		}
+		outcome := "Nothing was changed."
+		if result.Applied {
+			outcome = "Declared lost. Follow the repair with 'hivelane status --wait'."
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), outcome)
+		return err
+	}
+	return command
+}
+
+func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
+	fmt.Fprintf(output, "Without the replicas of %s:\n", strings.Join(result.Nodes, ", "))
+	fmt.Fprintf(output, "  %d shards keep their majority and lose nothing\n", result.RepairedShardCount)
+	fmt.Fprintf(output, "  %d shards are re-created and may lose acknowledged messages; %d of them have no surviving replica\n",
+		result.RecreatedShardCount, result.ErasedShardCount)
+	if result.BlockedShardCount > 0 {
+		fmt.Fprintf(output, "  %d shards stay unavailable until these brokers return or are named too: %s\n",
+			result.BlockedShardCount, strings.Join(result.BlockingNodes, ", "))
+	}
+}
+
+func askConfirmation(command *cobra.Command) error {
+	fmt.Fprint(command.ErrOrStderr(), "This cannot be undone. Type yes to continue: ")
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // The end of the input is a refusal.
+		answers <- strings.TrimSpace(line)
+	}()
+	select {
+	case answer := <-answers:
+		if strings.EqualFold(answer, "yes") {
+			return nil
+		}
+	case <-command.Context().Done():
+	}
+	return errors.New("not confirmed, so nothing was changed; --yes skips the question")
+}

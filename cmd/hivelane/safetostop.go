@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+)
+
+func newSafeToStopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "safe-to-stop {NODE... | --zone ZONE}",
+		Short: "Check whether nodes can be stopped together without loss",
+		Long: `Exit 0 if, without the given nodes, every shard keeps a majority of in-sync replicas and a complete copy
+of its retained messages, and the catalog keeps its majority. Otherwise print the reasons and exit 1.
+
+The answer reserves nothing: two callers can each be told that their node is safe to stop.`,
+		Example: "  hivelane safe-to-stop broker-2 && systemctl restart hivelane\n  hivelane safe-to-stop --zone rack-7 --wait",
+	}
+	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
+	zone := command.Flags().String("zone", "", "check all the nodes in this `zone`")
+	shouldWait := command.Flags().Bool("wait", false, "wait until it is safe")
+	timeout := addWaitTimeoutFlag(command)
+	command.RunE = func(command *cobra.Command, names []string) error {
+		if len(names) == 0 && *zone == "" {
+			return newUsageError("name at least one node, or a zone with --zone")
+		}
+		path := catalog.SafeToStopPath + "?" + url.Values{"node": names, "zone": {*zone}}.Encode()
+		var verdict control.StopVerdict
+		check := func(ctx context.Context) (string, error) {
+			if err := admin.call(ctx, http.MethodGet, path, nil, &verdict); err != nil || verdict.Safe {
+				return "", err
+			}
+			return "not safe to stop: " + strings.Join(verdict.Reasons, "; "), nil
+		}
+		obstacle, err := check(command.Context())
+		switch {
+		case err != nil:
+			return err
+		case obstacle != "" && *shouldWait:
+			err = waitUntilClear(command, *timeout, check)
+		case obstacle != "":
+			err = errors.New(obstacle)
+		}
+		if *asJSON {
+			return errors.Join(err, printJSON(command.OutOrStdout(), verdict))
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "safe to stop: %s\n", strings.Join(verdict.Nodes, ", "))
+		}
+		return err
+	}
+	return command
+}

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+)
+
+const (
+	defaultWaitTimeout = 10 * time.Minute
+	// statusPollInterval is moderate because each status makes every broker send a report.
+	statusPollInterval = 250 * time.Millisecond
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the shards and the nodes",
+		Long: `Show the health of the shards and the nodes, from reports that the brokers build for this call.
+
+The cluster is healthy when every shard has all its replicas, complete and in sync, and the catalog has
+a leader. Without --wait, the exit code is 0 whatever the health.`,
+		Example: "  hivelane status\n  hivelane status --wait --timeout 2m",
+		Args:    cobra.NoArgs,
+	}
+	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
+	shouldWait := command.Flags().Bool("wait", false, "wait until the cluster is healthy and nothing is left to move; exit 1 on timeout")
+	timeout := addWaitTimeoutFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var status *control.Status
+		var err error
+		if *shouldWait {
+			status, err = waitForStatus(command, admin, *timeout, describeUnsettled)
+		} else {
+			status, err = fetchStatus(command.Context(), admin)
+		}
+		if status == nil {
+			return err
+		}
+		if *asJSON {
+			return cmp.Or(err, printJSON(command.OutOrStdout(), status))
+		}
+		return cmp.Or(err, printStatus(command.OutOrStdout(), status))
+	}
+	return command
+}
+
+func addWaitTimeoutFlag(command *cobra.Command) *time.Duration {
+	return command.Flags().Duration("timeout", defaultWaitTimeout, "longest `duration` to wait")
+}
+
+func fetchStatus(ctx context.Context, admin *adminFlags) (*control.Status, error) {
+	status := &control.Status{}
+	if err := admin.call(ctx, http.MethodGet, catalog.StatusPath, nil, status); err != nil {
+		return nil, err
+	}
+	return status, nil
+}
+
+// waitUntilClear calls check until it returns no obstacle or an error, and reports progress on stderr.
+func waitUntilClear(command *cobra.Command, timeout time.Duration, check func(context.Context) (obstacle string, err error)) error {
+	if timeout <= 0 {
+		return newUsageError("--timeout must be positive, not %s", timeout)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	lastObstacle, printedObstacle, printedAt := "the node has not answered", "", time.Now()
+	for {
+		obstacle, err := check(ctx)
+		if err != nil || obstacle == "" {
+			return err
+		}
+		if ctx.Err() == nil {
+			lastObstacle = obstacle
+		}
+		if lastObstacle != printedObstacle && time.Since(printedAt) > time.Second {
+			fmt.Fprintln(command.ErrOrStderr(), "waiting:", lastObstacle)
+			printedObstacle, printedAt = lastObstacle, time.Now()
+		}
+		select {
+		case <-time.After(statusPollInterval):
+		case <-command.Context().Done():
+			return fmt.Errorf("interrupted: %s", lastObstacle)
+		case <-ctx.Done():
+			return fmt.Errorf("timed out after %s: %s", timeout, lastObstacle)
+		}
+	}
+}
+
+// describeCallError turns a failed admin call into an obstacle, since the node may be starting. A
+// mistake in the flags stays an error.
+func describeCallError(err error) (obstacle string, _ error) {
+	if errors.As(err, new(usageError)) {
+		return "", err
+	}
+	return err.Error(), nil
+}
+
+// waitForStatus polls until findObstacle returns "". It returns the last status received, if any.
+func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Duration, findObstacle func(*control.Status) string) (*control.Status, error) {
+	var lastStatus *control.Status
+	err := waitUntilClear(command, timeout, func(ctx context.Context) (string, error) {
+		status, err := fetchStatus(ctx, admin)
+		if err != nil {
+			return describeCallError(err)
+		}
+		lastStatus = status
+		return findObstacle(status), nil
+	})
+	return lastStatus, err
+}
+
+func describeUnsettled(status *control.Status) string {
+	switch {
+	case status.Settled:
+		return ""
+	case !status.Healthy:
+		return cmp.Or(strings.Join(status.Problems, "; "), "the cluster is not healthy")
+	case status.MovingShardCount > 0:
+		return fmt.Sprintf("%d shards are moving", status.MovingShardCount)
+	default:
+		return "a rebalance is about to start"
+	}
+}
+
+func printStatus(output io.Writer, status *control.Status) error {
+	health, catalogState := "NOT HEALTHY", "no leader"
+	if status.Healthy {
+		health = "healthy"
+	}
+	if status.Catalog.Available {
+		catalogState = fmt.Sprintf("led by %s; voters %s", status.Catalog.Leader, strings.Join(status.Catalog.Voters, ", "))
+	}
+	fmt.Fprintf(output, "Cluster %s is %s.\n", status.ClusterID, health)
+	fmt.Fprintf(output, "Shards:  %d with %d replicas each; %d unavailable, %d under-replicated, %d moving\n", status.ShardCount, status.ReplicaCount,
+		status.UnavailableShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)
+	fmt.Fprintf(output, "Catalog: %s\n", catalogState)
+	for _, problem := range status.Problems {
+		fmt.Fprintf(output, "Problem: %s\n", problem)
+	}
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "\nNAME\tROLES\tSTATE\tMACHINE\tZONE\tADMIN\tREPLICAS\tLEADERS\tMEMORY")
+	for _, node := range status.Nodes {
+		counters := "-\t-\t-"
+		if node.MemoryLimitBytes > 0 {
+			counters = fmt.Sprintf("%d\t%d\t%d of %d MiB", node.ReplicaCount, node.LeaderCount, node.MemoryBytes>>20, node.MemoryLimitBytes>>20)
+		} else if node.ReplicaCount > 0 {
+			counters = fmt.Sprintf("%d\t%d\t-", node.ReplicaCount, node.LeaderCount)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.State,
+			node.Machine, cmp.Or(node.Zone, "-"), cmp.Or(node.AdminAddress, "-"), counters)
+	}
+	return table.Flush()
+}
