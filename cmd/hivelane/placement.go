@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/placement"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // maxPlacementBrokers bounds the pair counters, whose size is quadratic in the number of brokers.
@@ -80,8 +80,8 @@ func (f *fleet) validate() error {
 		{"from-brokers", f.previousBrokerCount, maxPlacementBrokers},
 		{"machines", f.machineCount, maxPlacementBrokers},
 		{"zones", f.zoneCount, f.machineCount},
-		{"shards", f.shardCount, wire.MaxShardCount},
-		{"replicas", f.replicaCount, wire.MaxReplicaCount},
+		{"shards", f.shardCount, control.MaxShardCount},
+		{"replicas", f.replicaCount, control.MaxReplicaCount},
 	} {
 		if limit.value < 1 || limit.value > limit.maximum {
 			return newUsageError("--%s must be from 1 to %d, not %d", limit.flag, limit.maximum, limit.value)

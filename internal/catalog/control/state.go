@@ -18,6 +18,12 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// The limits of a cluster's settings. ReplicaCount must also be odd.
+const (
+	MaxShardCount   = 16384
+	MaxReplicaCount = 7
+)
+
 // epochShift places the catalog epoch in the high bits of versions and member IDs, so that a rebuilt
 // catalog exceeds every value that its predecessor can have issued.
 const epochShift = 32
