@@ -4,10 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
-	"os"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,11 +13,9 @@ import (
 )
 
 const (
-	// maxAcceptsPerIteration limits one listener to about 200 µs of an iteration.
-	maxAcceptsPerIteration = 16
-	// maxReservedDescriptors are kept from clients, for peers, the admin port and files.
-	maxReservedDescriptors = 1200
-	refusalLogInterval     = 10 * time.Second
+	// acceptSlice limits the accepts of one listener in one iteration.
+	acceptSlice        = 150 * time.Microsecond
+	refusalLogInterval = 10 * time.Second
 
 	// tlsRefusal is a fatal internal_error alert: a refusal must not cost a handshake.
 	tlsRefusal       = "\x15\x03\x03\x00\x02\x02\x50"
@@ -132,8 +127,10 @@ func (l *Loop) acceptConnections() {
 	for remaining := l.acceptable.length; remaining > 0; remaining-- {
 		s := l.acceptable.pop()
 		s.queued = !s.closed
-		for count := 0; count < maxAcceptsPerIteration && s.queued; count++ {
-			s.queued = s.acceptConnection()
+		for sliceEnd := l.readTime() + acceptSlice; s.queued; {
+			if s.queued = s.acceptConnection(); l.readTime() >= sliceEnd {
+				break
+			}
 		}
 		if s.queued {
 			l.acceptable.push(s)
@@ -211,28 +208,4 @@ func (l *Loop) logRefusal(s *Listener, cause error) {
 		l.logger.Warn("refusing new clients", "address", s.address, "error", cause, "refused_count", l.statistics.RefusedCount,
 			"connection_count", l.statistics.ClientConnectionCount, "max_connections", l.statistics.MaxClientConnections)
 	}
-}
-
-// openSpareDescriptor returns -1, which is harmless to close, if the process is at its file limit.
-func openSpareDescriptor() int {
-	descriptor, _ := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	return descriptor
-}
-
-// computeConnectionLimit returns requested, or for 0 the most that the file limit allows.
-func computeConnectionLimit(requested int) (int, error) {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, fmt.Errorf("read the file limit: %w", err)
-	}
-	fileLimit := int(min(limit.Cur, math.MaxInt32))
-	available := fileLimit - min(maxReservedDescriptors, fileLimit/4)
-	if requested < 0 || requested > available {
-		return 0, fmt.Errorf("connection limit %d is not between 0 and %d, which the file limit of %d leaves for clients",
-			requested, available, fileLimit)
-	}
-	if requested == 0 {
-		return available, nil
-	}
-	return requested, nil
 }

@@ -116,14 +116,16 @@ func NewLoop(config Config) (*Loop, error) {
 	}
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
-	var err error
-	if l.statistics.MaxClientConnections, err = computeConnectionLimit(config.MaxClientConnections); err != nil {
+	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)
+	if err != nil {
 		return nil, err
 	}
+	l.statistics.MaxClientConnections = connectionLimit
 	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), l.dispatchEvents); err != nil {
 		return nil, err
 	}
 	l.spareDescriptor = openSpareDescriptor()
+	growDescriptorTable(l.spareDescriptor, connectionLimit+reservedDescriptors)
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
 	l.updateClock()
 	return l, nil

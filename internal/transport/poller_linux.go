@@ -19,7 +19,9 @@ const (
 
 	// maxDirectWait is the longest wait in a raw system call. Such a wait is the cheapest and is
 	// precise to microseconds, but it keeps the processor (the runtime's P) from other goroutines.
-	maxDirectWait = 2 * time.Millisecond
+	// It exceeds the kernel's tick (4 ms at most, usually), because an earlier timeout reprograms
+	// the hardware timer twice, which costs a virtual machine 10 µs per wait.
+	maxDirectWait = 5 * time.Millisecond
 	// networkYieldInterval bounds how long a busy loop delays the network I/O of other goroutines.
 	networkYieldInterval = 4 * time.Millisecond
 )
