@@ -17,7 +17,7 @@ import (
 
 const (
 	minKeepalive = 10 * time.Millisecond
-	maxKeepalive = 24 * time.Hour
+	maxKeepalive = time.Hour
 	maxNameBytes = 256
 )
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/egress"
 	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/filterfeed"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/telemetry"
@@ -35,6 +36,8 @@ type Dependencies struct {
 	// Ingress and Egress are nil on a node without that role.
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
+	// Filters is set together with Egress.
+	Filters *filterfeed.Feeds
 	Logger  *slog.Logger
 }
 

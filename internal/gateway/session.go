@@ -27,6 +27,7 @@ type session struct {
 	Client
 	producer   uint64
 	lastPongAt time.Duration
+	filters    *sessionFilters
 }
 
 // HandleData implements stream.Handler.
@@ -89,6 +90,10 @@ func (s *session) handleRequest(frameType wire.Type, body []byte) error {
 		return s.handleSubscribe(body)
 	case wire.TypeUnsubscribe:
 		return s.handleUnsubscribe(body)
+	case wire.TypeSubscribeFilter:
+		return s.handleSubscribeFilter(body)
+	case wire.TypeSaveCheckpoint:
+		return s.handleSaveCheckpoint(body)
 	case wire.TypeRefreshToken:
 		return s.handleRefreshToken(body)
 	}
@@ -154,6 +159,7 @@ func (s *session) getClockMillis() uint32 { return uint32(s.gateway.Clock.Now / 
 // HandleDrain implements stream.Handler.
 func (s *session) HandleDrain() {
 	s.NoteDrain()
+	s.filters.resume()
 	if s.gateway.Egress != nil {
 		s.gateway.Egress.ResumeSubscriber(&s.subscriber)
 	}
@@ -162,6 +168,7 @@ func (s *session) HandleDrain() {
 // HandleClose implements stream.Handler.
 func (s *session) HandleClose(error) {
 	s.Release()
+	s.filters.unsubscribeAll()
 	if s.gateway.Egress != nil {
 		s.gateway.Egress.RemoveSubscriber(&s.subscriber)
 	}

@@ -26,6 +26,7 @@ func (s *session) handleUnsubscribe(body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
+	s.filters.unsubscribe(request.ID)
 	if s.gateway.Egress != nil {
 		s.gateway.Egress.Unsubscribe(&s.subscriber, request.ID)
 	}
@@ -33,6 +34,7 @@ func (s *session) handleUnsubscribe(body []byte) error {
 }
 
 func (s *session) endForbiddenSubscriptions() {
+	s.filters.revoke(s.identity.CanFilter)
 	if s.gateway.Egress != nil {
 		s.gateway.Egress.RevokeSubscriptions(&s.subscriber, s.identity.CanSubscribe)
 	}
