@@ -45,6 +45,8 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.StringToStringVar(&f.p99Limits, "p99-limit", nil, "replace the 5 ms limit of a subscriber group, as `GROUP=MS`")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
 	flags.DurationVar(&options.PhoneKeepalive, "phone-keepalive", 30*time.Second, "keepalive of phone connections; services use the library's default")
+	flags.IntVar(&options.GeneratorProcessCount, "generator-processes", 0, "generator processes, apart from those for the phones of hot topics (default: by load and sockets)")
+	flags.StringVar((*string)(&options.WaitMode), "generator-wait", "", "how an idle generator waits: block, poll or spin (default: by free cores)")
 
 	flags.StringVar(&servers.HivelaneBinary, "hivelane-binary", "", "`PATH` of the build under test (default: hivelane beside this program, or on the PATH)")
 	flags.IntVar(&servers.Topology.Brokers, "brokers", 0, "Hivelane broker nodes (default: by cores and workload)")
@@ -97,6 +99,9 @@ func (f *runFlags) validate() error {
 	options, servers := &f.options, &f.options.Servers
 	if _, err := target.NewClient(servers.Target); err != nil {
 		return err
+	}
+	if options.WaitMode != "" && !slices.Contains(host.WaitModes, options.WaitMode) {
+		return fmt.Errorf("--generator-wait=%s is not one of %q", options.WaitMode, host.WaitModes)
 	}
 	topology := servers.Topology
 	if count := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, servers.NATSServerCount); count < 0 {

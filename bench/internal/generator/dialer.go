@@ -86,8 +86,14 @@ func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, erro
 		socketDialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(16+process>>8), byte(process), byte(1+source))}
 	}
 	socket, err := socketDialer.DialContext(ctx, "tcp", address)
-	if err != nil || d.gate == nil {
-		return socket, err
+	if err != nil {
+		return nil, err
+	}
+	if socket, err = host.NewRawSocket(socket.(*net.TCPConn)); err != nil {
+		return nil, err
+	}
+	if d.gate == nil {
+		return socket, nil
 	}
 	return &gatedSocket{socket, d.gate}, nil
 }

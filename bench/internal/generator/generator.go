@@ -39,6 +39,7 @@ type Config struct {
 	PublishAddresses   []string
 	SubscribeAddresses []string
 	PhoneKeepalive     time.Duration
+	WaitMode           host.WaitMode
 }
 
 // Generator is the state of one process. Call Connect, Start, Finish and Close, in that order.
@@ -91,7 +92,7 @@ func New(config Config, client target.Client) (*Generator, error) {
 		connectSlots: make(chan struct{}, maxSetupConnects), subscribeSlots: make(chan struct{}, maxSetupSubscribes),
 		encoder: newPayloadEncoder(plan.Seed), statistics: NewStatistics(plan),
 	}
-	if g.timer, err = host.NewTimer(); err != nil {
+	if g.timer, err = host.NewTimer(config.WaitMode); err != nil {
 		return nil, err
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())

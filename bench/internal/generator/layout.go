@@ -1,12 +1,21 @@
 package generator
 
-import "github.com/hivelane/hivelane/bench/internal/workload"
+import (
+	"math"
+
+	"github.com/hivelane/hivelane/bench/internal/workload"
+)
 
 const (
 	// MaxSocketsPerProcess leaves a quarter of a 20,000-file limit for sockets that are closing.
 	MaxSocketsPerProcess = 15_000
 	// backgroundFanOut is the number of phones on one topic whose reads take a process about a millisecond.
 	backgroundFanOut = 200
+	// messagesPerProcess is the rate of deliveries that keeps a process about half busy before any batching.
+	// A publish and a subscribe count as several deliveries.
+	messagesPerProcess = 50_000
+	publishWeight      = 2
+	subscribeWeight    = 10
 )
 
 // Layout assigns the connections of a plan to generator processes, foreground processes first.
@@ -23,20 +32,34 @@ func isBackground(group *workload.Group) bool {
 	return group.ArePhones && group.MaxSubscribersPerTopic >= backgroundFanOut
 }
 
-// NewLayout returns the layout for coreCount cores: one process of each kind per core, and more if the sockets need them.
+// NewLayout returns the layout for coreCount cores. It uses no more processes than the load needs: a few
+// busy ones batch their system calls, and leave the other cores idle.
 func NewLayout(plan *workload.Plan, coreCount int) Layout {
-	foregroundSockets, subscriberSockets := plan.CountConnections()
-	backgroundSockets := 0
+	var foregroundSockets, backgroundSockets, maxFanOut int
+	var messageRate float64
+	for _, class := range plan.Classes {
+		foregroundSockets += class.ConnectionCount
+		messageRate += class.TotalRate * publishWeight
+	}
 	for _, group := range plan.Groups {
 		if isBackground(group) {
-			backgroundSockets += group.ConnectionCount
+			backgroundSockets, maxFanOut = backgroundSockets+group.ConnectionCount, max(maxFanOut, group.MaxSubscribersPerTopic)
+		} else {
+			foregroundSockets += group.ConnectionCount
+			messageRate += group.DeliveryRate + (group.ChurnRate+group.ReconnectRate)*subscribeWeight
 		}
 	}
-	foregroundSockets += subscriberSockets - backgroundSockets
-	countProcesses := func(socketCount int) int {
-		return max(min(coreCount, socketCount), (socketCount+MaxSocketsPerProcess-1)/MaxSocketsPerProcess)
+	countProcesses := func(loadCount float64, socketCount int) int {
+		count := max(int(min(math.Ceil(loadCount), float64(min(coreCount, socketCount)))), (socketCount+MaxSocketsPerProcess-1)/MaxSocketsPerProcess)
+		if count > coreCount {
+			return (count + coreCount - 1) / coreCount * coreCount // Every core gets the same load.
+		}
+		return count
 	}
-	return Layout{max(countProcesses(foregroundSockets), 1), countProcesses(backgroundSockets)}
+	return Layout{
+		ForegroundCount: max(countProcesses(messageRate/messagesPerProcess, foregroundSockets), 1),
+		BackgroundCount: countProcesses(2*float64(maxFanOut)/backgroundFanOut, backgroundSockets),
+	}
 }
 
 // CountProcesses returns the total of both kinds.

@@ -98,6 +98,10 @@ func (s Scheduling) applyToThread() error {
 			return fmt.Errorf("set CPU affinity to %v: %w", s.Cores, err)
 		}
 	}
+	// The default slack of 50 µs would be added to each sleep of a Timer.
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("set the timer slack: %w", err)
+	}
 	if s.IsBackground {
 		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
 			return fmt.Errorf("select SCHED_IDLE: %w", err)

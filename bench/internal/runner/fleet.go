@@ -32,6 +32,9 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 	if len(options.Workers) > 0 {
 		f.layout = generator.NewLayout(plan, len(options.Workers)*options.WorkerCoreCount)
 	}
+	if options.GeneratorProcessCount > 0 {
+		f.layout.ForegroundCount = options.GeneratorProcessCount
+	}
 	count := f.layout.CountProcesses()
 	f.remotes, f.clockOffsets = make([]*generator.Remote, count), make([]time.Duration, count)
 	if len(options.Workers) > 0 {
@@ -45,7 +48,7 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 		})
 	}
 	for index := range count {
-		scheduling := host.Scheduling{Cores: options.GeneratorCores, IsBackground: index >= f.layout.ForegroundCount}
+		scheduling := host.Scheduling{Cores: selectCore(f.layout, index, options.GeneratorCores), IsBackground: index >= f.layout.ForegroundCount}
 		connection, process, err := worker.StartLocalGenerator(options.GeneratorCommand, scheduling)
 		if err != nil {
 			return err
@@ -53,6 +56,36 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 		f.remotes[index], f.processes = generator.NewRemote(fmt.Sprintf("generator %d", index), connection), append(f.processes, process)
 	}
 	return nil
+}
+
+// minSpinningCoreCount keeps a small machine usable: with fewer generator cores, the processes block.
+const minSpinningCoreCount = 4
+
+// hasDedicatedCores reports whether each foreground process can have a core that no other process uses.
+func hasDedicatedCores(layout generator.Layout, coreCount int) bool {
+	return layout.ForegroundCount+min(layout.BackgroundCount, (coreCount+1)/2) <= coreCount
+}
+
+// selectCore pins each process to one core, because some kernels pack unpinned tasks onto few virtual CPUs.
+func selectCore(layout generator.Layout, index int, cores []int) []int {
+	if index >= layout.ForegroundCount && hasDedicatedCores(layout, len(cores)) {
+		cores, index = cores[layout.ForegroundCount:], index-layout.ForegroundCount
+	}
+	return cores[index%len(cores):][:1]
+}
+
+// selectWaitMode keeps the generators of this host out of epoll_wait, so that the servers do not pay for waking them.
+func (f *fleet) selectWaitMode(options *Options, index int) host.WaitMode {
+	coreCount := len(options.GeneratorCores)
+	switch {
+	case options.WaitMode != "":
+		return options.WaitMode
+	case len(options.Workers) > 0 || coreCount < minSpinningCoreCount:
+		return host.WaitBlock
+	case index < f.layout.ForegroundCount && hasDedicatedCores(f.layout, coreCount):
+		return host.WaitSpin
+	}
+	return host.WaitPoll
 }
 
 func (f *fleet) callAll(ctx context.Context, call func(ctx context.Context, index int, remote *generator.Remote) error) error {

@@ -54,6 +54,9 @@ type Options struct {
 	// GeneratorCommand starts a generator process on this host.
 	GeneratorCommand []string
 	GeneratorCores   []int
+	// GeneratorProcessCount and WaitMode replace the automatic choices unless they are zero.
+	GeneratorProcessCount int
+	WaitMode              host.WaitMode
 	// Workers, if set, run the generator processes instead, each with WorkerCoreCount cores.
 	Workers         []string
 	WorkerCoreCount int
@@ -150,6 +153,7 @@ func (r *run) setUp(ctx context.Context) error {
 			Config: generator.Config{
 				Workload: options.Workload, Layout: r.fleet.layout, ProcessIndex: index, Target: options.Servers.Target,
 				PublishAddresses: options.PublishAddresses, SubscribeAddresses: options.SubscribeAddresses, PhoneKeepalive: options.PhoneKeepalive,
+				WaitMode: r.fleet.selectWaitMode(options, index),
 			},
 		})
 	}); err != nil {
