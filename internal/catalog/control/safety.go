@@ -19,7 +19,7 @@ func (v *View) CheckReady(id wire.NodeID) error {
 	if !status.Healthy {
 		return errors.New(status.Problems[0])
 	}
-	if v.isRebalancePending {
+	if v.hasPendingTargets {
 		return errors.New("a rebalance is about to start")
 	}
 	pendingCount := 0

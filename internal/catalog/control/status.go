@@ -156,7 +156,7 @@ func (v *View) BuildStatus() *Status {
 		}
 	}
 	status.Healthy = status.UnderReplicatedShardCount == 0
-	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.isRebalancePending
+	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.hasPendingTargets
 	v.describeProblems(status, blockingNames)
 	return status
 }

@@ -14,9 +14,9 @@ type View struct {
 	state *State
 	nodes map[wire.NodeID]nodeView
 	// voters and leader are the catalog's; voters is empty if the caller manages no Raft group.
-	voters             []uint64
-	leader             uint64
-	isRebalancePending bool
+	voters            []uint64
+	leader            uint64
+	hasPendingTargets bool
 }
 
 // nodeView describes one incarnation. The zero value is neither live nor gone.
@@ -34,11 +34,11 @@ type nodeView struct {
 // whatever they reported earlier.
 func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wire.NodeID) *View {
 	view := &View{
-		state:              state,
-		nodes:              make(map[wire.NodeID]nodeView, len(state.Brokers)+len(state.Predecessors)),
-		voters:             c.voters,
-		leader:             c.leader,
-		isRebalancePending: c.isRebalancePending || c.plannedState != nil && (c.isPlacementStale || !slices.Equal(c.plannedState.Brokers, state.Brokers)),
+		state:             state,
+		nodes:             make(map[wire.NodeID]nodeView, len(state.Brokers)+len(state.Predecessors)),
+		voters:            c.voters,
+		leader:            c.leader,
+		hasPendingTargets: c.hasPendingTargets(state),
 	}
 	for index, broker := range state.Brokers {
 		id := broker.Info.ID
@@ -54,6 +54,12 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		view.nodes[predecessor.Node] = nodeView{brokerIndex: index, isGone: predecessor.Gone}
 	}
 	return view
+}
+
+// hasPendingTargets reports whether Plan may yet change targets for the current set of brokers.
+func (c *Controller) hasPendingTargets(state *State) bool {
+	return c.isRebalancePending || c.isPlacementStale || len(c.deferredShards) > 0 ||
+		c.plannedState == nil || !slices.Equal(c.plannedState.Brokers, state.Brokers)
 }
 
 func (v *View) getBrokerOf(member wire.Member) *Broker {

@@ -1,0 +1,268 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func matchError(err error, expectedText string) error {
+	if err == nil || !strings.Contains(err.Error(), expectedText) {
+		return errors.Join(fmt.Errorf("expected an error with %q", expectedText), err)
+	}
+	return nil
+}
+
+func checkError(t *testing.T, err error, expectedText string) {
+	t.Helper()
+	if mismatch := matchError(err, expectedText); mismatch != nil {
+		t.Fatal(mismatch)
+	}
+}
+
+func checkNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// countRecreatedShards reads the table that the broker has applied.
+func (n *testNode) countRecreatedShards() int {
+	count := 0
+	for _, shard := range n.cluster.world.GetTable(n.config.Self.ID).Shards {
+		if shard.Recreated {
+			count++
+		}
+	}
+	return count
+}
+
+func TestClusterFormsOnlyWithEveryFounder(t *testing.T) {
+	c := newTestCluster(t, 3)
+	joiner := c.newNode("joiner", wire.RoleBroker).start()
+	c.startAll(c.brokers[:2])
+	c.brokers[0].waitForConnectError("broker-2:1 has not answered")
+	joiner.waitForConnectError("belongs to a cluster yet")
+	if c.brokers[0].getIdentity().Cluster.ID != 0 || joiner.getIdentity().Cluster.ID != 0 {
+		t.Fatal("a cluster was created without its last founder")
+	}
+	c.brokers[2].start()
+	joiner.waitUntilReady()
+	gateway := c.newNode("gateway", wire.RoleIngress|wire.RoleEgress).start()
+	cluster, directory, err := gateway.WaitForCluster(t.Context())
+	if err != nil || cluster != c.brokers[0].getIdentity().Cluster || len(directory.Brokers) < 3 {
+		t.Fatalf("WaitForCluster = %+v, %+v, %v", cluster, directory, err)
+	}
+	c.brokers[1].waitForStatus(func(status *control.Status) bool {
+		return status.Settled && len(status.Nodes) == 5 && status.Nodes[4].Name == "gateway" && len(status.Catalog.Voters) == 3
+	})
+}
+
+func TestFoundersMustAgreeOnTheSettings(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.brokers[2].config.Cluster.ReplicaCount = 5
+	c.startAll(c.brokers)
+	checkError(t, c.brokers[0].waitForFailure(), `founder "broker-2" has --shards 32 --replicas 5`)
+}
+
+func TestWrongClusterAndDuplicateNameAreFatal(t *testing.T) {
+	c := startTestCluster(t, 3)
+	stranger := c.newNode("stranger", wire.RoleBroker)
+	stranger.config.Bootstrap, stranger.config.Join = []string{"stranger:1"}, nil
+	_, _, err := stranger.start().WaitForCluster(t.Context())
+	checkNoError(t, err)
+	stranger.kill()
+	stranger.config.Bootstrap, stranger.config.Join = nil, c.founders
+	checkError(t, stranger.start().waitForFailure(), "belongs to cluster")
+
+	duplicate := c.newNode("broker-1", wire.RoleBroker)
+	duplicate.config.Self.Address = "elsewhere:1"
+	checkError(t, duplicate.start().waitForFailure(), `the name "broker-1" is in use`)
+	c.brokers[1].waitUntilReady()
+}
+
+func TestRollingReplacementOfEveryDataDirectory(t *testing.T) {
+	c := startTestCluster(t, 3)
+	clusterID := c.brokers[0].getIdentity().Cluster.ID
+	for _, broker := range c.brokers {
+		broker.kill()
+		broker.eraseDirectory()
+		broker.start().waitUntilReady()
+	}
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2")
+	if id := c.brokers[0].getIdentity().Cluster.ID; id != clusterID || c.brokers[0].countRecreatedShards() > 0 {
+		t.Errorf("cluster %x became %x, with %d re-created shards", clusterID, id, c.brokers[0].countRecreatedShards())
+	}
+}
+
+func TestDeadLeaderIsReplacedAsVoterAndAsBroker(t *testing.T) {
+	c := startTestCluster(t, 3)
+	spare := c.newNode("spare", wire.RoleBroker).start()
+	spare.waitUntilReady()
+	c.brokers[0].kill()
+	spare.waitForVoters("broker-1", "broker-2", "spare")
+	// The removed voter returns with a log in which it still is one.
+	c.brokers[0].start().waitUntilReady()
+}
+
+func TestWholeClusterRestartsOnNewAddresses(t *testing.T) {
+	c := startTestCluster(t, 3)
+	for _, broker := range c.brokers {
+		broker.kill()
+		broker.config.Self.Address += "0"
+	}
+	for _, broker := range c.brokers {
+		broker.config.Bootstrap, broker.config.Join = nil, []string{c.brokers[2].config.Self.Address}
+		broker.start()
+	}
+	c.brokers[0].waitUntilSettled()
+	if count := c.brokers[0].countRecreatedShards(); count != 32 {
+		t.Errorf("%d shards were re-created, expected 32", count)
+	}
+}
+
+func TestOldCopyOfADataDirectoryIsANewVoter(t *testing.T) {
+	c := startTestCluster(t, 3)
+	broker, backup := c.brokers[1], filepath.Join(t.TempDir(), "backup")
+	directoryID := broker.getIdentity().DirectoryID
+	broker.kill()
+	checkNoError(t, os.CopyFS(backup, os.DirFS(broker.config.DataDirectory)))
+	broker.start().waitUntilReady()
+	broker.kill()
+	broker.config.DataDirectory = backup
+	broker.start().waitUntilReady()
+	if broker.getIdentity().DirectoryID == directoryID {
+		t.Error("the old copy kept its voter ID")
+	}
+}
+
+func TestDiscoveryAndStatusWorkWithoutALeader(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.brokers[0].kill()
+	c.brokers[1].kill()
+	gateway := c.newNode("gateway", wire.RoleIngress).start()
+	if _, directory, err := gateway.WaitForCluster(t.Context()); err != nil || len(directory.Brokers) != 3 {
+		t.Fatalf("WaitForCluster returned %+v and %v", directory, err)
+	}
+	status := gateway.waitForStatus(func(status *control.Status) bool { return !status.Catalog.Available })
+	if status.Healthy || status.UnavailableShardCount != 32 || status.Nodes[0].Reachable || !status.Nodes[2].Reachable {
+		t.Errorf("status = %+v", status)
+	}
+	checkError(t, c.brokers[2].CheckReady(t.Context()), "no reachable leader")
+}
+
+func (n *testNode) rebuildCatalog(ctx context.Context, names ...string) error {
+	_, err := n.recoverBrokers(ctx, RecoverRequest{Nodes: names, Catalog: true})
+	return err
+}
+
+func TestRebuildAfterLossOfTheCatalogMajority(t *testing.T) {
+	c := startTestCluster(t, 3)
+	survivor := c.brokers[2]
+	checkError(t, survivor.rebuildCatalog(t.Context(), "broker-0"), "has a leader")
+	before := survivor.getState()
+	for _, broker := range c.brokers[:2] {
+		broker.kill()
+		broker.eraseDirectory()
+	}
+	// The new processes answer at the voters' addresses, but must not vote for them.
+	c.startAll(c.brokers[:2])
+	for _, broker := range c.brokers[:2] {
+		_, _, err := broker.WaitForCluster(t.Context())
+		checkNoError(t, err)
+	}
+	checkError(t, survivor.rebuildCatalog(t.Context(), "broker-0"), "broker-1 are unreachable or have new data directories")
+	checkError(t, survivor.rebuildCatalog(t.Context(), "broker-0", "broker-1", "broker-2"), `"broker-2" is running`)
+	checkNoError(t, c.brokers[0].rebuildCatalog(t.Context(), "broker-0", "broker-1"))
+
+	survivor.waitForVoters("broker-0", "broker-1", "broker-2")
+	for id, shard := range survivor.getState().Shards {
+		if shard.Generation <= before.Shards[id].Generation || shard.Founders[0].ID < before.NextMemberID || !slices.Equal(shard.Survivors, []wire.NodeID{survivor.config.Self.ID}) {
+			t.Fatalf("shard %d = %+v after %+v", id, shard, before.Shards[id])
+		}
+	}
+}
+
+func TestOldVotersFollowTheRebuiltCatalog(t *testing.T) {
+	c := startTestCluster(t, 5)
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2", "broker-3", "broker-4")
+	for _, broker := range c.brokers[:3] {
+		broker.kill()
+	}
+	checkNoError(t, c.brokers[4].rebuildCatalog(t.Context(), "broker-0", "broker-1", "broker-2"))
+	c.startAll(c.brokers[:3])
+	for _, broker := range c.brokers {
+		broker.waitUntilReady()
+		if epoch := broker.getIdentity().Epoch; epoch != 1 {
+			t.Errorf("%s is in epoch %d, expected 1", broker.config.Self.Name, epoch)
+		}
+	}
+}
+
+func TestRebuildFromTheSavedSummaryAfterEveryProcessHasStopped(t *testing.T) {
+	c := startTestCluster(t, 3)
+	survivor := c.brokers[2]
+	waitUntil(t, func() error {
+		if state, err := survivor.dataDirectory.loadState(); err != nil || state == nil || len(state.Shards) == 0 {
+			return errors.Join(errors.New("the placement has not been saved"), err)
+		}
+		return nil
+	})
+	generation := survivor.getState().Shards[0].Generation
+	for _, broker := range c.brokers {
+		broker.kill()
+	}
+	c.brokers[0].eraseDirectory()
+	c.brokers[1].eraseDirectory()
+	checkNoError(t, survivor.start().rebuildCatalog(t.Context(), "broker-0", "broker-1"))
+	c.startAll(c.brokers[:2])
+	survivor.waitUntilSettled()
+	if shard := survivor.getState().Shards[0]; shard.Generation <= generation || !shard.Recreated {
+		t.Errorf("shard 0 = %+v, expected a generation after %d", shard, generation)
+	}
+}
+
+func TestOnlyOneRebuildGetsAnEpoch(t *testing.T) {
+	broker := startTestCluster(t, 3).brokers[1]
+	checkNoError(t, broker.promiseEpoch(1))
+	checkError(t, broker.promiseEpoch(1), "another recovery")
+	checkError(t, broker.acceptState(&control.State{Version: 1000}), "epoch 0 in epoch 1")
+}
+
+func TestMissingRaftLogIsFatal(t *testing.T) {
+	broker := startTestCluster(t, 3).brokers[1]
+	broker.kill()
+	checkNoError(t, os.Remove(filepath.Join(broker.dataDirectory.getRaftPath(broker.getIdentity()), raftFileName)))
+	checkError(t, broker.start().waitForFailure(), "start with an empty data directory")
+}
+
+func TestDataDirectoryChecks(t *testing.T) {
+	path := t.TempDir()
+	directory, first, err := openDataDirectory(path, "broker-0")
+	checkNoError(t, err)
+	_, _, err = openDataDirectory(path, "broker-0")
+	checkError(t, err, "in use by another process")
+	directory.close()
+	_, _, err = openDataDirectory(path, "broker-1")
+	checkError(t, err, `belongs to node "broker-0"`)
+
+	directory, second, err := openDataDirectory(path, "broker-0")
+	checkNoError(t, err)
+	if second.DirectoryID != first.DirectoryID || second.StartCount != first.StartCount+1 {
+		t.Errorf("identity %+v follows %+v", second, first)
+	}
+	second.FormatVersion++
+	checkNoError(t, directory.saveIdentity(second))
+	directory.close()
+	_, _, err = openDataDirectory(path, "broker-0")
+	checkError(t, err, "format version 2")
+}

@@ -1,0 +1,354 @@
+package control
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestFirstPlacementWaitsForFoundersAndMachines(t *testing.T) {
+	c := newEmptyCluster(t, 4, 3)
+	for range 3 {
+		c.addBroker().Info.Machine = "shared"
+	}
+	c.addBroker()
+	c.run(time.Minute)
+	if status := c.getStatus(); status.UnavailableShardCount != testShardCount || !strings.Contains(status.Problems[0], "too few machines") {
+		t.Fatalf("status = %+v, expected too few machines", status)
+	}
+	c.addBroker()
+	c.settle()
+
+	c = newEmptyCluster(t, 4, 3)
+	for range 3 {
+		c.addBroker()
+	}
+	c.run(5 * time.Second)
+	checkEqual(t, "shard count without the last founder", len(c.state.Shards), 0)
+}
+
+func TestFirstGenerationFollowsTheSecondOfTheProcessStart(t *testing.T) {
+	checkEqual(t, "generation", newTestCluster(t, 3, 3).state.Shards[0].Generation, testStartUnix+1)
+}
+
+func TestSettledClusterSurvivesLeaderChangeAndPauseWithoutChanges(t *testing.T) {
+	c := newTestCluster(t, 7, 3)
+	version := c.state.Version
+	c.replaceController()
+	c.commit(c.controller.Plan(c.now, c.getUnixSeconds(), c.state), nil)
+	c.run(time.Minute)
+
+	// The controller wakes from a pause and plans before it reads any report. Two brokers are read late.
+	c.now += time.Hour
+	c.commit(c.controller.Plan(c.now, c.getUnixSeconds(), c.state), nil)
+	c.brokers[0].isPaused, c.brokers[1].isPaused = true, true
+	c.run(time.Second)
+	c.brokers[0].isPaused, c.brokers[1].isPaused = false, false
+	c.run(time.Minute)
+	checkEqual(t, "version", c.state.Version, version)
+}
+
+func TestNewControllerIsNotSettledBeforeItHasPlanned(t *testing.T) {
+	c := newTestCluster(t, 4, 3)
+	c.commit(c.state.SetDraining([]string{"broker-0"}, true))
+	c.replaceController()
+	for _, broker := range c.brokers {
+		c.controller.HandleReport(c.now, c.world.BuildReport(broker.Info.ID))
+	}
+	checkEqual(t, "settled", c.getStatus().Settled, false)
+}
+
+func TestRestartedBrokerKeepsItsShardsUnderNewMemberIDs(t *testing.T) {
+	for _, brokerCount := range []int{3, 5} {
+		for _, isEmpty := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d brokers, empty directory %t", brokerCount, isEmpty), func(t *testing.T) {
+				c := newTestCluster(t, brokerCount, 3)
+				victim, memberCount := c.brokers[1], len(c.admitted)
+				shardCount := c.countShardsOn(1, victim)
+				c.kill(victim)
+				if isEmpty {
+					c.startEmpty(victim)
+				} else {
+					c.start(victim)
+				}
+				if duration := c.settle(); duration > time.Second {
+					t.Errorf("the repair took %s of virtual time, expected no delay", duration)
+				}
+				checkEqual(t, "new members", len(c.admitted)-memberCount, shardCount)
+				checkEqual(t, "shards on the broker", c.countShardsOn(1, victim), shardCount)
+				checkEqual(t, "predecessors", len(c.state.Predecessors), 0)
+				checkEqual(t, "re-created shards", c.countRecreatedShards(), 0)
+			})
+		}
+	}
+}
+
+func TestUnreachableBrokerIsReplacedAndTakesItsShareAgain(t *testing.T) {
+	c := newTestCluster(t, 6, 3)
+	victim, version := c.brokers[2], c.state.Version
+	c.setPaused(true, victim)
+	c.run(DefaultRepairDelay - time.Second)
+	checkEqual(t, "version before the repair delay", c.state.Version, version)
+	checkEqual(t, "healthy", c.getStatus().Healthy, false)
+	c.settle()
+	checkEqual(t, "shards on the broker", c.countShardsOn(1, victim), 0)
+	checkEqual(t, "state", c.getNodeStatus(victim).State, NodeDown)
+	c.checkBalance()
+
+	c.setPaused(false, victim)
+	c.settle()
+	checkEqual(t, "state", c.getNodeStatus(victim).State, NodeUp)
+	c.checkBalance()
+}
+
+func TestDeadBrokerKeepsItsMembersWithoutASpare(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	c.kill(c.brokers[0])
+	c.run(time.Minute)
+	status := c.getStatus()
+	checkEqual(t, "unavailable shards", status.UnavailableShardCount, 0)
+	checkEqual(t, "under-replicated shards", status.UnderReplicatedShardCount, testShardCount)
+	checkEqual(t, "members issued", len(c.admitted), 3*testShardCount)
+	c.start(c.brokers[0])
+	c.settle()
+	c.checkBalance()
+}
+
+func TestMassUnreachabilityDelaysRepair(t *testing.T) {
+	c := newTestCluster(t, 10, 3)
+	version := c.state.Version
+	c.setPaused(true, c.brokers[:5]...)
+	c.run(DefaultOptions().MassFailureDelay - time.Second)
+	checkEqual(t, "version", c.state.Version, version)
+	c.run(2 * time.Second)
+	checkEqual(t, "state", c.getNodeStatus(c.brokers[0]).State, NodeDown)
+	c.setPaused(false, c.brokers[:5]...)
+	c.settle()
+	checkEqual(t, "re-created shards", c.countRecreatedShards(), 0)
+}
+
+func TestBatchOfNewBrokersCausesOneRebalance(t *testing.T) {
+	c := newTestCluster(t, 6, 3)
+	for range 2 {
+		c.addBroker()
+		c.run(time.Second)
+	}
+	checkEqual(t, "members issued during the batch", len(c.admitted), 3*testShardCount)
+	if c.getView().CheckReady(c.brokers[6].Info.ID) == nil {
+		t.Error("a new broker is ready before it has its share")
+	}
+	c.settle()
+	checkEqual(t, "replicas moved", len(c.admitted)-3*testShardCount, 2*3*testShardCount/8)
+	c.checkBalance()
+}
+
+func TestOutgoingMembersStayUntilTheBackfillEnds(t *testing.T) {
+	c := newTestCluster(t, 5, 3)
+	drained := c.brokers[4]
+	shardCount := c.countShardsOn(1, drained)
+	c.world.SetBackfillPaused(true)
+	c.commit(c.state.SetDraining([]string{drained.Info.Name}, true))
+	c.run(time.Minute)
+	checkEqual(t, "shards on the draining broker", c.countShardsOn(1, drained), shardCount)
+	checkEqual(t, "under-replicated shards", c.getStatus().UnderReplicatedShardCount, shardCount)
+	c.world.SetBackfillPaused(false)
+	c.settle()
+	checkEqual(t, "state", c.getNodeStatus(drained).State, NodeDrained)
+
+	c.kill(drained)
+	c.start(drained)
+	c.settle()
+	checkEqual(t, "state after a restart", c.getNodeStatus(drained).State, NodeDrained)
+	c.commit(c.state.SetDraining([]string{drained.Info.Name}, false))
+	c.settle()
+	c.checkBalance()
+}
+
+func TestUnreachableHolderOfTheOnlyCopyStaysOnRecord(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	holder := c.brokers[0]
+	c.world.SetBackfillPaused(true)
+	c.commit(c.state.SetDraining([]string{holder.Info.Name}, true))
+	c.run(time.Second)
+	c.setPaused(true, holder)
+	c.run(time.Minute)
+	checkEqual(t, "shards on the holder", c.countShardsOn(1, holder), testShardCount/2)
+}
+
+func TestCrashLoopDoesNotGrowTheRecord(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	for range 20 {
+		c.kill(c.brokers[0])
+		c.start(c.brokers[0])
+		c.step()
+	}
+	if memberCount := len(c.state.Shards[0].Members); memberCount > 5 {
+		t.Errorf("shard 0 has %d members on record, expected at most 5", memberCount)
+	}
+}
+
+func TestRestartOfAMajorityRecreatesOnlyItsShards(t *testing.T) {
+	c := newTestCluster(t, 6, 3)
+	victims, before := c.brokers[:2], c.state
+	lostCount, deadIDs := c.countShardsOn(2, victims...), []wire.NodeID{victims[0].Info.ID, victims[1].Info.ID}
+	c.kill(victims...)
+	c.run(time.Minute)
+	checkEqual(t, "unavailable shards", c.getStatus().UnavailableShardCount, lostCount)
+	checkEqual(t, "re-created shards without proof", c.countRecreatedShards(), 0)
+
+	c.start(victims[0])
+	c.run(time.Minute)
+	checkEqual(t, "re-created shards with proof for one of two", c.countRecreatedShards(), 0)
+	c.start(victims[1])
+	c.step()
+	c.step()
+	c.step()
+	for id, shard := range c.state.Shards {
+		if !shard.Recreated {
+			continue
+		}
+		survivor := slices.DeleteFunc(slices.Clone(before.Shards[id].Members), func(member wire.Member) bool { return slices.Contains(deadIDs, member.Node) })[0].Node
+		isFounder := slices.ContainsFunc(shard.Founders, func(member wire.Member) bool { return member.Node == survivor })
+		if shard.Generation <= before.Shards[id].Generation || !slices.Equal(shard.Survivors, []wire.NodeID{survivor}) || !isFounder {
+			t.Errorf("shard %d = %+v, expected a later generation with survivor and founder %s", id, shard, survivor)
+		}
+	}
+	c.settle()
+	checkEqual(t, "re-created shards", c.countRecreatedShards(), lostCount)
+	c.checkBalance()
+}
+
+func TestEmptyDirectoriesNeedADeclarationOfLoss(t *testing.T) {
+	c := newTestCluster(t, 5, 3)
+	lostCount := c.countShardsOn(2, c.brokers[:2]...)
+	c.kill(c.brokers[:2]...)
+	c.startEmpty(c.brokers[0])
+	c.run(time.Minute)
+	if status := c.getStatus(); c.countRecreatedShards() > 0 || !strings.Contains(status.Problems[0], "`hivelane recover broker-0 broker-1`") {
+		t.Fatalf("%d shards were re-created, and the problems are %q", c.countRecreatedShards(), status.Problems)
+	}
+	c.commit(c.controller.DeclareLost(c.now, c.state, []string{"broker-0"}))
+	impact := c.getView().EstimateLossImpact()
+	checkEqual(t, "blocked shards", impact.BlockedShardCount, lostCount)
+	checkEqual(t, "blocking nodes", fmt.Sprint(impact.BlockingNodes), "[broker-1]")
+	c.commit(c.controller.DeclareLost(c.now, c.state, []string{"broker-1"}))
+	checkEqual(t, "estimate of re-created shards", c.getView().EstimateLossImpact().RecreatedShardCount, lostCount)
+	c.settle()
+	checkEqual(t, "re-created shards", c.countRecreatedShards(), lostCount)
+	checkEqual(t, "state of the restarted broker", c.getNodeStatus(c.brokers[0]).State, NodeUp)
+	checkEqual(t, "state of the dead broker", c.getNodeStatus(c.brokers[1]).State, NodeLost)
+}
+
+func TestResetWaitsForEverySurvivor(t *testing.T) {
+	c := newTestCluster(t, 5, 5)
+	c.kill(c.brokers[:3]...)
+	for _, broker := range c.brokers[:3] {
+		c.start(broker)
+	}
+	c.step()
+	checkEqual(t, "fenced", c.state.Shards[0].Fenced, true)
+	c.setPaused(true, c.brokers[4])
+	c.run(time.Minute)
+	checkEqual(t, "re-created before the last survivor has confirmed the fence", c.state.Shards[0].Recreated, false)
+	c.setPaused(false, c.brokers[4])
+	c.settle()
+	checkEqual(t, "survivors", len(c.state.Shards[0].Survivors), 2)
+}
+
+func TestWholeClusterRestartRecreatesEveryShard(t *testing.T) {
+	c := newTestCluster(t, 5, 3)
+	c.kill(c.brokers...)
+	c.replaceController()
+	for _, broker := range c.brokers {
+		c.start(broker)
+	}
+	c.settle()
+	checkEqual(t, "re-created shards", c.countRecreatedShards(), testShardCount)
+	c.checkBalance()
+}
+
+func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
+	// Members 1 and 2 survive; 3, 4 and 5 are gone.
+	old := assignment.ReplicaReport{Voters: []wire.MemberID{1, 2, 3}, LastTerm: 2, LastIndex: 10}
+	joint := assignment.ReplicaReport{OldVoters: old.Voters, Voters: []wire.MemberID{2, 4, 5}, LastTerm: 2, LastIndex: 11}
+	laterTerm, led := old, joint
+	laterTerm.LastTerm, led.Leader = 3, 3
+	for _, test := range []struct {
+		name              string
+		first, second     assignment.ReplicaReport
+		isStale, expected bool
+	}{
+		{name: "the old configuration has a quorum", first: old, second: old},
+		{name: "the new half is lost", first: joint, second: joint, expected: true},
+		{name: "the old configuration has the shorter log", first: old, second: joint, expected: true},
+		{name: "the old configuration has the later term", first: laterTerm, second: joint},
+		{name: "a survivor still hears a leader", first: joint, second: led},
+		{name: "the reports precede the loss", first: joint, second: joint, isStale: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			state := &State{LossVersion: 7, Shards: make([]assignment.Shard, 1)}
+			view := &View{state: state, nodes: map[wire.NodeID]nodeView{}}
+			for id := range wire.MemberID(5) {
+				state.Shards[0].Members = append(state.Shards[0].Members, wire.Member{ID: id + 1, Node: wire.NodeID(id + 1)})
+				view.nodes[wire.NodeID(id+1)] = nodeView{isGone: true}
+			}
+			for index, replica := range []assignment.ReplicaReport{test.first, test.second} {
+				replica.Member = wire.MemberID(index + 1)
+				report := assignment.Report{TableVersion: 7 - uint64(countIf(test.isStale)), Replicas: []assignment.ReplicaReport{replica}}
+				view.nodes[wire.NodeID(index+1)] = nodeView{isLive: true, report: report}
+			}
+			checkEqual(t, "isQuorumImpossible", view.isQuorumImpossible(0), test.expected)
+		})
+	}
+}
+
+func runRandomFaults(t *testing.T, seed uint64) *State {
+	t.Helper()
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := newTestCluster(t, 5+random.IntN(4), 3+2*random.IntN(2))
+	for range 15 {
+		switch broker := c.brokers[random.IntN(len(c.brokers))]; random.IntN(6) {
+		case 0:
+			c.kill(broker)
+		case 1, 2:
+			c.kill(broker)
+			c.start(broker)
+		case 3:
+			c.setPaused(!broker.isPaused || !broker.isRunning, broker)
+		case 4:
+			c.replaceController()
+		case 5:
+			c.world.SetBackfillPaused(random.IntN(2) == 0)
+		}
+		c.run(time.Duration(random.ExpFloat64() * float64(2*time.Second)))
+	}
+	c.world.SetBackfillPaused(false)
+	for _, broker := range c.brokers {
+		if broker.isRunning {
+			c.setPaused(false, broker)
+		} else {
+			c.start(broker)
+		}
+	}
+	c.settle()
+	c.checkBalance()
+	return c.state
+}
+
+func TestRandomFaultsEndSettledAndDeterministically(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if state := runRandomFaults(t, seed); seed < 3 && !reflect.DeepEqual(state, runRandomFaults(t, seed)) {
+				t.Error("two runs with one seed ended in different states")
+			}
+		})
+	}
+}

@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestAdminAPI(t *testing.T) {
+	c := newTestCluster(t, 4)
+	for index, zone := range []string{"east", "east", "west", "west"} {
+		c.brokers[index].config.Self.Zone = zone
+	}
+	c.startAll(c.brokers)
+	gateway := c.newNode("gateway", wire.RoleEgress).start()
+	gateway.waitUntilSettled()
+	check := func(method, target, body string, expectedCode int, expectedText string) {
+		t.Helper()
+		recorder := httptest.NewRecorder()
+		gateway.NewHandler().ServeHTTP(recorder, httptest.NewRequest(method, target, strings.NewReader(body)))
+		if recorder.Code != expectedCode || !strings.Contains(recorder.Body.String(), expectedText) {
+			t.Fatalf("%s %s %s = %d %s, expected %d with %s", method, target, body, recorder.Code, recorder.Body, expectedCode, expectedText)
+		}
+	}
+	check(http.MethodGet, StatusPath, "", http.StatusOK, `"healthy":true`)
+	check(http.MethodGet, TopicPath+"?name=trip/42", "", http.StatusOK, `"leader":"broker-`)
+	check(http.MethodGet, TopicPath, "", http.StatusBadRequest, "topic")
+	check(http.MethodGet, SafeToStopPath+"?node=broker-0&node=gateway", "", http.StatusOK, `"safe":true`)
+	check(http.MethodGet, SafeToStopPath+"?zone=east", "", http.StatusOK, `"safe":false`)
+	check(http.MethodGet, SafeToStopPath+"?zone=north", "", http.StatusNotFound, `zone "north"`)
+	check(http.MethodGet, SafeToStopPath+"?node=absent", "", http.StatusNotFound, `named "absent"`)
+	check(http.MethodGet, DrainPath, "", http.StatusMethodNotAllowed, "")
+	check(http.MethodPost, DrainPath, `{}`, http.StatusBadRequest, "names no node")
+	check(http.MethodPost, RecoverPath, `{"nodes":["broker-0"],"dryrun":true}`, http.StatusBadRequest, "dryrun")
+
+	// The first founder leads the catalog, so draining it also moves that leadership.
+	const first = `{"nodes":["broker-0"]}`
+	check(http.MethodPost, DrainPath, first, http.StatusOK, "broker-0")
+	gateway.waitForVoters("broker-1", "broker-2", "broker-3")
+	check(http.MethodGet, StatusPath, "", http.StatusOK, `"state":"drained"`)
+	check(http.MethodPost, RemovePath, first, http.StatusConflict, "stop it first")
+	check(http.MethodPost, UndrainPath, first, http.StatusOK, "broker-0")
+	gateway.waitUntilSettled()
+
+	c.brokers[0].kill()
+	check(http.MethodPost, RecoverPath, `{"nodes":["broker-0"],"dry_run":true}`, http.StatusOK, `"applied":false,"repaired_shard_count":24`)
+	check(http.MethodPost, RecoverPath, first, http.StatusOK, `"applied":true`)
+	gateway.waitUntilSettled()
+	check(http.MethodPost, RemovePath, first, http.StatusOK, "broker-0")
+	check(http.MethodPost, DrainPath, first, http.StatusNotFound, `named "broker-0"`)
+}
