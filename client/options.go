@@ -119,3 +119,10 @@ func validateToken(token string) error {
 	}
 	return nil
 }
+
+// ValidateOptions checks the arguments of Connect without connecting, so that a program can tell a
+// configuration error from an outage.
+func ValidateOptions(servers []string, options ...Option) error {
+	_, err := resolveOptions(servers, options)
+	return err
+}

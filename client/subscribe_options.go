@@ -132,3 +132,12 @@ func resolveSubscribeOptions(topic string, options []SubscribeOption) (*subscrib
 	}
 	return s, nil
 }
+
+// ValidateSubscribeOptions checks the options of Subscribe without a connection.
+func ValidateSubscribeOptions(topic string, options ...SubscribeOption) error {
+	settings, err := resolveSubscribeOptions(topic, options)
+	if err == nil {
+		_, err = newFilterProgress(topic, settings)
+	}
+	return err
+}

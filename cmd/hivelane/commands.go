@@ -19,7 +19,8 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		// node, dev
 	})
 	addCommandGroup(root, "Publish and subscribe:", []*cobra.Command{
-		// pub, sub
+		newPubCommand(),
+		newSubCommand(),
 	})
 	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
 		newStatusCommand(),

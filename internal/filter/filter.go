@@ -18,6 +18,9 @@ func HasWildcard(name string) bool { return strings.ContainsAny(name, "+#") }
 
 // Validate checks a filter. One without a wildcard is valid. The error wraps wire.ErrInvalidTopic.
 func Validate(filter string) error {
+	if !HasWildcard(filter) {
+		return wire.ValidateTopic([]byte(filter))
+	}
 	for rest, hasMore := filter, true; hasMore; {
 		var level string
 		level, rest, hasMore = strings.Cut(rest, "/")

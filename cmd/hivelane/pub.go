@@ -1,0 +1,236 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxPendingLineCount bounds the lines whose outcome is not printed yet; reading then waits.
+	maxPendingLineCount = 1 << 14
+	// maxReportedFailureCount keeps a failing stream from flooding stderr.
+	maxReportedFailureCount = 20
+)
+
+type pubOptions struct {
+	server  *serverFlags
+	json    *bool
+	timeout time.Duration
+	headers []string
+	retain  bool
+	quiet   bool
+}
+
+func newPubCommand() *cobra.Command {
+	var options pubOptions
+	command := &cobra.Command{
+		Use:   "pub TOPIC [MESSAGE]",
+		Short: "Publish a message, or each line of stdin",
+		Long: `Publish MESSAGE, or each line of stdin, pipelined and in order, and print each position.
+
+A line ends with LF or CRLF, which is not part of the message; an empty line is an empty message.
+The exit code is 0 only if every message was acknowledged. A message that was not is either refused
+(it will never be delivered) or unknown (it may be).`,
+		Example: `  hivelane pub trip/42 '{"status": "arriving"}'
+  seq 1000 | hivelane pub numbers --json`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: options.run,
+	}
+	flags := command.Flags()
+	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "how long to wait for a connection, and for each acknowledgment (at most 2m)")
+	flags.StringArrayVarP(&options.headers, "header", "H", nil, "add the header `NAME=VALUE` to each message; can be repeated")
+	flags.BoolVar(&options.retain, "retain", false, "keep the last message beyond the retention window, as an MQTT retained message")
+	flags.BoolVarP(&options.quiet, "quiet", "q", false, "print nothing for an acknowledged message")
+	options.json, options.server = addJSONFlag(command), addServerFlags(command)
+	return command
+}
+
+func (o *pubOptions) buildPublishOptions() (options []client.PublishOption, err error) {
+	for _, header := range o.headers {
+		name, value, found := strings.Cut(header, "=")
+		if !found {
+			return nil, newUsageError("--header %q: expected NAME=VALUE", header)
+		}
+		options = append(options, client.WithHeader(name, value))
+	}
+	if o.retain {
+		options = append(options, client.WithRetain())
+	}
+	return options, nil
+}
+
+func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
+	topic := arguments[0]
+	if err := wire.ValidateTopic([]byte(topic)); err != nil {
+		return newUsageError("%w", err)
+	}
+	publishOptions, err := o.buildPublishOptions()
+	if err != nil {
+		return err
+	}
+	printer := newOutcomePrinter(command, o, topic)
+	conn, err := o.server.connect(command, o.timeout, client.WithPublishTimeout(o.timeout))
+	if err != nil {
+		if *o.json && len(arguments) == 2 && !errors.As(err, new(usageError)) {
+			printer.print(client.Position{}, err)
+			_ = printer.output.Flush() // The connection's error is the one to report.
+		}
+		return err
+	}
+	defer conn.Close()
+
+	ctx := command.Context()
+	if len(arguments) == 2 {
+		position, err := conn.Publish(ctx, topic, []byte(arguments[1]), publishOptions...)
+		if *o.json || err == nil {
+			printer.print(position, err)
+		}
+		return errors.Join(err, printer.output.Flush())
+	}
+	// An interrupt resolves the outstanding publishes, so that each still gets its line.
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return publishLines(ctx, command.InOrStdin(), printer, func(line []byte, done func(client.Position, error)) error {
+		return conn.PublishAsync(ctx, topic, line, done, publishOptions...)
+	})
+}
+
+// pendingLine receives the outcome of one line. It is reused, with its callback.
+type pendingLine struct {
+	position client.Position
+	result   chan error
+	resolve  func(client.Position, error)
+}
+
+func newPendingLine() *pendingLine {
+	p := &pendingLine{result: make(chan error, 1)}
+	p.resolve = func(position client.Position, err error) {
+		p.position = position
+		p.result <- err
+	}
+	return p
+}
+
+// publishLines prints the outcomes in input order, while later lines are being published.
+func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish func([]byte, func(client.Position, error)) error) error {
+	pending, free := make(chan *pendingLine, maxPendingLineCount), make(chan *pendingLine, maxPendingLineCount+2)
+	var readErr error
+	// A read of stdin cannot be cancelled, so after an interrupt this goroutine ends with the process.
+	go func() {
+		defer close(pending)
+		readErr = readLines(input, client.MaxPayloadBytes, func(line []byte, err error) bool {
+			var p *pendingLine
+			select {
+			case p = <-free:
+			default:
+				p = newPendingLine()
+			}
+			pending <- p
+			if err == nil {
+				err = publish(line, p.resolve)
+			}
+			if err != nil {
+				p.resolve(client.Position{}, err)
+			}
+			return ctx.Err() == nil
+		})
+	}()
+	for {
+		p, isOpen := receiveOrFlush(pending, ctx.Done(), printer.output)
+		if !isOpen {
+			break
+		}
+		err, _ := receiveOrFlush(p.result, nil, printer.output)
+		printer.print(p.position, err)
+		free <- p
+	}
+	if ctx.Err() != nil {
+		return errors.Join(fmt.Errorf("interrupted after %d lines", printer.messageCount), printer.finish())
+	}
+	return errors.Join(readErr, printer.finish())
+}
+
+// receiveOrFlush flushes output before it waits. A ready value takes precedence over cancel.
+func receiveOrFlush[T any](values <-chan T, cancel <-chan struct{}, output *bufio.Writer) (value T, isOpen bool) {
+	select {
+	case value, isOpen = <-values:
+		return value, isOpen
+	default:
+	}
+	_ = output.Flush() // The error is sticky, and reported by the last Flush.
+	select {
+	case value, isOpen = <-values:
+	case <-cancel:
+	}
+	return value, isOpen
+}
+
+type outcomeRecord struct {
+	Outcome  string `json:"outcome"`
+	Topic    string `json:"topic"`
+	Position string `json:"position,omitempty"`
+	Sequence uint64 `json:"sequence,omitempty"`
+	Error    string `json:"error,omitempty"`
+}
+
+type outcomePrinter struct {
+	options     *pubOptions
+	topic       string
+	output      *bufio.Writer
+	encoder     *json.Encoder
+	diagnostics io.Writer
+
+	messageCount, refusedCount, unknownCount int
+}
+
+func newOutcomePrinter(command *cobra.Command, options *pubOptions, topic string) *outcomePrinter {
+	output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return &outcomePrinter{options: options, topic: topic, output: output, encoder: encoder, diagnostics: command.ErrOrStderr()}
+}
+
+// print leaves write errors to the last Flush.
+func (p *outcomePrinter) print(position client.Position, err error) {
+	p.messageCount++
+	if err != nil {
+		p.printFailure(err)
+	} else if !p.options.quiet && *p.options.json {
+		_ = p.encoder.Encode(&outcomeRecord{Outcome: "acknowledged", Topic: p.topic, Position: position.String(), Sequence: position.Sequence})
+	} else if !p.options.quiet {
+		_, _ = p.output.WriteString(position.String() + "\n")
+	}
+}
+
+func (p *outcomePrinter) printFailure(err error) {
+	outcome := "refused"
+	if errors.Is(err, client.ErrUnknown) {
+		outcome = "unknown"
+		p.unknownCount++
+	} else {
+		p.refusedCount++
+	}
+	if *p.options.json {
+		_ = p.encoder.Encode(&outcomeRecord{Outcome: outcome, Topic: p.topic, Error: err.Error()})
+	} else if p.refusedCount+p.unknownCount <= maxReportedFailureCount {
+		fmt.Fprintf(p.diagnostics, "line %d: %v\n", p.messageCount, err)
+	}
+}
+
+func (p *outcomePrinter) finish() error {
+	err := p.output.Flush()
+	if p.refusedCount+p.unknownCount > 0 {
+		return errors.Join(err, fmt.Errorf("of %d messages, %d were refused and %d have an unknown outcome", p.messageCount, p.refusedCount, p.unknownCount))
+	}
+	return err
+}

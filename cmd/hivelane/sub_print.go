@@ -1,0 +1,218 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/client"
+)
+
+const (
+	checkpointInterval = time.Second
+	// finalSaveTimeout outlasts a failover.
+	finalSaveTimeout = 5 * time.Second
+)
+
+var errCountReached = errors.New("--count is reached")
+
+// messageSource is one argument of the sub command.
+type messageSource struct {
+	topic    string
+	isFilter bool
+	options  []client.SubscribeOption
+	// isSubscribed is closed once Subscribe has returned; subscription is then set, or nil after a failure.
+	isSubscribed chan struct{}
+	subscription *client.Subscription
+	// finalCursor is the cursor before the first message that was not printed. messagePrinter.mutex guards it.
+	finalCursor client.Cursor
+}
+
+type subscriptionRecord struct {
+	Type     string `json:"type"`
+	Topic    string `json:"topic"`
+	Reason   string `json:"reason,omitempty"`
+	After    string `json:"after,omitempty"`
+	Position string `json:"position,omitempty"`
+	Sequence uint64 `json:"sequence,omitempty"`
+	// Payload is a pointer, so that an empty payload is printed.
+	Payload       *string       `json:"payload,omitempty"`
+	PayloadBase64 []byte        `json:"payload_base64,omitempty"`
+	Publisher     string        `json:"publisher,omitempty"`
+	Headers       [][2]string   `json:"headers,omitempty"`
+	Cursor        client.Cursor `json:"cursor,omitempty"`
+}
+
+// messagePrinter prints in the connection's handlers, so that a slow stdout slows the connection.
+type messagePrinter struct {
+	options     *subOptions
+	stop        context.CancelCauseFunc
+	output      *batchWriter
+	diagnostics io.Writer
+
+	// mutex guards the remaining fields.
+	mutex        sync.Mutex
+	encoder      *json.Encoder
+	line         []byte
+	messageCount int64
+	isStopped    bool
+}
+
+func newMessagePrinter(command *cobra.Command, options *subOptions, stop context.CancelCauseFunc) *messagePrinter {
+	output := newBatchWriter(command.OutOrStdout())
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return &messagePrinter{options: options, stop: stop, output: output, encoder: encoder, diagnostics: command.ErrOrStderr()}
+}
+
+// run prints until ctx ends, and then records how far each filter got.
+func (p *messagePrinter) run(ctx context.Context, conn *client.Conn, sources []*messageSource) error {
+	var group sync.WaitGroup
+	for _, source := range sources {
+		group.Go(func() { p.subscribe(ctx, conn, source) })
+	}
+	<-ctx.Done()
+	group.Wait()
+	p.mutex.Lock()
+	p.isStopped = true
+	p.mutex.Unlock()
+
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalSaveTimeout)
+	defer cancel()
+	// Flush waits for the running handler, whose message the cursor must cover. Without that, the
+	// message is only printed again.
+	_ = conn.Flush(ctx)
+	var errs []error
+	for _, source := range sources {
+		if !source.isFilter || source.subscription == nil {
+			continue
+		}
+		cursor := p.getCursor(source)
+		if p.options.checkpoint != "" {
+			errs = append(errs, p.saveCheckpoint(ctx, source, cursor))
+		} else {
+			p.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: cursor})
+		}
+	}
+	return cmp.Or(p.output.Flush(), errors.Join(errs...))
+}
+
+func (p *messagePrinter) subscribe(ctx context.Context, conn *client.Conn, source *messageSource) {
+	subscription, err := conn.Subscribe(ctx, source.topic, append(source.options, client.WithHandler(func(message client.Message, err error) {
+		<-source.isSubscribed
+		p.handleMessage(source, &message, err)
+	}))...)
+	if err != nil {
+		p.stop(err)
+		close(source.isSubscribed)
+		return
+	}
+	source.subscription = subscription
+	p.printRecord(&subscriptionRecord{Type: "subscribed", Topic: source.topic, Position: formatPosition(subscription.StartPosition())})
+	close(source.isSubscribed)
+	for p.options.checkpoint != "" {
+		select {
+		case <-time.After(checkpointInterval):
+		case <-ctx.Done():
+			return
+		}
+		if err := p.saveCheckpoint(ctx, source, p.getCursor(source)); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(p.diagnostics, err)
+		}
+	}
+}
+
+func (p *messagePrinter) getCursor(source *messageSource) client.Cursor {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return cmp.Or(source.finalCursor, source.subscription.Cursor())
+}
+
+func (p *messagePrinter) saveCheckpoint(ctx context.Context, source *messageSource, cursor client.Cursor) error {
+	if err := p.output.Flush(); err != nil {
+		return err
+	}
+	return source.subscription.SaveCheckpointAt(ctx, cursor)
+}
+
+func formatPosition(position client.Position) string {
+	if position.IsZero() {
+		return ""
+	}
+	return position.String()
+}
+
+// printRecord prints only with --json. Flush reports a write error.
+func (p *messagePrinter) printRecord(record *subscriptionRecord) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if *p.options.json {
+		_ = p.encoder.Encode(record)
+	}
+}
+
+func (p *messagePrinter) handleMessage(source *messageSource, message *client.Message, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if source.subscription == nil {
+		return
+	}
+	if p.isStopped {
+		source.finalCursor = cmp.Or(source.finalCursor, source.subscription.Cursor())
+		source.subscription.Close()
+		return
+	}
+	if err == nil {
+		err = p.printMessage(message)
+		if p.messageCount++; err == nil && p.messageCount == p.options.count {
+			err = errCountReached
+		}
+	} else if gap, isGap := errors.AsType[*client.GapError](err); isGap {
+		err = p.printGap(gap)
+	}
+	if err != nil {
+		p.isStopped = true
+		p.stop(err)
+	}
+}
+
+func (p *messagePrinter) printGap(gap *client.GapError) error {
+	if !*p.options.json {
+		fmt.Fprintln(p.diagnostics, gap)
+		return nil
+	}
+	return p.encoder.Encode(&subscriptionRecord{
+		Type: "gap", Topic: gap.Topic, Reason: gap.Reason.String(), After: formatPosition(gap.After), Position: formatPosition(gap.Next),
+	})
+}
+
+func (p *messagePrinter) printMessage(message *client.Message) error {
+	if !*p.options.json {
+		if p.line = p.line[:0]; p.options.withTopic {
+			p.line = append(append(p.line, message.Topic...), ' ')
+		}
+		p.line = append(append(p.line, message.Payload...), '\n')
+		_, err := p.output.Write(p.line)
+		return err
+	}
+	record := subscriptionRecord{
+		Type: "message", Topic: message.Topic, Position: message.Position.String(), Sequence: message.Position.Sequence, Publisher: message.Publisher,
+	}
+	if utf8.Valid(message.Payload) {
+		record.Payload = new(string(message.Payload))
+	} else {
+		record.PayloadBase64 = message.Payload
+	}
+	for name, value := range message.Headers.All() {
+		record.Headers = append(record.Headers, [2]string{name, value})
+	}
+	return p.encoder.Encode(&record)
+}
