@@ -104,7 +104,7 @@ func (p *Pool) AllocatePage() (ChunkID, *Chunk) {
 		p.unavailable.Add(index)
 	}
 	id := ChunkID(index<<p.slabShift|chunkIndex) + 1
-	return id, p.getChunk(id)
+	return id, (*Chunk)(p.getChunk(id))
 }
 
 // FreePage frees a chunk that AllocatePage returned.
@@ -134,9 +134,9 @@ func (p *Pool) splitID(id ChunkID) (slabIndex, chunkIndex int) {
 	return int(id-1) >> p.slabShift, int(id-1) & (1<<p.slabShift - 1)
 }
 
-func (p *Pool) getChunk(id ChunkID) *Chunk {
+func (p *Pool) getChunk(id ChunkID) []byte {
 	index, chunkIndex := p.splitID(id)
-	return (*Chunk)(p.slabs[index].memory[chunkIndex*ChunkBytes:])
+	return p.slabs[index].memory[chunkIndex*ChunkBytes:][:ChunkBytes:ChunkBytes]
 }
 
 func (p *Pool) createSlab() slab {

@@ -34,7 +34,7 @@ func TestPoolReusesChunksAndReturnsSlabs(t *testing.T) {
 		}
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		for _, id := range ids {
-			if r := wire.NewReader(pool.getChunk(id)[:]); r.ReadUint32() != uint32(id) {
+			if r := wire.NewReader(pool.getChunk(id)); r.ReadUint32() != uint32(id) {
 				t.Fatalf("chunk %d was overwritten", id)
 			}
 			pool.FreePage(id)

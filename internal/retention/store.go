@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/stream"
 )
 
@@ -92,6 +93,12 @@ func (s *Store) EndOffset() uint64 { return s.messages.end }
 
 // DirectoryBytes returns the heap memory that locates the store's chunks.
 func (s *Store) DirectoryBytes() int64 { return 4 * int64(cap(s.messages.chunks)+cap(s.index.chunks)) }
+
+// PrefetchTail starts to load the first cache lines that an Append of contentBytes will write. The
+// processor detects a longer copy by itself.
+func (s *Store) PrefetchTail(contentBytes int) {
+	prefetch.Slice(s.messages.tail[:min(len(s.messages.tail), contentBytes+maxHeaderBytes/2, 512)])
+}
 
 // Append stores the next message of the topic in topicSlot and returns its offset.
 func (s *Store) Append(now time.Duration, chain *Chain, topicSlot int, content []byte) (offset uint64) {

@@ -105,33 +105,45 @@ func TestMemoryReturnsAfterShortLivedTopicsAndProducers(t *testing.T) {
 	checkEqual(t, "bytes of an idle shard", f.MemoryBytes()+f.pool.UsedBytes(), 0)
 }
 
-// BenchmarkApply times publishes in batches that are encoded beforehand, with a full, expiring window.
+// BenchmarkApply times publishes that are encoded beforehand, with a full, expiring window. batch is
+// the number of publishes that a Prefetcher sees before they are applied.
 func BenchmarkApply(b *testing.B) {
-	const batchSize = 256
 	for _, topicCount := range []int{1, 20_000, 400_000} {
-		for _, offHeap := range []bool{true, false} {
-			b.Run(fmt.Sprintf("topics=%d/offHeap=%t", topicCount, offHeap), func(b *testing.B) {
-				l := newLoad(b, offHeap, 1024, topicCount, 200, 4*time.Microsecond)
-				l.unresolvedCount = 8
-				l.run(3_000_000, make([]byte, 1024))
-				var shards [batchSize]*topic.Shard
-				var commands [batchSize][]byte
-				var elapsed time.Duration
-				for b.Loop() {
-					for index := range batchSize {
-						shards[index], commands[index] = l.encodeNext(commands[index])
-					}
-					start := time.Now()
-					for index := range batchSize {
-						l.now += l.interval
-						shards[index].Apply(l.now, commands[index])
-					}
-					elapsed += time.Since(start)
-				}
-				b.ReportMetric(float64(elapsed)/float64(b.N*batchSize), "ns/publish")
-			})
-		}
+		b.Run(fmt.Sprint("topics=", topicCount), func(b *testing.B) {
+			l := newLoad(b, true, 1024, topicCount, 200, 4*time.Microsecond)
+			l.unresolvedCount = 8
+			l.run(3_000_000, make([]byte, 1024))
+			for _, batchCount := range []int{1, 4, topic.PrefetchBatchCount} {
+				b.Run(fmt.Sprint("batch=", batchCount), func(b *testing.B) { l.measureApply(b, batchCount) })
+			}
+		})
 	}
+}
+
+func (l *load) measureApply(b *testing.B, batchCount int) {
+	const commandCount = 256
+	var shards [commandCount]*topic.Shard
+	var commands [commandCount][]byte
+	var prefetcher topic.Prefetcher
+	var elapsed time.Duration
+	for b.Loop() {
+		for index := range commandCount {
+			shards[index], commands[index] = l.encodeNext(commands[index])
+		}
+		start := time.Now()
+		for index := range commandCount {
+			if batchCount > 1 && index%batchCount == 0 {
+				for next := index; next < index+batchCount; next++ {
+					prefetcher.Add(shards[next], commands[next])
+				}
+				prefetcher.Flush()
+			}
+			l.now += l.interval
+			shards[index].Apply(l.now, commands[index])
+		}
+		elapsed += time.Since(start)
+	}
+	b.ReportMetric(float64(elapsed)/float64(b.N*commandCount), "ns/publish")
 }
 
 // BenchmarkRead reads 64 KiB after a random cursor of a topic with 200,000 messages.

@@ -3,6 +3,7 @@ package topic
 import (
 	"hash/maphash"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"time"
@@ -31,7 +32,13 @@ type producerKey struct {
 	producer, topicHash uint64
 }
 
-func (k producerKey) hash() uint32 { return uint32(maphash.Comparable(hashSeed, k)) }
+// producerSeeds are secret like hashSeed.
+var producerSeeds = [2]uint64{maphash.String(hashSeed, "producer"), maphash.String(hashSeed, "topic")}
+
+func (k producerKey) hash() uint32 {
+	high, low := bits.Mul64(k.producer^producerSeeds[0], k.topicHash^producerSeeds[1])
+	return uint32(high ^ low)
+}
 
 // run is a series of accepted publishes whose counters and sequences are both consecutive.
 type run struct {
@@ -69,8 +76,7 @@ type producerTable struct {
 }
 
 // find returns nil if there is no record.
-func (t *producerTable) find(key producerKey) *producerRecord {
-	hash := key.hash()
+func (t *producerTable) find(key producerKey, hash uint32) *producerRecord {
 	for position := hash; ; {
 		var slot int
 		if slot, position = t.probe(hash, position); slot == noSlot {

@@ -3,8 +3,6 @@ package topic
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hivelane/hivelane/internal/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -15,9 +13,12 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		publish.PreviousCounter >= publish.Counter {
 		return wire.StatusInvalid, wire.Position{}
 	}
-	key := producerKey{publish.Producer, xxhash.Sum64(publish.Topic)}
-	producer := s.producers.find(key)
-	slot, record := s.topics.find(publish.Topic)
+	var target lookup
+	target.compute(&publish)
+	s.prefetchBuckets(&target, len(publish.Content))
+	s.prefetchRecords(&target)
+	producer := s.producers.find(target.key, target.producerHash)
+	slot, record := s.topics.findHashed(publish.Topic, target.nameHash)
 
 	var lastCounter uint64
 	if producer != nil {
@@ -44,8 +45,8 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
 	if producer == nil {
-		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), key)
-		s.scheduleSweep(&s.producers.sweep, producerLifetime, key.topicHash)
+		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), target.key)
+		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
 	}
 	accepted := run{publish.Counter, record.chain.Sequence + 1, s.now + producerLifetime, record.creation, 1}
 	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)

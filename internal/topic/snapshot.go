@@ -105,7 +105,7 @@ func (s *Shard) readTopic(r *wire.Reader) error {
 
 func (s *Shard) readProducer(r *wire.Reader) error {
 	slot, key := int(r.ReadUint32()), producerKey{r.ReadUint64(), r.ReadUint64()}
-	if slot >= maxSlotCount || s.producers.used.Contains(slot) || s.producers.find(key) != nil {
+	if slot >= maxSlotCount || s.producers.used.Contains(slot) || s.producers.find(key, key.hash()) != nil {
 		return newSnapshotError("producer %d with slot=%d is a duplicate or out of range", key.producer, slot)
 	}
 	record := s.producers.add(s.config.Pool, slot, key)

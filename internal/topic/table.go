@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/bitset"
+	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/retention"
 )
 
@@ -49,9 +50,9 @@ func (t *table[Record]) getRecordsPerPage() uint {
 // get returns the record in a used slot.
 func (t *table[Record]) get(slot int) *Record {
 	var record Record
-	const chunkBytes = retention.ChunkBytes
 	offset := uint(slot) * uint(unsafe.Sizeof(record))
-	return (*Record)(unsafe.Pointer(&t.pages[offset/chunkBytes].chunk[offset%chunkBytes]))
+	// Indexing the chunk instead would add a nil check, which reads its first byte: one more cache miss.
+	return (*Record)(unsafe.Add(unsafe.Pointer(t.pages[offset/retention.ChunkBytes].chunk), offset%retention.ChunkBytes))
 }
 
 // probe returns the next slot with the given hash, or noSlot. position is the hash at first, and then
@@ -63,6 +64,18 @@ func (t *table[Record]) probe(hash, position uint32) (slot int, nextPosition uin
 		}
 	}
 	return noSlot, 0
+}
+
+func (t *table[Record]) prefetchBucket(hash uint32) {
+	if len(t.buckets) > 0 {
+		prefetch.Value(&t.buckets[hash&uint32(len(t.buckets)-1)])
+	}
+}
+
+func (t *table[Record]) prefetchRecord(hash uint32) {
+	if slot, _ := t.probe(hash, hash); slot != noSlot {
+		prefetch.Value(t.get(slot))
+	}
 }
 
 func (t *table[Record]) isFull() bool { return t.used.Count() >= maxSlotCount }

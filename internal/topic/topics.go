@@ -54,7 +54,10 @@ func (t *topicTable) getName(slot int, record *topicRecord) []byte {
 
 // find returns a nil record if the topic has none.
 func (t *topicTable) find(name []byte) (slot int, record *topicRecord) {
-	hash := hashName(name)
+	return t.findHashed(name, hashName(name))
+}
+
+func (t *topicTable) findHashed(name []byte, hash uint32) (slot int, record *topicRecord) {
 	for position := hash; ; {
 		if slot, position = t.probe(hash, position); slot == noSlot {
 			return noSlot, nil

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // These bounds let a broker forget a producer: no copy of a publish reaches a log later than their
 // sum after its first attempt.
@@ -57,9 +60,19 @@ func (h *PublishHeader) append(buffer []byte) []byte {
 	return append(AppendUint32(buffer, h.RetryAgeMillis), byte(h.Flags))
 }
 
+// publishHeaderBytes is the size of an encoded PublishHeader.
+const publishHeaderBytes = 29
+
 func (h *PublishHeader) read(r *Reader) {
-	h.Counter, h.PreviousCounter, h.LowestCounter = r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
-	h.RetryAgeMillis, h.Flags = r.ReadUint32(), PublishFlags(r.ReadUint8())
+	if encoded := r.ReadBytes(publishHeaderBytes); encoded != nil {
+		h.load((*[publishHeaderBytes]byte)(encoded))
+	}
+}
+
+func (h *PublishHeader) load(encoded *[publishHeaderBytes]byte) {
+	h.Counter, h.PreviousCounter = binary.LittleEndian.Uint64(encoded[0:]), binary.LittleEndian.Uint64(encoded[8:])
+	h.LowestCounter, h.RetryAgeMillis = binary.LittleEndian.Uint64(encoded[16:]), binary.LittleEndian.Uint32(encoded[24:])
+	h.Flags = PublishFlags(encoded[28])
 }
 
 // PublishCommand appends a message to a topic.
@@ -77,14 +90,19 @@ func (c *PublishCommand) Append(buffer []byte) []byte {
 	return append(AppendBytes16(buffer, c.Topic), c.Content...)
 }
 
-// Decode parses a command, including its kind.
+// Decode parses a command, including its kind. Each replica calls it for each message, so it checks
+// the size twice and not once per field.
 func (c *PublishCommand) Decode(command []byte) error {
-	r := NewReader(command)
-	r.ReadUint8()
-	c.Producer = r.ReadUint64()
-	c.read(&r)
-	c.Topic, c.Content = r.ReadBytes16(), r.ReadRest()
-	return r.Finish("publish command")
+	const topicOffset = 1 + 8 + publishHeaderBytes + 2
+	if len(command) >= topicOffset {
+		if contentOffset := topicOffset + int(binary.LittleEndian.Uint16(command[topicOffset-2:])); contentOffset <= len(command) {
+			c.Producer = binary.LittleEndian.Uint64(command[1:])
+			c.load((*[publishHeaderBytes]byte)(command[9:]))
+			c.Topic, c.Content = command[topicOffset:contentOffset:contentOffset], command[contentOffset:len(command):len(command)]
+			return nil
+		}
+	}
+	return newTruncationError("publish command", len(command))
 }
 
 // AppendTouchCommand appends a CommandTouch.

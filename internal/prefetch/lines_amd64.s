@@ -1,0 +1,15 @@
+#include "textflag.h"
+
+// func loadLines(address unsafe.Pointer, size uintptr)
+TEXT ·loadLines(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ size+8(FP), BX
+	ADDQ AX, BX
+	ANDQ $-64, AX
+
+next:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JB         next
+	RET

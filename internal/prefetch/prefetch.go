@@ -1,0 +1,14 @@
+// Package prefetch asks the processor to load cache lines in the background. Code that knows its next
+// addresses overlaps their memory latency this way. A prefetch never faults and changes no result.
+package prefetch
+
+import "unsafe"
+
+// Value starts to load all of *value.
+func Value[Type any](value *Type) { loadLines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
+// Slice starts to load the elements.
+func Slice[Type any](elements []Type) {
+	var element Type
+	loadLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(element))
+}
