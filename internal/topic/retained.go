@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/filter"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -81,27 +82,11 @@ func (s *retainedSet) encodeOne(name []byte) []byte {
 	return (&wire.RetainedList{Messages: []wire.RetainedMessage{*message}}).Append(nil)
 }
 
-func (s *retainedSet) encodeMatches(filter, afterName []byte) []byte {
-	messages := s.listSorted(func(name []byte) bool { return bytes.Compare(name, afterName) > 0 && matchFilter(filter, name) })
+func (s *retainedSet) encodeMatches(pattern, afterName []byte) []byte {
+	messages := s.listSorted(func(name []byte) bool { return bytes.Compare(name, afterName) > 0 && filter.Match(pattern, name) })
 	count := 0
 	for pageBytes := 0; count < len(messages) && pageBytes < retainedPageBytes; count++ {
 		pageBytes += len(messages[count].Topic) + len(messages[count].Content)
 	}
 	return (&wire.RetainedList{HasMore: count < len(messages), Messages: messages[:count]}).Append(nil)
-}
-
-func matchFilter(filter, name []byte) bool {
-	for {
-		pattern, filterRest, hasMoreFilter := bytes.Cut(filter, []byte{'/'})
-		level, nameRest, hasMoreName := bytes.Cut(name, []byte{'/'})
-		switch {
-		case string(pattern) == "#":
-			return true
-		case string(pattern) != "+" && !bytes.Equal(pattern, level):
-			return false
-		case !hasMoreFilter || !hasMoreName:
-			return hasMoreFilter == hasMoreName || string(filterRest) == "#"
-		}
-		filter, name = filterRest, nameRest
-	}
 }
