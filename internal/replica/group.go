@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/assignment"
@@ -92,19 +93,26 @@ func (g *Group) TrimLog() int {
 	return cap(g.log.data)
 }
 
-// Update adopts the catalog's latest record of the group's generation.
-func (g *Group) Update(record *assignment.Shard) {
+// GetRecord returns the catalog's latest record of the group.
+func (g *Group) GetRecord() *assignment.Shard { return g.record }
+
+// Update adopts the catalog's latest record of the group's generation, and reports whether it differs.
+func (g *Group) Update(record *assignment.Shard) (isChanged bool) {
+	previous := g.record
 	g.record = record
+	isChanged = previous.TargetVersion != record.TargetVersion || previous.Fenced != record.Fenced ||
+		!slices.Equal(previous.Members, record.Members) || !slices.Equal(previous.Survivors, record.Survivors)
 	switch {
 	case record.Fenced:
-		g.Fence()
-	case g.role == roleLeader:
+		g.fence()
+	case isChanged && g.role == roleLeader:
 		g.updateFollowers()
 	}
+	return isChanged
 }
 
-// Fence ends the member's part in its generation.
-func (g *Group) Fence() {
+// fence ends the member's part in its generation.
+func (g *Group) fence() {
 	if g.role != roleFenced {
 		g.becomeFollower(g.term)
 		g.role = roleFenced

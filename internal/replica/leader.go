@@ -194,8 +194,10 @@ func (g *Group) compactLog() {
 	index := g.commitIndex
 	if len(g.log.getBytes(g.log.baseIndex, index)) <= maxLogBytes {
 		for _, f := range g.leadership.followers {
-			if f.isResponsive() {
-				index = min(index, max(f.matchIndex, f.snapshotIndex))
+			// A learner that has reported nothing starts from a snapshot anyway.
+			heldIndex := max(f.matchIndex, f.snapshotIndex)
+			if f.isResponsive() && (heldIndex > 0 || g.configurations.getLatest().isVoter(f.ID)) {
+				index = min(index, heldIndex)
 			}
 		}
 	}

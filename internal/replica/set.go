@@ -101,7 +101,7 @@ func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.
 
 // RemoveGroup fences and forgets a replica.
 func (s *Set) RemoveGroup(g *Group) {
-	g.Fence()
+	g.fence()
 	s.groups[g.shard] = nil
 }
 

@@ -1,0 +1,152 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// One request per backfillInterval copies up to 256 MB/s, in pieces that take well under a
+	// millisecond at either end.
+	backfillRequestBytes = 128 << 10
+	backfillInterval     = 500 * time.Microsecond
+	// maxBackfillTaskCount shards are copied at a time, each from a source of its own choice.
+	maxBackfillTaskCount = 8
+	// backfillRetryDelay spaces the attempts while a possible source is unreachable or lagging.
+	backfillRetryDelay = 100 * time.Millisecond
+)
+
+// backfill copies the retained messages that a snapshot left out.
+type backfill struct {
+	waiting       []*shard
+	tasks         []*backfillTask
+	nextRequestAt time.Duration
+}
+
+// backfillTask has at most one request in flight.
+type backfillTask struct {
+	shard *shard
+	// source is set while request awaits its reply.
+	source  *link.Peer
+	request wire.BackfillRequest
+	// The members that were asked for request: those that lack all of it, and those that cannot tell yet.
+	lacking, deferred []wire.NodeID
+}
+
+func (b *Broker) requestBackfill(s *shard) {
+	if !s.isBackfilling && s.state.MissingBytes() > 0 {
+		s.isBackfilling = true
+		b.backfill.waiting = append(b.backfill.waiting, s)
+	}
+}
+
+func (b *Broker) continueBackfill() time.Duration {
+	f := &b.backfill
+	if len(f.waiting) == 0 && len(f.tasks) == 0 {
+		return stream.Never
+	}
+	if b.clock.Now < f.nextRequestAt {
+		return f.nextRequestAt
+	}
+	f.nextRequestAt = b.clock.Now + backfillInterval
+	for len(f.tasks) < maxBackfillTaskCount && len(f.waiting) > 0 {
+		f.tasks, f.waiting = append(f.tasks, &backfillTask{shard: f.waiting[0]}), f.waiting[1:]
+	}
+	index := slices.IndexFunc(f.tasks, func(task *backfillTask) bool { return task.source == nil || task.source.IsClosed() })
+	if index < 0 {
+		return f.nextRequestAt
+	}
+	task := f.tasks[index]
+	f.tasks = slices.Delete(f.tasks, index, index+1)
+	s := task.shard
+	switch {
+	case b.shards[s.id] != s || s.state.MissingBytes() == 0:
+		s.isBackfilling = false
+	case !b.isReserveExhausted() && b.advanceTask(task):
+		f.tasks = append(f.tasks, task)
+	default:
+		// The shard gives way to the others, and each has its turn again within the retry delay.
+		f.waiting = append(f.waiting, s)
+		f.nextRequestAt += backfillRetryDelay / time.Duration(len(f.waiting)+len(f.tasks))
+	}
+	return f.nextRequestAt
+}
+
+// advanceTask asks the next member for the newest missing bytes. It returns false if it must wait.
+func (b *Broker) advanceTask(task *backfillTask) bool {
+	s := task.shard
+	offset, length := s.state.NextMissingRange()
+	requestBytes := min(length, backfillRequestBytes)
+	missing := wire.RetentionRange{Shard: s.id, Generation: s.generation, Offset: offset + uint64(length-requestBytes), Length: uint32(requestBytes)}
+	if missing != task.request.RetentionRange {
+		task.request.RetentionRange, task.lacking, task.deferred = missing, nil, nil
+	}
+	task.source = nil
+	members, isLost := s.group.GetRecord().Members, true
+	start := b.random.IntN(len(members))
+	for step := range members {
+		node := members[(start+step)%len(members)].Node
+		if node == b.self || slices.Contains(task.lacking, node) {
+			continue
+		}
+		isLost = false
+		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) {
+			task.source = peer
+			peer.Send(&task.request)
+			return true
+		}
+	}
+	// The catalog deletes a member only once it is dead or no backfill needs it.
+	if isLost {
+		b.logger.Error("retained messages are lost", "shard", s.id, "offset", missing.Offset, "length_bytes", missing.Length)
+		s.state.AbandonRange(missing.Offset, requestBytes)
+	}
+	return isLost
+}
+
+func (b *Broker) handleBackfillRequest(peer *link.Peer, body []byte) error {
+	var request wire.BackfillRequest
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	reply := wire.BackfillReply{RetentionRange: request.RetentionRange, IsLagging: true}
+	s, heldBytes := b.findShard(request.Shard, request.Generation), int64(0)
+	if s != nil {
+		reply.IsLagging = s.state.EndOffset() < request.Offset+uint64(request.Length) && !s.group.GetRecord().Fenced
+		reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), backfillRequestBytes))
+	}
+	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))
+	if heldBytes > 0 {
+		buffer, _ = s.state.AppendRaw(buffer, reply.DataOffset, int(heldBytes))
+	}
+	peer.Commit(wire.EndFrame(buffer, start), stream.Immediate)
+	return nil
+}
+
+func (b *Broker) handleBackfillReply(peer *link.Peer, body []byte) error {
+	var reply wire.BackfillReply
+	if err := reply.Decode(body); err != nil {
+		return err
+	}
+	for _, task := range b.backfill.tasks {
+		if task.source != peer || task.request.RetentionRange != reply.RetentionRange {
+			continue
+		}
+		task.source = nil
+		switch {
+		case b.shards[task.shard.id] != task.shard:
+		case len(reply.Data) > 0:
+			task.shard.state.WriteRaw(reply.DataOffset, reply.Data)
+			b.statistics.BackfilledBytes += uint64(len(reply.Data))
+		case reply.IsLagging:
+			task.deferred = append(task.deferred, peer.Info.ID)
+		default:
+			task.lacking = append(task.lacking, peer.Info.ID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+// Package broker is the tier that stores and orders messages. It holds a replica of each shard that
+// the catalog assigns to it, answers proposals, serves feeds and fetches, and announces routes.
+//
+// Subscriptions are not replicated. In exchange, a feed never loses a message silently: whatever
+// would skip one closes the feed, and egress opens it again from its cursor.
+//
+// The package is sans-I/O and runs on the driver's goroutine.
+package broker
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/replica"
+	"github.com/hivelane/hivelane/internal/retention"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Config holds a broker's settings. A zero field selects its default.
+type Config struct {
+	// MemoryLimitBytes bounds retained messages, tables and logs. The default is 1 GiB.
+	MemoryLimitBytes int64
+	// TopicQuotaBytes bounds one topic's retained messages. The default is a quarter of the smallest
+	// memory limit in the topic's group.
+	TopicQuotaBytes int64
+	// RelayFanOut is the number of egress nodes per topic above which further ones are sent to a
+	// relay. The default is 16.
+	RelayFanOut int
+	// OnHeap keeps retained messages on the Go heap, for simulations that never close their brokers.
+	OnHeap bool
+}
+
+// Dependencies are what a broker uses of its node.
+type Dependencies struct {
+	Cluster wire.Cluster
+	Clock   *stream.Clock
+	Network stream.Network
+	Links   *link.Manager
+	Random  *rand.Rand
+	Logger  *slog.Logger
+}
+
+// Statistics are a broker's counters.
+type Statistics struct {
+	replica.Statistics
+	ReplicaCount, TopicCount, FeedCount        int
+	MemoryBytes, MemoryLimitBytes              int64
+	RetainedBytes, MissingBytes                int64
+	MessageCount, FeedMessageCount, FetchCount uint64
+	BackfilledBytes                            uint64
+	// The proposals that this broker refused as a leader, by reason.
+	NotLeaderCount, BusyCount, MemoryRefusalCount uint64
+}
+
+// Broker is one node's broker tier.
+type Broker struct {
+	config  Config
+	cluster wire.Cluster
+	self    wire.NodeID
+	clock   *stream.Clock
+	links   *link.Manager
+	random  *rand.Rand
+	logger  *slog.Logger
+
+	pool   *retention.Pool
+	groups *replica.Set
+	// shards and archives are indexed by shard ID, and nil where this broker has none.
+	shards   []*shard
+	archives [][]*archive
+	// changedShards awaits the next Poll, because a group must not be re-entered from its callback.
+	changedShards []*shard
+	tableVersion  uint64
+
+	// gateways and brokers are the open sessions by role.
+	gateways, brokers []*link.Peer
+
+	feeds         feedTable
+	confirmations confirmations
+	memory        memoryAccount
+	backfill      backfill
+	sweep         sweep
+	// contents is scratch space for reads.
+	contents [][]byte
+
+	statistics Statistics
+}
+
+// New returns a broker without replicas and registers its frame handlers.
+func New(dependencies Dependencies, config Config) *Broker {
+	if config.MemoryLimitBytes == 0 {
+		config.MemoryLimitBytes = 1 << 30
+	}
+	if config.RelayFanOut == 0 {
+		config.RelayFanOut = 16
+	}
+	cluster, links := dependencies.Cluster, dependencies.Links
+	b := &Broker{
+		config: config, cluster: cluster, self: links.Self().ID, clock: dependencies.Clock, links: links,
+		random: dependencies.Random, logger: dependencies.Logger,
+		pool:   retention.NewPool(!config.OnHeap),
+		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
+		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
+		confirmations: confirmations{feeds: make(map[feedKey]*confirmation)},
+		memory:        memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
+		sweep:         sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
+	}
+	if !config.OnHeap {
+		b.pool.SetOffload(dependencies.Network.Offload)
+	}
+	for _, frameType := range replica.FrameTypes {
+		links.Handle(frameType, func(peer *link.Peer, body []byte) error { return b.groups.HandleFrame(peer.Info.ID, frameType, body) })
+	}
+	links.Handle(wire.TypePropose, b.handlePropose)
+	links.Handle(wire.TypeOpenFeed, b.handleOpenFeed)
+	links.Handle(wire.TypeCloseFeed, b.handleCloseFeed)
+	links.Handle(wire.TypeFetch, b.handleFetch)
+	links.Handle(wire.TypeCredit, b.handleCredit)
+	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
+	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
+	links.Observe(b)
+	return b
+}
+
+// HandlePeerUp implements link.Observer.
+func (b *Broker) HandlePeerUp(peer *link.Peer) {
+	if peer.Info.Roles.Has(wire.RoleBroker) && peer.Info.ID != b.self {
+		b.brokers = append(b.brokers, peer)
+		peer.Send(b.getCredit())
+		b.groups.HandlePeerUp(peer.Info.ID, peer)
+	}
+	if peer.Info.Roles.Has(wire.RoleIngress | wire.RoleEgress) {
+		b.gateways = append(b.gateways, peer)
+		b.sendAllRoutes(peer)
+	}
+}
+
+// HandlePeerDown implements link.Observer. The session's feeds are removed by the next sweeps.
+func (b *Broker) HandlePeerDown(peer *link.Peer) {
+	isPeer := func(other *link.Peer) bool { return other == peer }
+	b.gateways = slices.DeleteFunc(b.gateways, isPeer)
+	if peer.Info.Roles.Has(wire.RoleBroker) {
+		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
+		b.setCredit(peer.Info.ID, wire.Credit{})
+		b.groups.HandlePeerDown(peer.Info.ID)
+	}
+}
+
+// HandOverLeadership gives up every leadership for good and lets the feeds move to other replicas.
+// Statistics.LeaderCount falls to 0, except for groups that have no other member to lead them.
+func (b *Broker) HandOverLeadership() { b.groups.Leave() }
+
+// Poll runs the timers, sends what has accumulated, and returns the next deadline.
+func (b *Broker) Poll() time.Duration {
+	b.updateCredit()
+	deadline := min(b.continueSweep(), b.continueBackfill(), b.groups.Poll())
+	if len(b.changedShards) == 0 {
+		return deadline
+	}
+	for index := 0; index < len(b.changedShards); index++ {
+		b.changedShards[index].reconcile()
+	}
+	b.changedShards = b.changedShards[:0]
+	return b.clock.Now
+}
+
+// GetStatistics returns the current counters.
+func (b *Broker) GetStatistics() Statistics {
+	statistics := b.statistics
+	statistics.Statistics = b.groups.GetStatistics()
+	statistics.MemoryBytes, statistics.MemoryLimitBytes = b.getMemoryBytes(), b.config.MemoryLimitBytes
+	for _, s := range b.shards {
+		if s != nil {
+			statistics.TopicCount += s.state.TopicCount()
+			statistics.RetainedBytes += s.state.RetainedBytes()
+			statistics.MissingBytes += s.state.MissingBytes()
+		}
+	}
+	return statistics
+}
+
+// findShard returns this broker's replica of a shard's generation, or nil.
+func (b *Broker) findShard(id wire.ShardID, generation wire.Generation) *shard {
+	if int(id) >= len(b.shards) || b.shards[id] == nil || b.shards[id].generation != generation {
+		return nil
+	}
+	return b.shards[id]
+}

@@ -1,0 +1,143 @@
+package broker
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxConfirmationCount bounds the waiting requests. Further ones are refused, and egress repeats them.
+	maxConfirmationCount = 1 << 18
+	// confirmationTimeout covers a touch that was lost without a change of leader.
+	confirmationTimeout = 500 * time.Millisecond
+)
+
+// confirmation is a request that waits until a touch of its topic, proposed after the request
+// arrived, is applied here. The topic then has a record, and its head is no older than the request.
+type confirmation struct {
+	// peer is nil once the request is cancelled.
+	peer *link.Peer
+	// Exactly one of feed and fetch is set.
+	feed       *wire.OpenFeed
+	fetch      *wire.Fetch
+	topic      []byte
+	cookie     uint64
+	proposedAt time.Duration
+}
+
+type feedKey struct {
+	peer  *link.Peer
+	topic string
+}
+
+type confirmations struct {
+	count      int
+	lastCookie uint64
+	// feeds finds a pending feed when its session closes or replaces it.
+	feeds map[feedKey]*confirmation
+	// command is scratch space.
+	command []byte
+}
+
+func (s *shard) confirmFeed(peer *link.Peer, request *wire.OpenFeed) {
+	retained := *request
+	retained.Topic = bytes.Clone(request.Topic)
+	c := &confirmation{peer: peer, feed: &retained, topic: retained.Topic}
+	s.broker.confirmations.feeds[feedKey{peer, string(c.topic)}] = c
+	s.awaitConfirmation(c)
+}
+
+func (s *shard) confirmFetch(peer *link.Peer, request *wire.Fetch) {
+	retained := *request
+	retained.Topic = bytes.Clone(request.Topic)
+	s.awaitConfirmation(&confirmation{peer: peer, fetch: &retained, topic: retained.Topic})
+}
+
+func (s *shard) awaitConfirmation(c *confirmation) {
+	b := s.broker
+	b.confirmations.count++
+	if b.confirmations.count > maxConfirmationCount || b.isReserveExhausted() {
+		s.finishConfirmation(c, false)
+		return
+	}
+	s.awaited = append(s.awaited, c)
+	s.updateReaders()
+	s.proposeConfirmation(c)
+}
+
+func (s *shard) proposeConfirmation(c *confirmation) {
+	s.broker.confirmations.lastCookie++
+	c.cookie, c.proposedAt = s.broker.confirmations.lastCookie, s.broker.clock.Now
+	s.proposeTouch(c.cookie, c.topic)
+}
+
+func (s *shard) proposeTouch(cookie uint64, name []byte) {
+	command := &s.broker.confirmations.command
+	*command = wire.AppendTouchCommand((*command)[:0], name)
+	s.proposeControl(cookie, *command)
+}
+
+// repeatConfirmations proposes the touches again, since the previous leader may have lost them.
+func (s *shard) repeatConfirmations() {
+	for _, c := range s.awaited {
+		s.proposeConfirmation(c)
+	}
+}
+
+func (s *shard) cancelConfirmation(peer *link.Peer, name []byte) {
+	if len(s.awaited) == 0 {
+		return
+	}
+	feeds := s.broker.confirmations.feeds
+	if c := feeds[feedKey{peer, string(name)}]; c != nil {
+		delete(feeds, feedKey{peer, string(name)})
+		c.peer = nil
+	}
+}
+
+// completeConfirmations answers the request with cookie, and fails the earlier ones, whose touches were lost.
+func (s *shard) completeConfirmations(cookie uint64) {
+	for len(s.awaited) > 0 && s.awaited[0].cookie <= cookie {
+		c := s.popConfirmation()
+		s.finishConfirmation(c, c.cookie == cookie)
+	}
+}
+
+// failConfirmations refuses the requests that were proposed before a time.
+func (s *shard) failConfirmations(proposedBefore time.Duration) {
+	for len(s.awaited) > 0 && s.awaited[0].proposedAt < proposedBefore {
+		s.finishConfirmation(s.popConfirmation(), false)
+	}
+}
+
+func (s *shard) popConfirmation() *confirmation {
+	c := s.awaited[0]
+	s.awaited[0] = nil
+	if s.awaited = s.awaited[1:]; len(s.awaited) == 0 {
+		s.awaited = nil
+		s.updateReaders()
+	}
+	return c
+}
+
+func (s *shard) finishConfirmation(c *confirmation, isConfirmed bool) {
+	b := s.broker
+	b.confirmations.count--
+	switch {
+	case c.peer == nil:
+	case c.fetch != nil && isConfirmed:
+		b.answerFetch(c.peer, c.fetch, true)
+	case c.fetch != nil:
+		sendFetchStatus(c.peer, c.fetch, wire.FetchUnavailable)
+	default:
+		delete(b.confirmations.feeds, feedKey{c.peer, string(c.topic)})
+		if info, found := s.state.Lookup(c.topic); found && isConfirmed {
+			s.openFeed(c.peer, c.feed, info)
+		} else {
+			feed{peer: c.peer, id: c.feed.Feed}.sendClosed()
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package broker
+
+import (
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxFeedBacklogBytes bounds the queue to a slow egress node. Above it, each feed that has a
+	// message is closed, and egress continues from its cursor.
+	maxFeedBacklogBytes = 64 << 20
+	// A feed starts with the backlog after the opener's cursor if that is within these limits.
+	maxReplayCount = 1024
+	maxReplayBytes = 128 << 10
+)
+
+// HandleMessage implements topic.Observer.
+func (s *shard) HandleMessage(message *topic.Message) {
+	b := s.broker
+	b.statistics.MessageCount++
+	if message.Tag == 0 {
+		return
+	}
+	feeds, hasSlowFeed := b.feeds.get(message.Tag).feeds, false
+	for _, f := range feeds {
+		f.send(message.Position.Sequence, message.Content)
+		hasSlowFeed = hasSlowFeed || f.peer.QueuedBytes() > maxFeedBacklogBytes
+	}
+	b.statistics.FeedMessageCount += uint64(len(feeds))
+	if hasSlowFeed {
+		s.closeFeeds(message.Tag, func(f feed) bool { return f.peer.QueuedBytes() > maxFeedBacklogBytes })
+	}
+}
+
+// HandleTopicExpiry implements topic.Observer. It only happens if the refreshes could not commit.
+func (s *shard) HandleTopicExpiry(tag uint32) { s.closeFeeds(tag, func(feed) bool { return true }) }
+
+func (f feed) send(sequence uint64, content []byte) {
+	frame := wire.FeedMessage{Feed: f.id, Sequence: sequence, Content: content}
+	f.peer.Commit(frame.Append(f.peer.Buffer(len(content))), stream.Immediate)
+}
+
+func (f feed) sendClosed() {
+	frame := wire.FeedClosed{Feed: f.id}
+	f.peer.Commit(frame.Append(f.peer.Buffer(0)), stream.Immediate)
+}
+
+// closeFeeds removes the topic's feeds that satisfy predicate and tells their egress nodes.
+func (s *shard) closeFeeds(tag uint32, predicate func(feed) bool) {
+	s.removeFeeds(tag, func(f feed) bool {
+		isClosed := predicate(f)
+		if isClosed {
+			f.sendClosed()
+		}
+		return isClosed
+	})
+}
+
+func (s *shard) closeAllFeeds() {
+	for len(s.feedTags) > 0 {
+		s.closeFeeds(s.feedTags[0], func(feed) bool { return true })
+	}
+}
+
+func (b *Broker) handleOpenFeed(peer *link.Peer, body []byte) error {
+	var request wire.OpenFeed
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	if err := checkTopicLength(request.Topic); err != nil {
+		return err
+	}
+	s := b.dropFeed(peer, request.Topic)
+	if s == nil || !s.isLive() || peer.QueuedBytes() > maxFeedBacklogBytes/2 {
+		feed{peer: peer, id: request.Feed}.sendClosed()
+		return nil
+	}
+	// This replica's head may be stale, which only starts the feed earlier. A record that is about to
+	// expire, however, may already have been replaced.
+	info, found := s.state.Lookup(request.Topic)
+	if found && info.ExpiresAt-s.group.GetLogTime() > 2*b.sweep.refreshInterval {
+		s.openFeed(peer, &request, info)
+		s.refreshTopic(request.Topic, info)
+	} else {
+		s.confirmFeed(peer, &request)
+	}
+	return nil
+}
+
+func (b *Broker) handleCloseFeed(peer *link.Peer, body []byte) error {
+	var request wire.CloseFeed
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	b.dropFeed(peer, request.Topic)
+	return nil
+}
+
+// dropFeed forgets a session's open or pending feed of a topic, and returns the topic's shard or nil.
+func (b *Broker) dropFeed(peer *link.Peer, name []byte) *shard {
+	s := b.shards[wire.FindShard(name, len(b.shards))]
+	if s == nil {
+		return nil
+	}
+	s.cancelConfirmation(peer, name)
+	if info, _ := s.state.Lookup(name); info.Tag != 0 {
+		s.removeFeeds(info.Tag, func(f feed) bool { return f.peer == peer || f.peer.IsClosed() })
+	}
+	return s
+}
+
+func (s *shard) openFeed(peer *link.Peer, request *wire.OpenFeed, info topic.Info) {
+	b, tag := s.broker, info.Tag
+	if tag == 0 {
+		tag = s.addTopic(request.Topic)
+	}
+	entry := b.feeds.get(tag)
+	if len(entry.feeds) >= b.config.RelayFanOut && !request.Direct {
+		if relay := entry.pickRelay(); relay != nil {
+			peer.Send(&wire.FeedClosed{Feed: request.Feed, Relay: relay.Info.ID, RelayAddress: relay.Info.Address})
+			return
+		}
+	}
+	opened := feed{peer: peer, id: request.Feed}
+	entry.feeds = append(entry.feeds, opened)
+	b.statistics.FeedCount++
+
+	backlog := s.readShortBacklog(request, info.Head)
+	frame := wire.FeedOpened{Feed: request.Feed, Cursor: info.Head, Head: info.Head}
+	frame.Cursor.Sequence -= uint64(len(backlog))
+	peer.Commit(frame.Append(peer.Buffer(0)), stream.Immediate)
+	for index, content := range backlog {
+		opened.send(frame.Cursor.Sequence+uint64(index)+1, content)
+	}
+}
+
+// pickRelay returns the next egress node that can relay the topic, or nil. A node that is also a
+// broker cannot, because its broker tier takes the OpenFeed frames.
+func (t *topicFeeds) pickRelay() *link.Peer {
+	for range t.feeds {
+		t.nextRelayIndex = (t.nextRelayIndex + 1) % uint32(len(t.feeds))
+		if peer := t.feeds[t.nextRelayIndex].peer; !peer.IsClosed() && !peer.Info.Roles.Has(wire.RoleBroker) {
+			return peer
+		}
+	}
+	return nil
+}
+
+// readShortBacklog returns all messages from the request's cursor to head, or none.
+func (s *shard) readShortBacklog(request *wire.OpenFeed, head wire.Position) [][]byte {
+	count := head.Sequence - request.After.Sequence
+	if request.After.Epoch != head.Epoch || !request.After.Before(head) || count > maxReplayCount {
+		return nil
+	}
+	result := s.broker.readTopic(s.state, request.Topic, request.After, maxReplayBytes, false)
+	if result.Gap != wire.GapNone || uint64(len(result.Contents)) != count {
+		return nil
+	}
+	return result.Contents
+}
+
+// refreshTopic extends the life of a subscribed topic's record, so that it outlives the retention
+// window whenever its last subscriber disconnects.
+func (s *shard) refreshTopic(name []byte, info topic.Info) {
+	b := s.broker
+	if info.ExpiresAt-s.group.GetLogTime() < b.cluster.Retention+b.sweep.refreshInterval {
+		s.proposeTouch(0, name)
+	}
+}

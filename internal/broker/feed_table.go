@@ -1,0 +1,91 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/link"
+)
+
+const feedPageSize = 256
+
+// feed is one egress node's subscription to a topic.
+type feed struct {
+	peer *link.Peer
+	id   uint64
+}
+
+// topicFeeds holds a topic's feeds. It fills one cache line, so that a delivery to one or two egress
+// nodes costs one miss.
+type topicFeeds struct {
+	feeds  []feed
+	inline [2]feed
+	// listIndex is the topic's index in shard.feedTags.
+	listIndex uint32
+	// nextRelayIndex spreads the redirections over the feeds.
+	nextRelayIndex uint32
+}
+
+type feedPage struct {
+	topics [feedPageSize]topicFeeds
+	names  [feedPageSize]string
+}
+
+// feedTable finds a topic's feeds by the tag in its record, without a second hash lookup. Its pages
+// never move, because topicFeeds.feeds points into them. Tag 0 is unused.
+type feedTable struct {
+	pages    []*feedPage
+	freeTags []uint32
+	lastTag  uint32
+}
+
+func (t *feedTable) get(tag uint32) *topicFeeds {
+	return &t.pages[tag/feedPageSize].topics[tag%feedPageSize]
+}
+
+func (t *feedTable) getName(tag uint32) string {
+	return t.pages[tag/feedPageSize].names[tag%feedPageSize]
+}
+
+// addTopic tags the record of a topic that has no feeds yet.
+func (s *shard) addTopic(name []byte) (tag uint32) {
+	t := &s.broker.feeds
+	if count := len(t.freeTags); count > 0 {
+		tag, t.freeTags = t.freeTags[count-1], t.freeTags[:count-1]
+	} else {
+		t.lastTag++
+		if tag = t.lastTag; int(tag/feedPageSize) == len(t.pages) {
+			t.pages = append(t.pages, new(feedPage))
+		}
+	}
+	t.pages[tag/feedPageSize].names[tag%feedPageSize] = string(name)
+	entry := t.get(tag)
+	entry.feeds, entry.listIndex = entry.inline[:0], uint32(len(s.feedTags))
+	s.feedTags = append(s.feedTags, tag)
+	s.state.SetTag(name, tag)
+	s.updateReaders()
+	return tag
+}
+
+// removeFeeds drops the topic's feeds that satisfy predicate, and the tag with the last of them.
+func (s *shard) removeFeeds(tag uint32, predicate func(feed) bool) (isTagRemoved bool) {
+	t := &s.broker.feeds
+	entry := t.get(tag)
+	previousCount := len(entry.feeds)
+	entry.feeds = slices.DeleteFunc(entry.feeds, predicate)
+	s.broker.statistics.FeedCount -= previousCount - len(entry.feeds)
+	if len(entry.feeds) > 0 {
+		return false
+	}
+	movedTag := s.feedTags[len(s.feedTags)-1]
+	s.feedTags[entry.listIndex], t.get(movedTag).listIndex = movedTag, entry.listIndex
+	s.feedTags = s.feedTags[:len(s.feedTags)-1]
+	s.state.SetTag([]byte(t.getName(tag)), 0)
+	*entry, t.pages[tag/feedPageSize].names[tag%feedPageSize] = topicFeeds{}, ""
+	t.freeTags = append(t.freeTags, tag)
+	s.updateReaders()
+	return true
+}
+
+func (s *shard) updateReaders() {
+	s.group.SetHasReaders(len(s.feedTags) > 0 || len(s.awaited) > 0)
+}

@@ -1,0 +1,101 @@
+package broker
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxFetchBytes keeps one read short enough not to delay live messages.
+	maxFetchBytes = 256 << 10
+	// maxFetchBacklogBytes is the link backlog above which reads yield to live messages.
+	maxFetchBacklogBytes = 8 << 20
+)
+
+func checkTopicLength(name []byte) error {
+	if len(name) == 0 || len(name) > wire.MaxTopicBytes {
+		return fmt.Errorf("%w topic name: length is %d bytes, expected 1 to %d", wire.ErrMalformed, len(name), wire.MaxTopicBytes)
+	}
+	return nil
+}
+
+// readTopic returns contents that are valid until the next call on any shard's state.
+func (b *Broker) readTopic(state *topic.Shard, name []byte, after wire.Position, maxBytes int, acceptLoss bool) topic.ReadResult {
+	result := state.Read(name, after, maxBytes, acceptLoss, b.contents[:0])
+	if cap(result.Contents) > cap(b.contents) {
+		b.contents = result.Contents
+	}
+	return result
+}
+
+func (b *Broker) handleFetch(peer *link.Peer, body []byte) error {
+	var request wire.Fetch
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	if err := checkTopicLength(request.Topic); err != nil {
+		return err
+	}
+	b.statistics.FetchCount++
+	b.answerFetch(peer, &request, false)
+	return nil
+}
+
+// answerFetch serves a read. isConfirmed means that a quorum confirmed the head after the request.
+func (b *Broker) answerFetch(peer *link.Peer, request *wire.Fetch, isConfirmed bool) {
+	if peer.QueuedBytes() > maxFetchBacklogBytes {
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
+		return
+	}
+	id, generation := wire.FindShard(request.Topic, len(b.shards)), wire.GetGeneration(request.After)
+	s, maxBytes := b.shards[id], min(int(request.MaxBytes), maxFetchBytes)
+	isOfEarlierGeneration := !request.After.IsZero() && (s == nil || generation < s.generation)
+	if archived := b.findState(id, generation); archived != nil && isOfEarlierGeneration {
+		if result := b.readTopic(archived, request.Topic, request.After, maxBytes, request.AcceptLoss); len(result.Contents) > 0 {
+			sendFetchResult(peer, request, &result)
+			return
+		}
+	}
+	if s == nil || !s.group.HasState() || isOfEarlierGeneration && !request.AcceptLoss {
+		sendFetchStatus(peer, request, wire.FetchNotHere)
+		return
+	}
+	result := b.readTopic(s.state, request.Topic, request.After, maxBytes, request.AcceptLoss)
+	switch {
+	case result.Status == topic.ReadServed:
+		if request.After.IsZero() && result.Cursor.Sequence == 0 {
+			result.Gap = wire.GapExpired
+		}
+		sendFetchResult(peer, request, &result)
+	case result.Status == topic.ReadMissing:
+		sendFetchStatus(peer, request, wire.FetchNotHere)
+	case isConfirmed:
+		sendFetchStatus(peer, request, wire.FetchBeyondHead)
+	case s.group.GetLeader().ID == 0 || request.After.IsZero():
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
+	default:
+		s.confirmFetch(peer, request)
+	}
+}
+
+func sendFetchStatus(peer *link.Peer, request *wire.Fetch, status wire.FetchStatus) {
+	frame := wire.FetchResult{Request: request.Request, Status: status}
+	peer.Commit(frame.Append(peer.Buffer(0)), stream.Immediate)
+}
+
+func sendFetchResult(peer *link.Peer, request *wire.Fetch, result *topic.ReadResult) {
+	size := 0
+	for _, content := range result.Contents {
+		size += 4 + len(content)
+	}
+	frame := wire.FetchResult{Request: request.Request, Status: wire.FetchServed, Gap: result.Gap, Cursor: result.Cursor}
+	buffer, start := frame.Begin(peer.Buffer(size))
+	for _, content := range result.Contents {
+		buffer = wire.AppendBytes32(buffer, content)
+	}
+	peer.Commit(wire.EndFrame(buffer, start), stream.Immediate)
+}

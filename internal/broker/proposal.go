@@ -1,0 +1,54 @@
+package broker
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxCommandBytes admits the largest client frame with the fields that ingress adds.
+const maxCommandBytes = wire.MaxClientBodyBytes + 4<<10
+
+func (b *Broker) handlePropose(peer *link.Peer, body []byte) error {
+	var propose wire.Propose
+	if err := propose.Decode(body); err != nil {
+		return err
+	}
+	if len(propose.Command) == 0 || len(propose.Command) > maxCommandBytes {
+		return fmt.Errorf("%w proposal: the command has %d bytes, expected 1 to %d", wire.ErrMalformed, len(propose.Command), maxCommandBytes)
+	}
+	kind := wire.CommandKind(propose.Command[0])
+	if kind != wire.CommandPublish && kind != wire.CommandTouch && kind != wire.CommandRecord {
+		return fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
+	}
+	status := b.appendProposal(peer.Info.ID, &propose, kind)
+	switch status {
+	case wire.StatusAcknowledged:
+		return nil
+	case wire.StatusNotLeader:
+		b.statistics.NotLeaderCount++
+	case wire.StatusBusy:
+		b.statistics.BusyCount++
+	default:
+		b.statistics.MemoryRefusalCount++
+	}
+	// A broker repeats its touch when the leader changes, so only ingress needs the refusal.
+	if propose.Cookie != 0 && kind != wire.CommandTouch {
+		sendResult(peer, &wire.Result{Cookie: propose.Cookie, Status: status})
+	}
+	return nil
+}
+
+func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind wire.CommandKind) wire.Status {
+	s := b.findShard(propose.Shard, propose.Generation)
+	switch {
+	case s == nil || !s.group.IsLeader():
+		return wire.StatusNotLeader
+	case kind == wire.CommandPublish && s.isOutOfMemory,
+		// Sessions and checkpoints may use the reserve, so that subscribers can still resume.
+		kind == wire.CommandRecord && b.isReserveExhausted():
+		return wire.StatusMemoryLimit
+	}
+	return s.group.Propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
+}

@@ -1,0 +1,51 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// updateRoute announces the shard's route if this replica is the one to know it and it has changed.
+func (s *shard) updateRoute() {
+	route := wire.Route{Shard: s.id, Generation: s.generation, Term: s.group.GetTerm()}
+	hasResigned := s.route.Generation != 0 && s.route.Term == route.Term && s.leader.ID == 0
+	switch {
+	case s.group.IsLeader():
+		route.Leader, route.Version = s.broker.self, s.route.Version
+		route.CommitPoints = s.group.AppendCommitPoints(nil)
+	case !s.group.HasState() || s.isLive() && !hasResigned:
+		// The leader announces the route, or an election is about to produce one.
+		s.route = wire.Route{}
+		return
+	}
+	for _, member := range s.group.ListMembers() {
+		route.Replicas = append(route.Replicas, member.Node)
+	}
+	route.Replicas = append(route.Replicas, s.group.GetRecord().Survivors...)
+	slices.Sort(route.Replicas)
+	route.Replicas = slices.Compact(route.Replicas)
+	slices.Sort(route.CommitPoints)
+
+	previous := &s.route
+	if route.Term == previous.Term && route.Leader == previous.Leader &&
+		slices.Equal(route.CommitPoints, previous.CommitPoints) && slices.Equal(route.Replicas, previous.Replicas) {
+		return
+	}
+	if route.Leader != 0 {
+		route.Version++
+	}
+	s.route = route
+	for _, gateway := range s.broker.gateways {
+		gateway.Send(&s.route)
+	}
+}
+
+func (b *Broker) sendAllRoutes(gateway *link.Peer) {
+	for _, s := range b.shards {
+		if s != nil && s.route.Generation != 0 {
+			gateway.Send(&s.route)
+		}
+	}
+}

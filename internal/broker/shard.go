@@ -1,0 +1,117 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/replica"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxLeaderlessDuration is how long a replica keeps its feeds through an election. After it, another
+// part of the group may be committing messages that this replica does not see.
+const maxLeaderlessDuration = time.Second
+
+// shard joins one group's replica to its state machine.
+type shard struct {
+	broker     *Broker
+	group      *replica.Group
+	state      *topic.Shard
+	id         wire.ShardID
+	generation wire.Generation
+	// isOutOfMemory is set while a member's broker has no credit.
+	isOutOfMemory bool
+	isChanged     bool
+
+	member wire.MemberID
+	// leader is the group's leader as of the last reconcile, which lost it at leaderlessSince.
+	leader          wire.Member
+	leaderlessSince time.Duration
+	// route is the last announcement, or has no Generation.
+	route wire.Route
+
+	// feedTags lists the shard's topics that have feeds. The sweep continues at sweepIndex.
+	feedTags   []uint32
+	sweepIndex int
+	// awaited holds the requests that wait for a touch to commit, in order of cookie.
+	awaited []*confirmation
+	// accountedBytes is the shard's part of memoryAccount.tableBytes.
+	accountedBytes int64
+	isBackfilling  bool
+}
+
+// Apply implements replica.StateMachine.
+func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
+	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
+	switch {
+	case entry.Cookie == 0:
+	case wire.CommandKind(entry.Command[0]) == wire.CommandTouch:
+		if entry.Origin == s.broker.self {
+			s.completeConfirmations(entry.Cookie)
+		}
+	case acknowledge:
+		if origin := s.broker.links.GetPeer(entry.Origin); origin != nil {
+			sendResult(origin, &wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value})
+		}
+	}
+}
+
+func sendResult(origin *link.Peer, result *wire.Result) {
+	origin.Commit(result.Append(origin.Buffer(len(result.Value))), stream.Deferred)
+}
+
+// AppendSnapshot implements replica.StateMachine.
+func (s *shard) AppendSnapshot(buffer []byte) []byte { return s.state.AppendSnapshot(buffer) }
+
+// Restore implements replica.StateMachine.
+func (s *shard) Restore(snapshot []byte) error {
+	s.closeAllFeeds()
+	return s.state.Restore(snapshot)
+}
+
+// HandleGroupChange implements replica.StateMachine.
+func (s *shard) HandleGroupChange() {
+	if !s.isChanged {
+		s.isChanged = true
+		s.broker.changedShards = append(s.broker.changedShards, s)
+	}
+}
+
+// isLive reports whether the replica can expect to see every commit.
+func (s *shard) isLive() bool {
+	hasLeader := s.group.GetLeader().ID != 0
+	isElecting := s.leader.ID != 0 || s.broker.clock.Now-s.leaderlessSince < maxLeaderlessDuration
+	return s.group.HasState() && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
+}
+
+// reconcile brings everything that depends on the group's state up to date.
+func (s *shard) reconcile() {
+	s.isChanged = false
+	if s.broker.shards[s.id] != s {
+		return
+	}
+	if leader := s.group.GetLeader(); leader != s.leader {
+		s.leader, s.leaderlessSince = leader, s.broker.clock.Now
+		s.repeatConfirmations()
+	}
+	if !s.isLive() {
+		s.closeAllFeeds()
+		s.failConfirmations(stream.Never)
+	}
+	s.updateMemoryState()
+	s.updateRoute()
+	s.broker.requestBackfill(s)
+}
+
+// proposeControl sends a command that is exempt from memory limits to the shard's leader. It is
+// dropped if there is none.
+func (s *shard) proposeControl(cookie uint64, command []byte) {
+	if s.group.IsLeader() {
+		s.group.Propose(s.broker.self, cookie, command, true)
+	} else if leader := s.broker.links.GetPeer(s.group.GetLeader().Node); leader != nil {
+		propose := wire.Propose{Shard: s.id, Generation: s.generation, Cookie: cookie, Command: command}
+		leader.Commit(propose.Append(leader.Buffer(len(command))), stream.Immediate)
+	}
+}

@@ -1,0 +1,84 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// Each shard is visited once per period, in steps small enough not to delay deliveries.
+	sweepStepInterval = 50 * time.Millisecond
+	maxSweepPeriod    = 500 * time.Millisecond
+)
+
+var tickCommand = []byte{byte(wire.CommandTick)}
+
+// sweep visits the shards in turn for the work that needs no timer of its own.
+type sweep struct {
+	refreshInterval time.Duration
+	nextShard       int
+	nextStepAt      time.Duration
+	// name is scratch space.
+	name []byte
+}
+
+func (w *sweep) getPeriod() time.Duration {
+	return max(min(maxSweepPeriod, w.refreshInterval/4), sweepStepInterval)
+}
+
+func (b *Broker) continueSweep() time.Duration {
+	w := &b.sweep
+	if b.clock.Now < w.nextStepAt {
+		return w.nextStepAt
+	}
+	w.nextStepAt = (b.clock.Now/sweepStepInterval + 1) * sweepStepInterval
+	stepCount := int(w.getPeriod() / sweepStepInterval)
+	for range (len(b.shards) + stepCount - 1) / stepCount {
+		b.expireArchives(w.nextShard)
+		if s := b.shards[w.nextShard]; s != nil {
+			s.maintain()
+		}
+		w.nextShard = (w.nextShard + 1) % len(b.shards)
+	}
+	return w.nextStepAt
+}
+
+func (s *shard) maintain() {
+	b := s.broker
+	usedBytes := s.state.MemoryBytes() + int64(s.group.TrimLog())
+	b.memory.tableBytes += usedBytes - s.accountedBytes
+	s.accountedBytes = usedBytes
+
+	if s.group.GetLeader().ID == 0 {
+		// The replica may have stopped being live.
+		s.HandleGroupChange()
+		return
+	}
+	s.failConfirmations(b.clock.Now - confirmationTimeout)
+	s.maintainFeeds()
+	s.updateMemoryState()
+	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
+		s.proposeControl(0, tickCommand)
+	}
+}
+
+// maintainFeeds visits each topic with feeds twice per refresh interval. It removes the feeds of
+// closed sessions, and keeps the other topics' records alive.
+func (s *shard) maintainFeeds() {
+	b := s.broker
+	visitCount := max(int(b.sweep.refreshInterval/2/b.sweep.getPeriod()), 1)
+	for remaining := (len(s.feedTags) + visitCount - 1) / visitCount; remaining > 0 && len(s.feedTags) > 0; remaining-- {
+		// Downwards, because a removal fills its slot with the last tag, which is then already visited.
+		if s.sweepIndex--; s.sweepIndex < 0 || s.sweepIndex >= len(s.feedTags) {
+			s.sweepIndex = len(s.feedTags) - 1
+		}
+		tag := s.feedTags[s.sweepIndex]
+		if s.removeFeeds(tag, func(f feed) bool { return f.peer.IsClosed() }) {
+			continue
+		}
+		b.sweep.name = append(b.sweep.name[:0], b.feeds.getName(tag)...)
+		info, _ := s.state.Lookup(b.sweep.name)
+		s.refreshTopic(b.sweep.name, info)
+	}
+}
