@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestFollowerCommitsWithoutReturnTrip(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.expectLeader(1)
+	c.propose(1, "a")
+	c.deliverFrame(1, 2)
+	c.deliverFrame(1, 3)
+	c.expectApplied("a", 2, 3)
+	c.expectApplied("", 1)
+	c.run(time.Second)
+	c.expectApplied("a", 1)
+	if acknowledged := slices.Concat(c.nodes[0].acknowledged, c.nodes[1].acknowledged, c.nodes[2].acknowledged); len(acknowledged) != 1 {
+		t.Fatalf("acknowledgments = %q, expected one", acknowledged)
+	}
+}
+
+func TestOnlyChainEndCommitsWithFiveReplicas(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	if actual, expected := c.getNode(1).group.AppendCommitPoints(nil), []wire.NodeID{3, 5}; !slices.Equal(actual, expected) {
+		t.Fatalf("commit points = %v, expected %v", actual, expected)
+	}
+	c.propose(1, "a")
+	c.deliverFrame(1, 2)
+	c.expectApplied("", 1, 2, 3)
+	c.deliverFrame(2, 3)
+	c.expectApplied("a", 3)
+	c.run(time.Second)
+	c.expectApplied("a", 1, 2, 3, 4, 5)
+}
+
+func TestSingleReplicaCommitsAlone(t *testing.T) {
+	c := newTestCluster(t, 1, 1)
+	c.propose(1, "a")
+	c.expectApplied("a", 1)
+}
+
+func TestSettledGroupHasNoTimerOrFrame(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.propose(1, "a")
+	c.run(time.Second)
+	if frameCount := c.run(10 * time.Second); frameCount != 0 {
+		t.Errorf("idle group sent %d frames, expected 0", frameCount)
+	}
+	for _, n := range c.nodes {
+		if deadline := n.set.Poll(); deadline != stream.Never || len(n.group.log.data) != 0 {
+			t.Errorf("member %d has deadline=%s and %d log bytes, expected neither", n.member.ID, deadline, len(n.group.log.data))
+		}
+	}
+}
+
+func TestLongestLogWinsWithoutWaitingForItsRank(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.propose(1, "a")
+	c.deliverFrame(1, 3)
+	c.crash(1)
+	c.settle()
+	c.expectLeader(3)
+	c.expectApplied("a", 2, 3)
+}
+
+func TestPreVoteIsAnsweredOnceTheVoterLosesTheLeader(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.disconnect(1, 2)
+	c.settle()
+	c.expectLeader(1)
+	c.disconnect(1, 3)
+	c.settle()
+	c.expectLeader(2)
+}
+
+func TestMemberCutOffFromLeaderCausesNoElection(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	term := c.getNode(1).group.term
+	c.disconnect(1, 2)
+	c.run(5 * time.Second)
+	c.propose(1, "a")
+	c.heal()
+	c.run(time.Second)
+	c.expectApplied("a", 1, 2, 3)
+	if actual := c.getNode(1).group.term; actual != term {
+		t.Fatalf("term = %d, expected %d", actual, term)
+	}
+}
+
+func TestIsolatedLeaderRefusesAndLosesItsUncommittedEntry(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.propose(1, "lost")
+	c.isolate(1)
+	if status := c.propose(1, "refused"); status != wire.StatusNotLeader {
+		t.Fatalf("proposal to an isolated leader: status = %v, expected StatusNotLeader", status)
+	}
+	c.run(time.Second)
+	c.propose(2, "a")
+	c.heal()
+	c.run(5 * time.Second)
+	c.expectApplied("a", 1, 2, 3)
+	c.expectLeader(1)
+}
+
+func TestLeaderRoutesAroundBrokenChain(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.disconnect(2, 3)
+	c.disconnect(4, 5)
+	c.propose(1, "a")
+	c.run(2 * time.Second)
+	c.expectApplied("a", 1, 2, 3, 4, 5)
+}
+
+func TestStalledFollowerStopsBeingCommitPoint(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.links[[2]int{1, 2}].isStalled = true
+	c.propose(1, "a")
+	c.run(time.Second)
+	if actual := c.getNode(1).group.AppendCommitPoints(nil); !slices.Equal(actual, []wire.NodeID{3}) {
+		t.Fatalf("commit points = %v, expected only node 3", actual)
+	}
+}
+
+func TestLearnerReplacesDeadMemberAndTakesLeadership(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.propose(1, "a")
+	c.run(time.Second)
+	c.crash(1)
+	c.setTarget(4, 2, 3)
+	c.addNode()
+	c.publishRecord()
+	c.run(5 * time.Second)
+	c.expectLeader(4)
+	c.crash(2)
+	c.propose(4, "b")
+	c.run(time.Second)
+	c.expectApplied("a b", 3, 4)
+}
+
+func TestEmptyLearnerCannotCompleteQuorum(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.crash(1)
+	c.crash(2)
+	c.setTarget(3, 4, 5)
+	c.addNode()
+	c.addNode()
+	c.publishRecord()
+	c.run(5 * time.Second)
+	c.expectLeader(0)
+}
+
+func TestLeavingLeaderHandsOverForGood(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.propose(1, "a")
+	c.getNode(1).set.Leave()
+	c.run(50 * time.Millisecond)
+	c.expectLeader(2)
+	c.run(10 * time.Second)
+	c.expectLeader(2)
+	c.expectApplied("a", 1, 2, 3)
+}
+
+func TestReplicationDoesNotAllocate(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	for _, n := range c.nodes {
+		n.group.machine = discardingMachine{n}
+	}
+	command, buffers := make([]byte, 200), make(map[*testLink][]byte)
+	for _, link := range c.links {
+		buffers[link] = make([]byte, 0, 4096)
+	}
+	allocationCount := testing.AllocsPerRun(1000, func() {
+		for link, buffer := range buffers {
+			link.queue = buffer
+		}
+		c.getNode(1).group.Propose(1, 1, command, false)
+		c.run(10 * time.Millisecond)
+	})
+	if commitIndex := c.getNode(3).group.commitIndex; allocationCount != 0 || commitIndex < 1000 {
+		t.Fatalf("allocations per entry = %v with commitIndex=%d, expected 0 with at least 1000", allocationCount, commitIndex)
+	}
+}
+
+type discardingMachine struct{ StateMachine }
+
+func (discardingMachine) Apply(*wire.Entry, bool) {}
+
+func FuzzHandleFrame(f *testing.F) {
+	seed := newTestCluster(f, 1, 3)
+	seed.propose(1, "a")
+	queue := seed.links[[2]int{1, 2}].queue
+	for _, frameType := range FrameTypes {
+		f.Add(byte(frameType), queue[wire.HeaderBytes:])
+	}
+	f.Fuzz(func(t *testing.T, frameType byte, body []byte) {
+		c := newTestCluster(t, 1, 3)
+		for _, n := range c.nodes {
+			n.group.machine = discardingMachine{n}
+			commitIndex := n.group.commitIndex
+			_ = n.set.HandleFrame(1, wire.Type(frameType), body)
+			n.set.Poll()
+			if n.group.commitIndex < commitIndex || n.group.commitIndex > n.group.log.lastIndex {
+				t.Fatalf("commitIndex=%d, expected %d to %d", n.group.commitIndex, commitIndex, n.group.log.lastIndex)
+			}
+		}
+	})
+}
