@@ -5,6 +5,7 @@ package engine
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
@@ -80,7 +81,8 @@ func New(config Config) *Engine {
 	e.Gateway = gateway.New(gateway.Dependencies{
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Ingress: e.Ingress, Egress: e.Egress, Logger: logger,
 	}, config.Gateway)
-	e.tiers = append(e.tiers, e.Gateway)
+	// The gateway hands work to the other tiers, so it runs first.
+	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))
 	return e
 }
 
