@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/hivelane/hivelane/internal/filter"
 )
 
 // subjectTemplate in a pattern stands for the token's subject.
@@ -67,8 +69,8 @@ func (i *Identity) CanPublish(topic []byte) bool { return i == nil || i.publish.
 // CanSubscribe reports whether the client may subscribe to topic, a name without wildcards.
 func (i *Identity) CanSubscribe(topic []byte) bool { return i == nil || i.subscribe.covers(topic) }
 
-// CanFilter reports whether one filter permission covers every topic that filter can match.
-func (i *Identity) CanFilter(filter []byte) bool { return i == nil || i.filter.covers(filter) }
+// CanFilter reports whether one filter permission covers every topic that requested can match.
+func (i *Identity) CanFilter(requested []byte) bool { return i == nil || i.filter.covers(requested) }
 
 // patternSet holds validated patterns, with the subject substituted.
 type patternSet []string
@@ -90,20 +92,10 @@ func compilePatterns(patterns []string, subject string) (patternSet, error) {
 }
 
 func validatePattern(pattern string) error {
-	if pattern == "" {
-		return fmt.Errorf("pattern %q is empty", pattern)
-	}
 	if strings.ContainsAny(strings.ReplaceAll(pattern, subjectTemplate, ""), "{}") {
 		return fmt.Errorf("pattern %q has a template other than %s", pattern, subjectTemplate)
 	}
-	levels := strings.Split(pattern, "/")
-	for index, level := range levels {
-		isWildcard := level == "+" || (level == "#" && index == len(levels)-1)
-		if !isWildcard && strings.ContainsAny(level, "+#") {
-			return fmt.Errorf(`pattern %q: "+" must be a whole level, and "#" the whole last level`, pattern)
-		}
-	}
-	return nil
+	return filter.Validate(pattern)
 }
 
 func (s patternSet) covers(name []byte) bool {

@@ -28,7 +28,7 @@ func TestPatternCoversName(t *testing.T) {
 		{"a/b", "a/b", true}, {"a/b", "a/bc", false}, {"a/b", "a", false}, {"a/b", "a/b/", false},
 		{"a/+", "a/b", true}, {"a/+", "a/", true}, {"a/+", "a", false}, {"a/+", "a/b/c", false},
 		{"a/#", "a", true}, {"a/#", "a/b/c", true}, {"a/#", "ab", false}, {"#", "/", true},
-		{"#", "$system/a", false}, {"+/a", "$system/a", false}, {"$system/#", "$system/a", true},
+		{"#", "$system/a", false}, {"+/a", "$system/a", false},
 		{"a/+", "a/+", true}, {"a/b", "a/+", false}, {"a/+", "a/#", false}, {"a/#", "a/+/#", true}, {"a/+/#", "a/#", false},
 		{"user/{sub}/#", "user/ann/inbox", true}, {"user/{sub}/#", "user/anna/inbox", false},
 		{"user/{sub}/#", "user/+/inbox", false}, {"car-{sub}", "car-ann", true},
@@ -64,9 +64,9 @@ func TestNewIdentityRejectsInvalidInput(t *testing.T) {
 		_, err := NewIdentity(subject, time.Time{}, Permissions{Publish: []string{"{sub}/#"}})
 		expectError(t, subject, err, "subject")
 	}
-	for _, pattern := range []string{"", "a/#/b", "a+", "a/b#", "{subject}", "{sub}+"} {
+	for _, pattern := range []string{"", "a/#/b", "a+", "a/b#", "{subject}", "{sub}+", "$system/#"} {
 		_, err := NewIdentity("ann", time.Time{}, Permissions{Subscribe: []string{pattern}})
-		expectError(t, pattern, err, "subscribe permission: pattern")
+		expectError(t, pattern, err, "subscribe permission: ")
 	}
 	// A subject that no pattern uses may be a URI.
 	_, err := NewIdentity("spiffe://example/pricing", time.Time{}, Permissions{Publish: []string{"#"}})

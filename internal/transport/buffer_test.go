@@ -48,14 +48,3 @@ func TestAppendToChunkMovesBytesLogarithmicallyOften(t *testing.T) {
 		t.Errorf("%d moves for %d bytes, expected at most 12 for 1 MiB", moveCount, len(current.getBytes()))
 	}
 }
-
-func TestFIFOKeepsOrderWhileGrowing(t *testing.T) {
-	var queue fifo[int]
-	for index := range 1000 {
-		queue.push(2 * index)
-		queue.push(2*index + 1)
-		if item := queue.pop(); item != index {
-			t.Fatalf("pop() = %d, expected %d", item, index)
-		}
-	}
-}

@@ -114,19 +114,19 @@ func (c *conn) handleEvents(ready events) {
 func (c *conn) scheduleNotification() {
 	if !c.inNotifyQueue && !c.closed {
 		c.inNotifyQueue = true
-		c.loop.notified.push(c)
+		c.loop.notified.Push(c)
 	}
 }
 
 // notifyHandlers makes the handler calls that were requested from inside the machine or by a write.
 // Calls that these request in turn wait for the next iteration.
 func (l *Loop) notifyHandlers() {
-	if l.notified.length == 0 {
+	if l.notified.Len() == 0 {
 		return
 	}
 	sliceEnd := l.readTime() + notifySlice
-	for remaining := l.notified.length; remaining > 0; remaining-- {
-		l.notified.pop().notifyHandler()
+	for remaining := l.notified.Len(); remaining > 0; remaining-- {
+		l.notified.Pop().notifyHandler()
 		if l.readTime() >= sliceEnd {
 			return
 		}

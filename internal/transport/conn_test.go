@@ -154,7 +154,7 @@ func TestCloseSendsQueuedBytesAndDiscardsLaterOnes(t *testing.T) {
 			t.Errorf("received %q, expected %q", received, "last")
 		}
 		requireNoError(t, receiveValue(t, closed))
-		waitUntil(t, loop, func() bool { return loop.statistics.ClientConnectionCount == 0 && loop.notified.length == 0 })
+		waitUntil(t, loop, func() bool { return loop.statistics.ClientConnectionCount == 0 && loop.notified.Len() == 0 })
 		if len(closed) > 0 {
 			t.Error("HandleClose was called twice")
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pires/go-proxyproto"
 
+	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/stream"
 )
 
@@ -26,9 +27,9 @@ const maxHandshakeBytes = 64 << 10
 // one step per iteration and leaves one processor for itself, if there are several.
 type handshakeScheduler struct {
 	// Started handshakes go first: under overload some complete, instead of all timing out half done.
-	started, unstarted fifo[*handshake]
+	started, unstarted fifo.Queue[*handshake]
 	// byDeadline holds every handshake until it reaches the front, finished or not.
-	byDeadline   fifo[*handshake]
+	byDeadline   fifo.Queue[*handshake]
 	runningCount int
 }
 
@@ -54,7 +55,7 @@ func (l *Loop) beginHandshake(listener *Listener, descriptor int, remote netip.A
 	if err := l.watch(descriptor, h); err != nil {
 		return err
 	}
-	l.handshakes.byDeadline.push(h)
+	l.handshakes.byDeadline.Push(h)
 	return nil
 }
 
@@ -71,33 +72,33 @@ func (h *handshake) scheduleStep() {
 	}
 	h.queued = true
 	if h.socket == nil {
-		h.loop.handshakes.unstarted.push(h)
+		h.loop.handshakes.unstarted.Push(h)
 	} else {
-		h.loop.handshakes.started.push(h)
+		h.loop.handshakes.started.Push(h)
 	}
 }
 
 // runHandshakes expires handshakes, grants a step, and returns the time by which it must run again.
 func (l *Loop) runHandshakes() time.Duration {
 	s := &l.handshakes
-	for s.byDeadline.length > 0 && (s.byDeadline.peek().finished || s.byDeadline.peek().deadline <= l.clock.Now) {
-		h := s.byDeadline.pop()
+	for s.byDeadline.Len() > 0 && (s.byDeadline.Get(0).finished || s.byDeadline.Get(0).deadline <= l.clock.Now) {
+		h := s.byDeadline.Pop()
 		h.expired = true
 		if !h.finished && !h.running {
 			h.fail(os.ErrDeadlineExceeded)
 			return 0 // Closing a socket is as slow as a write, so a mass timeout is paced too.
 		}
 	}
-	if s.started.length+s.unstarted.length > 0 && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
+	if s.started.Len()+s.unstarted.Len() > 0 && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
 		queue := &s.started
-		if queue.length == 0 {
+		if queue.Len() == 0 {
 			queue = &s.unstarted
 		}
-		queue.pop().grantStep()
+		queue.Pop().grantStep()
 		return 0
 	}
-	if s.byDeadline.length > 0 {
-		return s.byDeadline.peek().deadline
+	if s.byDeadline.Len() > 0 {
+		return s.byDeadline.Get(0).deadline
 	}
 	return stream.Never
 }

@@ -119,13 +119,13 @@ func (s *Listener) shutDown() {
 func (s *Listener) handleEvents(events) {
 	if !s.queued && s.accept != nil {
 		s.queued = true
-		s.loop.acceptable.push(s)
+		s.loop.acceptable.Push(s)
 	}
 }
 
 func (l *Loop) acceptConnections() {
-	for remaining := l.acceptable.length; remaining > 0; remaining-- {
-		s := l.acceptable.pop()
+	for remaining := l.acceptable.Len(); remaining > 0; remaining-- {
+		s := l.acceptable.Pop()
 		s.queued = !s.closed
 		for sliceEnd := l.readTime() + acceptSlice; s.queued; {
 			if s.queued = s.acceptConnection(); l.readTime() >= sliceEnd {
@@ -133,7 +133,7 @@ func (l *Loop) acceptConnections() {
 			}
 		}
 		if s.queued {
-			l.acceptable.push(s)
+			l.acceptable.Push(s)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/stream"
 )
 
@@ -81,9 +82,9 @@ type Loop struct {
 	handshakes handshakeScheduler
 	offloads   offloadScheduler
 	// notified holds the connections whose handlers are owed a drain, resume or close.
-	notified fifo[*conn]
+	notified fifo.Queue[*conn]
 	// acceptable holds the listeners that may have connections in their backlogs.
-	acceptable fifo[*Listener]
+	acceptable fifo.Queue[*Listener]
 	// spareDescriptor is given up at the file limit, so that a client can be accepted and refused.
 	spareDescriptor int
 	nextRefusalLog  time.Duration
@@ -170,7 +171,7 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.updateClock()
 	deadline := machine.Poll()
 	deadline = min(deadline, l.writeConnections(), l.runHandshakes(), l.startOffloads())
-	if l.notified.length > 0 || l.acceptable.length > 0 || l.reader.hasWork() {
+	if l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() {
 		return 0
 	}
 	return deadline
@@ -245,7 +246,7 @@ func (l *Loop) Close() {
 				owner.shutDown()
 			}
 		}
-		for l.notified.length > 0 {
+		for l.notified.Len() > 0 {
 			l.notifyHandlers()
 		}
 		l.poller.close()

@@ -82,7 +82,7 @@ func TestOffloadLimitsConcurrencyAndCompletesAll(t *testing.T) {
 			loop.Offload(func() { <-release }, func() { doneCount++ })
 		}
 	})
-	waitUntil(t, loop, func() bool { return loop.offloads.queue.length == workCount-maxRunningOffloads })
+	waitUntil(t, loop, func() bool { return loop.offloads.queue.Len() == workCount-maxRunningOffloads })
 	close(release)
 	waitUntil(t, loop, func() bool { return doneCount == workCount })
 }

@@ -4,6 +4,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/fifo"
 )
 
 const (
@@ -17,13 +19,13 @@ const (
 
 // reader holds the connections that have bytes to read, and the buffers that they share.
 type reader struct {
-	peers, clients fifo[*conn]
+	peers, clients fifo.Queue[*conn]
 	buffer         [maxPeerReadBytes]byte
 	// plaintext receives what TLS decrypts from buffer.
 	plaintext [maxPeerReadBytes]byte
 }
 
-func (r *reader) hasWork() bool { return r.peers.length+r.clients.length > 0 }
+func (r *reader) hasWork() bool { return r.peers.Len()+r.clients.Len() > 0 }
 
 func (c *conn) scheduleRead() {
 	if c.inReadQueue || !c.readable || c.paused || c.closing {
@@ -31,24 +33,24 @@ func (c *conn) scheduleRead() {
 	}
 	c.inReadQueue = true
 	if c.isPeer {
-		c.loop.reader.peers.push(c)
+		c.loop.reader.peers.Push(c)
 	} else {
-		c.loop.reader.clients.push(c)
+		c.loop.reader.clients.Push(c)
 	}
 }
 
 // readConnections reads every ready peer once, and then ready clients in turn for one slice.
 func (l *Loop) readConnections() {
 	r := &l.reader
-	for remaining := r.peers.length; remaining > 0; remaining-- {
-		r.peers.pop().read(r.buffer[:maxPeerReadBytes])
+	for remaining := r.peers.Len(); remaining > 0; remaining-- {
+		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])
 	}
-	if r.clients.length == 0 {
+	if r.clients.Len() == 0 {
 		return
 	}
 	sliceEnd := l.readTime() + readSlice
-	for remaining := r.clients.length; remaining > 0; remaining-- {
-		r.clients.pop().read(r.buffer[:maxClientReadBytes])
+	for remaining := r.clients.Len(); remaining > 0; remaining-- {
+		r.clients.Pop().read(r.buffer[:maxClientReadBytes])
 		if l.readTime() >= sliceEnd {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/stream"
 )
 
@@ -74,21 +75,21 @@ type offload struct{ work, done func() }
 
 // offloadScheduler queues the work of Offload, whose callers bound how much they request.
 type offloadScheduler struct {
-	queue        fifo[offload]
+	queue        fifo.Queue[offload]
 	runningCount int
 }
 
 // Offload implements stream.Network.
-func (l *Loop) Offload(work, done func()) { l.offloads.queue.push(offload{work, done}) }
+func (l *Loop) Offload(work, done func()) { l.offloads.queue.Push(offload{work, done}) }
 
 // startOffloads starts one piece of work per iteration: on one core, all that were started would run
 // before the loop's next turn. It returns the time by which it must run again.
 func (l *Loop) startOffloads() time.Duration {
 	s := &l.offloads
-	if s.queue.length == 0 || s.runningCount == maxRunningOffloads {
+	if s.queue.Len() == 0 || s.runningCount == maxRunningOffloads {
 		return stream.Never
 	}
-	next := s.queue.pop()
+	next := s.queue.Pop()
 	s.runningCount++
 	l.goroutines.Go(func() {
 		next.work()
@@ -97,7 +98,7 @@ func (l *Loop) startOffloads() time.Duration {
 			next.done()
 		})
 	})
-	if s.queue.length == 0 {
+	if s.queue.Len() == 0 {
 		return stream.Never
 	}
 	return 0

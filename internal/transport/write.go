@@ -4,6 +4,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/stream"
 )
 
@@ -20,7 +21,7 @@ const (
 // writer holds the connections that have bytes to write and room for them.
 type writer struct {
 	// queues is indexed by urgency. A connection whose urgency rose stays in the lower queue too.
-	queues [stream.Immediate + 1]fifo[*conn]
+	queues [stream.Immediate + 1]fifo.Queue[*conn]
 	// The first dueCount connections of the Deferred queue are due, and the others at deferredDeadline.
 	dueCount         int
 	deferredDeadline time.Duration
@@ -38,36 +39,36 @@ func (w *writer) getScratch(size int) []byte {
 }
 
 // PendingWriteCount implements stream.Network.
-func (l *Loop) PendingWriteCount() int { return l.writer.queues[stream.Normal].length }
+func (l *Loop) PendingWriteCount() int { return l.writer.queues[stream.Normal].Len() }
 
 func (c *conn) scheduleWrite() {
 	if c.inWriteQueue[c.urgency] || c.blocked {
 		return
 	}
 	w := &c.loop.writer
-	if c.urgency == stream.Deferred && w.queues[stream.Deferred].length == w.dueCount {
+	if c.urgency == stream.Deferred && w.queues[stream.Deferred].Len() == w.dueCount {
 		w.deferredDeadline = c.loop.clock.Now + deferredDelay
 	}
 	c.inWriteQueue[c.urgency] = true
-	w.queues[c.urgency].push(c)
+	w.queues[c.urgency].Push(c)
 }
 
 // writeConnections writes in order of urgency and returns the time by which it must run again.
 func (l *Loop) writeConnections() time.Duration {
 	w := &l.writer
 	immediate, normal, deferred := &w.queues[stream.Immediate], &w.queues[stream.Normal], &w.queues[stream.Deferred]
-	for remaining := immediate.length; remaining > 0; remaining-- {
-		immediate.pop().writeInTurn(stream.Immediate)
+	for remaining := immediate.Len(); remaining > 0; remaining-- {
+		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	l.writeForSlice(stream.Normal, normal.length)
+	l.writeForSlice(stream.Normal, normal.Len())
 	if !l.busy || l.clock.Now >= w.deferredDeadline {
-		w.dueCount = deferred.length
+		w.dueCount = deferred.Len()
 	}
 	w.dueCount -= l.writeForSlice(stream.Deferred, w.dueCount)
 	switch {
-	case immediate.length+normal.length+w.dueCount > 0:
+	case immediate.Len()+normal.Len()+w.dueCount > 0:
 		return 0
-	case deferred.length > 0:
+	case deferred.Len() > 0:
 		return w.deferredDeadline
 	}
 	return stream.Never
@@ -80,7 +81,7 @@ func (l *Loop) writeForSlice(urgency stream.Urgency, maxCount int) (count int) {
 	}
 	sliceEnd := l.readTime() + writeSlice
 	for count < maxCount {
-		l.writer.queues[urgency].pop().writeInTurn(urgency)
+		l.writer.queues[urgency].Pop().writeInTurn(urgency)
 		if count++; l.readTime() >= sliceEnd {
 			break
 		}
