@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/sim/simnet"
+)
+
+// Config describes a cluster, its load and its faults.
+type Config struct {
+	Seed uint64
+
+	ReplicaCount, ShardCount int
+	// CombinedCount of the brokers also have the ingress and egress roles.
+	BrokerCount, CombinedCount int
+	GatewayCount, EgressCount  int
+	Retention                  time.Duration
+	Broker                     broker.Config
+	Controller                 control.Options
+	Network                    simnet.Conditions
+
+	ClientCount, TopicCount int
+	// ActionInterval is the mean time between two client actions, such as a burst of publishes.
+	ActionInterval  time.Duration
+	MaxPayloadBytes int
+	PublishTimeout  time.Duration
+
+	// Faults are drawn from FaultKinds for FaultPhase, FaultInterval apart on average.
+	FaultKinds                      []FaultKind
+	FaultPhase                      time.Duration
+	FaultInterval, MaxFaultDuration time.Duration
+	// TriggerProbability is the chance that a change of a replica's state starts a fault on its broker.
+	// This aims faults at the milliseconds in which a group changes its leader or its members.
+	TriggerProbability float64
+	// FaultsDuringStart begins the faults before the first placement.
+	FaultsDuringStart bool
+	// PermitLoss lets more than f replicas of a group crash.
+	PermitLoss bool
+	// MaxPause, if not 0, is enforced. Each fault then waits for the repair of the one before.
+	MaxPause time.Duration
+}
+
+// NewDefaultConfig returns a small cluster on a good network, without faults.
+func NewDefaultConfig(seed uint64) Config {
+	return Config{
+		Seed: seed, ReplicaCount: 3, ShardCount: 2, BrokerCount: 4, GatewayCount: 2, Retention: 10 * time.Minute,
+		Broker: broker.Config{OnHeap: true}, Controller: control.DefaultOptions(),
+		Network:     simnet.Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, WindowBytes: 256 << 10},
+		ClientCount: 3, TopicCount: 4, ActionInterval: 20 * time.Millisecond, MaxPayloadBytes: 200,
+	}
+}
+
+func chooseOne[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+// DrawConfig returns the Config of a seed. Each seed enables only some of the faults, because a run
+// with all of them rarely gets far enough with any one.
+func DrawConfig(seed uint64) Config {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := NewDefaultConfig(seed)
+	c.ReplicaCount, c.ShardCount = chooseOne(random, 3, 3, 5), chooseOne(random, 1, 1, 2, 3, 6)
+	c.BrokerCount, c.CombinedCount = c.ReplicaCount+random.IntN(3), chooseOne(random, 0, 0, 0, 2)
+	c.GatewayCount, c.EgressCount = 2+random.IntN(2), chooseOne(random, 0, 0, 3)
+	c.Broker.RelayFanOut = chooseOne(random, 0, 1, 2)
+	c.Retention = chooseOne(random, time.Second, 4*time.Second, 10*time.Minute, 10*time.Minute)
+	c.ClientCount, c.TopicCount = 2+random.IntN(5), 1+random.IntN(8)
+	c.MaxPayloadBytes = chooseOne(random, 32, 200, 200, 3000, 40_000)
+	c.Network.SplitProbability = chooseOne(random, 0, 0.05, 0.4)
+	c.FaultPhase = chooseOne(random, 2*time.Second, 5*time.Second, 10*time.Second)
+	c.FaultInterval = chooseOne(random, 100*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond)
+	c.MaxFaultDuration = chooseOne(random, 600*time.Millisecond, 2*time.Second, 6*time.Second)
+
+	if random.IntN(6) == 0 {
+		c.MaxPause, c.MaxFaultDuration, c.CombinedCount = 2*time.Second, 5*time.Second, 0
+		c.FaultKinds = []FaultKind{FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultClockStep, FaultDrain}
+		c.MaxPayloadBytes = min(c.MaxPayloadBytes, 3000)
+		return c
+	}
+	drawHostileConfig(random, &c)
+	c.ActionInterval = c.FaultPhase / time.Duration(chooseOne(random, 30, 150, 400))
+	return c
+}
+
+func drawHostileConfig(random *rand.Rand, c *Config) {
+	for len(c.FaultKinds) == 0 {
+		for _, kind := range allFaultKinds {
+			for range chooseOne(random, 0, 0, 0, 1, 1, 3) {
+				c.FaultKinds = append(c.FaultKinds, kind)
+			}
+		}
+	}
+	c.TriggerProbability = chooseOne(random, 0, 0.01, 0.05, 0.2)
+	c.FaultsDuringStart, c.PermitLoss = random.IntN(10) == 0, random.IntN(5) == 0
+	c.PublishTimeout = chooseOne(random, 0, 0, 300*time.Millisecond, 2*time.Second, 2*time.Minute)
+	c.Network.Jitter = chooseOne(random, 100*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
+	c.Network.StallProbability, c.Network.MaxStall = chooseOne(random, 0, 0.002, 0.02), 200*time.Millisecond
+	c.Network.WindowBytes = chooseOne(random, 2<<10, 32<<10, 256<<10)
+	if random.IntN(4) > 0 {
+		delay := chooseOne(random, 200*time.Millisecond, time.Second)
+		c.Controller = control.Options{RepairDelay: delay, MassFailureDelay: 3 * delay, RebalanceDelay: delay / 2, MaxRebalanceDelay: 2 * delay}
+	}
+	switch random.IntN(30) {
+	case 0:
+		// Faults that outlast every record of a producer.
+		c.FaultPhase, c.FaultInterval, c.MaxFaultDuration = 40*time.Second, 5*time.Second, 6*time.Minute
+	case 1, 2, 3:
+		c.Retention, c.MaxPayloadBytes = 4*time.Second, 40_000
+		c.Broker.MemoryLimitBytes, c.Broker.TopicQuotaBytes = chooseOne[int64](random, 2<<20, 8<<20), chooseOne[int64](random, 0, 200<<10)
+	}
+}
