@@ -16,7 +16,8 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
 	}
 	addCommandGroup(root, "Run a cluster:", []*cobra.Command{
-		// node, dev
+		newDevCommand(),
+		newNodeCommand(),
 	})
 	addCommandGroup(root, "Publish and subscribe:", []*cobra.Command{
 		newPubCommand(),
@@ -25,6 +26,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
 		newStatusCommand(),
 		newTopicCommand(),
+		newTopCommand(),
 		newPlacementCommand(),
 		newSafeToStopCommand(),
 		newDrainCommand(),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -109,4 +110,19 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 		}
 	}
 	return nil
+}
+
+// printSettings writes, as a configuration file, the settings that differ from their defaults.
+func printSettings(output io.Writer, flags *pflag.FlagSet) error {
+	values := map[string]any{}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name == configFlagName || flag.Value.String() == flag.DefValue {
+			return
+		}
+		values[flag.Name] = flag.Value.String()
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			values[flag.Name] = list.GetSlice()
+		}
+	})
+	return toml.NewEncoder(output).Encode(values)
 }

@@ -2,36 +2,44 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // byteSize is a flag value such as 512MiB, 2GB or 1048576.
-type byteSize int64
+type byteSize[T int | int64] struct{ value *T }
 
-func (s *byteSize) Set(text string) error {
+func newByteSize[T int | int64](value *T) byteSize[T] { return byteSize[T]{value} }
+
+func (s byteSize[T]) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
 	// The parser drops commas, which would read 1,5GiB as 15 GiB.
 	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
 		return errors.New("expected a size such as 512MiB, 1.5GiB or 1048576")
 	}
-	*s = byteSize(size)
+	*s.value = T(size)
 	return nil
 }
 
-func (s *byteSize) String() string {
-	if *s == 0 {
-		return "0"
+func (s byteSize[T]) String() string {
+	// --check-config prints this text as a setting, so it must not be rounded.
+	text := strings.ReplaceAll(humanize.IBytes(uint64(*s.value)), " ", "")
+	if size, _ := humanize.ParseBytes(text); size == 0 || size != uint64(*s.value) {
+		return fmt.Sprint(*s.value)
 	}
-	return humanize.IBytes(uint64(*s))
+	return text
 }
 
-func (*byteSize) Type() string { return "size" }
+func (byteSize[T]) Type() string { return "size" }
 
 // fileContent is a flag whose argument is a path, and whose value is the first word of that file. It
 // keeps a secret out of the process list.
@@ -63,3 +71,57 @@ func readTextFile(path string) ([]byte, error) {
 	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	return data, err
 }
+
+// roleNames is in the order of the bits of wire.Roles.
+var roleNames = []string{"broker", "ingress", "egress"}
+
+// roleSet is a flag value such as ingress,egress.
+type roleSet wire.Roles
+
+func (r *roleSet) Set(text string) error {
+	*r = 0
+	for name := range strings.SplitSeq(text, ",") {
+		bit := slices.Index(roleNames, strings.TrimSpace(name))
+		if bit < 0 {
+			return fmt.Errorf("unknown role %q, expected broker, ingress or egress (a gateway is ingress,egress)", name)
+		}
+		*r |= 1 << bit
+	}
+	return nil
+}
+
+func (r *roleSet) String() string {
+	var names []string
+	for bit, name := range roleNames {
+		if *r&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+func (*roleSet) Type() string { return "roles" }
+
+// choice is a flag value that is one of a few words.
+type choice struct {
+	value   *string
+	options []string
+}
+
+// newChoice makes the first option the default.
+func newChoice(value *string, options ...string) choice {
+	*value = options[0]
+	return choice{value, options}
+}
+
+func (c choice) Set(text string) error {
+	if !slices.Contains(c.options, text) {
+		return fmt.Errorf("expected %s", strings.Join(c.options, " or "))
+	}
+	*c.value = text
+	return nil
+}
+
+func (c choice) String() string { return *c.value }
+
+func (c choice) Type() string { return strings.Join(c.options, "|") }

@@ -40,6 +40,10 @@ export function recordEvents(list, previous, current) {
 
   const failed = current.nodes.filter((node) => isFailed(node) && wasAnswering(node));
   if (failed.length > 0) addEvent("critical", `${formatNames(failed)} stopped answering`);
+  // The catalog keeps no record of a gateway that has gone.
+  const currentNames = new Set(current.nodes.map((node) => node.name));
+  const departed = previous.nodes.filter((node) => !currentNames.has(node.name));
+  if (departed.length > 0) addEvent("warning", `${formatNames(departed)} left the cluster`);
   const joined = current.nodes.filter((node) => !isFailed(node) && !wasAnswering(node));
   if (joined.length > 0) addEvent("good", `${formatNames(joined)} came up`);
   const successors = current.nodes.filter((node) => countGainedShards(node) > 0);

@@ -46,7 +46,7 @@ function renderFigures(overview) {
     createFigure("Acknowledgment p99", formatMilliseconds(acknowledgment.p99_ms), `p50 ${formatMilliseconds(acknowledgment.p50_ms)}`),
     createFigure("Connections", formatCount(total.connection_count), `${formatBytes(total.memory_bytes)} on brokers`),
     createFigure("Shards", overview.shard_count.toLocaleString("en"),
-      `${overview.under_replicated_shard_count} under-replicated, ${overview.unavailable_shard_count} unavailable`),
+      overview.unavailable_shard_count > 0 ? `${overview.unavailable_shard_count} unavailable` : `${overview.under_replicated_shard_count} under-replicated`),
   );
 }
 

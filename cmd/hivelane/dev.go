@@ -1,0 +1,137 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/node"
+)
+
+const (
+	defaultBasePort = 7400
+	devStartTimeout = 2 * time.Minute
+)
+
+func newDevCommand() *cobra.Command {
+	var options devcluster.Options
+	var stateFile string
+	command := &cobra.Command{
+		Use:   "dev [flags] [-- NODE_FLAGS...]",
+		Short: "Run a local cluster, one process per node",
+		Long: `Run a cluster on the loopback interface until SIGINT or SIGTERM.
+
+A node that dies is not restarted, so that you can kill or pause nodes and watch the rest. The state file
+lists each node's addresses, process ID and the command that starts it again. Arguments after -- are
+passed to every node.`,
+		Example: `  hivelane dev
+  hivelane dev --brokers 7 --replicas 5 --base-port 0 --state-file cluster.json
+  hivelane dev -- --log-level debug`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
+				return fmt.Errorf("unexpected argument %q: flags for the nodes follow --", arguments[0])
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.NodeArguments = arguments
+			return runDev(command, options, stateFile)
+		},
+	}
+	flags := newSettingSet()
+	flags.IntVar(&options.Brokers, "brokers", 5, "broker nodes")
+	flags.IntVar(&options.Gateways, "gateways", 2, "nodes with the ingress and egress roles")
+	flags.IntVar(&options.Ingress, "ingress", 0, "nodes with only the ingress role")
+	flags.IntVar(&options.Egress, "egress", 0, "nodes with only the egress role")
+	flags.IntVar(&options.Machines, "machines", 0, "simulated machines, which get the nodes round-robin (default one per node)")
+	flags.IntVar(&options.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each shard, 2f+1 to survive f crashes")
+	flags.IntVar(&options.Shards, "shards", node.DefaultShardCount, "shards that the topics are hashed to")
+	flags.DurationVar(&options.Retention, "retention", node.DefaultRetention, "how long a subscriber can be away and resume without a gap")
+	flags.Var(newByteSize(&options.BrokerMemoryBytes), "memory-limit", "message memory of each broker (default 60% of the memory, divided among them)")
+	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of five ports per node; 0 picks free ports")
+	flags.StringVar(&stateFile, "state-file", "", "JSON `file` to write once the cluster accepts publishes")
+	flags.StringVar(&options.Directory, "data-dir", "", "`directory` for the nodes' data and logs (default a temporary one, removed at exit)")
+	flags.StringVar(&options.Credentials, "credentials", "", "`directory` from 'hivelane credentials'; the nodes then require TLS and tokens")
+	addConfigFlag(flags)
+	addSettings(command, flags)
+	return command
+}
+
+func runDev(command *cobra.Command, options devcluster.Options, stateFile string) (err error) {
+	if err := errors.Join(node.ValidateClusterSettings(options.Shards, options.Replicas, options.Retention), options.Validate()); err != nil {
+		return usageError{err}
+	}
+	if _, err := os.Stat(filepath.Dir(stateFile)); err != nil {
+		return newUsageError("--state-file %s: %w", stateFile, err)
+	}
+	if options.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	// The keys of this command's configuration file are not those of a node's.
+	if err := os.Unsetenv(getVariableName(configFlagName)); err != nil {
+		return err
+	}
+	var isStarted atomic.Bool
+	options.OnUnexpectedExit = func(node *devcluster.Node, err error) {
+		if isStarted.Load() {
+			fmt.Fprintf(command.ErrOrStderr(), "%v; its log is %s\n", err, node.LogPath)
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
+	defer cancel()
+	cluster, err := devcluster.Start(ctx, options)
+	if err != nil {
+		if command.Context().Err() != nil {
+			return nil //nolint:nilerr // A signal is the normal way to end this command.
+		}
+		return err
+	}
+	isStarted.Store(true)
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+	if stateFile != "" {
+		if err := cluster.WriteStateFile(stateFile); err != nil {
+			return err
+		}
+	}
+	printDevCluster(command.OutOrStdout(), cluster)
+	<-command.Context().Done()
+	return nil
+}
+
+func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "NODE\tMACHINE\tPID\tCLIENT\tMQTT\tADMIN")
+	for _, node := range cluster.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\n", node.Name, node.Machine, node.GetPID(),
+			cmp.Or(node.ClientAddress, "-"), cmp.Or(node.MQTTAddress, "-"), node.AdminAddress)
+	}
+	table.Flush()
+
+	formatServerFlag := func(role string) string {
+		addresses := cluster.GetClientAddresses(role)
+		if addresses[0] == defaultServerAddress {
+			return ""
+		}
+		return " --server " + strings.Join(addresses, ",")
+	}
+	fmt.Fprintf(output, `
+The cluster is ready. Press Ctrl-C to stop it.
+
+  Subscribe:  hivelane sub trip/42%s
+  Publish:    hivelane pub trip/42 hello%s
+  Live page:  %s/
+  Logs:       %s
+`, formatServerFlag(devcluster.RoleEgress), formatServerFlag(devcluster.RoleIngress),
+		cluster.FindNodes(devcluster.RoleIngress)[0].GetAdminURL(), cluster.Directory)
+}

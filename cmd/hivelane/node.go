@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/node"
+)
+
+// nodeFlags are the settings of `hivelane node`.
+type nodeFlags struct {
+	config           node.Config
+	logLevel         slog.Level
+	logFormat        string
+	exitOnStdinClose bool
+}
+
+func newNodeCommand() *cobra.Command {
+	var f nodeFlags
+	command := &cobra.Command{
+		Use:   "node --name NAME --roles ROLES (--bootstrap ADDRESSES | --join ADDRESSES) [flags]",
+		Short: "Run one node of a cluster",
+		Long: `Run one node. A node keeps one core busy, so run one per core.
+
+Each flag is also a variable (--data-dir is HIVELANE_DATA_DIR) and a key of the --config file. The command
+line overrides the environment, which overrides the file.
+
+SIGTERM hands the node's work to the others. In a rolling restart, wait for /readyz on the admin port
+before you stop the next node: the replicas are in memory.`,
+		Example: `  # One of three founding brokers
+  hivelane node --name broker-a --roles broker --data-dir /var/lib/hivelane --credentials secrets/node \
+    --listen 10.0.0.1 --bootstrap 10.0.0.1,10.0.0.2,10.0.0.3
+
+  # A gateway, which serves clients on port 7400
+  hivelane node --name gateway-a --roles ingress,egress --credentials secrets/node \
+    --listen 10.0.0.4 --join 10.0.0.1,10.0.0.2,10.0.0.3`,
+		Args: cobra.NoArgs,
+	}
+	flags := newSettingSet()
+	addConfigFlag(flags)
+	addMembershipFlags(flags, &f.config)
+	addNetworkFlags(flags, &f.config)
+	addSecurityFlags(flags, &f.config)
+	addLimitFlags(flags, &f.config)
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.Var(newChoice(&f.logFormat, "text", "json"), "log-format", "format of the log on stderr")
+	flags.BoolVar(&f.exitOnStdinClose, "exit-on-stdin-close", false, "stop when a supervisor's pipe on stdin closes")
+	addSettings(command, flags)
+	checkOnly := command.Flags().Bool("check-config", false, "validate the settings, print them as a configuration file and exit")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := f.config.Resolve(); err != nil {
+			return usageError{err}
+		}
+		if *checkOnly {
+			return printSettings(command.OutOrStdout(), flags)
+		}
+		return f.runNode(command.Context(), command.ErrOrStderr())
+	}
+	return command
+}
+
+func addMembershipFlags(flags *pflag.FlagSet, config *node.Config) {
+	flags.StringVar(&config.Name, "name", "", "unique `name` of the node, the same after a restart")
+	flags.Var((*roleSet)(&config.Roles), "roles", "one or more of broker, ingress and egress; a gateway is ingress,egress")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for a broker's identity and catalog; messages are never on disk")
+	flags.StringSliceVar(&config.Bootstrap, "bootstrap", nil, "peer `addresses` of all founding brokers; creates the cluster if none of them has one")
+	flags.StringSliceVar(&config.Join, "join", nil, "peer `addresses` of some brokers; never creates a cluster")
+	flags.StringVar(&config.Machine, "machine", "", "`name` of the physical machine (default the host name; required in a container)")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of the rack or zone; replicas are spread over zones")
+	flags.IntVar(&config.Cluster.ReplicaCount, "replicas", node.DefaultReplicaCount, "for a new cluster: replicas of each shard, 2f+1 to survive f crashes")
+	flags.IntVar(&config.Cluster.ShardCount, "shards", node.DefaultShardCount, "for a new cluster: shards that the topics are hashed to")
+	flags.DurationVar(&config.Cluster.Retention, "retention", node.DefaultRetention, "for a new cluster: how long a subscriber can be away and resume without a gap")
+	flags.DurationVar(&config.RepairDelay, "repair-delay", control.DefaultRepairDelay, "how long a broker is unreachable before its replicas are rebuilt elsewhere")
+}
+
+func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
+	flags.StringVar(&config.PeerListen, "listen", fmt.Sprint("127.0.0.1:", node.DefaultPeerPort), "`address` for other nodes; the next four default to its host and the ports below it")
+	flags.StringVar(&config.ClientListen, "client-listen", "", "`address` for SDK clients, or off (default the --listen port - 4)")
+	flags.StringVar(&config.AdminListen, "admin-listen", "", "`address` for probes, metrics and the live page, or off (default the --listen port - 3)")
+	flags.StringVar(&config.MQTTListen, "mqtt-listen", "", "`address` for MQTT, or off (default the --listen port - 2)")
+	flags.StringVar(&config.WebSocketListen, "websocket-listen", "", "`address` for MQTT over WebSocket, or off (default the --listen port - 1)")
+	flags.StringVar(&config.Advertise, "advertise", "", "`address` that other nodes dial (default --listen)")
+	flags.IPVar(&config.PeerSource, "peer-source", nil, "local address of the connections to other nodes")
+	flags.BoolVar(&config.ReusePort, "reuse-port", false, "share the client ports with other gateways on this host")
+	flags.BoolVar(&config.ProxyProtocol, "proxy-protocol", false, "require a load balancer's PROXY header on the client ports")
+	flags.StringVar((*string)(&config.Loop.IOModel), "io-model", "", "`model` of socket I/O: epoll or goroutines (default epoll on Linux)")
+}
+
+func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {
+	flags.StringVar(&config.Auth.Directory, "credentials", "", "node `directory` from 'hivelane credentials'; turns on TLS and authentication")
+	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without credentials")
+	flags.StringVar(&config.Auth.JWKSURL, "jwks-url", "", "https `URL` of the keys that verify tokens (default the keys in --credentials)")
+	flags.StringVar(&config.Auth.Issuer, "token-issuer", "", "`value` that a token's iss claim must have")
+	flags.StringVar(&config.Auth.Audience, "token-audience", "", "`value` that a token's aud claim must contain")
+	flags.StringSliceVar(&config.WebSocketOrigins, "websocket-origin", nil, "`origins` of the web pages that may connect, or * (default only pages on loopback)")
+}
+
+func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
+	flags.Var(newByteSize(&config.Broker.MemoryLimitBytes), "memory-limit", "a broker's memory for messages; publishes are refused above it (default 60% of the cgroup or host)")
+	flags.Var(newByteSize(&config.Broker.TopicQuotaBytes), "topic-quota", "retained bytes of one topic (default a quarter of --memory-limit)")
+	flags.IntVar(&config.Broker.RelayFanOut, "relay-fan-out", 0, "egress nodes that a broker feeds with one topic before they relay to each other (default 16)")
+	flags.IntVar(&config.Loop.MaxClientConnections, "max-connections", 0, "client connections of a gateway (default the file limit less a reserve)")
+	config.Gateway.MaxPayloadBytes = gateway.DefaultMaxPayloadBytes
+	flags.Var(newByteSize(&config.Gateway.MaxPayloadBytes), "max-payload", "largest payload that a client may publish")
+	flags.IntVar(&config.Gateway.MaxSubscriptionCount, "max-subscriptions", gateway.DefaultMaxSubscriptionCount, "subscriptions of one connection")
+	flags.IntVar(&config.Gateway.MaxPublishRate, "max-publish-rate", gateway.DefaultMaxPublishRate, "publishes per second of one connection")
+	flags.DurationVar(&config.Gateway.HandshakeTimeout, "handshake-timeout", gateway.DefaultHandshakeTimeout, "time for a client's transport handshakes, and again for its first packet")
+	flags.IntVar(&config.DrainRate, "drain-rate", node.DefaultDrainRate, "clients per second that a stopping gateway moves away, or more to meet --shutdown-timeout")
+	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", node.DefaultShutdownTimeout, "longest time from SIGTERM to exit")
+}
+
+func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	var handler slog.Handler = slog.NewTextHandler(logOutput, options)
+	if f.logFormat == "json" {
+		handler = slog.NewJSONHandler(logOutput, options)
+	}
+	f.config.Logger, f.config.Version = slog.New(handler).With("node", f.config.Name), getVersion()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if f.exitOnStdinClose {
+		go func() {
+			_, _ = io.Copy(io.Discard, os.Stdin)
+			cancel()
+		}()
+	}
+	return node.Run(ctx, f.config)
+}

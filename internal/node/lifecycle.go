@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/hivelane/hivelane/internal/engine"
+)
+
+const (
+	enginePollInterval    = 5 * time.Millisecond
+	readinessPollInterval = 250 * time.Millisecond
+
+	// routeTimeout is how long a new gateway waits for every shard's leader. After it, the gateway is
+	// ready with the shards that it can reach, because one unavailable shard must not keep every gateway down.
+	routeTimeout = 5 * time.Second
+	// drainGracePeriod is how long the last client may take to leave after it was asked to.
+	drainGracePeriod = 2 * time.Second
+	// handOverTimeout limits the wait for groups that have no member in sync to take over.
+	handOverTimeout = 2 * time.Second
+	// handOverLinger lets the new leaders' routes reach the gateways while this broker still answers.
+	handOverLinger = 50 * time.Millisecond
+)
+
+// CheckHealth implements admin.Node.
+func (n *node) CheckHealth(ctx context.Context) error {
+	if err := n.callEngine(ctx, func(*engine.Engine) {}); !errors.Is(err, errNotJoined) {
+		return err
+	}
+	return nil
+}
+
+// CheckReadiness implements admin.Node. A broker is ready when stopping the next one is safe, and a
+// gateway when it can serve clients.
+func (n *node) CheckReadiness(ctx context.Context) error {
+	if n.isStopping.Load() {
+		return errors.New("the node is shutting down")
+	}
+	hasRoutes := true
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		hasRoutes = e.Routes == nil || e.Routes.GetStatistics().LeaderlessShardCount < e.Routes.GetCluster().ShardCount
+	})
+	switch {
+	case err != nil:
+		return err
+	case !hasRoutes:
+		return errors.New("the node reaches no shard's leader")
+	case n.config.servesClients() && !n.hasInitialRoutes.Load():
+		return errors.New("the node is waiting for the routes of all shards")
+	case n.config.isBroker():
+		return n.agent.CheckReady(ctx)
+	}
+	return nil
+}
+
+// waitForRoutes sets hasInitialRoutes once the gateway can reach every shard, or some of them for routeTimeout.
+func (n *node) waitForRoutes(ctx context.Context) {
+	countLeaderlessShards := func(e *engine.Engine) int { return e.Routes.GetStatistics().LeaderlessShardCount }
+	if n.waitForEngine(ctx, func(e *engine.Engine) bool { return countLeaderlessShards(e) < e.Routes.GetCluster().ShardCount }) != nil {
+		return
+	}
+	routeContext, cancel := context.WithTimeout(ctx, routeTimeout)
+	defer cancel()
+	if err := n.waitForEngine(routeContext, func(e *engine.Engine) bool { return countLeaderlessShards(e) == 0 }); errors.Is(err, context.DeadlineExceeded) {
+		n.logger.Warn("some shards have no reachable leader", "timeout", routeTimeout)
+	}
+	n.hasInitialRoutes.Store(true)
+}
+
+// announceReadiness tells systemd when the node is first ready, so that `systemctl restart` returns
+// only when the next node may be restarted.
+func (n *node) announceReadiness(ctx context.Context) {
+	for n.CheckReadiness(ctx) != nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(readinessPollInterval):
+		}
+	}
+	n.logger.Info("node ready")
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		n.logger.Warn("systemd notification failed", "error", err)
+	}
+}
+
+// handOverWork moves the clients and the leaderships to other nodes. What remains at the timeout is
+// recovered as after a crash.
+func (n *node) handOverWork(ctx context.Context) {
+	n.isStopping.Store(true)
+	n.logger.Info("node stopping")
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, n.config.ShutdownTimeout)
+	defer cancel()
+	var tiers sync.WaitGroup
+	if n.config.servesClients() {
+		tiers.Go(func() {
+			if err := n.drainClients(ctx); err != nil {
+				n.logger.Warn("some clients did not leave in time", "error", err)
+			}
+		})
+	}
+	if n.config.isBroker() {
+		tiers.Go(func() {
+			if err := n.handOverLeadership(ctx); err != nil {
+				n.logger.Warn("some shards found no new leader in time", "error", err)
+			}
+		})
+	}
+	tiers.Wait()
+	n.logger.Info("node stopped", "duration", time.Since(start))
+}
+
+func (n *node) drainClients(ctx context.Context) error {
+	for _, listener := range n.clientListeners {
+		listener.Close()
+	}
+	countClients := func() int { return n.loop.GetStatistics().ClientConnectionCount }
+	var period time.Duration
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		timeout := n.config.ShutdownTimeout
+		period = min(time.Duration(countClients())*time.Second/time.Duration(n.config.DrainRate), max(timeout-drainGracePeriod, timeout/2))
+		e.Gateway.Drain(period)
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, period+drainGracePeriod)
+	defer cancel()
+	return n.waitForEngine(ctx, func(*engine.Engine) bool { return countClients() == 0 })
+}
+
+func (n *node) handOverLeadership(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	if err := n.callEngine(ctx, func(e *engine.Engine) { e.Broker.HandOverLeadership() }); err != nil {
+		return err
+	}
+	defer time.Sleep(handOverLinger)
+	return n.waitForEngine(ctx, func(e *engine.Engine) bool { return e.Broker.GetStatistics().LeaderCount == 0 })
+}
+
+// waitForEngine polls condition on the event loop until it holds or ctx ends.
+func (n *node) waitForEngine(ctx context.Context, condition func(e *engine.Engine) bool) error {
+	for {
+		isMet := false
+		if err := n.callEngine(ctx, func(e *engine.Engine) { isMet = condition(e) }); err != nil || isMet {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(enginePollInterval):
+		}
+	}
+}

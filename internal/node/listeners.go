@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/admin"
+	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	httpReadTimeout = 10 * time.Second
+	// httpIdleTimeout exceeds the usual scrape intervals, so that Prometheus keeps its connection.
+	httpIdleTimeout = 2 * time.Minute
+)
+
+// clientListener is a bound port and the protocol that it will serve.
+type clientListener struct {
+	*transport.Listener
+	protocol    string
+	getAcceptor func(e *engine.Engine) stream.Acceptor
+}
+
+func (n *node) bindPorts() (err error) {
+	config := &n.config
+	config.Loop.Logger, config.Loop.PeerDialer, config.Loop.HandshakeTimeout = n.logger, n.dialer, config.Gateway.HandshakeTimeout
+	if n.loop, err = transport.NewLoop(config.Loop); err != nil {
+		return err
+	}
+	n.addCleanup(n.loop.Close)
+
+	if n.peerPort, err = transport.ListenPeers(config.PeerListen, n.credentials.PeerTLS, n.logger); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	n.addCleanup(func() { n.peerPort.Close() })
+
+	if config.AdminListen != "" {
+		if n.adminListener, err = net.Listen("tcp", config.AdminListen); err != nil {
+			return fmt.Errorf("--admin-listen: %w", err)
+		}
+		n.addCleanup(func() { n.adminListener.Close() })
+	}
+
+	refusal := wire.Failure{Status: wire.StatusBusy, Detail: fmt.Sprintf("node %q is at its connection limit", config.Name)}
+	return n.bindClientPort("client", transport.ListenerConfig{Address: config.ClientListen, Refusal: refusal.Append(nil)},
+		func(e *engine.Engine) stream.Acceptor { return e.AcceptClient })
+}
+
+func (n *node) bindClientPort(protocol string, config transport.ListenerConfig, getAcceptor func(*engine.Engine) stream.Acceptor) error {
+	if config.Address == "" {
+		return nil
+	}
+	config.TLS, config.ProxyProtocol, config.ReusePort = n.credentials.ClientTLS, n.config.ProxyProtocol, n.config.ReusePort
+	listener, err := n.loop.ListenClients(config)
+	if err != nil {
+		return fmt.Errorf("--%s-listen: %w", protocol, err)
+	}
+	n.clientListeners = append(n.clientListeners, clientListener{listener, protocol, getAcceptor})
+	return nil
+}
+
+// startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.
+func (n *node) startHTTPServers(ctx context.Context) {
+	n.serveHTTP(ctx, n.peerPort.Listener(transport.ServiceTelemetry), admin.NewActivityHandler(n.sampleActivity))
+	if n.adminListener == nil {
+		return
+	}
+	config := admin.Config{
+		Node: n, Metrics: n.newMetricRegistry(), ClusterAPI: n.agent.NewHandler(),
+		GetOverview: admin.NewOverviewSource(admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(transport.ServiceTelemetry)}),
+	}
+	listener := n.adminListener
+	if n.credentials.ClientTLS != nil {
+		listener, config.CheckToken = tls.NewListener(listener, n.credentials.ClientTLS), n.credentials.CheckAdminToken
+	} else {
+		config.IsLoopback = transport.IsLoopbackHost(n.config.AdminListen)
+	}
+	n.serveHTTP(ctx, listener, admin.NewHandler(config))
+}
+
+func (n *node) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) {
+	server := &http.Server{
+		Handler: handler, ReadHeaderTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
+		// These are errors of single clients, such as a failed TLS handshake.
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(ctx, func() { server.Close() })
+	n.goroutines.Go(func() {
+		if err := server.Serve(listener); ctx.Err() == nil {
+			n.logger.Error("HTTP server failed", "address", listener.Addr(), "error", err)
+		}
+	})
+}

@@ -1,0 +1,220 @@
+package node
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/ingress"
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/route"
+	"github.com/hivelane/hivelane/internal/telemetry"
+	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// statistics is a copy of the tiers' plain counters, so that the message path needs no atomic operation.
+// Those of an absent tier are zero.
+type statistics struct {
+	loop    transport.Statistics
+	links   link.Statistics
+	routes  route.Statistics
+	broker  broker.Statistics
+	ingress ingress.Statistics
+	egress  egress.Statistics
+	gateway gateway.Statistics
+}
+
+// readStatistics must run on the loop.
+func (n *node) readStatistics(e *engine.Engine) *statistics {
+	s := &statistics{loop: n.loop.GetStatistics(), links: e.Links.GetStatistics()}
+	if e.Broker != nil {
+		s.broker = e.Broker.GetStatistics()
+	}
+	if e.Gateway != nil {
+		s.routes, s.gateway = e.Routes.GetStatistics(), e.Gateway.GetStatistics()
+	}
+	if e.Ingress != nil {
+		s.ingress = e.Ingress.GetStatistics()
+	}
+	if e.Egress != nil {
+		s.egress = e.Egress.GetStatistics()
+	}
+	return s
+}
+
+func (n *node) newMetricRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), metricCollector{n})
+	return registry
+}
+
+// metricCollector reads a node's metrics at each scrape. No label has a value that a client chooses.
+type metricCollector struct{ *node }
+
+// Describe sends nothing, because the set of metrics grows when the node joins.
+func (metricCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
+	w := metricWriter(metrics)
+	w.writeGauge("node_info", "The node's identity, with the value 1.", 1,
+		"name", c.self.Name, "machine", c.self.Machine, "zone", c.self.Zone, "version", c.config.Version)
+
+	ctx, cancel := context.WithTimeout(context.Background(), catalogTimeout)
+	defer cancel()
+	var s *statistics
+	err := c.callEngine(ctx, func(e *engine.Engine) { s = c.readStatistics(e) })
+	w.writeFlag("node_serving", "Whether the node has joined its cluster and its event loop answers.", err == nil)
+	if err != nil {
+		return
+	}
+	w.writeProcessMetrics(s)
+	if c.config.servesClients() {
+		w.writeGatewayMetrics(s)
+	}
+	if c.self.Roles.Has(wire.RoleIngress) {
+		w.writeIngressMetrics(&s.ingress)
+	}
+	if c.self.Roles.Has(wire.RoleEgress) {
+		w.writeEgressMetrics(&s.egress)
+	}
+	if c.config.isBroker() {
+		w.writeBrokerMetrics(&s.broker)
+		c.writeClusterMetrics(ctx, w)
+	}
+}
+
+// writeClusterMetrics runs only on brokers, so that scraping hundreds of gateways does not load the catalog.
+func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter) {
+	status, err := c.agent.GetCachedStatus(ctx)
+	w.writeFlag("catalog_available", "Whether this broker reaches a catalog leader.", err == nil && status.Catalog.Available)
+	if err != nil {
+		return
+	}
+	w.writeGauge("cluster_shards", "Shards of the cluster.", float64(status.ShardCount))
+	w.writeGauge("cluster_under_replicated_shards", "Shards with fewer complete replicas than configured.", float64(status.UnderReplicatedShardCount))
+	w.writeGauge("cluster_unavailable_shards", "Shards that refuse publishes.", float64(status.UnavailableShardCount))
+	w.writeGauge("cluster_moving_shards", "Shards whose members or leader differ from the placement.", float64(status.MovingShardCount))
+}
+
+func (w metricWriter) writeProcessMetrics(s *statistics) {
+	w.writeCounter("loop_busy_seconds_total", "Time that the event loop did not wait. Its rate is 1 at saturation.", s.loop.BusyTime.Seconds())
+	w.writeCounter("loop_iterations_total", "Iterations of the event loop.", float64(s.loop.PollCount))
+	const callHelp, byteHelp = "System calls on sockets.", "Bytes on sockets."
+	w.writeCounter("socket_calls_total", callHelp, float64(s.loop.ReadCount), "direction", "read")
+	w.writeCounter("socket_calls_total", callHelp, float64(s.loop.WriteCount), "direction", "write")
+	w.writeCounter("socket_bytes_total", byteHelp, float64(s.loop.ReadBytes), "direction", "read")
+	w.writeCounter("socket_bytes_total", byteHelp, float64(s.loop.WrittenBytes), "direction", "write")
+	w.writeGauge("links", "Open links to other nodes.", float64(s.links.PeerCount))
+	w.writeCounter("link_timeouts_total", "Links closed because the peer was silent.", float64(s.links.TimeoutCount))
+	w.writeCounter("link_rejections_total", "Links refused for a wrong cluster or protocol version.", float64(s.links.RejectionCount))
+}
+
+func (w metricWriter) writeGatewayMetrics(s *statistics) {
+	w.writeGauge("connections", "Open client connections.", float64(s.loop.ClientConnectionCount))
+	w.writeGauge("connection_limit", "Limit of the client connections.", float64(s.loop.MaxClientConnections))
+	w.writeCounter("connections_accepted_total", "Client connections accepted.", float64(s.loop.AcceptedCount))
+	const help = "Client connections that the gateway refused or ended, by reason."
+	w.writeCounter("connection_failures_total", help, float64(s.loop.RefusedCount), "reason", "limit")
+	w.writeCounter("connection_failures_total", help, float64(s.loop.HandshakeFailureCount), "reason", "handshake")
+	w.writeCounter("connection_failures_total", help, float64(s.gateway.RejectedCount), "reason", "protocol_or_token")
+	w.writeCounter("connection_failures_total", help, float64(s.gateway.TimeoutCount), "reason", "timeout")
+	w.writeGauge("leaderless_shards", "Shards whose leader this gateway does not reach.", float64(s.routes.LeaderlessShardCount))
+}
+
+// statusLabels names the answers to a publish attempt, other than an acknowledgment.
+var statusLabels = map[wire.Status]string{
+	wire.StatusRetry: "interrupted", wire.StatusUnknown: "unknown", wire.StatusNotLeader: "not_leader",
+	wire.StatusPredecessorMissing: "predecessor_missing", wire.StatusTooOld: "too_old", wire.StatusBusy: "busy",
+	wire.StatusUnavailable: "unavailable", wire.StatusMemoryLimit: "memory_limit", wire.StatusTopicQuota: "topic_quota",
+	wire.StatusInvalid: "invalid", wire.StatusForbidden: "forbidden", wire.StatusRateLimit: "rate_limit",
+	wire.StatusWrongRole: "wrong_role", wire.StatusConflict: "conflict",
+}
+
+func (w metricWriter) writeIngressMetrics(s *ingress.Statistics) {
+	w.writeCounter("publishes_total", "Publish attempts.", float64(s.PublishCount))
+	w.writeCounter("published_bytes_total", "Payload bytes of publish attempts.", float64(s.PublishedBytes))
+	w.writeCounter("acknowledgments_total", "Attempts that were acknowledged.", float64(s.ResultCounts[wire.StatusAcknowledged]))
+	for status, reason := range statusLabels {
+		count := float64(s.ResultCounts[status])
+		if status.IsRefusal() {
+			w.writeCounter("refusals_total", "Attempts that were refused, by reason.", count, "reason", reason)
+		} else {
+			w.writeCounter("unresolved_attempts_total", "Attempts that were neither acknowledged nor refused, by reason.", count, "reason", reason)
+		}
+	}
+	w.writeGauge("pending_publishes", "Attempts that await their result.", float64(s.PendingCount))
+	w.writeCounter("backpressure_total", "Times that a publisher had to wait.", float64(s.BackpressureCount))
+	w.writeLatency("acknowledgment", &s.AcknowledgmentLatency)
+}
+
+func (w metricWriter) writeEgressMetrics(s *egress.Statistics) {
+	w.writeCounter("deliveries_total", "Messages written to subscribers.", float64(s.DeliveredCount))
+	w.writeCounter("delivered_bytes_total", "Bytes written to subscribers.", float64(s.DeliveredBytes))
+	w.writeGauge("subscriptions", "Open subscriptions.", float64(s.SubscriptionCount))
+	w.writeGauge("subscribed_topics", "Topics with a subscriber on this node.", float64(s.TopicCount))
+	w.writeGauge("hot_topics", "Topics whose fan-out runs in time slices.", float64(s.HotTopicCount))
+	w.writeGauge("relayed_topics", "Topics that this node relays or receives from a relay.", float64(s.RelayedTopicCount))
+	w.writeGauge("lagging_subscriptions", "Subscriptions that are behind their topic's live stream.", float64(s.LaggingCount))
+	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.GapCount))
+	w.writeLatency("delivery", &s.DeliveryLatency)
+}
+
+func (w metricWriter) writeBrokerMetrics(s *broker.Statistics) {
+	w.writeGauge("broker_replicas", "Replicas on this broker.", float64(s.ReplicaCount))
+	w.writeGauge("broker_leaders", "Shards that this broker leads.", float64(s.LeaderCount))
+	w.writeGauge("broker_topics", "Topics in this broker's replicas.", float64(s.TopicCount))
+	w.writeGauge("broker_feeds", "Live streams of one topic to one egress node.", float64(s.FeedCount))
+	w.writeGauge("broker_memory_bytes", "Memory that counts against the limit.", float64(s.MemoryBytes))
+	w.writeGauge("broker_memory_limit_bytes", "The value of --memory-limit.", float64(s.MemoryLimitBytes))
+	w.writeGauge("broker_retained_bytes", "Messages in the retention window.", float64(s.RetainedBytes))
+	w.writeGauge("broker_missing_bytes", "Retained messages that this broker has yet to copy.", float64(s.MissingBytes))
+	w.writeCounter("broker_backfilled_bytes_total", "Retained messages copied from other brokers.", float64(s.BackfilledBytes))
+	w.writeCounter("broker_committed_entries_total", "Log entries committed on this broker's replicas.", float64(s.CommittedEntryCount))
+	w.writeCounter("broker_elections_total", "Elections that this broker started.", float64(s.ElectionCount))
+	w.writeCounter("broker_bypasses_total", "Times that a leader routed around a slow follower.", float64(s.BypassCount))
+	w.writeCounter("broker_fetches_total", "Reads for subscribers that are behind.", float64(s.FetchCount))
+}
+
+// metricWriter builds constant metrics. Labels are given as alternating names and values.
+type metricWriter chan<- prometheus.Metric
+
+func describeMetric(name, help string, labelPairs []string) *prometheus.Desc {
+	labels := prometheus.Labels{}
+	for index := 0; index < len(labelPairs); index += 2 {
+		labels[labelPairs[index]] = labelPairs[index+1]
+	}
+	return prometheus.NewDesc("hivelane_"+name, help, nil, labels)
+}
+
+func (w metricWriter) writeCounter(name, help string, value float64, labelPairs ...string) {
+	w <- prometheus.MustNewConstMetric(describeMetric(name, help, labelPairs), prometheus.CounterValue, value)
+}
+
+func (w metricWriter) writeGauge(name, help string, value float64, labelPairs ...string) {
+	w <- prometheus.MustNewConstMetric(describeMetric(name, help, labelPairs), prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) writeFlag(name, help string, isTrue bool) {
+	value := 0.0
+	if isTrue {
+		value = 1
+	}
+	w.writeGauge(name, help, value)
+}
+
+func (w metricWriter) writeLatency(stage string, histogram *telemetry.Histogram) {
+	buckets := map[float64]uint64{}
+	var cumulativeCount uint64
+	for index, bound := range telemetry.BucketBounds {
+		cumulativeCount += histogram.Counts[index]
+		buckets[bound.Seconds()] = cumulativeCount
+	}
+	description := describeMetric("latency_seconds", "Sampled latency of messages, by stage.", []string{"stage", stage})
+	w <- prometheus.MustNewConstHistogram(description, histogram.CountObservations(), histogram.Sum.Seconds(), buckets)
+}

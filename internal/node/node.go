@@ -1,0 +1,191 @@
+// Package node assembles one process of a cluster: its ports, its catalog agent, the engine on the
+// event loop, and the admin interface.
+//
+// A node binds every port first, so that a conflict is reported before it joins. It then learns the
+// cluster from the catalog, builds the engine and accepts clients. Only the loop
+// touches the engine; everything else here reaches it through callEngine.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+var errNotJoined = errors.New("the node has not joined a cluster yet")
+
+type node struct {
+	config Config
+	logger *slog.Logger
+	self   wire.NodeInfo
+	// credentials is the zero value on a node without TLS and authentication.
+	credentials auth.Credentials
+	dialer      transport.PeerDialer
+
+	loop            *transport.Loop
+	peerPort        *transport.PeerPort
+	clientListeners []clientListener
+	adminListener   net.Listener
+	agent           *catalog.Agent
+	// engine is nil until the node has joined.
+	engine atomic.Pointer[engine.Engine]
+
+	hasInitialRoutes, isStopping atomic.Bool
+	goroutines                   sync.WaitGroup
+	// cleanups run in reverse order when Run returns.
+	cleanups []func()
+}
+
+// Run runs a node with a resolved config until it fails or ctx ends. In the latter case it hands its
+// work to the other nodes first, and returns nil.
+func Run(ctx context.Context, config Config) error {
+	n := &node{config: config, logger: config.Logger}
+	// The node keeps working during its shutdown, so its parts outlive ctx.
+	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
+	defer func() {
+		endLifetime()
+		n.goroutines.Wait()
+		for _, cleanup := range slices.Backward(n.cleanups) {
+			cleanup()
+		}
+	}()
+
+	if err := n.loadCredentials(lifetime); err != nil {
+		return err
+	}
+	if err := n.bindPorts(); err != nil {
+		return err
+	}
+	if err := n.startAgent(); err != nil {
+		return err
+	}
+	n.startHTTPServers(lifetime)
+	n.logger.Info("node started", "version", config.Version, "node_id", n.self.ID, "machine", n.self.Machine,
+		"peer_address", n.self.Address, "admin_address", n.self.AdminAddress)
+
+	cluster, directory, err := n.agent.WaitForCluster(ctx)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // A node that has not joined has nothing to hand over.
+		}
+		return err
+	}
+	n.startEngine(lifetime, cluster, directory)
+	n.goroutines.Go(func() { n.announceReadiness(lifetime) })
+
+	select {
+	case err := <-n.agent.Failed():
+		return err
+	case <-ctx.Done():
+		n.handOverWork(lifetime)
+		return nil
+	}
+}
+
+func (n *node) addCleanup(cleanup func()) {
+	n.cleanups = append(n.cleanups, cleanup)
+}
+
+func (n *node) loadCredentials(ctx context.Context) error {
+	if n.config.Auth.Directory != "" {
+		n.config.Auth.Logger = n.logger
+		credentials, err := auth.Load(ctx, n.config.Auth)
+		if err != nil {
+			return fmt.Errorf("--credentials: %w", err)
+		}
+		n.credentials = *credentials
+	}
+	n.dialer = transport.PeerDialer{TLS: n.credentials.PeerTLS, SourceIP: n.config.PeerSource}
+	return nil
+}
+
+func (n *node) newServiceDialer(service transport.Service) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return n.dialer.DialService(ctx, address, service)
+	}
+}
+
+func (n *node) startAgent() (err error) {
+	config := &n.config
+	n.self = wire.NodeInfo{
+		ID: wire.NodeID(1 + rand.Uint64N(math.MaxUint64)), Name: config.Name, Roles: config.Roles, Machine: config.Machine, Zone: config.Zone,
+		Address: fillBoundAddress(config.Advertise, n.peerPort.Address()),
+	}
+	if n.adminListener != nil {
+		n.self.AdminAddress = getAdvertisedAddress(n.adminListener.Addr().String(), n.self.Address)
+	}
+	agentConfig := catalog.Config{
+		Self: n.self, Bootstrap: config.Bootstrap, Join: config.Join, Cluster: config.Cluster, RepairDelay: config.RepairDelay,
+		DialRPC: n.newServiceDialer(transport.ServiceCatalogRPC), DialRaft: n.newServiceDialer(transport.ServiceCatalogRaft),
+		Logger: n.logger,
+	}
+	if config.isBroker() {
+		agentConfig.DataDirectory = config.DataDirectory
+		agentConfig.RPCListener = n.peerPort.Listener(transport.ServiceCatalogRPC)
+		agentConfig.RaftListener = n.peerPort.Listener(transport.ServiceCatalogRaft)
+	}
+	if n.agent, err = catalog.Start(agentConfig); err != nil {
+		return err
+	}
+	n.addCleanup(n.agent.Close)
+	return nil
+}
+
+func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory) {
+	n.config.Gateway.Verifier = n.credentials.Verifier
+	e := engine.New(engine.Config{
+		Self: n.self, Cluster: cluster, Directory: directory, Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
+		Clock: n.loop.Clock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+		Broker: n.config.Broker, Gateway: n.config.Gateway,
+	})
+	n.engine.Store(e)
+	n.peerPort.ServeLinks(n.loop, e.AcceptPeer)
+	n.goroutines.Go(func() {
+		// Run fails only on a loop that was closed before.
+		_ = n.loop.Run(ctx, e)
+	})
+	if e.Broker != nil {
+		n.agent.AttachBroker(
+			func(ctx context.Context) (report assignment.Report, err error) {
+				err = n.loop.Call(ctx, func() { report = e.Broker.BuildReport() })
+				return report, err
+			},
+			func(table *assignment.Table) { n.loop.Post(func() { e.Broker.ApplyTable(table) }) },
+		)
+	}
+	if e.Gateway != nil {
+		n.goroutines.Go(func() { n.waitForRoutes(ctx) })
+	}
+	for _, listener := range n.clientListeners {
+		listener.Serve(listener.getAcceptor(e))
+		n.logger.Info("serving clients", "protocol", listener.protocol, "address", listener.Address())
+	}
+	n.logger.Info("cluster joined", "cluster_id", fmt.Sprintf("%016x", cluster.ID), "shard_count", cluster.ShardCount,
+		"replica_count", cluster.ReplicaCount, "retention", cluster.Retention)
+}
+
+// callEngine runs task on the event loop and waits for it.
+func (n *node) callEngine(ctx context.Context, task func(e *engine.Engine)) error {
+	e := n.engine.Load()
+	if e == nil {
+		return errNotJoined
+	}
+	if err := n.loop.Call(ctx, func() { task(e) }); err != nil {
+		return fmt.Errorf("call the event loop: %w", err)
+	}
+	return nil
+}
