@@ -77,6 +77,8 @@ type Loop struct {
 	statistics Statistics
 	watchers   []watcher // Indexed by descriptor.
 
+	ring       *ring
+	eventCount uint64
 	reader     reader
 	writer     writer
 	handshakes handshakeScheduler
@@ -125,6 +127,9 @@ func NewLoop(config Config) (*Loop, error) {
 	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), l.dispatchEvents); err != nil {
 		return nil, err
 	}
+	if useRing {
+		l.ring = newRing()
+	}
 	l.spareDescriptor = openSpareDescriptor()
 	growDescriptorTable(l.spareDescriptor, connectionLimit+reservedDescriptors)
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
@@ -153,6 +158,10 @@ func (l *Loop) Run(ctx context.Context, machine stream.Machine) error {
 		l.poller.yield(l.clock.Now)
 		now := l.readTime()
 		l.recordLoad(now, now-busySince)
+		if next := min(deadline, busySince+flushInterval); l.busy && next > now {
+			sleepDirectly(int64(next - now))
+			now = l.readTime()
+		}
 		if running {
 			l.waitUntil(now, deadline)
 		}
@@ -178,6 +187,13 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 }
 
 func (l *Loop) waitUntil(now, deadline time.Duration) {
+	for spinEnd, eventCount := min(deadline, now+spinLimit), l.eventCount; now < spinEnd; now = l.readTime() {
+		if l.poller.wait(0); l.eventCount != eventCount || l.hasTasks.Load() {
+			l.updateClock()
+			return
+		}
+		yieldCore()
+	}
 	timeout := time.Duration(0)
 	if deadline > now {
 		// waiting is set before hasTasks is read, and tryPost does the reverse, so one sees the other.
@@ -202,13 +218,14 @@ func (l *Loop) recordLoad(now, busyTime time.Duration) {
 	l.statistics.BusyTime += busyTime
 	l.windowBusyTime += busyTime
 	if elapsed := now - l.windowStart; elapsed >= loadWindow {
-		l.busy = 2*l.windowBusyTime > elapsed
+		l.busy = alwaysBusy || 2*l.windowBusyTime > elapsed
 		l.windowStart, l.windowBusyTime = now, 0
 	}
 }
 
 // watch hands descriptor to the poller, which closes it if that fails.
 func (l *Loop) watch(descriptor int, owner watcher) error {
+	setCongestionControl(descriptor)
 	if err := l.poller.add(descriptor); err != nil {
 		return err
 	}
@@ -226,6 +243,7 @@ func (l *Loop) closeDescriptor(descriptor int) {
 }
 
 func (l *Loop) dispatchEvents(descriptor int, ready events) {
+	l.eventCount++
 	if descriptor < len(l.watchers) && l.watchers[descriptor] != nil {
 		l.watchers[descriptor].handleEvents(ready)
 	}

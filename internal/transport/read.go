@@ -13,7 +13,6 @@ const (
 	maxPeerReadBytes   = 256 << 10
 	maxClientReadBytes = 64 << 10
 	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.
-	readSlice   = 250 * time.Microsecond
 	notifySlice = 250 * time.Microsecond
 )
 
@@ -50,7 +49,11 @@ func (l *Loop) readConnections() {
 	}
 	sliceEnd := l.readTime() + readSlice
 	for remaining := r.clients.Len(); remaining > 0; remaining-- {
-		r.clients.Pop().read(r.buffer[:maxClientReadBytes])
+		if l.ring != nil && remaining > 1 {
+			remaining -= l.ring.readBatch(l, remaining) - 1
+		} else {
+			r.clients.Pop().read(r.buffer[:maxClientReadBytes])
+		}
 		if l.readTime() >= sliceEnd {
 			return
 		}
@@ -64,6 +67,10 @@ func (c *conn) read(buffer []byte) {
 		return
 	}
 	byteCount, err := readSocket(c.descriptor, buffer)
+	c.completeRead(buffer, byteCount, err)
+}
+
+func (c *conn) completeRead(buffer []byte, byteCount int, err error) {
 	c.loop.statistics.ReadCount++
 	c.loop.statistics.ReadBytes += uint64(byteCount)
 	switch {
