@@ -172,9 +172,9 @@ func (n *testNode) waitForStatus(isExpected func(*control.Status) bool) (status 
 	return status
 }
 
-func (n *testNode) waitUntilSettled() *control.Status {
+func (n *testNode) waitUntilSettled() {
 	n.cluster.t.Helper()
-	return n.waitForStatus(func(status *control.Status) bool { return status.Settled })
+	n.waitForStatus(func(status *control.Status) bool { return status.Settled })
 }
 
 func (n *testNode) waitUntilReady() {

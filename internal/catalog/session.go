@@ -49,8 +49,7 @@ func (a *Agent) runSessions() {
 		if err == nil {
 			wasOpen, err = a.runSession(address, retryingSince)
 		}
-		var fatal fatalError
-		if errors.As(err, &fatal) {
+		if fatal, isFatal := errors.AsType[fatalError](err); isFatal {
 			a.fail(fatal.error)
 		}
 		if a.ctx.Err() != nil {

@@ -55,14 +55,16 @@ func TestSettledClusterSurvivesLeaderChangeAndPauseWithoutChanges(t *testing.T) 
 	checkEqual(t, "version", c.state.Version, version)
 }
 
-func TestNewControllerIsNotSettledBeforeItHasPlanned(t *testing.T) {
+func TestStatusIsNotSettledBeforeNewTargetsHaveCommitted(t *testing.T) {
 	c := newTestCluster(t, 4, 3)
 	c.commit(c.state.SetDraining([]string{"broker-0"}, true))
 	c.replaceController()
 	for _, broker := range c.brokers {
 		c.controller.HandleReport(c.now, c.world.BuildReport(broker.Info.ID))
 	}
-	checkEqual(t, "settled", c.getStatus().Settled, false)
+	checkEqual(t, "settled before the plan", c.getStatus().Settled, false)
+	checkEqual(t, "has a change", c.controller.Plan(c.now, c.getUnixSeconds(), c.state) != nil, true)
+	checkEqual(t, "settled before the commit", c.getStatus().Settled, false)
 }
 
 func TestRestartedBrokerKeepsItsShardsUnderNewMemberIDs(t *testing.T) {

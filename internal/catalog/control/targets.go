@@ -97,7 +97,7 @@ func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.
 	if isRebalancePending && !c.isRebalancePending {
 		c.rebalancePendingSince = now
 	}
-	c.isRebalancePending, c.isPlacementStale, c.deferredShards = isRebalancePending, false, nil
+	c.isRebalancePending, c.deferredShards = isRebalancePending, nil
 
 	for index, group := range groups {
 		id := wire.ShardID(index)
@@ -114,6 +114,8 @@ func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.
 			view.planTarget(id, group, change)
 		}
 	}
+	// Until the change has committed, a status must not take the old targets for final.
+	c.isPlacementStale = len(change.Shards) > 0
 }
 
 // listPreferredBrokers returns the brokers that the shard should keep, best first: its target, the
