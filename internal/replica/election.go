@@ -45,12 +45,15 @@ func (g *Group) becomeFollower(term uint64) {
 	if g.role == roleLeader {
 		g.resign()
 	}
-	if term > g.term {
-		g.enterTerm(term)
-	}
 	g.role = roleFollower
 	g.setLeader(wire.Member{}, nil)
-	g.scheduleCampaign()
+	if term == g.term {
+		g.scheduleCampaign()
+		return
+	}
+	// Another member is campaigning. Two that answered each other at once could do so forever.
+	g.enterTerm(term)
+	g.awaitElection()
 }
 
 func (g *Group) enterTerm(term uint64) {
@@ -91,9 +94,6 @@ func (g *Group) handleLeaderSignal(frameType wire.Type, from wire.Member, term u
 
 // scheduleCampaign delays this member's campaign by the number of reachable members that are preferred.
 func (g *Group) scheduleCampaign() {
-	if !g.HasState() {
-		return
-	}
 	latest := g.configurations.getLatest()
 	isEager := latest.isVoter(g.self.ID) && !g.set.isLeaving
 	rank := 0
@@ -116,6 +116,9 @@ func (g *Group) scheduleCampaign() {
 }
 
 func (g *Group) startPreVote() {
+	if !g.HasState() {
+		return
+	}
 	latest := g.configurations.getLatest()
 	reachable := []wire.MemberID{g.self.ID}
 	for _, voter := range latest.listVoters() {
@@ -188,6 +191,8 @@ func (g *Group) handleVoteRequest(candidate wire.Member, term uint64, r *wire.Re
 }
 
 func (g *Group) answerBallot(request *ballot) {
+	// A member that has not yet waited for a campaign has only just lost its leader.
+	isFirstCampaign := g.election.timeout == 0 && request.IsPreVote
 	if request.term > g.term {
 		g.becomeFollower(request.term)
 	}
@@ -203,7 +208,7 @@ func (g *Group) answerBallot(request *ballot) {
 	case reply.IsGranted && !request.IsPreVote:
 		g.election.votedFor, g.role = request.candidate.ID, roleFollower
 		g.awaitElection()
-	case !isLogCurrent && g.role == roleFollower && g.election.timeout == 0:
+	case !isLogCurrent && g.role == roleFollower && isFirstCampaign:
 		// The preferred successor cannot win, and no other campaign is known to be in progress.
 		g.startPreVote()
 	}

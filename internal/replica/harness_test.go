@@ -193,7 +193,9 @@ func (c *testCluster) deliverFrame(from, to int) bool {
 // settle delivers frames without advancing the clock, and returns their count.
 func (c *testCluster) settle() (frameCount int) {
 	for previousCount := -1; frameCount > previousCount; {
-		previousCount = frameCount
+		if previousCount = frameCount; frameCount > 100_000 {
+			c.t.Fatalf("%d frames without an advance of the clock: the members are in a livelock", frameCount)
+		}
 		for from, n := range c.nodes {
 			n.set.Poll()
 			for to := range c.nodes {
