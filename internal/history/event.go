@@ -99,4 +99,7 @@ type Limits struct {
 	Retention time.Duration `json:"retention"`
 	// MaxPause is the longest permitted delivery pause; 0 only measures pauses.
 	MaxPause time.Duration `json:"max_pause"`
+	// MaxClientDelay is how long a client may take to see an answer that the cluster has sent, if that
+	// is more than seconds. The Checker remembers messages for that much longer.
+	MaxClientDelay time.Duration `json:"max_client_delay,omitempty"`
 }
