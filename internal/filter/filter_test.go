@@ -1,0 +1,79 @@
+package filter
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestValidate(t *testing.T) {
+	for _, valid := range []string{"#", "+", "a", "a/+/b", "+/+/#", "/", "a//#", "città/+"} {
+		if err := Validate(valid); err != nil {
+			t.Errorf("Validate(%q) = %v, expected nil", valid, err)
+		}
+	}
+	for _, invalid := range []string{"", "a#", "a/#/b", "#/", "a+/b", "++", "$SYS/#", "+/\x00", "\xff/+", strings.Repeat("+/", 600)} {
+		if err := Validate(invalid); !errors.Is(err, wire.ErrInvalidTopic) {
+			t.Errorf("Validate(%q) = %v, expected ErrInvalidTopic", invalid, err)
+		}
+	}
+}
+
+func TestMatch(t *testing.T) {
+	for _, test := range []struct {
+		filter, topic string
+		expected      bool
+	}{
+		{"a/#", "a", true}, {"a/#", "a/", true}, {"a/#", "a/b/c", true}, {"a/#", "ab", false},
+		{"a/+", "a", false}, {"a/+", "a/", true}, {"a/+", "a/b/c", false}, {"a/+/#", "a", false},
+		{"+/+", "/a", true}, {"+", "/a", false}, {"a/b", "a/B", false}, {"#", "$internal", false}, {"+/a", "$x/a", false},
+	} {
+		var trie Trie[int]
+		trie.Add(test.filter, 1)
+		isMatch, isTrieMatch := Match([]byte(test.filter), []byte(test.topic)), len(trie.AppendMatches(nil, []byte(test.topic))) == 1
+		if isMatch != test.expected || isTrieMatch != test.expected {
+			t.Errorf("filter %q on %q: Match = %v, Trie = %v, expected %v", test.filter, test.topic, isMatch, isTrieMatch, test.expected)
+		}
+	}
+}
+
+func TestTrieAgreesWithMatch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	generateName := func(choices ...string) string {
+		levels := make([]string, 1+random.IntN(4))
+		for index := range levels {
+			levels[index] = choices[random.IntN(len(choices))]
+		}
+		return strings.Join(levels, "/")
+	}
+	var trie Trie[int]
+	filters := make([]string, 300)
+	for index := range filters {
+		filters[index] = generateName("a", "b", "", "+") + []string{"", "/#"}[random.IntN(2)]
+		trie.Add(filters[index], index)
+	}
+	for removedCount := range filters {
+		topic := []byte(generateName("a", "b", "c", ""))
+		var expected []int
+		for index := removedCount; index < len(filters); index++ {
+			if Match([]byte(filters[index]), topic) {
+				expected = append(expected, index)
+			}
+		}
+		matches := trie.AppendMatches(nil, topic)
+		if slices.Sort(matches); !slices.Equal(matches, expected) {
+			t.Fatalf("matches of %q = %v, expected %v", topic, matches, expected)
+		}
+		if count := testing.AllocsPerRun(1, func() { trie.AppendMatches(matches[:0], topic) }); count != 0 {
+			t.Fatalf("AppendMatches allocates %v times, expected 0", count)
+		}
+		trie.Remove(filters[removedCount], removedCount)
+	}
+	if !trie.IsEmpty() {
+		t.Error("the trie keeps nodes after every filter was removed")
+	}
+}
