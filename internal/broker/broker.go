@@ -80,6 +80,7 @@ type Broker struct {
 	gateways, brokers []*link.Peer
 
 	feeds         feedTable
+	filters       filterTable
 	confirmations confirmations
 	memory        memoryAccount
 	backfill      backfill
@@ -122,6 +123,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeCredit, b.handleCredit)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
+	b.registerFilterHandlers()
 	links.Observe(b)
 	return b
 }
@@ -157,7 +159,7 @@ func (b *Broker) HandOverLeadership() { b.groups.Leave() }
 // Poll runs the timers, sends what has accumulated, and returns the next deadline.
 func (b *Broker) Poll() time.Duration {
 	b.updateCredit()
-	deadline := min(b.continueSweep(), b.continueBackfill(), b.groups.Poll())
+	deadline := min(b.continueSweep(), b.sendWatermarks(), b.continueBackfill(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline
 	}

@@ -20,6 +20,9 @@ const (
 func (s *shard) HandleMessage(message *topic.Message) {
 	b := s.broker
 	b.statistics.MessageCount++
+	if s.filterFeedCount > 0 {
+		s.sendToFilters(message)
+	}
 	if message.Tag == 0 {
 		return
 	}
@@ -59,6 +62,7 @@ func (s *shard) closeFeeds(tag uint32, predicate func(feed) bool) {
 }
 
 func (s *shard) closeAllFeeds() {
+	s.closeFilterFeeds()
 	for len(s.feedTags) > 0 {
 		s.closeFeeds(s.feedTags[0], func(feed) bool { return true })
 	}

@@ -87,5 +87,5 @@ func (s *shard) removeFeeds(tag uint32, predicate func(feed) bool) (isTagRemoved
 }
 
 func (s *shard) updateReaders() {
-	s.group.SetHasReaders(len(s.feedTags) > 0 || len(s.awaited) > 0)
+	s.group.SetHasReaders(len(s.feedTags) > 0 || len(s.awaited) > 0 || s.filterFeedCount > 0)
 }

@@ -32,6 +32,8 @@ type shard struct {
 	// route is the last announcement, or has no Generation.
 	route wire.Route
 
+	// filterFeedCount is the number of filter feeds that have this shard.
+	filterFeedCount int
 	// feedTags lists the shard's topics that have feeds. The sweep continues at sweepIndex.
 	feedTags   []uint32
 	sweepIndex int

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
@@ -44,6 +45,7 @@ type Engine struct {
 	Broker  *broker.Broker
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
+	Filters *filterfeed.Feeds
 	Gateway *gateway.Gateway
 
 	clock *stream.Clock
@@ -67,19 +69,23 @@ func New(config Config) *Engine {
 		return e
 	}
 	e.Routes = route.New(e.Links, config.Cluster)
+	// A node without the ingress role still proposes its subscribers' checkpoints.
+	proposer := ingress.New(ingress.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
+	e.tiers = append(e.tiers, proposer)
 	if roles.Has(wire.RoleIngress) {
-		e.Ingress = ingress.New(ingress.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
-		e.tiers = append(e.tiers, e.Ingress)
+		e.Ingress = proposer
 	}
 	if roles.Has(wire.RoleEgress) {
 		e.Egress = egress.New(egress.Config{
 			Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Random: config.Random, Logger: logger,
 			CanRelay: e.Broker == nil,
 		})
-		e.tiers = append(e.tiers, e.Egress)
+		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Ingress: proposer})
+		e.tiers = append(e.tiers, e.Egress, e.Filters)
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
-		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Ingress: e.Ingress, Egress: e.Egress, Logger: logger,
+		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
+		Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))

@@ -1,0 +1,291 @@
+package broker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/filter"
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A cursor lags by up to one watermark interval. That is 1% of the retention window, within these
+	// bounds, because messages are kept for at least 101% of it.
+	minWatermarkInterval = 20 * time.Millisecond
+	maxWatermarkInterval = 5 * time.Second
+	watermarksPerPoll    = 16
+
+	// A scan proceeds in steps until it has read maxScanBytes, about 100 µs, or matched maxScanResultBytes.
+	scanStepBytes      = 32 << 10
+	maxScanBytes       = 512 << 10
+	maxScanResultBytes = 64 << 10
+)
+
+type filterFeedKey struct {
+	peer *link.Peer
+	id   uint32
+}
+
+// filterFeed is one session's feed of one filter.
+type filterFeed struct {
+	filterFeedKey
+	filter string
+	// shards is sorted by ID. It is empty once the feed is removed.
+	shards      []filterShard
+	watermarkAt time.Duration
+}
+
+type filterShard struct {
+	shard *shard
+	// sentOffset is the end of the last span that was sent.
+	sentOffset uint64
+}
+
+type filterTable struct {
+	trie  filter.Trie[*filterFeed]
+	byKey map[filterFeedKey]*filterFeed
+	// feeds is in order of watermarkAt, and drops a removed feed at its turn.
+	feeds fifo.Queue[*filterFeed]
+	// These are scratch space.
+	matches []*filterFeed
+	spans   wire.Spans
+	frames  []byte
+}
+
+func (b *Broker) registerFilterHandlers() {
+	b.filters.byKey = make(map[filterFeedKey]*filterFeed)
+	b.links.Handle(wire.TypeUpdateFilterFeed, b.handleUpdateFilterFeed)
+	b.links.Handle(wire.TypeScan, b.handleScan)
+}
+
+func (f *filterFeed) findShard(id wire.ShardID) (index int, found bool) {
+	return slices.BinarySearchFunc(f.shards, id, func(entry filterShard, id wire.ShardID) int { return cmp.Compare(entry.shard.id, id) })
+}
+
+func (f *filterFeed) sendProgress(kind wire.ProgressKind, spans wire.Spans) {
+	if len(spans) > 0 {
+		frame := wire.FilterProgress{ID: f.id, Kind: kind, Spans: spans}
+		f.peer.Commit(frame.Append(f.peer.Buffer(len(spans))), stream.Immediate)
+	}
+}
+
+// takeSpan returns the span from what was last sent to endOffset.
+func (e *filterShard) takeSpan(endOffset uint64) wire.Span {
+	span := wire.Span{Shard: e.shard.id, Generation: e.shard.generation, StartOffset: e.sentOffset, EndOffset: endOffset}
+	e.sentOffset = endOffset
+	return span
+}
+
+func (s *shard) getHeadSpan() wire.Span {
+	return wire.MakeEmptySpan(s.id, wire.ShardCursor{Generation: s.generation, Offset: s.state.EndOffset()})
+}
+
+// sendToFilters is called only for a shard that has filter feeds.
+func (s *shard) sendToFilters(message *topic.Message) {
+	b := s.broker
+	b.filters.matches = b.filters.trie.AppendMatches(b.filters.matches[:0], message.Topic)
+	for _, f := range b.filters.matches {
+		index, found := f.findShard(s.id)
+		if !found {
+			continue
+		}
+		frame := wire.FilterMessage{
+			ID: f.id, Span: f.shards[index].takeSpan(message.EndOffset), Position: message.Position, Topic: message.Topic, Content: message.Content,
+		}
+		f.peer.Commit(frame.Append(f.peer.Buffer(len(message.Topic)+len(message.Content))), stream.Immediate)
+		b.statistics.FeedMessageCount++
+		if f.peer.QueuedBytes() > maxFeedBacklogBytes {
+			s.closeFilterFeed(f)
+		}
+	}
+}
+
+func (b *Broker) handleUpdateFilterFeed(peer *link.Peer, body []byte) error {
+	var request wire.UpdateFilterFeed
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	key := filterFeedKey{peer, request.ID}
+	f := b.filters.byKey[key]
+	if f != nil {
+		for span := range request.Removed.All() {
+			b.removeFilterShard(f, span.Shard)
+		}
+	}
+	if len(request.Added) == 0 {
+		return nil
+	}
+	if f == nil || len(f.shards) == 0 {
+		f = &filterFeed{filterFeedKey: key, filter: string(request.Filter)}
+	}
+	if err := filter.Validate(f.filter); err != nil {
+		return err
+	}
+	var opened, refused wire.Spans
+	for span := range request.Added.All() {
+		if int(span.Shard) >= len(b.shards) {
+			return fmt.Errorf("%w filter feed: shard is %d, expected one below %d", wire.ErrMalformed, span.Shard, len(b.shards))
+		}
+		switch s := b.shards[span.Shard]; {
+		case s == nil || !s.group.HasState():
+			refused = refused.Add(wire.Span{Shard: span.Shard})
+		case !s.isLive() || peer.QueuedBytes() > maxFeedBacklogBytes/2:
+			refused = refused.Add(s.getHeadSpan())
+		default:
+			s.addToFilterFeed(f)
+			opened = opened.Add(s.getHeadSpan())
+		}
+	}
+	f.sendProgress(wire.ProgressWatermark, opened)
+	f.sendProgress(wire.ProgressClosure, refused)
+	return nil
+}
+
+func (s *shard) addToFilterFeed(f *filterFeed) {
+	b := s.broker
+	if len(f.shards) == 0 {
+		b.filters.byKey[f.filterFeedKey] = f
+		b.filters.trie.Add(f.filter, f)
+		b.scheduleWatermark(f)
+	}
+	if index, found := f.findShard(s.id); !found {
+		f.shards = slices.Insert(f.shards, index, filterShard{shard: s, sentOffset: s.state.EndOffset()})
+		s.filterFeedCount++
+		s.updateReaders()
+	}
+}
+
+// removeFilterShard reports whether the feed had the shard.
+func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
+	index, found := f.findShard(id)
+	if !found {
+		return false
+	}
+	s := f.shards[index].shard
+	s.filterFeedCount--
+	s.updateReaders()
+	if f.shards = slices.Delete(f.shards, index, index+1); len(f.shards) == 0 {
+		f.shards = nil
+		delete(b.filters.byKey, f.filterFeedKey)
+		b.filters.trie.Remove(f.filter, f)
+	}
+	return true
+}
+
+func (s *shard) closeFilterFeed(f *filterFeed) {
+	if b := s.broker; b.removeFilterShard(f, s.id) {
+		b.filters.spans = b.filters.spans[:0].Add(wire.Span{Shard: s.id})
+		f.sendProgress(wire.ProgressClosure, b.filters.spans)
+	}
+}
+
+func (s *shard) closeFilterFeeds() {
+	feeds := &s.broker.filters.feeds
+	for index := 0; s.filterFeedCount > 0 && index < feeds.Len(); index++ {
+		s.closeFilterFeed(feeds.Get(index))
+	}
+}
+
+func (b *Broker) scheduleWatermark(f *filterFeed) {
+	f.watermarkAt = b.clock.Now + min(max(b.cluster.Retention/100, minWatermarkInterval), maxWatermarkInterval)
+	b.filters.feeds.Push(f)
+}
+
+// sendWatermarks also removes the feeds of closed sessions. It returns the next deadline.
+func (b *Broker) sendWatermarks() time.Duration {
+	table := &b.filters
+	for count := 0; table.feeds.Len() > 0; count++ {
+		if dueAt := table.feeds.Get(0).watermarkAt; dueAt > b.clock.Now || count == watermarksPerPoll {
+			return dueAt
+		}
+		f := table.feeds.Pop()
+		for f.peer.IsClosed() && len(f.shards) > 0 {
+			b.removeFilterShard(f, f.shards[len(f.shards)-1].shard.id)
+		}
+		table.spans = table.spans[:0]
+		for index := range f.shards {
+			if entry := &f.shards[index]; entry.sentOffset < entry.shard.state.EndOffset() {
+				table.spans = table.spans.Add(entry.takeSpan(entry.shard.state.EndOffset()))
+			}
+		}
+		f.sendProgress(wire.ProgressWatermark, table.spans)
+		if len(f.shards) > 0 {
+			b.scheduleWatermark(f)
+		}
+	}
+	return stream.Never
+}
+
+func (b *Broker) handleScan(peer *link.Peer, body []byte) error {
+	var request wire.Scan
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	if int(request.Shard) >= len(b.shards) {
+		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, request.Shard, len(b.shards))
+	}
+	b.statistics.FetchCount++
+	result := wire.ScanResult{Status: wire.FetchUnavailable}
+	if peer.QueuedBytes() <= maxFetchBacklogBytes {
+		result = b.scanShard(&request)
+	}
+	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)
+	return nil
+}
+
+// scanShard serves what survived of an earlier generation before it reports the loss of the rest.
+func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
+	s, cursor := b.shards[request.Shard], request.Cursor
+	hasState := s != nil && s.group.HasState()
+	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
+		if result := b.scanState(archived, cursor, request); result.Status == wire.FetchServed && result.Range.EndOffset > cursor.Offset {
+			return result
+		}
+	}
+	switch {
+	case !hasState || cursor.Generation > s.generation:
+	case cursor.Generation == s.generation:
+		return b.scanState(s.state, cursor, request)
+	case cursor.Generation == 0 || request.AcceptLoss:
+		result := b.scanState(s.state, wire.ShardCursor{Generation: s.generation, Offset: s.state.StartOffset()}, request)
+		if cursor.Generation != 0 {
+			result.Gap = wire.GapLost
+		}
+		return result
+	}
+	return wire.ScanResult{Status: wire.FetchNotHere}
+}
+
+var scanStatuses = [...]wire.FetchStatus{
+	topic.ReadServed: wire.FetchServed, topic.ReadMissing: wire.FetchNotHere,
+	topic.ReadAhead: wire.FetchUnavailable, topic.ReadInvalid: wire.FetchBeyondHead,
+}
+
+func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
+	frames, span := b.filters.frames[:0], wire.Span{Shard: request.Shard, Generation: cursor.Generation}
+	appendMatch := func(message *topic.Message) {
+		if filter.Match(request.Filter, message.Topic) {
+			span.StartOffset, span.EndOffset = span.EndOffset, message.EndOffset
+			frames = (&wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(frames)
+		}
+	}
+	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, appendMatch)
+	endOffset := first.EndOffset
+	for first.Status == topic.ReadServed && endOffset-first.Offset < maxScanBytes && len(frames) < maxScanResultBytes {
+		next := state.Scan(endOffset, scanStepBytes, false, appendMatch)
+		if next.EndOffset == endOffset {
+			break
+		}
+		endOffset = next.EndOffset
+	}
+	b.filters.frames = frames
+	span.StartOffset, span.EndOffset = first.Offset, endOffset
+	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Range: span, Messages: frames}
+}
