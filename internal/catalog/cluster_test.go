@@ -59,6 +59,7 @@ func startTestCluster(t *testing.T, brokerCount int) *testCluster {
 	c := newTestCluster(t, brokerCount)
 	c.startAll(c.brokers)
 	c.brokers[0].waitUntilSettled()
+	c.brokers[0].waitUntilReady()
 	return c
 }
 

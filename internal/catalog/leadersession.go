@@ -61,7 +61,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		}
 		report = mergeReport(report, &received)
 		report.Node = current.info.ID
-		if current.isBroker && !l.handleReport(current, report, received.PollNumber) {
+		if current.isBroker && !l.handleReport(current, report, &received) {
 			return
 		}
 		current.sendSignal.notify()
@@ -89,7 +89,7 @@ func (l *leader) removeSession(current *leaderSession) {
 }
 
 // handleReport returns false if the session or its broker has been replaced, or declared lost.
-func (l *leader) handleReport(current *leaderSession, report assignment.Report, pollNumber uint64) bool {
+func (l *leader) handleReport(current *leaderSession, report assignment.Report, message *nodeMessage) bool {
 	broker, _ := l.node.fsm.getState().FindBroker(current.info.Name)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -99,8 +99,9 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 	if l.controller.HandleReport(l.agent.getNow(), report) {
 		l.planSignal.notify()
 	}
-	if pollNumber > current.answeredPoll {
-		current.answeredPoll = pollNumber
+	l.controller.HandleVoterDigest(current.info.ID, message.VoterDigest)
+	if message.PollNumber > current.answeredPoll {
+		current.answeredPoll = message.PollNumber
 		l.pollSignal.notify()
 	}
 	return true

@@ -257,6 +257,8 @@ type leaderMessage struct {
 // the session, which is empty in steady state.
 type nodeMessage struct {
 	PollNumber uint64
+	// VoterDigest identifies the configuration in the broker's Raft log.
+	VoterDigest uint64
 	// Report.Replicas has only the new and changed replicas.
 	Report        assignment.Report
 	RemovedShards []wire.ShardID

@@ -194,6 +194,9 @@ func (a *Agent) sendReports(current *session, stream *messageStream) error {
 		}
 		message := diffReports(previous, report)
 		message.PollNumber = pollNumber
+		if node := a.getRaftNode(); node != nil {
+			message.VoterDigest = control.DigestVoters(node.listVoters())
+		}
 		if err := stream.send(&message); err != nil {
 			return err
 		}

@@ -77,6 +77,8 @@ type observation struct {
 	heardAt     time.Duration
 	heardUptime time.Duration
 	report      assignment.Report
+	// voterDigest identifies the catalog configuration in the broker's own Raft log.
+	voterDigest uint64
 }
 
 // NewController returns a controller that has heard from no broker. unixSeconds is the wall clock at

@@ -133,6 +133,22 @@ func TestReadinessAndSafeToStopFollowTheBackfill(t *testing.T) {
 	checkEqual(t, "ready", c.getView().CheckReady(c.brokers[0].Info.ID), nil)
 }
 
+func TestReadinessNeedsACatalogThatCanLoseAVoter(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	var voters []uint64
+	for _, broker := range c.brokers {
+		voters = append(voters, broker.DirectoryID)
+		c.controller.SetVoters(voters[0], voters)
+		c.controller.HandleVoterDigest(c.brokers[0].Info.ID, DigestVoters(voters))
+		c.controller.HandleVoterDigest(broker.Info.ID, DigestVoters(voters))
+		checkError(t, c.getView().CheckReady(broker.Info.ID), "cannot lose one")
+	}
+	// The second voter has yet to store the entry that added the third.
+	checkEqual(t, "safe to stop", c.getView().CheckStop([]string{"broker-0"}).Safe, false)
+	c.controller.HandleVoterDigest(c.brokers[1].Info.ID, DigestVoters(voters))
+	checkEqual(t, "ready", c.getView().CheckReady(c.brokers[0].Info.ID), nil)
+}
+
 func TestTopicStatusNamesTheActualLeader(t *testing.T) {
 	c := newTestCluster(t, 5, 3)
 	before := c.getView().BuildTopicStatus("trip/42")

@@ -33,8 +33,9 @@ func (v *View) CheckReady(id wire.NodeID) error {
 		return fmt.Errorf("%d of this broker's groups are changing their members", pendingCount)
 	}
 	liveCount := v.countLiveVoters(func(*Broker) bool { return false })
-	if len(v.voters) > 1 && !isMajority(liveCount-1, len(v.voters)) {
-		return fmt.Errorf("only %d of the catalog's %d voters are running", liveCount, len(v.voters))
+	canTolerateFailure := len(v.voters) >= minVoterCount || v.state.countIncludedMachines() >= minVoterCount
+	if len(v.voters) > 0 && canTolerateFailure && !isMajority(liveCount-1, len(v.voters)) {
+		return fmt.Errorf("the catalog has %d voters, of which %d are running and up to date, so it cannot lose one", len(v.voters), liveCount)
 	}
 	return nil
 }

@@ -27,7 +27,8 @@ type nodeView struct {
 	// isGone means provably gone or declared lost.
 	isGone bool
 	// report is the latest one, however old.
-	report assignment.Report
+	report      assignment.Report
+	voterDigest uint64
 }
 
 // NewView returns the controller's knowledge of state. The brokers in unresponsive count as not live,
@@ -44,7 +45,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		id := broker.Info.ID
 		node := nodeView{brokerIndex: index, isGone: broker.Lost, isLive: !broker.Lost && c.isLive(now, id) && !slices.Contains(unresponsive, id)}
 		if o := c.observations[id]; o != nil {
-			node.report = o.report
+			node.report, node.voterDigest = o.report, o.voterDigest
 		}
 		view.nodes[id] = node
 	}

@@ -3,6 +3,8 @@ package control
 import (
 	"slices"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // The catalog has minVoterCount voters, or maxVoterCount when there are enough machines. It has four
@@ -21,6 +23,21 @@ type VoterChange struct {
 // SetVoters tells the controller the catalog's Raft configuration, as data directory IDs.
 func (c *Controller) SetVoters(leader uint64, voters []uint64) {
 	c.leader, c.voters = leader, voters
+}
+
+// DigestVoters identifies a set of voters. Their IDs are random, so a sum suffices.
+func DigestVoters(voters []uint64) (digest uint64) {
+	for _, voter := range voters {
+		digest += voter
+	}
+	return digest
+}
+
+// HandleVoterDigest records the DigestVoters of the Raft configuration that a reporting broker has stored.
+func (c *Controller) HandleVoterDigest(node wire.NodeID, digest uint64) {
+	if o := c.observations[node]; o != nil {
+		o.voterDigest = digest
+	}
 }
 
 // PlanVoterChange returns the next step toward voters that are live and on distinct machines, spread
@@ -93,10 +110,12 @@ func (s *State) FindBrokerByDirectory(directoryID uint64) *Broker {
 	return nil
 }
 
-// countLiveVoters returns the number of live catalog voters that do not satisfy isStopped.
+// countLiveVoters returns the number of live catalog voters that do not satisfy isStopped. A voter with
+// an older configuration does not count: the Raft library makes it refuse a candidate that it does not know.
 func (v *View) countLiveVoters(isStopped func(*Broker) bool) int {
+	digest := DigestVoters(v.voters)
 	return countMatches(v.voters, func(voter uint64) bool {
 		broker := v.state.FindBrokerByDirectory(voter)
-		return broker != nil && v.nodes[broker.Info.ID].isLive && !isStopped(broker)
+		return broker != nil && v.nodes[broker.Info.ID].isLive && v.nodes[broker.Info.ID].voterDigest == digest && !isStopped(broker)
 	})
 }
