@@ -47,8 +47,13 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 		return wire.StatusNotLeader
 	case kind == wire.CommandPublish && s.isOutOfMemory,
 		// Sessions and checkpoints may use the reserve, so that subscribers can still resume.
-		kind == wire.CommandRecord && b.isReserveExhausted():
+		kind == wire.CommandRecord && b.isReserveExhausted() && isRecordWrite(propose.Command):
 		return wire.StatusMemoryLimit
 	}
 	return s.group.Propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
+}
+
+func isRecordWrite(command []byte) bool {
+	var record wire.RecordCommand
+	return record.Decode(command) == nil && (record.Operation == wire.RecordPut || record.Operation == wire.RecordSwap)
 }

@@ -58,6 +58,11 @@ func (g *Group) planChains() {
 	g.machine.HandleGroupChange()
 }
 
+// isForwardedTo reports whether f depends on another follower for its entries.
+func (l *leadership) isForwardedTo(f *follower) bool {
+	return slices.ContainsFunc(l.chains, func(c chain) bool { return containsMember(c.tail, f.ID) })
+}
+
 // AppendCommitPoints appends the nodes that learn of a commit first. Only the leader knows them.
 func (g *Group) AppendCommitPoints(nodes []wire.NodeID) []wire.NodeID {
 	l := g.leadership

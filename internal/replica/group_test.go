@@ -126,6 +126,31 @@ func TestStalledFollowerStopsBeingCommitPoint(t *testing.T) {
 	}
 }
 
+func TestSlowLinksCauseBackpressureAndNoElection(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.links[[2]int{1, 2}].isStalled, c.links[[2]int{1, 3}].isStalled = true, true
+	c.propose(1, "a")
+	c.run(10 * time.Second)
+	if status := c.propose(1, "b"); status != wire.StatusBusy {
+		t.Fatalf("proposal to a stalled group: status = %v, expected StatusBusy", status)
+	}
+	c.heal()
+	c.run(50 * time.Millisecond)
+	c.propose(1, "c")
+	c.run(time.Second)
+	c.expectApplied("a c", 1, 2, 3)
+}
+
+func TestLeaderResignsWhenItsFollowersAreFenced(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.getNode(2).group.fence()
+	c.getNode(3).group.fence()
+	c.propose(1, "a")
+	c.run(time.Second)
+	c.expectLeader(0)
+	c.expectApplied("", 1, 2, 3)
+}
+
 func TestLearnerReplacesDeadMemberAndTakesLeadership(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.propose(1, "a")

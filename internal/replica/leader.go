@@ -34,7 +34,10 @@ type leadership struct {
 	noOpIndex uint64
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
-	urgentUntil, nextSupervisionAt              time.Duration
+	// stallCount is the number of supervisions that have waited for awaitedIndex to commit.
+	awaitedIndex                   uint64
+	stallCount                     int
+	urgentUntil, nextSupervisionAt time.Duration
 	// isUnsent and isSupervised say that the group is in Set.unsent and has a timer.
 	isUnsent, isSupervised bool
 	// hasBroadcast is cleared at each supervision, to recognize an idle group.
@@ -77,7 +80,7 @@ func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isCon
 
 func (g *Group) isCongested() bool {
 	l := g.leadership
-	if g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
+	if l.stallCount >= maxStallCount && g.commitIndex < l.awaitedIndex || g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
 		return true
 	}
 	for index := range l.commitChainCount {

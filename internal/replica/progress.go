@@ -14,8 +14,11 @@ const (
 	supervisionInterval = 100 * time.Millisecond
 	// maxLagCount supervisions without the awaited progress make the leader route around a follower.
 	maxLagCount = 5
-	// maxSilenceCount supervisions without an answer to a probe remove a follower from check-quorum.
-	maxSilenceCount = 10
+	// maxStallCount supervisions without the awaited commit make the leader answer StatusBusy. On a
+	// slow link, retries would otherwise be appended faster than the log commits.
+	maxStallCount = 3
+	// A member that does not exist is probed at each supervision at first, and then less often.
+	eagerProbeCount = 10
 	// bypassDuration keeps a follower that lagged out of the chains, so that routes do not flap.
 	bypassDuration = 3 * time.Second
 )
@@ -48,6 +51,8 @@ type follower struct {
 	// isQueued is set while the follower is in the transfer queue.
 	isQueued bool
 
+	// isMissing is set while the follower's broker answers that it has no such member.
+	isMissing bool
 	// lagCount is the number of supervisions that have waited for awaitedIndex or a probe reply.
 	awaitedIndex   uint64
 	lagCount       int
@@ -56,9 +61,8 @@ type follower struct {
 	isLeaving      bool
 }
 
-func (f *follower) isResponsive() bool {
-	return f.state != followerUnreachable && f.lagCount < maxSilenceCount
-}
+// isResponsive has no timeout of its own: a slow link is not a failure, and a silent one goes down.
+func (f *follower) isResponsive() bool { return f.state != followerUnreachable && !f.isMissing }
 
 func (f *follower) isCaughtUp() bool {
 	return f.state == followerStreaming && f.matchIndex >= f.sentIndex && f.matchIndex > 0
@@ -172,7 +176,13 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 	}
 	l := g.leadership
 	f := l.findFollower(from.ID)
-	if f == nil || f.link == nil {
+	if f == nil || f.link == nil || f.Node != from.Node {
+		return nil
+	}
+	if f.isMissing = progress.Flags&wire.ProgressNoMember != 0; f.isMissing {
+		if f.state != followerProbing {
+			g.probe(f)
+		}
 		return nil
 	}
 	if progress.MatchIndex > l.sentIndex {
@@ -231,6 +241,9 @@ func (g *Group) superviseFollowers() {
 		for _, f := range l.followers {
 			isSettled = g.superviseFollower(f) && isSettled
 		}
+		if l.stallCount++; g.commitIndex >= l.awaitedIndex {
+			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
+		}
 		g.compactLog()
 		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
 			isSettled = false
@@ -260,19 +273,18 @@ func (g *Group) superviseFollower(f *follower) bool {
 	case f.state == followerCatchingUp:
 		return false
 	case f.state == followerProbing:
-		// The member may not exist yet. A backlog on the link means that the last probe is still in it.
+		// A backlog on the link means that the last probe may still be in it.
 		f.lagCount++
-		if (f.lagCount < maxSilenceCount || f.lagCount%5 == 0) && f.link.QueuedBytes() < transferBacklogBytes {
+		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && f.link.QueuedBytes() < transferBacklogBytes {
 			g.sendProbe(f)
 		}
 		return false
 	case f.matchIndex >= f.awaitedIndex:
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
-	case f.matchIndex == 0:
-		// A founder that did not exist yet at the election.
-		g.probe(f)
 	case f.lagCount < maxLagCount:
 		f.lagCount++
+	case g.commitIndex < f.awaitedIndex && !g.leadership.isForwardedTo(f):
+		// The whole group is slow, so there is no better route.
 	default:
 		g.set.statistics.BypassCount++
 		f.bypassedUntil = now + bypassDuration

@@ -149,6 +149,10 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 	}
 	g := s.groups[header.Shard]
 	if g == nil || g.generation != header.Generation || g.self.ID != header.To || g.role == roleFenced {
+		if link := s.links[sender]; link != nil && frameType == wire.TypeAppend {
+			header.To, header.From = header.From, header.To
+			link.Commit((&wire.Progress{Flags: wire.ProgressNoMember}).Append(link.Buffer(0), &header), stream.Immediate)
+		}
 		return nil
 	}
 	from := wire.Member{ID: header.From, Node: sender}

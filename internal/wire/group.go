@@ -90,6 +90,8 @@ const (
 	ProgressAwaitsCommit
 	// ProgressLeaving means that the follower's node is shutting down.
 	ProgressLeaving
+	// ProgressNoMember answers an Append to a member that does not exist yet, or any more, or is fenced.
+	ProgressNoMember
 )
 
 // Progress tells the leader up to which index the follower's log matches its own.
