@@ -39,7 +39,8 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newTokenCommand(),
 	})
 	addCommandGroup(root, "Check the guarantees:", []*cobra.Command{
-		// demo, verify
+		newDemoCommand(),
+		newVerifyCommand(),
 	})
 	root.AddCommand(newVersionCommand())
 	return root

@@ -1,0 +1,205 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/history"
+	"github.com/hivelane/hivelane/internal/node"
+	"github.com/hivelane/hivelane/internal/verify"
+)
+
+// promisedPause is the limit of P5.
+const promisedPause = 2 * time.Second
+
+const progressInterval = 10 * time.Second
+
+type verifyFlags struct {
+	server     *serverFlags
+	isJSON     *bool
+	cluster    devcluster.Options
+	workload   verify.Workload
+	faultNames []string
+	duration   time.Duration
+	maxPause   time.Duration
+	permitLoss bool
+	recordPath string
+	checkPath  string
+}
+
+func newVerifyCommand() *cobra.Command {
+	var f verifyFlags
+	command := &cobra.Command{
+		Use:   "verify [flags]",
+		Short: "Check the guarantees under load and random faults",
+		Long: `Record what clients send and receive, and check the record against the guarantees P1 to P5.
+
+By default the command starts a local cluster, and kills, pauses and partitions its nodes at random, up to
+f brokers and one gateway at a time. With --server it uses a running cluster and injects no fault: fail its
+nodes yourself, and restore them before --duration ends. The exit code is 1 if a guarantee was broken.`,
+		Example: `  hivelane verify
+  hivelane verify --duration 30m --brokers 7 --replicas 5 --record run.jsonl.gz
+  hivelane verify --server 10.0.0.1:7400,10.0.0.2:7400 --duration 10m
+  hivelane verify --check run.jsonl.gz`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return f.runVerify(command) },
+	}
+	f.server, f.isJSON = addServerFlags(command), addJSONFlag(command)
+	flags := command.Flags()
+	// Only the command line selects a running cluster: $HIVELANE_SERVER must not direct this load at production.
+	server := flags.Lookup("server")
+	server.Annotations, server.DefValue, server.Usage = nil, "[]", "client `addresses` of a running cluster's gateways (default a local cluster)"
+	flags.DurationVar(&f.duration, "duration", time.Minute, "how long to run the load")
+	flags.IntVar(&f.workload.PublishRate, "rate", 2000, "publishes per second")
+	flags.IntVar(&f.workload.TripCount, "topics", 1000, "topics with two permanent subscribers each")
+	flags.IntVar(&f.workload.PayloadBytes, "payload-bytes", 200, "size of each message")
+	flags.IntVar(&f.workload.RiderCount, "joiners", 8, "clients that keep subscribing, resuming and reconnecting")
+	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of the load and the faults (default random)")
+	flags.DurationVar(&f.cluster.Retention, "retention", node.DefaultRetention, "retention window; with --server, that cluster's")
+	flags.DurationVar(&f.maxPause, "max-pause", promisedPause, "longest permitted delivery pause; 0 only measures it")
+	flags.BoolVar(&f.permitLoss, "permit-loss", false, "accept reported loss and long pauses, for faults of more than f replicas")
+	flags.StringVar(&f.recordPath, "record", "", "save the record to this `file`, as gzip-compressed JSON lines")
+	flags.StringVar(&f.checkPath, "check", "", "only check the record in this `file`")
+	flags.IntVar(&f.cluster.Brokers, "brokers", 5, "local broker nodes")
+	flags.IntVar(&f.cluster.Gateways, "gateways", 3, "local gateway nodes")
+	flags.IntVar(&f.cluster.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each local shard, 2f+1")
+	flags.IntVar(&f.cluster.Shards, "shards", node.DefaultShardCount, "local shards")
+	flags.StringSliceVar(&f.faultNames, "faults", listSupportedFaults(), "`kinds` of local faults; empty for none")
+	flags.StringVar(&f.cluster.Directory, "data-dir", "", "`directory` that keeps the local nodes' data and logs (default a temporary one)")
+	for _, name := range []string{"brokers", "gateways", "replicas", "shards", "faults", "data-dir", "check"} {
+		command.MarkFlagsMutuallyExclusive("server", name)
+	}
+	command.MarkFlagsMutuallyExclusive("record", "check")
+	return command
+}
+
+func listSupportedFaults() (names []string) {
+	for _, kind := range verify.FaultKinds {
+		if !kind.NeedsProxy() || runtime.GOOS == "linux" {
+			names = append(names, string(kind))
+		}
+	}
+	return names
+}
+
+func (f *verifyFlags) validate() error {
+	for _, name := range f.faultNames {
+		if supported := listSupportedFaults(); !slices.Contains(supported, name) {
+			return fmt.Errorf("--faults has %q, expected some of %v", name, supported)
+		}
+	}
+	if f.duration <= 0 || f.maxPause < 0 {
+		return fmt.Errorf("--duration is %s and --max-pause is %s, expected a positive and a non-negative duration", f.duration, f.maxPause)
+	}
+	return errors.Join(f.workload.Validate(), f.cluster.Validate(), node.ValidateClusterSettings(f.cluster.Shards, f.cluster.Replicas, f.cluster.Retention))
+}
+
+func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
+	if f.checkPath != "" {
+		return f.checkRecord(command.OutOrStdout())
+	}
+	if err := f.validate(); err != nil {
+		return usageError{err}
+	}
+	if !command.Flags().Changed("seed") {
+		f.workload.Seed = uint64(rand.Uint32())
+	}
+	config := verify.Config{Limits: history.Limits{Retention: f.cluster.Retention, MaxPause: f.maxPause}}
+	if f.recordPath != "" {
+		file, createErr := os.Create(f.recordPath)
+		if createErr != nil {
+			return newUsageError("--record: %w", createErr)
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		config.Record = file
+	}
+	if !command.Flags().Changed("server") {
+		return f.verifyLocalCluster(command, config)
+	}
+	config.PublishServers, config.SubscribeServers = f.server.servers, f.server.servers
+	tlsConfig, err := f.server.loadTLSConfig()
+	if err != nil {
+		return err
+	}
+	config.ClientOptions = []client.Option{client.WithTLS(tlsConfig), client.WithToken(strings.TrimSpace(f.server.token))}
+	if err := client.ValidateOptions(f.server.servers, config.ClientOptions...); err != nil {
+		return usageError{err}
+	}
+	return f.runCheck(command.Context(), command, config, func(ctx context.Context, run *verify.Run) error {
+		return f.watchProgress(ctx, command.ErrOrStderr(), run)
+	})
+}
+
+func (f *verifyFlags) verifyLocalCluster(command *cobra.Command, config verify.Config) error {
+	schedule := verify.FaultSchedule{ToleratedCount: f.cluster.Replicas / 2, Seed: f.workload.Seed, Duration: f.duration}
+	for _, name := range f.faultNames {
+		schedule.Kinds = append(schedule.Kinds, verify.FaultKind(name))
+	}
+	f.cluster.PeerProxy = slices.ContainsFunc(schedule.Kinds, verify.FaultKind.NeedsProxy)
+	return runWithLocalCluster(command.Context(), f.cluster, func(ctx context.Context, cluster *devcluster.Cluster) error {
+		config.PublishServers, config.SubscribeServers = cluster.GetClientAddresses(devcluster.RoleIngress), cluster.GetClientAddresses(devcluster.RoleEgress)
+		return f.runCheck(ctx, command, config, func(ctx context.Context, run *verify.Run) error {
+			if len(schedule.Kinds) == 0 {
+				return f.watchProgress(ctx, command.ErrOrStderr(), run)
+			}
+			schedule.OnFault = func(verify.Fault) { printProgress(command.ErrOrStderr(), run.GetReport()) }
+			return run.InjectRandomFaults(ctx, cluster, schedule)
+		})
+	})
+}
+
+// runCheck runs the load until waitForEnd returns, and prints the verdict.
+func (f *verifyFlags) runCheck(ctx context.Context, command *cobra.Command, config verify.Config, waitForEnd func(context.Context, *verify.Run) error) error {
+	run := verify.NewRun(config)
+	defer run.Close()
+	if f.permitLoss {
+		run.PermitLoss()
+	}
+	starting, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	if err := run.StartWorkload(starting, f.workload); err != nil {
+		return fmt.Errorf("start the load: %w", err)
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Publishing %d messages/s on %d topics for %s (--seed %d).\n", f.workload.PublishRate, f.workload.TripCount, f.duration, f.workload.Seed)
+	runErr := waitForEnd(ctx, run)
+	report, err := run.Finish(ctx)
+	return printVerdict(command.OutOrStdout(), *f.isJSON, &report, cmp.Or(runErr, err))
+}
+
+// watchProgress waits for the duration. Each interval counts as a fault, so that it reports its own pause.
+func (f *verifyFlags) watchProgress(ctx context.Context, output io.Writer, run *verify.Run) error {
+	for remaining := f.duration; remaining > 0; remaining -= progressInterval {
+		run.MarkFault("from " + time.Now().Format(time.TimeOnly))
+		if err := verify.Sleep(ctx, min(remaining, progressInterval)); err != nil {
+			return err
+		}
+		printProgress(output, run.GetReport())
+	}
+	return nil
+}
+
+func (f *verifyFlags) checkRecord(output io.Writer) error {
+	file, err := os.Open(f.checkPath)
+	if err != nil {
+		return newUsageError("--check: %w", err)
+	}
+	defer file.Close()
+	report, err := history.CheckSavedRecord(file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.checkPath, err)
+	}
+	return printVerdict(output, *f.isJSON, &report, nil)
+}
