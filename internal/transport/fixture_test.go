@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ var idleMachine = machineFunc(func() time.Duration { return stream.Never })
 
 // runWithEachIOModel runs test for each I/O model of the operating system.
 func runWithEachIOModel(t *testing.T, test func(t *testing.T, config Config)) {
-	for model := range map[IOModel]bool{defaultIOModel: true, IOModelGoroutines: true} {
+	for _, model := range slices.Compact([]IOModel{defaultIOModel, IOModelGoroutines}) {
 		t.Run(string(model), func(t *testing.T) { test(t, Config{IOModel: model}) })
 	}
 }
