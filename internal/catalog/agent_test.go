@@ -238,6 +238,21 @@ func TestOnlyOneRebuildGetsAnEpoch(t *testing.T) {
 	checkError(t, broker.acceptState(&control.State{Version: 1000}), "epoch 0 in epoch 1")
 }
 
+func TestVoterLearnsOfALaterEpochFromItsRaftDial(t *testing.T) {
+	c := startTestCluster(t, 3)
+	// Without the RPC service, only Raft connections can carry the news.
+	for _, address := range c.founders {
+		c.listeners.Delete("rpc" + address)
+	}
+	checkNoError(t, c.brokers[1].promiseEpoch(1))
+	waitUntil(t, func() error {
+		if epoch := c.brokers[0].getIdentity().Epoch; epoch != 1 {
+			return fmt.Errorf("the old leader is in epoch %d, expected 1", epoch)
+		}
+		return nil
+	})
+}
+
 func TestMissingRaftLogIsFatal(t *testing.T) {
 	broker := startTestCluster(t, 3).brokers[1]
 	broker.kill()

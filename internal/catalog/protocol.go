@@ -151,7 +151,7 @@ func (a *Agent) buildHeader() header {
 }
 
 // observePeer checks that a peer is compatible, and learns its address and any later catalog epoch.
-func (a *Agent) observePeer(peer header) error {
+func (a *Agent) observePeer(peer header, isRaftGoroutine bool) error {
 	own := a.buildHeader()
 	switch {
 	case peer.MinVersion > own.MaxVersion || peer.MaxVersion < own.MinVersion:
@@ -168,10 +168,16 @@ func (a *Agent) observePeer(peer header) error {
 		a.peerAddresses[peer.DirectoryID] = peer.Node.Address
 		a.mutex.Unlock()
 	}
-	if peer.Epoch > own.Epoch {
+	switch {
+	case peer.Epoch <= own.Epoch:
+		return nil
+	case isRaftGoroutine:
+		// Advancing shuts the Raft node down, which waits for this goroutine.
+		a.goroutines.Go(func() { _ = a.advanceEpoch(peer.Epoch) }) // It reports its error through Failed.
+		return fmt.Errorf("%w: %q is in the later catalog epoch %d", errNoLeader, peer.Node.Name, peer.Epoch)
+	default:
 		return a.advanceEpoch(peer.Epoch)
 	}
-	return nil
 }
 
 // openConnection sends a request, decodes the response into body (unless nil) and returns the
@@ -192,7 +198,7 @@ func (a *Agent) openConnection(ctx context.Context, dial DialFunc, address strin
 	}
 	if err != nil {
 		err = fmt.Errorf("send a %s request to the broker at %s: %w", message.Kind, address, err)
-	} else if err = a.observePeer(answer.Sender); err == nil && answer.Error != nil {
+	} else if err = a.observePeer(answer.Sender, message.Kind == kindRaft); err == nil && answer.Error != nil {
 		err = answer.Error
 	} else if err == nil && body != nil {
 		err = json.Unmarshal(answer.Body, body)

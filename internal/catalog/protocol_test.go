@@ -87,9 +87,9 @@ func TestUpdatesLeadFromEveryVersionToTheLatest(t *testing.T) {
 
 func TestIncompatibleProtocolVersionIsRefused(t *testing.T) {
 	future := header{MinVersion: wire.PeerProtocolVersion + 1, MaxVersion: wire.PeerProtocolVersion + 2, Node: wire.NodeInfo{Name: "future"}}
-	checkError(t, new(Agent).observePeer(future), `"future" speaks protocol versions`)
+	checkError(t, new(Agent).observePeer(future, false), `"future" speaks protocol versions`)
 	future.MinVersion = wire.PeerProtocolVersion
-	checkNoError(t, new(Agent).observePeer(future))
+	checkNoError(t, new(Agent).observePeer(future, false))
 }
 
 func FuzzDecodeMessages(f *testing.F) {

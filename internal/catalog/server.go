@@ -45,7 +45,7 @@ func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *r
 }
 
 func (a *Agent) checkRequest(message *request) error {
-	if err := a.observePeer(message.Sender); err != nil || message.Kind == kindDescribe {
+	if err := a.observePeer(message.Sender, false); err != nil || message.Kind == kindDescribe {
 		return err
 	}
 	if own := a.getIdentity(); own.Cluster.ID == 0 || message.Sender.ClusterID == 0 || message.Sender.Epoch != own.Epoch {
