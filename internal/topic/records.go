@@ -113,7 +113,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	}
 	switch command.Operation {
 	case wire.RecordGetRetained:
-		return wire.StatusAcknowledged, wire.Position{}, s.retained.encodeOne(command.Key)
+		status, head := s.applyTouch(command.Key)
+		return status, head, s.retained.encodeOne(command.Key)
 	case wire.RecordListRetained:
 		return wire.StatusAcknowledged, wire.Position{}, s.retained.encodeMatches(command.Key, command.Value)
 	}

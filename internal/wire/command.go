@@ -38,8 +38,15 @@ const (
 // PublishFlags modify a publish.
 type PublishFlags uint8
 
-// PublishRetain keeps the message as the topic's retained message, beyond the retention window.
-const PublishRetain PublishFlags = 1
+const (
+	// PublishRetain keeps the message as the topic's retained message, beyond the retention window.
+	PublishRetain PublishFlags = 1 << iota
+	// PublishAtMostOnce marks an MQTT publish at QoS 0, which MQTT subscribers receive at QoS 0.
+	PublishAtMostOnce
+
+	// PublishFlagsMask has all defined flags.
+	PublishFlagsMask = PublishRetain | PublishAtMostOnce
+)
 
 // PublishHeader holds the fields that make a publish idempotent and ordered.
 type PublishHeader struct {

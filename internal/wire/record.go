@@ -27,7 +27,8 @@ const (
 	RecordRenew
 	// RecordDelete removes the record without publishing its will, if Expected is zero or its version.
 	RecordDelete
-	// RecordGetRetained returns the retained message of the topic Key as a RetainedList.
+	// RecordGetRetained is a CommandTouch of the topic Key that also returns its retained message, as a
+	// RetainedList. Together with the head in Position, that starts a subscription atomically.
 	RecordGetRetained
 	// RecordListRetained returns the retained messages that match the filter Key, as a RetainedList in
 	// order of topic name, starting after the name in Value.
