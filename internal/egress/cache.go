@@ -150,7 +150,23 @@ func (t *topic) ensureHistory() *history {
 	return t.history
 }
 
-func (h *history) addPage(p *page) {
+// findPage returns a shared page that has the message after cursor, or nil.
+func (h *history) findPage(c *cache, cursor wire.Position, now time.Duration) *page {
+	for _, shared := range h.pages {
+		if shared != nil && now-shared.fetchedAt < sharedPageAge {
+			if _, found := shared.findMessage(c, cursor); found {
+				return shared
+			}
+		}
+	}
+	return nil
+}
+
+// addPage shares p, unless a shared page has its first message and so makes it mostly redundant.
+func (h *history) addPage(c *cache, p *page) {
+	if h.findPage(c, p.start, p.fetchedAt) != nil {
+		return
+	}
 	h.pages[h.nextPageIndex] = p
 	h.nextPageIndex = (h.nextPageIndex + 1) % sharedPageCount
 }
@@ -183,13 +199,8 @@ func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
 	if content, found = h.recent.findMessage(&e.cache, s.cursor); found || s.lag == nil {
 		return content, found
 	}
-	for _, shared := range h.pages {
-		if shared != nil && e.clock.Now-shared.fetchedAt < sharedPageAge {
-			if content, found = shared.findMessage(&e.cache, s.cursor); found {
-				s.lag.page = shared
-				return content, true
-			}
-		}
+	if s.lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now); s.lag.page == nil {
+		return nil, false
 	}
-	return nil, false
+	return s.lag.page.findMessage(&e.cache, s.cursor)
 }

@@ -204,7 +204,7 @@ func (e *Egress) finishFetch(f *fetch, outcome *page) {
 	if f.waiters.first != nil {
 		e.bulk.finishedFetches.Push(f)
 		if outcome != nil && outcome.addresses.Len() > 0 {
-			f.topic.ensureHistory().addPage(outcome)
+			f.topic.ensureHistory().addPage(&e.cache, outcome)
 		}
 	}
 	e.topics.releaseReference(f.topic)

@@ -219,6 +219,6 @@ func (c *Client) CheckSubscriptionLimit(subscriptionCount int) *Refusal {
 }
 
 func (g *Gateway) refuse(status wire.Status, format string, arguments ...any) *Refusal {
-	g.statistics.RefusedRequestCount++
+	g.statistics.RefusalCounts[status]++
 	return &Refusal{Status: status, Detail: fmt.Sprintf(format, arguments...)}
 }

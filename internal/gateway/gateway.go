@@ -49,8 +49,8 @@ type Statistics struct {
 	RejectedCount uint64
 	// TimeoutCount counts the connections that were closed for silence.
 	TimeoutCount uint64
-	// RefusedRequestCount counts the publishes and subscribes that a limit or a permission refused.
-	RefusedRequestCount uint64
+	// RefusalCounts has the publishes and subscribes that a limit or a permission refused, by wire.Status.
+	RefusalCounts [256]uint64
 }
 
 // Gateway owns a node's client connections.
