@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/route/routetest"
@@ -156,6 +157,12 @@ func TestDeliveryDoesNotAllocate(t *testing.T) {
 	}
 	if count := testing.AllocsPerRun(5, deliverBatch); count != 0 {
 		t.Fatalf("%v allocations per 2000 messages, expected 0", count)
+	}
+}
+
+func TestTopicFillsWholeCacheLines(t *testing.T) {
+	if size := unsafe.Sizeof(topic{}); size != 256 {
+		t.Fatalf("a topic has %d bytes, expected 256", size)
 	}
 }
 

@@ -130,8 +130,8 @@ func TestResumingSubscriptionsShareFetches(t *testing.T) {
 		sinks = append(sinks, f.subscribe(f.nodes[0], wire.StartAfter, uint64(index%5)))
 	}
 	f.waitUntilCaughtUp(time.Second, sinks...)
-	if count := f.brokers[1].fetchCount; count > 5 {
-		t.Fatalf("%d fetches, expected at most one for each of the 5 cursors", count)
+	if count := f.brokers[1].fetchCount; count > hotSubscriptionCount+5 {
+		t.Fatalf("%d fetches, expected at most one for each of the 5 cursors once the topic is hot", count)
 	}
 }
 

@@ -39,7 +39,7 @@ func (e *Egress) forgetFeed(t *topic) {
 	if t.isOpen && t.relay != nil {
 		e.noteRelayOutage(t)
 	}
-	t.feed, t.source, t.isOpen = 0, nil, false
+	t.feed, t.source, t.isOpen = uint64(t.getSlot()), nil, false
 }
 
 func (e *Egress) handleFeedOpened(peer *link.Peer, body []byte) error {
@@ -57,7 +57,7 @@ func (e *Egress) handleFeedOpened(peer *link.Peer, body []byte) error {
 		return nil
 	}
 	t.isOpen, t.isOrphaned = true, false
-	t.sourceSequence, t.announcedHead = opened.Cursor.Sequence, opened.Head
+	t.sourceSequence, t.announcedSequence = opened.Cursor.Sequence, opened.Head.Sequence
 	hasJumped := t.head.Before(opened.Cursor)
 	if hasJumped {
 		t.head = opened.Cursor

@@ -88,7 +88,7 @@ func removeBySwap[T any](values []*T, index int32) []*T {
 	return values[:last]
 }
 
-// Subscription is a cursor on one topic. It fits one cache line.
+// Subscription is a cursor on one topic. A Sink must not retain it, since its memory is reused.
 type Subscription struct {
 	subscriber *Subscriber
 	// cursor is zero until the start has been resolved.
@@ -126,16 +126,17 @@ func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) erro
 	case subscriber.FindSubscription(request.ID) != nil:
 		return fmt.Errorf("subscription ID %d is in use", request.ID)
 	}
-	s := &Subscription{subscriber: subscriber, id: request.ID, start: request.Start}
+	var cursor wire.Position
 	if request.Start == wire.StartAfter {
-		s.cursor = request.After
+		cursor = request.After
 	}
 	t := e.topics.byName[string(request.Topic)]
 	if t == nil {
 		t = e.createTopic(request.Topic)
-		e.openFeedAtBroker(t, s.cursor)
+		e.openFeedAtBroker(t, cursor)
 	}
-	s.topic, s.topicIndex = t, int32(len(t.subscriptions))
+	s := t.allocateSubscription()
+	*s = Subscription{subscriber: subscriber, cursor: cursor, topic: t, id: request.ID, start: request.Start, topicIndex: int32(len(t.subscriptions))}
 	t.subscriptions = append(t.subscriptions, s)
 	subscriber.add(s)
 	e.statistics.SubscriptionCount++
@@ -198,6 +199,7 @@ func (e *Egress) removeSubscription(s *Subscription) {
 	t.subscriptions[len(t.subscriptions)-1].topicIndex = s.topicIndex
 	t.subscriptions = removeBySwap(t.subscriptions, s.topicIndex)
 	s.subscriber.remove(s)
+	*s = Subscription{}
 	e.statistics.SubscriptionCount--
 	e.closeTopicIfUnused(t)
 }

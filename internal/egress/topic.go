@@ -12,9 +12,9 @@ const (
 	topicsPerBlock       = 256
 )
 
-// topic is the state of one feed. The fields that a live message needs come first.
+// topic is the state of one feed. It fills four cache lines, in the order in which a message needs them.
 type topic struct {
-	// feed names the latest OpenFeed: a serial number above the topic's slot. It is 0 without a source.
+	// feed names the latest OpenFeed: a serial number above the topic's slot. The serial number is 0 without a source.
 	feed uint64
 	// sourceSequence is the feed's last message. It is below head.Sequence while the source lags.
 	sourceSequence uint64
@@ -28,34 +28,44 @@ type topic struct {
 	isSweeping bool
 	// needsAnotherSweep is set if the head moved after the current sweep began.
 	needsAnotherSweep bool
-	// inlineSubscriptions backs subscriptions in the usual case of a driver and a rider.
-	inlineSubscriptions [2]*Subscription
+	// inlinePointers backs subscriptions in the usual case of a driver and a rider.
+	inlinePointers [2]*Subscription
 	// history is nil unless the topic is hot or has lagging subscriptions.
 	history *history
 	relay   *relayState
 	source  *link.Peer
 
-	// announcedHead is the source's head when the feed opened. A backlog leads up to it.
-	announcedHead wire.Position
-	// name is empty once the topic is closed.
-	name       string
-	shard      wire.ShardID
-	slot       uint32
-	shardIndex int32
+	// announcedSequence is the source's head when the feed opened. A backlog leads up to it.
+	announcedSequence uint64
+	shard             wire.ShardID
+	shardIndex        int32
 	// sweepCount is the number of subscriptions that the current sweep has not visited.
 	sweepCount int32
-	// referenceCount counts the sweep, the fetches and the relay entry, which keep the slot in use.
+	// referenceCount counts the name, the sweep, the fetches and the relay entry, which keep the slot in use.
 	referenceCount int32
+
+	// inlineSubscriptions holds the first subscriptions, which saves a cache miss and a page walk for each.
+	inlineSubscriptions [2]Subscription
+	// name is empty once the topic is closed.
+	name string
 }
+
+func (t *topic) getSlot() uint32 { return uint32(t.feed) }
 
 func (t *topic) isHot() bool { return len(t.subscriptions) >= hotSubscriptionCount }
 
+func (t *topic) allocateSubscription() *Subscription {
+	for index := range t.inlineSubscriptions {
+		if t.inlineSubscriptions[index].subscriber == nil {
+			return &t.inlineSubscriptions[index]
+		}
+	}
+	return new(Subscription)
+}
+
 // getNewestPosition returns the latest position that is known to be committed.
 func (t *topic) getNewestPosition() wire.Position {
-	if t.head.Before(t.announcedHead) {
-		return t.announcedHead
-	}
-	return t.head
+	return wire.Position{Epoch: t.head.Epoch, Sequence: max(t.head.Sequence, t.announcedSequence)}
 }
 
 // topicTable allocates topics in blocks, so that a feed's ID leads to its topic with one cache miss
@@ -72,7 +82,7 @@ func newTopicTable() topicTable { return topicTable{byName: make(map[string]*top
 // findFeed returns nil if the feed has been closed or replaced.
 func (table *topicTable) findFeed(feed uint64) *topic {
 	slot := uint32(feed)
-	if block := int(slot / topicsPerBlock); block < len(table.blocks) && feed != 0 {
+	if block := int(slot / topicsPerBlock); block < len(table.blocks) && feed != uint64(slot) {
 		if t := &table.blocks[block][slot%topicsPerBlock]; t.feed == feed {
 			return t
 		}
@@ -82,7 +92,7 @@ func (table *topicTable) findFeed(feed uint64) *topic {
 
 func (table *topicTable) assignFeed(t *topic) {
 	table.feedSerial = max(table.feedSerial+1, 1)
-	t.feed = uint64(table.feedSerial)<<32 | uint64(t.slot)
+	t.feed = uint64(table.feedSerial)<<32 | uint64(t.getSlot())
 }
 
 func (table *topicTable) allocate(name string) *topic {
@@ -95,14 +105,14 @@ func (table *topicTable) allocate(name string) *topic {
 	slot := table.freeSlots[len(table.freeSlots)-1]
 	table.freeSlots = table.freeSlots[:len(table.freeSlots)-1]
 	t := &table.blocks[slot/topicsPerBlock][slot%topicsPerBlock]
-	t.name, t.slot, t.subscriptions, t.referenceCount = name, slot, t.inlineSubscriptions[:0], 1
+	t.name, t.feed, t.subscriptions, t.referenceCount = name, uint64(slot), t.inlinePointers[:0], 1
 	table.byName[name] = t
 	return t
 }
 
 func (table *topicTable) releaseReference(t *topic) {
 	if t.referenceCount--; t.referenceCount == 0 {
-		table.freeSlots = append(table.freeSlots, t.slot)
+		table.freeSlots = append(table.freeSlots, t.getSlot())
 		*t = topic{}
 	}
 }
