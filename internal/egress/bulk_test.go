@@ -132,7 +132,7 @@ func TestHotTopicIsNotStarved(t *testing.T) {
 	f.unwritten = f.newSinks(maxPendingWriteCount)
 	f.publish(0)
 	f.Links.DeliverLocalFrames()
-	for range len(sinks) {
+	for range sinks {
 		f.Clock.Now += starvationTimeout
 		f.egress.Poll()
 	}

@@ -212,8 +212,8 @@ func (e *Egress) finishFetch(f *fetch, outcome *page) {
 
 // abandonFetches stops waiting for the results that may never come. Their waiters try again.
 func (e *Egress) abandonFetches(isAbandoned func(*fetch) bool) {
-	for index := len(e.fetches.outstanding) - 1; index >= 0; index-- {
-		if isAbandoned(e.fetches.outstanding[index]) {
+	for index, f := range slices.Backward(e.fetches.outstanding) {
+		if isAbandoned(f) {
 			e.finishFetch(e.fetches.takeOutstanding(index), nil)
 		}
 	}
