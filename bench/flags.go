@@ -15,6 +15,7 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/runner"
+	"github.com/hivelane/hivelane/bench/internal/servers"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
 )
@@ -24,19 +25,43 @@ const (
 	workerTokenVariable    = "HIVELANE_BENCH_TOKEN"
 )
 
-// runFlags are the flags that run and capacity share.
+// runFlags are the flags that run, capacity and floor share.
 type runFlags struct {
 	options         runner.Options
 	serverCoreCount int
 	p99Limits       map[string]string
 	startTime       int64
+	caPath          string
+	tokenPath       string
 	isJSON          bool
 }
 
 func (f *runFlags) register(command *cobra.Command) {
-	flags, options, servers := command.Flags(), &f.options, &f.options.Servers
+	flags, options, serverOptions := command.Flags(), &f.options, &f.options.Servers
+	flags.StringVar(&serverOptions.Target.Name, "target", target.Hivelane, "product under test: "+strings.Join(target.Names, ", "))
+	flags.DurationVar(&options.PhoneKeepalive, "phone-keepalive", 30*time.Second, "keepalive of phone connections; services use the library's default")
+	flags.StringVar(&serverOptions.HivelaneBinary, "hivelane-binary", "", "`PATH` of the build under test (default: hivelane beside this program, or on the PATH)")
+	flags.IntVar(&serverOptions.Topology.Brokers, "brokers", 0, "Hivelane broker nodes (default: by cores and workload)")
+	flags.IntVar(&serverOptions.Topology.Gateways, "gateways", 0, "Hivelane nodes with the ingress and egress roles (default: by cores and workload)")
+	flags.IntVar(&serverOptions.Topology.Ingress, "ingress", 0, "Hivelane nodes with the ingress role alone")
+	flags.IntVar(&serverOptions.Topology.Egress, "egress", 0, "Hivelane nodes with the egress role alone")
+	flags.IntVar(&serverOptions.Topology.Combined, "combined", 0, "Hivelane nodes with all three roles")
+	flags.IntVar(&serverOptions.NATSServerCount, "nats-servers", 0, "NATS servers (default: as few as sockets, faults and replicas allow)")
+	flags.IntVar(&serverOptions.Target.StreamCount, "nats-streams", 6, "JetStream streams over which the topics are spread")
+	flags.BoolVar(&serverOptions.Target.PhonesUseMQTT, "mqtt", false, "Hivelane's phones use MQTT 5 instead of the SDK")
+	flags.Uint8Var(&serverOptions.Target.QoS, "mqtt-qos", 1, "QoS of MQTT publishes and subscriptions: 0 or 1")
+	flags.BoolVar(&serverOptions.UsesTLS, "tls", false, "start Hivelane or Mosquitto with TLS and generated credentials")
+	f.registerCommon(command)
+	flags.StringSliceVar(&options.Addresses.MQTT, "mqtt-server", nil, "with --server and --mqtt: the cluster's MQTT `ADDRS`")
+	flags.StringVar(&f.caPath, "tls-ca", "", "with --server: use TLS and trust the CA in this `FILE`")
+	flags.StringVar(&f.tokenPath, "token-file", "", "with --server: `FILE` with a client token")
+	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "with --server: something else applies the file's server faults on schedule")
+}
+
+// registerCommon registers the flags that do not depend on the target.
+func (f *runFlags) registerCommon(command *cobra.Command) {
+	flags, options, serverOptions := command.Flags(), &f.options, &f.options.Servers
 	flags.SortFlags = false
-	flags.StringVar(&servers.Target.Name, "target", target.Hivelane, "product under test: "+strings.Join(target.Names, ", "))
 	flags.IntVar(&f.serverCoreCount, "server-cores", 0, "cores for the servers; the others generate the load (default: 6, or half of fewer than 12)")
 	flags.Int64Var(&options.Workload.Seed.Value, "seed", 0, "replace the file's seed")
 	flags.Float64Var(&options.Workload.DurationSeconds.Value, "duration-s", 0, "replace the file's duration_s")
@@ -44,37 +69,34 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.Float64Var(&options.Workload.DrainSeconds.Value, "drain-s", 0, "replace the file's drain_s")
 	flags.StringToStringVar(&f.p99Limits, "p99-limit", nil, "replace the 5 ms limit of a subscriber group, as `GROUP=MS`")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
-	flags.DurationVar(&options.PhoneKeepalive, "phone-keepalive", 30*time.Second, "keepalive of phone connections; services use the library's default")
 	flags.IntVar(&options.GeneratorProcessCount, "generator-processes", 0, "generator processes, apart from those for the phones of hot topics (default: by load and sockets)")
 	flags.StringVar((*string)(&options.WaitMode), "generator-wait", "", "how an idle generator waits: block, poll or spin (default: by free cores)")
 
-	flags.StringVar(&servers.HivelaneBinary, "hivelane-binary", "", "`PATH` of the build under test (default: hivelane beside this program, or on the PATH)")
-	flags.IntVar(&servers.Topology.Brokers, "brokers", 0, "Hivelane broker nodes (default: by cores and workload)")
-	flags.IntVar(&servers.Topology.Gateways, "gateways", 0, "Hivelane nodes with the ingress and egress roles (default: by cores and workload)")
-	flags.IntVar(&servers.Topology.Ingress, "ingress", 0, "Hivelane nodes with the ingress role alone")
-	flags.IntVar(&servers.Topology.Egress, "egress", 0, "Hivelane nodes with the egress role alone")
-	flags.IntVar(&servers.Topology.Combined, "combined", 0, "Hivelane nodes with all three roles")
-	flags.IntVar(&servers.NATSServerCount, "nats-servers", 0, "NATS servers (default: as few as sockets, faults and replicas allow)")
-	flags.IntVar(&servers.Target.StreamCount, "nats-streams", 6, "JetStream streams over which the topics are spread")
-	flags.StringArrayVar(&servers.Arguments, "node-arg", nil, "append an `ARGUMENT` to every server's command; repeatable")
-	flags.StringVar(&servers.Directory, "log-dir", "", "keep the servers' logs under this `DIRECTORY`")
+	flags.StringArrayVar(&serverOptions.Arguments, "node-arg", nil, "append an `ARGUMENT` to every server's command; repeatable")
+	flags.StringVar(&serverOptions.Directory, "log-dir", "", "keep the servers' logs under this `DIRECTORY`")
 
-	flags.StringSliceVar(&options.PublishAddresses, "server", nil, "client `ADDRS` of a running cluster, instead of starting one")
-	flags.StringSliceVar(&options.SubscribeAddresses, "subscribe-server", nil, "`ADDRS` for subscribers, if they differ from --server")
-	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "with --server: something else applies the file's server faults on schedule")
+	flags.StringSliceVar(&options.Addresses.Publish, "server", nil, "client `ADDRS` of a running cluster, instead of starting one")
+	flags.StringSliceVar(&options.Addresses.Subscribe, "subscribe-server", nil, "`ADDRS` for subscribers, if they differ from --server")
 	flags.StringSliceVar(&options.Workers, "workers", nil, "with --server: `ADDRS` of workers that generate the load; $"+workerTokenVariable+" is their token")
 	flags.IntVar(&options.WorkerCoreCount, "worker-cores", 1, "cores of each worker")
 }
 
 // buildOptions validates the flags and the workload file at the given scale.
 func (f *runFlags) buildOptions(command *cobra.Command, path string, scale float64) (runner.Options, *workload.Plan, error) {
-	options, flags := f.options, command.Flags()
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return options, nil, err
+		return runner.Options{}, nil, err
 	}
+	if name := f.options.Servers.Target.Name; !slices.Contains(target.Names, name) {
+		return runner.Options{}, nil, fmt.Errorf("--target=%s is not one of %q", name, target.Names)
+	}
+	return f.buildOptionsFromText(command, path, string(text), scale)
+}
+
+func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text string, scale float64) (runner.Options, *workload.Plan, error) {
+	options, flags := f.options, command.Flags()
 	parameters := &options.Workload
-	parameters.Text, parameters.Scale = string(text), scale
+	parameters.Text, parameters.Scale = text, scale
 	parameters.Seed.IsSet, parameters.DurationSeconds.IsSet = flags.Changed("seed"), flags.Changed("duration-s")
 	parameters.WarmupSeconds.IsSet, parameters.DrainSeconds.IsSet = flags.Changed("warmup-s"), flags.Changed("drain-s")
 	plan, err := workload.NewPlan(*parameters)
@@ -91,27 +113,38 @@ func (f *runFlags) buildOptions(command *cobra.Command, path string, scale float
 	if err := f.validate(); err != nil {
 		return options, nil, err
 	}
+	if err := options.Servers.Target.ReadCredentials(f.caPath, f.tokenPath); err != nil {
+		return options, nil, err
+	}
 	err = f.resolveHost(&options)
 	return options, plan, err
 }
 
 func (f *runFlags) validate() error {
-	options, servers := &f.options, &f.options.Servers
-	if _, err := target.NewClient(servers.Target); err != nil {
-		return err
-	}
-	if options.WaitMode != "" && !slices.Contains(host.WaitModes, options.WaitMode) {
+	options, serverOptions := &f.options, &f.options.Servers
+	name, topology, isRunning := serverOptions.Target.Name, serverOptions.Topology, len(options.Addresses.Publish) > 0
+	lowestCount := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, serverOptions.NATSServerCount, options.GeneratorProcessCount)
+	switch {
+	case lowestCount < 0:
+		return fmt.Errorf("a count of nodes or processes is %d, expected at least 0", lowestCount)
+	case options.WaitMode != "" && !slices.Contains(host.WaitModes, options.WaitMode):
 		return fmt.Errorf("--generator-wait=%s is not one of %q", options.WaitMode, host.WaitModes)
-	}
-	topology := servers.Topology
-	if count := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, servers.NATSServerCount); count < 0 {
-		return fmt.Errorf("node count %d is negative", count)
-	}
-	if servers.Target.StreamCount < 1 || options.WorkerCoreCount < 1 {
-		return fmt.Errorf("--nats-streams=%d and --worker-cores=%d must be at least 1", servers.Target.StreamCount, options.WorkerCoreCount)
-	}
-	if len(options.PublishAddresses) == 0 && (len(options.Workers)+len(options.SubscribeAddresses) > 0 || options.HasExternalFaults) {
-		return errors.New("--workers, --subscribe-server and --external-faults require --server")
+	case name == target.NATSJetStream && serverOptions.Target.StreamCount < 1:
+		return fmt.Errorf("--nats-streams=%d, expected at least 1", serverOptions.Target.StreamCount)
+	case options.WorkerCoreCount < 1:
+		return fmt.Errorf("--worker-cores=%d, expected at least 1", options.WorkerCoreCount)
+	case serverOptions.Target.QoS > 1:
+		return fmt.Errorf("--mqtt-qos=%d, expected 0 or 1", serverOptions.Target.QoS)
+	case name != target.Hivelane && (serverOptions.Target.PhonesUseMQTT || topology != (servers.Topology{})):
+		return fmt.Errorf("--mqtt and the counts of Hivelane nodes do not apply to --target=%s", name)
+	case name != target.Hivelane && name != target.Mosquitto && (serverOptions.UsesTLS || f.caPath != ""):
+		return fmt.Errorf("--tls and --tls-ca do not apply to --target=%s", name)
+	case isRunning && serverOptions.UsesTLS:
+		return errors.New("--tls generates credentials for new servers; with --server, use --tls-ca")
+	case isRunning && serverOptions.Target.PhonesUseMQTT && len(options.Addresses.MQTT) == 0:
+		return errors.New("--mqtt with --server requires --mqtt-server")
+	case !isRunning && (len(options.Workers)+len(options.Addresses.Subscribe)+len(options.Addresses.MQTT)+len(f.caPath+f.tokenPath) > 0 || options.HasExternalFaults):
+		return errors.New("--workers, --subscribe-server, --mqtt-server, --tls-ca, --token-file and --external-faults require --server")
 	}
 	return nil
 }
@@ -123,9 +156,10 @@ func (f *runFlags) resolveHost(options *runner.Options) error {
 		return err
 	}
 	options.GeneratorCommand, options.Servers.NATSCommand = []string{executable, generatorCommandName}, []string{executable, natsServerCommandName}
-	if len(options.PublishAddresses) > 0 {
-		if len(options.SubscribeAddresses) == 0 {
-			options.SubscribeAddresses = options.PublishAddresses
+	options.Servers.FloorCommand = append([]string{executable}, floorNodeArguments...)
+	if len(options.Addresses.Publish) > 0 {
+		if len(options.Addresses.Subscribe) == 0 {
+			options.Addresses.Subscribe = options.Addresses.Publish
 		}
 		options.GeneratorCores, err = host.ListCores()
 		if f.serverCoreCount != 0 {

@@ -25,18 +25,22 @@ It exits with 1 if the run is invalid or incorrect. A correct run that misses a 
 			if err != nil {
 				return err
 			}
-			result, err := runner.Run(command.Context(), options)
-			if err == nil {
-				err = printResult(command.OutOrStdout(), flags.isJSON, result)
-			}
-			if err == nil && (!result.Valid || !result.Correct) {
-				err = errors.New(result.FormatVerdict())
-			}
-			return markFailure(err)
+			return runAndPrint(command, options, flags.isJSON)
 		},
 	}
 	command.Flags().Float64Var(&scale, "scale", 1, "size of the load relative to the file")
 	flags.register(command)
 	command.Flags().Int64Var(&flags.startTime, "start-at", 0, "Unix time of t = 0, to line up external faults (default: as soon as possible)")
 	return command
+}
+
+func runAndPrint(command *cobra.Command, options runner.Options, isJSON bool) error {
+	result, err := runner.Run(command.Context(), options)
+	if err == nil {
+		err = printResult(command.OutOrStdout(), isJSON, result)
+	}
+	if err == nil && (!result.Valid || !result.Correct) {
+		err = errors.New(result.FormatVerdict())
+	}
+	return markFailure(err)
 }

@@ -33,18 +33,17 @@ type dialer struct {
 	generator *Generator
 	number    int
 	addresses []string
-	keepalive time.Duration
+	isPhone   bool
 	gate      *gate // nil unless the workload interferes with the socket
 }
 
 // newDialer takes doubled, which is a list of addresses twice in a row, so that each rotation is a subslice.
 func (g *Generator) newDialer(doubled []string, number int, isPhone bool) *dialer {
-	count := len(doubled) / 2
-	d := &dialer{generator: g, number: number, addresses: doubled[number%count:][:count:count]}
-	if isPhone {
-		d.keepalive = g.config.PhoneKeepalive
+	if isPhone && g.config.Target.PhonesUseMQTT {
+		doubled = g.config.Addresses.MQTT
 	}
-	return d
+	count := len(doubled) / 2
+	return &dialer{generator: g, number: number, addresses: doubled[number%count:][:count:count], isPhone: isPhone}
 }
 
 // connect retries until it succeeds, and returns nil if ctx ends first. It calls reportFailure once if the
@@ -52,10 +51,14 @@ func (g *Generator) newDialer(doubled []string, number int, isPhone bool) *diale
 func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFailure func(error)) target.Connection {
 	g := d.generator
 	defer g.acquireSetupSlot(scheduled, g.connectSlots)()
+	options := target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, IsPhone: d.isPhone}
+	if d.isPhone {
+		options.Keepalive = g.config.PhoneKeepalive
+	}
 	deadline := host.ReadClock() + workload.ResponseTimeout
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, workload.ResponseTimeout)
-		client, err := g.client.Connect(attemptContext, target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, Keepalive: d.keepalive})
+		client, err := g.client.Connect(attemptContext, options)
 		cancel()
 		if err == nil {
 			g.connectionCount.Add(1)

@@ -9,6 +9,7 @@ package generator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -32,14 +33,13 @@ const (
 
 // Config is everything that a generator process is told.
 type Config struct {
-	Workload           workload.Parameters
-	Layout             Layout
-	ProcessIndex       int
-	Target             target.Config
-	PublishAddresses   []string
-	SubscribeAddresses []string
-	PhoneKeepalive     time.Duration
-	WaitMode           host.WaitMode
+	Workload       workload.Parameters
+	Layout         Layout
+	ProcessIndex   int
+	Target         target.Config
+	Addresses      target.Addresses
+	PhoneKeepalive time.Duration
+	WaitMode       host.WaitMode
 }
 
 // Generator is the state of one process. Call Connect, Start, Finish and Close, in that order.
@@ -83,10 +83,11 @@ func New(config Config, client target.Client) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(config.PublishAddresses) == 0 || len(config.SubscribeAddresses) == 0 {
-		return nil, errors.New("the lists of publish and subscribe addresses must not be empty")
+	addresses := &config.Addresses
+	if len(addresses.Publish) == 0 || len(addresses.Subscribe) == 0 || config.Target.PhonesUseMQTT && len(addresses.MQTT) == 0 {
+		return nil, fmt.Errorf("a list of server addresses is empty: %+v", *addresses)
 	}
-	config.PublishAddresses, config.SubscribeAddresses = slices.Repeat(config.PublishAddresses, 2), slices.Repeat(config.SubscribeAddresses, 2)
+	*addresses = target.Addresses{Publish: slices.Repeat(addresses.Publish, 2), Subscribe: slices.Repeat(addresses.Subscribe, 2), MQTT: slices.Repeat(addresses.MQTT, 2)}
 	g := &Generator{
 		config: config, plan: plan, client: client, guarantees: client.GetGuarantees(),
 		connectSlots: make(chan struct{}, maxSetupConnects), subscribeSlots: make(chan struct{}, maxSetupSubscribes),
@@ -112,6 +113,14 @@ func New(config Config, client target.Client) (*Generator, error) {
 
 func (g *Generator) getOrigin() time.Duration {
 	return time.Duration(g.origin.Load())
+}
+
+// filterPosition drops the positions that the SDK reports when the phones of the same run get none.
+func (g *Generator) filterPosition(position target.Position) target.Position {
+	if g.guarantees.Numbering == target.Unnumbered {
+		return target.Position{}
+	}
+	return position
 }
 
 // readTime returns the time in the plan.

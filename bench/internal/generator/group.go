@@ -66,7 +66,7 @@ func (g *Generator) addGroup(planned *workload.Group, owned share) {
 
 func (gr *group) addConnection(index int) {
 	g := gr.generator
-	connection := &subscriberConnection{group: gr, dialer: g.newDialer(g.config.SubscribeAddresses, gr.owned.offset+index, gr.ArePhones)}
+	connection := &subscriberConnection{group: gr, dialer: g.newDialer(g.config.Addresses.Subscribe, gr.owned.offset+index, gr.ArePhones)}
 	gr.connections = append(gr.connections, connection)
 	if gr.ChurnRate > 0 && !gr.ArePhones {
 		connection.topics = map[int]bool{}

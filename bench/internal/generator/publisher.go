@@ -63,7 +63,7 @@ func (g *Generator) addPublishers(class *workload.Class, owned share) {
 			g.publishers = append(g.publishers, p)
 			g.events.push(p.schedule.Time, p)
 		}
-		dialer := g.newDialer(g.config.PublishAddresses, owned.offset+index, class.ArePhones)
+		dialer := g.newDialer(g.config.Addresses.Publish, owned.offset+index, class.ArePhones)
 		g.scheduleStart(class.GetStartTime(index), func(scheduled time.Duration) {
 			g.connectingPublisherCount++
 			g.goroutines.Go(func() { g.connectPublishers(connection, dialer, scheduled) })
@@ -152,7 +152,7 @@ func (p *publisher) fire(scheduled, now time.Duration) time.Duration {
 func (pending *pendingPublish) Complete(outcome target.Outcome, position target.Position) {
 	p := pending.publisher
 	g := p.generator
-	now := g.readTime()
+	now, position := g.readTime(), g.filterPosition(position)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isFinished {

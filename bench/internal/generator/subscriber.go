@@ -166,8 +166,8 @@ func (a *attachment) subscribe(topic string, after *target.Position) {
 		a.unsubscribe = confirmed.Close
 		a.confirm(now)
 		if after == nil {
-			s.subscription.log.Start = confirmed.Start
-			s.subscription.advance(confirmed.Start)
+			s.subscription.log.Start = g.filterPosition(confirmed.Start)
+			s.subscription.advance(s.subscription.log.Start)
 		}
 	}
 	g.mutex.Unlock()
@@ -251,7 +251,7 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 	s := a.subscriber
 	gr := s.connection.group
 	g := gr.generator
-	now := g.readTime()
+	now, position := g.readTime(), g.filterPosition(position)
 	message, isIntact := decodePayload(payload)
 	if gr.ReadLimit > 0 {
 		a.session.gate.chargeMessage()
@@ -299,7 +299,7 @@ func (a *attachment) HandleNotice(after, next target.Position) {
 	if s.attachment == a {
 		a.confirm(now)
 		s.subscription.log.AppendNotice(now, after, next)
-		s.subscription.advance(target.Position{Epoch: next.Epoch, Sequence: max(next.Sequence, 1) - 1})
+		s.subscription.advance(g.filterPosition(target.Position{Epoch: next.Epoch, Sequence: max(next.Sequence, 1) - 1}))
 	}
 }
 

@@ -41,11 +41,10 @@ type Options struct {
 	P99Limits      map[string]float64
 	PhoneKeepalive time.Duration
 
-	// Servers has the target. Its other fields apply only if PublishAddresses is empty.
+	// Servers has the target. Its other fields apply only if Addresses is empty.
 	Servers servers.Options
-	// PublishAddresses and SubscribeAddresses are those of a running cluster.
-	PublishAddresses   []string
-	SubscribeAddresses []string
+	// Addresses are those of a running cluster.
+	Addresses target.Addresses
 	// HasExternalFaults means that someone else applies the server faults to that cluster.
 	HasExternalFaults bool
 	// StartTime, if set, is the wall-clock time of t = 0.
@@ -105,12 +104,12 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	}
 	r := &run{options: &options, plan: plan, guarantees: client.GetGuarantees(), faults: []string{}}
 	defer r.fleet.close()
-	if len(options.PublishAddresses) == 0 {
+	if len(options.Addresses.Publish) == 0 {
 		if r.cluster, err = servers.Start(ctx, plan, options.Servers); err != nil {
 			return nil, err
 		}
 		defer r.cluster.Close()
-		options.PublishAddresses, options.SubscribeAddresses = r.cluster.PublishAddresses, r.cluster.SubscribeAddresses
+		options.Addresses, options.Servers.Target = r.cluster.Addresses, r.cluster.Target
 	}
 	if err := r.setUp(ctx); err != nil {
 		return nil, errors.Join(err, r.checkNodes())
@@ -152,7 +151,7 @@ func (r *run) setUp(ctx context.Context) error {
 			NeighborCount: len(r.fleet.remotes) / max(len(options.Workers), 1),
 			Config: generator.Config{
 				Workload: options.Workload, Layout: r.fleet.layout, ProcessIndex: index, Target: options.Servers.Target,
-				PublishAddresses: options.PublishAddresses, SubscribeAddresses: options.SubscribeAddresses, PhoneKeepalive: options.PhoneKeepalive,
+				Addresses: options.Addresses, PhoneKeepalive: options.PhoneKeepalive,
 				WaitMode: r.fleet.selectWaitMode(options, index),
 			},
 		})

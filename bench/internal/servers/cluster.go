@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,15 +18,22 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/devcluster"
 )
 
-const startTimeout = time.Minute
+const (
+	startTimeout       = time.Minute
+	peerPollInterval   = 100 * time.Millisecond
+	peerRequestTimeout = time.Second
+)
 
 // Options describe the servers. A zero count is derived from the cores and the plan.
 type Options struct {
 	Target target.Config
 	Cores  []int
+	// UsesTLS makes the servers require TLS, with credentials that are generated for the run.
+	UsesTLS bool
 	// Directory keeps the logs and the data. If it is empty, a temporary directory is used and removed.
 	Directory string
 	// Arguments are appended to the command of every server.
@@ -36,18 +45,23 @@ type Options struct {
 	// NATSCommand starts a NATS server when its flags are appended.
 	NATSCommand     []string
 	NATSServerCount int
+
+	// FloorCommand starts a floor node when its flags are appended.
+	FloorCommand     []string
+	FloorHopCount    int
+	FloorWriterCount int
 }
 
 // Cluster is a set of running servers.
 type Cluster struct {
-	PublishAddresses   []string
-	SubscribeAddresses []string
-	// MQTTAddresses is empty if the servers do not speak MQTT.
-	MQTTAddresses []string
+	Addresses target.Addresses
+	// Target is that of the options, with the credentials that clients need.
+	Target target.Config
 
-	nodes     []*node
-	directory string
-	closers   []func()
+	credentials string // the directory from auth.Generate, if TLS is on
+	nodes       []*node
+	directory   string
+	closers     []func()
 	// findReplicas returns the names of the nodes that hold a topic, leader first. It may be nil.
 	findReplicas func(ctx context.Context, topic string) ([]string, error)
 	// isolator is nil unless the traffic between the nodes can be blocked.
@@ -80,7 +94,7 @@ type NodeUsage struct {
 
 // Start returns once the servers accept publishes. The caller must call Close.
 func Start(ctx context.Context, plan *workload.Plan, options Options) (*Cluster, error) {
-	c := &Cluster{directory: options.Directory}
+	c := &Cluster{Target: options.Target, directory: options.Directory}
 	var err error
 	if c.directory == "" {
 		c.directory, err = os.MkdirTemp("", "hivelane-bench-")
@@ -94,35 +108,103 @@ func Start(ctx context.Context, plan *workload.Plan, options Options) (*Cluster,
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if options.Target.Name == target.Hivelane {
-		err = c.startHivelane(ctx, plan, options)
-	} else {
-		err = c.startNATS(ctx, plan, options)
-	}
-	if err != nil {
+	if err := c.start(ctx, plan, options); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("start the servers of %s: %w", options.Target.Name, err)
 	}
 	return c, nil
 }
 
+func (c *Cluster) start(ctx context.Context, plan *workload.Plan, options Options) error {
+	if options.UsesTLS {
+		if err := c.generateCredentials(); err != nil {
+			return err
+		}
+	}
+	switch options.Target.Name {
+	case target.Hivelane:
+		return c.startHivelane(ctx, plan, options)
+	case target.Mosquitto:
+		return c.startMosquitto(ctx, plan, options)
+	case target.Floor:
+		return c.startFloor(ctx, plan, options)
+	}
+	return c.startNATS(ctx, plan, options)
+}
+
+func (c *Cluster) generateCredentials() (err error) {
+	if c.credentials, err = filepath.Abs(filepath.Join(c.directory, "credentials")); err != nil {
+		return err
+	}
+	if err := auth.Generate(c.credentials, nil); err != nil {
+		return err
+	}
+	return c.Target.ReadCredentials(filepath.Join(c.credentials, auth.ClientCAPath), filepath.Join(c.credentials, auth.ClientTokenPath))
+}
+
 func (c *Cluster) startNodes(nodes []*devcluster.Node) error {
 	for _, n := range nodes {
 		c.nodes = append(c.nodes, &node{Node: n, faultEnd: workload.AtSetup})
 		if n.HasRole(devcluster.RoleIngress) {
-			c.PublishAddresses = append(c.PublishAddresses, n.ClientAddress)
+			c.Addresses.Publish = append(c.Addresses.Publish, n.ClientAddress)
 		}
 		if n.HasRole(devcluster.RoleEgress) {
-			c.SubscribeAddresses = append(c.SubscribeAddresses, n.ClientAddress)
+			c.Addresses.Subscribe = append(c.Addresses.Subscribe, n.ClientAddress)
 		}
 		if n.MQTTAddress != "" && n.HasRole(devcluster.RoleIngress) && n.HasRole(devcluster.RoleEgress) {
-			c.MQTTAddresses = append(c.MQTTAddresses, n.MQTTAddress)
+			c.Addresses.MQTT = append(c.Addresses.MQTT, n.MQTTAddress)
 		}
 		if err := n.Start(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) reserveAddress() (string, error) {
+	port, reservation, err := devcluster.ReservePort()
+	if err != nil {
+		return "", err
+	}
+	c.addCloser(reservation)
+	return "127.0.0.1:" + strconv.Itoa(port), nil
+}
+
+// newPeerNodes returns nodes with all roles, each on its own machine, with addresses but without cores or a command.
+func (c *Cluster) newPeerNodes(prefix string, count int) ([]*devcluster.Node, error) {
+	nodes := make([]*devcluster.Node, count)
+	for i := range nodes {
+		name := prefix + "-" + strconv.Itoa(i)
+		nodes[i] = &devcluster.Node{NodeState: devcluster.NodeState{
+			Name: name, Machine: name, Roles: []string{devcluster.RoleBroker, devcluster.RoleIngress, devcluster.RoleEgress},
+			DataDirectory: filepath.Join(c.directory, name), LogPath: filepath.Join(c.directory, name+".log"),
+		}}
+		for _, address := range []*string{&nodes[i].ClientAddress, &nodes[i].PeerAddress} {
+			var err error
+			if *address, err = c.reserveAddress(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nodes, nil
+}
+
+// retryUntilSuccess calls attempt until it succeeds, a node ends or ctx ends.
+func (c *Cluster) retryUntilSuccess(ctx context.Context, attempt func(ctx context.Context) error) error {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, peerRequestTimeout)
+		err := attempt(attemptContext)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if nodeErr := c.CheckNodes(); nodeErr != nil {
+			return nodeErr
+		}
+		if host.SleepUntil(ctx, host.ReadClock()+peerPollInterval) != nil {
+			return err
+		}
+	}
 }
 
 func (c *Cluster) addCloser(closer io.Closer) {

@@ -7,16 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"slices"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/devcluster"
 )
 
 func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, options Options) error {
 	topology := completeTopology(options.Topology, plan, len(options.Cores))
 	clusterOptions := devcluster.Options{
-		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention,
+		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention, Credentials: c.credentials,
 		Brokers: topology.Brokers, Gateways: topology.Gateways, Ingress: topology.Ingress, Egress: topology.Egress, Combined: topology.Combined,
 		// A machine fault then takes gateways with it, as on real hardware.
 		Machines:  topology.Brokers + topology.Combined,
@@ -47,7 +49,11 @@ func (c *Cluster) findHivelaneReplicas(ctx context.Context, binary, topic string
 		return nil, errors.New("no node without a fault can be asked")
 	}
 	var diagnostics bytes.Buffer
-	command := exec.CommandContext(ctx, binary, "topic", "--json", "--admin", c.nodes[index].AdminAddress, "--", topic)
+	arguments := []string{"topic", "--json", "--admin", c.nodes[index].AdminAddress}
+	if c.credentials != "" {
+		arguments = append(arguments, "--tls-ca", filepath.Join(c.credentials, auth.ClientCAPath))
+	}
+	command := exec.CommandContext(ctx, binary, append(arguments, "--", topic)...)
 	command.Stderr = &diagnostics
 	output, err := command.Output()
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,18 +13,13 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
 	"github.com/hivelane/hivelane/internal/devcluster"
 )
 
-const (
-	peerPollInterval   = 100 * time.Millisecond
-	peerRequestTimeout = time.Second
-	// natsGCPercent trades memory for fewer collections; Go's default is 100.
-	natsGCPercent = 400
-)
+// natsGCPercent trades memory for fewer collections; Go's default is 100.
+const natsGCPercent = 400
 
 // countNATSServers returns as few servers as the sockets, the faults and the replicas allow, because a route adds a hop.
 func countNATSServers(plan *workload.Plan, isJetStream bool) int {
@@ -36,41 +30,13 @@ func countNATSServers(plan *workload.Plan, isJetStream bool) int {
 	return count
 }
 
-func (c *Cluster) reserveAddress() (string, error) {
-	port, reservation, err := devcluster.ReservePort()
-	if err != nil {
-		return "", err
-	}
-	c.addCloser(reservation)
-	return "127.0.0.1:" + strconv.Itoa(port), nil
-}
-
-// newPeerNodes returns nodes with all roles, each on its own machine, pinned and with addresses but without a command.
-func (c *Cluster) newPeerNodes(prefix string, count int, cores []int) ([]*devcluster.Node, error) {
-	nodes := make([]*devcluster.Node, count)
-	for i := range nodes {
-		name := prefix + "-" + strconv.Itoa(i)
-		nodes[i] = &devcluster.Node{NodeState: devcluster.NodeState{
-			Name: name, Machine: name, Roles: []string{devcluster.RoleBroker, devcluster.RoleIngress, devcluster.RoleEgress},
-			DataDirectory: filepath.Join(c.directory, name), LogPath: filepath.Join(c.directory, name+".log"),
-		}}
-		for _, address := range []*string{&nodes[i].ClientAddress, &nodes[i].PeerAddress} {
-			var err error
-			if *address, err = c.reserveAddress(); err != nil {
-				return nil, err
-			}
-		}
-	}
-	assignCores(nodes, cores)
-	return nodes, nil
-}
-
 func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Options) error {
 	isJetStream := options.Target.Name == target.NATSJetStream
-	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, isJetStream)), options.Cores)
+	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, isJetStream)))
 	if err != nil {
 		return err
 	}
+	assignCores(nodes, options.Cores)
 	for _, n := range nodes {
 		path := n.DataDirectory + ".conf"
 		if err := os.WriteFile(path, []byte(formatNATSConfig(n, nodes, isJetStream)), 0o600); err != nil {
@@ -111,24 +77,6 @@ func formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node, isJetStream 
 	return config
 }
 
-// retryUntilSuccess calls attempt until it succeeds, a node ends or ctx ends.
-func (c *Cluster) retryUntilSuccess(ctx context.Context, attempt func(ctx context.Context) error) error {
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, peerRequestTimeout)
-		err := attempt(attemptContext)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if nodeErr := c.CheckNodes(); nodeErr != nil {
-			return nodeErr
-		}
-		if host.SleepUntil(ctx, host.ReadClock()+peerPollInterval) != nil {
-			return err
-		}
-	}
-}
-
 // waitForNATSRoutes returns a connection once a request from each server has been answered on each other server.
 func (c *Cluster) waitForNATSRoutes(ctx context.Context) (*nats.Conn, error) {
 	connections := make([]*nats.Conn, len(c.nodes))
@@ -154,7 +102,7 @@ func (c *Cluster) waitForNATSRoutes(ctx context.Context) (*nats.Conn, error) {
 			}
 		}
 	}
-	return nats.Connect(strings.Join(c.PublishAddresses, ","), nats.MaxReconnects(-1))
+	return nats.Connect(strings.Join(c.Addresses.Publish, ","), nats.MaxReconnects(-1))
 }
 
 func (c *Cluster) createStreams(ctx context.Context, connection *nats.Conn, streamCount int, retention time.Duration) error {

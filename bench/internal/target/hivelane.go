@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -9,18 +10,17 @@ import (
 	"github.com/hivelane/hivelane/client"
 )
 
-type hivelaneClient struct{}
-
-func newHivelaneClient(Config) (Client, error) {
-	return hivelaneClient{}, nil
+type hivelaneClient struct {
+	tlsConfig *tls.Config
+	token     string
 }
 
 func (hivelaneClient) GetGuarantees() Guarantees {
 	return Guarantees{Numbering: Consecutive, CanResume: true}
 }
 
-func (hivelaneClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
-	settings := []client.Option{client.WithDialer(preferFirstAddress(options))}
+func (c hivelaneClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
+	settings := []client.Option{client.WithDialer(preferFirstAddress(options)), client.WithTLS(c.tlsConfig), client.WithToken(c.token)}
 	if options.Keepalive > 0 {
 		settings = append(settings, client.WithKeepalive(options.Keepalive))
 	}

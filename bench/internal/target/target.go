@@ -82,6 +82,13 @@ type Connection interface {
 	Close()
 }
 
+// Addresses are those of a cluster's servers.
+type Addresses struct {
+	Publish, Subscribe []string
+	// MQTT is for the phones of a Config with PhonesUseMQTT.
+	MQTT []string
+}
+
 // DialFunc opens the TCP connection of a client.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
@@ -90,6 +97,7 @@ type ConnectOptions struct {
 	// Addresses are in order of preference. The slice is shared and must not be modified.
 	Addresses []string
 	Dial      DialFunc
+	IsPhone   bool
 	// Keepalive is 0 for the library's default.
 	Keepalive time.Duration
 }

@@ -1,0 +1,43 @@
+package servers
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/user"
+	"path/filepath"
+
+	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/auth"
+)
+
+// startMosquitto starts one server, because Mosquitto has no clustering. It uses one core.
+func (c *Cluster) startMosquitto(ctx context.Context, plan *workload.Plan, options Options) error {
+	if countSocketNodes(plan) > 1 {
+		return fmt.Errorf("the workload has more than the %d connections that one process may hold", maxClientsPerNode)
+	}
+	nodes, err := c.newPeerNodes("mosquitto", 1)
+	if err != nil {
+		return err
+	}
+	// Started as root, Mosquitto would change to a user that cannot read the key, and outlive this process.
+	currentUser, err := user.Current()
+	if err != nil {
+		return err
+	}
+	n := nodes[0]
+	hostName, port, _ := net.SplitHostPort(n.ClientAddress) // reserveAddress wrote it.
+	config := fmt.Sprintf("user %s\nallow_anonymous true\npersistence false\nconnection_messages false\nset_tcp_nodelay true\n"+
+		"max_inflight_messages 0\nmax_queued_messages 0\nlistener %s %s\n", currentUser.Username, port, hostName)
+	if c.credentials != "" {
+		directory := filepath.Join(c.credentials, auth.NodeDirectory)
+		config += fmt.Sprintf("certfile %s\nkeyfile %s\n", filepath.Join(directory, "server-cert.pem"), filepath.Join(directory, "server-key.pem"))
+	}
+	path := n.DataDirectory + ".conf"
+	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
+		return err
+	}
+	n.Command, n.CPUs = append([]string{"mosquitto", "-c", path}, options.Arguments...), options.Cores
+	return c.startListener(ctx, n)
+}
