@@ -79,6 +79,7 @@ type Egress struct {
 
 	nameBuffer    []byte
 	receivedCount uint64
+	prefetchSum   uint64
 	statistics    Statistics
 }
 
@@ -100,6 +101,7 @@ func New(config Config) *Egress {
 		e.links.Handle(wire.TypeCloseFeed, e.handleCloseFeed)
 	}
 	e.links.Observe(e)
+	e.links.AddPrefetcher(e.prefetchTopics)
 	e.routes.Observe(e)
 	return e
 }

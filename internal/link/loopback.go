@@ -34,7 +34,10 @@ func (m *Manager) HasLocalFrames() bool { return len(m.loopback.queued) > 0 }
 func (m *Manager) DeliverLocalFrames() {
 	l := &m.loopback
 	l.queued, l.spare = l.spare[:0], l.queued
-	for data := l.spare; len(data) > 0; {
+	for data, unprefetchedBytes := l.spare, len(l.spare); len(data) > 0; {
+		if len(data) <= unprefetchedBytes {
+			unprefetchedBytes = m.prefetchFrames(data)
+		}
 		frameType, body, frameBytes, err := wire.SplitFrame(data, wire.MaxPeerBodyBytes)
 		if err == nil {
 			err = l.peer.dispatchFrame(frameType, body)

@@ -48,10 +48,11 @@ type Statistics struct {
 
 // Manager owns a node's sessions.
 type Manager struct {
-	config    Config
-	clock     *stream.Clock
-	handlers  [256]FrameHandler
-	observers []Observer
+	config      Config
+	clock       *stream.Clock
+	handlers    [256]FrameHandler
+	observers   []Observer
+	prefetchers []Prefetcher
 
 	// sessions includes those in their handshake; peers has the established ones.
 	sessions []*Peer

@@ -90,8 +90,11 @@ func (p *Peer) HandleData(data []byte) int {
 	if age := p.clock.Now - p.liveness.echoedAt; age > wire.MaxLinkAge {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}
-	consumedBytes := 0
+	consumedBytes, unprefetchedBytes := 0, len(data)
 	for p.state != sessionClosed {
+		if len(data)-consumedBytes <= unprefetchedBytes {
+			unprefetchedBytes = p.manager.prefetchFrames(data[consumedBytes:])
+		}
 		limitBytes := wire.MaxPeerBodyBytes
 		if p.state == sessionHandshaking {
 			limitBytes = maxHandshakeBytes
