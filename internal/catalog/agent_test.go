@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -65,6 +67,33 @@ func TestClusterFormsOnlyWithEveryFounder(t *testing.T) {
 	c.brokers[1].waitForStatus(func(status *control.Status) bool {
 		return status.Settled && len(status.Nodes) == 5 && status.Nodes[4].Name == "gateway" && len(status.Catalog.Voters) == 3
 	})
+}
+
+func TestGatewayThatFindsALeaderWithoutBrokersKeepsDiscovering(t *testing.T) {
+	c := newTestCluster(t, 1)
+	// The founder leads, but cannot register while its own dials fail.
+	founder, dial := c.brokers[0], c.brokers[0].config.DialRPC
+	var isReleased atomic.Bool
+	var self atomic.Pointer[Agent]
+	founder.config.DialRPC = func(ctx context.Context, address string) (net.Conn, error) {
+		if agent := self.Load(); !isReleased.Load() && (agent == nil || agent.getIdentity().Cluster.ID != 0) {
+			return nil, errors.New("blocked by the test")
+		}
+		return dial(ctx, address)
+	}
+	self.Store(founder.start().Agent)
+	waitUntil(t, func() error {
+		if founder.buildDescription(&request{}).LeaderAddress == "" {
+			return errNoLeader
+		}
+		return nil
+	})
+	gateway := c.newNode("gateway", wire.RoleIngress).start()
+	gateway.waitForConnectError("no broker has registered")
+	isReleased.Store(true)
+	if _, directory, err := gateway.WaitForCluster(t.Context()); err != nil || len(directory.Brokers) != 1 {
+		t.Fatalf("WaitForCluster returned %+v and %v", directory, err)
+	}
 }
 
 func TestFoundersMustAgreeOnTheSettings(t *testing.T) {

@@ -175,6 +175,14 @@ func (a *Agent) discoverLeader() (string, error) {
 	if err := a.enterCluster(members); err != nil {
 		return "", fatalError{err}
 	}
+	select {
+	case <-a.discovered:
+	default:
+		if !a.isBroker {
+			// A gateway's session carries no directory, so discovery must go on until it has one.
+			return "", errors.New("no broker has registered with the catalog yet")
+		}
+	}
 	for _, result := range replies {
 		if result.body.LeaderAddress != "" {
 			return result.body.LeaderAddress, nil
