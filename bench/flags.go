@@ -47,6 +47,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.IntVar(&serverOptions.Topology.Egress, "egress", 0, "Hivelane nodes with the egress role alone")
 	flags.IntVar(&serverOptions.Topology.Combined, "combined", 0, "Hivelane nodes with all three roles")
 	flags.IntVar(&serverOptions.NATSServerCount, "nats-servers", 0, "NATS servers (default: as few as sockets, faults and replicas allow)")
+	flags.StringArrayVar(&serverOptions.NATSConfigLines, "nats-config", nil, "append a `LINE` to the configuration file of every NATS server; repeatable")
 	flags.IntVar(&serverOptions.Target.StreamCount, "nats-streams", 6, "JetStream streams over which the topics are spread")
 	flags.BoolVar(&serverOptions.Target.PhonesUseMQTT, "mqtt", false, "Hivelane's phones use MQTT 5 instead of the SDK")
 	flags.Uint8Var(&serverOptions.Target.QoS, "mqtt-qos", 1, "QoS of MQTT publishes and subscriptions: 0 or 1")

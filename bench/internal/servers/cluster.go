@@ -45,6 +45,7 @@ type Options struct {
 	// NATSCommand starts a NATS server when its flags are appended.
 	NATSCommand     []string
 	NATSServerCount int
+	NATSConfigLines []string
 
 	// FloorCommand starts a floor node when its flags are appended.
 	FloorCommand     []string

@@ -39,7 +39,7 @@ func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Op
 	assignCores(nodes, options.Cores)
 	for _, n := range nodes {
 		path := n.DataDirectory + ".conf"
-		if err := os.WriteFile(path, []byte(formatNATSConfig(n, nodes, isJetStream)), 0o600); err != nil {
+		if err := os.WriteFile(path, []byte(formatNATSConfig(n, nodes, isJetStream)+strings.Join(options.NATSConfigLines, "\n")), 0o600); err != nil {
 			return err
 		}
 		n.Command = slices.Concat(options.NATSCommand, []string{"--config", path}, options.Arguments)
