@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// queryTimeout covers two polls, or the inspections of a catalog rebuild.
+	// queryTimeout covers its polls, or the inspections of a catalog rebuild.
 	queryTimeout = 10 * time.Second
 	// electionWait is how long a query that needs a leader waits for one.
 	electionWait = 5 * time.Second
+	// maxPollCount bounds the polls of one query.
+	maxPollCount = 3
 	// statusCacheLifetime bounds the rate of queries that dashboards and scrapes cause.
 	statusCacheLifetime = 500 * time.Millisecond
 )
@@ -160,23 +162,28 @@ func (a *Agent) queryWithoutLeader(ctx context.Context, q query, body any) error
 // answerQuery runs a query on the leader.
 func (l *leader) answerQuery(q query) (any, error) {
 	switch q.Operation {
-	case operationCachedStatus:
-		return l.buildStatus(l.buildView(nil)), nil
-	case operationReady:
-		// Old reports suffice to refuse, which spares the brokers a poll for each probe of a starting one.
-		if err := l.buildView(nil).CheckReady(q.Node); err != nil {
-			return nil, err
-		}
 	case operationDrain, operationUndrain, operationRemove:
 		return nil, l.changeBrokers(q)
+	case operationRecover:
+		return l.declareLost(q)
+	case operationCachedStatus:
+		if view := l.buildView(nil); !view.IsInconclusive() {
+			return l.buildStatus(view), nil
+		}
+	case operationReady:
+		// Old reports suffice to refuse, which spares the brokers a poll for each probe of a starting one.
+		if view := l.buildView(nil); !view.IsInconclusive() {
+			if err := view.CheckReady(q.Node); err != nil {
+				return nil, err
+			}
+		}
 	}
-	unresponsive, err := l.pollBrokers()
+	view, err := l.pollView()
 	if err != nil {
 		return nil, err
 	}
-	view := l.buildView(unresponsive)
 	switch q.Operation {
-	case operationStatus:
+	case operationStatus, operationCachedStatus:
 		return l.buildStatus(view), nil
 	case operationTopic:
 		return view.BuildTopicStatus(q.Topic), nil
@@ -188,10 +195,28 @@ func (l *leader) answerQuery(q query) (any, error) {
 			return nil, err
 		}
 		return view.CheckStop(names), nil
-	case operationRecover:
-		return l.declareLost(q, unresponsive)
 	}
 	return nil, fmt.Errorf("the catalog leader does not support the operation %q", q.Operation)
+}
+
+// pollView returns a view of fresh reports. It polls again while they are inconclusive, so that a
+// routine change of leaders does not show as an outage.
+func (l *leader) pollView() (view *control.View, err error) {
+	startedAt := time.Now()
+	for range maxPollCount {
+		unresponsive, err := l.pollBrokers()
+		if err != nil {
+			return nil, err
+		}
+		earlier := view
+		if view = l.buildView(unresponsive); earlier != nil {
+			view.Include(earlier)
+		}
+		if time.Since(startedAt) > pollTimeout || !view.IsInconclusive() {
+			break
+		}
+	}
+	return view, nil
 }
 
 func (l *leader) buildView(unresponsive []wire.NodeID) *control.View {
@@ -245,9 +270,13 @@ func (l *leader) changeBrokers(q query) error {
 	return err
 }
 
-func (l *leader) declareLost(q query, unresponsive []wire.NodeID) (*RecoverResponse, error) {
+func (l *leader) declareLost(q query) (*RecoverResponse, error) {
+	unresponsive, err := l.pollBrokers()
+	if err != nil {
+		return nil, err
+	}
 	result := &RecoverResponse{Nodes: q.Names, Applied: !q.DryRun}
-	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+	_, err = l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
 		change, err := l.controller.DeclareLost(now, state, q.Names)
 		if err != nil {
 			return nil, err

@@ -62,6 +62,8 @@ type Controller struct {
 	// the latest reports.
 	plannedState   *State
 	hasNewEvidence bool
+	// nextDeletionUptime is the earliest uptime for the next deletion of members.
+	nextDeletionUptime time.Duration
 	// isPlacementStale is set from a change of the brokers until the targets reflect it.
 	isPlacementStale bool
 	// deferredShards need a new target but have no leader to adopt it.

@@ -149,6 +149,30 @@ func TestReadinessNeedsACatalogThatCanLoseAVoter(t *testing.T) {
 	checkEqual(t, "ready", c.getView().CheckReady(c.brokers[0].Info.ID), nil)
 }
 
+func TestLeadershipTransferBetweenReportsIsNoOutage(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	before := c.getView()
+	checkEqual(t, "inconclusive", before.IsInconclusive(), false)
+	// The first broker reports after it has passed on its leaderships, the others before.
+	report := c.world.BuildReport(c.brokers[0].Info.ID)
+	for index := range report.Replicas {
+		report.Replicas[index].Leader = 0
+	}
+	c.controller.HandleReport(c.now, report)
+	view := c.getView()
+	checkEqual(t, "inconclusive", view.IsInconclusive(), true)
+	view.Include(before)
+	checkEqual(t, "healthy", view.BuildStatus().Healthy, true)
+	checkEqual(t, "settled", view.BuildStatus().Settled, false)
+	checkEqual(t, "safe to stop", view.CheckStop([]string{"broker-1"}).Safe, true)
+	checkEqual(t, "ready", view.CheckReady(c.brokers[1].Info.ID), nil)
+
+	c.kill(c.brokers[2])
+	view = c.getView()
+	view.Include(before)
+	checkEqual(t, "healthy after a crash", view.BuildStatus().Healthy, false)
+}
+
 func TestTopicStatusNamesTheActualLeader(t *testing.T) {
 	c := newTestCluster(t, 5, 3)
 	before := c.getView().BuildTopicStatus("trip/42")

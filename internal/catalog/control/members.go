@@ -2,15 +2,20 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// deletionInterval batches the deletions of a rebalance: each change costs every broker a new table.
+const deletionInterval = 200 * time.Millisecond
+
 // planMembers adds fences and member deletions to change. It returns the next generation of each shard
 // that can be re-created now.
 func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) map[wire.ShardID]wire.Generation {
 	resets := map[wire.ShardID]wire.Generation{}
+	canDelete := c.uptime >= c.nextDeletionUptime
 	for index := range view.state.Shards {
 		id, shard := wire.ShardID(index), view.state.Shards[index]
 		switch {
@@ -25,9 +30,12 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 		case view.isQuorumImpossible(id):
 			shard.Fenced = true
 			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
-		case len(shard.Members) > len(shard.Target):
+		case len(shard.Members) == len(shard.Target):
+		case !canDelete:
+			c.hasNewEvidence = true
+		default:
 			if members := view.listNeededMembers(id); len(members) < len(shard.Members) {
-				shard.Members = members
+				shard.Members, c.nextDeletionUptime = members, c.uptime+deletionInterval
 				change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (v *View) CheckReady(id wire.NodeID) error {
 	for index := range v.state.Shards {
 		shard := &v.state.Shards[index]
 		if slices.ContainsFunc(shard.Target, func(member wire.Member) bool { return member.Node == id }) {
-			pendingCount += countIf(!isConverged(shard, v.findLeader(wire.ShardID(index))))
+			pendingCount += countIf(!isConverged(shard, v.getShardHealth(wire.ShardID(index)).leader))
 		}
 	}
 	if pendingCount > 0 {
@@ -52,26 +53,12 @@ type StopVerdict struct {
 // and the catalog its majority, without the named brokers.
 func (v *View) CheckStop(names []string) *StopVerdict {
 	isStopped := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
-	isMemberStopped := func(member wire.Member) bool {
-		broker := v.getBrokerOf(member)
-		return broker.Info.ID == member.Node && isStopped(broker)
-	}
 	quorumLossCount, dataLossCount := 0, 0
 	for index := range v.state.Shards {
-		id, shard := wire.ShardID(index), &v.state.Shards[index]
-		if !slices.ContainsFunc(shard.Members, isMemberStopped) {
-			continue
-		}
-		leader := v.findLeader(id)
-		// The leader may adopt the target at any moment, so the target needs a majority too.
-		remainingTargetCount := countMatches(shard.Target, func(member wire.Member) bool { return v.nodes[member.Node].isLive && !isMemberStopped(member) })
-		remains := func(member wire.Member) bool { return !isMemberStopped(member) && v.isInSync(id, leader, member) }
-		switch {
-		case leader == nil || !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)):
-			quorumLossCount++
-		case !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasFullWindow(id, member) }):
-			dataLossCount++
-		}
+		health := v.getShardHealth(wire.ShardID(index))
+		losesQuorum, losesData := health.view.checkShardStop(wire.ShardID(index), health.leader, isStopped)
+		quorumLossCount += countIf(losesQuorum)
+		dataLossCount += countIf(losesData)
 	}
 	verdict := &StopVerdict{Nodes: names, Reasons: []string{}}
 	if quorumLossCount > 0 {
@@ -85,6 +72,24 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 	}
 	verdict.Safe = len(verdict.Reasons) == 0
 	return verdict
+}
+
+func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport, isStopped func(*Broker) bool) (losesQuorum, losesData bool) {
+	shard := &v.state.Shards[id]
+	isMemberStopped := func(member wire.Member) bool {
+		broker := v.getBrokerOf(member)
+		return broker.Info.ID == member.Node && isStopped(broker)
+	}
+	if !slices.ContainsFunc(shard.Members, isMemberStopped) {
+		return false, false
+	}
+	// The leader may adopt the target at any moment, so the target needs a majority too.
+	remainingTargetCount := countMatches(shard.Target, func(member wire.Member) bool { return v.nodes[member.Node].isLive && !isMemberStopped(member) })
+	remains := func(member wire.Member) bool { return !isMemberStopped(member) && v.isInSync(id, leader, member) }
+	if leader == nil || !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)) {
+		return true, false
+	}
+	return false, !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasFullWindow(id, member) })
 }
 
 // LossImpact describes the shards that have members on incarnations which are gone or declared lost.

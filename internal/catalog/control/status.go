@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -81,37 +80,6 @@ func NewNodeStatus(info wire.NodeInfo) NodeStatus {
 		}
 	}
 	return status
-}
-
-// shardHealth is the condition of one shard.
-type shardHealth struct {
-	// leader is nil if no live broker reports that it leads.
-	leader                                   *assignment.ReplicaReport
-	isAvailable, isFullyReplicated, isMoving bool
-}
-
-// isInSync reports whether both the leader and the member itself say that the member follows the log.
-func (v *View) isInSync(id wire.ShardID, leader *assignment.ReplicaReport, member wire.Member) bool {
-	replica := v.findLiveReplica(id, member)
-	return replica != nil && replica.Term == leader.Term && slices.Contains(leader.InSync, member.ID)
-}
-
-func (v *View) getShardHealth(id wire.ShardID) shardHealth {
-	shard, leader := &v.state.Shards[id], v.findLeader(id)
-	if leader == nil {
-		return shardHealth{}
-	}
-	health := shardHealth{leader: leader}
-	health.isAvailable = hasQuorum(shard, leader, func(member wire.Member) bool { return v.isInSync(id, leader, member) })
-	// The old half of a joint configuration counts too: a dead member there is one failure already.
-	isComplete := func(voter wire.MemberID) bool {
-		index := slices.IndexFunc(shard.Members, func(member wire.Member) bool { return member.ID == voter })
-		return index >= 0 && v.isInSync(id, leader, shard.Members[index]) && v.hasFullWindow(id, shard.Members[index])
-	}
-	health.isFullyReplicated = health.isAvailable && countMatches(leader.Voters, isComplete) >= v.state.Cluster.ReplicaCount &&
-		countMatches(leader.OldVoters, isComplete) == len(leader.OldVoters)
-	health.isMoving = !isConverged(shard, leader) || len(shard.Members) > len(shard.Target) || leader.Member != shard.Target[0].ID
-	return health
 }
 
 // BuildStatus is NewView followed by View.BuildStatus.
@@ -254,7 +222,9 @@ func (v *View) BuildTopicStatus(topic string) *TopicStatus {
 	if len(v.state.Shards) == 0 {
 		return status
 	}
-	shard, health := &v.state.Shards[id], v.getShardHealth(id)
+	health := v.getShardHealth(id)
+	v = health.view
+	shard := &v.state.Shards[id]
 	status.Generation, status.Available = shard.Generation, health.isAvailable
 	for _, member := range shard.Target {
 		status.Target = append(status.Target, v.getBrokerOf(member).Info.Name)

@@ -17,6 +17,8 @@ type View struct {
 	voters            []uint64
 	leader            uint64
 	hasPendingTargets bool
+	// earlier is set by Include.
+	earlier *View
 }
 
 // nodeView describes one incarnation. The zero value is neither live nor gone.
