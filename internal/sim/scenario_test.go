@@ -12,7 +12,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/clientcore"
-	"github.com/hivelane/hivelane/internal/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -351,19 +350,38 @@ func TestLossOfAMajorityRefusesAndThenReportsTheGap(t *testing.T) {
 
 func TestCopyThatAPausedNodeHeldIsNotAppendedAgain(t *testing.T) {
 	testScenario(t, nil, func(s *Simulation) {
-		c := s.addClient(s.getGateway(0), s.getGateway(1))
-		s.clients[0].subscribeAndWait(subscribeRequest{topic: s.topics[0]})
-		s.mustPublish(c, s.topics[0])
-		gateway := s.getGateway(0)
-		if c.core.GetConnections()[0].Address != gateway.info.Address {
-			gateway = s.getGateway(1)
-		}
+		c, gateway := s.addClientWithGateway()
 		gateway.process.Pause()
 		s.mustPublish(c, s.topics[0])
 		// Brokers forget a producer a few minutes after its last publish.
 		s.runFor(6 * time.Minute)
 		gateway.process.Resume()
 		s.runFor(5 * time.Second)
-		s.record(history.Event{Kind: history.Settled})
 	})
+}
+
+func TestCopyThatAPausedNodeHeldIsNotAppendedToTheNextGeneration(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		c, gateway := s.addClientWithGateway()
+		gateway.process.Pause()
+		s.mustPublish(c, s.topics[0])
+		for _, n := range s.listMembers()[:2] {
+			n.crash(false)
+			n.start()
+		}
+		s.waitUntilRepaired()
+		gateway.process.Resume()
+		s.runFor(5 * time.Second)
+	})
+}
+
+// addClientWithGateway returns a client of two gateways, and the one that it uses. Another client reads the first topic.
+func (s *Simulation) addClientWithGateway() (*client, *node) {
+	c := s.addClient(s.getGateway(0), s.getGateway(1))
+	s.clients[0].subscribeAndWait(subscribeRequest{topic: s.topics[0]})
+	s.mustPublish(c, s.topics[0])
+	if c.core.GetConnections()[0].Address == s.getGateway(0).info.Address {
+		return c, s.getGateway(0)
+	}
+	return c, s.getGateway(1)
 }
