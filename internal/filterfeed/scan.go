@@ -16,9 +16,10 @@ const (
 	maxScansPerSubscription = 8
 	// maxScansPerBroker bounds how long this node's scans can delay a broker's live messages.
 	maxScansPerBroker = 4
-	// lossDelay is how long an unreachable replica may be the only holder of a message before the
-	// message is reported as lost.
-	lossDelay = 5 * time.Second
+	// An unreachable replica may hold what the others lack, so a loss is reported only after this time.
+	// After a generation reset, that replica is most likely dead.
+	lossDelay                  = time.Minute
+	earlierGenerationLossDelay = 5 * time.Second
 )
 
 // scan reads one shard for a subscription until its cursor has reached the feed's head.
@@ -35,6 +36,9 @@ type scan struct {
 	// missingSince is the end of the first of the consecutive rounds in which no replica had the message.
 	missingSince time.Duration
 	acceptLoss   bool
+	// smallestLoss is the earliest cursor at which a replica of this round offered to continue after a
+	// loss. The next round takes the first offer that is as good, up to lossLimit.
+	smallestLoss, lossLimit wire.ShardCursor
 }
 
 // scanQueue holds the scans for one broker, which answers in order.
@@ -88,12 +92,19 @@ func (c *scan) selectReplica() *link.Peer {
 // finishRound schedules the next round. Meanwhile the scan leaves its slot to other shards.
 func (c *scan) finishRound() {
 	s, t := c.subscription, c.subscription.feed.tier
+	shard, delay := &s.feed.shards[c.shardIndex], lossDelay
+	if s.cursors[c.shardIndex].generation < shard.generation {
+		delay = earlierGenerationLossDelay
+	}
+	// Only a working shard has a complete list of replicas.
+	c.isInconclusive = c.isInconclusive || !shard.isOpen
+	c.lossLimit, c.smallestLoss = c.smallestLoss, wire.ShardCursor{}
 	if c.isInconclusive {
 		c.missingSince = 0
 	} else if c.missingSince == 0 {
 		c.missingSince = t.clock.Now
 	}
-	c.acceptLoss = !c.isInconclusive && (!c.hasUnreachableReplica || t.clock.Now-c.missingSince >= lossDelay)
+	c.acceptLoss = !c.isInconclusive && (!c.hasUnreachableReplica || t.clock.Now-c.missingSince >= delay)
 	c.askedCount, c.isInconclusive, c.hasUnreachableReplica = 0, false, false
 	t.schedule(timer.ComputeBackoff(initialRetryDelay, maxRetryDelay, c.roundCount, uint64(c.shardIndex)), func() {
 		if !s.isClosed {
@@ -176,6 +187,11 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 		return nil
 	case result.Range.Shard != s.feed.partition.GetShard(index):
 		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, s.feed.partition.GetShard(index))
+	case result.Gap == wire.GapLost && result.Range.GetStart().Compare(c.lossLimit) > 0:
+		if start := result.Range.GetStart(); c.smallestLoss.Generation == 0 || start.Compare(c.smallestLoss) < 0 {
+			c.smallestLoss = start
+		}
+		return nil
 	default:
 		if err := s.deliverRange(index, result); err != nil {
 			return err
