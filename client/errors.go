@@ -59,11 +59,13 @@ type GapError struct {
 	// After is the cursor before the gap, and Next the cursor after it: the next message follows Next.
 	// If their epochs differ, the number of missed messages is unknown. Both are zero for a filter.
 	After, Next Position
+	// Shard is set for a filter, which reports a gap for each shard that may have had matching messages.
+	Shard int
 }
 
 func (e *GapError) Error() string {
 	if e.Next.IsZero() {
-		return fmt.Sprintf("gap in %q: messages %v", e.Topic, e.Reason)
+		return fmt.Sprintf("gap in filter %q: messages of shard %d %v", e.Topic, e.Shard, e.Reason)
 	}
 	return fmt.Sprintf("gap in topic %q: messages after position %v %v; continuing after position %v", e.Topic, e.After, e.Reason, e.Next)
 }

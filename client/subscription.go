@@ -134,7 +134,11 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		item.isSilent, item.spans = true, bytes.Clone(event.Content)
 	case clientcore.EventGap:
 		item.spans = bytes.Clone(event.Content)
-		item.err = &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
+		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
+		for span := range wire.Spans(event.Content).All() {
+			gap.Shard = int(span.Shard)
+		}
+		item.err = gap
 	case clientcore.EventSubscriptionEnded:
 		item.err = fmt.Errorf("subscription to %q ended: %w", s.topic, event.Err)
 		if s.queue != nil {

@@ -40,7 +40,7 @@ type checkpointLoad struct {
 	// absentShards have no stored cursor. They wait for the other shards until isOverdue.
 	absentShards []wire.ShardID
 	isOverdue    bool
-	// oldestGeneration is the lowest among the subscription's cursors, or 0 if it has none.
+	// oldestGeneration is the lowest among the cursors that were read, or 0.
 	oldestGeneration wire.Generation
 }
 
@@ -96,15 +96,20 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, _ wir
 // ResumeProposals implements ingress.Sink.
 func (l *checkpointLoad) ResumeProposals() {}
 
-// startAbsentShards starts a new checkpoint at the oldest retained messages. If other shards have
-// cursors, an absent one was never saved or was lost with its shard: it starts at the beginning of
-// their generation, so that whatever is gone since then is reported as a gap.
+// startAbsentShards starts the shards without a stored cursor at their oldest retained messages. A
+// shard that is newer than another's cursor has probably lost its own, so it starts in that earlier
+// generation, which yields a gap notice.
 func (l *checkpointLoad) startAbsentShards() {
 	s := l.subscription
 	for _, shard := range l.absentShards {
-		if !s.isClosed {
-			l.startShard(shard, wire.ShardCursor{Generation: min(l.oldestGeneration, s.feed.tier.routes.GetRoute(shard).Generation)})
+		if s.isClosed {
+			break
 		}
+		var cursor wire.ShardCursor
+		if s.feed.tier.routes.GetRoute(shard).Generation > l.oldestGeneration {
+			cursor.Generation = l.oldestGeneration
+		}
+		l.startShard(shard, cursor)
 	}
 	l.absentShards = nil
 }

@@ -1,0 +1,157 @@
+package client_test
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+)
+
+// The benchmarks use three broker processes and one gateway. cpu-ns/op is the SDK's process alone.
+
+func startBenchmarkCluster(t testing.TB) *devcluster.Cluster {
+	return devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 1024, BrokerMemoryBytes: 8 << 30})
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func measure(b *testing.B, payloadBytes int, run func()) {
+	b.ReportAllocs()
+	b.SetBytes(int64(payloadBytes))
+	b.ResetTimer()
+	startTime := readCPUTime()
+	run()
+	b.StopTimer()
+	b.ReportMetric(float64(readCPUTime()-startTime)/float64(b.N), "cpu-ns/op")
+}
+
+// receiver signals each time that remainingCount reaches 0.
+type receiver struct {
+	remainingCount atomic.Int64
+	done           chan struct{}
+}
+
+func (r *receiver) subscribe(t testing.TB, conn *client.Conn, topic string, options ...client.SubscribeOption) {
+	_, err := conn.Subscribe(t.Context(), topic, append(options, client.WithHandler(func(_ client.Message, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+		if r.remainingCount.Add(-1) == 0 {
+			r.done <- struct{}{}
+		}
+	}))...)
+	check(t, err)
+}
+
+func newReceiver(count int) *receiver {
+	r := &receiver{done: make(chan struct{}, 1)}
+	r.remainingCount.Store(int64(count))
+	return r
+}
+
+func publishAll(t testing.TB, conn *client.Conn, topics []string, payload []byte, count int) {
+	ctx := t.Context()
+	for index := range count {
+		if err := conn.PublishAsync(ctx, topics[index%len(topics)], payload, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	check(t, conn.Flush(ctx))
+}
+
+func listTopics(count int) (topics []string) {
+	for index := range count {
+		topics = append(topics, fmt.Sprintf("city/7/driver/%08d/location/updates", index))
+	}
+	return topics
+}
+
+func TestMessagePathDoesNotAllocate(t *testing.T) {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("the race detector makes sync.Pool drop values")
+	}
+	const messageCount = 2000
+	conn, topics, payload := connectTo(t, startBenchmarkCluster(t)), listTopics(10), make([]byte, 200)
+	r := newReceiver(0)
+	r.subscribe(t, conn, topics[0])
+	r.subscribe(t, conn, "city/#")
+	allocationCount := testing.AllocsPerRun(10, func() {
+		r.remainingCount.Store(messageCount + messageCount/10)
+		publishAll(t, conn, topics, payload, messageCount)
+		<-r.done
+	})
+	if allocationCount > messageCount/20 {
+		t.Errorf("%d messages take %v allocations, expected none per message", messageCount, allocationCount)
+	}
+}
+
+// runSizes sets the number of messages itself, because brokers retain them all: use -benchtime 1x.
+func runSizes(b *testing.B, run func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte)) {
+	for _, size := range []struct{ payloadBytes, topicCount, messageCount int }{
+		{32, 1, 2_000_000}, {200, 1, 2_000_000}, {200, 10_000, 2_000_000}, {4 << 10, 1, 100_000}, {64 << 10, 1, 8000}, {1 << 20, 1, 500},
+	} {
+		b.Run(fmt.Sprintf("bytes=%d/topics=%d", size.payloadBytes, size.topicCount), func(b *testing.B) {
+			b.N = size.messageCount
+			run(b, startBenchmarkCluster(b), listTopics(size.topicCount), make([]byte, size.payloadBytes))
+		})
+	}
+}
+
+func BenchmarkPublishAsync(b *testing.B) {
+	runSizes(b, func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte) {
+		conn := connectTo(b, cluster)
+		measure(b, len(payload), func() { publishAll(b, conn, topics, payload, b.N) })
+	})
+}
+
+// BenchmarkCatchUp reads retained messages: one topic by name, or many through a filter.
+func BenchmarkCatchUp(b *testing.B) {
+	runSizes(b, func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte) {
+		conn, r, name := connectTo(b, cluster), newReceiver(b.N), topics[0]
+		publishAll(b, conn, topics, payload, b.N)
+		if len(topics) > 1 {
+			name = "city/7/#"
+		}
+		measure(b, len(payload), func() {
+			r.subscribe(b, conn, name, client.WithEarliest())
+			<-r.done
+		})
+	})
+}
+
+func BenchmarkPublishBlocking(b *testing.B) {
+	conn, payload := connectTo(b, startBenchmarkCluster(b)), make([]byte, 200)
+	b.N = 10_000
+	measure(b, len(payload), func() {
+		for range b.N {
+			if _, err := conn.Publish(b.Context(), "a", payload); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+func BenchmarkSubscribeFilters(b *testing.B) {
+	for _, filterCount := range []int{250, 1000, 4000} {
+		b.Run(fmt.Sprint("filters=", filterCount), func(b *testing.B) {
+			conn, r := connectTo(b, startBenchmarkCluster(b)), newReceiver(0)
+			b.N = filterCount
+			measure(b, 0, func() {
+				for index := range filterCount {
+					r.subscribe(b, conn, fmt.Sprintf("city/%d/#", index))
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,225 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+)
+
+// The tests of this file run real nodes.
+
+func TestMain(m *testing.M) { devclustertest.Main(m) }
+
+const clusterTimeout = time.Minute
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func connectTo(t testing.TB, cluster *devcluster.Cluster, options ...client.Option) *client.Conn {
+	t.Helper()
+	var servers []string
+	for _, node := range cluster.Nodes {
+		if node.ClientAddress != "" {
+			servers = append(servers, node.ClientAddress)
+		}
+	}
+	conn, err := client.Connect(t.Context(), servers, options...)
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// city publishes the next number of each driver's topic, and checks what consumers receive.
+type city struct {
+	t              *testing.T
+	conn           *client.Conn
+	publishedCount int
+
+	// mutex guards last, the highest number received by topic.
+	mutex   sync.Mutex
+	last    map[string]int
+	changed chan struct{}
+}
+
+const (
+	cityFilter  = "city/7/+/location"
+	driverCount = 100
+)
+
+func newCity(t *testing.T, cluster *devcluster.Cluster) *city {
+	return &city{t: t, conn: connectTo(t, cluster), last: make(map[string]int), changed: make(chan struct{}, 1)}
+}
+
+// publishRounds does not wait for the acknowledgments.
+func (c *city) publishRounds(roundCount int) {
+	for range roundCount {
+		c.publishedCount++
+		for driver := range driverCount {
+			for _, kind := range []string{"location", "status"} {
+				topic := fmt.Sprintf("city/7/%d/%s", driver, kind)
+				check(c.t, c.conn.PublishAsync(c.t.Context(), topic, []byte(strconv.Itoa(c.publishedCount)), nil))
+			}
+		}
+	}
+}
+
+// handleMessage allows no repeat: every redeploy in these tests saves its cursors first.
+func (c *city) handleMessage(message client.Message, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	expected := c.last[message.Topic] + 1
+	if err != nil || string(message.Payload) != strconv.Itoa(expected) || message.Position.Sequence != uint64(expected) {
+		c.t.Errorf("topic %q: received %q at %v with error %v, expected number %d", message.Topic, message.Payload, message.Position, err, expected)
+	}
+	c.last[message.Topic] = expected
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (c *city) countReceived() (count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, number := range c.last {
+		count += number
+	}
+	return count
+}
+
+func (c *city) waitUntilReceived(expected int) {
+	c.t.Helper()
+	for timeout := time.After(clusterTimeout); c.countReceived() < expected; {
+		select {
+		case <-c.changed:
+		case <-timeout:
+			c.t.Fatalf("received %d messages, expected %d", c.countReceived(), expected)
+		}
+	}
+}
+
+func (c *city) waitUntilComplete() {
+	c.t.Helper()
+	check(c.t, c.conn.Flush(c.t.Context()))
+	c.waitUntilReceived(c.publishedCount * driverCount)
+	if count := c.countReceived(); count != c.publishedCount*driverCount {
+		c.t.Errorf("received %d messages, expected %d", count, c.publishedCount*driverCount)
+	}
+}
+
+// deploy starts instanceCount consumers, and returns a function that stops them and returns their cursors.
+func (c *city) deploy(cluster *devcluster.Cluster, instanceCount int, start client.SubscribeOption) (stop func(mustSave bool) []client.Cursor) {
+	var conns []*client.Conn
+	var subscriptions []*client.Subscription
+	for index := range instanceCount {
+		conns = append(conns, connectTo(c.t, cluster))
+		subscriptions = append(subscriptions,
+			mustSubscribe(c.t, conns[index], cityFilter, start, client.WithPartition(index, instanceCount), client.WithHandler(c.handleMessage)))
+	}
+	return func(mustSave bool) (cursors []client.Cursor) {
+		for index, subscription := range subscriptions {
+			subscription.Close()
+			check(c.t, conns[index].Flush(c.t.Context()))
+			if mustSave {
+				check(c.t, subscription.SaveCheckpoint(c.t.Context()))
+			}
+			cursors = append(cursors, subscription.Cursor())
+			conns[index].Close()
+		}
+		return cursors
+	}
+}
+
+func TestCheckpointSurvivesFaultsAndRepartitioning(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 4, Ingress: 1, Egress: 2})
+	c := newCity(t, cluster)
+	c.publishRounds(5)
+	stop := c.deploy(cluster, 8, client.WithCheckpoint("dispatch"))
+	c.publishRounds(10)
+	check(t, cluster.FindNodes(devcluster.RoleBroker)[0].Kill())
+	check(t, cluster.FindNodes(devcluster.RoleEgress)[0].Kill())
+	c.publishRounds(10)
+	c.waitUntilReceived(10 * driverCount)
+	stop(true)
+
+	c.publishRounds(10)
+	check(t, cluster.FindNodes(devcluster.RoleEgress)[0].Start())
+	check(t, cluster.FindNodes(devcluster.RoleEgress)[0].WaitUntilReady(t.Context()))
+	c.deploy(cluster, 12, client.WithCheckpoint("dispatch"))
+	check(t, cluster.FindNodes(devcluster.RoleEgress)[1].Pause())
+	c.publishRounds(10)
+	c.waitUntilComplete()
+}
+
+func TestFilterSubscriptions(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2})
+	c := newCity(t, cluster)
+
+	// The slow subscription reads nothing until the end, and so pauses at its tiny buffer.
+	slow := mustSubscribe(t, c.conn, cityFilter, client.WithReceiveBuffer(10_000))
+	stop := c.deploy(cluster, 2, client.WithEarliest())
+	c.publishRounds(5)
+	c.waitUntilReceived(driverCount)
+	cursors := stop(false)
+	check(t, cluster.FindNodes(devcluster.RoleBroker)[1].Pause())
+	c.publishRounds(5)
+	stop = c.deploy(cluster, 3, client.WithCursor(cursors...))
+	c.waitUntilComplete()
+	stop(false)
+
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	clear(c.last)
+	for message, err := range slow.ReceiveMessages(ctx) {
+		if c.handleMessage(message, err); c.countReceived() == c.publishedCount*driverCount {
+			break
+		}
+	}
+
+	for name, options := range map[string][]client.SubscribeOption{
+		"cursor of another filter":    {client.WithCursor(cursors[0])},
+		"damaged cursor":              {client.WithCursor("AAAA")},
+		"more partitions than shards": {client.WithPartition(0, 33)},
+		"index beyond the count":      {client.WithPartition(2, 2)},
+		"position":                    {client.WithResumeAfter(client.Position{Epoch: 1})},
+	} {
+		if _, err := c.conn.Subscribe(ctx, "city/#", options...); err == nil || ctx.Err() != nil {
+			t.Errorf("%s: error = %v, expected a refusal", name, err)
+		}
+	}
+}
+
+func TestFilterReportsExpiredMessages(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 1, Replicas: 1, Gateways: 1, Retention: time.Second})
+	conn := connectTo(t, cluster)
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	subscription := mustSubscribe(t, conn, "a/#")
+	cursor := subscription.Cursor()
+	subscription.Close()
+	_, err := conn.Publish(ctx, "a/b", nil)
+	check(t, err)
+	// The resume yields the message until it has expired.
+	for ticks := time.Tick(50 * time.Millisecond); err == nil; <-ticks {
+		subscription = mustSubscribe(t, conn, "a/#", client.WithCursor(cursor))
+		for _, err = range subscription.ReceiveMessages(ctx) {
+			break
+		}
+		subscription.Close()
+	}
+	if gap, isGap := errors.AsType[*client.GapError](err); !isGap || gap.Reason != client.GapExpired {
+		t.Errorf("error = %v, expected a gap of expired messages", err)
+	}
+}
