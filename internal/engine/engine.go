@@ -14,6 +14,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/mqtt"
 	"github.com/hivelane/hivelane/internal/route"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -47,6 +48,8 @@ type Engine struct {
 	Egress  *egress.Egress
 	Filters *filterfeed.Feeds
 	Gateway *gateway.Gateway
+	// MQTT needs both the ingress and the egress role.
+	MQTT *mqtt.Server
 
 	clock *stream.Clock
 	tiers []stream.Machine
@@ -89,6 +92,10 @@ func New(config Config) *Engine {
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))
+	if e.Ingress != nil && e.Egress != nil {
+		e.MQTT = mqtt.New(e.Gateway, config.Random)
+		e.tiers = append(e.tiers, e.MQTT)
+	}
 	return e
 }
 

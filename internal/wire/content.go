@@ -17,6 +17,9 @@ const (
 const (
 	contentHasPublisher = 1 << iota
 	contentHasHeaders
+
+	// contentFlagsShift puts Content.Flags in the upper half of the same byte.
+	contentFlagsShift = 4
 )
 
 // Content is what subscribers receive of a message besides its topic and position. Ingress encodes
@@ -24,6 +27,8 @@ const (
 type Content struct {
 	// UnixMicro is the wall clock of the ingress node.
 	UnixMicro int64
+	// Flags are those of the publish.
+	Flags PublishFlags
 	// Publisher is the authenticated identity, or empty.
 	Publisher []byte
 	Headers   Headers
@@ -32,7 +37,7 @@ type Content struct {
 
 // Append appends the encoded content, which extends to the end of its frame or field.
 func (c *Content) Append(buffer []byte) []byte {
-	buffer = append(AppendUint64(buffer, uint64(c.UnixMicro)), 0)
+	buffer = append(AppendUint64(buffer, uint64(c.UnixMicro)), byte(c.Flags)<<contentFlagsShift)
 	flagsOffset := len(buffer) - 1
 	if len(c.Publisher) > 0 {
 		buffer[flagsOffset] |= contentHasPublisher
@@ -50,6 +55,7 @@ func (c *Content) Decode(encoded []byte) error {
 	r := NewReader(encoded)
 	c.UnixMicro, c.Publisher, c.Headers = int64(r.ReadUint64()), nil, nil
 	flags := r.ReadUint8()
+	c.Flags = PublishFlags(flags >> contentFlagsShift)
 	if flags&contentHasPublisher != 0 {
 		c.Publisher = r.ReadBytes16()
 	}

@@ -1,0 +1,146 @@
+package mqtt
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The user properties and topics of Hivelane's extensions.
+const (
+	propertyPositions  = "positions"
+	propertyPosition   = "position"
+	propertyPublisher  = "publisher"
+	propertyAfter      = "after"
+	propertyProducerID = "producer_id"
+	propertyCounter    = "counter"
+
+	gapTopic   = "$hivelane/gap"
+	tokenTopic = "$hivelane/token"
+)
+
+// headerOrigin names the publisher's session, if it has a subscription with No Local.
+const headerOrigin = "$origin"
+
+// propertyHeaders lists the headers that hold a message's other MQTT 5 properties. Integers are decimal.
+var propertyHeaders = [...]struct {
+	id   packet.PropertyID
+	name string
+}{
+	{packet.PayloadFormat, "$payload_format"},
+	{packet.MessageExpiry, "$message_expiry"},
+	{packet.ContentType, "$content_type"},
+	{packet.ResponseTopic, "$response_topic"},
+	{packet.CorrelationData, "$correlation_data"},
+}
+
+func getPublishFlags(request *packet.Publish) (flags wire.PublishFlags) {
+	if request.Retain {
+		flags |= wire.PublishRetain
+	}
+	if request.QoS == 0 {
+		flags |= wire.PublishAtMostOnce
+	}
+	return flags
+}
+
+func validateTopic(name []byte) *packet.Error {
+	if err := wire.ValidateTopic(name); err != nil {
+		return &packet.Error{Reason: packet.ReasonInvalidTopic, Detail: err.Error()}
+	}
+	return nil
+}
+
+func sanitizeString(text string) []byte {
+	return bytes.ReplaceAll(bytes.ToValidUTF8([]byte(text), nil), []byte{0}, nil)
+}
+
+// appendHeaders converts the properties of a publish. It leaves room for headerOrigin.
+func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Headers, *packet.Error) {
+	const limitBytes = wire.MaxHeadersBytes - 32
+	for property := range properties.All() {
+		if property.ID == packet.UserProperty {
+			headers = wire.AppendBytes16(wire.AppendBytes16(headers, property.Name), property.Value)
+			continue
+		}
+		var digits [10]byte
+		value := property.Value
+		if property.ID == packet.PayloadFormat || property.ID == packet.MessageExpiry {
+			value = strconv.AppendUint(digits[:0], uint64(property.Integer), 10)
+		}
+		for _, header := range propertyHeaders {
+			if header.id == property.ID {
+				headers = wire.AppendBytes16(wire.AppendBytes16(headers, header.name), value)
+			}
+		}
+	}
+	if len(headers) > limitBytes {
+		return nil, packet.NewError(packet.ReasonImplementationError, "properties have %d bytes, above the limit of %d bytes", len(headers), limitBytes)
+	}
+	return headers, nil
+}
+
+// headerVerdict is what a message's headers say about its delivery.
+type headerVerdict struct {
+	isExpired bool
+	origin    []byte
+}
+
+// appendProperties converts headers to properties. Native publishers can store any bytes, and an invalid
+// or repeated property would make every MQTT subscriber disconnect, so such headers are left out.
+// ageMicro is the time since the publish.
+func appendProperties(properties packet.Properties, headers wire.Headers, ageMicro int64, hasPositions bool) (packet.Properties, headerVerdict) {
+	var verdict headerVerdict
+	var seen [len(propertyHeaders)]bool
+	for name, value := range headers.All() {
+		index := 0
+		for index < len(propertyHeaders) && propertyHeaders[index].name != string(name) {
+			index++
+		}
+		switch {
+		case string(name) == headerOrigin:
+			verdict.origin = value
+		case hasPositions && (string(name) == propertyPosition || string(name) == propertyPublisher):
+		case index == len(propertyHeaders):
+			if packet.IsValidString(name) && packet.IsValidString(value) {
+				properties = properties.AddUser(name, value)
+			}
+		case !seen[index]:
+			seen[index] = true
+			properties = verdict.appendProperty(properties, propertyHeaders[index].id, value, ageMicro)
+		}
+	}
+	return properties, verdict
+}
+
+func (v *headerVerdict) appendProperty(properties packet.Properties, id packet.PropertyID, value []byte, ageMicro int64) packet.Properties {
+	switch id {
+	case packet.PayloadFormat:
+		if string(value) == "0" || string(value) == "1" {
+			return properties.AddInteger(id, uint32(value[0]-'0'))
+		}
+	case packet.MessageExpiry:
+		if seconds, err := strconv.ParseUint(string(value), 10, 32); err == nil {
+			// An interval of 0 still reaches the subscribers that are connected.
+			remaining := int64(seconds) - max(ageMicro, 0)/1e6
+			v.isExpired = remaining < min(int64(seconds), 1)
+			return properties.AddInteger(id, uint32(min(max(remaining, 0), math.MaxUint32)))
+		}
+	default:
+		if id == packet.CorrelationData || packet.IsValidString(value) && (id != packet.ResponseTopic || !bytes.ContainsAny(value, "+#")) {
+			return properties.AddBytes(id, value)
+		}
+	}
+	return properties
+}
+
+// appendPosition adds the user property "position", which is empty for the zero position.
+func (s *Server) appendPosition(properties packet.Properties, position wire.Position) packet.Properties {
+	if s.text = s.text[:0]; !position.IsZero() {
+		s.text = strconv.AppendUint(append(strconv.AppendUint(s.text, position.Epoch, 10), ':'), position.Sequence, 10)
+	}
+	return properties.AddUser([]byte(propertyPosition), s.text)
+}

@@ -1,0 +1,269 @@
+package mqtt
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxInFlightCount limits unacknowledged QoS 1 deliveries if the client's Receive Maximum does not.
+	maxInFlightCount = 4096
+	// packetIDCount is the number of packet identifiers, which start at 1.
+	packetIDCount = 65535
+	// maxBacklogBytes limits the backlog. On overflow, filters fall back to cursor reads, and retained
+	// messages are read later.
+	maxBacklogBytes = 256 << 10
+	// queuedDeliveryBytes is charged for each entry of the backlog besides its bytes.
+	queuedDeliveryBytes = 128
+)
+
+type deliveryKind uint8
+
+const (
+	kindLive deliveryKind = iota
+	kindRetained
+	kindGapNotice
+)
+
+// origin is what a session must know of a delivery until the client acknowledges it.
+type origin struct {
+	subscription *subscription
+	// cursorBefore is the value of cursors[cursorIndex] that repeats a live message.
+	cursorBefore   wire.Position
+	cursorIndex    wire.ShardID
+	kind           deliveryKind
+	isAcknowledged bool
+}
+
+type delivery struct {
+	origin
+	topic    []byte
+	position wire.Position
+	// content is an encoded wire.Content.
+	content []byte
+}
+
+func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
+
+// backlog holds the deliveries that egress could not repeat cheaply, until the client has room for them.
+// A topic's live messages never enter it: they are refused, and wait behind their cursor.
+type backlog struct {
+	deliveries fifo.Queue[*delivery]
+	byteCount  int
+	scans      []*retainedScan
+}
+
+// outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
+// session's cursors lead to the unacknowledged ones again.
+type outbox struct {
+	// backlog is nil while it would be empty.
+	backlog *backlog
+	// inFlight[index] has the packet identifier (firstSlot + index) % packetIDCount + 1.
+	inFlight       fifo.Queue[origin]
+	firstSlot      uint16
+	receiveMaximum uint16
+	// unacknowledgedCount is less than len(inFlight) after acknowledgments out of order.
+	unacknowledgedCount uint16
+	// isBlocked is set once a subscription has been refused a message.
+	isBlocked bool
+}
+
+func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
+
+func (o *outbox) getBacklogBytes() int {
+	if o.backlog == nil {
+		return 0
+	}
+	return o.backlog.byteCount
+}
+
+func (o *outbox) ensureBacklog() *backlog {
+	if o.backlog == nil {
+		o.backlog = new(backlog)
+	}
+	return o.backlog
+}
+
+func (o *outbox) isWindowFull() bool {
+	return o.unacknowledgedCount >= o.receiveMaximum || o.inFlight.Len() >= 2*maxInFlightCount
+}
+
+func (o *outbox) getNextSlot() uint16 {
+	return uint16((int(o.firstSlot) + o.inFlight.Len()) % packetIDCount)
+}
+
+// listUnacknowledged is an iterator over the deliveries in flight and in the backlog.
+func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
+	for index := range o.inFlight.Len() {
+		if sent := o.inFlight.GetPointer(index); !sent.isAcknowledged && !yield(sent) {
+			return
+		}
+	}
+	for index := 0; o.backlog != nil && index < o.backlog.deliveries.Len(); index++ {
+		if !yield(&o.backlog.deliveries.Get(index).origin) {
+			return
+		}
+	}
+}
+
+// queueDelivery copies a delivery to the backlog.
+func (c *connection) queueDelivery(next delivery) {
+	next.topic, next.content = bytes.Clone(next.topic), bytes.Clone(next.content)
+	waiting := c.outbox.ensureBacklog()
+	waiting.deliveries.Push(&next)
+	waiting.byteCount += next.countBytes()
+}
+
+// resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
+func (c *connection) resumeDeliveries() {
+	o := &c.outbox
+	if c.IsClosed() {
+		return
+	}
+	if waiting := o.backlog; waiting != nil {
+		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
+			waiting.byteCount -= waiting.deliveries.Pop().countBytes()
+		}
+		if c.continueRetainedScans(); !o.hasBacklog() && len(waiting.scans) == 0 {
+			o.backlog = nil
+		}
+	}
+	if !o.isBlocked || o.hasBacklog() || o.isWindowFull() {
+		return
+	}
+	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
+	c.subscriptions.blockedFilters = slices.DeleteFunc(c.subscriptions.blockedFilters, func(blocked *subscription) bool {
+		if blocked.holdCount == 0 {
+			blocked.feed.Resume()
+		}
+		return blocked.holdCount == 0
+	})
+	o.isBlocked = len(c.subscriptions.blockedFilters) > 0
+}
+
+// sendDelivery returns false if the client has no room for the message.
+func (c *connection) sendDelivery(next *delivery) bool {
+	var content wire.Content
+	if content.Decode(next.content) != nil {
+		return true // Ingress encodes all content, so this is unreachable; a retry would not help.
+	}
+	options := next.subscription.options
+	message := packet.Publish{
+		Topic: next.topic, Payload: content.Payload,
+		Retain: next.kind == kindRetained || options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0,
+	}
+	if content.Flags&wire.PublishAtMostOnce == 0 {
+		message.QoS = min(options.GetQoS(), 1)
+	}
+	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.CanDeliver(len(c.subscriptions.byID)) {
+		return false
+	}
+	verdict := c.addProperties(&message, next, &content)
+	var ownOrigin [16]byte
+	packetBytes := message.CountBytes(c.version)
+	switch {
+	case verdict.origin != nil && options&packet.OptionNoLocal != 0 && bytes.Equal(verdict.origin, c.appendOrigin(ownOrigin[:0])):
+		return true
+	case verdict.isExpired:
+		return c.replaceDelivery(next, wire.GapExpired.String())
+	case packetBytes > int(c.maxPacketBytes):
+		return c.replaceDelivery(next, "too_large")
+	case message.QoS > 0:
+		message.PacketID = c.outbox.getNextSlot() + 1
+		c.outbox.inFlight.Push(next.origin)
+		c.outbox.unacknowledgedCount++
+	default:
+		c.completeDelivery(&next.origin)
+	}
+	c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
+	return true
+}
+
+func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
+	s := c.server
+	properties := s.properties[:0]
+	if c.wantsPositions && !next.position.IsZero() {
+		if properties = s.appendPosition(properties, next.position); len(content.Publisher) > 0 {
+			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
+		}
+	}
+	if next.subscription.identifier != 0 && !next.position.IsZero() {
+		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
+	}
+	if len(content.Headers) > 0 {
+		properties, verdict = appendProperties(properties, content.Headers, s.clock.UnixMicro-content.UnixMicro, c.wantsPositions)
+	}
+	s.properties, message.Properties = properties, properties
+	return verdict
+}
+
+// replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
+// unless that is too large for it as well.
+func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
+	if !c.wantsPositions || dropped.kind != kindLive || dropped.position.IsZero() {
+		c.completeDelivery(&dropped.origin)
+		return true
+	}
+	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason)
+	return c.sendDelivery(&notice)
+}
+
+func makeGapNotice(source origin, topic, reason string) delivery {
+	payload, _ := json.Marshal(struct { //nolint:errchkjson // Strings always encode.
+		Type   string `json:"type"`
+		Topic  string `json:"topic"`
+		Reason string `json:"reason"`
+	}{"gap", topic, reason})
+	return delivery{origin: source, topic: []byte(gapTopic), content: (&wire.Content{Payload: payload}).Append(nil)}
+}
+
+// queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
+// that a session that outlives this connection meets the same gap.
+func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason) bool {
+	if !c.wantsPositions || c.IsClosed() {
+		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
+		return false
+	}
+	if target.gapCount++; target.gapCount == 1 {
+		target.cursorsBeforeGap = slices.Clone(target.cursors)
+	}
+	c.queueDelivery(makeGapNotice(origin{subscription: target, kind: kindGapNotice}, target.filter, reason.String()))
+	c.server.schedule(0, c.resumeDeliveries)
+	return true
+}
+
+// completeDelivery follows a PUBACK, or the sending at QoS 0.
+func (c *connection) completeDelivery(completed *origin) {
+	if target := completed.subscription; completed.kind == kindGapNotice {
+		if target.gapCount--; target.gapCount == 0 {
+			target.cursorsBeforeGap = nil
+		}
+		c.countCursorChange()
+	}
+}
+
+// handlePuback ignores an unknown identifier, which may answer a delivery of the previous connection.
+func (c *connection) handlePuback(body []byte) *packet.Error {
+	packetID, err := packet.DecodeAcknowledgment(body, c.version)
+	o := &c.outbox
+	index := (int(packetID) - 1 - int(o.firstSlot) + packetIDCount) % packetIDCount
+	if err != nil || index >= o.inFlight.Len() || o.inFlight.Get(index).isAcknowledged {
+		return err
+	}
+	acknowledged := o.inFlight.GetPointer(index)
+	acknowledged.isAcknowledged = true
+	o.unacknowledgedCount--
+	c.completeDelivery(acknowledged)
+	c.session.changeCount = max(c.session.changeCount, 1)
+	for o.inFlight.Len() > 0 && o.inFlight.Get(0).isAcknowledged {
+		o.inFlight.Pop()
+		o.firstSlot = uint16((int(o.firstSlot) + 1) % packetIDCount)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package packet
+
+import "encoding/binary"
+
+// The flags of a PUBLISH (3.3.1).
+const (
+	publishRetain    = 1 << 0
+	publishQoS       = 3 << 1
+	publishDuplicate = 1 << 3
+)
+
+// Publish is a PUBLISH (3.3).
+type Publish struct {
+	QoS    uint8
+	Retain bool
+	// PacketID is 0 at QoS 0.
+	PacketID   uint16
+	Topic      []byte
+	Properties Properties
+	Payload    []byte
+}
+
+// Decode parses a client's packet. The caller validates Topic.
+func (p *Publish) Decode(request Packet, version Version) *Error {
+	r := reader{data: request.Body}
+	p.QoS, p.Retain, p.PacketID, p.Topic = request.Flags&publishQoS>>1, request.Flags&publishRetain != 0, 0, r.readBinary()
+	if p.QoS > 2 || p.QoS == 0 && request.Flags&publishDuplicate != 0 {
+		r.fail(ReasonMalformed, "flags %#x are an invalid combination", request.Flags)
+	}
+	if p.QoS > 0 {
+		p.PacketID = r.readPacketID()
+	}
+	p.Properties = r.readProperties(version, messageProperties|1<<TopicAlias)
+	p.Payload = r.readBytes(len(r.data))
+	if alias, found := p.Properties.Find(TopicAlias); found {
+		r.fail(ReasonInvalidTopicAlias, "topic alias is %d, above the maximum of 0", alias.Integer)
+	}
+	return r.finish("PUBLISH")
+}
+
+func (p *Publish) countBodyBytes(version Version) int {
+	return 2 + len(p.Topic) + 2*int(min(p.QoS, 1)) + p.Properties.countBytes(version) + len(p.Payload)
+}
+
+// CountBytes returns the size of the encoded packet.
+func (p *Publish) CountBytes(version Version) int {
+	bodyBytes := p.countBodyBytes(version)
+	return 1 + countVarintBytes(bodyBytes) + bodyBytes
+}
+
+// Append appends the packet.
+func (p *Publish) Append(buffer []byte, version Version) []byte {
+	flags := p.QoS << 1
+	if p.Retain {
+		flags |= publishRetain
+	}
+	buffer = appendBinary(appendHeader(buffer, TypePublish, flags, p.countBodyBytes(version)), p.Topic)
+	if p.QoS > 0 {
+		buffer = binary.BigEndian.AppendUint16(buffer, p.PacketID)
+	}
+	return append(p.Properties.append(buffer, version), p.Payload...)
+}

@@ -1,0 +1,102 @@
+package mqtt
+
+import (
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// sessionFormat is the first byte of a session record. A record of another format is no session.
+	sessionFormat = 1
+	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
+	maxSavedSubscriptionBytes = 512 << 10
+)
+
+// sessionRecord is the replicated state of a session.
+type sessionRecord struct {
+	// owner is the token of the connection on ownerNode, or 0 once that has closed.
+	owner     uint64
+	ownerNode wire.NodeID
+	// lastCounter is in the range of counters of the latest connection.
+	producer, lastCounter uint64
+	// willToken is 0 if no will is pending.
+	willToken     uint64
+	willShard     wire.ShardID
+	isWillDelayed bool
+
+	// The other fields are set only if isResumable.
+	isResumable   bool
+	nextSlot      uint16
+	subscriptions []*subscription
+	receipts      []*receipt
+}
+
+func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
+	record := &sessionRecord{producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
+	if !isReleased {
+		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
+	}
+	if c.will.isPending {
+		record.willToken, record.willShard, record.isWillDelayed = c.session.token, c.will.shard, c.will.isDelayed
+	}
+	if record.isResumable {
+		record.nextSlot, record.subscriptions, record.receipts = c.outbox.getNextSlot(), c.listAcknowledgedCursors(), c.inbox.receipts
+	}
+	return record
+}
+
+// countSavedBytes returns the encoded size of a subscription.
+func countSavedBytes(filterText string, cursorCount int) int {
+	return 11 + len(filterText) + 16*cursorCount
+}
+
+func (r *sessionRecord) encode() []byte {
+	buffer := append(make([]byte, 0, 256), sessionFormat)
+	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
+		buffer = wire.AppendUint64(buffer, field)
+	}
+	buffer = wire.AppendBool(wire.AppendUint16(buffer, uint16(r.willShard)), r.isWillDelayed)
+	buffer = wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.nextSlot)
+	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
+	for _, saved := range r.subscriptions {
+		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
+		buffer = wire.AppendUint32(buffer, uint32(len(saved.cursors)))
+		for _, cursor := range saved.cursors {
+			buffer = wire.AppendPosition(buffer, cursor)
+		}
+	}
+	for _, saved := range r.receipts {
+		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter), uint64(saved.unixMicro))
+		buffer = wire.AppendBool(buffer, saved.isPublished)
+	}
+	return buffer
+}
+
+// decodeSessionRecord returns nil unless value is a record of this format.
+func decodeSessionRecord(value []byte) *sessionRecord {
+	r := wire.NewReader(value)
+	if r.ReadUint8() != sessionFormat {
+		return nil
+	}
+	record := &sessionRecord{
+		owner: r.ReadUint64(), ownerNode: wire.NodeID(r.ReadUint64()), producer: r.ReadUint64(), lastCounter: r.ReadUint64(),
+		willToken: r.ReadUint64(), willShard: wire.ShardID(r.ReadUint16()), isWillDelayed: r.ReadBool(),
+		isResumable: r.ReadBool(), nextSlot: r.ReadUint16(),
+	}
+	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
+		saved := &subscription{filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32()}
+		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
+			saved.cursors = append(saved.cursors, r.ReadPosition())
+		}
+		record.subscriptions = append(record.subscriptions, saved)
+	}
+	for r.HasMore() {
+		record.receipts = append(record.receipts, &receipt{
+			packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool(),
+		})
+	}
+	if r.Finish("session record") != nil {
+		return nil
+	}
+	return record
+}

@@ -1,0 +1,171 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// handoverTimeout is how long a resuming client waits for its previous connection to save its latest
+	// cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
+	handoverTimeout      = 250 * time.Millisecond
+	handoverPollInterval = 5 * time.Millisecond
+)
+
+// claimSession takes the session from stored, its record at version, or creates it if stored is nil.
+// The first attempt assumes that there is no record; a conflict returns the current one.
+func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
+	h.adoptSession(stored)
+	h.session.version = version
+	h.swapSession(false, func(answer result) {
+		if answer.status == wire.StatusConflict {
+			h.prepareTakeover(answer)
+			return
+		}
+		if !answer.isAcknowledged() {
+			h.abort("store the session", answer.status)
+			return
+		}
+		h.session.isOwned = true
+		if stored != nil && stored.owner != h.noticedOwner {
+			h.server.sendTakeoverNotice(stored)
+		}
+		h.storeWill()
+	})
+}
+
+// prepareTakeover lets the previous owner save its state, and then settles its will. The will comes
+// before the claim, because the claim overwrites the only reference to it.
+func (h *handshake) prepareTakeover(current result) {
+	s := h.server
+	stored := decodeSessionRecord(current.value)
+	switch {
+	case h.IsClosed():
+		h.abort("claim the session", wire.StatusRetry)
+	case stored == nil:
+		h.claimSession(current.position, nil)
+	case stored.owner != 0 && stored.isResumable && !h.cleanStart && h.awaitHandover(stored):
+	case stored.willToken == 0:
+		h.claimSession(current.position, stored)
+	default:
+		// A delayed will is due when its session ends. Any other belongs to a stale connection.
+		s.endWill(stored.willShard, stored.willToken, stored.isWillDelayed && h.cleanStart, func(status wire.Status) {
+			if status == wire.StatusAcknowledged {
+				h.claimSession(current.position, stored)
+			} else {
+				h.abort("cancel the previous will", status)
+			}
+		})
+	}
+}
+
+// awaitHandover reads the record again after a delay, unless its owner has had its time.
+func (h *handshake) awaitHandover(stored *sessionRecord) (isWaiting bool) {
+	s := h.server
+	if stored.owner != h.noticedOwner {
+		h.noticedOwner, h.handoverDeadline = stored.owner, s.clock.Now+handoverTimeout
+		s.sendTakeoverNotice(stored)
+	}
+	remaining := h.handoverDeadline - s.clock.Now
+	if remaining <= 0 {
+		return false
+	}
+	s.schedule(min(remaining, handoverPollInterval+handoverTimeout-remaining), func() {
+		s.proposeRecord(h.session.shard, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}, func(answer result) {
+			if answer.isAcknowledged() {
+				h.prepareTakeover(answer)
+			} else {
+				h.abort("read the session", answer.status)
+			}
+		})
+	})
+	return true
+}
+
+// adoptSession continues the producer of stored, and its state too if the client may resume it.
+func (h *handshake) adoptSession(stored *sessionRecord) {
+	h.session.producer, h.inbox.lastCounter = h.server.drawID(), 0
+	if stored != nil && stored.lastCounter < maxInheritedCounter {
+		h.session.producer, h.inbox.lastCounter = stored.producer, stored.lastCounter|(countersPerConnection-1)
+	}
+	h.inbox.lastCounter++
+
+	h.subscriptions, h.inbox.receipts = subscriptionSet{}, nil
+	h.isSessionPresent = stored != nil && stored.isResumable && !h.cleanStart && h.session.producer == stored.producer &&
+		h.checkPermissions(stored.subscriptions) == nil
+	if h.isSessionPresent {
+		for _, resumed := range stored.subscriptions {
+			h.addSubscription(resumed)
+		}
+		// A late PUBACK for the previous connection must not match a new delivery.
+		h.inbox.receipts, h.outbox.firstSlot = stored.receipts, uint16((int(stored.nextSlot)+packetIDCount/2)%packetIDCount)
+	}
+}
+
+// formatNoticeTopic returns the reserved topic on which a gateway learns of takeovers.
+func formatNoticeTopic(node wire.NodeID) []byte { return []byte("$hivelane/takeover/" + node.String()) }
+
+// sendTakeoverNotice asks the owner of a session to close. If the notice is lost, the owner finds out
+// at its next save.
+func (s *Server) sendTakeoverNotice(stored *sessionRecord) {
+	switch {
+	case stored.owner == 0:
+	case stored.ownerNode == s.gateway.Self.ID:
+		s.closeReplacedConnection(stored.owner)
+	default:
+		content := wire.Content{UnixMicro: s.clock.UnixMicro, Payload: wire.AppendUint64(nil, stored.owner)}
+		notice := wire.PublishCommand{
+			Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
+			Topic: formatNoticeTopic(stored.ownerNode), Content: content.Append(nil),
+		}
+		s.propose(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), func(result) {})
+	}
+}
+
+func (s *Server) closeReplacedConnection(token uint64) {
+	if c := s.connections[token]; c != nil && !c.isTakenOver {
+		c.isTakenOver = true
+		if !c.IsClosed() {
+			s.statistics.TakeoverCount++
+		}
+		c.disconnect(packet.NewError(packet.ReasonSessionTakenOver, "another connection uses the same client ID"))
+		// Its accepted publishes go on meanwhile: a client that reconnects at once expects none to be dropped.
+		s.schedule(handoverTimeout/2, c.abandonPublishes)
+	}
+}
+
+// noticeSink receives the takeover notices for this gateway.
+type noticeSink struct {
+	server     *Server
+	subscriber egress.Subscriber
+}
+
+func (s *Server) subscribeToNotices() {
+	if s.notices.subscriber.CountSubscriptions() == 0 {
+		s.notices.server, s.notices.subscriber.Sink = s, &s.notices
+		// Only a malformed request fails.
+		_ = s.gateway.Egress.Subscribe(&s.notices.subscriber, &wire.Subscribe{Start: wire.StartEarliest, Topic: formatNoticeTopic(s.gateway.Self.ID)})
+	}
+}
+
+// DeliverMessage implements egress.Sink.
+func (n *noticeSink) DeliverMessage(_ *egress.Subscription, _ uint64, encoded []byte) bool {
+	var content wire.Content
+	if content.Decode(encoded) == nil {
+		r := wire.NewReader(content.Payload)
+		n.server.closeReplacedConnection(r.ReadUint64())
+	}
+	return true
+}
+
+// ConfirmSubscription implements egress.Sink.
+func (*noticeSink) ConfirmSubscription(*egress.Subscription) {}
+
+// ReportGap implements egress.Sink.
+func (*noticeSink) ReportGap(*egress.Subscription, wire.GapReason) {}
+
+// FailSubscription implements egress.Sink. The next CONNECT subscribes again.
+func (*noticeSink) FailSubscription(*egress.Subscription, wire.Status, string) {}

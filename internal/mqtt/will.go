@@ -1,0 +1,181 @@
+package mqtt
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A will is renewed at half the keepalive, within these limits.
+	minWillRenewalInterval = time.Second
+	maxWillRenewalInterval = 10 * time.Second
+	// willLeaseSlack lets a renewal outlast a failover.
+	willLeaseSlack = proposalTimeout
+	// cancelledWillLifetime outlasts any copy of the command that creates the will.
+	cancelledWillLifetime = time.Minute
+)
+
+// will is a connection's hold on its will record. The shard publishes it when its lease ends, so the
+// gateway keeps no copy of the message.
+type will struct {
+	shard wire.ShardID
+	// isPending is set while the record may exist and be published.
+	isPending bool
+	// isDiscarded is set by a normal DISCONNECT, and isDelayed once the will only waits for its delay.
+	isDiscarded, isDelayed bool
+	version                wire.Position
+	delay                  time.Duration
+	renewalInterval        time.Duration
+}
+
+type willMessage struct {
+	topic   []byte
+	content wire.Content
+}
+
+func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
+
+func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*willMessage, *packet.Error) {
+	if err := validateTopic(request.Topic); err != nil {
+		return nil, err
+	}
+	headers, err := appendHeaders(nil, request.Properties)
+	if err != nil {
+		return nil, err
+	}
+	c.will = will{
+		shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true, renewalInterval: maxWillRenewalInterval,
+		delay: time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second,
+	}
+	if keepAlive > 0 {
+		c.will.renewalInterval = min(max(keepAlive/2, minWillRenewalInterval), maxWillRenewalInterval)
+	}
+	content := wire.Content{Flags: getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}
+	return &willMessage{topic: bytes.Clone(request.Topic), content: content}, nil
+}
+
+// getWillDelay returns the time from the end of the connection to the will, which is due when the session ends.
+func (c *connection) getWillDelay() time.Duration { return min(c.will.delay, c.session.expiry) }
+
+func (c *connection) getWillLease() time.Duration {
+	return c.will.renewalInterval + willLeaseSlack + c.getWillDelay()
+}
+
+// storeWill follows the claim of the session, so a later connection always finds the will. If that one
+// has cancelled it already, the creation conflicts.
+func (h *handshake) storeWill() {
+	message := h.willMessage
+	if message == nil {
+		h.accept()
+		return
+	}
+	message.content.UnixMicro, message.content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
+	h.server.proposeRecord(h.will.shard, wire.RecordCommand{
+		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
+		WillTopic: message.topic, WillFlags: message.content.Flags, Value: message.content.Append(nil),
+	}, func(answer result) {
+		if h.will.version = answer.position; answer.isAcknowledged() {
+			h.accept()
+		} else {
+			h.abort("store the will", answer.status)
+		}
+	})
+}
+
+func (c *connection) scheduleWillRenewal() {
+	if c.will.isPending && !c.IsClosed() {
+		c.server.schedulePeriodic(c.will.renewalInterval, c.renewWill)
+	}
+}
+
+func (c *connection) renewWill() {
+	if c.IsClosed() {
+		return
+	}
+	renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillLease(), isObsolete: c.IsClosed}
+	renewal.send(c.will.version, func(answer result) {
+		switch {
+		case answer.isAcknowledged():
+			c.will.version = answer.position
+			c.scheduleWillRenewal()
+		case answer.status == wire.StatusConflict:
+			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
+		default:
+			c.server.schedule(maxRetryDelay, c.renewWill)
+		}
+	})
+}
+
+// willRenewal sets the remaining time of a will.
+type willRenewal struct {
+	server     *Server
+	shard      wire.ShardID
+	token      uint64
+	timeToLive time.Duration
+	// isObsolete, if set, reports that a later renewal must not be overwritten.
+	isObsolete func() bool
+}
+
+// send follows changes of the version. It ends with a conflict if the will is no longer pending.
+func (r willRenewal) send(version wire.Position, done func(answer result)) {
+	command := wire.RecordCommand{Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version, TimeToLiveMillis: uint64(r.timeToLive.Milliseconds())}
+	r.server.proposeRecord(r.shard, command, func(answer result) {
+		if answer.status == wire.StatusConflict && len(answer.value) > 0 && (r.isObsolete == nil || !r.isObsolete()) {
+			r.send(answer.position, done)
+		} else {
+			done(answer)
+		}
+	})
+}
+
+// endWill publishes or cancels a will now. A will that has ended already counts as acknowledged.
+func (s *Server) endWill(shard wire.ShardID, token uint64, isDue bool, done func(status wire.Status)) {
+	finish := func(answer result) {
+		if answer.status == wire.StatusConflict {
+			answer.status = wire.StatusAcknowledged
+		}
+		done(answer.status)
+	}
+	if isDue {
+		willRenewal{server: s, shard: shard, token: token}.send(wire.Position{}, finish)
+		return
+	}
+	// An empty record, unlike a deletion, also stops a creation that is still on its way.
+	s.proposeRecord(shard, wire.RecordCommand{
+		Operation: wire.RecordPut, Key: formatWillKey(token), TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
+	}, finish)
+}
+
+// settleWill ends or schedules the will of a closed connection.
+func (c *connection) settleWill(done func()) {
+	switch {
+	case !c.will.isPending || !c.session.isOwned:
+		done()
+	case c.will.isDiscarded || c.phase == phaseRefused:
+		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
+	case c.isTakenOver || c.isMoving:
+		// The client's next connection cancels the will, unless the lease ends first.
+		done()
+	default:
+		renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillDelay()}
+		renewal.send(c.will.version, func(answer result) {
+			c.will.isDelayed = renewal.timeToLive > 0
+			c.will.isPending = c.will.isDelayed || !answer.isAcknowledged()
+			done()
+		})
+	}
+}
+
+func (c *connection) cancelWill(deadline time.Duration, done func()) {
+	s := c.server
+	s.endWill(c.will.shard, c.session.token, false, func(status wire.Status) {
+		if c.will.isPending = status != wire.StatusAcknowledged; c.will.isPending && s.clock.Now < deadline {
+			s.schedule(maxRetryDelay, func() { c.cancelWill(deadline, done) })
+		} else {
+			done()
+		}
+	})
+}
