@@ -99,7 +99,7 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int) (deadline time.Du
 			i.answer(proposal.sink, proposal.tag, wire.StatusUnavailable, wire.Position{}, nil)
 		case !canForward:
 			i.answer(proposal.sink, proposal.tag, wire.StatusBusy, wire.Position{}, nil)
-		case proposal.transitAge+heldFor > wire.MaxTransitAge:
+		case i.isTooOld(shard, proposal.transitAge+heldFor):
 			i.answer(proposal.sink, proposal.tag, wire.StatusTooOld, wire.Position{}, nil)
 		default:
 			i.forwardCommand(leader, shard, proposal.sink, proposal.tag, ageCommand(proposal.command, heldFor))

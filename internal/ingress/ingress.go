@@ -62,7 +62,6 @@ type Statistics struct {
 	AcknowledgmentLatency telemetry.Histogram
 }
 
-// shardState fills one cache line.
 type shardState struct {
 	pending pendingList
 	// acknowledgedCookie and acknowledgedAt describe the shard's latest acknowledgment.
@@ -71,6 +70,8 @@ type shardState struct {
 	// Pending proposals up to abandonedCookie are about to be answered StatusRetry.
 	abandonedCookie uint64
 	leaderlessSince time.Duration
+	// generationSince is the time at which this node learned of generation.
+	generationSince time.Duration
 	// held is nil unless proposals wait for the leader.
 	held       *holdQueue
 	generation wire.Generation
@@ -134,7 +135,9 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 		state.leaderlessSince = i.clock.Now
 	}
 	state.hasLeader = i.routes.GetLeader(change.Shard) != nil
-	state.generation = i.routes.GetRoute(change.Shard).Generation
+	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
+		state.generation, state.generationSince = generation, i.clock.Now
+	}
 	if change.IsInterruption {
 		state.timeoutCount = 0
 		i.abandonProposals(change.Shard, i.pending.lastCookie)

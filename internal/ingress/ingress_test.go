@@ -51,6 +51,7 @@ func newFixture(t *testing.T) *fixture {
 	f.ingress = New(Config{Clock: &f.node.Clock, Links: f.node.Links, Routes: f.node.Routes, Logger: f.Logger})
 	f.node.Tiers = append(f.node.Tiers, f.ingress)
 	f.AnnounceRoutes(1, 2, 3)
+	f.RunFor(2 * wire.MaxTransitAge)
 	return f
 }
 
@@ -174,6 +175,21 @@ func TestHeldProposalsReachTheNextLeaderInOrder(t *testing.T) {
 	}
 	if heldBytes := f.ingress.GetStatistics().HeldBytes; heldBytes != 0 {
 		t.Fatalf("HeldBytes = %d, expected 0", heldBytes)
+	}
+}
+
+func TestCopyFromAnEarlierGenerationIsNotForwarded(t *testing.T) {
+	f := newFixture(t)
+	f.Brokers[0].Kill()
+	f.RunFor(20 * time.Millisecond)
+	f.publish(newPublish(1))
+	f.SendFrames(f.Brokers[1], &wire.Route{Shard: f.ingress.FindShard([]byte("trip/1")), Generation: routetest.Generation + 1, Version: 1, Leader: 2})
+	delayed := newPublish(2)
+	delayed.TransitAge = time.Second
+	f.publish(delayed, newPublish(3))
+	f.expectResults(result{counter: 1, status: wire.StatusTooOld}, result{counter: 2, status: wire.StatusTooOld})
+	if len(f.proposals) != 1 || f.decodeProposal(0).Counter != 3 {
+		t.Fatalf("proposals = %v, expected only counter 3", f.proposals)
 	}
 }
 

@@ -70,11 +70,11 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		i.answer(sink, tag, wire.StatusInvalid, wire.Position{}, []byte(err.Error()))
 		return true
 	}
-	if publish.TransitAge > wire.MaxTransitAge {
+	shard := i.routes.FindShard(publish.Topic)
+	if i.isTooOld(shard, publish.TransitAge) {
 		i.answer(sink, tag, wire.StatusTooOld, wire.Position{}, nil)
 		return true
 	}
-	shard := i.routes.FindShard(publish.Topic)
 	leader, mustWait := i.admitProposal(sink, shard)
 	if mustWait {
 		return false
@@ -92,6 +92,12 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 	buffer, start := i.beginProposal(leader.Buffer(publish.countVariableBytes()), shard, sink, tag)
 	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro), start), stream.Immediate)
 	return true
+}
+
+// isTooOld reports whether a copy that was sent age ago could become a duplicate. Meanwhile the producer
+// may have had a retry acknowledged, which brokers forget after a while, and a new generation never knew.
+func (i *Ingress) isTooOld(shard wire.ShardID, age time.Duration) bool {
+	return age > wire.MaxTransitAge || i.clock.Now-age < i.shards[shard].generationSince
 }
 
 // Propose proposes a valid encoded command, which it does not retain. It returns false as Publish does.
