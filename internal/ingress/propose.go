@@ -31,8 +31,8 @@ func (p *Publish) validate() error {
 		return fmt.Errorf("payload has %d bytes, above the limit of %d bytes", len(p.Payload), wire.MaxPayloadBytes)
 	case p.PreviousCounter >= p.Counter || p.LowestCounter > p.Counter:
 		return fmt.Errorf("counter %d must be above previous_counter %d and at least lowest_counter %d", p.Counter, p.PreviousCounter, p.LowestCounter)
-	case p.Flags&^wire.PublishRetain != 0:
-		return fmt.Errorf("flags %#x are not defined", p.Flags&^wire.PublishRetain)
+	case p.Flags&^wire.PublishFlagsMask != 0:
+		return fmt.Errorf("flags %#x are not defined", p.Flags&^wire.PublishFlagsMask)
 	}
 	if len(p.Headers) > 0 {
 		if err := p.Headers.Validate(); err != nil {
@@ -52,7 +52,7 @@ func (p *Publish) countVariableBytes() int {
 func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
 	command := wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic}
 	addRetryAge(&command.PublishHeader, p.TransitAge)
-	content := wire.Content{UnixMicro: unixMicro, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
+	content := wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
 	return content.Append(command.Append(buffer))
 }
 
