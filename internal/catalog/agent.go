@@ -100,6 +100,9 @@ type Agent struct {
 	promisedEpoch uint64
 	wasRegistered bool
 	wasReady      bool
+	// readinessRefusal is the leader's last reason why the broker is not ready.
+	readinessRefusal   error
+	readinessRefusedAt time.Time
 	// connectError explains why there is no session.
 	connectError error
 }

@@ -119,6 +119,20 @@ func TestWrongClusterAndDuplicateNameAreFatal(t *testing.T) {
 	c.brokers[1].waitUntilReady()
 }
 
+func TestBrokerThatCannotBeDialedIsNotRegistered(t *testing.T) {
+	c := startTestCluster(t, 3)
+	joiner := c.newNode("joiner", wire.RoleBroker)
+	dial := joiner.config.DialRPC
+	joiner.config.DialRPC = func(ctx context.Context, address string) (net.Conn, error) {
+		c.listeners.Delete("rpcjoiner:1")
+		return dial(ctx, address)
+	}
+	joiner.start().waitForConnectError(`cannot reach broker "joiner" at its --advertise address joiner:1`)
+	if _, exists := c.brokers[0].getState().FindBroker("joiner"); exists {
+		t.Error("the broker was registered")
+	}
+}
+
 func TestRollingReplacementOfEveryDataDirectory(t *testing.T) {
 	c := startTestCluster(t, 3)
 	clusterID := c.brokers[0].getIdentity().Cluster.ID

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -21,6 +23,9 @@ import (
 
 // formatVersion is the layout of the data directory that this build reads and writes.
 const formatVersion = 1
+
+// lockTimeout lets a process that was killed just before this one started finish exiting.
+const lockTimeout = time.Second
 
 const (
 	lockFileName        = "lock"
@@ -59,10 +64,12 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 		return nil, identity{}, fmt.Errorf("create the data directory: %w", err)
 	}
 	directory := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
-	if isLocked, err := directory.lock.TryLock(); err != nil {
-		return nil, identity{}, fmt.Errorf("lock the data directory %s: %w", path, err)
-	} else if !isLocked {
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	if _, err := directory.lock.TryLockContext(ctx, minRetryDelay); errors.Is(err, context.DeadlineExceeded) {
 		return nil, identity{}, fmt.Errorf("the data directory %s is in use by another process", path)
+	} else if err != nil {
+		return nil, identity{}, fmt.Errorf("lock the data directory %s: %w", path, err)
 	}
 	loaded, err := directory.loadIdentity(name)
 	if err == nil {

@@ -32,8 +32,8 @@ type leader struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	planSignal  signal
-	// pollRequests carries the channel on which runPolls returns the brokers that did not answer.
-	pollRequests chan chan []wire.NodeID
+	// pollRequests carries the channel on which runPolls returns its result.
+	pollRequests chan chan pollResult
 	pollSignal   signal
 	// unusableVoters, which only runController uses, expires at unusableUntil.
 	unusableVoters []uint64
@@ -42,10 +42,12 @@ type leader struct {
 	// commitMutex is held from the planning of a change until it has been applied. It is acquired before mutex.
 	commitMutex sync.Mutex
 	// mutex guards the fields below and those of the sessions, and is never held during I/O.
-	mutex      sync.Mutex
-	controller *control.Controller
-	sessions   map[wire.NodeID]*leaderSession
-	pollNumber uint64
+	mutex        sync.Mutex
+	controller   *control.Controller
+	sessions     map[wire.NodeID]*leaderSession
+	pollNumber   uint64
+	recentView   *control.View
+	recentViewAt time.Time
 }
 
 // runLeaders runs a leader whenever the Raft node leads, until the node is closed.
@@ -68,7 +70,7 @@ func (a *Agent) runLeader(node *raftNode) {
 	options.RepairDelay = cmp.Or(a.config.RepairDelay, options.RepairDelay)
 	l := &leader{
 		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),
-		planSignal: newSignal(), pollRequests: make(chan chan []wire.NodeID), pollSignal: newSignal(),
+		planSignal: newSignal(), pollRequests: make(chan chan pollResult), pollSignal: newSignal(),
 		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()),
 		sessions:   map[wire.NodeID]*leaderSession{},
 	}

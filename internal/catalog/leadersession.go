@@ -2,19 +2,14 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"net"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
-)
-
-const (
-	// pollTimeout is how long a poll waits for a broker before it counts as unreachable.
-	pollTimeout = time.Second
-	// pollInterval spaces the polls. All the queries that arrive in between share the next one.
-	pollInterval = 50 * time.Millisecond
 )
 
 // leaderSession is the leader's end of a session. It has no queue: its writer sends whatever is new.
@@ -34,9 +29,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 	current := &leaderSession{info: message.Sender.Node, isBroker: message.Registration != nil, sendSignal: newSignal(), cancel: cancel}
 	var err error
 	if current.isBroker {
-		_, err = l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
-			return l.controller.Register(now, state, *message.Registration)
-		})
+		err = l.registerBroker(*message.Registration)
 	}
 	if err != nil {
 		l.agent.respond(conn, nil, err)
@@ -66,6 +59,26 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		}
 		current.sendSignal.notify()
 	}
+}
+
+func (l *leader) registerBroker(registration control.Registration) error {
+	info := registration.Info
+	// A broker on record must not wait behind a slow commit, during which it would count as silent.
+	if broker, _ := l.node.fsm.getState().FindBroker(info.Name); broker.Info.ID == info.ID && !broker.Lost {
+		return nil
+	}
+	// A broker that its peers cannot dial would receive replicas that never catch up.
+	reached, err := l.agent.call(l.ctx, requestTimeout, info.Address, request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64}, nil)
+	if err == nil && reached.Node.ID != info.ID {
+		err = fmt.Errorf("node %q answered", reached.Node.Name)
+	}
+	if err != nil {
+		return fmt.Errorf("the catalog leader cannot reach broker %q at its --advertise address %s (%s): %w", info.Name, info.Address, err.Error(), control.ErrRetry)
+	}
+	_, err = l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+		return l.controller.Register(now, state, registration)
+	})
+	return err
 }
 
 func (l *leader) addSession(current *leaderSession) {
@@ -136,69 +149,6 @@ func (l *leader) notifySessions() {
 	for _, current := range l.sessions {
 		if current.isBroker {
 			current.sendSignal.notify()
-		}
-	}
-}
-
-// pollBrokers makes every broker send a report built after this call, and returns those that did not.
-func (l *leader) pollBrokers() ([]wire.NodeID, error) {
-	result := make(chan []wire.NodeID, 1)
-	select {
-	case l.pollRequests <- result:
-		if unresponsive := <-result; l.ctx.Err() == nil {
-			return unresponsive, nil
-		}
-	case <-l.ctx.Done():
-	}
-	return nil, errNoLeader
-}
-
-func (l *leader) runPolls() {
-	for {
-		var results []chan []wire.NodeID
-		select {
-		case result := <-l.pollRequests:
-			results = append(results, result)
-		case <-l.ctx.Done():
-			return
-		}
-		for hasMore := true; hasMore; {
-			select {
-			case result := <-l.pollRequests:
-				results = append(results, result)
-			default:
-				hasMore = false
-			}
-		}
-		unresponsive := l.runPoll()
-		for _, result := range results {
-			result <- unresponsive
-		}
-		sleep(l.ctx, pollInterval, nil)
-	}
-}
-
-func (l *leader) runPoll() []wire.NodeID {
-	l.mutex.Lock()
-	l.pollNumber++
-	l.mutex.Unlock()
-	l.notifySessions()
-	deadline := time.Now().Add(pollTimeout)
-	for {
-		// A new leader also waits for the brokers that have yet to find it.
-		isNew := time.Since(l.startedAt) < pollTimeout
-		var unresponsive []wire.NodeID
-		isWaiting := false
-		l.mutex.Lock()
-		for _, broker := range l.node.fsm.getState().Brokers {
-			if current := l.sessions[broker.Info.ID]; current == nil || current.answeredPoll < l.pollNumber {
-				unresponsive = append(unresponsive, broker.Info.ID)
-				isWaiting = isWaiting || current != nil || isNew && !broker.Down
-			}
-		}
-		l.mutex.Unlock()
-		if !isWaiting || time.Now().After(deadline) || !sleep(l.ctx, min(pollInterval, time.Until(deadline)), l.pollSignal) {
-			return unresponsive
 		}
 	}
 }

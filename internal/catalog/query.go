@@ -17,8 +17,8 @@ const (
 	queryTimeout = 10 * time.Second
 	// electionWait is how long a query that needs a leader waits for one.
 	electionWait = 5 * time.Second
-	// maxPollCount bounds the polls of one query.
-	maxPollCount = 3
+	// refusalLifetime bounds the rate of queries that the probes of a starting broker cause.
+	refusalLifetime = 100 * time.Millisecond
 	// statusCacheLifetime bounds the rate of queries that dashboards and scrapes cause.
 	statusCacheLifetime = 500 * time.Millisecond
 )
@@ -85,20 +85,25 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 // node that also serves clients stays ready, or a catalog outage would take it out of its load balancer.
 func (a *Agent) CheckReady(ctx context.Context) error {
 	a.mutex.Lock()
-	current, wasReady := a.session, a.wasReady
+	current, wasReady, refusal, refusedAt := a.session, a.wasReady, a.readinessRefusal, a.readinessRefusedAt
 	a.mutex.Unlock()
 	if current != nil && current.isReady.Load() || wasReady && a.config.Self.Roles != wire.RoleBroker {
 		return nil
 	}
-	if err := a.queryLeader(ctx, query{Operation: operationReady, Node: a.config.Self.ID}, nil); err != nil {
+	if time.Since(refusedAt) < refusalLifetime {
+		return refusal
+	}
+	err := a.queryLeader(ctx, query{Operation: operationReady, Node: a.config.Self.ID}, nil)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err != nil {
+		a.readinessRefusal, a.readinessRefusedAt = err, time.Now()
 		return err
 	}
+	a.wasReady = true
 	if current != nil {
 		current.isReady.Store(true)
 	}
-	a.mutex.Lock()
-	a.wasReady = true
-	a.mutex.Unlock()
 	return nil
 }
 
@@ -164,25 +169,23 @@ func (l *leader) answerQuery(q query) (any, error) {
 	switch q.Operation {
 	case operationDrain, operationUndrain, operationRemove:
 		return nil, l.changeBrokers(q)
-	case operationRecover:
-		return l.declareLost(q)
 	case operationCachedStatus:
-		if view := l.buildView(nil); !view.IsInconclusive() {
+		if view := l.getRecentView(); !view.IsInconclusive() {
 			return l.buildStatus(view), nil
 		}
 	case operationReady:
 		// Old reports suffice to refuse, which spares the brokers a poll for each probe of a starting one.
-		if view := l.buildView(nil); !view.IsInconclusive() {
+		if view := l.getRecentView(); !view.IsInconclusive() {
 			if err := view.CheckReady(q.Node); err != nil {
 				return nil, err
 			}
 		}
 	}
-	view, err := l.pollView()
+	result, err := l.requestPoll()
 	if err != nil {
 		return nil, err
 	}
-	switch q.Operation {
+	switch view := result.view; q.Operation {
 	case operationStatus, operationCachedStatus:
 		return l.buildStatus(view), nil
 	case operationTopic:
@@ -195,34 +198,10 @@ func (l *leader) answerQuery(q query) (any, error) {
 			return nil, err
 		}
 		return view.CheckStop(names), nil
+	case operationRecover:
+		return l.declareLost(q, result.unresponsive)
 	}
 	return nil, fmt.Errorf("the catalog leader does not support the operation %q", q.Operation)
-}
-
-// pollView returns a view of fresh reports. It polls again while they are inconclusive, so that a
-// routine change of leaders does not show as an outage.
-func (l *leader) pollView() (view *control.View, err error) {
-	startedAt := time.Now()
-	for range maxPollCount {
-		unresponsive, err := l.pollBrokers()
-		if err != nil {
-			return nil, err
-		}
-		earlier := view
-		if view = l.buildView(unresponsive); earlier != nil {
-			view.Include(earlier)
-		}
-		if time.Since(startedAt) > pollTimeout || !view.IsInconclusive() {
-			break
-		}
-	}
-	return view, nil
-}
-
-func (l *leader) buildView(unresponsive []wire.NodeID) *control.View {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.controller.NewView(l.agent.getNow(), l.node.fsm.getState(), unresponsive...)
 }
 
 // buildStatus adds the gateways, which only the sessions know, after the brokers.
@@ -270,13 +249,9 @@ func (l *leader) changeBrokers(q query) error {
 	return err
 }
 
-func (l *leader) declareLost(q query) (*RecoverResponse, error) {
-	unresponsive, err := l.pollBrokers()
-	if err != nil {
-		return nil, err
-	}
+func (l *leader) declareLost(q query, unresponsive []wire.NodeID) (*RecoverResponse, error) {
 	result := &RecoverResponse{Nodes: q.Names, Applied: !q.DryRun}
-	_, err = l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
 		change, err := l.controller.DeclareLost(now, state, q.Names)
 		if err != nil {
 			return nil, err

@@ -123,6 +123,17 @@ func TestDeadBrokerKeepsItsMembersWithoutASpare(t *testing.T) {
 	c.checkBalance()
 }
 
+func TestDeadLearnerDoesNotBlockTheRepairOfAnotherMember(t *testing.T) {
+	c := newTestCluster(t, 5, 5)
+	c.kill(c.brokers[0])
+	c.start(c.brokers[0])
+	c.step()
+	c.kill(c.brokers[:2]...)
+	c.start(c.brokers[1])
+	c.run(time.Minute)
+	checkEqual(t, "safe to stop a second broker", c.getView().CheckStop([]string{"broker-2"}).Safe, true)
+}
+
 func TestMassUnreachabilityDelaysRepair(t *testing.T) {
 	c := newTestCluster(t, 10, 3)
 	version := c.state.Version

@@ -54,7 +54,9 @@ func (v *View) getShardHealth(id wire.ShardID) shardHealth {
 
 // IsInconclusive reports whether a shard looks worse than its live members explain. Brokers build their
 // reports at different instants, so those of a group that is passing on its leadership disagree.
-func (v *View) IsInconclusive() bool {
+func (v *View) IsInconclusive() bool { return v.isInconclusive() }
+
+func (v *View) findInconclusiveShard() bool {
 	for index := range v.state.Shards {
 		id, shard := wire.ShardID(index), &v.state.Shards[index]
 		health := v.getShardHealth(id)
@@ -71,7 +73,7 @@ func (v *View) IsInconclusive() bool {
 }
 
 // Include lets each shard count with its better condition in v and in a view from a moment earlier. It
-// does nothing if a broker has failed or returned in between.
+// does nothing if a broker has failed or returned in between. It must precede every other call on v.
 func (v *View) Include(earlier *View) {
 	hasSameLiveness := !slices.ContainsFunc(v.state.Brokers, func(broker Broker) bool {
 		return earlier.nodes[broker.Info.ID].isLive != v.nodes[broker.Info.ID].isLive

@@ -159,8 +159,8 @@ func TestLeadershipTransferBetweenReportsIsNoOutage(t *testing.T) {
 		report.Replicas[index].Leader = 0
 	}
 	c.controller.HandleReport(c.now, report)
+	checkEqual(t, "inconclusive", c.getView().IsInconclusive(), true)
 	view := c.getView()
-	checkEqual(t, "inconclusive", view.IsInconclusive(), true)
 	view.Include(before)
 	checkEqual(t, "healthy", view.BuildStatus().Healthy, true)
 	checkEqual(t, "settled", view.BuildStatus().Settled, false)

@@ -16,12 +16,8 @@ func (v *View) CheckReady(id wire.NodeID) error {
 	if !node.isLive || v.state.Brokers[node.brokerIndex].Down {
 		return errors.New("the catalog leader has no current report from this broker")
 	}
-	status := v.BuildStatus()
-	if !status.Healthy {
-		return errors.New(status.Problems[0])
-	}
-	if v.hasPendingTargets {
-		return errors.New("a rebalance is about to start")
+	if err := v.checkClusterReady(); err != nil {
+		return err
 	}
 	pendingCount := 0
 	for index := range v.state.Shards {
@@ -32,6 +28,19 @@ func (v *View) CheckReady(id wire.NodeID) error {
 	}
 	if pendingCount > 0 {
 		return fmt.Errorf("%d of this broker's groups are changing their members", pendingCount)
+	}
+	return nil
+}
+
+// checkFailureTolerance returns nil if the shards and the catalog tolerate the stop of any one broker,
+// and the placement is final.
+func (v *View) checkFailureTolerance() error {
+	status := v.BuildStatus()
+	if !status.Healthy {
+		return errors.New(status.Problems[0])
+	}
+	if v.hasPendingTargets {
+		return errors.New("a rebalance is about to start")
 	}
 	liveCount := v.countLiveVoters(func(*Broker) bool { return false })
 	canTolerateFailure := len(v.voters) >= minVoterCount || v.state.countIncludedMachines() >= minVoterCount

@@ -141,14 +141,26 @@ func (v *View) listPreferredBrokers(id wire.ShardID) []int {
 	return brokers
 }
 
-// findMember returns the member on record that can stand for the broker in a target. A broker that
-// is down cannot create a replica, so its predecessor's member stays.
+// findMember returns the member on record that can stand for the broker in a target.
 func (v *View) findMember(id wire.ShardID, brokerIndex int) (wire.Member, bool) {
 	shard, broker := &v.state.Shards[id], &v.state.Brokers[brokerIndex]
-	for _, member := range slices.Backward(shard.Members) {
-		if member.Node == broker.Info.ID || broker.Down && v.nodes[member.Node].brokerIndex == brokerIndex {
-			return member, true
+	if broker.Down {
+		// A learner on it would never catch up and would block every other change of the group, so the
+		// voter stays, even if it is a predecessor's.
+		isOnBroker := func(member wire.Member) bool { return v.nodes[member.Node].brokerIndex == brokerIndex }
+		if leader := v.findLeader(id); leader != nil {
+			for _, member := range shard.Members {
+				if isOnBroker(member) && slices.Contains(leader.Voters, member.ID) {
+					return member, true
+				}
+			}
 		}
+		if index := slices.IndexFunc(shard.Target, isOnBroker); index >= 0 {
+			return shard.Target[index], true
+		}
+	}
+	if index := slices.IndexFunc(shard.Members, func(member wire.Member) bool { return member.Node == broker.Info.ID }); index >= 0 {
+		return shard.Members[index], true
 	}
 	return wire.Member{}, false
 }

@@ -3,13 +3,15 @@ package control
 import (
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// View joins a State with the reports at one instant. It shares nothing mutable with its Controller.
+// View joins a State with the reports at one instant. It shares nothing mutable with its Controller, and
+// is safe for concurrent use after Include.
 type View struct {
 	state *State
 	nodes map[wire.NodeID]nodeView
@@ -19,6 +21,9 @@ type View struct {
 	hasPendingTargets bool
 	// earlier is set by Include.
 	earlier *View
+	// These results are computed once, because hundreds of starting brokers ask for them.
+	isInconclusive    func() bool
+	checkClusterReady func() error
 }
 
 // nodeView describes one incarnation. The zero value is neither live nor gone.
@@ -43,6 +48,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		leader:            c.leader,
 		hasPendingTargets: c.hasPendingTargets(state),
 	}
+	view.isInconclusive, view.checkClusterReady = sync.OnceValue(view.findInconclusiveShard), sync.OnceValue(view.checkFailureTolerance)
 	for index, broker := range state.Brokers {
 		id := broker.Info.ID
 		node := nodeView{brokerIndex: index, isGone: broker.Lost, isLive: !broker.Lost && c.isLive(now, id) && !slices.Contains(unresponsive, id)}

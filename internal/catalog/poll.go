@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// pollTimeout is how long a poll waits for a broker before it counts as unreachable.
+	pollTimeout = time.Second
+	// pollInterval spaces the polls. All the queries that arrive in between share the next one.
+	pollInterval = 50 * time.Millisecond
+	// maxPollCount bounds the polls behind one view.
+	maxPollCount = 3
+)
+
+// pollResult is a view and the brokers that it counts as unreachable for lack of an answer.
+type pollResult struct {
+	view         *control.View
+	unresponsive []wire.NodeID
+}
+
+func (l *leader) buildView(unresponsive []wire.NodeID) *control.View {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.controller.NewView(l.agent.getNow(), l.node.fsm.getState(), unresponsive...)
+}
+
+// getRecentView returns a view of the periodic reports, which callers share for pollInterval.
+func (l *leader) getRecentView() *control.View {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.recentViewAt) > pollInterval {
+		l.recentView, l.recentViewAt = l.controller.NewView(l.agent.getNow(), l.node.fsm.getState()), time.Now()
+	}
+	return l.recentView
+}
+
+// requestPoll returns a view of reports that the brokers have built after this call.
+func (l *leader) requestPoll() (pollResult, error) {
+	results := make(chan pollResult, 1)
+	select {
+	case l.pollRequests <- results:
+		if result := <-results; l.ctx.Err() == nil {
+			return result, nil
+		}
+	case <-l.ctx.Done():
+	}
+	return pollResult{}, errNoLeader
+}
+
+func (l *leader) runPolls() {
+	for {
+		var requests []chan pollResult
+		select {
+		case results := <-l.pollRequests:
+			requests = append(requests, results)
+		case <-l.ctx.Done():
+			return
+		}
+		for hasMore := true; hasMore; {
+			select {
+			case results := <-l.pollRequests:
+				requests = append(requests, results)
+			default:
+				hasMore = false
+			}
+		}
+		result := l.pollUntilConclusive()
+		for _, results := range requests {
+			results <- result
+		}
+		sleep(l.ctx, pollInterval, nil)
+	}
+}
+
+// pollUntilConclusive polls again while reports disagree, so that a routine change of leaders does not
+// show as an outage.
+func (l *leader) pollUntilConclusive() (result pollResult) {
+	startedAt := time.Now()
+	for pollCount := 1; ; pollCount++ {
+		earlier := result.view
+		result.unresponsive = l.pollBrokers()
+		if result.view = l.buildView(result.unresponsive); earlier != nil {
+			result.view.Include(earlier)
+		}
+		if pollCount == maxPollCount || time.Since(startedAt) > pollTimeout || !result.view.IsInconclusive() || !sleep(l.ctx, pollInterval, nil) {
+			return result
+		}
+	}
+}
+
+// pollBrokers makes every broker send a new report, and returns those that did not.
+func (l *leader) pollBrokers() []wire.NodeID {
+	l.mutex.Lock()
+	l.pollNumber++
+	l.mutex.Unlock()
+	l.notifySessions()
+	deadline := time.Now().Add(pollTimeout)
+	for {
+		// A new leader also waits for the brokers that have yet to find it.
+		isNew := time.Since(l.startedAt) < pollTimeout
+		var unresponsive []wire.NodeID
+		isWaiting := false
+		l.mutex.Lock()
+		for _, broker := range l.node.fsm.getState().Brokers {
+			if current := l.sessions[broker.Info.ID]; current == nil || current.answeredPoll < l.pollNumber {
+				unresponsive = append(unresponsive, broker.Info.ID)
+				isWaiting = isWaiting || current != nil || isNew && !broker.Down
+			}
+		}
+		l.mutex.Unlock()
+		if !isWaiting || time.Now().After(deadline) || !sleep(l.ctx, min(pollInterval, time.Until(deadline)), l.pollSignal) {
+			return unresponsive
+		}
+	}
+}
