@@ -144,10 +144,12 @@ func (c *Cluster) assignAddresses(node *Node, index, basePort int) error {
 	node.AdminAddress, node.PeerAddress = addresses[adminPortOffset], addresses[peerPortOffset]
 	node.networkArguments = []string{"--listen", node.PeerAddress, "--admin-listen", node.AdminAddress}
 	if node.HasRole(RoleIngress) || node.HasRole(RoleEgress) {
-		node.ClientAddress, node.MQTTAddress = addresses[clientPortOffset], addresses[mqttPortOffset]
-		node.WebSocketURL = "ws://" + addresses[webSocketPortOffset] + "/mqtt"
-		node.networkArguments = append(node.networkArguments, "--client-listen", node.ClientAddress,
-			"--mqtt-listen", node.MQTTAddress, "--websocket-listen", addresses[webSocketPortOffset])
+		node.ClientAddress = addresses[clientPortOffset]
+		node.networkArguments = append(node.networkArguments, "--client-listen", node.ClientAddress)
+	}
+	if node.HasRole(RoleIngress) && node.HasRole(RoleEgress) {
+		node.MQTTAddress, node.WebSocketURL = addresses[mqttPortOffset], "ws://"+addresses[webSocketPortOffset]+"/mqtt"
+		node.networkArguments = append(node.networkArguments, "--mqtt-listen", node.MQTTAddress, "--websocket-listen", addresses[webSocketPortOffset])
 	}
 	if c.proxy != nil {
 		proxyAddress, source, err := c.proxy.addNode(node, node.PeerAddress)

@@ -8,7 +8,6 @@ import (
 	"github.com/hivelane/hivelane/internal/admin"
 	"github.com/hivelane/hivelane/internal/engine"
 	"github.com/hivelane/hivelane/internal/telemetry"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // catalogTimeout limits how long a scrape or the live page waits for the catalog.
@@ -79,9 +78,9 @@ func findLoadSamplers(e *engine.Engine, top *admin.TopLoads) map[*[]telemetry.Lo
 }
 
 func (s *statistics) countRefusals() (total uint64) {
-	for status, count := range s.ingress.ResultCounts {
-		if wire.Status(status).IsRefusal() {
-			total += count
+	for status := range statusLabels {
+		if status.IsRefusal() {
+			total += s.countAnswers(status)
 		}
 	}
 	return total

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // DefaultPeerPort is the last of a node's five default ports. The client, admin, MQTT and WebSocket
@@ -103,13 +105,13 @@ type listenerSetting struct {
 }
 
 func (c *Config) listListeners() []listenerSetting {
-	servesClients := c.servesClients()
+	servesMQTT := c.Roles.Has(wire.RoleIngress) && c.Roles.Has(wire.RoleEgress)
 	return []listenerSetting{
 		{"--listen", &c.PeerListen, 0, true},
-		{"--client-listen", &c.ClientListen, -4, servesClients},
+		{"--client-listen", &c.ClientListen, -4, c.servesClients()},
 		{"--admin-listen", &c.AdminListen, -3, true},
-		{"--mqtt-listen", &c.MQTTListen, -2, servesClients},
-		{"--websocket-listen", &c.WebSocketListen, -1, servesClients},
+		{"--mqtt-listen", &c.MQTTListen, -2, servesMQTT},
+		{"--websocket-listen", &c.WebSocketListen, -1, servesMQTT},
 	}
 }
 

@@ -130,7 +130,10 @@ func (n *node) drainClients(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, period+drainGracePeriod)
 	defer cancel()
-	return n.waitForEngine(ctx, func(*engine.Engine) bool { return countClients() == 0 })
+	return n.waitForEngine(ctx, func(e *engine.Engine) bool {
+		// A closed MQTT connection may still be saving its session.
+		return countClients() == 0 && (e.MQTT == nil || e.MQTT.GetStatistics().ClosingCount == 0)
+	})
 }
 
 func (n *node) handOverLeadership(ctx context.Context) error {

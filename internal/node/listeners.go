@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -50,8 +51,15 @@ func (n *node) bindPorts() (err error) {
 	}
 
 	refusal := wire.Failure{Status: wire.StatusBusy, Detail: fmt.Sprintf("node %q is at its connection limit", config.Name)}
-	return n.bindClientPort("client", transport.ListenerConfig{Address: config.ClientListen, Refusal: refusal.Append(nil)},
-		func(e *engine.Engine) stream.Acceptor { return e.AcceptClient })
+	getNativeAcceptor := func(e *engine.Engine) stream.Acceptor { return e.AcceptClient }
+	getMQTTAcceptor := func(e *engine.Engine) stream.Acceptor { return e.MQTT.Accept }
+	webSocket := &transport.WebSocketConfig{AllowedOrigins: config.WebSocketOrigins}
+	return errors.Join(
+		n.bindClientPort("client", transport.ListenerConfig{Address: config.ClientListen, Refusal: refusal.Append(nil)}, getNativeAcceptor),
+		// MQTT has no refusal that both of its versions can read before the server knows the client's.
+		n.bindClientPort("mqtt", transport.ListenerConfig{Address: config.MQTTListen}, getMQTTAcceptor),
+		n.bindClientPort("websocket", transport.ListenerConfig{Address: config.WebSocketListen, WebSocket: webSocket}, getMQTTAcceptor),
+	)
 }
 
 func (n *node) bindClientPort(protocol string, config transport.ListenerConfig, getAcceptor func(*engine.Engine) stream.Acceptor) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/mqtt"
 	"github.com/hivelane/hivelane/internal/route"
 	"github.com/hivelane/hivelane/internal/telemetry"
 	"github.com/hivelane/hivelane/internal/transport"
@@ -28,6 +29,7 @@ type statistics struct {
 	ingress ingress.Statistics
 	egress  egress.Statistics
 	gateway gateway.Statistics
+	mqtt    mqtt.Statistics
 }
 
 // readStatistics must run on the loop.
@@ -45,7 +47,15 @@ func (n *node) readStatistics(e *engine.Engine) *statistics {
 	if e.Egress != nil {
 		s.egress = e.Egress.GetStatistics()
 	}
+	if e.MQTT != nil {
+		s.mqtt = e.MQTT.GetStatistics()
+	}
 	return s
+}
+
+// countAnswers returns the number of requests that the gateway or a broker answered with status.
+func (s *statistics) countAnswers(status wire.Status) uint64 {
+	return s.gateway.RefusalCounts[status] + s.ingress.ResultCounts[status]
 }
 
 func (n *node) newMetricRegistry() *prometheus.Registry {
@@ -82,6 +92,9 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if c.self.Roles.Has(wire.RoleEgress) {
 		w.writeEgressMetrics(&s.egress)
+	}
+	if c.config.MQTTListen != "" || c.config.WebSocketListen != "" {
+		w.writeMQTTMetrics(&s.mqtt)
 	}
 	if c.config.isBroker() {
 		w.writeBrokerMetrics(&s.broker)
@@ -125,6 +138,14 @@ func (w metricWriter) writeGatewayMetrics(s *statistics) {
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.RejectedCount), "reason", "protocol_or_token")
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.TimeoutCount), "reason", "timeout")
 	w.writeGauge("leaderless_shards", "Shards whose leader this gateway does not reach.", float64(s.routes.LeaderlessShardCount))
+	for status, reason := range statusLabels {
+		count := float64(s.countAnswers(status))
+		if status.IsRefusal() {
+			w.writeCounter("refusals_total", "Publishes and subscribes that were refused, by reason.", count, "reason", reason)
+		} else {
+			w.writeCounter("unresolved_attempts_total", "Attempts that were neither acknowledged nor refused, by reason.", count, "reason", reason)
+		}
+	}
 }
 
 // statusLabels names the answers to a publish attempt, other than an acknowledgment.
@@ -140,14 +161,6 @@ func (w metricWriter) writeIngressMetrics(s *ingress.Statistics) {
 	w.writeCounter("publishes_total", "Publish attempts.", float64(s.PublishCount))
 	w.writeCounter("published_bytes_total", "Payload bytes of publish attempts.", float64(s.PublishedBytes))
 	w.writeCounter("acknowledgments_total", "Attempts that were acknowledged.", float64(s.ResultCounts[wire.StatusAcknowledged]))
-	for status, reason := range statusLabels {
-		count := float64(s.ResultCounts[status])
-		if status.IsRefusal() {
-			w.writeCounter("refusals_total", "Attempts that were refused, by reason.", count, "reason", reason)
-		} else {
-			w.writeCounter("unresolved_attempts_total", "Attempts that were neither acknowledged nor refused, by reason.", count, "reason", reason)
-		}
-	}
 	w.writeGauge("pending_publishes", "Attempts that await their result.", float64(s.PendingCount))
 	w.writeCounter("backpressure_total", "Times that a publisher had to wait.", float64(s.BackpressureCount))
 	w.writeLatency("acknowledgment", &s.AcknowledgmentLatency)
@@ -163,6 +176,14 @@ func (w metricWriter) writeEgressMetrics(s *egress.Statistics) {
 	w.writeGauge("lagging_subscriptions", "Subscriptions that are behind their topic's live stream.", float64(s.LaggingCount))
 	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.GapCount))
 	w.writeLatency("delivery", &s.DeliveryLatency)
+}
+
+func (w metricWriter) writeMQTTMetrics(s *mqtt.Statistics) {
+	w.writeGauge("mqtt_connections", "Open MQTT connections.", float64(s.ConnectionCount))
+	w.writeGauge("mqtt_persistent_sessions", "Open MQTT connections with a persistent session.", float64(s.PersistentSessionCount))
+	w.writeCounter("mqtt_takeovers_total", "Connections replaced by one with the same client ID.", float64(s.TakeoverCount))
+	w.writeCounter("mqtt_lost_sessions_total", "Sessions ended to tell their client of a gap.", float64(s.LostSessionCount))
+	w.writeCounter("mqtt_dropped_publishes_total", "QoS 0 publishes that were not acknowledged.", float64(s.DroppedPublishCount))
 }
 
 func (w metricWriter) writeBrokerMetrics(s *broker.Statistics) {
