@@ -161,8 +161,8 @@ func TestDeliveryDoesNotAllocate(t *testing.T) {
 }
 
 func TestTopicFillsWholeCacheLines(t *testing.T) {
-	if size := unsafe.Sizeof(topic{}); size != 320 {
-		t.Fatalf("a topic has %d bytes, expected 320", size)
+	if size := unsafe.Sizeof(topic{}); size != 256 {
+		t.Fatalf("a topic has %d bytes, expected 256", size)
 	}
 }
 

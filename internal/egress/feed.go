@@ -24,7 +24,6 @@ func (e *Egress) openFeed(t *topic, source *link.Peer, after wire.Position) {
 	e.statistics.FeedOpenCount++
 	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t)}
 	source.Commit(frame.Append(source.Buffer(len(t.name))), stream.Immediate)
-	e.repairStandby(t)
 }
 
 func (e *Egress) closeFeed(t *topic) {
@@ -50,9 +49,6 @@ func (e *Egress) handleFeedOpened(peer *link.Peer, body []byte) error {
 	}
 	t := e.topics.findFeed(opened.Feed)
 	if t == nil {
-		if t = e.topics.findStandby(opened.Feed); t != nil {
-			t.standby.epoch = opened.Cursor.Epoch
-		}
 		return nil
 	}
 	if opened.Cursor.Epoch < max(t.head.Epoch, 1) {
@@ -105,7 +101,6 @@ func (e *Egress) handleFeedMessage(peer *link.Peer, body []byte) error {
 	t := e.topics.findFeed(message.Feed)
 	switch {
 	case t == nil:
-		e.handleStandbyMessage(&message)
 	case !t.isOpen || message.Sequence != t.sourceSequence+1:
 		e.logger.Warn("feed out of sequence", "topic", t.name, "source", peer.Info.Name, "sequence", message.Sequence, "expected", t.sourceSequence+1)
 		e.closeFeed(t)

@@ -48,8 +48,8 @@ func TestFeedsSpreadOverCommitPointsAndEnd(t *testing.T) {
 		t.Fatalf("%d feeds stayed on their working source, expected 600", f.brokers[1].countFeeds())
 	}
 	f.RunFor(settleDelay)
-	if second, third := f.brokers[1].countFeeds(), f.brokers[2].countFeeds(); second == 0 || third == 0 || second+third != 1200 {
-		t.Fatalf("the commit points have %d and %d feeds, expected 600 each", second, third)
+	if second, third := f.brokers[1].countFeeds(), f.brokers[2].countFeeds(); second == 0 || third == 0 || second+third != 600 {
+		t.Fatalf("the commit points have %d and %d feeds, expected a share of 600 each", second, third)
 	}
 	f.RunOn(node.Process, func() { node.RemoveSubscriber(&sink.Subscriber) })
 	f.RunFor(time.Second)

@@ -260,7 +260,6 @@ func (e *Egress) repairFeed(t *topic) {
 		e.closeFeed(t)
 		e.openFeedAtBroker(t, t.head)
 	}
-	e.repairStandby(t)
 	if isOrphaned := e.sources.shards[t.shard].isOrphaned && !t.isOpen; isOrphaned != t.isOrphaned {
 		t.isOrphaned = isOrphaned
 		e.visitTopic(t)

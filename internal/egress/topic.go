@@ -47,9 +47,7 @@ type topic struct {
 	// inlineSubscriptions holds the first subscriptions, which saves a cache miss and a page walk for each.
 	inlineSubscriptions [2]Subscription
 	// name is empty once the topic is closed.
-	name    string
-	standby standbyFeed
-	_       [40]byte
+	name string
 }
 
 func (t *topic) getSlot() uint32 { return uint32(t.feed) }
@@ -132,7 +130,6 @@ func (e *Egress) closeTopicIfUnused(t *topic) {
 	if len(t.subscriptions) > 0 || t.hasChildren() || t.name == "" {
 		return
 	}
-	e.closeStandby(t)
 	e.closeFeed(t)
 	shard := &e.sources.shards[t.shard]
 	shard.topics[len(shard.topics)-1].shardIndex = t.shardIndex
