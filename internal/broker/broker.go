@@ -125,6 +125,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	b.registerFilterHandlers()
 	links.Observe(b)
+	b.registerPrefetcher()
 	return b
 }
 
@@ -192,3 +193,6 @@ func (b *Broker) findShard(id wire.ShardID, generation wire.Generation) *shard {
 	}
 	return b.shards[id]
 }
+
+// Close returns the retained messages' memory to the operating system. The broker is unusable afterwards.
+func (b *Broker) Close() { b.pool.Close() }

@@ -8,7 +8,9 @@ import (
 
 // chain is the path of a broadcast: the leader sends to head, which forwards along tail.
 type chain struct {
-	head  *follower
+	// The head's fields are copies, so that a broadcast reads no follower.
+	head  wire.Member
+	link  Link
 	tail  []wire.Member
 	flags wire.AppendFlags
 }
@@ -37,7 +39,7 @@ func (g *Group) planChains() {
 	holders, start := []wire.MemberID{g.self.ID}, 0
 	for index, f := range candidates {
 		if holders = append(holders, f.ID); latest.isQuorum(holders) {
-			next := chain{head: candidates[start]}
+			next := chain{head: candidates[start].Member, link: candidates[start].link}
 			for _, member := range candidates[start+1 : index+1] {
 				next.tail = append(next.tail, member.Member)
 			}
@@ -49,7 +51,7 @@ func (g *Group) planChains() {
 		l.chains[int(g.shard)%l.commitChainCount].flags = wire.AppendAcknowledge
 	}
 	for _, f := range slices.Concat(candidates[start:], others) {
-		l.chains = append(l.chains, chain{head: f})
+		l.chains = append(l.chains, chain{head: f.Member, link: f.link})
 	}
 
 	// The follower that was to acknowledge the entries in flight may be gone. A second Result is harmless.

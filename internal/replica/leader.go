@@ -84,7 +84,7 @@ func (g *Group) isCongested() bool {
 		return true
 	}
 	for index := range l.commitChainCount {
-		if l.chains[index].head.link.QueuedBytes() <= maxLinkBacklogBytes {
+		if l.chains[index].link.QueuedBytes() <= maxLinkBacklogBytes {
 			return false
 		}
 	}
@@ -130,7 +130,7 @@ func (g *Group) broadcast() {
 		endIndex := g.log.findBatchEnd(l.sentIndex, g.log.lastIndex, maxBatchBytes)
 		for index := range l.chains {
 			c := &l.chains[index]
-			g.sendEntries(c.head, l.sentIndex, endIndex, flags|c.flags, c.tail)
+			g.sendEntries(c.link, c.head.ID, l.sentIndex, endIndex, flags|c.flags, c.tail)
 		}
 		l.sentIndex = endIndex
 	}
@@ -142,14 +142,14 @@ func (g *Group) broadcast() {
 }
 
 // sendEntries sends the entries in (afterIndex, throughIndex].
-func (g *Group) sendEntries(f *follower, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
-	header := g.makeHeader(f.ID)
+func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
+	header := g.makeHeader(to)
 	frame := wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
 		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex),
 	}
-	f.link.Commit(frame.Append(f.link.Buffer(len(frame.Entries)), &header), stream.Immediate)
+	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), &header), stream.Immediate)
 }
 
 // advanceCommit commits the highest index of this term that a quorum holds, and compacts the log.

@@ -38,21 +38,21 @@ const (
 // follower is what a leader knows about another member.
 type follower struct {
 	wire.Member
-	link       Link
-	state      followerState
+	link  Link
+	state followerState
+	// isMissing is set while the follower's broker answers that it has no such member.
+	isMissing  bool
 	matchIndex uint64
 	// sentIndex is the last entry sent while catching up. A streaming follower that has not reported
 	// it yet is still behind.
 	sentIndex uint64
 	// snapshot is being sent from snapshotOffset on. The log is kept from snapshotIndex.
+	snapshotIndex  uint64
 	snapshot       []byte
 	snapshotOffset int
-	snapshotIndex  uint64
 	// isQueued is set while the follower is in the transfer queue.
 	isQueued bool
 
-	// isMissing is set while the follower's broker answers that it has no such member.
-	isMissing bool
 	// lagCount is the number of supervisions that have waited for awaitedIndex or a probe reply.
 	awaitedIndex   uint64
 	lagCount       int
@@ -115,7 +115,7 @@ func (g *Group) createFollower(member wire.Member) *follower {
 		// After an election the logs nearly always match, and a probe would delay the failover. This
 		// direct frame establishes contact with a follower that is later at the end of a chain.
 		f.state, f.streamingSince = followerStreaming, g.set.clock.Now
-		g.sendEntries(f, l.sentIndex, l.sentIndex, 0, nil)
+		g.sendEntries(f.link, f.ID, l.sentIndex, l.sentIndex, 0, nil)
 	default:
 		g.sendProbe(f)
 	}
@@ -160,7 +160,7 @@ func (g *Group) sendProbe(f *follower) {
 	if f.state != followerProbing {
 		f.state, f.lagCount, f.snapshot = followerProbing, 0, nil
 	}
-	g.sendEntries(f, g.log.baseIndex, g.log.baseIndex, wire.AppendProbe, nil)
+	g.sendEntries(f.link, f.ID, g.log.baseIndex, g.log.baseIndex, wire.AppendProbe, nil)
 }
 
 func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) error {

@@ -61,6 +61,7 @@ type Set struct {
 	receivedAppend wire.Append
 	appliedEntry   wire.Entry
 	memberIDs      []wire.MemberID
+	upcoming       []upcomingFrame
 
 	statistics Statistics
 }

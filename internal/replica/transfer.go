@@ -77,7 +77,7 @@ func (g *Group) continueCatchUp(f *follower) int {
 	}
 	afterIndex := f.sentIndex
 	f.sentIndex = g.log.findBatchEnd(afterIndex, g.leadership.sentIndex, maxBatchBytes)
-	g.sendEntries(f, afterIndex, f.sentIndex, wire.AppendReportNow, nil)
+	g.sendEntries(f.link, f.ID, afterIndex, f.sentIndex, wire.AppendReportNow, nil)
 	if f.sentIndex == g.leadership.sentIndex {
 		f.state, f.streamingSince, f.awaitedIndex = followerStreaming, g.set.clock.Now, 0
 		g.planChains()

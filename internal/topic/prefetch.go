@@ -36,6 +36,15 @@ func (s *Shard) prefetchRecords(target *lookup) {
 	s.producers.prefetchRecord(target.producerHash)
 }
 
+// prefetchDependents loads what the records point to. A wrong match on the hash only wastes a load.
+func (s *Shard) prefetchDependents(target *lookup, prefetchTag func(tag uint32)) {
+	if slot, _ := s.topics.probe(target.nameHash, target.nameHash); slot != noSlot && prefetchTag != nil {
+		if tag := s.topics.get(slot).tag; tag != 0 {
+			prefetchTag(tag)
+		}
+	}
+}
+
 type pendingPrefetch struct {
 	shard *Shard
 	lookup
@@ -46,6 +55,9 @@ type pendingPrefetch struct {
 // topics, a lone Apply spends most of its time waiting for memory (journal/state-machine.md). It is
 // only a hint: the commands may be applied later or never. The zero value is ready for use.
 type Prefetcher struct {
+	// PrefetchTag, if set, receives the tags that the Observer is about to get.
+	PrefetchTag func(tag uint32)
+
 	pending [PrefetchBatchCount]pendingPrefetch
 	count   int
 }
@@ -73,6 +85,9 @@ func (p *Prefetcher) Flush() {
 	}
 	for index := range pending {
 		pending[index].shard.prefetchRecords(&pending[index].lookup)
+	}
+	for index := range pending {
+		pending[index].shard.prefetchDependents(&pending[index].lookup, p.PrefetchTag)
 	}
 	p.count = 0
 }
