@@ -22,7 +22,7 @@ type Config struct {
 	Self      wire.NodeInfo
 	ClusterID uint64
 	Directory wire.Directory
-	// Seeds are broker addresses that are dialed while no broker is linked.
+	// Seeds are broker addresses that a gateway dials while no broker is linked.
 	Seeds   []string
 	Clock   *stream.Clock
 	Network stream.Network
@@ -76,8 +76,11 @@ func New(config Config) *Manager {
 	m.Handle(wire.TypeHeartbeat, m.handleHeartbeat)
 	m.Handle(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
 	m.Handle(wire.TypeDirectory, m.handleDirectory)
-	for _, address := range config.Seeds {
-		m.ensureTarget(address).isSeed = true
+	// A broker gets its directory from the catalog, and would only cross its peers' dials.
+	if !config.Self.Roles.Has(wire.RoleBroker) {
+		for _, address := range config.Seeds {
+			m.ensureTarget(address).isSeed = true
+		}
 	}
 	m.adoptDirectory(config.Directory)
 	return m

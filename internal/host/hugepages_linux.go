@@ -1,0 +1,24 @@
+package host
+
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// hugePageHeapBytes covers the heap of a node with several hundred thousand topics.
+const hugePageHeapBytes = 512 << 20
+
+// RequestHugePageHeap asks for transparent huge pages on the addresses that the Go heap uses next.
+// Call it once, early. With many topics, a node otherwise spends a fifth of its time in page walks
+// (journal/broker-cache-misses.md).
+//
+// The runtime has no such setting. It does reuse the addresses of a collected block, and the advice
+// stays with them. The block is never touched, so it costs no memory.
+func RequestHugePageHeap() {
+	// A kernel without transparent huge pages refuses the advice and keeps small pages.
+	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE)
+	// The second cycle also resets the heap goal that the block raised.
+	runtime.GC()
+	runtime.GC()
+}
