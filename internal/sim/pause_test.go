@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/history"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// TestPauseAfterOneFault holds a fault on each node in turn, on a network with a round trip of 0.3 ms.
+func TestPauseAfterOneFault(t *testing.T) {
+	const gatewayRoles = wire.RoleIngress | wire.RoleEgress
+	tests := []struct {
+		kind     FaultKind
+		roles    wire.Roles
+		maxPause time.Duration
+	}{
+		{FaultKill, wire.RoleBroker, 100 * time.Millisecond},
+		{FaultKill, gatewayRoles, 100 * time.Millisecond},
+		{FaultPowerOff, wire.RoleBroker, 500 * time.Millisecond},
+		{FaultPause, wire.RoleBroker, 500 * time.Millisecond},
+		{FaultIsolate, wire.RoleBroker, 500 * time.Millisecond},
+		{FaultIsolateOneWay, wire.RoleBroker, 500 * time.Millisecond},
+		{FaultPause, gatewayRoles, 2 * time.Second},
+		{FaultIsolate, gatewayRoles, 2 * time.Second},
+		{FaultIsolateOneWay, gatewayRoles, 2 * time.Second},
+	}
+	for _, test := range tests {
+		for _, replicaCount := range []int{3, 5} {
+			nodeKind := map[wire.Roles]string{wire.RoleBroker: "broker", gatewayRoles: "gateway"}[test.roles]
+			t.Run(fmt.Sprintf("%s-%s-%d", test.kind, nodeKind, replicaCount), func(t *testing.T) {
+				configure := func(config *Config) {
+					config.ReplicaCount, config.BrokerCount, config.ShardCount = replicaCount, replicaCount+1, 3
+					config.MaxPause, config.ActionInterval = test.maxPause, 40*time.Millisecond
+				}
+				testScenario(t, configure, func(s *Simulation) {
+					s.startSteadyWorkload()
+					for _, n := range s.selectNodes(test.roles) {
+						s.record(history.Event{Kind: history.Fault, Detail: fmt.Sprint(test.kind, " ", n.info.Name)})
+						undo := s.startFault(test.kind, n, 0)
+						s.runFor(test.maxPause + time.Second)
+						undo()
+						s.waitUntilRepaired()
+						s.runFor(time.Second)
+					}
+				})
+			})
+		}
+	}
+}
