@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // releaseVersion is set by the linker in a release build.
@@ -27,6 +29,7 @@ func newVersionCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), map[string]any{
 				"version": getVersion(), "go_version": runtime.Version(), "platform": platform,
+				"client_protocol": wire.ClientProtocolVersion, "min_peer_protocol": wire.MinPeerProtocolVersion, "max_peer_protocol": wire.PeerProtocolVersion,
 			})
 		}
 		_, err := fmt.Fprintf(command.OutOrStdout(), "hivelane %s (%s, %s)\n", getVersion(), runtime.Version(), platform)

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+)
+
+// startDev runs `hivelane dev` with three brokers and a gateway, and returns once the state file exists.
+func startDev(t *testing.T, arguments ...string) (*exec.Cmd, []devcluster.NodeState) {
+	t.Helper()
+	directory := t.TempDir()
+	statePath := filepath.Join(directory, "state.json")
+	command := exec.CommandContext(t.Context(), devclustertest.BuildBinary(t), append([]string{
+		"dev", "--brokers=3", "--gateways=1", "--shards=16", "--base-port=0", "--state-file", statePath, "--data-dir", directory,
+	}, arguments...)...)
+	command.Stderr = t.Output()
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	requireSuccess(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+
+	var data []byte
+	waitUntil(t, "the state file exists", func() bool {
+		data, _ = os.ReadFile(statePath)
+		return data != nil
+	})
+	var state devcluster.State
+	requireSuccess(t, json.Unmarshal(data, &state))
+	return command, state.Nodes
+}
+
+func waitUntilStopped(t *testing.T, nodes []devcluster.NodeState) {
+	t.Helper()
+	for _, node := range nodes {
+		waitUntil(t, node.Name+" has stopped", func() bool {
+			status, _ := fetchURL("http://" + node.AdminAddress + "/healthz")
+			return status == 0
+		})
+	}
+}
+
+func TestDevOutlivesANodeAndItsCommandRestartsIt(t *testing.T) {
+	dev, nodes := startDev(t)
+	broker, gateway := nodes[0], nodes[3]
+	if exitCode, output := runCommand(t, "pub", "trip/42", "first", "--server", gateway.ClientAddress); exitCode != 0 {
+		t.Fatalf("pub: %s", output)
+	}
+	requireSuccess(t, syscall.Kill(broker.PID, syscall.SIGKILL))
+	waitUntilStopped(t, nodes[:1])
+
+	restarted := exec.CommandContext(t.Context(), broker.Command[0], broker.Command[1:]...)
+	requireSuccess(t, restarted.Start())
+	t.Cleanup(func() { _ = restarted.Wait() })
+	waitUntil(t, "the restarted broker is ready", func() bool {
+		status, _ := fetchURL("http://" + broker.AdminAddress + "/readyz")
+		return status == http.StatusOK
+	})
+	if _, output := runCommand(t, "sub", "trip/42", "--earliest", "--count=1", "--server", gateway.ClientAddress); output != "first\n" {
+		t.Errorf("sub printed %q, expected the message from before the restart", output)
+	}
+
+	requireSuccess(t, syscall.Kill(gateway.PID, syscall.SIGSTOP))
+	requireSuccess(t, dev.Process.Signal(syscall.SIGINT))
+	requireSuccess(t, dev.Wait())
+	waitUntilStopped(t, nodes[1:])
+}
+
+func TestNodesDieWithDev(t *testing.T) {
+	dev, nodes := startDev(t)
+	requireSuccess(t, dev.Process.Kill())
+	waitUntilStopped(t, nodes)
+}
+
+func TestSecuredCluster(t *testing.T) {
+	credentials := t.TempDir()
+	requireSuccess(t, auth.Generate(credentials, nil))
+	_, nodes := startDev(t, "--credentials", credentials)
+	gateway := nodes[3]
+	t.Setenv("HIVELANE_TLS_CA", filepath.Join(credentials, auth.ClientCAPath))
+	t.Setenv("HIVELANE_SERVER", gateway.ClientAddress)
+	t.Setenv("HIVELANE_ADMIN", gateway.AdminAddress)
+	tests := []struct {
+		arguments        []string
+		expectedExitCode int
+		expectedText     string
+	}{
+		{[]string{"pub", "trip/42", "hello"}, 1, "token"},
+		{[]string{"pub", "trip/42", "hello", "--json", "--token-file", filepath.Join(credentials, auth.ClientTokenPath)}, 0, "acknowledged"},
+		{[]string{"top"}, 0, "broker-2  "},
+		{[]string{"undrain", "broker-0"}, 1, "--admin-token"},
+		{[]string{"undrain", "broker-0", "--admin-token-file", filepath.Join(credentials, auth.AdminTokenPath)}, 0, ""},
+	}
+	for _, test := range tests {
+		exitCode, output := runCommand(t, test.arguments...)
+		if exitCode != test.expectedExitCode || !strings.Contains(output, test.expectedText) || strings.Contains(output, "no answer") {
+			t.Errorf("%v: exit code %d, output %q; expected %d and %q", test.arguments, exitCode, output, test.expectedExitCode, test.expectedText)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/admin"
+	"github.com/hivelane/hivelane/internal/browsertest"
+	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+)
+
+// hotTopic would clear a terminal and run a script if it were not shown as text.
+const hotTopic = "surge/<img src=x onerror=alert(1)>\u009b2J"
+
+// startTraffic publishes to hotTopic, and a tenth as often to another topic, until the test ends.
+func startTraffic(t *testing.T, cluster *devcluster.Cluster) {
+	t.Helper()
+	conn, err := client.Connect(newTestContext(t), cluster.GetClientAddresses(devcluster.RoleIngress), client.WithName("pricing"))
+	requireSuccess(t, err)
+	t.Cleanup(func() { conn.Close() })
+	_, err = conn.Subscribe(t.Context(), hotTopic, client.WithHandler(func(client.Message, error) {}))
+	requireSuccess(t, err)
+	var publisher sync.WaitGroup
+	t.Cleanup(publisher.Wait)
+	publisher.Go(func() {
+		for index, ticks := 0, time.Tick(2*time.Millisecond); t.Context().Err() == nil; index++ {
+			<-ticks
+			topic := hotTopic
+			if index%10 == 0 {
+				topic = "trip/42"
+			}
+			if _, err := conn.Publish(context.WithoutCancel(t.Context()), topic, []byte("payload")); err != nil {
+				t.Errorf("publish: %v", err)
+				return
+			}
+		}
+	})
+}
+
+func TestObservability(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2})
+	startTraffic(t, cluster)
+	broker, gateway := cluster.FindNode("broker-0"), cluster.FindNode("gateway-0")
+
+	t.Run("top finds the load from any node", func(t *testing.T) {
+		_, output := runCommand(t, "top", "--json", "--admin", broker.AdminAddress)
+		var overview admin.Overview
+		requireSuccess(t, json.Unmarshal([]byte(output), &overview))
+		if len(overview.Nodes) != 5 || len(overview.PublishedTopics) != 2 || overview.PublishedTopics[0].Name != hotTopic ||
+			len(overview.DeliveredTopics) != 1 || len(overview.Publishers) != 1 || !strings.Contains(overview.Publishers[0].Name, "pricing") ||
+			overview.Total.LeaderCount != int64(overview.ShardCount) || overview.Total.DeliveriesPerSecond == 0 {
+			t.Errorf("unexpected overview: %s", output)
+		}
+		if _, output := runCommand(t, "top", "--admin", gateway.AdminAddress); !strings.Contains(output, `alert(1)>\u009b2J`) {
+			t.Errorf("top does not show the topic with its control character escaped: %q", output)
+		}
+	})
+
+	t.Run("alerts, Grafana and docs use existing metrics", func(t *testing.T) {
+		_, brokerMetrics := fetchURL(broker.GetAdminURL() + "/metrics")
+		_, gatewayMetrics := fetchURL(gateway.GetAdminURL() + "/metrics")
+		exposition := brokerMetrics + gatewayMetrics
+		if strings.Contains(exposition, "surge") {
+			t.Error("a metric has a topic name in a label")
+		}
+		for _, path := range []string{"deploy/monitoring/alerts.yml", "deploy/monitoring/grafana-dashboard.json", "docs/operations.md"} {
+			text, err := os.ReadFile("../../" + path)
+			requireSuccess(t, err)
+			for _, name := range regexp.MustCompile(`hivelane_[a-z_]+`).FindAllString(string(text), -1) {
+				if !strings.Contains(exposition, " "+name+" ") && !strings.Contains(exposition, "\n"+name+"{") {
+					t.Errorf("%s uses %s, which no node exports", path, name)
+				}
+			}
+		}
+	})
+
+	t.Run("the live page shows a failover", func(t *testing.T) {
+		page := browsertest.OpenPage(t, gateway.GetAdminURL())
+		page.WaitUntil(`document.querySelector("#delivered-topics").textContent.includes("<img src=x")`)
+		requireSuccess(t, broker.Kill())
+		page.WaitUntil(`document.querySelector(".card.failed strong")?.textContent === "broker-0"`)
+		page.WaitUntil(`/Leadership of \d+ shards? moved/.test(document.querySelector("#events").textContent)`)
+		if page.Evaluate(`/NaN|undefined/.test(document.body.innerText)`) != "false" {
+			t.Errorf("the page reads a field that the node does not send:\n%s", page.Evaluate("document.body.innerText"))
+		}
+	})
+}
