@@ -117,6 +117,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		links.Handle(frameType, func(peer *link.Peer, body []byte) error { return b.groups.HandleFrame(peer.Info.ID, frameType, body) })
 	}
 	links.Handle(wire.TypePropose, b.handlePropose)
+	links.Handle(wire.TypeRelayedResult, b.handleRelayedResult)
 	links.Handle(wire.TypeOpenFeed, b.handleOpenFeed)
 	links.Handle(wire.TypeCloseFeed, b.handleCloseFeed)
 	links.Handle(wire.TypeFetch, b.handleFetch)

@@ -71,6 +71,16 @@ func TestFeedAboveFanOutIsRedirectedUnlessDirect(t *testing.T) {
 	f.expectEvents("opened after 0", "closed relay=node-100", "opened after 0")
 }
 
+func TestLeaderRelaysResultsWhenCommitPointsLackTheGateway(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.world.Block("node-100", "node-2")
+	f.world.Block("node-100", "node-3")
+	f.run(3 * time.Second)
+	if status := f.publish("trip", 10); status != wire.StatusAcknowledged {
+		t.Fatalf("status = %q, expected an acknowledgment", status)
+	}
+}
+
 func TestRunawayTopicIsRefusedBeforeOthers(t *testing.T) {
 	f := newFixture(t, 1, Config{MemoryLimitBytes: 8 << 20})
 	fillTopic := func(topic string) (status wire.Status) {

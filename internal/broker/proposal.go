@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -51,6 +52,21 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 		return wire.StatusMemoryLimit
 	}
 	return s.group.Propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
+}
+
+func sendResult(origin *link.Peer, result *wire.Result) {
+	origin.Commit(result.Append(origin.Buffer(len(result.Value))), stream.Deferred)
+}
+
+func (b *Broker) handleRelayedResult(_ *link.Peer, body []byte) error {
+	var relayed wire.RelayedResult
+	if err := relayed.Decode(body); err != nil {
+		return err
+	}
+	if origin := b.links.GetPeer(relayed.Origin); origin != nil {
+		sendResult(origin, &relayed.Result)
+	}
+	return nil
 }
 
 func isRecordWrite(command []byte) bool {

@@ -3,7 +3,6 @@ package broker
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/replica"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/topic"
@@ -54,14 +53,13 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 			s.completeConfirmations(entry.Cookie)
 		}
 	case acknowledge:
+		result := wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
 		if origin := s.broker.links.GetPeer(entry.Origin); origin != nil {
-			sendResult(origin, &wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value})
+			sendResult(origin, &result)
+		} else if leader := s.broker.links.GetPeer(s.group.GetLeader().Node); leader != nil && !s.group.IsLeader() {
+			leader.Send(&wire.RelayedResult{Origin: entry.Origin, Result: result})
 		}
 	}
-}
-
-func sendResult(origin *link.Peer, result *wire.Result) {
-	origin.Commit(result.Append(origin.Buffer(len(result.Value))), stream.Deferred)
 }
 
 // AppendSnapshot implements replica.StateMachine.

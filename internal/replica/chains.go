@@ -23,7 +23,7 @@ func (g *Group) planChains() {
 	for _, f := range l.followers {
 		switch {
 		case f.state != followerStreaming:
-		case latest.isVoter(f.ID) && f.matchIndex >= f.sentIndex && f.bypassedUntil == 0 && !f.isLeaving:
+		case latest.isVoter(f.ID) && f.matchIndex >= f.sentIndex && f.bypassedUntil <= g.set.clock.Now && !f.isLeaving:
 			candidates = append(candidates, f)
 		default:
 			others = append(others, f)
@@ -63,6 +63,20 @@ func (g *Group) planChains() {
 // isForwardedTo reports whether f depends on another follower for its entries.
 func (l *leadership) isForwardedTo(f *follower) bool {
 	return slices.ContainsFunc(l.chains, func(c chain) bool { return containsMember(c.tail, f.ID) })
+}
+
+// findNextInChain returns the member to which id forwards, or 0.
+func (l *leadership) findNextInChain(id wire.MemberID) wire.MemberID {
+	for _, c := range l.chains {
+		previous := c.head
+		for _, member := range c.tail {
+			if previous.ID == id {
+				return member.ID
+			}
+			previous = member
+		}
+	}
+	return 0
 }
 
 // AppendCommitPoints appends the nodes that learn of a commit first. Only the leader knows them.

@@ -88,7 +88,7 @@ func (g *Group) rejectAppend(flags wire.AppendFlags) {
 	case flags&wire.AppendProbe != 0:
 		g.sendProgress(wire.ProgressProbeReply, stream.Immediate)
 		g.following.hasRejected = false
-	case !g.following.hasRejected:
+	case !g.following.hasRejected || flags&wire.AppendReportNow != 0:
 		g.sendProgress(wire.ProgressRejected, stream.Immediate)
 		g.following.hasRejected = true
 	}
@@ -127,15 +127,16 @@ func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
 	return index, nil
 }
 
-// forwardAppend passes frame down its chain. If the next link is down, the leader sees the members
-// behind it lag, and sends to them directly.
 func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 	next := frame.Chain[0]
-	if link := g.set.links[next.Node]; link != nil {
-		forwarded, header := *frame, g.makeHeader(next.ID)
-		forwarded.Chain, header.From = frame.Chain[1:], leader
-		link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), &header), stream.Immediate)
+	link := g.set.links[next.Node]
+	if link == nil {
+		g.sendProgress(wire.ProgressChainBroken, stream.Immediate)
+		return
 	}
+	forwarded, header := *frame, g.makeHeader(next.ID)
+	forwarded.Chain, header.From = frame.Chain[1:], leader
+	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), &header), stream.Immediate)
 }
 
 func (g *Group) reportAppend(frame *wire.Append) {

@@ -112,8 +112,20 @@ func TestLeaderRoutesAroundBrokenChain(t *testing.T) {
 	c.disconnect(2, 3)
 	c.disconnect(4, 5)
 	c.propose(1, "a")
-	c.run(2 * time.Second)
+	c.run(200 * time.Millisecond)
 	c.expectApplied("a", 1, 2, 3, 4, 5)
+}
+
+func TestEntryLostOnAnEarlierChainIsRecovered(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.crash(4)
+	c.crash(5)
+	c.propose(1, "a")
+	c.deliverFrame(1, 2)
+	c.disconnect(2, 3)
+	c.getNode(2).set.Leave()
+	c.run(2 * time.Second)
+	c.expectApplied("a", 1, 2, 3)
 }
 
 func TestStalledFollowerStopsBeingCommitPoint(t *testing.T) {

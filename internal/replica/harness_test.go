@@ -94,7 +94,7 @@ func newTestCluster(t testing.TB, seed uint64, founderCount int) *testCluster {
 	for range founderCount {
 		c.addNode()
 	}
-	c.run(time.Second)
+	c.run(linkWarmUp + time.Second)
 	return c
 }
 

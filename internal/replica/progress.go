@@ -21,6 +21,9 @@ const (
 	eagerProbeCount = 10
 	// bypassDuration keeps a follower that lagged out of the chains, so that routes do not flap.
 	bypassDuration = 3 * time.Second
+	// linkWarmUp keeps a broker that has just returned out of the chains while its other links, to
+	// followers and to gateways, are still being dialed.
+	linkWarmUp = 2 * time.Second
 )
 
 type followerState uint8
@@ -109,6 +112,10 @@ func (g *Group) updateFollowers() {
 
 func (g *Group) createFollower(member wire.Member) *follower {
 	l, f := g.leadership, &follower{Member: member, link: g.set.links[member.Node]}
+	// At the founding, no follower is a better choice than a new one.
+	if g.term > 1 || g.commitIndex > foundingIndex {
+		f.bypassedUntil = g.set.warmUntil[f.Node]
+	}
 	switch {
 	case f.link == nil:
 	case l.sentIndex < l.noOpIndex && g.configurations.getLatest().isVoter(f.ID):
@@ -136,6 +143,7 @@ func (g *Group) setFollowerLink(node wire.NodeID, link Link) {
 		}
 		f.link, f.state, f.snapshot, f.snapshotIndex = link, followerUnreachable, nil, 0
 		if link != nil {
+			f.bypassedUntil = g.set.warmUntil[node]
 			g.sendProbe(f)
 		}
 		g.planChains()
@@ -149,6 +157,13 @@ func (g *Group) checkQuorum() {
 		g.set.logger.Debug("leader lost its quorum", "shard", g.shard, "term", g.term)
 		g.becomeFollower(g.term)
 	}
+}
+
+// bypass takes a follower out of the chains for a while, and finds out what it lacks.
+func (g *Group) bypass(f *follower) {
+	g.set.statistics.BypassCount++
+	f.bypassedUntil = g.set.clock.Now + bypassDuration
+	g.probe(f)
 }
 
 func (g *Group) probe(f *follower) {
@@ -214,6 +229,11 @@ func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
 	if flags&wire.ProgressLeaving != 0 && !f.isLeaving {
 		f.isLeaving = true
 		g.planChains()
+	}
+	if flags&wire.ProgressChainBroken != 0 {
+		if next := g.leadership.findFollower(g.leadership.findNextInChain(f.ID)); next != nil {
+			g.bypass(next)
+		}
 	}
 	switch {
 	case flags&wire.ProgressProbeReply != 0 && f.state == followerProbing:
@@ -284,11 +304,12 @@ func (g *Group) superviseFollower(f *follower) bool {
 	case f.lagCount < maxLagCount:
 		f.lagCount++
 	case g.commitIndex < f.awaitedIndex && !g.leadership.isForwardedTo(f):
-		// The whole group is slow, so there is no better route.
+		// The whole group is slow, so there is no better route. The follower may also have missed an
+		// append on an earlier chain, which only another append reveals.
+		f.lagCount = 0
+		g.sendEntries(f.link, f.ID, g.leadership.sentIndex, g.leadership.sentIndex, wire.AppendReportNow, nil)
 	default:
-		g.set.statistics.BypassCount++
-		f.bypassedUntil = now + bypassDuration
-		g.probe(f)
+		g.bypass(f)
 	}
 	return f.state == followerStreaming && f.matchIndex >= g.leadership.sentIndex && f.bypassedUntil == 0
 }

@@ -44,6 +44,8 @@ type Set struct {
 	random *rand.Rand
 	logger *slog.Logger
 	links  map[wire.NodeID]Link
+	// warmUntil is the end of each link's linkWarmUp.
+	warmUntil map[wire.NodeID]time.Duration
 	// groups and deadlines are indexed by shard.
 	groups           []*Group
 	deadlines        []time.Duration
@@ -69,7 +71,8 @@ type Set struct {
 // NewSet returns a Set without groups.
 func NewSet(shardCount int, clock *stream.Clock, random *rand.Rand, logger *slog.Logger) *Set {
 	s := &Set{
-		clock: clock, random: random, logger: logger, links: make(map[wire.NodeID]Link),
+		clock: clock, random: random, logger: logger,
+		links: make(map[wire.NodeID]Link), warmUntil: make(map[wire.NodeID]time.Duration),
 		groups: make([]*Group, shardCount), deadlines: make([]time.Duration, shardCount), earliestDeadline: stream.Never,
 	}
 	for shard := range s.deadlines {
@@ -108,13 +111,14 @@ func (s *Set) RemoveGroup(g *Group) {
 
 // HandlePeerUp starts to use a new session with a broker.
 func (s *Set) HandlePeerUp(node wire.NodeID, link Link) {
-	s.links[node] = link
+	s.links[node], s.warmUntil[node] = link, s.clock.Now+linkWarmUp
 	s.notifyGroups(node, link)
 }
 
 // HandlePeerDown reports the end of a session, and so the possible loss of frames.
 func (s *Set) HandlePeerDown(node wire.NodeID) {
 	delete(s.links, node)
+	delete(s.warmUntil, node)
 	s.notifyGroups(node, nil)
 }
 

@@ -5,7 +5,28 @@ const (
 	TypeCredit Type = 144 + iota
 	TypeBackfillRequest
 	TypeBackfillReply
+	TypeRelayedResult
 )
+
+// RelayedResult asks the leader to pass on a Result, because the commit point has no link to Origin.
+type RelayedResult struct {
+	Origin NodeID
+	Result Result
+}
+
+// Append appends the frame.
+func (f *RelayedResult) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeRelayedResult)
+	return EndFrame(f.Result.Append(AppendUint64(buffer, uint64(f.Origin))), start)
+}
+
+// Decode parses the frame's body.
+func (f *RelayedResult) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Origin = NodeID(r.ReadUint64())
+	r.ReadBytes(HeaderBytes)
+	return f.Result.Decode(r.ReadRest())
+}
 
 // Credit tells the other brokers whether the sender has memory for more messages. It is sent on each
 // new session and when a field changes.

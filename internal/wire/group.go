@@ -92,6 +92,8 @@ const (
 	ProgressLeaving
 	// ProgressNoMember answers an Append to a member that does not exist yet, or any more, or is fenced.
 	ProgressNoMember
+	// ProgressChainBroken means that the follower has no link to the next member of its chain.
+	ProgressChainBroken
 )
 
 // Progress tells the leader up to which index the follower's log matches its own.
