@@ -77,6 +77,10 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 // handleNextPacket returns packetBytes = 0 if the packet is incomplete or has to wait. Whatever ends
 // the wait calls ResumeProposals, and the packet is then offered again.
 func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet.Error) {
+	if c.phase == phaseConnecting {
+		c.PauseProposals()
+		return 0, nil
+	}
 	limitBytes := c.server.maxPacketBytes
 	if c.phase == phaseNew {
 		if limitBytes = maxConnectBytes; packet.Type(data[0]>>4) != packet.TypeConnect {
@@ -87,10 +91,7 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 	if packetBytes == 0 {
 		return 0, err
 	}
-	isHandled := c.phase != phaseConnecting
-	if isHandled {
-		isHandled, err = c.handlePacket(request)
-	}
+	isHandled, err := c.handlePacket(request)
 	if !isHandled {
 		c.PauseProposals()
 		return 0, nil

@@ -1,0 +1,177 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/mqtt"
+)
+
+func TestSessionResumesOnAnotherGateway(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		for name, interrupt := range map[string]func(c *cluster, rider *client){
+			"socket closes":    func(_ *cluster, rider *client) { rider.closeSocket() },
+			"client is silent": func(_ *cluster, rider *client) { rider.process.PowerOff() },
+			"gateway dies": func(c *cluster, _ *client) {
+				c.run(testRetention / 10)
+				c.gateways[0].Kill()
+			},
+			"gateway drains": func(c *cluster, rider *client) {
+				c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+				rider.expectDisconnect(packets.DisconnectServerShuttingDown)
+			},
+		} {
+			t.Run(filter+"/"+name, func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
+				driver.publish("trip/42", "before the subscription")
+				rider.subscribe(filter)
+				driver.publish("trip/42", "acknowledged")
+				rider.expectPayloads("acknowledged")
+				driver.publish("trip/42", "unacknowledged")
+				expect[*packets.Publish](rider)
+				interrupt(c, rider)
+				driver.publish("trip/42", "offline")
+				rider = c.resume(1, "rider", withSession(30))
+				driver.publish("trip/42", "live")
+				rider.expectPayloads("unacknowledged", "offline", "live")
+			})
+		}
+	}
+}
+
+func TestSessionEnds(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, answer := c.tryConnect(0, "rider", withSession(3600))
+	checkEqual(t, "capped session expiry", *answer.Properties.SessionExpiryInterval, uint32(testRetention/time.Second))
+	c.run(10 * testRetention)
+	rider.closeSocket()
+	c.run(testRetention - time.Second)
+	c.resume(1, "rider", withSession(5)).closeSocket()
+	c.run(5 * time.Second)
+	c.connect(0, "rider", withSession(5)).closeSocket()
+	c.connect(1, "rider").closeSocket()
+	rider = c.connect(0, "rider", withSession(5))
+	rider.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+	c.run(time.Second)
+	c.connect(0, "rider", withSession(5)).closeSocket()
+	for _, host := range c.gateways {
+		checkEqual(t, "statistics", host.engine.MQTT.GetStatistics(), mqtt.Statistics{})
+	}
+}
+
+func TestNewConnectionReplacesTheOldOne(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	previous := c.connect(0, "phone")
+	for _, gatewayIndex := range []int{0, 1, 0} {
+		next := c.connect(gatewayIndex, "phone")
+		c.run(100 * time.Millisecond)
+		checkEqual(t, "previous connection is closed", previous.isClosed, true)
+		previous.expectDisconnect(packets.DisconnectSessionTakenOver)
+		previous = next
+	}
+}
+
+func TestGapEndsTheSessionOrRepeatsItsNotice(t *testing.T) {
+	for _, filter := range []string{"trip", "+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		driver := c.connect(1, "driver")
+		c.connect(0, "stock", withSession(60)).subscribe(filter)
+		c.connect(0, "tracking", withSession(60), withPositions).subscribe(filter)
+		// The sessions of a dead gateway outlive the window by their lease.
+		c.gateways[0].Kill()
+		driver.publish("trip", "missed")
+		c.run(testRetention * 11 / 10)
+		driver.publish("trip", "retained")
+
+		c.resume(1, "stock", withSession(60)).expectDisconnect(packets.DisconnectUnspecifiedError)
+		c.connect(1, "stock", withSession(60)).expectPayloads()
+
+		notice := fmt.Sprintf(`{"type":"gap","topic":%q,"reason":"expired"}`, filter)
+		tracking := c.resume(1, "tracking", withSession(60), withPositions)
+		checkEqual(t, "unacknowledged notice", string(expect[*packets.Publish](tracking).Payload), notice)
+		c.resume(1, "tracking", withSession(60), withPositions).expectPayloads(notice, "retained")
+		c.resume(1, "tracking", withSession(60), withPositions).expectPayloads()
+	}
+}
+
+func TestWill(t *testing.T) {
+	reconnect := func(c *cluster) { c.tryConnect(1, "driver", withSession(60)) }
+	for _, test := range []struct {
+		name         string
+		delaySeconds uint32
+		act          func(c *cluster, driver *client)
+		// expectedAfter is the time from the end of act to the will, or negative for no will.
+		expectedAfter, tolerance time.Duration
+	}{
+		{"socket closes", 0, func(_ *cluster, driver *client) { driver.closeSocket() }, 0, 0},
+		{"normal disconnect", 0, func(_ *cluster, driver *client) { driver.send(&packets.Disconnect{}) }, -1, 0},
+		{"disconnect with will", 0, func(_ *cluster, driver *client) {
+			driver.send(&packets.Disconnect{ReasonCode: packets.DisconnectDisconnectWithWillMessage})
+		}, 0, time.Second},
+		{"stays connected through a failover", 0, func(c *cluster, _ *client) { c.brokers[0].PowerOff() }, -1, 0},
+		{"delay", 20, func(_ *cluster, driver *client) { driver.closeSocket() }, 19 * time.Second, 2 * time.Second},
+		{"session ends before the delay", 600, func(_ *cluster, driver *client) { driver.closeSocket() }, 59 * time.Second, 2 * time.Second},
+		{"reconnect within the delay", 20, func(c *cluster, driver *client) { driver.closeSocket(); reconnect(c) }, -1, 0},
+		{"clean start within the delay", 20, func(c *cluster, driver *client) { driver.closeSocket(); c.connect(1, "driver") }, 0, time.Second},
+		{"gateway dies", 0, func(c *cluster, _ *client) { c.gateways[0].Kill() }, 0, 16 * time.Second},
+		{"gateway dies and client reconnects", 0, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, -1, 0},
+		{"takeover", 0, func(c *cluster, _ *client) { c.connect(1, "driver") }, -1, 0},
+		{"paused gateway sees the close after the reconnect", 0, func(c *cluster, driver *client) {
+			c.gateways[0].Pause()
+			driver.closeSocket()
+			reconnect(c)
+			c.gateways[0].Resume()
+		}, -1, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			dispatch := c.connect(1, "dispatch")
+			dispatch.subscribe("status")
+			driver := c.connect(0, "driver", withSession(60), withWill("status", test.delaySeconds))
+			c.run(time.Minute)
+			test.act(c, driver)
+			if test.expectedAfter > 0 {
+				c.run(test.expectedAfter)
+				checkEqual(t, "early messages", len(dispatch.received), 0)
+			}
+			if c.run(test.tolerance); test.expectedAfter >= 0 {
+				checkEqual(t, "messages", len(dispatch.received), 1)
+				dispatch.expectPayloads("offline")
+			}
+			c.run(3 * time.Minute)
+			dispatch.expectPayloads()
+		})
+	}
+}
+
+func TestLatePublishOfAReplacedConnectionIsDropped(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(1, "rider"), c.connect(0, "driver")
+	rider.subscribe("trip")
+	c.gateways[0].Pause()
+	driver.send(&packets.Publish{Topic: "trip", Payload: []byte("1"), QoS: 1, PacketID: 1})
+	c.connect(1, "driver").publish("trip", "1", "2")
+	c.gateways[0].Resume()
+	c.run(5 * time.Second)
+	rider.expectPayloads("1", "2")
+}
+
+func TestPublishWithoutAMajorityIsNeverAcknowledged(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	first, second := c.connect(0, "first"), c.connect(1, "second")
+	c.brokers[1].PowerOff()
+	c.brokers[2].PowerOff()
+	// A leader that has yet to notice takes some of these into its log, so their outcome is unknown.
+	for index := range 10 {
+		first.send(&packets.Publish{Topic: fmt.Sprint(index), QoS: 1, PacketID: 1})
+	}
+	first.expectDisconnect(packets.DisconnectUnspecifiedError)
+	checkEqual(t, "reason of a refusal", second.tryPublish(packets.Publish{Topic: "a"}).ReasonCode, packets.PubackUnspecifiedError)
+	_, answer := c.tryConnect(0, "third")
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackServerUnavailable)
+}
