@@ -12,6 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/host"
 	"github.com/hivelane/hivelane/internal/node"
 )
 
@@ -125,6 +126,8 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 		handler = slog.NewJSONHandler(logOutput, options)
 	}
 	f.config.Logger, f.config.Version = slog.New(handler).With("node", f.config.Name), getVersion()
+
+	host.RequestHugePageHeap()
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

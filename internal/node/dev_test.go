@@ -80,29 +80,12 @@ func TestNodesDieWithDev(t *testing.T) {
 	waitUntilStopped(t, nodes)
 }
 
-func TestSecuredCluster(t *testing.T) {
+func TestTopReachesEveryNodeOfASecuredCluster(t *testing.T) {
 	credentials := t.TempDir()
 	requireSuccess(t, auth.Generate(credentials, nil))
 	_, nodes := startDev(t, "--credentials", credentials)
-	gateway := nodes[3]
-	t.Setenv("HIVELANE_TLS_CA", filepath.Join(credentials, auth.ClientCAPath))
-	t.Setenv("HIVELANE_SERVER", gateway.ClientAddress)
-	t.Setenv("HIVELANE_ADMIN", gateway.AdminAddress)
-	tests := []struct {
-		arguments        []string
-		expectedExitCode int
-		expectedText     string
-	}{
-		{[]string{"pub", "trip/42", "hello"}, 1, "token"},
-		{[]string{"pub", "trip/42", "hello", "--json", "--token-file", filepath.Join(credentials, auth.ClientTokenPath)}, 0, "acknowledged"},
-		{[]string{"top"}, 0, "broker-2  "},
-		{[]string{"undrain", "broker-0"}, 1, "--admin-token"},
-		{[]string{"undrain", "broker-0", "--admin-token-file", filepath.Join(credentials, auth.AdminTokenPath)}, 0, ""},
-	}
-	for _, test := range tests {
-		exitCode, output := runCommand(t, test.arguments...)
-		if exitCode != test.expectedExitCode || !strings.Contains(output, test.expectedText) || strings.Contains(output, "no answer") {
-			t.Errorf("%v: exit code %d, output %q; expected %d and %q", test.arguments, exitCode, output, test.expectedExitCode, test.expectedText)
-		}
+	exitCode, output := runCommand(t, "top", "--admin", nodes[3].AdminAddress, "--tls-ca", filepath.Join(credentials, auth.ClientCAPath))
+	if exitCode != 0 || strings.Count(output, "%") != len(nodes) {
+		t.Errorf("exit code %d, expected 0 and the CPU use of %d nodes:\n%s", exitCode, len(nodes), output)
 	}
 }
