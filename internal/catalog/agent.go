@@ -95,7 +95,7 @@ type Agent struct {
 	leader        *leader
 	// session is open, and pendingSession is being opened. At most one is set.
 	session, pendingSession *session
-	// leaderHint is the address of a leader that has announced itself.
+	// leaderHint is the address to try before a round of discovery.
 	leaderHint    string
 	promisedEpoch uint64
 	wasRegistered bool

@@ -16,7 +16,7 @@ import (
 
 // probeCount is the number of seeds, and of other brokers, that one round of discovery asks. Sampling
 // keeps a thousand nodes without a leader from all calling the same brokers.
-const probeCount = 3
+const probeCount = 2
 
 // description is a broker's answer to kindDescribe.
 type description struct {
@@ -27,7 +27,7 @@ type description struct {
 	LeaderAddress string   `json:"leader_address,omitempty"`
 	// Directory is set if it is more recent than the requester's.
 	Directory *wire.Directory `json:"directory,omitempty"`
-	// PeerAddresses is set while there is no leader.
+	// PeerAddresses is set for a restarted broker while there is no leader.
 	PeerAddresses map[uint64]string `json:"peer_addresses,omitempty"`
 	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
 	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
@@ -50,7 +50,7 @@ func (a *Agent) buildDescription(message *request) description {
 		answer.LeaderAddress = a.config.Self.Address
 	case a.session != nil:
 		answer.LeaderAddress = a.session.leaderAddress
-	default:
+	case message.Sender.DirectoryID != 0 && message.StateVersion == 0:
 		answer.PeerAddresses = maps.Clone(a.peerAddresses)
 	}
 	if directory := a.directory; directory.Version > message.DirectoryVersion {
@@ -101,6 +101,9 @@ func callAll[T any](ctx context.Context, a *Agent, addresses []string, message r
 func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough func(*reply[description]) bool) []reply[description] {
 	a.mutex.Lock()
 	message := request{Kind: kindDescribe, DirectoryVersion: a.directory.Version}
+	if a.state != nil {
+		message.StateVersion = a.state.Version
+	}
 	a.mutex.Unlock()
 	return callAll(ctx, a, addresses, message, isEnough)
 }
@@ -120,11 +123,21 @@ func removeDuplicates(values []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(values)))
 }
 
+func sampleValues(values []string, count int) []string {
+	values = slices.Clone(values)
+	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	return values[:min(count, len(values))]
+}
+
+// sampleAddresses picks the brokers for one round of discovery. In a large cluster, a node that has had
+// a session rarely picks the seeds: every node has the same ones, and they are likely to be voters.
 func (a *Agent) sampleAddresses() []string {
-	var sample []string
-	for _, addresses := range [][]string{slices.Clone(a.seeds), a.listPeerAddresses()} {
-		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-		sample = append(sample, addresses[:min(probeCount, len(addresses))]...)
+	peers := a.listPeerAddresses()
+	sample := sampleValues(peers, probeCount)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.wasRegistered || rand.IntN(len(peers)+1) <= len(a.seeds) {
+		sample = append(sample, sampleValues(a.seeds, probeCount)...)
 	}
 	return removeDuplicates(sample)
 }

@@ -63,7 +63,7 @@ type request struct {
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// Term is the sender's Raft term, for kindAnnounce.
 	Term uint64 `json:"term,omitempty"`
-	// StateVersion is that of the sender's state, for kindSession and kindInspect.
+	// StateVersion is that of the sender's state, for kindDescribe, kindSession and kindInspect.
 	StateVersion uint64 `json:"state_version,omitempty"`
 	// Registration is set for the kindSession of a broker.
 	Registration *control.Registration `json:"registration,omitempty"`

@@ -59,7 +59,15 @@ func (a *Agent) GetStatus(ctx context.Context) (*control.Status, error) {
 func (a *Agent) GetCachedStatus(ctx context.Context) (*control.Status, error) {
 	a.statusMutex.Lock()
 	defer a.statusMutex.Unlock()
-	if a.cachedStatus == nil || time.Since(a.cachedStatusAt) > statusCacheLifetime {
+	a.mutex.Lock()
+	hasSession, brokerCount := a.session != nil, len(a.directory.Brokers)
+	a.mutex.Unlock()
+	lifetime := statusCacheLifetime
+	if !hasSession && a.cachedStatus != nil && !a.cachedStatus.Catalog.Available {
+		// Without a leader, every scraped broker connects to every other one: allow 1,000 connections a second.
+		lifetime = max(lifetime, time.Duration(brokerCount*brokerCount)*time.Millisecond)
+	}
+	if a.cachedStatus == nil || time.Since(a.cachedStatusAt) > lifetime {
 		status, err := a.queryStatus(ctx, operationCachedStatus)
 		if err != nil {
 			return nil, err
@@ -150,18 +158,26 @@ func (a *Agent) queryWithoutLeader(ctx context.Context, q query, body any) error
 	if a.getIdentity().Cluster.ID == 0 {
 		return fmt.Errorf("%w: %s", errNoLeader, a.getFailure().Error())
 	}
-	address := a.config.Self.Address
-	if !a.isBroker {
-		addresses := removeDuplicates(slices.Concat(a.seeds, a.listPeerAddresses()))
-		replies := a.describePeers(ctx, addresses, a.isOtherMember)
-		last := &replies[len(replies)-1]
-		if !a.isOtherMember(last) {
-			return fmt.Errorf("%w, and none of the %d known brokers answers node %q", errNoLeader, len(addresses), a.config.Self.Name)
-		}
-		address = last.address
+	address, err := a.findReachableBroker(ctx)
+	if err == nil {
+		_, err = a.call(ctx, queryTimeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
 	}
-	_, err := a.call(ctx, queryTimeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
 	return err
+}
+
+// findReachableBroker returns the address of this node, if it is a broker, or else of any that answers.
+func (a *Agent) findReachableBroker(ctx context.Context) (string, error) {
+	if a.isBroker {
+		return a.config.Self.Address, nil
+	}
+	known := removeDuplicates(slices.Concat(a.seeds, a.listPeerAddresses()))
+	for _, addresses := range [][]string{sampleValues(known, probeCount), known} {
+		replies := a.describePeers(ctx, addresses, a.isOtherMember)
+		if last := &replies[len(replies)-1]; a.isOtherMember(last) {
+			return last.address, nil
+		}
+	}
+	return "", fmt.Errorf("%w, and none of the %d known brokers answers node %q", errNoLeader, len(known), a.config.Self.Name)
 }
 
 // answerQuery runs a query on the leader.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +14,12 @@ import (
 )
 
 const (
-	// The wait between attempts to open a session grows from minRetryDelay to maxRetryDelay. A new
-	// leader ends it for brokers by announcing itself.
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
+	// The wait between attempts to open a session grows from minRetryDelay to maxRetryDelay. After a
+	// session it is at least retryDelayPerBroker times the cluster's size, because every node has lost the
+	// same leader. A new leader ends the wait for brokers by announcing itself.
+	minRetryDelay       = 20 * time.Millisecond
+	maxRetryDelay       = time.Second
+	retryDelayPerBroker = 10 * time.Millisecond
 	// warningInterval spaces the log records about a missing session.
 	warningInterval = 10 * time.Second
 	// registrationTimeout covers the queue of registrations in the cold start of a large cluster.
@@ -62,6 +65,13 @@ func (a *Agent) runSessions() {
 		}
 		a.mutex.Lock()
 		a.connectError = err
+		var fleetDelay time.Duration
+		if wasOpen && a.isBroker {
+			// If only the connection has failed, the broker must be back before the repair delay ends.
+			a.leaderHint = cmp.Or(a.leaderHint, address)
+		} else if a.wasRegistered {
+			fleetDelay = time.Duration(len(a.directory.Brokers)) * retryDelayPerBroker
+		}
 		a.mutex.Unlock()
 		if wasOpen {
 			a.logger.Info("catalog session closed", "leader_address", address, "error", err)
@@ -70,6 +80,7 @@ func (a *Agent) runSessions() {
 			a.logger.Warn("waiting for the catalog", "error", err)
 			warnedAt = time.Now()
 		}
+		delay = max(delay, fleetDelay)
 		sleep(a.ctx, delay/2+rand.N(delay/2), a.connectSignal)
 		delay = min(delay*5/4, maxRetryDelay)
 	}

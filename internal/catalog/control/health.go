@@ -22,6 +22,10 @@ func (v *View) isInSync(id wire.ShardID, leader *assignment.ReplicaReport, membe
 	return replica != nil && replica.Term == leader.Term && slices.Contains(leader.InSync, member.ID)
 }
 
+func (v *View) isComplete(id wire.ShardID, leader *assignment.ReplicaReport, member wire.Member) bool {
+	return v.isInSync(id, leader, member) && v.hasFullWindow(id, member)
+}
+
 func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
 	shard, leader := &v.state.Shards[id], v.findLeader(id)
 	if leader == nil {
@@ -32,7 +36,7 @@ func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
 	// The old half of a joint configuration counts too: a dead member there is one failure already.
 	isComplete := func(voter wire.MemberID) bool {
 		index := slices.IndexFunc(shard.Members, func(member wire.Member) bool { return member.ID == voter })
-		return index >= 0 && v.isInSync(id, leader, shard.Members[index]) && v.hasFullWindow(id, shard.Members[index])
+		return index >= 0 && v.isComplete(id, leader, shard.Members[index])
 	}
 	health.isFullyReplicated = health.isAvailable && countMatches(leader.Voters, isComplete) >= v.state.Cluster.ReplicaCount &&
 		countMatches(leader.OldVoters, isComplete) == len(leader.OldVoters)

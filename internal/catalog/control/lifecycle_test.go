@@ -125,7 +125,7 @@ func TestReadinessAndSafeToStopFollowTheBackfill(t *testing.T) {
 		checkEqual(t, "safe to stop a second broker", c.getView().CheckStop([]string{"broker-2"}).Safe, false)
 		c.start(broker)
 		c.run(10 * time.Second)
-		checkError(t, c.getView().CheckReady(broker.Info.ID), "fewer than 3 complete replicas")
+		checkError(t, c.getView().CheckReady(broker.Info.ID), "fewer than 3 complete replicas; those on broker-0")
 		checkEqual(t, "safe to stop while another complete copy remains", c.getView().CheckStop([]string{"broker-2"}).Safe, index == 0)
 	}
 	c.world.SetBackfillPaused(false)

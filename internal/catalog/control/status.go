@@ -101,9 +101,10 @@ func (v *View) BuildStatus() *Status {
 	if len(state.Shards) == 0 {
 		status.UnavailableShardCount, status.UnderReplicatedShardCount = status.ShardCount, status.ShardCount
 	}
-	isBlocking := make([]bool, len(state.Brokers))
+	isBlocking, isIncomplete := make([]bool, len(state.Brokers)), make([]bool, len(state.Brokers))
 	for index := range state.Shards {
-		health := v.getShardHealth(wire.ShardID(index))
+		id := wire.ShardID(index)
+		health := v.getShardHealth(id)
 		status.UnavailableShardCount += countIf(!health.isAvailable)
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
 		status.MovingShardCount += countIf(health.isMoving)
@@ -114,19 +115,27 @@ func (v *View) BuildStatus() *Status {
 			if !health.isAvailable && !node.isLive && !node.isGone {
 				isBlocking[node.brokerIndex] = true
 			}
+			if health.isAvailable && !health.isFullyReplicated && !health.view.isComplete(id, health.leader, member) {
+				isIncomplete[node.brokerIndex] = true
+			}
 		}
 	}
-	var blockingNames []string
 	for index := range state.Brokers {
 		v.fillBrokerStatus(&state.Brokers[index], &status.Nodes[index])
-		if isBlocking[index] {
-			blockingNames = append(blockingNames, state.Brokers[index].Info.Name)
-		}
 	}
 	status.Healthy = status.UnderReplicatedShardCount == 0
 	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.hasPendingTargets
-	v.describeProblems(status, blockingNames)
+	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	return status
+}
+
+func (s *State) listBrokerNames(isSelected []bool) (names []string) {
+	for index, broker := range s.Brokers {
+		if isSelected[index] {
+			names = append(names, broker.Info.Name)
+		}
+	}
+	return names
 }
 
 func countIf(condition bool) int {
@@ -175,7 +184,7 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 	}
 }
 
-func (v *View) describeProblems(status *Status, blockingNames []string) {
+func (v *View) describeProblems(status *Status, blockingNames, incompleteNames []string) {
 	state := v.state
 	addProblem := func(format string, values ...any) {
 		status.Problems = append(status.Problems, fmt.Sprintf(format, values...))
@@ -196,7 +205,8 @@ func (v *View) describeProblems(status *Status, blockingNames []string) {
 		addProblem("%d shards are unavailable until they elect a leader or are re-created", status.UnavailableShardCount)
 	}
 	if count := status.UnderReplicatedShardCount - status.UnavailableShardCount; count > 0 {
-		addProblem("%d available shards have fewer than %d complete replicas", count, status.ReplicaCount)
+		addProblem("%d available shards have fewer than %d complete replicas; those on %s are unreachable, behind or still copying",
+			count, status.ReplicaCount, strings.Join(incompleteNames, ", "))
 	}
 }
 
