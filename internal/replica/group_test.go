@@ -112,7 +112,9 @@ func TestLeaderRoutesAroundBrokenChain(t *testing.T) {
 	c.disconnect(2, 3)
 	c.disconnect(4, 5)
 	c.propose(1, "a")
-	c.run(200 * time.Millisecond)
+	c.run(50 * time.Millisecond)
+	c.expectApplied("a", 1)
+	c.run(2 * time.Second)
 	c.expectApplied("a", 1, 2, 3, 4, 5)
 }
 
