@@ -117,7 +117,7 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 	if !command.Flags().Changed("seed") {
 		f.workload.Seed = uint64(rand.Uint32())
 	}
-	config := verify.Config{Limits: history.Limits{Retention: f.cluster.Retention, MaxPause: f.maxPause}}
+	config := verify.Config{Limits: history.Limits{Retention: f.cluster.Retention, MaxPause: f.maxPause, MaxOutage: verify.MaxOutage}}
 	if f.recordPath != "" {
 		file, createErr := os.Create(f.recordPath)
 		if createErr != nil {

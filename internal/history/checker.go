@@ -37,7 +37,7 @@ type Checker struct {
 func NewChecker(limits Limits) *Checker {
 	return &Checker{
 		limits:        limits,
-		horizon:       limits.Retention + limits.Retention/10 + wire.MaxRetryAge + wire.MaxTransitAge + wire.MaxLinkAge + limits.MaxClientDelay,
+		horizon:       limits.Retention + limits.Retention/10 + wire.MaxRetryAge + wire.MaxTransitAge + wire.MaxLinkAge + limits.MaxOutage,
 		topicsByName:  map[string]*topic{},
 		publishers:    map[uint32]*publisher{},
 		subscriptions: map[uint64]*subscription{},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
@@ -48,7 +49,7 @@ func NewDefaultConfig(seed uint64) Config {
 	return Config{
 		Seed: seed, ReplicaCount: 3, ShardCount: 2, BrokerCount: 4, GatewayCount: 2, Retention: 10 * time.Minute,
 		Broker: broker.Config{OnHeap: true}, Controller: control.DefaultOptions(),
-		Network:     simnet.Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, WindowBytes: 256 << 10},
+		Network:     simnet.Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, DialTimeout: time.Second, WindowBytes: 256 << 10},
 		ClientCount: 3, TopicCount: 4, ActionInterval: 20 * time.Millisecond, MaxPayloadBytes: 200,
 	}
 }
@@ -78,9 +79,30 @@ func DrawConfig(seed uint64) Config {
 		c.MaxPayloadBytes = min(c.MaxPayloadBytes, 3000)
 		return c
 	}
+	if random.IntN(3) == 0 {
+		drawElectionConfig(random, &c)
+		return c
+	}
 	drawHostileConfig(random, &c)
 	c.ActionInterval = c.FaultPhase / time.Duration(chooseOne(random, 30, 150, 400))
 	return c
+}
+
+// drawElectionConfig concentrates on the group protocol: one shard that changes its leader and its
+// members many times a second, on a network that leaves its logs different.
+func drawElectionConfig(random *rand.Rand, c *Config) {
+	c.ShardCount, c.GatewayCount, c.EgressCount, c.ClientCount, c.TopicCount = 1, 2, 0, 3, 1+random.IntN(2)
+	c.BrokerCount, c.Retention = c.ReplicaCount+chooseOne(random, 0, 1, 2, 3), 10*time.Minute
+	c.MaxPayloadBytes, c.ActionInterval = chooseOne(random, 32, 32, 32, 32, 32, 200_000), 30*time.Millisecond
+	c.FaultKinds = []FaultKind{FaultResetConnections, FaultResetAndIsolate, FaultCutLink}
+	for _, kind := range []FaultKind{FaultResetAndIsolate, FaultCutLink, FaultSplit, FaultPause, FaultDrain, FaultDrain, FaultKill, FaultCatalogDelay} {
+		c.FaultKinds = append(c.FaultKinds, slices.Repeat([]FaultKind{kind}, random.IntN(3))...)
+	}
+	c.FaultPhase, c.FaultInterval = 4*time.Second, chooseOne(random, 40*time.Millisecond, 100*time.Millisecond, 250*time.Millisecond)
+	c.MaxFaultDuration, c.TriggerProbability = chooseOne(random, 200*time.Millisecond, 600*time.Millisecond), chooseOne(random, 0.02, 0.1, 0.3)
+	c.Network.Jitter, c.Network.DialTimeout = chooseOne(random, time.Millisecond, 8*time.Millisecond), 20*time.Millisecond
+	c.Network.StallProbability, c.Network.MaxStall = chooseOne(random, 0, 0.02, 0.1), 100*time.Millisecond
+	c.Controller = control.Options{RepairDelay: 100 * time.Millisecond, MassFailureDelay: time.Second}
 }
 
 func drawHostileConfig(random *rand.Rand, c *Config) {

@@ -23,6 +23,7 @@ const (
 	FaultSplit            FaultKind = "split"
 	FaultCutLink          FaultKind = "cut-link"
 	FaultResetConnections FaultKind = "reset-connections"
+	FaultResetAndIsolate  FaultKind = "reset-and-isolate"
 	FaultCongestion       FaultKind = "congestion"
 	FaultClockStep        FaultKind = "clock-step"
 	FaultCatalogOutage    FaultKind = "catalog-outage"
@@ -36,8 +37,8 @@ const (
 )
 
 var allFaultKinds = []FaultKind{
-	FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultSplit, FaultCutLink, FaultResetConnections, FaultCongestion,
-	FaultClockStep, FaultCatalogOutage, FaultCatalogDelay, FaultScaleOut, FaultDrain, FaultGracefulStop, FaultSlowClient, FaultCutClient,
+	FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultSplit, FaultCutLink, FaultResetConnections, FaultResetAndIsolate,
+	FaultCongestion, FaultClockStep, FaultCatalogOutage, FaultCatalogDelay, FaultScaleOut, FaultDrain, FaultGracefulStop, FaultSlowClient, FaultCutClient,
 }
 
 const (
@@ -96,10 +97,10 @@ func (s *Simulation) runOperator() {
 
 // chooseNode prefers brokers, and leaders among them.
 func (s *Simulation) chooseNode() *node {
-	switch choice := s.random.IntN(4); choice {
-	case 0:
+	switch choice := s.random.IntN(4); {
+	case choice == 0 || s.config.MaxPause > 0:
 		return chooseOne(s.random, s.nodes...)
-	case 1:
+	case choice == 1:
 		if leader := s.findLeader(wire.ShardID(s.random.IntN(s.config.ShardCount))); leader != nil {
 			return leader
 		}
@@ -124,9 +125,9 @@ func (s *Simulation) triggerFault(n *node) {
 // injectFault starts a fault that concerns n and schedules its end. onEnd may be nil.
 func (s *Simulation) injectFault(kind FaultKind, n *node, onEnd func()) {
 	// The product of two draws makes short faults, which race with their own detection, the most common.
-	duration := s.world.DrawDuration(s.config.MaxFaultDuration)
-	if s.random.IntN(2) == 0 {
-		duration = s.world.DrawDuration(s.world.DrawDuration(duration))
+	duration := s.world.DrawDuration(s.config.MaxFaultDuration) + time.Microsecond
+	if s.random.IntN(2) == 0 && s.config.MaxPause == 0 {
+		duration = s.world.DrawDuration(s.world.DrawDuration(duration)) + time.Microsecond
 	}
 	s.record(history.Event{Kind: history.Fault, Detail: fmt.Sprintf("%s %s for %s", kind, n.info.Name, duration)})
 	undo := s.startFault(kind, n, duration)
@@ -180,6 +181,12 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 		driver := &chooseOne(s.random, s.clients...).sockets
 		driver.addReadPause(1)
 		return func() { driver.addReadPause(-1) }
+	case FaultResetAndIsolate:
+		n.process.ResetConnections(1)
+		// The resets arrive first, so the others react at once instead of after a timeout.
+		heal := func() {}
+		s.world.Schedule(min(duration/2, s.config.Network.Latency+s.config.Network.Jitter), func() { heal = s.startPartition(FaultIsolate, n) })
+		return func() { heal() }
 	case FaultIsolate, FaultIsolateOneWay, FaultSplit, FaultCutLink, FaultCutClient:
 		return s.startPartition(kind, n)
 	}
@@ -212,7 +219,7 @@ func (s *Simulation) stopGracefully(n *node, duration time.Duration) (undo func(
 	process := n.process
 	process.Call(func() { n.engine.Broker.HandOverLeadership() })
 	var restart func()
-	s.world.Schedule(s.world.DrawDuration(min(duration, 50*time.Millisecond)), func() {
+	s.world.Schedule(s.world.DrawDuration(min(duration/2, 50*time.Millisecond)), func() {
 		// A broker that has handed over must stop, even if another crash came first and this one exceeds f.
 		if !process.IsDead() {
 			restart = s.crashNode(n, false)

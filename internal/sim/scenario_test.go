@@ -83,7 +83,9 @@ func (s *Simulation) countElections() (count uint64) {
 	return count
 }
 
-func enforcePauseLimit(config *Config) { config.MaxPause, config.ActionInterval = 2*time.Second, 5*time.Millisecond }
+func enforcePauseLimit(config *Config) {
+	config.MaxPause, config.ActionInterval = 2*time.Second, 5*time.Millisecond
+}
 
 // startSteadyWorkload keeps the workload at its full rate.
 func (s *Simulation) startSteadyWorkload() {
@@ -108,7 +110,9 @@ func TestSecondReplicaDiesOnceTheRestartedOneIsReady(t *testing.T) {
 		for _, n := range s.listMembers() {
 			n.crash(false)
 			n.start()
-			isReady := func() bool { return s.catalog.controller.NewView(s.world.Now(), s.catalog.state).CheckReady(n.info.ID) == nil }
+			isReady := func() bool {
+				return s.catalog.controller.NewView(s.world.Now(), s.catalog.state).CheckReady(n.info.ID) == nil
+			}
 			if !s.runUntil(time.Minute, isReady) {
 				s.abortf("%s is not ready after its restart: %s", n.info.Name, s.catalog.describe())
 			}

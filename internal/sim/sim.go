@@ -75,7 +75,7 @@ func runScenario(config Config, logOutput io.Writer, scenario func(s *Simulation
 	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), logOutput: logOutput}
 	s.world = simnet.NewWorld(s.random)
 	s.world.Conditions = config.Network
-	s.checker = history.NewChecker(history.Limits{Retention: config.Retention, MaxPause: config.MaxPause, MaxClientDelay: config.FaultPhase + config.MaxFaultDuration})
+	s.checker = history.NewChecker(history.Limits{Retention: config.Retention, MaxPause: config.MaxPause, MaxOutage: config.FaultPhase + config.MaxFaultDuration})
 	s.logger = s.newLogger("simulator")
 	defer func() {
 		if value := recover(); value != nil && value != (stopSignal{}) {

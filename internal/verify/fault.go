@@ -36,6 +36,8 @@ const (
 	maxFaultDuration = 4 * time.Second
 	maxFaultInterval = 2 * time.Second
 	repairTimeout    = 2 * time.Minute
+	// MaxOutage is the longest fault with the recovery from it.
+	MaxOutage = maxFaultDuration + 2*time.Second
 )
 
 // Fault is one disturbance of some nodes at the same time.

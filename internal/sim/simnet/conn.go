@@ -45,9 +45,12 @@ type conn struct {
 	isReceiving                bool
 	mustOfferAgain             bool
 	hasReceivedEnd             bool
+	// receive is receiveSegment, bound once.
+	receive func()
 }
 
 func (c *conn) open(accept stream.Acceptor) {
+	c.receive = c.receiveSegment
 	c.process.conns = append(c.process.conns, c)
 	c.process.Call(func() { c.handler = accept(c) })
 }
@@ -197,7 +200,7 @@ func (c *conn) addSegment(s segment) {
 	c.segments = append(c.segments, s)
 	if w := c.process.world; !c.isReceiving {
 		c.isReceiving = true
-		w.Schedule(s.arrivesAt-w.now, c.receiveSegment)
+		w.Schedule(s.arrivesAt-w.now, c.receive)
 	}
 }
 
@@ -219,12 +222,14 @@ func (c *conn) receiveSegment() {
 		w.stalled = append(w.stalled, c)
 		return
 	}
-	for ; len(c.segments) > 0 && c.segments[0].arrivesAt <= w.now; c.segments = c.segments[1:] {
-		c.arrivedBytes += c.segments[0].byteCount
-		c.hasReceivedEnd = c.hasReceivedEnd || c.segments[0].byteCount == 0
+	count := 0
+	for ; count < len(c.segments) && c.segments[count].arrivesAt <= w.now; count++ {
+		c.arrivedBytes += c.segments[count].byteCount
+		c.hasReceivedEnd = c.hasReceivedEnd || c.segments[count].byteCount == 0
 	}
+	c.segments = slices.Delete(c.segments, 0, count)
 	if c.isReceiving = len(c.segments) > 0; c.isReceiving {
-		w.Schedule(c.segments[0].arrivesAt-w.now, c.receiveSegment)
+		w.Schedule(c.segments[0].arrivesAt-w.now, c.receive)
 	}
 	if !c.isClosed {
 		p.wake(0)

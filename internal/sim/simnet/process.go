@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
 	// maxWakeDelay is how late a loop iteration may start, so that one iteration sees several events.
 	maxWakeDelay = 200 * time.Microsecond
 	// maxBusyPolls is the number of consecutive iterations without input or output, each asking for
@@ -44,11 +43,14 @@ type Process struct {
 	busyPollCount int
 	calls         []func()
 	conns         []*conn
+	// iterate is runIteration, bound once.
+	iterate func()
 }
 
 // StartProcess starts a process, which replaces a dead one at the same address.
 func (w *World) StartProcess(address string) *Process {
 	p := &Process{Address: address, world: w, startedAt: w.now, wakeAt: stream.Never}
+	p.iterate = p.runIteration
 	p.readClock()
 	w.processes[address] = p
 	p.wake(0)
@@ -126,7 +128,7 @@ func (p *Process) dial(address string, getListener func(*Process) stream.Accepto
 		switch {
 		case p.isDead:
 		case w.IsBlocked(p.Address, address) || w.IsBlocked(address, p.Address) || server != nil && server.isPoweredOff:
-			w.Schedule(dialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
+			w.Schedule(w.Conditions.DialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
 		case server == nil || getListener(server) == nil:
 			p.Call(func() { fail(errRefused) })
 		default:
@@ -168,7 +170,7 @@ func (p *Process) wake(delay time.Duration) {
 	}
 	delay += time.Microsecond + w.DrawDuration(maxWakeDelay-time.Microsecond)
 	p.wakeAt = w.now + delay
-	w.Schedule(delay, p.runIteration)
+	w.Schedule(delay, p.iterate)
 }
 
 func (p *Process) runIteration() {

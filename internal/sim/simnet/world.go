@@ -7,12 +7,13 @@
 package simnet
 
 import (
-	"container/heap"
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/timer"
 )
 
 // startUnixMicro is the wall clock at time 0.
@@ -27,6 +28,8 @@ type Conditions struct {
 	MaxStall         time.Duration
 	// SplitProbability is the chance that a segment ends at a random byte.
 	SplitProbability float64
+	// DialTimeout is the time after which a dial across a partition fails.
+	DialTimeout time.Duration
 	// WindowBytes bounds the bytes of one direction that were written but not read.
 	WindowBytes int
 	// BytesPerSecond limits what one process sends; 0 is no limit.
@@ -37,10 +40,9 @@ type Conditions struct {
 type World struct {
 	Conditions Conditions
 
-	random     *rand.Rand
-	now        time.Duration
-	events     eventHeap
-	eventCount uint64
+	random *rand.Rand
+	now    time.Duration
+	events timer.Queue[func()]
 	// processes holds the latest process of each address.
 	processes map[string]*Process
 	blocked   map[direction]int
@@ -54,7 +56,7 @@ type direction struct{ from, to string }
 // NewWorld returns a World at time 0 with a fast and reliable network.
 func NewWorld(random *rand.Rand) *World {
 	return &World{
-		Conditions: Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, WindowBytes: 256 << 10},
+		Conditions: Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, DialTimeout: time.Second, WindowBytes: 256 << 10},
 		random:     random,
 		processes:  map[string]*Process{},
 		blocked:    map[direction]int{},
@@ -68,11 +70,9 @@ func (w *World) Now() time.Duration { return w.now }
 // GetUnixMicro returns the true wall clock.
 func (w *World) GetUnixMicro() int64 { return startUnixMicro + w.now.Microseconds() }
 
-// Schedule calls action after delay. Actions that are due at the same time run in the order of the calls.
+// Schedule calls action after delay.
 func (w *World) Schedule(delay time.Duration, action func()) {
-	w.eventCount++
-	w.events = append(w.events, event{time: w.now + max(delay, 0), order: w.eventCount, action: action})
-	heap.Fix(&w.events, len(w.events)-1)
+	w.events.Add(w.now+max(delay, 0), action)
 }
 
 // RunUntil runs events until isDone, which is called after each one, or for timeout. It reports
@@ -80,14 +80,12 @@ func (w *World) Schedule(delay time.Duration, action func()) {
 func (w *World) RunUntil(timeout time.Duration, isDone func() bool) bool {
 	deadline := w.now + timeout
 	for !isDone() {
-		if len(w.events) == 0 || w.events[0].time > deadline {
-			w.now = deadline
+		w.now = min(w.events.GetDeadline(), deadline)
+		action, isDue := w.events.TakeExpired(w.now)
+		if !isDue {
 			return false
 		}
-		next := w.events[0]
-		heap.Pop(&w.events)
-		w.now = next.time
-		next.action()
+		action()
 	}
 	return true
 }
@@ -139,27 +137,4 @@ func (w *World) drawDelay() time.Duration {
 		delay += w.DrawDuration(w.Conditions.MaxStall)
 	}
 	return delay
-}
-
-type event struct {
-	time   time.Duration
-	order  uint64
-	action func()
-}
-
-// eventHeap passes no element through an interface value, which would allocate for each event.
-type eventHeap []event
-
-func (h *eventHeap) Len() int      { return len(*h) }
-func (h *eventHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
-func (h *eventHeap) Push(e any)    { *h = append(*h, e.(event)) }
-
-func (h *eventHeap) Less(i, j int) bool {
-	a, b := &(*h)[i], &(*h)[j]
-	return a.time < b.time || a.time == b.time && a.order < b.order
-}
-
-func (h *eventHeap) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
 }
