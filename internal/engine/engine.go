@@ -88,7 +88,7 @@ func New(config Config) *Engine {
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
-		Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
+		Routes: e.Routes, Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))

@@ -71,8 +71,8 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 // after idleTimeout without data, and gets a heartbeat each heartbeatInterval while ingress holds back its
 // reads; 0 disables either. Activate returns false if it has closed the connection instead.
 func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Duration) bool {
-	if c.gateway.isDraining {
-		c.closeForShutdown()
+	if c.gateway.mover.isDraining {
+		c.turnAway()
 		return false
 	}
 	c.name = strings.Clone(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
@@ -106,18 +106,6 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 	c.protocol.SendFailure(status, detail)
 	c.Conn.Close()
 	c.Release()
-}
-
-func (c *Client) closeForShutdown() { c.Disconnect(wire.StatusBusy, "the gateway is shutting down") }
-
-func (c *Client) requestMove() {
-	if !c.isActive {
-		c.closeForShutdown()
-	} else if !c.isClosed {
-		c.isMoving, c.closeAt = true, c.gateway.Clock.Now+goAwayTimeout
-		c.scheduleCheck()
-		c.protocol.SendGoAway()
-	}
 }
 
 // GetIdentity returns nil if authentication is off.

@@ -41,7 +41,7 @@ func newFixture(tb testing.TB, config Config) *fixture {
 	f.Brokers[0].Links.Handle(wire.TypeFetch, f.handleFetch)
 	node := f.AddGateway()
 	f.node, f.gateway = node, New(Dependencies{
-		Clock: &node.Clock, Network: node.Process, Self: node.Info, Cluster: f.Settings, Logger: f.Logger,
+		Clock: &node.Clock, Network: node.Process, Self: node.Info, Cluster: f.Settings, Routes: node.Routes, Logger: f.Logger,
 		Ingress: ingress.New(ingress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: f.Logger}),
 		Egress:  egress.New(egress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger}),
 	}, config)

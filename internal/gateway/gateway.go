@@ -8,24 +8,20 @@ package gateway
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/egress"
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/filterfeed"
 	"github.com/hivelane/hivelane/internal/ingress"
+	"github.com/hivelane/hivelane/internal/route"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/telemetry"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// clientsPerPoll bounds each kind of timer work in one Poll; a close costs a system call.
-	clientsPerPoll = 32
-	// goAwayTimeout is the time for which a client that was asked to move can collect its results.
-	goAwayTimeout = 2 * time.Second
-)
+// clientsPerPoll bounds each kind of timer work in one Poll; a close costs a system call.
+const clientsPerPoll = 32
 
 // Dependencies are the parts of the node that a Gateway uses.
 type Dependencies struct {
@@ -33,6 +29,7 @@ type Dependencies struct {
 	Network stream.Network
 	Self    wire.NodeInfo
 	Cluster wire.Cluster
+	Routes  *route.Table
 	// Ingress and Egress are nil on a node without that role.
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
@@ -67,18 +64,17 @@ type Gateway struct {
 	timeoutsSuspendedUntil time.Duration
 	yielded                fifo.Queue[*Client]
 
-	isDraining bool
-	// undrained have not been asked to move. The next one is due at drainAt.
-	undrained              []*Client
-	drainAt, drainInterval time.Duration
-
+	mover      mover
 	statistics Statistics
 }
 
 // New returns a Gateway. config must be valid.
 func New(dependencies Dependencies, config Config) *Gateway {
 	config = config.applyDefaults()
-	return &Gateway{Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate)}
+	return &Gateway{
+		Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate),
+		mover: mover{isolatedAt: stream.Never},
+	}
 }
 
 // GetConfig returns the limits, with their defaults applied.
@@ -99,28 +95,12 @@ func (g *Gateway) Accept(conn stream.Conn) stream.Handler {
 	return s
 }
 
-// Drain asks the clients to move to other gateways, evenly over period so that those see no
-// reconnect storm, and turns new clients away. Each connection ends goAwayTimeout after its request.
-func (g *Gateway) Drain(period time.Duration) {
-	if !g.isDraining {
-		g.isDraining, g.undrained = true, slices.Clone(g.clients)
-		g.drainAt, g.drainInterval = g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
-	}
-}
-
 // Poll runs the clients' timers and returns the next deadline.
 func (g *Gateway) Poll() time.Duration {
 	for range g.yielded.Len() {
 		g.yielded.Pop().resumeReads(pausedToYield)
 	}
-	for budget := clientsPerPoll; budget > 0 && len(g.undrained) > 0 && g.Clock.Now >= g.drainAt; budget-- {
-		g.undrained[0].requestMove()
-		g.undrained, g.drainAt = g.undrained[1:], g.drainAt+g.drainInterval
-	}
+	moveDeadline := g.moveClients()
 	g.checkDeadlines()
-	deadline := g.clients.getDeadline()
-	if len(g.undrained) > 0 {
-		deadline = min(deadline, g.drainAt)
-	}
-	return deadline
+	return min(moveDeadline, g.clients.getDeadline())
 }

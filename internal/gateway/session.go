@@ -114,6 +114,10 @@ func (s *session) handleHello(body []byte) error {
 	case keepalive == 0 || keepalive > maxKeepalive:
 		return fmt.Errorf("keepalive is %s, expected 1ms to %s", keepalive, maxKeepalive)
 	}
+	if s.gateway.shouldTurnAway(hello.Producer) {
+		s.turnAway()
+		return nil
+	}
 	s.Authenticate(hello.Token, func(err error) {
 		s.disconnectIfRejected(err)
 		if err == nil && s.Activate(hello.Name, max(missedKeepaliveCount*keepalive, minIdleTimeout), keepalive/2) {

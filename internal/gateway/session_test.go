@@ -194,6 +194,26 @@ func TestDrainMovesClientsEvenly(t *testing.T) {
 	f.WaitUntil(time.Second+goAwayTimeout, "no connection", func() bool { return f.gateway.GetStatistics().ConnectionCount == 0 })
 }
 
+func TestIsolatedGatewayMovesClientsAndThenRefuses(t *testing.T) {
+	f := newFixture(t, Config{})
+	c := f.connect(newHello(""))
+	f.Brokers[0].Kill()
+	f.RunFor(isolationDelay / 2)
+	c.send(f.newPublish(1, "a", 1))
+	c.expectResult(wire.StatusBusy, "")
+	f.WaitUntil(isolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
+	searching := f.dial()
+	searching.send(newHello(""))
+	searching.expectDisconnection(wire.StatusBusy, "cannot reach most brokers")
+	f.RunFor(3 * time.Second)
+	returning := f.connect(newHello(""))
+	returning.send(f.newPublish(1, "a", 1))
+	returning.expectResult(wire.StatusUnavailable, "")
+	if f.RunFor(30 * time.Second); returning.bodies[wire.TypeGoAway] != nil {
+		t.Fatal("the returning client was asked to move again")
+	}
+}
+
 func TestTokenBindsPermissionsAndProducer(t *testing.T) {
 	f := newAuthenticatingFixture(t)
 	anonymous := f.dial()

@@ -42,7 +42,7 @@ func (i *Ingress) holdProposal(shard wire.ShardID, proposal heldProposal) {
 	case !state.hasLeader && i.clock.Now-state.leaderlessSince >= holdTimeout:
 		i.answer(proposal.sink, proposal.tag, wire.StatusUnavailable, wire.Position{}, nil)
 		return
-	case i.statistics.HeldBytes+byteCount > maxHeldBytes || state.held != nil && state.held.byteCount+byteCount > maxShardHeldBytes:
+	case i.statistics.HeldBytes+byteCount > maxHeldBytes, state.held != nil && state.held.byteCount+byteCount > maxShardHeldBytes:
 		i.answer(proposal.sink, proposal.tag, wire.StatusBusy, wire.Position{}, nil)
 		return
 	case state.held == nil:
@@ -61,10 +61,12 @@ func (i *Ingress) releaseHeldProposals() time.Duration {
 	if len(i.holding) == 0 {
 		return deadline
 	}
-	shardCount := len(i.holding)
+	// An isolated node holds nothing: its clients are about to move, and a proposal that is unanswered
+	// then would have an unknown outcome.
+	shardCount, isIsolated := len(i.holding), i.routes.IsIsolated()
 	for index := range shardCount {
 		// Twice the usual budget keeps ahead of the proposals that join the queue meanwhile.
-		deadline = min(deadline, i.releaseShard(i.holding[index], 2*proposalsPerPoll/shardCount+1))
+		deadline = min(deadline, i.releaseShard(i.holding[index], 2*proposalsPerPoll/shardCount+1, isIsolated))
 	}
 	if len(i.holding) > shardCount {
 		deadline = i.clock.Now
@@ -78,13 +80,14 @@ func (i *Ingress) releaseHeldProposals() time.Duration {
 	return deadline
 }
 
-func (i *Ingress) releaseShard(shard wire.ShardID, budget int) (deadline time.Duration) {
+func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) (deadline time.Duration) {
 	state, leader, now := &i.shards[shard], i.routes.GetLeader(shard), i.clock.Now
+	isUnavailable := leader == nil && now >= state.leaderlessSince+holdTimeout
 	for ; state.held.proposals.Len() > 0; budget-- {
 		proposal := state.held.proposals.Get(0)
 		canForward := leader != nil && hasRoom(leader) && i.pending.count < maxPendingCount
 		switch {
-		case leader == nil && now < state.leaderlessSince+holdTimeout:
+		case leader == nil && !isUnavailable && !isIsolated:
 			return state.leaderlessSince + holdTimeout
 		case leader != nil && !canForward && now < proposal.heldAt+holdTimeout:
 			return now + congestionCheckInterval
@@ -95,7 +98,7 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int) (deadline time.Du
 		state.held.byteCount -= proposal.countBytes()
 		i.statistics.HeldBytes -= proposal.countBytes()
 		switch heldFor := now - proposal.heldAt; {
-		case leader == nil:
+		case isUnavailable:
 			i.answer(proposal.sink, proposal.tag, wire.StatusUnavailable, wire.Position{}, nil)
 		case !canForward:
 			i.answer(proposal.sink, proposal.tag, wire.StatusBusy, wire.Position{}, nil)

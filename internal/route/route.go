@@ -44,14 +44,15 @@ type Table struct {
 	routes    []wire.Route
 	observers []Observer
 	// spare lends its lists to the decoder.
-	spare       wire.Route
-	updateCount uint64
+	spare           wire.Route
+	updateCount     uint64
+	leaderlessCount int
 }
 
 // New returns a Table that learns its routes from links.
 func New(links *link.Manager, cluster wire.Cluster) *Table {
 	t := &Table{
-		links: links, cluster: cluster,
+		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount,
 		leaders: make([]*link.Peer, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
 	}
 	links.Handle(wire.TypeRoute, t.handleRoute)
@@ -77,13 +78,22 @@ func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shar
 
 // GetStatistics returns the current counters.
 func (t *Table) GetStatistics() Statistics {
-	statistics := Statistics{UpdateCount: t.updateCount}
-	for _, leader := range t.leaders {
-		if leader == nil {
-			statistics.LeaderlessShardCount++
+	return Statistics{LeaderlessShardCount: t.leaderlessCount, UpdateCount: t.updateCount}
+}
+
+// IsIsolated reports whether most shards have no reachable leader and at most half of the brokers are
+// reachable. Either those brokers are down, or this node is cut off and another would serve its clients.
+func (t *Table) IsIsolated() bool {
+	if 2*t.leaderlessCount <= len(t.leaders) {
+		return false
+	}
+	brokers, linkedCount := t.links.GetDirectory().Brokers, 0
+	for index := range brokers {
+		if t.links.GetPeer(brokers[index].ID) != nil {
+			linkedCount++
 		}
 	}
-	return statistics
+	return 2*linkedCount <= len(brokers)
 }
 
 func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
@@ -140,7 +150,12 @@ func (t *Table) refreshShardsOf(peer *link.Peer) {
 }
 
 func (t *Table) publishChange(change Change) {
-	t.leaders[change.Shard] = t.links.GetPeer(t.routes[change.Shard].Leader)
+	if t.leaders[change.Shard] == nil {
+		t.leaderlessCount--
+	}
+	if t.leaders[change.Shard] = t.links.GetPeer(t.routes[change.Shard].Leader); t.leaders[change.Shard] == nil {
+		t.leaderlessCount++
+	}
 	for _, observer := range t.observers {
 		observer.HandleRouteChange(change)
 	}
