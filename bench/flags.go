@@ -46,9 +46,9 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.IntVar(&serverOptions.Topology.Ingress, "ingress", 0, "Hivelane nodes with the ingress role alone")
 	flags.IntVar(&serverOptions.Topology.Egress, "egress", 0, "Hivelane nodes with the egress role alone")
 	flags.IntVar(&serverOptions.Topology.Combined, "combined", 0, "Hivelane nodes with all three roles")
-	flags.IntVar(&serverOptions.NATSServerCount, "nats-servers", 0, "NATS servers (default: as few as sockets, faults and replicas allow)")
+	flags.IntVar(&serverOptions.NATSServerCount, "nats-servers", 0, "NATS servers (default: as few as possible for nats-core, one per core for nats-jetstream)")
 	flags.StringArrayVar(&serverOptions.NATSConfigLines, "nats-config", nil, "append a `LINE` to the configuration file of every NATS server; repeatable")
-	flags.IntVar(&serverOptions.Target.StreamCount, "nats-streams", 6, "JetStream streams over which the topics are spread")
+	flags.IntVar(&serverOptions.Target.StreamCount, "nats-streams", 0, "JetStream streams over which the topics are spread (default: one per server)")
 	flags.BoolVar(&serverOptions.Target.PhonesUseMQTT, "mqtt", false, "Hivelane's phones use MQTT 5 instead of the SDK")
 	flags.Uint8Var(&serverOptions.Target.QoS, "mqtt-qos", 1, "QoS of MQTT publishes and subscriptions: 0 or 1")
 	flags.BoolVar(&serverOptions.UsesTLS, "tls", false, "start Hivelane or Mosquitto with TLS and generated credentials")
@@ -124,14 +124,14 @@ func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text strin
 func (f *runFlags) validate() error {
 	options, serverOptions := &f.options, &f.options.Servers
 	name, topology, isRunning := serverOptions.Target.Name, serverOptions.Topology, len(options.Addresses.Publish) > 0
-	lowestCount := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, serverOptions.NATSServerCount, options.GeneratorProcessCount)
+	lowestCount := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, serverOptions.NATSServerCount, serverOptions.Target.StreamCount, options.GeneratorProcessCount)
 	switch {
 	case lowestCount < 0:
-		return fmt.Errorf("a count of nodes or processes is %d, expected at least 0", lowestCount)
+		return fmt.Errorf("a count of nodes, streams or processes is %d, expected at least 0", lowestCount)
 	case options.WaitMode != "" && !slices.Contains(host.WaitModes, options.WaitMode):
 		return fmt.Errorf("--generator-wait=%s is not one of %q", options.WaitMode, host.WaitModes)
-	case name == target.NATSJetStream && serverOptions.Target.StreamCount < 1:
-		return fmt.Errorf("--nats-streams=%d, expected at least 1", serverOptions.Target.StreamCount)
+	case name == target.NATSJetStream && isRunning:
+		return fmt.Errorf("--target=%s creates its own streams and does not support --server", name)
 	case options.WorkerCoreCount < 1:
 		return fmt.Errorf("--worker-cores=%d, expected at least 1", options.WorkerCoreCount)
 	case serverOptions.Target.QoS > 1:

@@ -13,30 +13,37 @@ import (
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
 
+	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
 	"github.com/hivelane/hivelane/internal/devcluster"
 )
 
-// natsGCPercent trades memory for fewer collections; Go's default is 100.
-const natsGCPercent = 400
+// natsGCPercent trades memory for fewer collections; Go's default is 100. The servers together stay
+// within half of the free memory. journal/benchmark-peers.md has the measurements behind these settings.
+const natsGCPercent = 1000
 
-// countNATSServers returns as few servers as the sockets, the faults and the replicas allow, because a route adds a hop.
-func countNATSServers(plan *workload.Plan, isJetStream bool) int {
+// countNATSServers returns as few core servers as the sockets and the faults allow, because a route adds
+// a hop. JetStream is fastest with one server per core.
+func countNATSServers(plan *workload.Plan, coreCount int, isJetStream bool) int {
 	count := countSocketNodes(plan) + countFaulted(plan, func(string) bool { return true })
 	if isJetStream {
-		return max(count, devcluster.DefaultReplicas)
+		return max(count, coreCount, devcluster.DefaultReplicas)
 	}
 	return count
 }
 
 func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Options) error {
 	isJetStream := options.Target.Name == target.NATSJetStream
-	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, isJetStream)))
+	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, len(options.Cores), isJetStream)))
 	if err != nil {
 		return err
 	}
 	assignCores(nodes, options.Cores)
+	availableBytes, err := host.ReadAvailableMemory()
+	if err != nil {
+		return err
+	}
 	for _, n := range nodes {
 		path := n.DataDirectory + ".conf"
 		if err := os.WriteFile(path, []byte(formatNATSConfig(n, nodes, isJetStream)+strings.Join(options.NATSConfigLines, "\n")), 0o600); err != nil {
@@ -45,6 +52,7 @@ func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Op
 		n.Command = slices.Concat(options.NATSCommand, []string{"--config", path}, options.Arguments)
 		n.Environment = []string{
 			"GOGC=" + cmp.Or(os.Getenv("GOGC"), strconv.Itoa(natsGCPercent)),
+			"GOMEMLIMIT=" + strconv.FormatUint(availableBytes/2/uint64(len(nodes)), 10),
 			"GOMAXPROCS=" + strconv.Itoa(min(len(n.CPUs), divideRoundingUp(len(options.Cores), len(nodes)))),
 		}
 	}
@@ -57,13 +65,15 @@ func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Op
 	}
 	c.closers = append(c.closers, connection.Close)
 	if isJetStream {
-		return c.createStreams(ctx, connection, options.Target.StreamCount, plan.Retention)
+		c.Target.StreamCount = cmp.Or(c.Target.StreamCount, len(nodes))
+		return c.createStreams(ctx, connection, c.Target.StreamCount, plan.Retention)
 	}
 	return nil
 }
 
 func formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node, isJetStream bool) string {
-	config := fmt.Sprintf("server_name: %q\nlisten: %q\nmax_payload: 2MB\n", n.Name, n.ClientAddress)
+	// The subject cache has 1,024 entries. With more topics it only adds a write lock to each publish.
+	config := fmt.Sprintf("server_name: %q\nlisten: %q\nmax_payload: 2MB\nno_sublist_cache: true\n", n.Name, n.ClientAddress)
 	if len(nodes) > 1 {
 		var routes []string
 		for _, other := range nodes {
