@@ -161,7 +161,8 @@ func (b *Broker) HandOverLeadership() { b.groups.Leave() }
 // Poll runs the timers, sends what has accumulated, and returns the next deadline.
 func (b *Broker) Poll() time.Duration {
 	b.updateCredit()
-	deadline := min(b.continueSweep(), b.sendWatermarks(), b.continueBackfill(), b.groups.Poll())
+	b.continueSweep()
+	deadline := min(b.sendWatermarks(), b.continueBackfill(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline
 	}

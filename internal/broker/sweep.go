@@ -27,10 +27,11 @@ func (w *sweep) getPeriod() time.Duration {
 	return max(min(maxSweepPeriod, w.refreshInterval/4), sweepStepInterval)
 }
 
-func (b *Broker) continueSweep() time.Duration {
+// continueSweep asks for no wake-up: the link's ticks already run Poll often enough.
+func (b *Broker) continueSweep() {
 	w := &b.sweep
 	if b.clock.Now < w.nextStepAt {
-		return w.nextStepAt
+		return
 	}
 	w.nextStepAt = (b.clock.Now/sweepStepInterval + 1) * sweepStepInterval
 	stepCount := int(w.getPeriod() / sweepStepInterval)
@@ -41,7 +42,6 @@ func (b *Broker) continueSweep() time.Duration {
 		}
 		w.nextShard = (w.nextShard + 1) % len(b.shards)
 	}
-	return w.nextStepAt
 }
 
 func (s *shard) maintain() {

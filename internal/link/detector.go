@@ -79,6 +79,11 @@ func (m *Manager) checkSessions() {
 	// While this node was paused or overloaded it could not listen, so that time is not silence.
 	lateness := now - m.detector.nextTickAt
 	m.detector.nextTickAt = now + tickInterval
+	if isBroker {
+		// Brokers tick in step with the wall clock, so that an idle one receives its peers' heartbeats
+		// in few wake-ups. Gateways do not, because there are enough of them to stall a broker.
+		m.detector.nextTickAt -= max(time.Duration(m.clock.UnixMicro)*time.Microsecond%tickInterval, 0)
+	}
 	decayDivisor := jitterMemory / tickInterval
 	m.detector.penalty -= m.detector.penalty / decayDivisor
 
