@@ -137,6 +137,15 @@ func (c *Conn) poll(now time.Duration) {
 	}
 }
 
+// pollUnlessWriting is poll after a publish. Only the first of a batch needs it: the publish timeouts
+// expire in order, and a running writer takes the later publishes.
+func (c *Conn) pollUnlessWriting(now time.Duration) {
+	connections := c.core.GetConnections()
+	if len(connections) != 1 || !getSocket(connections[0]).isWriting || c.core.GetProducer().CountUnresolved() <= 1 {
+		c.poll(now)
+	}
+}
+
 func (c *Conn) handleTimer() {
 	c.mutex.Lock()
 	c.timerDeadline = stream.Never

@@ -140,7 +140,7 @@ func (c *Conn) queuePublish(ctx context.Context, request *producer.Request) (cou
 			counter, err = c.core.Publish(now, request)
 		}
 		if !errors.Is(err, producer.ErrBufferFull) {
-			c.poll(now)
+			c.pollUnlessWriting(now)
 			c.mutex.Unlock()
 			return counter, err
 		}

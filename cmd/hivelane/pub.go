@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,12 +15,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// maxPendingLineCount bounds the lines whose outcome is not printed yet; reading then waits.
-	maxPendingLineCount = 1 << 14
-	// maxReportedFailureCount keeps a failing stream from flooding stderr.
-	maxReportedFailureCount = 20
-)
+// maxReportedFailureCount keeps a failing stream from flooding stderr.
+const maxReportedFailureCount = 20
 
 type pubOptions struct {
 	server  *serverFlags
@@ -105,89 +100,16 @@ func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
 	})
 }
 
-// pendingLine receives the outcome of one line. It is reused, with its callback.
-type pendingLine struct {
-	position client.Position
-	result   chan error
-	resolve  func(client.Position, error)
-}
-
-func newPendingLine() *pendingLine {
-	p := &pendingLine{result: make(chan error, 1)}
-	p.resolve = func(position client.Position, err error) {
-		p.position = position
-		p.result <- err
-	}
-	return p
-}
-
-// publishLines prints the outcomes in input order, while later lines are being published.
-func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish func([]byte, func(client.Position, error)) error) error {
-	pending, free := make(chan *pendingLine, maxPendingLineCount), make(chan *pendingLine, maxPendingLineCount+2)
-	var readErr error
-	// A read of stdin cannot be cancelled, so after an interrupt this goroutine ends with the process.
-	go func() {
-		defer close(pending)
-		readErr = readLines(input, client.MaxPayloadBytes, func(line []byte, err error) bool {
-			var p *pendingLine
-			select {
-			case p = <-free:
-			default:
-				p = newPendingLine()
-			}
-			pending <- p
-			if err == nil {
-				err = publish(line, p.resolve)
-			}
-			if err != nil {
-				p.resolve(client.Position{}, err)
-			}
-			return ctx.Err() == nil
-		})
-	}()
-	for {
-		p, isOpen := receiveOrFlush(pending, ctx.Done(), printer.output)
-		if !isOpen {
-			break
-		}
-		err, _ := receiveOrFlush(p.result, nil, printer.output)
-		printer.print(p.position, err)
-		free <- p
-	}
-	if ctx.Err() != nil {
-		return errors.Join(fmt.Errorf("interrupted after %d lines", printer.messageCount), printer.finish())
-	}
-	return errors.Join(readErr, printer.finish())
-}
-
-// receiveOrFlush flushes output before it waits. A ready value takes precedence over cancel.
-func receiveOrFlush[T any](values <-chan T, cancel <-chan struct{}, output *bufio.Writer) (value T, isOpen bool) {
-	select {
-	case value, isOpen = <-values:
-		return value, isOpen
-	default:
-	}
-	_ = output.Flush() // The error is sticky, and reported by the last Flush.
-	select {
-	case value, isOpen = <-values:
-	case <-cancel:
-	}
-	return value, isOpen
-}
-
-type outcomeRecord struct {
-	Outcome  string `json:"outcome"`
-	Topic    string `json:"topic"`
-	Position string `json:"position,omitempty"`
-	Sequence uint64 `json:"sequence,omitempty"`
-	Error    string `json:"error,omitempty"`
+type failureRecord struct {
+	Outcome string `json:"outcome"`
+	Topic   string `json:"topic"`
+	Error   string `json:"error"`
 }
 
 type outcomePrinter struct {
 	options     *pubOptions
 	topic       string
 	output      *bufio.Writer
-	encoder     *json.Encoder
 	diagnostics io.Writer
 
 	messageCount, refusedCount, unknownCount int
@@ -195,9 +117,7 @@ type outcomePrinter struct {
 
 func newOutcomePrinter(command *cobra.Command, options *pubOptions, topic string) *outcomePrinter {
 	output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return &outcomePrinter{options: options, topic: topic, output: output, encoder: encoder, diagnostics: command.ErrOrStderr()}
+	return &outcomePrinter{options: options, topic: topic, output: output, diagnostics: command.ErrOrStderr()}
 }
 
 // print leaves write errors to the last Flush.
@@ -206,9 +126,10 @@ func (p *outcomePrinter) print(position client.Position, err error) {
 	if err != nil {
 		p.printFailure(err)
 	} else if !p.options.quiet && *p.options.json {
-		_ = p.encoder.Encode(&outcomeRecord{Outcome: "acknowledged", Topic: p.topic, Position: position.String(), Sequence: position.Sequence})
+		line := appendJSONLocation(append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...), p.topic, position)
+		_, _ = p.output.Write(append(line, "}\n"...))
 	} else if !p.options.quiet {
-		_, _ = p.output.WriteString(position.String() + "\n")
+		_, _ = p.output.Write(append(appendPosition(p.output.AvailableBuffer(), position), '\n'))
 	}
 }
 
@@ -221,7 +142,7 @@ func (p *outcomePrinter) printFailure(err error) {
 		p.refusedCount++
 	}
 	if *p.options.json {
-		_ = p.encoder.Encode(&outcomeRecord{Outcome: outcome, Topic: p.topic, Error: err.Error()})
+		_ = printJSON(p.output, &failureRecord{Outcome: outcome, Topic: p.topic, Error: err.Error()})
 	} else if p.refusedCount+p.unknownCount <= maxReportedFailureCount {
 		fmt.Fprintf(p.diagnostics, "line %d: %v\n", p.messageCount, err)
 	}

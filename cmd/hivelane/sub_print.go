@@ -3,13 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -37,18 +35,12 @@ type messageSource struct {
 }
 
 type subscriptionRecord struct {
-	Type     string `json:"type"`
-	Topic    string `json:"topic"`
-	Reason   string `json:"reason,omitempty"`
-	After    string `json:"after,omitempty"`
-	Position string `json:"position,omitempty"`
-	Sequence uint64 `json:"sequence,omitempty"`
-	// Payload is a pointer, so that an empty payload is printed.
-	Payload       *string       `json:"payload,omitempty"`
-	PayloadBase64 []byte        `json:"payload_base64,omitempty"`
-	Publisher     string        `json:"publisher,omitempty"`
-	Headers       [][2]string   `json:"headers,omitempty"`
-	Cursor        client.Cursor `json:"cursor,omitempty"`
+	Type     string        `json:"type"`
+	Topic    string        `json:"topic"`
+	Reason   string        `json:"reason,omitempty"`
+	After    string        `json:"after,omitempty"`
+	Position string        `json:"position,omitempty"`
+	Cursor   client.Cursor `json:"cursor,omitempty"`
 }
 
 // messagePrinter prints in the connection's handlers, so that a slow stdout slows the connection.
@@ -60,17 +52,13 @@ type messagePrinter struct {
 
 	// mutex guards the remaining fields.
 	mutex        sync.Mutex
-	encoder      *json.Encoder
 	line         []byte
 	messageCount int64
 	isStopped    bool
 }
 
 func newMessagePrinter(command *cobra.Command, options *subOptions, stop context.CancelCauseFunc) *messagePrinter {
-	output := newBatchWriter(command.OutOrStdout())
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	return &messagePrinter{options: options, stop: stop, output: output, encoder: encoder, diagnostics: command.ErrOrStderr()}
+	return &messagePrinter{options: options, stop: stop, output: newBatchWriter(command.OutOrStdout()), diagnostics: command.ErrOrStderr()}
 }
 
 // run prints until ctx ends, and then records how far each filter got.
@@ -152,10 +140,8 @@ func formatPosition(position client.Position) string {
 
 // printRecord prints only with --json. Flush reports a write error.
 func (p *messagePrinter) printRecord(record *subscriptionRecord) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if *p.options.json {
-		_ = p.encoder.Encode(record)
+		_ = printJSON(p.output, record)
 	}
 }
 
@@ -189,30 +175,21 @@ func (p *messagePrinter) printGap(gap *client.GapError) error {
 		fmt.Fprintln(p.diagnostics, gap)
 		return nil
 	}
-	return p.encoder.Encode(&subscriptionRecord{
+	return printJSON(p.output, &subscriptionRecord{
 		Type: "gap", Topic: gap.Topic, Reason: gap.Reason.String(), After: formatPosition(gap.After), Position: formatPosition(gap.Next),
 	})
 }
 
 func (p *messagePrinter) printMessage(message *client.Message) error {
-	if !*p.options.json {
-		if p.line = p.line[:0]; p.options.withTopic {
-			p.line = append(append(p.line, message.Topic...), ' ')
-		}
-		p.line = append(append(p.line, message.Payload...), '\n')
-		_, err := p.output.Write(p.line)
-		return err
+	switch line := p.line[:0]; {
+	case *p.options.json:
+		p.line = appendJSONMessage(line, message)
+	case p.options.withTopic:
+		p.line = append(append(append(line, message.Topic...), ' '), message.Payload...)
+	default:
+		p.line = append(line, message.Payload...)
 	}
-	record := subscriptionRecord{
-		Type: "message", Topic: message.Topic, Position: message.Position.String(), Sequence: message.Position.Sequence, Publisher: message.Publisher,
-	}
-	if utf8.Valid(message.Payload) {
-		record.Payload = new(string(message.Payload))
-	} else {
-		record.PayloadBase64 = message.Payload
-	}
-	for name, value := range message.Headers.All() {
-		record.Headers = append(record.Headers, [2]string{name, value})
-	}
-	return p.encoder.Encode(&record)
+	p.line = append(p.line, '\n')
+	_, err := p.output.Write(p.line)
+	return err
 }

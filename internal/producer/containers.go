@@ -77,9 +77,9 @@ func (t *table[T]) find(key uint64) *T {
 }
 
 func (t *table[T]) insert(link *tableLink[T]) {
-	if t.count == len(t.buckets) {
+	if 2*t.count >= len(t.buckets) {
 		previousBuckets := t.buckets
-		*t = table[T]{buckets: make([]*tableLink[T], max(2, 2*t.count))}
+		*t = table[T]{buckets: make([]*tableLink[T], max(2, 2*len(t.buckets)))}
 		for _, moved := range previousBuckets {
 			for moved != nil {
 				next := moved.next

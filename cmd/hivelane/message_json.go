@@ -1,0 +1,57 @@
+package main
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/hivelane/hivelane/client"
+)
+
+// The lines that pub and sub print once per message are appended directly, because reflection in
+// encoding/json would cost more than receiving the message.
+
+func appendPosition(line []byte, position client.Position) []byte {
+	return strconv.AppendUint(append(strconv.AppendUint(line, position.Epoch, 10), ':'), position.Sequence, 10)
+}
+
+// appendJSONString appends text, which is valid UTF-8.
+func appendJSONString[Text string | []byte](line []byte, text Text) []byte {
+	const hexDigits = "0123456789abcdef"
+	line, start := append(line, '"'), 0
+	for index := range len(text) {
+		switch character := text[index]; {
+		case character == '"' || character == '\\':
+			line, start = append(append(line, text[start:index]...), '\\'), index
+		case character < ' ':
+			line, start = append(append(line, text[start:index]...), '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&0xf]), index+1
+		}
+	}
+	return append(append(line, text[start:]...), '"')
+}
+
+// appendJSONLocation appends the members topic, position and sequence, each after a comma.
+func appendJSONLocation(line []byte, topic string, position client.Position) []byte {
+	line = appendPosition(append(appendJSONString(append(line, `,"topic":`...), topic), `,"position":"`...), position)
+	return strconv.AppendUint(append(line, `","sequence":`...), position.Sequence, 10)
+}
+
+func appendJSONMessage(line []byte, message *client.Message) []byte {
+	line = appendJSONLocation(append(line, `{"type":"message"`...), message.Topic, message.Position)
+	if utf8.Valid(message.Payload) {
+		line = appendJSONString(append(line, `,"payload":`...), message.Payload)
+	} else {
+		line = append(base64.StdEncoding.AppendEncode(append(line, `,"payload_base64":"`...), message.Payload), '"')
+	}
+	if message.Publisher != "" {
+		line = appendJSONString(append(line, `,"publisher":`...), message.Publisher)
+	}
+	prefix, suffix := `,"headers":[[`, `}`
+	for name, value := range message.Headers.All() {
+		line = append(appendJSONString(append(line, prefix...), strings.ToValidUTF8(name, "\ufffd")), ',')
+		line = appendJSONString(line, strings.ToValidUTF8(value, "\ufffd"))
+		prefix, suffix = `],[`, `]]}`
+	}
+	return append(line, suffix...)
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/fifo"
+)
+
+// maxPendingLineCount bounds the lines whose outcome is not printed yet; reading then waits.
+const maxPendingLineCount = 1 << 14
+
+// pendingLine receives the outcome of one line. It is reused, with its callback.
+type pendingLine struct {
+	resolve    func(client.Position, error)
+	isResolved bool
+	position   client.Position
+	err        error
+}
+
+// lineQueue returns outcomes in input order. Resolving a line never waits for stdout, since that would
+// keep the connection from reading acknowledgments until they time out.
+type lineQueue struct {
+	// mutex guards the remaining fields and the pending lines.
+	mutex sync.Mutex
+	// hasOutcome wakes the printer, and hasRoom the reader.
+	hasOutcome, hasRoom sync.Cond
+	pending             fifo.Queue[*pendingLine]
+	free                []*pendingLine
+	hasEnded            bool
+	endErr              error
+}
+
+// addLine returns nil after end.
+func (q *lineQueue) addLine() (line *pendingLine) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.pending.Len() == maxPendingLineCount {
+		q.hasRoom.Wait()
+	}
+	if q.hasEnded {
+		return nil
+	}
+	if len(q.free) == 0 {
+		q.free = append(q.free, q.newLine())
+	}
+	line, q.free = q.free[len(q.free)-1], q.free[:len(q.free)-1]
+	line.isResolved = false
+	q.pending.Push(line)
+	return line
+}
+
+func (q *lineQueue) newLine() *pendingLine {
+	line := new(pendingLine)
+	line.resolve = func(position client.Position, err error) {
+		q.mutex.Lock()
+		line.isResolved, line.position, line.err = true, position, err
+		q.mutex.Unlock()
+		q.hasOutcome.Signal()
+	}
+	return line
+}
+
+func (q *lineQueue) end(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.hasEnded {
+		q.hasEnded, q.endErr = true, err
+		q.hasOutcome.Signal()
+	}
+}
+
+// takeResolved recycles the previous batch and waits for the next, which is empty at the end.
+func (q *lineQueue) takeResolved(batch []*pendingLine) []*pendingLine {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.free, batch = append(q.free, batch...), batch[:0]; ; q.hasOutcome.Wait() {
+		for q.pending.Len() > 0 && q.pending.Get(0).isResolved {
+			batch = append(batch, q.pending.Pop())
+		}
+		if len(batch) > 0 || q.hasEnded && q.pending.Len() == 0 {
+			q.hasRoom.Signal()
+			return batch
+		}
+	}
+}
+
+// publishLines prints the outcomes in input order, while later lines are being published.
+func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish func([]byte, func(client.Position, error)) error) error {
+	q := new(lineQueue)
+	q.hasOutcome.L, q.hasRoom.L = &q.mutex, &q.mutex
+	defer context.AfterFunc(ctx, func() { q.end(fmt.Errorf("the input was not read to its end: %w", context.Cause(ctx))) })()
+	// A read of stdin cannot be cancelled, so after an interrupt this goroutine ends with the process.
+	go func() {
+		q.end(readLines(input, client.MaxPayloadBytes, func(payload []byte, err error) bool {
+			line := q.addLine()
+			if line == nil {
+				return false
+			}
+			if err == nil {
+				err = publish(payload, line.resolve)
+			}
+			if err != nil {
+				line.resolve(client.Position{}, err)
+			}
+			return true
+		}))
+	}()
+	for batch := q.takeResolved(nil); len(batch) > 0; batch = q.takeResolved(batch) {
+		for _, line := range batch {
+			printer.print(line.position, line.err)
+		}
+		_ = printer.output.Flush() // The error is sticky, and finish reports it.
+	}
+	return errors.Join(q.endErr, printer.finish())
+}
