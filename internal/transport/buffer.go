@@ -60,8 +60,9 @@ func appendToChunk(c *chunk, data []byte) *chunk {
 
 // sendQueue is a list of chunks. Queued bytes never move, and an empty queue holds no memory.
 type sendQueue struct {
-	head, tail *chunk
-	byteCount  int
+	head, tail    *chunk
+	byteCount     int
+	expectedBytes int
 }
 
 // reserve returns the last chunk's data, with room for at least size more bytes.
@@ -69,7 +70,7 @@ func (q *sendQueue) reserve(size int) []byte {
 	if q.tail != nil && cap(q.tail.data)-len(q.tail.data) >= size {
 		return q.tail.data
 	}
-	added := acquireChunk(max(size, min(3*q.byteCount, maxGrowthBytes)))
+	added := acquireChunk(max(size+q.expectedBytes, min(3*q.byteCount, maxGrowthBytes)))
 	if q.tail == nil {
 		q.head = added
 	} else {

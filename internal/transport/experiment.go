@@ -16,7 +16,10 @@ var (
 	deferredDelay       = readDuration("HIVELANE_X_DEFERRED", 2*time.Millisecond)
 	congestionControl   = os.Getenv("HIVELANE_X_CONGESTION")
 	useRing             = os.Getenv("HIVELANE_X_RING") != ""
-	alwaysBusy          = os.Getenv("HIVELANE_X_BUSY") != ""
+	spinDivisor         = readDuration("HIVELANE_X_SPIN_DIVISOR", 10)
+	maxDeferral         = readDuration("HIVELANE_X_MAX_DEFERRAL", 0)
+	writeBeforeRead     = os.Getenv("HIVELANE_X_PIGGYBACK") != ""
+	rememberSize        = os.Getenv("HIVELANE_X_SIZE") != ""
 )
 
 func readDuration(variable string, defaultValue time.Duration) time.Duration {

@@ -20,8 +20,6 @@ const (
 
 	// maxWait keeps deadline arithmetic from overflowing.
 	maxWait = time.Hour
-	// loadWindow is the period over which the loop measures its utilization.
-	loadWindow = 10 * time.Millisecond
 )
 
 // ErrLoopStopped reports that a Loop has stopped.
@@ -91,10 +89,7 @@ type Loop struct {
 	spareDescriptor int
 	nextRefusalLog  time.Duration
 
-	// busy is set while the loop spent more than half of the last loadWindow outside of waits.
-	busy           bool
-	windowStart    time.Duration
-	windowBusyTime time.Duration
+	load loadMeter
 
 	// lifetime ends when the loop stops. It cancels goroutines, for which the loop then waits.
 	lifetime    context.Context
@@ -157,8 +152,9 @@ func (l *Loop) Run(ctx context.Context, machine stream.Machine) error {
 		deadline := l.runIteration(machine)
 		l.poller.yield(l.clock.Now)
 		now := l.readTime()
-		l.recordLoad(now, now-busySince)
-		if next := min(deadline, busySince+flushInterval); l.busy && next > now {
+		l.statistics.BusyTime += now - busySince
+		l.load.recordIteration(now, now-busySince)
+		if next := min(deadline, busySince+flushInterval); l.load.level == loadBusy && next > now {
 			sleepDirectly(int64(next - now))
 			now = l.readTime()
 		}
@@ -187,8 +183,8 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 }
 
 func (l *Loop) waitUntil(now, deadline time.Duration) {
-	for spinEnd, eventCount := min(deadline, now+spinLimit), l.eventCount; now < spinEnd; now = l.readTime() {
-		if l.poller.wait(0); l.eventCount != eventCount || l.hasTasks.Load() {
+	for spinEnd, eventCount := min(deadline, now+spinLimit), l.eventCount; now < spinEnd && l.load.level >= loadModerate; now = l.readTime() {
+		if l.poller.wait(0, false); l.eventCount != eventCount || l.hasTasks.Load() {
 			l.updateClock()
 			return
 		}
@@ -202,7 +198,7 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 			timeout = min(deadline-now, maxWait)
 		}
 	}
-	l.poller.wait(timeout)
+	l.poller.wait(timeout, l.load.level == loadIdle)
 	l.waiting.Store(false)
 	l.updateClock()
 }
@@ -212,15 +208,6 @@ func (l *Loop) readTime() time.Duration { return time.Since(l.start) }
 func (l *Loop) updateClock() {
 	now := time.Now()
 	l.clock = stream.Clock{Now: now.Sub(l.start), UnixMicro: now.UnixMicro()}
-}
-
-func (l *Loop) recordLoad(now, busyTime time.Duration) {
-	l.statistics.BusyTime += busyTime
-	l.windowBusyTime += busyTime
-	if elapsed := now - l.windowStart; elapsed >= loadWindow {
-		l.busy = alwaysBusy || 2*l.windowBusyTime > elapsed
-		l.windowStart, l.windowBusyTime = now, 0
-	}
 }
 
 // watch hands descriptor to the poller, which closes it if that fails.

@@ -161,12 +161,12 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 		expectQueuedBytes := func(data string, urgency stream.Urgency, expected int) {
 			queueBytes(server, []byte(data), urgency)
 			if loop.writeConnections(); server.QueuedBytes() != expected {
-				t.Errorf("after %q with busy=%t: QueuedBytes() = %d, expected %d", data, loop.busy, server.QueuedBytes(), expected)
+				t.Errorf("after %q with load level %d: QueuedBytes() = %d, expected %d", data, loop.load.level, server.QueuedBytes(), expected)
 			}
 		}
-		loop.busy = false
+		loop.load.level = loadActive
 		expectQueuedBytes("a", stream.Deferred, 0)
-		loop.busy = true
+		loop.load.level = loadBusy
 		expectQueuedBytes("b", stream.Deferred, 1)
 		expectQueuedBytes("c", stream.Normal, 0)
 		expectQueuedBytes("d", stream.Deferred, 1)

@@ -34,8 +34,9 @@ type poller interface {
 	add(descriptor int) error
 	// remove closes descriptor.
 	remove(descriptor int)
-	// wait dispatches events, and waits up to timeout for the first one.
-	wait(timeout time.Duration)
+	// wait dispatches events, and waits up to timeout for the first one. isIdle says that
+	// the wait is likely to be long.
+	wait(timeout time.Duration, isIdle bool)
 	// yield lets the process's other goroutines run, including those that wait for the network.
 	yield(now time.Duration)
 	// wake ends the current or the next wait.

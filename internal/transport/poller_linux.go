@@ -22,6 +22,8 @@ const (
 	// It exceeds the kernel's tick (4 ms at most, usually), because an earlier timeout reprograms
 	// the hardware timer twice, which costs a virtual machine 10 µs per wait.
 	maxDirectWait = 5 * time.Millisecond
+	// parkResolution is by how much a park can overrun its deadline.
+	parkResolution = time.Millisecond
 	// networkYieldInterval bounds how long a busy loop delays the network I/O of other goroutines.
 	networkYieldInterval = 4 * time.Millisecond
 )
@@ -46,8 +48,6 @@ type epollPoller struct {
 	// These tell the runtime whether a park is over. They are fields so that a park allocates nothing.
 	isParkOver, isYieldOver func(uintptr) bool
 
-	// idle is set if the last wait was long. The next one then parks without a direct wait first.
-	idle bool
 	// millisecondTimeouts is set if the kernel lacks epoll_pwait2 (before Linux 5.11).
 	millisecondTimeouts bool
 	singleProcessor     bool
@@ -113,20 +113,18 @@ func (p *epollPoller) add(descriptor int) error {
 
 func (p *epollPoller) remove(descriptor int) { closeSocket(descriptor) }
 
-func (p *epollPoller) wait(timeout time.Duration) {
-	if timeout <= maxDirectWait {
+func (p *epollPoller) wait(timeout time.Duration, isIdle bool) {
+	if timeout <= maxDirectWait && (!isIdle || timeout <= parkResolution) {
 		p.waitDirectly(timeout)
 		return
 	}
-	if !p.idle {
+	if !isIdle {
 		if p.waitDirectly(maxDirectWait) {
 			return
 		}
 		timeout -= maxDirectWait
 	}
-	start := time.Now()
-	p.park(start.Add(timeout), p.isParkOver)
-	p.idle = time.Since(start) > maxDirectWait
+	p.park(time.Now().Add(timeout), p.isParkOver)
 	p.waitDirectly(0)
 }
 

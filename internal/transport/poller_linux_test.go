@@ -18,9 +18,9 @@ func TestEpollParkSeesEventThatPrecedesIt(t *testing.T) {
 			for range 100 {
 				p.wake()
 				p.park(time.Time{}, p.isParkOver)
-				p.wait(time.Microsecond)
+				p.wait(time.Microsecond, false)
 				p.park(time.Time{}, p.isYieldOver)
-				p.wait(0)
+				p.wait(0, false)
 			}
 		}()
 		receiveValue(t, done)

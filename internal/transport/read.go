@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/stream"
 )
 
 const (
@@ -66,6 +67,11 @@ func (c *conn) read(buffer []byte) {
 	if c.paused || c.resumed || c.closing {
 		return
 	}
+	if writeBeforeRead && c.urgency == stream.Deferred && c.queue.byteCount > 0 && !c.blocked && c.loop.clock.Now-c.queuedAt >= maxDeferral {
+		c.write()
+		c.endWriteTurn()
+	}
+	c.wasRead = true
 	byteCount, err := readSocket(c.descriptor, buffer)
 	c.completeRead(buffer, byteCount, err)
 }

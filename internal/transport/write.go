@@ -57,19 +57,19 @@ func (c *conn) scheduleWrite() {
 func (l *Loop) writeConnections() time.Duration {
 	w := &l.writer
 	immediate, normal, deferred := &w.queues[stream.Immediate], &w.queues[stream.Normal], &w.queues[stream.Deferred]
-	if immediate.Len() > 0 && (!l.busy || l.clock.Now >= w.nextPeerFlush) {
+	if immediate.Len() > 0 && (l.load.level < loadBusy || l.clock.Now >= w.nextPeerFlush) {
 		w.nextPeerFlush = l.clock.Now + peerFlushInterval
 		for remaining := immediate.Len(); remaining > 0; remaining-- {
 			immediate.Pop().writeInTurn(stream.Immediate)
 		}
 	}
-	if clientFlushInterval == 0 || !l.busy {
+	if clientFlushInterval == 0 || l.load.level < loadBusy {
 		w.normalDueCount = normal.Len()
 	} else if w.normalDueCount == 0 && normal.Len() > 0 && l.clock.Now >= w.nextClientFlush {
 		w.normalDueCount, w.nextClientFlush = normal.Len(), l.clock.Now+clientFlushInterval
 	}
 	w.normalDueCount -= l.writeForSlice(stream.Normal, w.normalDueCount)
-	if !l.busy || l.clock.Now >= w.deferredDeadline {
+	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
 		w.dueCount = deferred.Len()
 	}
 	w.dueCount -= l.writeForSlice(stream.Deferred, w.dueCount)
@@ -114,8 +114,20 @@ func (c *conn) writeInTurn(urgency stream.Urgency) {
 	if c.closing || c.blocked {
 		return
 	}
+	if c.urgency == stream.Deferred && c.wasRead && c.loop.load.level == loadBusy && c.queue.byteCount > 0 && c.loop.clock.Now-c.queuedAt < c.getMaxDeferral() {
+		c.wasRead = false
+		c.scheduleWrite()
+		return
+	}
 	c.write()
 	c.endWriteTurn()
+}
+
+func (c *conn) getMaxDeferral() time.Duration {
+	if writeBeforeRead {
+		return stream.Never
+	}
+	return maxDeferral
 }
 
 func (c *conn) endWriteTurn() {
@@ -152,6 +164,9 @@ func (c *conn) write() {
 	vectors, byteCount := queue.gather(w.vectors[:0], maxBytes)
 	if byteCount == 0 {
 		return
+	}
+	if rememberSize {
+		queue.expectedBytes = min(byteCount, maxGrowthBytes)
 	}
 	writtenBytes, err := writeSocket(c.descriptor, vectors)
 	c.completeWrite(queue, byteCount, writtenBytes, err)
