@@ -36,11 +36,12 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 		return nil, err
 	}
 	a.mutex.Lock()
-	state, answer := a.state, &inspection{StartCount: a.identity.StartCount, HasLeader: a.leader != nil}
+	state, currentLeader, answer := a.state, a.leader, &inspection{StartCount: a.identity.StartCount}
 	if state == nil && message.StateVersion == 0 {
 		state, answer.IsSummary = a.savedState, true
 	}
 	a.mutex.Unlock()
+	answer.HasLeader = currentLeader != nil && currentLeader.buildView(nil).HasCatalogQuorum()
 	if answer.Report, err = encodeGob(report); err == nil && state != nil && state.Version > message.StateVersion {
 		answer.State, err = encodeGob(update{State: state})
 	}
@@ -146,9 +147,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 		return view.BuildTopicStatus(q.Topic), nil
 	}
 	status := view.BuildStatus()
-	status.Healthy, status.Settled, status.Catalog = false, false, control.CatalogStatus{}
-	status.Problems = slices.Insert(status.Problems, 0, errNoLeader.Error()+
-		", so repairs and rebalancing wait; if most of its voters have lost their data directories, use `hivelane recover --catalog`")
+	status.MarkCatalogUnavailable()
 	return status, nil
 }
 

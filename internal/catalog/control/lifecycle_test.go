@@ -147,6 +147,8 @@ func TestReadinessNeedsACatalogThatCanLoseAVoter(t *testing.T) {
 	checkEqual(t, "safe to stop", c.getView().CheckStop([]string{"broker-0"}).Safe, false)
 	c.controller.HandleVoterDigest(c.brokers[1].Info.ID, DigestVoters(voters))
 	checkEqual(t, "ready", c.getView().CheckReady(c.brokers[0].Info.ID), nil)
+	c.kill(c.brokers[1:]...)
+	checkEqual(t, "catalog available with only its leader", c.getStatus().Catalog.Available, false)
 }
 
 func TestLeadershipTransferBetweenReportsIsNoOutage(t *testing.T) {

@@ -126,7 +126,17 @@ func (v *View) BuildStatus() *Status {
 	status.Healthy = status.UnderReplicatedShardCount == 0
 	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.hasPendingTargets
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
+	if !v.HasCatalogQuorum() {
+		status.MarkCatalogUnavailable()
+	}
 	return status
+}
+
+// MarkCatalogUnavailable records that the catalog has no leader that can commit.
+func (s *Status) MarkCatalogUnavailable() {
+	s.Healthy, s.Settled, s.Catalog = false, false, CatalogStatus{}
+	s.Problems = slices.Insert(s.Problems, 0, "the catalog has no reachable leader, so repairs and rebalancing wait; "+
+		"if most of its voters have lost their data directories, use `hivelane recover --catalog`")
 }
 
 func (s *State) listBrokerNames(isSelected []bool) (names []string) {

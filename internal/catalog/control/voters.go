@@ -110,6 +110,14 @@ func (s *State) FindBrokerByDirectory(directoryID uint64) *Broker {
 	return nil
 }
 
+// HasCatalogQuorum reports whether most voters are live. A Raft leader outlasts its majority by a lease.
+func (v *View) HasCatalogQuorum() bool {
+	return len(v.voters) == 0 || isMajority(countMatches(v.voters, func(voter uint64) bool {
+		broker := v.state.FindBrokerByDirectory(voter)
+		return voter == v.leader || broker != nil && v.nodes[broker.Info.ID].isLive
+	}), len(v.voters))
+}
+
 // countLiveVoters returns the number of live catalog voters that do not satisfy isStopped. A voter with
 // an older configuration does not count: the Raft library makes it refuse a candidate that it does not know.
 func (v *View) countLiveVoters(isStopped func(*Broker) bool) int {

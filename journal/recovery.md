@@ -1,0 +1,39 @@
+# Generation reset and the rebuilding of the catalog
+
+These are correctness decisions, so the evidence is tests and counterexamples and not timings.
+
+## When to fence a group
+
+Fencing is permanent and can lose acknowledged messages, so it needs proof that the group is dead. It must also happen whenever
+the group is dead, or the shard stays down.
+
+| Rule | Verdict |
+|---|---|
+| Most of the catalog's target is gone | Wrong both ways. The group may not have adopted that target, or may be in a joint configuration whose old half is gone. |
+| No survivor's latest configuration has a quorum | Safe, but can block forever: S1 has the old configuration, with a quorum, and S2 a longer log with a joint one, without. S2 refuses S1 its vote. |
+| The same, or no leader for 10 s | Not a proof. A partition between two survivors would destroy a recoverable group. |
+| No survivor is electable, given the configurations and the last log positions (chosen) | Exact. Reports carry the log position only while there is no leader, so steady reports do not change. |
+
+`TestQuorumProofUsesConfigurationsAndLogs` has these cases. A group without a leader also gets no new target: its learners could
+not catch up, and each would be one more member that must be fenced or declared lost.
+
+A generation is a Unix second. The first one waits for the second after the process started, and a reset never runs ahead of the
+clock, so a cluster that is erased and restarted within a second reuses none. That is up to 1 s of the start-up time.
+
+## The loss of the catalog's majority
+
+| Option | Verdict |
+|---|---|
+| `raft.RecoverCluster` on a surviving voter | It needs a restart, which loses that broker's replicas when they are most needed. The voter's log can also lack committed changes that brokers have acted on, so member IDs would be reused. |
+| Rebuild online from the brokers' caches (chosen) | Every broker already holds the latest state that it has acted on. The highest version among the survivors covers everything that can matter. |
+
+The rebuild starts a new epoch, which is the high 32 bits of versions and member IDs, so nothing is reused even if later changes
+were forgotten. Every surviving broker first promises the epoch to one coordinator and stops accepting old states. Each handshake
+carries the epoch, so old voters that return drop their logs at the first contact with any survivor.
+
+If every process has stopped as well, no cache remains. Each broker therefore saves the broker list and the highest generation,
+but not the members: those are all gone in that case, and saving them would cost every broker an encoding per change.
+
+hashicorp/raft does not check whom a message is addressed to, so a broker restarted with an empty directory on the same address
+would vote as its predecessor. Raft addresses are therefore directory IDs, checked in a handshake and resolved at each dial. That
+also lets the whole cluster restart on new addresses.
