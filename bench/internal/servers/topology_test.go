@@ -1,0 +1,68 @@
+package servers
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/devcluster"
+)
+
+func TestCompleteTopology(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		scale           float64
+		coreCount       int
+		given, expected Topology
+	}{
+		{"backend", 0.1, 6, Topology{}, Topology{Brokers: 3, Gateways: 3}},
+		{"backend", 0.1, 1, Topology{}, Topology{Brokers: 3, Gateways: 1}},
+		{"backend", 0.1, 12, Topology{Brokers: 4}, Topology{Brokers: 4, Gateways: 8}},
+		{"backend", 0.1, 12, Topology{Ingress: 2, Egress: 3}, Topology{Brokers: 7, Ingress: 2, Egress: 3}},
+		{"backend", 0.1, 6, Topology{Combined: 6}, Topology{Combined: 6}},
+		{"peak", 0.1, 20, Topology{}, Topology{Brokers: 3, Gateways: 20}},
+		{"failover", 0.005, 6, Topology{}, Topology{Brokers: 5, Gateways: 3}},
+		{"failover", 0.1, 20, Topology{}, Topology{Brokers: 5, Gateways: 26}},
+	} {
+		text, err := os.ReadFile("../../workloads/" + test.name + ".toml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan, err := workload.NewPlan(workload.Parameters{Text: string(text), Scale: test.scale})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := completeTopology(test.given, plan, test.coreCount); actual != test.expected {
+			t.Errorf("%s at scale %v on %d cores: topology = %+v, expected %+v", test.name, test.scale, test.coreCount, actual, test.expected)
+		}
+	}
+}
+
+func TestAssignCores(t *testing.T) {
+	for _, test := range []struct {
+		brokerCount, gatewayCount int
+		expected                  []string
+	}{
+		{1, 1, []string{"4-5", "6-7"}},
+		{2, 2, []string{"4", "5", "6", "7"}},
+		{2, 3, []string{"4", "5", "6-7", "6-7", "6-7"}},
+		{3, 2, []string{"4-7", "4-7", "4-7", "4-7", "4-7"}},
+	} {
+		nodes := make([]*devcluster.Node, test.brokerCount+test.gatewayCount)
+		for i := range nodes {
+			if nodes[i] = (&devcluster.Node{}); i >= test.brokerCount {
+				nodes[i].ClientAddress = "unused"
+			}
+		}
+		assignCores(nodes, []int{4, 5, 6, 7})
+		var actual []string
+		for _, n := range nodes {
+			actual = append(actual, host.FormatCores(n.CPUs))
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%d brokers and %d gateways: cores = %q, expected %q", test.brokerCount, test.gatewayCount, actual, test.expected)
+		}
+	}
+}
