@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -157,9 +156,7 @@ func (g *Generator) recordError(err error) {
 // their faults, which are slow in a virtual machine, do not delay a message.
 func allocateLog(expectedCount float64, bytesPerRecord int) []byte {
 	records := make([]byte, int(expectedCount*1.2+8)*bytesPerRecord)
-	for i := 0; i < len(records); i += os.Getpagesize() {
-		records[i] = 1
-	}
+	host.TouchPages(records)
 	return records[:0]
 }
 

@@ -168,16 +168,3 @@ func ReadCoreTimes(cores []int) (CoreTimes, error) {
 	}
 	return times, nil
 }
-
-// ReadAvailableMemory returns MemAvailable in bytes.
-func ReadAvailableMemory() (uint64, error) {
-	filesystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, err
-	}
-	information, err := filesystem.Meminfo()
-	if err != nil {
-		return 0, err
-	}
-	return *information.MemAvailableBytes, nil
-}

@@ -105,6 +105,9 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	r := &run{options: &options, plan: plan, guarantees: client.GetGuarantees(), faults: []string{}}
 	defer r.fleet.close()
 	if len(options.Addresses.Publish) == 0 {
+		if err := host.TouchMemory(estimateMemory(plan)); err != nil {
+			return nil, err
+		}
 		if r.cluster, err = servers.Start(ctx, plan, options.Servers); err != nil {
 			return nil, err
 		}
@@ -118,6 +121,21 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		return nil, errors.Join(err, r.checkNodes())
 	}
 	return r.finish(ctx)
+}
+
+// estimateMemory returns a generous estimate of the bytes that the servers and the generators will use.
+// It does not depend on the target.
+func estimateMemory(plan *workload.Plan) uint64 {
+	const bytesPerPublish, bytesPerConnection, bytesPerClient = 2 << 10, 64 << 10, 4 << 10
+	publisherCount, subscriberCount := plan.CountConnections()
+	total := float64((publisherCount + subscriberCount) * bytesPerConnection)
+	for _, class := range plan.Classes {
+		total += class.TotalRate*min(plan.End-plan.Begin, plan.Retention).Seconds()*bytesPerPublish + float64(class.ClientCount*bytesPerClient)
+	}
+	for _, group := range plan.Groups {
+		total += float64(group.ClientCount * bytesPerClient)
+	}
+	return uint64(total)
 }
 
 func (r *run) printProgress(format string, arguments ...any) {

@@ -70,6 +70,8 @@ type mqttSubscription struct {
 	topic   string
 	handler Handler
 	cursor  Position
+	// hasGap is true after a gap notice, whose range only the next message reveals.
+	hasGap bool
 	// confirmed receives the result of the first SUBACK, and is nil afterwards.
 	confirmed chan error
 	start     Position
@@ -206,16 +208,12 @@ func (m *mqttConnection) failPublishes() {
 	}
 }
 
-// parsePosition returns the zero position for invalid text, which the audit then reports as a mismatch.
-func parsePosition(text string) Position {
-	position, _ := client.ParsePosition(text)
-	return Position(position)
-}
-
+// findPosition returns the zero position if the property is missing or invalid, which the audit then reports.
 func findPosition(properties *packets.Properties) Position {
 	for _, property := range properties.User {
 		if property.Key == "position" {
-			return parsePosition(property.Value)
+			position, _ := client.ParsePosition(property.Value)
+			return Position(position)
 		}
 	}
 	return Position{}
@@ -341,10 +339,10 @@ func (m *mqttConnection) handleConfirmation(packet *packets.Suback) {
 
 func (m *mqttConnection) handleDelivery(packet *packets.Publish) {
 	topic, position := packet.Topic, findPosition(packet.Properties)
-	var gap struct{ Topic, Position string }
+	var gap struct{ Topic string }
 	isGap := topic == mqttGapTopic && json.Unmarshal(packet.Payload, &gap) == nil
 	if isGap {
-		topic, position = gap.Topic, parsePosition(gap.Position)
+		topic = gap.Topic
 	}
 	m.mutex.Lock()
 	if packet.QoS > 0 {
@@ -356,14 +354,18 @@ func (m *mqttConnection) handleDelivery(packet *packets.Publish) {
 		m.mutex.Unlock()
 		return
 	}
-	previous := s.cursor
-	s.cursor = position
+	previous, followsGap := s.cursor, s.hasGap
+	if s.hasGap = isGap; !isGap {
+		s.cursor = position
+	}
 	m.mutex.Unlock()
 	if isGap {
-		s.handler.HandleNotice(previous, Position{Epoch: position.Epoch, Sequence: position.Sequence + 1})
-	} else {
-		s.handler.HandleMessage(position, packet.Payload)
+		return
 	}
+	if followsGap {
+		s.handler.HandleNotice(previous, position)
+	}
+	s.handler.HandleMessage(position, packet.Payload)
 }
 
 func (m *mqttConnection) Close() {

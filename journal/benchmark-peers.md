@@ -1,0 +1,43 @@
+# The best configuration of each peer
+
+A ratio to NATS means something only if NATS runs as well as it can. All figures: NATS 2.15.3, `backend.toml`, 6 server
+cores, a 32-core VM that ran nothing else, one run of 3 s each, p99 of the worst group in ms. Single short runs: they rank
+configurations and are not capacities. Scale 0.1 is 150,000 publishes/s and 309,000 deliveries/s.
+
+## Core NATS
+
+| Servers | Subject cache | Scale 0.03 | 0.1 | 0.2 |
+|---|---|---|---|---|
+| 1 | on (default) | 1.45 | 1,703 (8% steal) | |
+| 2 | on | 0.95 | 287 (8% steal) | |
+| 3 | on | 1.27 | 117 | |
+| 6 | on | 1.56 | 9.2 | |
+| **1** | **off** | 0.62 | 2.97 | 35 |
+| 2 | off | 0.54 | 6.5 | |
+| 3 | off | 0.93 | 13.6 | 194 |
+| 6 | off | 1.55 | 2.93 | 117 |
+
+The first guess, one server with its defaults, was the worst configuration: it collapsed at scale 0.1 with 40% of its cores
+idle, and would have flattered Hivelane severalfold. The cache holds 1,024 subjects and the workload has 40,000, so nearly
+every publish misses and takes the cache's write lock. More servers hid that by dividing the lock.
+
+`GOGC` on one server at scale 0.1: 100 gave 3.03, 400 gave 2.97 and 2000 gave 2.02. The default here is 1000, with a memory
+limit so that JetStream cannot exhaust the host. A topic is one subject token, so a lookup is one hash probe.
+
+## JetStream, 3 replicas in memory
+
+| Servers | Streams | Scale 0.005 | 0.015 | 0.03 |
+|---|---|---|---|---|
+| 3 | 1 | 2.54 | 21.4 | |
+| 3 | 3 | 2.54 | 9.4 (12.4 with the cache on) | 26.6 |
+| 3 | 6 | 1.83 | 11.3 | |
+| 3 | 24 | 2.90 | 12.7 | |
+| **6** | **6** | | 6.1 | |
+
+Subscribers use the stream's republish feature and read the stream only to resume or to fill a jump. Consumers were not
+measured: the workloads would need one per subscription, tens of thousands, with churn.
+
+## Not tried
+
+Leaf nodes, route pool sizes, JetStream's batch publishing, and other server counts for the workloads with phones, where the
+file limit already forces one server per 17,000 connections.
