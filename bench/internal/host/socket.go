@@ -71,9 +71,11 @@ func (s *RawSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *RawSocket) Write(buffer []byte) (total int, err error) {
-	for count := 0; total < len(buffer) && err == nil; total += count {
+	for total < len(buffer) && err == nil {
+		var count int
 		s.write.buffer = buffer[total:]
 		count, err = s.write.finish("write", s.connection.Write(s.write.attempt))
+		total += count
 	}
 	return total, err
 }
