@@ -129,6 +129,9 @@ func (f *adminFlags) call(ctx context.Context, method, path string, request, res
 	defer httpResponse.Body.Close()
 	if httpResponse.StatusCode >= http.StatusMultipleChoices {
 		message, _ := io.ReadAll(io.LimitReader(httpResponse.Body, maxErrorBytes))
+		if bytes.Contains(message, []byte("HTTP request to an HTTPS server")) {
+			return fmt.Errorf("the admin address %s requires TLS: set --tls-ca or --tls", f.address)
+		}
 		return fmt.Errorf("%s (%s from %s)", bytes.TrimSpace(message), httpResponse.Status, f.address)
 	}
 	if response == nil {

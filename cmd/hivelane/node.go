@@ -120,13 +120,7 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 }
 
 func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
-	options := &slog.HandlerOptions{Level: f.logLevel}
-	var handler slog.Handler = slog.NewTextHandler(logOutput, options)
-	if f.logFormat == "json" {
-		handler = slog.NewJSONHandler(logOutput, options)
-	}
-	f.config.Logger, f.config.Version = slog.New(handler).With("node", f.config.Name), getVersion()
-
+	f.config.Logger, f.config.Version = f.newLogger(logOutput), getVersion()
 	host.RequestHugePageHeap()
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -138,4 +132,20 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 		}()
 	}
 	return node.Run(ctx, f.config)
+}
+
+func (f *nodeFlags) newLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	var handler slog.Handler = slog.NewTextHandler(output, options)
+	if f.logFormat == "json" {
+		// As JSON numbers, IDs would lose digits in most parsers and durations would lack their unit.
+		options.ReplaceAttr = func(_ []string, attribute slog.Attr) slog.Attr {
+			if value, ok := attribute.Value.Any().(fmt.Stringer); ok && attribute.Value.Kind() != slog.KindTime {
+				return slog.String(attribute.Key, value.String())
+			}
+			return attribute
+		}
+		handler = slog.NewJSONHandler(output, options)
+	}
+	return slog.New(handler).With("node", f.config.Name)
 }

@@ -115,18 +115,19 @@ func (c *Config) listListeners() []listenerSetting {
 	}
 }
 
-// getAdvertisedAddress returns how other machines reach a listener that is bound to boundAddress.
-func getAdvertisedAddress(boundAddress, advertise string) string {
-	host, port, _ := net.SplitHostPort(boundAddress)
+// getAdvertisedAddress returns how other machines reach listenAddress. It keeps a host name, because
+// that is what the certificate has.
+func getAdvertisedAddress(listenAddress, advertise string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
 	if isWildcardHost(host) {
 		host, _, _ = net.SplitHostPort(advertise)
 	}
 	return net.JoinHostPort(host, port)
 }
 
-// fillBoundAddress replaces port 0 in advertise with the port that the kernel picked.
-func fillBoundAddress(advertise, boundAddress string) string {
-	host, port, _ := net.SplitHostPort(advertise)
+// fillBoundAddress replaces port 0 in address with the port that the kernel picked.
+func fillBoundAddress(address, boundAddress string) string {
+	host, port, _ := net.SplitHostPort(address)
 	if port == "0" {
 		_, port, _ = net.SplitHostPort(boundAddress)
 	}

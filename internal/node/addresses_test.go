@@ -33,3 +33,11 @@ func TestResolveAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestAdvertisedAdminAddress(t *testing.T) {
+	for listenAddress, expected := range map[string]string{"admin:7401": "admin:7401", "0.0.0.0:7401": "node:7401", ":0": "node:50000"} {
+		if actual := getAdvertisedAddress(fillBoundAddress(listenAddress, "[::]:50000"), "node:7404"); actual != expected {
+			t.Errorf("the advertised form of %s = %s, expected %s", listenAddress, actual, expected)
+		}
+	}
+}

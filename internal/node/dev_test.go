@@ -88,4 +88,7 @@ func TestTopReachesEveryNodeOfASecuredCluster(t *testing.T) {
 	if exitCode != 0 || strings.Count(output, "%") != len(nodes) {
 		t.Errorf("exit code %d, expected 0 and the CPU use of %d nodes:\n%s", exitCode, len(nodes), output)
 	}
+	if exitCode, output := runCommand(t, "top", "--admin", nodes[3].AdminAddress); exitCode != 1 || !strings.Contains(output, "--tls-ca") {
+		t.Errorf("without TLS: exit code %d, output %q; expected a failure that names --tls-ca", exitCode, output)
+	}
 }

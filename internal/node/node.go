@@ -126,7 +126,7 @@ func (n *node) startAgent() (err error) {
 		Address: fillBoundAddress(config.Advertise, n.peerPort.Address()),
 	}
 	if n.adminListener != nil {
-		n.self.AdminAddress = getAdvertisedAddress(n.adminListener.Addr().String(), n.self.Address)
+		n.self.AdminAddress = getAdvertisedAddress(fillBoundAddress(config.AdminListen, n.adminListener.Addr().String()), n.self.Address)
 	}
 	agentConfig := catalog.Config{
 		Self: n.self, Bootstrap: config.Bootstrap, Join: config.Join, Cluster: config.Cluster, RepairDelay: config.RepairDelay,
