@@ -39,6 +39,8 @@ linters:
     gocritic:
       disabled-checks:
         - appendAssign # Appending into a reused buffer is the idiom of the message path.
+    misspell:
+      ignore-rules: [mosquitto]
     nolintlint:
       require-explanation: true
       require-specific: true

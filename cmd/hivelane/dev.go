@@ -93,7 +93,7 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	cluster, err := devcluster.Start(ctx, options)
 	if err != nil {
 		if command.Context().Err() != nil {
-			return nil //nolint:nilerr // A signal is the normal way to end this command.
+			return nil // A signal is the normal way to end this command.
 		}
 		return err
 	}

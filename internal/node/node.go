@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	cluster, directory, err := n.agent.WaitForCluster(ctx)
 	if err != nil {
 		if ctx.Err() != nil {
-			return nil //nolint:nilerr // A node that has not joined has nothing to hand over.
+			return nil // A node that has not joined has nothing to hand over.
 		}
 		return err
 	}
