@@ -166,7 +166,7 @@ func (b *Broker) Poll() time.Duration {
 	if len(b.changedShards) == 0 {
 		return deadline
 	}
-	for index := 0; index < len(b.changedShards); index++ {
+	for index := 0; index < len(b.changedShards); index++ { //nolint:intrange // The list can grow during the loop.
 		b.changedShards[index].reconcile()
 	}
 	b.changedShards = b.changedShards[:0]

@@ -33,7 +33,7 @@ func (b *Broker) continueSweep() {
 	if b.clock.Now < w.nextStepAt {
 		return
 	}
-	w.nextStepAt = (b.clock.Now/sweepStepInterval + 1) * sweepStepInterval
+	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
 	stepCount := int(w.getPeriod() / sweepStepInterval)
 	for range (len(b.shards) + stepCount - 1) / stepCount {
 		b.expireArchives(w.nextShard)

@@ -61,7 +61,7 @@ func (m *Manager) dialTargets() {
 		return peer.state == sessionEstablished && peer.Info.Roles.Has(wire.RoleBroker)
 	})
 	// An observer of a closing session may call Connect, which appends to m.targets.
-	for index := 0; index < len(m.targets); index++ {
+	for index := 0; index < len(m.targets); index++ { //nolint:intrange // The list can grow during the loop.
 		switch target := m.targets[index]; {
 		case target.isListed || m.clock.Now < target.demandedUntil || target.isSeed && !hasBroker:
 			m.dialIfDue(target)

@@ -100,7 +100,7 @@ func newTestCluster(t testing.TB, seed uint64, founderCount int) *testCluster {
 
 func (c *testCluster) getNode(id int) *testNode { return c.nodes[id-1] }
 
-func (c *testCluster) addNode() int {
+func (c *testCluster) addNode() {
 	id := len(c.nodes) + 1
 	n := &testNode{cluster: c, member: makeMembers(id)[0], set: NewSet(1, &c.clock, c.random, slog.New(slog.DiscardHandler))}
 	n.group = n.set.AddGroup(0, n.member, c.record, n)
@@ -108,7 +108,6 @@ func (c *testCluster) addNode() int {
 	for other := 1; other < id; other++ {
 		c.connect(id, other)
 	}
-	return id
 }
 
 // setTarget changes the catalog's record without telling any node.

@@ -247,7 +247,7 @@ func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
 func (g *Group) requestSupervision() {
 	if !g.leadership.isSupervised {
 		g.leadership.isSupervised = true
-		g.set.schedule(g, (g.set.clock.Now/supervisionInterval+1)*supervisionInterval)
+		g.set.schedule(g, g.set.clock.Now.Truncate(supervisionInterval)+supervisionInterval)
 	}
 }
 
@@ -257,7 +257,7 @@ func (g *Group) superviseFollowers() {
 	l.isSupervised = false
 	isSettled := isPeriodic
 	if isPeriodic {
-		l.nextSupervisionAt = (now/supervisionInterval + 1) * supervisionInterval
+		l.nextSupervisionAt = now.Truncate(supervisionInterval) + supervisionInterval
 		for _, f := range l.followers {
 			isSettled = g.superviseFollower(f) && isSettled
 		}

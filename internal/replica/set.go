@@ -196,7 +196,7 @@ func (s *Set) Poll() time.Duration {
 		s.runTimers()
 	}
 	// A broadcast can commit, and so append a configuration, which adds to the list.
-	for index := 0; index < len(s.unsent); index++ {
+	for index := 0; index < len(s.unsent); index++ { //nolint:intrange // The list can grow during the loop.
 		s.unsent[index].broadcast()
 	}
 	s.unsent = s.unsent[:0]
