@@ -23,10 +23,16 @@ const (
 	starvationTimeout = 500 * time.Microsecond
 )
 
+// sweep is one pass over a hot topic's subscriptions, from the last to the first.
+type sweep struct {
+	topic     *topic
+	startedAt time.Duration
+}
+
 // bulkScheduler shares the write capacity that small topics leave between hot topics and catch-up.
 type bulkScheduler struct {
 	// sweeps has the topics whose subscriptions are being visited.
-	sweeps fifo.Queue[*topic]
+	sweeps fifo.Queue[sweep]
 	// subscribers may have a runnable subscription.
 	subscribers fifo.Queue[*Subscriber]
 	// finishedFetches have waiters to wake.
@@ -50,20 +56,20 @@ func (b *bulkScheduler) scheduleSubscriber(subscriber *Subscriber) {
 
 // scheduleSweep makes sure that every subscription is visited from now on. A sweep in progress
 // continues and delivers all new messages in one write, so a topic that falls behind gets cheaper.
-func (b *bulkScheduler) scheduleSweep(t *topic) {
+func (b *bulkScheduler) scheduleSweep(t *topic, now time.Duration) {
 	if t.isSweeping {
 		t.needsAnotherSweep = t.needsAnotherSweep || int(t.sweepCount) < len(t.subscriptions)
 		return
 	}
 	t.isSweeping, t.sweepCount = true, int32(len(t.subscriptions))
 	t.referenceCount++
-	b.sweeps.Push(t)
+	b.sweeps.Push(sweep{topic: t, startedAt: now})
 }
 
 // visitTopic lets each subscription react to a change of the feed.
 func (e *Egress) visitTopic(t *topic) {
 	if t.isHot() {
-		e.bulk.scheduleSweep(t)
+		e.bulk.scheduleSweep(t, e.clock.Now)
 		return
 	}
 	for _, s := range t.subscriptions {
@@ -100,22 +106,24 @@ func (e *Egress) runBulkWork() {
 	}
 }
 
-func (e *Egress) sweepSlice(t *topic) {
-	b := &e.bulk
+func (e *Egress) sweepSlice(current sweep) {
+	b, t := &e.bulk, current.topic
 	t.sweepCount = min(t.sweepCount, int32(len(t.subscriptions)))
 	for visitCount := 0; visitCount < visitsPerSlice && t.sweepCount > 0 && b.spentCost < costPerPoll; visitCount++ {
 		t.sweepCount--
 		b.spentCost += costPerVisit
 		e.visitSubscription(t.subscriptions[t.sweepCount])
 	}
-	if t.sweepCount == 0 && t.needsAnotherSweep {
-		t.sweepCount, t.needsAnotherSweep = int32(len(t.subscriptions)), false
-	}
 	if t.sweepCount > 0 {
-		b.sweeps.Push(t)
+		b.sweeps.Push(current)
 		return
 	}
+	e.statistics.FanOutDuration.Observe(e.clock.Now - current.startedAt)
 	t.isSweeping = false
+	if t.needsAnotherSweep {
+		t.needsAnotherSweep = false
+		b.scheduleSweep(t, e.clock.Now)
+	}
 	e.topics.releaseReference(t)
 }
 

@@ -54,6 +54,8 @@ type Statistics struct {
 	FetchCount     uint64
 	// DeliveryLatency has one in latencySampleInterval of the times from ingress to egress, by their wall clocks.
 	DeliveryLatency telemetry.Histogram
+	// FanOutDuration has the times that it took to queue a hot topic's messages for all its subscribers.
+	FanOutDuration telemetry.Histogram
 }
 
 // Egress is a node's subscribing tier.

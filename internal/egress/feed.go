@@ -136,7 +136,7 @@ func (e *Egress) distributeMessage(t *topic, content []byte) {
 	}
 	if t.isHot() {
 		e.recordMessage(t, previousHead, content)
-		e.bulk.scheduleSweep(t)
+		e.bulk.scheduleSweep(t, e.clock.Now)
 		return
 	}
 	for _, s := range t.subscriptions {

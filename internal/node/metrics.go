@@ -176,6 +176,7 @@ func (w metricWriter) writeEgressMetrics(s *egress.Statistics) {
 	w.writeGauge("lagging_subscriptions", "Subscriptions that are behind their topic's live stream.", float64(s.LaggingCount))
 	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.GapCount))
 	w.writeLatency("delivery", &s.DeliveryLatency)
+	w.writeLatency("fan_out", &s.FanOutDuration)
 }
 
 func (w metricWriter) writeMQTTMetrics(s *mqtt.Statistics) {
