@@ -141,8 +141,13 @@ func (h *handshake) accept() {
 		s.statistics.PersistentSessionCount++
 	}
 	for _, resumed := range h.subscriptions.byID {
+		if resumed.lacksRetained {
+			resumed.lacksRetained = false
+			h.addRetainedScan(resumed)
+		}
 		h.startSubscription(resumed)
 	}
+	h.resumeDeliveries()
 	h.scheduleSessionSave()
 	h.scheduleWillRenewal()
 	h.ResumeProposals()

@@ -46,7 +46,7 @@ type connection struct {
 
 	// closeReason replaces the reason code that SendFailure derives from a status.
 	closeReason packet.Reason
-	// isMoving is set once the gateway drains, and isTakenOver once another connection claims the session.
+	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
 	// isClosing is set from HandleClose until the release of the session begins.
 	isClosing bool
@@ -167,7 +167,7 @@ func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency st
 func (c *connection) disconnect(err *packet.Error) {
 	status := wire.StatusInvalid
 	if err.Reason == packet.ReasonSessionTakenOver || err.Reason == packet.ReasonServerUnavailable ||
-		err.Reason == packet.ReasonServerShuttingDown || err.Reason == packet.ReasonUnspecified {
+		err.Reason == packet.ReasonUseAnotherServer || err.Reason == packet.ReasonUnspecified {
 		status = wire.StatusRetry // These do not count as the client's fault.
 	}
 	c.closeReason = err.Reason
@@ -203,7 +203,7 @@ func (c *connection) SendFailure(status wire.Status, detail string) {
 		return
 	case answer.Reason != packet.ReasonSuccess:
 	case status == wire.StatusBusy:
-		answer.Reason, c.isMoving = packet.ReasonServerShuttingDown, true
+		answer.Reason, c.isMoving = packet.ReasonUseAnotherServer, true
 	case status == wire.StatusTooOld:
 		answer.Reason = packet.ReasonKeepAliveTimeout
 	default:
@@ -212,7 +212,7 @@ func (c *connection) SendFailure(status wire.Status, detail string) {
 	// Each packet type has its own set of reason codes.
 	switch reason := answer.Reason; {
 	case c.phase != phaseConnected:
-		if answer.Type = packet.TypeConnack; reason == packet.ReasonServerShuttingDown || reason == packet.ReasonKeepAliveTimeout ||
+		if answer.Type = packet.TypeConnack; reason == packet.ReasonUseAnotherServer || reason == packet.ReasonKeepAliveTimeout ||
 			reason == packet.ReasonSessionTakenOver {
 			answer.Reason = packet.ReasonServerUnavailable
 		}

@@ -78,6 +78,8 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	}
 	ack := c.server.takeAck(&request)
 	if refusal != nil {
+		// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
+		c.removeReceipt(c.findReceipt(request.PacketID))
 		ack.isDue, ack.refusal = true, refusal
 	} else if !c.addPublish(target, &message, ack) {
 		return false, nil
@@ -227,7 +229,7 @@ func (c *connection) sendDueAcks() {
 		}
 	}
 	if c.isMoving && acks.Len() == 0 {
-		c.disconnect(packet.NewError(packet.ReasonServerShuttingDown, "the gateway is shutting down"))
+		c.disconnect(packet.NewError(packet.ReasonUseAnotherServer, "the gateway is shutting down or cannot reach the brokers"))
 	}
 }
 

@@ -86,14 +86,15 @@ func (s *Server) Accept(conn stream.Conn) stream.Handler {
 // defer that work. The work calls those tiers in turn, so it asks for another round after doing any.
 func (s *Server) Poll() time.Duration {
 	for taskCount := range tasksPerPoll {
-		if task, found := s.timers.TakeExpired(s.clock.Now); found {
+		switch task, isDue := s.timers.TakeExpired(s.clock.Now); {
+		case isDue:
 			task()
-		} else if s.tasks.Len() > 0 {
+		case s.tasks.Len() > 0:
 			s.tasks.Pop()()
-		} else if taskCount == 0 {
+		case taskCount == 0:
 			return s.timers.GetDeadline()
-		} else {
-			break
+		default:
+			return s.clock.Now
 		}
 	}
 	return s.clock.Now

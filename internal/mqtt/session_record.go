@@ -47,7 +47,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 
 // countSavedBytes returns the encoded size of a subscription.
 func countSavedBytes(filterText string, cursorCount int) int {
-	return 11 + len(filterText) + 16*cursorCount
+	return 12 + len(filterText) + 16*cursorCount
 }
 
 func (r *sessionRecord) encode() []byte {
@@ -60,7 +60,7 @@ func (r *sessionRecord) encode() []byte {
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
-		buffer = wire.AppendUint32(buffer, uint32(len(saved.cursors)))
+		buffer = wire.AppendUint32(wire.AppendBool(buffer, saved.lacksRetained), uint32(len(saved.cursors)))
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, cursor)
 		}
@@ -84,7 +84,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		isResumable: r.ReadBool(), nextSlot: r.ReadUint16(),
 	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
-		saved := &subscription{filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32()}
+		saved := &subscription{filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), lacksRetained: r.ReadBool()}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, r.ReadPosition())
 		}

@@ -22,7 +22,7 @@ func TestSessionResumesOnAnotherGateway(t *testing.T) {
 			},
 			"gateway drains": func(c *cluster, rider *client) {
 				c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
-				rider.expectDisconnect(packets.DisconnectServerShuttingDown)
+				rider.expectDisconnect(packets.DisconnectUseAnotherServer)
 			},
 		} {
 			t.Run(filter+"/"+name, func(t *testing.T) {
@@ -164,8 +164,11 @@ func TestLatePublishOfAReplacedConnectionIsDropped(t *testing.T) {
 func TestPublishWithoutAMajorityIsNeverAcknowledged(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	first, second := c.connect(0, "first"), c.connect(1, "second")
-	c.brokers[1].PowerOff()
-	c.brokers[2].PowerOff()
+	for _, from := range c.brokers {
+		for _, to := range c.brokers {
+			c.world.Block(from.Address, to.Address)
+		}
+	}
 	// A leader that has yet to notice takes some of these into its log, so their outcome is unknown.
 	for index := range 10 {
 		first.send(&packets.Publish{Topic: fmt.Sprint(index), QoS: 1, PacketID: 1})
@@ -174,4 +177,29 @@ func TestPublishWithoutAMajorityIsNeverAcknowledged(t *testing.T) {
 	checkEqual(t, "reason of a refusal", second.tryPublish(packets.Publish{Topic: "a"}).ReasonCode, packets.PubackUnspecifiedError)
 	_, answer := c.tryConnect(0, "third")
 	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackServerUnavailable)
+}
+
+func TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver := c.connect(0, "driver")
+	c.brokers[1].PowerOff()
+	c.brokers[2].PowerOff()
+	for index := range 10 {
+		driver.send(&packets.Publish{Topic: fmt.Sprint(index), QoS: 1, PacketID: 1})
+	}
+	driver.expectDisconnect(packets.DisconnectUseAnotherServer)
+	_, answer := c.tryConnect(0, "driver")
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackServerUnavailable)
+}
+
+func TestUnacknowledgedRetainedMessageIsRepeated(t *testing.T) {
+	for _, filter := range []string{"price", "+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		c.connect(0, "pricing").tryPublish(packets.Publish{Topic: "price", Payload: []byte("12"), Retain: true})
+		rider := c.connect(0, "rider", withSession(60))
+		rider.subscribe(filter)
+		expect[*packets.Publish](rider)
+		c.resume(1, "rider", withSession(60)).expectPayloads("12")
+		c.resume(0, "rider", withSession(60)).expectPayloads()
+	}
 }

@@ -34,6 +34,8 @@ type subscription struct {
 	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
 	cursorsBeforeGap []wire.Position
 	gapCount         int
+	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
+	lacksRetained bool
 	// handleConfirmation is set while the SUBACK waits for a filter's first cursors.
 	handleConfirmation func()
 }
@@ -167,9 +169,14 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 			cursors = original.cursorsBeforeGap
 		}
 		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, cursors: slices.Clone(cursors)}
+		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
 	}
 	for unacknowledged := range c.outbox.listUnacknowledged {
-		if source := unacknowledged.subscription; unacknowledged.kind == kindLive && !source.isRemoved {
+		switch source := unacknowledged.subscription; {
+		case source.isRemoved:
+		case unacknowledged.kind == kindRetained:
+			copies[source.id].lacksRetained = true
+		case unacknowledged.kind == kindLive:
 			if cursor := &copies[source.id].cursors[unacknowledged.cursorIndex]; unacknowledged.cursorBefore.Before(*cursor) {
 				*cursor = unacknowledged.cursorBefore
 			}

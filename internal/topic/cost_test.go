@@ -30,8 +30,8 @@ type discardingObserver struct{}
 func (discardingObserver) HandleMessage(*topic.Message) {}
 func (discardingObserver) HandleTopicExpiry(uint32)     {}
 
-func newLoad(t testing.TB, offHeap bool, shardCount, topicCount, payloadBytes int, interval time.Duration) *load {
-	l := &load{pool: retention.NewPool(offHeap), random: rand.New(rand.NewPCG(1, 2)), topicCount: topicCount, interval: interval}
+func newLoad(t testing.TB, shardCount, topicCount, payloadBytes int, interval time.Duration) *load {
+	l := &load{pool: retention.NewPool(true), random: rand.New(rand.NewPCG(1, 2)), topicCount: topicCount, interval: interval}
 	t.Cleanup(l.pool.Close)
 	l.command.Content = encodeContent(string(make([]byte, payloadBytes)))
 	for range shardCount {
@@ -58,7 +58,7 @@ func (l *load) run(messageCount int, buffer []byte) {
 }
 
 func TestSteadyPublishingAllocatesNothing(t *testing.T) {
-	l, buffer := newLoad(t, true, 4, 100, 200, time.Millisecond), make([]byte, 1024)
+	l, buffer := newLoad(t, 4, 100, 200, time.Millisecond), make([]byte, 1024)
 	l.unresolvedCount = 20
 	l.run(50_000, buffer)
 	// Each run passes the end of a time mark, of many index spans and of many chunks.
@@ -68,7 +68,7 @@ func TestSteadyPublishingAllocatesNothing(t *testing.T) {
 func TestRetainedMessageCostsAtMost32BytesMoreThanItsPayload(t *testing.T) {
 	const messageCount = 300_000
 	for _, payloadBytes := range []int{32, 200} {
-		l := newLoad(t, true, 2, 800, payloadBytes, 0)
+		l := newLoad(t, 2, 800, payloadBytes, 0)
 		l.run(messageCount, make([]byte, 1024))
 		totalBytes := l.pool.UsedBytes() + l.shards[0].MemoryBytes() + l.shards[1].MemoryBytes()
 		overheadBytes := float64(totalBytes)/messageCount - float64(payloadBytes)
@@ -110,7 +110,7 @@ func TestMemoryReturnsAfterShortLivedTopicsAndProducers(t *testing.T) {
 func BenchmarkApply(b *testing.B) {
 	for _, topicCount := range []int{1, 20_000, 400_000} {
 		b.Run(fmt.Sprint("topics=", topicCount), func(b *testing.B) {
-			l := newLoad(b, true, 1024, topicCount, 200, 4*time.Microsecond)
+			l := newLoad(b, 1024, topicCount, 200, 4*time.Microsecond)
 			l.unresolvedCount = 8
 			l.run(3_000_000, make([]byte, 1024))
 			for _, batchCount := range []int{1, 4, topic.PrefetchBatchCount} {
@@ -148,7 +148,7 @@ func (l *load) measureApply(b *testing.B, batchCount int) {
 
 // BenchmarkRead reads 64 KiB after a random cursor of a topic with 200,000 messages.
 func BenchmarkRead(b *testing.B) {
-	l := newLoad(b, true, 1, 10, 200, 0)
+	l := newLoad(b, 1, 10, 200, 0)
 	l.run(2_000_000, make([]byte, 1024))
 	info, _ := l.shards[0].Lookup(l.command.Topic)
 	for _, maxBytes := range []int{1, 64 << 10} {

@@ -58,7 +58,6 @@ const (
 	ReasonBadPassword           Reason = 0x86
 	ReasonNotAuthorized         Reason = 0x87
 	ReasonServerUnavailable     Reason = 0x88
-	ReasonServerShuttingDown    Reason = 0x8b
 	ReasonBadAuthentication     Reason = 0x8c
 	ReasonKeepAliveTimeout      Reason = 0x8d
 	ReasonSessionTakenOver      Reason = 0x8e
@@ -69,6 +68,7 @@ const (
 	ReasonInvalidTopicAlias     Reason = 0x94
 	ReasonPacketTooLarge        Reason = 0x95
 	ReasonQuotaExceeded         Reason = 0x97
+	ReasonUseAnotherServer      Reason = 0x9c
 	ReasonSharedNotSupported    Reason = 0x9e
 )
 

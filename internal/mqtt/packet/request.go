@@ -54,6 +54,9 @@ func (c *Connect) Decode(body []byte) *Error {
 	return r.finish("CONNECT")
 }
 
+// maxFilterCount bounds the time for which one packet occupies the server.
+const maxFilterCount = 16 << 10
+
 // Filter is one entry of a SUBSCRIBE or an UNSUBSCRIBE.
 type Filter struct {
 	Text    string
@@ -99,7 +102,9 @@ func (s *Subscribe) Decode(request Packet, version Version) *Error {
 		if next.Options.GetQoS() > 2 || next.Options >= OptionRetainedIfNew|OptionNoRetained || version == Version311 && next.Options > OptionQoSMask {
 			r.fail(ReasonMalformed, "filter %.64q has the invalid options %#x", next.Text, next.Options)
 		}
-		s.Filters = append(s.Filters, next)
+		if s.Filters = append(s.Filters, next); len(s.Filters) > maxFilterCount {
+			r.fail(ReasonQuotaExceeded, "there are more than %d filters", maxFilterCount)
+		}
 	}
 	if len(s.Filters) == 0 {
 		r.fail(ReasonProtocolError, "there is no filter")
