@@ -46,8 +46,6 @@ func (g *Group) planChains() {
 			l.chains, holders, start = append(l.chains, next), holders[:1], index+1
 		}
 	}
-	// Classic Raft: every follower is sent to directly, and only the leader delivers and acknowledges.
-	l.chains, start = nil, 0
 	l.commitChainCount = len(l.chains)
 	if l.commitChainCount > 0 {
 		l.chains[int(g.shard)%l.commitChainCount].flags = wire.AppendAcknowledge
