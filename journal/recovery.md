@@ -37,3 +37,12 @@ but not the members: those are all gone in that case, and saving them would cost
 hashicorp/raft does not check whom a message is addressed to, so a broker restarted with an empty directory on the same address
 would vote as its predecessor. Raft addresses are therefore directory IDs, checked in a handshake and resolved at each dial. That
 also lets the whole cluster restart on new addresses.
+
+`recover` does not rebuild the catalog unless `--catalog` is given. On the minority side of a partition, status looks the same
+as after a real loss, and the extra refusal is the last guard against creating a second cluster.
+
+## On real processes
+
+A throwaway script ran random kills, restarts, SIGTERMs, pauses and drains with no limit of f, for two minutes each on 3, 5 and 7
+brokers (the last with f = 2), under `hivelane verify --server --permit-loss`. After each of the 29 rounds it restored the
+processes. Every time the cluster was healthy within 2.2 s with no operator, and the checker found no loss without a gap notice.

@@ -248,6 +248,9 @@ func TestOldVotersFollowTheRebuiltCatalog(t *testing.T) {
 		if epoch := broker.getIdentity().Epoch; epoch != 1 {
 			t.Errorf("%s is in epoch %d, expected 1", broker.config.Self.Name, epoch)
 		}
+		if paths, _ := filepath.Glob(filepath.Join(broker.config.DataDirectory, raftDirectoryPrefix+"*")); len(paths) != 1 {
+			t.Errorf("%s has the Raft directories %v, expected only that of epoch 1", broker.config.Self.Name, paths)
+		}
 	}
 }
 

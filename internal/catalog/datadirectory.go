@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -146,7 +145,8 @@ func (d *dataDirectory) removeRaftExcept(current identity) error {
 	for _, entry := range entries {
 		path := filepath.Join(d.path, entry.Name())
 		var directoryID, epoch uint64
-		_, parseError := fmt.Sscanf(strings.TrimPrefix(entry.Name(), raftDirectoryPrefix), "%16x-%d", &directoryID, &epoch)
+		_, parseError := fmt.Sscanf(entry.Name(), raftDirectoryPrefix+"%16x-%d", &directoryID, &epoch)
+		// The exact comparison spares a user's own files, such as a backup with a suffix.
 		if parseError == nil && path == d.getRaftPath(identity{DirectoryID: directoryID, Epoch: epoch}) && path != d.getRaftPath(current) {
 			err = errors.Join(err, os.RemoveAll(path))
 		}

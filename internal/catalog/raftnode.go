@@ -101,7 +101,16 @@ func newRaftConfig(directoryID uint64, logger hclog.Logger) *raft.Config {
 	return config
 }
 
-func createRaftStorage(path string, directoryID uint64, seed *control.State) (err error) {
+// createRaftStorage replaces the storage at path. A crash never leaves a voter there without its state.
+func createRaftStorage(path string, directoryID uint64, seed *control.State) error {
+	temporaryPath := filepath.Join(filepath.Dir(path), raftDirectoryPrefix+"new")
+	if err := writeRaftStorage(temporaryPath, directoryID, seed); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(path), os.Rename(temporaryPath, path))
+}
+
+func writeRaftStorage(path string, directoryID uint64, seed *control.State) (err error) {
 	if err := errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)); err != nil {
 		return err
 	}
