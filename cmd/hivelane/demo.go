@@ -39,11 +39,9 @@ latency, the delivery pause, and whether every subscriber received every message
 		options := devcluster.Options{Brokers: 5, Gateways: 2}
 		d.printStep("Starting %d brokers and %d gateways, one process each; every topic has %d replicas.", options.Brokers, options.Gateways, node.DefaultReplicaCount)
 		return runWithLocalCluster(command.Context(), options, func(ctx context.Context, cluster *devcluster.Cluster) error {
-			run := verify.NewRun(verify.Config{
-				PublishServers:   cluster.GetClientAddresses(devcluster.RoleIngress),
-				SubscribeServers: cluster.GetClientAddresses(devcluster.RoleEgress),
-				Limits:           history.Limits{Retention: node.DefaultRetention, MaxPause: promisedPause},
-			})
+			config := verify.Config{Limits: history.Limits{Retention: node.DefaultRetention, MaxPause: promisedPause}}
+			config.SetServers(cluster)
+			run := verify.NewRun(config)
 			defer run.Close()
 			runErr := d.runSteps(ctx, cluster, run)
 			report, err := run.Finish(ctx)

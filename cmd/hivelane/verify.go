@@ -28,16 +28,16 @@ const promisedPause = 2 * time.Second
 const progressInterval = 10 * time.Second
 
 type verifyFlags struct {
-	server     *serverFlags
-	isJSON     *bool
-	cluster    devcluster.Options
-	workload   verify.Workload
-	faultNames []string
-	duration   time.Duration
-	maxPause   time.Duration
-	permitLoss bool
-	recordPath string
-	checkPath  string
+	server                  *serverFlags
+	isJSON                  *bool
+	cluster                 devcluster.Options
+	workload                verify.Workload
+	faultNames, mqttServers []string
+	duration                time.Duration
+	maxPause                time.Duration
+	permitLoss              bool
+	recordPath              string
+	checkPath               string
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -62,6 +62,7 @@ nodes yourself, and restore them before --duration ends. The exit code is 1 if a
 	// Only the command line selects a running cluster: $HIVELANE_SERVER must not direct this load at production.
 	server := flags.Lookup("server")
 	server.Annotations, server.DefValue, server.Usage = nil, "[]", "client `addresses` of a running cluster's gateways (default a local cluster)"
+	flags.StringSliceVar(&f.mqttServers, "mqtt-server", nil, "with --server, MQTT `addresses` that get MQTT clients too")
 	flags.DurationVar(&f.duration, "duration", time.Minute, "how long to run the load")
 	flags.IntVar(&f.workload.PublishRate, "rate", 2000, "publishes per second")
 	flags.IntVar(&f.workload.TripCount, "topics", 1000, "topics with two permanent subscribers each")
@@ -95,11 +96,14 @@ func listSupportedFaults() (names []string) {
 	return names
 }
 
-func (f *verifyFlags) validate() error {
+func (f *verifyFlags) validate(isLocal bool) error {
 	for _, name := range f.faultNames {
 		if supported := listSupportedFaults(); !slices.Contains(supported, name) {
 			return fmt.Errorf("--faults has %q, expected some of %v", name, supported)
 		}
+	}
+	if len(f.mqttServers) > 0 && isLocal {
+		return fmt.Errorf("--mqtt-server %s needs --server", f.mqttServers[0])
 	}
 	if f.duration <= 0 || f.maxPause < 0 {
 		return fmt.Errorf("--duration is %s and --max-pause is %s, expected a positive and a non-negative duration", f.duration, f.maxPause)
@@ -111,7 +115,8 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 	if f.checkPath != "" {
 		return f.checkRecord(command.OutOrStdout())
 	}
-	if err := f.validate(); err != nil {
+	isLocal := !command.Flags().Changed("server")
+	if err := f.validate(isLocal); err != nil {
 		return usageError{err}
 	}
 	if !command.Flags().Changed("seed") {
@@ -126,7 +131,7 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 		defer func() { err = errors.Join(err, file.Close()) }()
 		config.Record = file
 	}
-	if !command.Flags().Changed("server") {
+	if isLocal {
 		return f.verifyLocalCluster(command, config)
 	}
 	config.PublishServers, config.SubscribeServers = f.server.servers, f.server.servers
@@ -134,8 +139,8 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	config.ClientOptions = []client.Option{client.WithTLS(tlsConfig), client.WithToken(strings.TrimSpace(f.server.token))}
-	if err := client.ValidateOptions(f.server.servers, config.ClientOptions...); err != nil {
+	config.MQTTServers, config.TLS, config.Token = f.mqttServers, tlsConfig, strings.TrimSpace(f.server.token)
+	if err := client.ValidateOptions(slices.Concat(f.server.servers, f.mqttServers)); err != nil {
 		return usageError{err}
 	}
 	return f.runCheck(command.Context(), command, config, func(ctx context.Context, run *verify.Run) error {
@@ -150,7 +155,7 @@ func (f *verifyFlags) verifyLocalCluster(command *cobra.Command, config verify.C
 	}
 	f.cluster.PeerProxy = slices.ContainsFunc(schedule.Kinds, verify.FaultKind.NeedsProxy)
 	return runWithLocalCluster(command.Context(), f.cluster, func(ctx context.Context, cluster *devcluster.Cluster) error {
-		config.PublishServers, config.SubscribeServers = cluster.GetClientAddresses(devcluster.RoleIngress), cluster.GetClientAddresses(devcluster.RoleEgress)
+		config.SetServers(cluster)
 		return f.runCheck(ctx, command, config, func(ctx context.Context, run *verify.Run) error {
 			if len(schedule.Kinds) == 0 {
 				return f.watchProgress(ctx, command.ErrOrStderr(), run)

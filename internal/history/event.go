@@ -38,7 +38,7 @@ const (
 	Confirmed Kind = "confirmed"
 	// Delivered reports Message at Position. A payload that is not intact has the zero Message.
 	Delivered Kind = "delivered"
-	// Gap moves the cursor to Position for Reason.
+	// Gap moves the cursor to Position for Reason. Without a Position, it ends at the next delivery.
 	Gap Kind = "gap"
 	// Unsubscribed ends a subscription at the client's request.
 	Unsubscribed Kind = "unsubscribed"
@@ -75,7 +75,8 @@ type Event struct {
 	Start        wire.Start      `json:"start,omitempty"`
 	Reason       wire.GapReason  `json:"reason,omitempty"`
 	Generation   wire.Generation `json:"generation,omitempty"`
-	// Slow exempts a subscription that stops reading on purpose from the pause and latency figures.
+	// Slow marks a client that the pause limit does not cover, such as one with a long keepalive. It
+	// exempts a subscription, or a publish's whole topic, from the pause and latency figures.
 	Slow bool `json:"slow,omitempty"`
 	// AtLeastOnce lets a subscription receive a message again, at the same position.
 	AtLeastOnce bool   `json:"at_least_once,omitempty"`
@@ -107,5 +108,5 @@ type Limits struct {
 // getRecordLifetime returns how long a topic's epoch must outlive a new subscription. The refreshes
 // have a margin of a fifth of the window; a longer outage can cause a gap notice that skips no message.
 func (l *Limits) getRecordLifetime() time.Duration {
-	return l.Retention - max(l.MaxOutage-l.Retention/5, 0)
+	return max(l.Retention-max(l.MaxOutage-l.Retention/5, 0), 0)
 }

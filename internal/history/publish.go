@@ -51,6 +51,7 @@ func (c *Checker) startPublish(event *Event) {
 	}
 	topic := c.getTopic(event.Topic)
 	topic.publishedCount++
+	topic.isSlow = topic.isSlow || event.Slow
 	source.publishes = append(source.publishes, publish{topic: topic, startedAt: c.now, endedAt: never})
 	source.unresolvedCount++
 	c.report.PublishedCount++
@@ -72,7 +73,9 @@ func (c *Checker) endPublish(event *Event) {
 		return
 	}
 	topic.failingSince = min(topic.failingSince, max(publish.startedAt, topic.acknowledgedAt))
-	c.addPause(topic, topic.failingSince, "every publish failed")
+	if !topic.isSlow {
+		c.addPause(topic, topic.failingSince, "every publish failed")
+	}
 	if event.Kind == Unknown {
 		c.report.UnknownCount++
 		return

@@ -15,10 +15,12 @@ type subscription struct {
 	isSlow      bool
 	atLeastOnce bool
 	// cursor is zero before the confirmation, and after one without a position until the first message.
-	cursor      wire.Position
-	startedAt   time.Duration
-	confirmedAt time.Duration
-	advancedAt  time.Duration
+	cursor wire.Position
+	// announcedGap is set from a gap notice without a position until the next message.
+	announcedGap wire.GapReason
+	startedAt    time.Duration
+	confirmedAt  time.Duration
+	advancedAt   time.Duration
 }
 
 func (c *Checker) startSubscription(event *Event) {
@@ -86,33 +88,49 @@ func (c *Checker) deliverMessage(s *subscription, position wire.Position, messag
 	startedAt := c.observeMessage(s.topic, position, message)
 	previous := wire.Position{Epoch: position.Epoch, Sequence: position.Sequence - 1}
 	switch {
-	case s.cursor.IsZero():
+	case s.cursor.IsZero() && s.announcedGap == wire.GapNone:
 		c.setFirstCursor(s, previous)
 	case s.atLeastOnce && !s.cursor.Before(position):
 		return
+	case s.announcedGap != wire.GapNone && s.cursor != previous:
+		c.checkGap(s, previous, s.announcedGap)
 	case s.cursor != previous:
 		c.addViolation(CheckSequence, "topic %q: subscription %d received %s after %s", s.topic.name, s.id, position, s.cursor)
 	}
-	if startedAt != never && !s.isSlow && s.confirmedAt != never {
+	if startedAt != never && !s.isSlow && !s.topic.isSlow && s.confirmedAt != never {
 		c.addPause(s.topic, max(startedAt, s.advancedAt), "a subscription received nothing")
 		if startedAt >= s.confirmedAt {
 			// The value is within the histogram's range, the only cause of an error.
 			_ = c.latencyMicros.RecordValue(min(c.now-startedAt, maxLatency).Microseconds())
 		}
 	}
-	s.cursor, s.advancedAt = position, c.now
+	s.cursor, s.advancedAt, s.announcedGap = position, c.now, wire.GapNone
 }
 
 func (c *Checker) skipGap(s *subscription, cursor wire.Position, reason wire.GapReason) {
 	c.report.GapCount++
+	if s.advancedAt = c.now; cursor.IsZero() {
+		s.announcedGap = max(s.announcedGap, reason)
+		c.checkLoss(s, reason)
+		return
+	}
+	c.checkGap(s, cursor, reason)
+	s.cursor = cursor
+}
+
+func (c *Checker) checkLoss(s *subscription, reason wire.GapReason) {
+	if reason != wire.GapExpired && !c.isLossPermitted(s.topic) {
+		c.addViolation(CheckLoss, "topic %q: subscription %d has a gap (%s) after %s with at most f replicas failed", s.topic.name, s.id, reason, s.cursor)
+	}
+}
+
+func (c *Checker) checkGap(s *subscription, cursor wire.Position, reason wire.GapReason) {
 	topic := s.topic
 	switch {
 	case !s.cursor.Before(cursor):
 		c.addViolation(CheckSequence, "topic %q: a gap moved subscription %d from %s back to %s", topic.name, s.id, s.cursor, cursor)
 	case reason != wire.GapExpired:
-		if !c.isLossPermitted(topic) {
-			c.addViolation(CheckLoss, "topic %q: subscription %d skipped from %s to %s (%s) with at most f replicas failed", topic.name, s.id, s.cursor, cursor, reason)
-		}
+		c.checkLoss(s, reason)
 	default:
 		if slot := c.getSlot(topic, cursor); slot != nil {
 			slot.expiredAt = min(slot.expiredAt, c.now)
@@ -123,7 +141,6 @@ func (c *Checker) skipGap(s *subscription, cursor wire.Position, reason wire.Gap
 			}
 		}
 	}
-	s.cursor, s.advancedAt = cursor, c.now
 }
 
 func (c *Checker) visitLaggingSubscriptions(visit violationFunc) {
@@ -132,7 +149,7 @@ func (c *Checker) visitLaggingSubscriptions(visit violationFunc) {
 		switch {
 		case s.confirmedAt == never:
 			visit(CheckCompleteness, "topic %q: subscription %d, started at %s, is not confirmed", s.topic.name, id, s.startedAt)
-		case s.cursor.IsZero() && s.topic.headStartedAt <= s.confirmedAt:
+		case s.announcedGap != wire.GapNone, s.cursor.IsZero() && s.topic.headStartedAt <= s.confirmedAt:
 		case s.cursor.Before(s.topic.head):
 			visit(CheckCompleteness, "topic %q: subscription %d is at %s since %s, expected %s", s.topic.name, id, s.cursor, s.advancedAt, s.topic.head)
 		}

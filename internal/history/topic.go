@@ -39,6 +39,7 @@ type epoch struct {
 type topic struct {
 	name           string
 	publishedCount uint64
+	isSlow         bool
 	// head is the highest position that was acknowledged or delivered, and headStartedAt its start.
 	head          wire.Position
 	headStartedAt time.Duration

@@ -59,10 +59,11 @@ type SubscribeRequest struct {
 	IsSlow bool
 }
 
-// Subscription is one SDK subscription whose events are recorded.
+// Subscription records the events of one topic for one client.
 type Subscription struct {
-	run   *Run
-	id    uint64
+	run *Run
+	id  uint64
+	// inner is nil for a filter's topic and for MQTT.
 	inner *client.Subscription
 	// advanced has a token after each change of cursor.
 	advanced chan struct{}
@@ -79,7 +80,7 @@ type Subscription struct {
 // Subscribe returns once the subscription is confirmed. If ctx ends first, the record shows a
 // subscription that was never confirmed.
 func (r *Run) Subscribe(ctx context.Context, conn *client.Conn, request SubscribeRequest) (*Subscription, error) {
-	s := &Subscription{run: r, id: r.subscriptionCount.Add(1), advanced: make(chan struct{}, 1)}
+	s := r.recordSubscribe(history.Event{Topic: request.Topic, Start: request.Start, Position: request.After, Slow: request.IsSlow})
 	options := []client.SubscribeOption{client.WithHandler(s.handleMessage)}
 	switch request.Start {
 	case wire.StartAfter:
@@ -90,9 +91,6 @@ func (r *Run) Subscribe(ctx context.Context, conn *client.Conn, request Subscrib
 		options = append(options, client.WithLatest())
 	case wire.StartNext:
 	}
-	r.recorder.add(history.Event{
-		Kind: history.Subscribed, Subscription: s.id, Topic: request.Topic, Start: request.Start, Position: request.After, Slow: request.IsSlow,
-	})
 	inner, err := conn.Subscribe(ctx, request.Topic, options...)
 	if err != nil {
 		if ctx.Err() == nil {
@@ -100,15 +98,28 @@ func (r *Run) Subscribe(ctx context.Context, conn *client.Conn, request Subscrib
 		}
 		return nil, err
 	}
+	s.inner = inner
+	s.confirm(inner.StartPosition())
+	return s, nil
+}
+
+// recordSubscribe starts the record of a subscription that the caller is about to request.
+func (r *Run) recordSubscribe(event history.Event) *Subscription {
+	s := &Subscription{run: r, id: r.subscriptionCount.Add(1), advanced: make(chan struct{}, 1)}
+	event.Kind, event.Subscription = history.Subscribed, s.id
+	r.recorder.add(event)
+	return s
+}
+
+func (s *Subscription) confirm(cursor client.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.inner, s.isConfirmed = inner, true
-	s.recordEvent(history.Event{Kind: history.Confirmed, Position: inner.StartPosition()})
+	s.isConfirmed = true
+	s.recordEvent(history.Event{Kind: history.Confirmed, Position: cursor})
 	for _, event := range s.early {
 		s.recordEvent(event)
 	}
 	s.early = nil
-	return s, nil
 }
 
 func (s *Subscription) handleMessage(message client.Message, err error) {
@@ -118,6 +129,10 @@ func (s *Subscription) handleMessage(message client.Message, err error) {
 	} else if err != nil {
 		event = history.Event{Kind: history.Failed, Detail: err.Error()}
 	}
+	s.handleEvent(event)
+}
+
+func (s *Subscription) handleEvent(event history.Event) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isConfirmed {
@@ -134,7 +149,7 @@ func (s *Subscription) recordEvent(event history.Event) {
 	}
 	event.Subscription = s.id
 	s.run.recorder.add(event)
-	if s.isClosed = event.Kind == history.Failed || event.Kind == history.Unsubscribed; !s.isClosed {
+	if s.isClosed = event.Kind == history.Failed || event.Kind == history.Unsubscribed; !event.Position.IsZero() {
 		s.cursor = event.Position
 	}
 	if event.Kind == history.Gap {
@@ -169,10 +184,13 @@ func (s *Subscription) WaitForPosition(ctx context.Context, position client.Posi
 
 // Close unsubscribes and returns the position to resume after.
 func (s *Subscription) Close() client.Position {
+	defer s.inner.Close()
+	return s.recordUnsubscribe()
+}
+
+func (s *Subscription) recordUnsubscribe() client.Position {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.recordEvent(history.Event{Kind: history.Unsubscribed})
-	cursor := s.cursor
-	s.mutex.Unlock()
-	s.inner.Close()
-	return cursor
+	return s.cursor
 }

@@ -40,6 +40,16 @@ const (
 	MaxOutage = maxFaultDuration + 2*time.Second
 )
 
+// SetServers directs the clients at a local cluster.
+func (c *Config) SetServers(cluster *devcluster.Cluster) {
+	c.PublishServers, c.SubscribeServers = cluster.GetClientAddresses(devcluster.RoleIngress), cluster.GetClientAddresses(devcluster.RoleEgress)
+	for _, node := range cluster.Nodes {
+		if node.HasRole(devcluster.RoleIngress) && node.HasRole(devcluster.RoleEgress) {
+			c.MQTTServers = append(c.MQTTServers, node.MQTTAddress)
+		}
+	}
+}
+
 // Fault is one disturbance of some nodes at the same time.
 type Fault struct {
 	Kind     FaultKind

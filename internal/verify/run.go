@@ -7,10 +7,10 @@ package verify
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +26,12 @@ const settleTimeout = time.Minute
 type Config struct {
 	// PublishServers and SubscribeServers are the client addresses of the ingress and the egress nodes.
 	PublishServers, SubscribeServers []string
-	ClientOptions                    []client.Option
-	Limits                           history.Limits
+	// MQTTServers, if any, also get MQTT 5 clients.
+	MQTTServers []string
+	// TLS and Token may be empty.
+	TLS    *tls.Config
+	Token  string
+	Limits history.Limits
 	// Record, if not nil, receives the record in the format of history.Writer.
 	Record io.Writer
 }
@@ -44,7 +48,9 @@ type Run struct {
 	// operations ends with Close. generating ends earlier, with Finish: no operation starts after it.
 	operations, generating           context.Context
 	cancelOperations, stopGenerating context.CancelFunc
-	workers                          sync.WaitGroup
+	// workers end with generating, and listeners with operations.
+	workers, listeners sync.WaitGroup
+	isLossPermitted    atomic.Bool
 	// readRetained, if set, runs once all other operations have completed.
 	readRetained func(ctx context.Context)
 
@@ -72,7 +78,7 @@ func (r *Run) FormatTopic(kind string, index int) string {
 
 // Connect opens a connection that ends with the Run.
 func (r *Run) Connect(ctx context.Context, servers []string, options ...client.Option) (*client.Conn, error) {
-	conn, err := client.Connect(ctx, servers, slices.Concat(r.config.ClientOptions, options)...)
+	conn, err := client.Connect(ctx, servers, append(options, client.WithTLS(r.config.TLS), client.WithToken(r.config.Token))...)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +110,10 @@ func (r *Run) MarkFault(description string) {
 }
 
 // PermitLoss declares that more than f replicas of any topic may fail from now on.
-func (r *Run) PermitLoss() { r.recorder.add(history.Event{Kind: history.LossPermitted}) }
+func (r *Run) PermitLoss() {
+	r.isLossPermitted.Store(true)
+	r.recorder.add(history.Event{Kind: history.LossPermitted})
+}
 
 // GetReport returns the results so far.
 func (r *Run) GetReport() history.Report { return r.recorder.getReport() }
@@ -144,6 +153,7 @@ func (r *Run) Close() {
 	_ = r.recorder.finish() // Only Finish promises a complete file.
 	r.cancelOperations()
 	r.workers.Wait()
+	r.listeners.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for conn := range r.conns {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -27,7 +29,8 @@ const (
 )
 
 // Workload is ride-hailing traffic. Each trip has one publisher and two subscribers, a few surge
-// topics are shared by all, and riders join, leave and resume meanwhile.
+// topics are shared by all, a dispatcher reads all trips through a filter, and riders and MQTT
+// devices join, leave and resume meanwhile.
 type Workload struct {
 	TripCount int
 	// PublishRate is in messages per second. The publishers keep it whatever the cluster's speed.
@@ -86,6 +89,12 @@ func (r *Run) StartWorkload(ctx context.Context, workload Workload) error {
 	if err := r.subscribeAll(ctx, conns, t.listPermanentSubscriptions()); err != nil {
 		return err
 	}
+	if err := t.subscribeToFilter(ctx); err != nil {
+		return err
+	}
+	for index := range min(len(r.config.MQTTServers), 1) * deviceCount {
+		r.listeners.Go(newDevice(t, index).runConnections)
+	}
 	for index := range t.publishers {
 		r.workers.Go(func() { t.runPublisher(index) })
 	}
@@ -126,6 +135,35 @@ func (t *traffic) listPermanentSubscriptions() (requests []SubscribeRequest) {
 		}
 	}
 	return requests
+}
+
+// subscribeToFilter records a filter as one subscription per trip.
+func (t *traffic) subscribeToFilter(ctx context.Context) error {
+	conn, err := t.run.Connect(ctx, t.run.config.SubscribeServers)
+	if err != nil {
+		return err
+	}
+	byTopic := make(map[string]*Subscription, len(t.trips))
+	for _, topic := range t.trips {
+		byTopic[topic] = t.run.recordSubscribe(history.Event{Topic: topic})
+	}
+	_, err = conn.Subscribe(ctx, t.run.topicPrefix+"trip/+", client.WithHandler(func(message client.Message, err error) {
+		if err == nil {
+			// The checker reports a message of another topic as a violation of integrity.
+			cmp.Or(byTopic[message.Topic], byTopic[t.trips[0]]).handleMessage(message, nil)
+			return
+		}
+		for _, subscription := range byTopic {
+			subscription.handleMessage(message, err)
+		}
+	}))
+	if err != nil {
+		return err
+	}
+	for _, subscription := range byTopic {
+		subscription.confirm(client.Position{})
+	}
+	return nil
 }
 
 // runPublisher publishes at exponentially distributed intervals, on its share of the trips.
