@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -154,4 +155,22 @@ func BenchmarkSubscribeFilters(b *testing.B) {
 			})
 		})
 	}
+}
+
+// BenchmarkIdleConnection reports the heap and stack of a connection with one subscription.
+func BenchmarkIdleConnection(b *testing.B) {
+	readMemory := func() float64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc + statistics.StackInuse)
+	}
+	cluster, r := startBenchmarkCluster(b), newReceiver(0)
+	b.N = 5000
+	initialBytes := readMemory()
+	for range b.N {
+		r.subscribe(b, connectTo(b, cluster, client.WithKeepalive(time.Minute)), "a")
+	}
+	b.ReportMetric((readMemory()-initialBytes)/float64(b.N), "B/connection")
 }

@@ -2,21 +2,44 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/devcluster"
 	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
 )
 
 // The tests of this file run real nodes.
 
-func TestMain(m *testing.M) { devclustertest.Main(m) }
+func TestMain(m *testing.M) {
+	devclustertest.Main(m)
+	if exampleCluster != nil {
+		exampleCluster.Close()
+	}
+}
+
+// exampleCluster is shared by the examples, which run one at a time.
+var exampleCluster *devcluster.Cluster
+
+func getServers() []string {
+	if exampleCluster == nil {
+		var err error
+		if exampleCluster, err = devclustertest.StartForExamples(); err != nil {
+			panic(err)
+		}
+	}
+	return exampleCluster.GetClientAddresses(devcluster.RoleEgress)
+}
 
 const clusterTimeout = time.Minute
 
@@ -221,5 +244,53 @@ func TestFilterReportsExpiredMessages(t *testing.T) {
 	}
 	if gap, isGap := errors.AsType[*client.GapError](err); !isGap || gap.Reason != client.GapExpired {
 		t.Errorf("error = %v, expected a gap of expired messages", err)
+	}
+}
+
+func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "credentials")
+	check(t, auth.Generate(directory, []string{"127.0.0.1"}))
+	authority, err := os.ReadFile(filepath.Join(directory, auth.ClientCAPath))
+	check(t, err)
+	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
+	tlsConfig.RootCAs.AppendCertsFromPEM(authority)
+	signToken := func(subject string, filters ...string) string {
+		token, err := auth.SignToken(filepath.Join(directory, auth.SigningKeyPath), auth.TokenRequest{
+			Subject: subject, ExpiresAt: time.Now().Add(time.Hour),
+			Permissions: auth.Permissions{Publish: []string{"#"}, Subscribe: []string{"#"}, Filter: filters},
+		})
+		check(t, err)
+		return token
+	}
+	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Credentials: directory})
+	ann := connectTo(t, cluster, client.WithTLS(tlsConfig), client.WithToken(signToken("ann", "a/#")))
+	bob := connectTo(t, cluster, client.WithTLS(tlsConfig), client.WithToken(signToken("bob", "a/#")))
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	if _, err := ann.Subscribe(ctx, "#"); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("wider filter: error = %v, expected ErrForbidden", err)
+	}
+
+	publishNumbers(t, ann, 1, 3)
+	for _, step := range []struct {
+		conn     *client.Conn
+		expected string
+	}{{ann, "1"}, {ann, "2"}, {bob, "1"}} {
+		subscription := mustSubscribe(t, step.conn, "a/#", client.WithCheckpoint("same-name"))
+		for message, err := range subscription.ReceiveMessages(ctx) {
+			if string(message.Payload) != step.expected || message.Publisher != "ann" {
+				t.Errorf("received %q from %q with error %v, expected %q from ann", message.Payload, message.Publisher, err, step.expected)
+			}
+			subscription.Close()
+		}
+		check(t, subscription.SaveCheckpoint(ctx))
+	}
+
+	subscription := mustSubscribe(t, bob, "a/+")
+	check(t, bob.RefreshToken(signToken("bob")))
+	for _, err := range subscription.ReceiveMessages(ctx) {
+		if !errors.Is(err, client.ErrForbidden) {
+			t.Errorf("after a narrower token: error = %v, expected ErrForbidden", err)
+		}
 	}
 }

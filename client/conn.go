@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/clientcore"
@@ -36,6 +37,9 @@ type Conn struct {
 	tokens    *tokenCache
 	// goroutines counts the dialers, readers, writers and dispatchers, for Close.
 	goroutines sync.WaitGroup
+	// spareWaiter is reused by blocking publishes. A pool shared by all connections would carry channels
+	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
+	spareWaiter atomic.Pointer[outcomeWaiter]
 
 	// dispatchMutex serializes callbacks and guards names. It is locked before mutex.
 	dispatchMutex sync.Mutex

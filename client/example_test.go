@@ -9,11 +9,11 @@ import (
 	"github.com/hivelane/hivelane/client"
 )
 
-// In these examples, servers is a list such as []string{"gateway-0:7400", "gateway-1:7400"}.
+// In these examples, getServers returns a list such as []string{"gateway-0:7400", "gateway-1:7400"}.
 
 func Example() {
 	ctx := context.Background()
-	conn, err := client.Connect(ctx, servers)
+	conn, err := client.Connect(ctx, getServers())
 	if err != nil {
 		log.Panic(err)
 	}
@@ -41,7 +41,7 @@ func Example() {
 
 func ExampleConn_PublishAsync() {
 	ctx := context.Background()
-	conn, err := client.Connect(ctx, servers)
+	conn, err := client.Connect(ctx, getServers())
 	if err != nil {
 		log.Panic(err)
 	}
@@ -67,7 +67,7 @@ func ExampleConn_PublishAsync() {
 
 func ExampleConn_RetryPublish() {
 	ctx := context.Background()
-	conn, err := client.Connect(ctx, servers)
+	conn, err := client.Connect(ctx, getServers())
 	if err != nil {
 		log.Panic(err)
 	}
@@ -90,7 +90,7 @@ func ExampleConn_RetryPublish() {
 
 func ExampleWithResumeAfter() {
 	ctx := context.Background()
-	conn, err := client.Connect(ctx, servers)
+	conn, err := client.Connect(ctx, getServers())
 	if err != nil {
 		log.Panic(err)
 	}
@@ -116,7 +116,7 @@ func ExampleWithResumeAfter() {
 
 func ExampleWithCheckpoint() {
 	ctx := context.Background()
-	conn, err := client.Connect(ctx, servers)
+	conn, err := client.Connect(ctx, getServers())
 	if err != nil {
 		log.Panic(err)
 	}

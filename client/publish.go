@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -36,8 +35,6 @@ type publishOutcome struct {
 	position Position
 	err      error
 }
-
-var outcomeWaiters = sync.Pool{New: func() any { return make(outcomeWaiter, 1) }}
 
 // Publish publishes payload, of up to 1 MiB, and waits for the acknowledgment: the message is then in
 // memory on a majority of the topic's replicas. Any error matches ErrRefused or ErrUnknown, also when
@@ -100,8 +97,12 @@ func buildRequest(topic string, payload []byte, options []PublishOption) (produc
 }
 
 func (c *Conn) publishAndWait(ctx context.Context, request *producer.Request) (Position, error) {
-	waiter := outcomeWaiters.Get().(outcomeWaiter)
-	defer outcomeWaiters.Put(waiter)
+	spare := c.spareWaiter.Swap(nil)
+	if spare == nil {
+		spare = new(make(outcomeWaiter, 1))
+	}
+	defer c.spareWaiter.Store(spare)
+	waiter := *spare
 	request.Context = waiter
 	counter, err := c.queuePublish(ctx, request)
 	if err != nil {

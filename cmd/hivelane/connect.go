@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,8 +33,13 @@ func (f *serverFlags) connect(command *cobra.Command, timeout time.Duration, opt
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
 	conn, err := client.Connect(ctx, servers, options...)
-	if err != nil {
-		return nil, fmt.Errorf("%w (set the servers with --server)", err)
+	switch {
+	case err == nil:
+		return conn, nil
+	case errors.Is(err, client.ErrForbidden):
+		return nil, fmt.Errorf("%w (set the token with --token or --token-file)", err)
+	case tlsConfig == nil && !errors.Is(err, syscall.ECONNREFUSED):
+		return nil, fmt.Errorf("%w (set the servers with --server; if they require TLS, add --tls-ca)", err)
 	}
-	return conn, nil
+	return nil, fmt.Errorf("%w (set the servers with --server)", err)
 }
