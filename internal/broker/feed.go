@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/topic"
@@ -81,12 +83,11 @@ func (b *Broker) handleOpenFeed(peer *link.Peer, body []byte) error {
 		feed{peer: peer, id: request.Feed}.sendClosed()
 		return nil
 	}
-	// This replica's head may be stale, which only starts the feed earlier. A record that is about to
-	// expire, however, may already have been replaced.
+	// This replica's head may be stale, which only starts the feed earlier. The record, however, must
+	// outlive the retention window, in case the subscriber disconnects at once.
 	info, found := s.state.Lookup(request.Topic)
-	if found && info.ExpiresAt-s.group.GetLogTime() > 2*b.sweep.refreshInterval {
+	if found && s.getSpareLifetime(info) > b.sweep.refreshInterval {
 		s.openFeed(peer, &request, info)
-		s.refreshTopic(request.Topic, info)
 	} else {
 		s.confirmFeed(peer, &request)
 	}
@@ -165,11 +166,7 @@ func (s *shard) readShortBacklog(request *wire.OpenFeed, head wire.Position) [][
 	return result.Contents
 }
 
-// refreshTopic extends the life of a subscribed topic's record, so that it outlives the retention
-// window whenever its last subscriber disconnects.
-func (s *shard) refreshTopic(name []byte, info topic.Info) {
-	b := s.broker
-	if info.ExpiresAt-s.group.GetLogTime() < b.cluster.Retention+b.sweep.refreshInterval {
-		s.proposeTouch(0, name)
-	}
+// getSpareLifetime returns the time by which a topic's record outlives a retention window that starts now.
+func (s *shard) getSpareLifetime(info topic.Info) time.Duration {
+	return info.ExpiresAt - s.group.GetLogTime() - s.broker.cluster.Retention
 }

@@ -63,11 +63,11 @@ func (s *shard) maintain() {
 	}
 }
 
-// maintainFeeds visits each topic with feeds twice per refresh interval. It removes the feeds of
+// maintainFeeds visits each topic with feeds four times per refresh interval. It removes the feeds of
 // closed sessions, and keeps the other topics' records alive.
 func (s *shard) maintainFeeds() {
 	b := s.broker
-	visitCount := max(int(b.sweep.refreshInterval/2/b.sweep.getPeriod()), 1)
+	visitCount := max(int(b.sweep.refreshInterval/4/b.sweep.getPeriod()), 1)
 	for remaining := (len(s.feedTags) + visitCount - 1) / visitCount; remaining > 0 && len(s.feedTags) > 0; remaining-- {
 		// Downwards, because a removal fills its slot with the last tag, which is then already visited.
 		if s.sweepIndex--; s.sweepIndex < 0 || s.sweepIndex >= len(s.feedTags) {
@@ -78,7 +78,9 @@ func (s *shard) maintainFeeds() {
 			continue
 		}
 		b.sweep.name = append(b.sweep.name[:0], b.feeds.getName(tag)...)
-		info, _ := s.state.Lookup(b.sweep.name)
-		s.refreshTopic(b.sweep.name, info)
+		// A touch is not repeated before the next visit, so the margin allows for several lost ones.
+		if info, _ := s.state.Lookup(b.sweep.name); s.getSpareLifetime(info) < 3*b.sweep.refreshInterval/2 {
+			s.proposeTouch(0, b.sweep.name)
+		}
 	}
 }

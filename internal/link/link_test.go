@@ -80,14 +80,17 @@ func startLinkedBrokers(t *testing.T) (f fixture, first, second *testNode) {
 
 func TestPausedBrokerIsDetectedWithinItsBudget(t *testing.T) {
 	f, first, second := startLinkedBrokers(t)
-	second.Pause()
-	f.run(200 * time.Millisecond)
-	first.expectEvents(t)
-	f.run(200 * time.Millisecond)
-	first.expectEvents(t, "down 2")
-	second.Resume()
-	f.run(5 * time.Second)
-	first.expectEvents(t, "up 2")
+	for range 2 {
+		second.Pause()
+		f.run(200 * time.Millisecond)
+		first.expectEvents(t)
+		f.run(200 * time.Millisecond)
+		first.expectEvents(t, "down 2")
+		f.run(2 * time.Second)
+		second.Resume()
+		f.run(time.Second)
+		first.expectEvents(t, "up 2")
+	}
 }
 
 func TestOneWayPartitionEndsTheSessionAtBothEnds(t *testing.T) {

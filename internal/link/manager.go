@@ -140,6 +140,8 @@ func (m *Manager) Poll() time.Duration {
 
 func (m *Manager) addPeer(peer *Peer) {
 	peer.state = sessionEstablished
+	// A handshake may have waited out a whole fault, which is not jitter.
+	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
 	m.peers[peer.Info.ID] = peer
 	for _, observer := range m.observers {
 		observer.HandlePeerUp(peer)

@@ -81,7 +81,13 @@ func (g *Group) HasState() bool { return g.commitIndex >= foundingIndex }
 func (g *Group) GetTerm() uint64 { return g.term }
 
 // GetLogTime returns the shard's clock. On a follower it lags the leader's by the replication delay.
-func (g *Group) GetLogTime() time.Duration { return g.storedLogTime + g.set.clock.Now - g.storedAt }
+// It stands still without a leader, because nothing could keep a subscribed topic from expiring then.
+func (g *Group) GetLogTime() time.Duration {
+	if g.leader.ID == 0 {
+		return g.storedLogTime
+	}
+	return g.storedLogTime + g.set.clock.Now - g.storedAt
+}
 
 // SetHasReaders says whether deliveries wait for this replica. If it is not a commit point, it then
 // gets the commit index at once rather than with later traffic.

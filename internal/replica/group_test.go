@@ -107,6 +107,19 @@ func TestIsolatedLeaderRefusesAndLosesItsUncommittedEntry(t *testing.T) {
 	c.expectLeader(1)
 }
 
+func TestLogTimeStandsStillWithoutLeader(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	expected := c.getNode(1).group.GetLogTime()
+	c.isolate(1)
+	c.isolate(2)
+	c.run(time.Minute)
+	c.heal()
+	c.run(time.Second)
+	if actual := c.getNode(c.findLeader()).group.GetLogTime(); actual < expected || actual > expected+time.Second {
+		t.Fatalf("log time = %s, expected %s plus at most 1s", actual, expected)
+	}
+}
+
 func TestLeaderRoutesAroundBrokenChain(t *testing.T) {
 	c := newTestCluster(t, 1, 5)
 	c.disconnect(2, 3)
