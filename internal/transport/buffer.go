@@ -60,8 +60,10 @@ func appendToChunk(c *chunk, data []byte) *chunk {
 
 // sendQueue is a list of chunks. Queued bytes never move, and an empty queue holds no memory.
 type sendQueue struct {
-	head, tail    *chunk
-	byteCount     int
+	head, tail *chunk
+	byteCount  int
+	// expectedBytes is the size of the last write. A chunk with that much room usually holds the whole
+	// next one, which makes its system call cheaper.
 	expectedBytes int
 }
 

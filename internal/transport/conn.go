@@ -2,7 +2,6 @@ package transport
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/stream"
 )
@@ -38,10 +37,6 @@ type conn struct {
 	inWriteQueue               [stream.Immediate + 1]bool
 	// urgency is the highest among the queued bytes.
 	urgency stream.Urgency
-	// wasRead is set if the client has sent bytes since its Deferred bytes were last due.
-	wasRead bool
-	// queuedAt is the time of the first commit since the queue was empty.
-	queuedAt time.Duration
 }
 
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.
@@ -63,9 +58,6 @@ func (c *conn) Buffer(sizeHint int) []byte {
 func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	if c.closing {
 		return
-	}
-	if c.queue.byteCount == 0 {
-		c.queuedAt, c.wasRead = c.loop.clock.Now, false
 	}
 	c.queue.commit(buffer)
 	c.urgency = max(c.urgency, urgency)

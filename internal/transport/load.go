@@ -17,7 +17,7 @@ const (
 	loadIdle loadLevel = iota
 	// loadActive is steady traffic. The loop waits in the way that wakes it soonest.
 	loadActive
-	// loadModerate is at least a tenth of the time at work. The loop may spin before it waits.
+	// loadModerate is at least a twentieth of the time at work. The loop may spin before it waits.
 	loadModerate
 	// loadBusy is more than half of the time at work. The loop lets Deferred bytes accumulate.
 	loadBusy
@@ -43,7 +43,7 @@ func (m *loadMeter) recordIteration(now, busyTime time.Duration) {
 	case 2*m.busyTime > elapsed:
 		level = loadBusy
 	case time.Duration(m.iterationCount)*activeIterationInterval < elapsed:
-	case m.busyTime >= elapsed/spinDivisor:
+	case m.busyTime >= elapsed/20:
 		level = loadModerate
 	default:
 		level = loadActive

@@ -32,6 +32,8 @@ type Config struct {
 	PeerDialer PeerDialer
 	// IOModel defaults to the fastest one of the operating system.
 	IOModel IOModel
+	// Spin defaults to SpinAuto.
+	Spin SpinPolicy
 	// MaxClientConnections limits the connections of all client listeners together. It defaults to
 	// the process's file limit less a reserve for peers and files, and may not exceed that.
 	MaxClientConnections int
@@ -73,10 +75,9 @@ type Loop struct {
 	start      time.Time
 	clock      stream.Clock
 	statistics Statistics
+	load       loadMeter
 	watchers   []watcher // Indexed by descriptor.
 
-	ring       *ring
-	eventCount uint64
 	reader     reader
 	writer     writer
 	handshakes handshakeScheduler
@@ -88,8 +89,6 @@ type Loop struct {
 	// spareDescriptor is given up at the file limit, so that a client can be accepted and refused.
 	spareDescriptor int
 	nextRefusalLog  time.Duration
-
-	load loadMeter
 
 	// lifetime ends when the loop stops. It cancels goroutines, for which the loop then waits.
 	lifetime    context.Context
@@ -119,11 +118,8 @@ func NewLoop(config Config) (*Loop, error) {
 		return nil, err
 	}
 	l.statistics.MaxClientConnections = connectionLimit
-	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), l.dispatchEvents); err != nil {
+	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), cmp.Or(config.Spin, SpinAuto), l.dispatchEvents); err != nil {
 		return nil, err
-	}
-	if useRing {
-		l.ring = newRing()
 	}
 	l.spareDescriptor = openSpareDescriptor()
 	growDescriptorTable(l.spareDescriptor, connectionLimit+reservedDescriptors)
@@ -154,10 +150,6 @@ func (l *Loop) Run(ctx context.Context, machine stream.Machine) error {
 		now := l.readTime()
 		l.statistics.BusyTime += now - busySince
 		l.load.recordIteration(now, now-busySince)
-		if next := min(deadline, busySince+flushInterval); l.load.level == loadBusy && next > now {
-			sleepDirectly(int64(next - now))
-			now = l.readTime()
-		}
 		if running {
 			l.waitUntil(now, deadline)
 		}
@@ -183,13 +175,6 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 }
 
 func (l *Loop) waitUntil(now, deadline time.Duration) {
-	for spinEnd, eventCount := min(deadline, now+spinLimit), l.eventCount; now < spinEnd && l.load.level >= loadModerate; now = l.readTime() {
-		if l.poller.wait(0, false); l.eventCount != eventCount || l.hasTasks.Load() {
-			l.updateClock()
-			return
-		}
-		yieldCore()
-	}
 	timeout := time.Duration(0)
 	if deadline > now {
 		// waiting is set before hasTasks is read, and tryPost does the reverse, so one sees the other.
@@ -198,7 +183,7 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 			timeout = min(deadline-now, maxWait)
 		}
 	}
-	l.poller.wait(timeout, l.load.level == loadIdle)
+	l.poller.wait(timeout, l.load.level)
 	l.waiting.Store(false)
 	l.updateClock()
 }
@@ -212,7 +197,6 @@ func (l *Loop) updateClock() {
 
 // watch hands descriptor to the poller, which closes it if that fails.
 func (l *Loop) watch(descriptor int, owner watcher) error {
-	setCongestionControl(descriptor)
 	if err := l.poller.add(descriptor); err != nil {
 		return err
 	}
@@ -230,7 +214,6 @@ func (l *Loop) closeDescriptor(descriptor int) {
 }
 
 func (l *Loop) dispatchEvents(descriptor int, ready events) {
-	l.eventCount++
 	if descriptor < len(l.watchers) && l.watchers[descriptor] != nil {
 		l.watchers[descriptor].handleEvents(ready)
 	}

@@ -175,7 +175,7 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 }
 
 func TestNewLoopRejectsInvalidConfig(t *testing.T) {
-	for _, config := range []Config{{IOModel: "select"}, {MaxClientConnections: -1}, {MaxClientConnections: 1 << 40}, {HandshakeTimeout: -1}} {
+	for _, config := range []Config{{IOModel: "select"}, {Spin: "yes"}, {MaxClientConnections: -1}, {MaxClientConnections: 1 << 40}, {HandshakeTimeout: -1}} {
 		if loop, err := NewLoop(config); err == nil {
 			loop.Close()
 			t.Errorf("NewLoop(%+v) succeeded, expected an error", config)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 )
 
@@ -15,6 +16,20 @@ const (
 	// On Linux it gains nothing and costs memory and latency, so select it only to test the code
 	// that macOS runs (journal/io-model.md).
 	IOModelGoroutines IOModel = "goroutines"
+)
+
+// SpinPolicy says whether a loop with traffic polls for up to a millisecond before it sleeps. That
+// spares each hop a wake-up, which is half of the latency at low load in a virtual machine, but the
+// core then shows as fully used. A loop without traffic never spins (journal/flush-policy.md).
+type SpinPolicy string
+
+const (
+	// SpinAuto spins if the process is pinned to one CPU, which suggests that the CPU is its own.
+	SpinAuto SpinPolicy = "auto"
+	// SpinOn is for a node that has a core to itself without being pinned.
+	SpinOn SpinPolicy = "on"
+	// SpinOff is for a core that is shared, or billed or scaled by its use.
+	SpinOff SpinPolicy = "off"
 )
 
 // events is a set of changes of a socket's state. Events are edge-triggered and may be spurious.
@@ -34,9 +49,8 @@ type poller interface {
 	add(descriptor int) error
 	// remove closes descriptor.
 	remove(descriptor int)
-	// wait dispatches events, and waits up to timeout for the first one. isIdle says that
-	// the wait is likely to be long.
-	wait(timeout time.Duration, isIdle bool)
+	// wait dispatches events, and waits up to timeout for the first one.
+	wait(timeout time.Duration, load loadLevel)
 	// yield lets the process's other goroutines run, including those that wait for the network.
 	yield(now time.Duration)
 	// wake ends the current or the next wait.
@@ -44,10 +58,13 @@ type poller interface {
 	close()
 }
 
-func newPoller(model IOModel, dispatch func(descriptor int, ready events)) (poller, error) {
+func newPoller(model IOModel, spin SpinPolicy, dispatch func(descriptor int, ready events)) (poller, error) {
+	if spin != SpinAuto && spin != SpinOn && spin != SpinOff {
+		return nil, fmt.Errorf("spin policy %q is not %q, %q or %q", spin, SpinAuto, SpinOn, SpinOff)
+	}
 	switch model {
 	case IOModelEpoll:
-		return newEpollPoller(dispatch)
+		return newEpollPoller(dispatch, spin == SpinOn || spin == SpinAuto && runtime.NumCPU() == 1)
 	case IOModelGoroutines:
 		return newGoroutinePoller(dispatch), nil
 	}

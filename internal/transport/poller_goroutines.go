@@ -67,7 +67,7 @@ func (p *goroutinePoller) remove(descriptor int) {
 	delete(p.files, descriptor)
 }
 
-func (p *goroutinePoller) wait(timeout time.Duration, _ bool) {
+func (p *goroutinePoller) wait(timeout time.Duration, _ loadLevel) {
 	if timeout > 0 {
 		p.timer.Reset(timeout)
 		select {

@@ -22,6 +22,8 @@ const (
 	// It exceeds the kernel's tick (4 ms at most, usually), because an earlier timeout reprograms
 	// the hardware timer twice, which costs a virtual machine 10 µs per wait.
 	maxDirectWait = 5 * time.Millisecond
+	// maxSpin is the longest time for which one wait polls without sleeping.
+	maxSpin = time.Millisecond
 	// parkResolution is by how much a park can overrun its deadline.
 	parkResolution = time.Millisecond
 	// networkYieldInterval bounds how long a busy loop delays the network I/O of other goroutines.
@@ -48,6 +50,7 @@ type epollPoller struct {
 	// These tell the runtime whether a park is over. They are fields so that a park allocates nothing.
 	isParkOver, isYieldOver func(uintptr) bool
 
+	maySpin bool
 	// millisecondTimeouts is set if the kernel lacks epoll_pwait2 (before Linux 5.11).
 	millisecondTimeouts bool
 	singleProcessor     bool
@@ -55,8 +58,8 @@ type epollPoller struct {
 	nextNetworkYield    time.Duration
 }
 
-func newEpollPoller(dispatch func(descriptor int, ready events)) (poller, error) {
-	p := &epollPoller{dispatch: dispatch, singleProcessor: runtime.GOMAXPROCS(0) == 1}
+func newEpollPoller(dispatch func(descriptor int, ready events), maySpin bool) (poller, error) {
+	p := &epollPoller{dispatch: dispatch, maySpin: maySpin, singleProcessor: runtime.GOMAXPROCS(0) == 1}
 	var epollErr, gateErr, wakeErr, connErr error
 	p.descriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.gateDescriptor, gateErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -113,7 +116,15 @@ func (p *epollPoller) add(descriptor int) error {
 
 func (p *epollPoller) remove(descriptor int) { closeSocket(descriptor) }
 
-func (p *epollPoller) wait(timeout time.Duration, isIdle bool) {
+func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
+	if p.maySpin && load >= loadModerate && timeout > 0 {
+		spinTime := min(timeout, maxSpin)
+		if p.spin(spinTime) {
+			return
+		}
+		timeout -= spinTime
+	}
+	isIdle := load == loadIdle
 	if timeout <= maxDirectWait && (!isIdle || timeout <= parkResolution) {
 		p.waitDirectly(timeout)
 		return
@@ -126,6 +137,17 @@ func (p *epollPoller) wait(timeout time.Duration, isIdle bool) {
 	}
 	p.park(time.Now().Add(timeout), p.isParkOver)
 	p.waitDirectly(0)
+}
+
+// spin reports whether an event arrived within timeout.
+func (p *epollPoller) spin(timeout time.Duration) bool {
+	for start := time.Now(); !p.waitDirectly(0); {
+		if time.Since(start) >= timeout {
+			return false
+		}
+		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // In case the core is shared after all.
+	}
+	return true
 }
 
 // waitDirectly reports whether the wait ended before timeout.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
-	"github.com/hivelane/hivelane/internal/stream"
 )
 
 const (
@@ -14,6 +13,7 @@ const (
 	maxPeerReadBytes   = 256 << 10
 	maxClientReadBytes = 64 << 10
 	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.
+	readSlice   = 250 * time.Microsecond
 	notifySlice = 250 * time.Microsecond
 )
 
@@ -50,11 +50,7 @@ func (l *Loop) readConnections() {
 	}
 	sliceEnd := l.readTime() + readSlice
 	for remaining := r.clients.Len(); remaining > 0; remaining-- {
-		if l.ring != nil && remaining > 1 {
-			remaining -= l.ring.readBatch(l, remaining) - 1
-		} else {
-			r.clients.Pop().read(r.buffer[:maxClientReadBytes])
-		}
+		r.clients.Pop().read(r.buffer[:maxClientReadBytes])
 		if l.readTime() >= sliceEnd {
 			return
 		}
@@ -67,16 +63,7 @@ func (c *conn) read(buffer []byte) {
 	if c.paused || c.resumed || c.closing {
 		return
 	}
-	if writeBeforeRead && c.urgency == stream.Deferred && c.queue.byteCount > 0 && !c.blocked && c.loop.clock.Now-c.queuedAt >= maxDeferral {
-		c.write()
-		c.endWriteTurn()
-	}
-	c.wasRead = true
 	byteCount, err := readSocket(c.descriptor, buffer)
-	c.completeRead(buffer, byteCount, err)
-}
-
-func (c *conn) completeRead(buffer []byte, byteCount int, err error) {
 	c.loop.statistics.ReadCount++
 	c.loop.statistics.ReadBytes += uint64(byteCount)
 	switch {

@@ -11,7 +11,7 @@ import (
 
 const defaultIOModel = IOModelGoroutines
 
-func newEpollPoller(func(int, events)) (poller, error) {
+func newEpollPoller(func(int, events), bool) (poller, error) {
 	return nil, fmt.Errorf("I/O model %q needs Linux", IOModelEpoll)
 }
 

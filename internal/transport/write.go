@@ -13,7 +13,9 @@ const (
 	maxPeerWriteBytes   = 1 << 20
 	maxClientWriteBytes = 256 << 10
 	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
+	writeSlice = 250 * time.Microsecond
 	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
+	deferredDelay = 2 * time.Millisecond
 )
 
 // writer holds the connections that have bytes to write and room for them.
@@ -21,10 +23,8 @@ type writer struct {
 	// queues is indexed by urgency. A connection whose urgency rose stays in the lower queue too.
 	queues [stream.Immediate + 1]fifo.Queue[*conn]
 	// The first dueCount connections of the Deferred queue are due, and the others at deferredDeadline.
-	dueCount                       int
-	deferredDeadline               time.Duration
-	normalDueCount                 int
-	nextPeerFlush, nextClientFlush time.Duration
+	dueCount         int
+	deferredDeadline time.Duration
 
 	vectors [maxVectorCount][]byte
 	// scratch is where a codec assembles a frame, and where writes to closed connections go.
@@ -57,36 +57,21 @@ func (c *conn) scheduleWrite() {
 func (l *Loop) writeConnections() time.Duration {
 	w := &l.writer
 	immediate, normal, deferred := &w.queues[stream.Immediate], &w.queues[stream.Normal], &w.queues[stream.Deferred]
-	if immediate.Len() > 0 && (l.load.level < loadBusy || l.clock.Now >= w.nextPeerFlush) {
-		w.nextPeerFlush = l.clock.Now + peerFlushInterval
-		for remaining := immediate.Len(); remaining > 0; remaining-- {
-			immediate.Pop().writeInTurn(stream.Immediate)
-		}
+	for remaining := immediate.Len(); remaining > 0; remaining-- {
+		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	if clientFlushInterval == 0 || l.load.level < loadBusy {
-		w.normalDueCount = normal.Len()
-	} else if w.normalDueCount == 0 && normal.Len() > 0 && l.clock.Now >= w.nextClientFlush {
-		w.normalDueCount, w.nextClientFlush = normal.Len(), l.clock.Now+clientFlushInterval
-	}
-	w.normalDueCount -= l.writeForSlice(stream.Normal, w.normalDueCount)
+	l.writeForSlice(stream.Normal, normal.Len())
 	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
 		w.dueCount = deferred.Len()
 	}
 	w.dueCount -= l.writeForSlice(stream.Deferred, w.dueCount)
-	if w.normalDueCount+w.dueCount > 0 {
+	switch {
+	case immediate.Len()+normal.Len()+w.dueCount > 0:
 		return 0
+	case deferred.Len() > 0:
+		return w.deferredDeadline
 	}
-	deadline := stream.Never
-	if immediate.Len() > 0 {
-		deadline = w.nextPeerFlush
-	}
-	if normal.Len() > 0 {
-		deadline = min(deadline, w.nextClientFlush)
-	}
-	if deferred.Len() > 0 {
-		deadline = min(deadline, w.deferredDeadline)
-	}
-	return deadline
+	return stream.Never
 }
 
 // writeForSlice serves up to maxCount connections of one queue and returns how many it served.
@@ -96,11 +81,7 @@ func (l *Loop) writeForSlice(urgency stream.Urgency, maxCount int) (count int) {
 	}
 	sliceEnd := l.readTime() + writeSlice
 	for count < maxCount {
-		if l.ring != nil && maxCount-count > 1 {
-			count += l.ring.writeBatch(l, urgency, maxCount-count) - 1
-		} else {
-			l.writer.queues[urgency].Pop().writeInTurn(urgency)
-		}
+		l.writer.queues[urgency].Pop().writeInTurn(urgency)
 		if count++; l.readTime() >= sliceEnd {
 			break
 		}
@@ -114,23 +95,7 @@ func (c *conn) writeInTurn(urgency stream.Urgency) {
 	if c.closing || c.blocked {
 		return
 	}
-	if c.urgency == stream.Deferred && c.wasRead && c.loop.load.level == loadBusy && c.queue.byteCount > 0 && c.loop.clock.Now-c.queuedAt < c.getMaxDeferral() {
-		c.wasRead = false
-		c.scheduleWrite()
-		return
-	}
 	c.write()
-	c.endWriteTurn()
-}
-
-func (c *conn) getMaxDeferral() time.Duration {
-	if writeBeforeRead {
-		return stream.Never
-	}
-	return maxDeferral
-}
-
-func (c *conn) endWriteTurn() {
 	if c.QueuedBytes() > 0 {
 		c.urgency = max(c.urgency, stream.Normal) // The rest has waited already.
 		c.scheduleWrite()
@@ -165,14 +130,8 @@ func (c *conn) write() {
 	if byteCount == 0 {
 		return
 	}
-	if rememberSize {
-		queue.expectedBytes = min(byteCount, maxGrowthBytes)
-	}
+	queue.expectedBytes = min(byteCount, maxGrowthBytes)
 	writtenBytes, err := writeSocket(c.descriptor, vectors)
-	c.completeWrite(queue, byteCount, writtenBytes, err)
-}
-
-func (c *conn) completeWrite(queue *sendQueue, byteCount, writtenBytes int, err error) {
 	c.loop.statistics.WriteCount++
 	c.loop.statistics.WrittenBytes += uint64(writtenBytes)
 	queue.discard(writtenBytes)
