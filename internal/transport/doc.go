@@ -1,8 +1,8 @@
 // Package transport is the production driver of package stream: it runs a node's state machine on
 // one event loop and connects it to sockets.
 //
-// One iteration of a Loop waits for sockets, runs posted tasks, reads peer links, reads clients for
-// one time slice, polls the machine, writes peer links, and writes clients for one time slice. A
+// One iteration of a Loop waits for sockets, runs posted tasks, reads clients for one time slice,
+// reads peer links, polls the machine, writes peer links, and writes clients for one time slice. A
 // connection is read once per iteration, and all that is queued for it leaves in one system call.
 // Buffers are shared or pooled, so an idle connection holds none and steady traffic allocates nothing.
 //

@@ -39,21 +39,20 @@ func (c *conn) scheduleRead() {
 	}
 }
 
-// readConnections reads every ready peer once, and then ready clients in turn for one slice.
+// readConnections reads ready clients in turn for one slice, and then every ready peer once. Peers
+// come last so that what they send is forwarded and delivered without waiting for the slice.
 func (l *Loop) readConnections() {
 	r := &l.reader
+	if r.clients.Len() > 0 {
+		sliceEnd := l.readTime() + readSlice
+		for remaining := r.clients.Len(); remaining > 0; remaining-- {
+			if r.clients.Pop().read(r.buffer[:maxClientReadBytes]); l.readTime() >= sliceEnd {
+				break
+			}
+		}
+	}
 	for remaining := r.peers.Len(); remaining > 0; remaining-- {
 		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])
-	}
-	if r.clients.Len() == 0 {
-		return
-	}
-	sliceEnd := l.readTime() + readSlice
-	for remaining := r.clients.Len(); remaining > 0; remaining-- {
-		r.clients.Pop().read(r.buffer[:maxClientReadBytes])
-		if l.readTime() >= sliceEnd {
-			return
-		}
 	}
 }
 
