@@ -23,7 +23,7 @@ type node struct {
 	// engine is nil while the node is dead.
 	engine  *engine.Engine
 	session *catalogSession
-	// replicas is the broker's state after its latest change.
+	// replicas is the broker's state after its latest iteration.
 	replicas []assignment.ReplicaReport
 }
 
@@ -90,19 +90,18 @@ func (n *node) Poll() time.Duration {
 	if !n.isBroker() {
 		return deadline
 	}
-	replicas := n.engine.Broker.BuildReport().Replicas
-	if slices.EqualFunc(replicas, n.replicas, control.AreReplicasEquivalent) {
+	previous, replicas := n.replicas, n.engine.Broker.BuildReport().Replicas
+	if n.replicas = replicas; slices.EqualFunc(replicas, previous, control.AreReplicasEquivalent) {
 		return deadline
 	}
 	if n.sim.logOutput != nil {
 		for index := range replicas {
-			if !slices.ContainsFunc(n.replicas, func(old assignment.ReplicaReport) bool { return control.AreReplicasEquivalent(old, replicas[index]) }) {
+			if !slices.ContainsFunc(previous, func(old assignment.ReplicaReport) bool { return control.AreReplicasEquivalent(old, replicas[index]) }) {
 				n.sim.writeLogLine(n.info.Name, describeReplica(&replicas[index]))
 			}
 		}
 	}
-	n.replicas = replicas
-	n.sim.catalog.oracle.checkLeaders(replicas)
+	n.sim.catalog.oracle.checkReplicas(replicas)
 	n.sim.triggerFault(n)
 	return deadline
 }

@@ -14,9 +14,10 @@ import (
 type oracle struct {
 	sim    *Simulation
 	shards []shardFailures
-	// leaders and memberNodes hold everything seen so far.
-	leaders     map[shardTerm]wire.MemberID
-	memberNodes map[wire.MemberID]wire.NodeID
+	// These maps hold everything seen so far.
+	configurations map[logEnd]assignment.ReplicaReport
+	leaders        map[shardTerm]wire.MemberID
+	memberNodes    map[wire.MemberID]wire.NodeID
 }
 
 type shardFailures struct {
@@ -31,8 +32,17 @@ type shardTerm struct {
 	term       uint64
 }
 
+// logEnd identifies a log by its last entry.
+type logEnd struct {
+	shardTerm
+	index uint64
+}
+
 func newOracle(s *Simulation) oracle {
-	return oracle{sim: s, shards: make([]shardFailures, s.config.ShardCount), leaders: map[shardTerm]wire.MemberID{}, memberNodes: map[wire.MemberID]wire.NodeID{}}
+	return oracle{
+		sim: s, shards: make([]shardFailures, s.config.ShardCount), configurations: map[logEnd]assignment.ReplicaReport{},
+		leaders: map[shardTerm]wire.MemberID{}, memberNodes: map[wire.MemberID]wire.NodeID{},
+	}
 }
 
 // visitReplicas calls visit for each replica of a shard that a live broker holds.
@@ -77,6 +87,17 @@ func (o *oracle) isRepaired(id wire.ShardID) bool {
 		}
 	})
 	return completeCount >= o.sim.config.ReplicaCount && o.countDead(shard.Members) == 0
+}
+
+// haveReplicasConverged reports whether all replicas of each shard retain the same number of bytes.
+func (o *oracle) haveReplicasConverged() bool {
+	hasConverged := true
+	for id := range o.shards {
+		var sizes []int64
+		o.sim.visitReplicas(wire.ShardID(id), func(_ *node, replica *assignment.ReplicaReport) { sizes = append(sizes, replica.RetainedBytes) })
+		hasConverged = hasConverged && len(slices.Compact(sizes)) == 1
+	}
+	return hasConverged
 }
 
 // isCrashTolerated reports whether every group of the broker would still have at most f crashes.
@@ -148,9 +169,10 @@ func (o *oracle) checkChange(state *control.State, change *control.Change) {
 	}
 }
 
-func (o *oracle) checkLeaders(replicas []assignment.ReplicaReport) {
+func (o *oracle) checkReplicas(replicas []assignment.ReplicaReport) {
 	for _, replica := range replicas {
 		if replica.Leader == 0 {
+			o.checkConfiguration(&replica)
 			continue
 		}
 		key := shardTerm{shard: replica.Shard, generation: replica.Generation, term: replica.Term}
@@ -159,4 +181,15 @@ func (o *oracle) checkLeaders(replicas []assignment.ReplicaReport) {
 		}
 		o.leaders[key] = replica.Leader
 	}
+}
+
+// checkConfiguration requires that equal logs have equal configurations. Only a replica without a
+// leader reports the end of its log.
+func (o *oracle) checkConfiguration(replica *assignment.ReplicaReport) {
+	key := logEnd{shardTerm{shard: replica.Shard, generation: replica.Generation, term: replica.LastTerm}, replica.LastIndex}
+	other, isKnown := o.configurations[key]
+	if isKnown && !(slices.Equal(replica.Voters, other.Voters) && slices.Equal(replica.OldVoters, other.OldVoters)) {
+		o.sim.failf("invariant: equal logs have different configurations: %s; %s", describeReplica(&other), describeReplica(replica))
+	}
+	o.configurations[key] = *replica
 }

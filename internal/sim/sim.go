@@ -184,6 +184,10 @@ func (s *Simulation) checkLiveness() {
 		chooseOne(s.random, s.clients...).subscribe(subscribeRequest{topic: topic, start: wire.StartEarliest})
 	}
 	s.waitUntilComplete()
+	// A replica that has diverged may not have served any client yet.
+	if !s.pollUntil(livenessTimeout, s.catalog.oracle.haveReplicasConverged) {
+		s.abortf("invariant: the replicas of a shard retain different messages: %s", s.catalog.describe())
+	}
 }
 
 // publishUntilAcknowledged tolerates failures for a while: a gateway may still be dialing a restarted

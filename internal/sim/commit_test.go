@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// isolateFromBrokers separates a broker from the other brokers and the catalog, but not from the gateways.
+func (s *Simulation) isolateFromBrokers(n *node) (heal func()) {
+	others := slices.DeleteFunc(s.selectNodes(wire.RoleBroker), func(other *node) bool { return other == n })
+	return s.blockTraffic(listAddresses(n), append(listAddresses(others...), catalogAddress), false)
+}
+
+// waitForElection returns in the loop iteration in which one of candidates becomes the leader, so its
+// first frames are still in transit.
+func (s *Simulation) waitForElection(candidates ...*node) *node {
+	if !s.runUntil(10*time.Second, func() bool { return slices.Contains(candidates, s.findLeader(0)) }) {
+		s.abortf("none of %v was elected: %s", listAddresses(candidates...), s.catalog.describe())
+	}
+	return s.findLeader(0)
+}
+
+// This is figure 8 of the Raft paper. Random faults do not reach it: an entry of an earlier term gets to
+// a majority without the new leader's no-op only if the two are in different frames.
+func TestEntryOfAnEarlierTermOnAMajorityIsNotCommitted(t *testing.T) {
+	configure := func(config *Config) { config.BrokerCount, config.Network.BytesPerSecond = 3, 16<<20 }
+	testScenario(t, configure, func(s *Simulation) {
+		s.catalog.startOutage()
+		defer s.catalog.endOutage()
+		members, topic := s.listMembers(), s.topics[0]
+		s.clients[0].subscribeAndWait(subscribeRequest{topic: topic})
+		s.mustPublish(s.clients[1], topic)
+		s.runFor(time.Second)
+
+		// The first leader alone stores large entries, whose publisher then falls silent.
+		first := members[0]
+		reconnectFirst := s.isolateFromBrokers(first)
+		for range 4 {
+			s.clients[1].publish(topic, 400<<10, nil)
+		}
+		s.runFor(200 * time.Millisecond)
+		s.clients[1].process.Pause()
+		defer s.clients[1].process.Resume()
+
+		// The second leader alone stores a no-op of a higher term at the same index.
+		second := s.waitForElection(members[1:]...)
+		reconnectSecond := s.isolateFromBrokers(second)
+		s.runFor(2 * time.Second)
+
+		// The first leader returns and fails after it has sent only some of its entries to the third member.
+		reconnectFirst()
+		s.waitForElection(first)
+		s.runFor(40*time.Millisecond + s.world.DrawDuration(40*time.Millisecond))
+		reconnectFirst = s.isolateFromBrokers(first)
+		s.runFor(2 * time.Second)
+
+		// The second leader can win again, and overwrites them.
+		reconnectSecond()
+		s.publishUntilAcknowledged(s.clients[2], topic)
+		reconnectFirst()
+	})
+}
