@@ -14,6 +14,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/host"
 	"github.com/hivelane/hivelane/internal/node"
+	"github.com/hivelane/hivelane/internal/transport"
 )
 
 // nodeFlags are the settings of `hivelane node`.
@@ -94,6 +95,8 @@ func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.BoolVar(&config.ReusePort, "reuse-port", false, "share the client ports with other gateways on this host")
 	flags.BoolVar(&config.ProxyProtocol, "proxy-protocol", false, "require a load balancer's PROXY header on the client ports")
 	flags.StringVar((*string)(&config.Loop.IOModel), "io-model", "", "`model` of socket I/O: epoll or goroutines (default epoll on Linux)")
+	flags.Var(newChoice((*string)(&config.Loop.Spin), string(transport.SpinAuto), string(transport.SpinOn), string(transport.SpinOff)),
+		"spin", "poll for 1 ms before sleeping while there is traffic, for lower latency at 100% CPU; auto is on if pinned to one CPU")
 }
 
 func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {

@@ -44,9 +44,9 @@ func (n *node) sampleActivity(ctx context.Context) (*admin.Activity, error) {
 	activity.Traffic = admin.Traffic{
 		PublishesPerSecond:  float64(last.ingress.PublishCount-first.ingress.PublishCount) / seconds,
 		RefusalsPerSecond:   float64(last.countRefusals()-first.countRefusals()) / seconds,
-		DeliveriesPerSecond: float64(last.egress.DeliveredCount-first.egress.DeliveredCount) / seconds,
+		DeliveriesPerSecond: float64(last.countDeliveries()-first.countDeliveries()) / seconds,
 		ConnectionCount:     int64(last.loop.ClientConnectionCount),
-		SubscriptionCount:   int64(last.egress.SubscriptionCount),
+		SubscriptionCount:   int64(last.egress.SubscriptionCount + last.filters.SubscriptionCount),
 		LeaderCount:         int64(last.broker.LeaderCount),
 		MemoryBytes:         last.broker.MemoryBytes,
 		MemoryLimitBytes:    last.broker.MemoryLimitBytes,
@@ -75,6 +75,10 @@ func findLoadSamplers(e *engine.Engine, top *admin.TopLoads) map[*[]telemetry.Lo
 		samplers[&top.DeliveredTopics] = &e.Egress.TopicLoad
 	}
 	return samplers
+}
+
+func (s *statistics) countDeliveries() uint64 {
+	return s.egress.DeliveredCount + s.filters.DeliveryCount
 }
 
 func (s *statistics) countRefusals() (total uint64) {

@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/egress"
 	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
@@ -29,6 +30,7 @@ type statistics struct {
 	ingress ingress.Statistics
 	egress  egress.Statistics
 	gateway gateway.Statistics
+	filters filterfeed.Statistics
 	mqtt    mqtt.Statistics
 }
 
@@ -46,6 +48,9 @@ func (n *node) readStatistics(e *engine.Engine) *statistics {
 	}
 	if e.Egress != nil {
 		s.egress = e.Egress.GetStatistics()
+	}
+	if e.Filters != nil {
+		s.filters = e.Filters.GetStatistics()
 	}
 	if e.MQTT != nil {
 		s.mqtt = e.MQTT.GetStatistics()
@@ -92,6 +97,7 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if c.self.Roles.Has(wire.RoleEgress) {
 		w.writeEgressMetrics(&s.egress)
+		w.writeFilterMetrics(&s.filters)
 	}
 	if c.config.MQTTListen != "" || c.config.WebSocketListen != "" {
 		w.writeMQTTMetrics(&s.mqtt)
@@ -177,6 +183,13 @@ func (w metricWriter) writeEgressMetrics(s *egress.Statistics) {
 	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.GapCount))
 	w.writeLatency("delivery", &s.DeliveryLatency)
 	w.writeLatency("fan_out", &s.FanOutDuration)
+}
+
+func (w metricWriter) writeFilterMetrics(s *filterfeed.Statistics) {
+	w.writeGauge("filter_subscriptions", "Open subscriptions to filters.", float64(s.SubscriptionCount))
+	w.writeCounter("filter_deliveries_total", "Messages written to the subscribers of filters.", float64(s.DeliveryCount))
+	w.writeCounter("filter_scans_total", "Reads of a shard for filter subscribers that are behind.", float64(s.ScanCount))
+	w.writeCounter("filter_gap_notices_total", "Notices that a filter's subscriber missed messages.", float64(s.GapCount))
 }
 
 func (w metricWriter) writeMQTTMetrics(s *mqtt.Statistics) {
