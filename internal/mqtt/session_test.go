@@ -203,3 +203,36 @@ func TestUnacknowledgedRetainedMessageIsRepeated(t *testing.T) {
 		c.resume(0, "rider", withSession(60)).expectPayloads()
 	}
 }
+
+func TestPublishThatIsAlreadyOnALinkCannotFollowTheNextConnection(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(1, "rider"), c.connect(0, "driver")
+	rider.subscribe("trip")
+	for _, host := range c.brokers {
+		c.world.Block(c.gateways[0].Address, host.Address)
+	}
+	driver.send(&packets.Publish{Topic: "trip", Payload: []byte("1"), QoS: 1, PacketID: 1})
+	c.run(10 * time.Millisecond)
+	c.connect(1, "driver").publish("trip", "1", "2")
+	for _, host := range c.brokers {
+		c.world.Unblock(c.gateways[0].Address, host.Address)
+	}
+	c.run(5 * time.Second)
+	rider.expectPayloads("1", "2")
+}
+
+func TestQoS2RepetitionIsRecognizedAfterLaterPublishes(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(60))
+	rider.subscribe("trip")
+	once := &packets.Publish{Topic: "trip", Payload: []byte("once"), QoS: 2, PacketID: 100}
+	driver.send(once)
+	expect[*packets.Pubrec](driver)
+	driver.publish("trip", "later")
+	c.gateways[0].Kill()
+	// The client repeats the publish as if the PUBREC had been lost.
+	driver = c.resume(1, "driver", withSession(60))
+	driver.send(once)
+	expect[*packets.Pubrec](driver)
+	rider.expectPayloads("once", "later")
+}
