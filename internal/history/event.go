@@ -100,13 +100,7 @@ type Limits struct {
 	Retention time.Duration `json:"retention"`
 	// MaxPause is the longest permitted delivery pause; 0 only measures pauses.
 	MaxPause time.Duration `json:"max_pause"`
-	// MaxOutage is the longest time for which faults may cut a client or a shard off. Messages are
-	// remembered for that much longer, and a topic's record may miss its refresh for that long.
+	// MaxOutage is the longest time for which faults may cut a client off. Messages are remembered for
+	// that much longer.
 	MaxOutage time.Duration `json:"max_outage,omitempty"`
-}
-
-// getRecordLifetime returns how long a topic's epoch must outlive a new subscription. The refreshes
-// have a margin of a fifth of the window; a longer outage can cause a gap notice that skips no message.
-func (l *Limits) getRecordLifetime() time.Duration {
-	return max(l.Retention-max(l.MaxOutage-l.Retention/5, 0), 0)
 }

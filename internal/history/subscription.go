@@ -136,7 +136,7 @@ func (c *Checker) checkGap(s *subscription, cursor wire.Position, reason wire.Ga
 			slot.expiredAt = min(slot.expiredAt, c.now)
 		}
 		if cursor.Epoch != s.cursor.Epoch && topic.pruned.Epoch <= s.cursor.Epoch {
-			if subscribedAt := topic.getEpoch(s.cursor.Epoch).subscribedAt; c.now < subscribedAt+c.limits.getRecordLifetime() {
+			if subscribedAt := topic.getEpoch(s.cursor.Epoch).subscribedAt; c.now < subscribedAt+c.limits.Retention {
 				c.addViolation(CheckEarlyExpiry, "topic %q: epoch %d expired for subscription %d, but it had a new subscriber at %s", topic.name, s.cursor.Epoch, s.id, subscribedAt)
 			}
 		}

@@ -50,8 +50,15 @@ type subscription struct {
 	isConfirmed, isClosed bool
 }
 
+// addClient adds a client that the workload may choose.
 func (s *Simulation) addClient(servers ...*node) *client {
-	id := len(s.clients) + 1
+	s.clients = append(s.clients, s.newClient(servers...))
+	return s.clients[len(s.clients)-1]
+}
+
+func (s *Simulation) newClient(servers ...*node) *client {
+	s.workload.clientCount++
+	id := s.workload.clientCount
 	c := &client{sim: s, process: s.world.StartProcess(fmt.Sprintf("client-%d", id)), message: history.MessageID{Publisher: uint32(id)}}
 	var addresses []string
 	for _, server := range servers {
@@ -63,7 +70,6 @@ func (s *Simulation) addClient(servers ...*node) *client {
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.newLogger(c.process.Address),
 	})
 	c.process.Machine = c
-	s.clients = append(s.clients, c)
 	return c
 }
 

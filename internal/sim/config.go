@@ -24,6 +24,10 @@ type Config struct {
 	Network                    simnet.Conditions
 
 	ClientCount, TopicCount int
+	// CrowdSize more subscriptions make the first topic hot, through a client on each egress node.
+	CrowdSize int
+	// IdleTopicCount topics with the longest names get one message each, so that a snapshot has several chunks.
+	IdleTopicCount int
 	// ActionInterval is the mean time between two client actions, such as a burst of publishes.
 	ActionInterval  time.Duration
 	MaxPayloadBytes int
@@ -102,6 +106,7 @@ func drawElectionConfig(random *rand.Rand, c *Config) {
 	c.MaxFaultDuration, c.TriggerProbability = chooseOne(random, 200*time.Millisecond, 600*time.Millisecond), chooseOne(random, 0.02, 0.1, 0.3)
 	c.Network.Jitter, c.Network.DialTimeout = chooseOne(random, time.Millisecond, 8*time.Millisecond), 20*time.Millisecond
 	c.Network.StallProbability, c.Network.MaxStall = chooseOne(random, 0, 0.02, 0.1), 100*time.Millisecond
+	c.PermitLoss = random.IntN(4) == 0
 	c.Controller = control.Options{RepairDelay: 100 * time.Millisecond, MassFailureDelay: time.Second}
 }
 
@@ -127,6 +132,13 @@ func drawHostileConfig(random *rand.Rand, c *Config) {
 	case 0:
 		// Faults that outlast every record of a producer.
 		c.FaultPhase, c.FaultInterval, c.MaxFaultDuration = 40*time.Second, 5*time.Second, 6*time.Minute
+	case 4, 5:
+		c.CrowdSize, c.MaxPayloadBytes, c.FaultPhase = 300, min(c.MaxPayloadBytes, 200), 2*time.Second
+	case 6:
+		// Enough egress nodes for a relay to redirect to its own children.
+		c.CrowdSize, c.EgressCount, c.Broker.RelayFanOut, c.FaultPhase = 24, 22, 1, 2*time.Second
+	case 7:
+		c.IdleTopicCount, c.ShardCount = 300, 1
 	case 1, 2, 3:
 		c.Retention, c.MaxPayloadBytes = 4*time.Second, 40_000
 		c.Broker.MemoryLimitBytes, c.Broker.TopicQuotaBytes = chooseOne[int64](random, 2<<20, 8<<20), chooseOne[int64](random, 0, 200<<10)

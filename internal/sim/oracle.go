@@ -137,7 +137,7 @@ func (o *oracle) reportFailures(id wire.ShardID, shard *assignment.Shard) {
 	if len(shard.Members) == o.sim.config.ReplicaCount && o.countDead(shard.Members) > toleratedCount {
 		event = history.Event{Kind: history.MajorityLost, Generation: shard.Generation}
 	}
-	for _, event.Topic = range o.sim.topics {
+	for _, event.Topic = range slices.Concat(o.sim.topics, o.sim.idleTopics) {
 		if wire.FindShard([]byte(event.Topic), o.sim.config.ShardCount) == id {
 			o.sim.record(event)
 		}

@@ -388,3 +388,32 @@ func (s *Simulation) addClientWithGateway() (*client, *node) {
 	}
 	return c, s.getGateway(1)
 }
+
+func TestLossOfEverySourceDuringABackfill(t *testing.T) {
+	configure := func(config *Config) { config.BrokerCount, config.Network.BytesPerSecond = 3, 4<<20 }
+	testScenario(t, configure, func(s *Simulation) {
+		sub := s.clients[0].subscribeAndWait(subscribeRequest{topic: s.topics[0]})
+		start := sub.cursor
+		for range 300 {
+			s.clients[1].publish(sub.topic, 100<<10, nil)
+			s.runFor(100 * time.Millisecond)
+		}
+		for _, n := range s.listMembers() {
+			n.crash(false)
+			n.start()
+			isVoter := func() bool {
+				return len(n.replicas) > 0 && len(n.replicas[0].OldVoters) == 0 && slices.Contains(n.replicas[0].Voters, n.replicas[0].Member)
+			}
+			if !s.runUntil(time.Minute, isVoter) {
+				s.abortf("%s did not become a voter: %s", n.info.Name, s.catalog.describe())
+			}
+			s.runFor(200 * time.Millisecond)
+		}
+		s.waitUntilRepaired()
+		resumed := s.clients[2].subscribe(subscribeRequest{topic: sub.topic, start: wire.StartAfter, after: start})
+		last := s.publishUntilAcknowledged(s.clients[1], sub.topic)
+		if s.waitForCursor(resumed, last, time.Minute); resumed.gapCount == 0 || last.Epoch != start.Epoch {
+			s.abortf("%d gap notices up to position %s, expected some within epoch %d", resumed.gapCount, last, start.Epoch)
+		}
+	})
+}

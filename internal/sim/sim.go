@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/history"
@@ -38,7 +39,8 @@ type Simulation struct {
 	catalog *catalog
 	nodes   []*node
 	clients []*client
-	topics  []string
+	// idleTopics get no random actions.
+	topics, idleTopics []string
 
 	workload workload
 	faults   faultInjector
@@ -110,6 +112,9 @@ func (s *Simulation) startCluster() {
 	for index := range s.config.TopicCount {
 		s.topics = append(s.topics, fmt.Sprintf("trip/%d", index))
 	}
+	for index := range s.config.IdleTopicCount {
+		s.idleTopics = append(s.idleTopics, fmt.Sprintf("%0*d", wire.MaxTopicBytes, index))
+	}
 	for range s.config.ClientCount {
 		s.addClient(s.selectNodes(wire.RoleIngress | wire.RoleEgress)...)
 	}
@@ -179,7 +184,7 @@ func (s *Simulation) checkLiveness() {
 	// Completeness comes before the next publish, which would reveal a lost last message to egress.
 	s.waitUntilRepaired()
 	s.waitUntilComplete()
-	for _, topic := range s.topics {
+	for _, topic := range slices.Concat(s.topics, s.idleTopics[:min(len(s.idleTopics), 10)]) {
 		s.publishUntilAcknowledged(chooseOne(s.random, s.clients...), topic)
 		chooseOne(s.random, s.clients...).subscribe(subscribeRequest{topic: topic, start: wire.StartEarliest})
 	}

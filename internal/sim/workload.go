@@ -14,6 +14,7 @@ const maxTransientCount = 12
 type workload struct {
 	isRunning         bool
 	subscriptionCount uint64
+	clientCount       int
 	transient         []*subscription
 	// closed keeps the cursors that a later subscription may resume after.
 	closed []*subscription
@@ -29,7 +30,22 @@ func (s *Simulation) startWorkload() {
 			}
 		}
 	}
+	for _, topic := range s.idleTopics {
+		s.publishRandomly(s.clients[0], topic)
+	}
+	s.subscribeCrowd()
 	s.runClientAction()
+}
+
+// subscribeCrowd uses clients that have one server each and take no part in the other actions.
+func (s *Simulation) subscribeCrowd() {
+	servers := s.selectNodes(wire.RoleEgress)
+	for index, server := range servers[:min(len(servers), s.config.CrowdSize)] {
+		c := s.newClient(server)
+		for range (s.config.CrowdSize + len(servers) - 1 - index) / len(servers) {
+			c.subscribe(subscribeRequest{topic: s.topics[0]})
+		}
+	}
 }
 
 func (s *Simulation) drawInterval(mean time.Duration) time.Duration {
