@@ -35,6 +35,8 @@ type dialer struct {
 	addresses []string
 	isPhone   bool
 	gate      *gate // nil unless the workload interferes with the socket
+	// recordReceiveLag is nil unless the connection is in the sample.
+	recordReceiveLag func(lag time.Duration)
 }
 
 // newDialer takes doubled, which is a list of addresses twice in a row, so that each rotation is a subslice.
@@ -92,13 +94,20 @@ func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	if socket, err = host.NewRawSocket(socket.(*net.TCPConn)); err != nil {
+	raw, err := host.NewRawSocket(socket.(*net.TCPConn))
+	if err != nil {
 		return nil, err
 	}
-	if d.gate == nil {
-		return socket, nil
+	if d.gate != nil {
+		return &gatedSocket{raw, d.gate}, nil
 	}
-	return &gatedSocket{socket, d.gate}, nil
+	if d.recordReceiveLag != nil {
+		if err := raw.MeasureReceiveLag(d.recordReceiveLag); err != nil {
+			raw.Close()
+			return nil, err
+		}
+	}
+	return raw, nil
 }
 
 func (d *dialer) configureSocket(_, _ string, connection syscall.RawConn) error {

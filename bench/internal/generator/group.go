@@ -9,8 +9,12 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/workload"
 )
 
-// maxRandomProbeCount bounds the search for an online client before it becomes a scan.
-const maxRandomProbeCount = 8
+const (
+	// maxRandomProbeCount bounds the search for an online client before it becomes a scan.
+	maxRandomProbeCount = 8
+	// One in receiveLagStride connections reads with kernel timestamps. It is prime, so that all servers are sampled.
+	receiveLagStride = 31
+)
 
 // group is the share of a subscriber group that this process owns. The generator's mutex guards it.
 type group struct {
@@ -67,6 +71,9 @@ func (g *Generator) addGroup(planned *workload.Group, owned share) {
 func (gr *group) addConnection(index int) {
 	g := gr.generator
 	connection := &subscriberConnection{group: gr, dialer: g.newDialer(g.config.Addresses.Subscribe, gr.owned.offset+index, gr.ArePhones)}
+	if len(gr.connections)%receiveLagStride == 0 {
+		connection.dialer.recordReceiveLag = gr.recordReceiveLag
+	}
 	gr.connections = append(gr.connections, connection)
 	if gr.ChurnRate > 0 && !gr.ArePhones {
 		connection.topics = map[int]bool{}
@@ -251,6 +258,15 @@ func (c *subscriberConnection) goOffline(returnTime time.Duration) *session {
 		c.openSession(returnTime)
 	})
 	return previous
+}
+
+func (gr *group) recordReceiveLag(lag time.Duration) {
+	g := gr.generator
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isFinished && g.plan.IsMeasured(g.readTime()) {
+		gr.statistics.ReceiveLag.Record(lag)
+	}
 }
 
 // recordFailure must be called without the generator's mutex.

@@ -29,6 +29,7 @@ type GroupStatistics struct {
 	SteadyLatency         histogram.Histogram
 	SubscribeLatency      histogram.Histogram
 	ResumeLatency         histogram.Histogram
+	ReceiveLag            histogram.Histogram
 	SubscribeFailureCount int64
 	// CorruptCount counts deliveries with a bad checksum or of another topic.
 	CorruptCount int64
@@ -62,6 +63,7 @@ func (s *Statistics) Merge(other *Statistics) {
 		}
 		total.SteadyLatency.Merge(&group.SteadyLatency)
 		total.SubscribeLatency.Merge(&group.SubscribeLatency)
+		total.ReceiveLag.Merge(&group.ReceiveLag)
 		total.ResumeLatency.Merge(&group.ResumeLatency)
 		total.SubscribeFailureCount += group.SubscribeFailureCount
 		total.CorruptCount += group.CorruptCount

@@ -109,6 +109,8 @@ type Class struct {
 // Group describes a subscriber group.
 type Group struct {
 	Deliveries
+	// ReceiveLag is the generator's share of the latency: how long data waited in a sample of the sockets.
+	ReceiveLag histogram.Summary `json:"receive_lag_ms"`
 	// P99LimitMilliseconds is 0 for a group with a read limit, whose latency and pause are not judged.
 	P99LimitMilliseconds float64 `json:"p99_limit_ms"`
 }

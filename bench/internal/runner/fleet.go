@@ -48,7 +48,9 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 		})
 	}
 	for index := range count {
-		scheduling := host.Scheduling{Cores: selectCore(f.layout, index, options.GeneratorCores), IsBackground: index >= f.layout.ForegroundCount}
+		scheduling := host.Scheduling{Cores: selectCore(f.layout, index, options.GeneratorCores)}
+		// Idle priority would also yield to unrelated programs, so it is only for cores that the foreground uses too.
+		scheduling.IsBackground = index >= f.layout.ForegroundCount && !hasDedicatedCores(f.layout, len(options.GeneratorCores))
 		connection, process, err := worker.StartLocalGenerator(options.GeneratorCommand, scheduling)
 		if err != nil {
 			return err
