@@ -25,9 +25,38 @@ A ring doubles one survivor's leaderships, so it must run below half load. The l
 
 Width has two costs. First, two simultaneous crashes hit a common group with probability width/59: 97% here, 47% in cells of 30
 and 7% in a ring. The expected number of shards lost is the same for all, so wide placement loses a few shards often and narrow
-placement many shards rarely. Second, a broker has more links, with fewer messages per packet on each. That effect on CPU time,
-and the cascade of a ring under real load, were not measured. Wide was chosen because single crashes are the common case, and it
+placement many shards rarely. Second, a broker has more links, with fewer messages per packet on each. Wide was chosen because single crashes are the common case, and it
 also spreads the repair over the whole fleet.
+
+## Measured on real processes
+
+60 brokers on 20 simulated machines and 2 gateways ran on one shared 32-core VM, at 10,000 publishes/s and 20,000 deliveries/s
+spread evenly over 20,000 topics. Every answer was correct. Repair was off, so the figures are the peak before it. Each crash
+compares 6 s before with 6 s after, in one run per placement.
+
+```sh
+git checkout "$(git log --format=%H --grep='^Add ring and cell placements')" -- internal/placement    # and rebuild
+HIVELANE_EXPERIMENT_PLACEMENT=ring python3 journal/experiments/survivor_load.py bin/hivelane bin/hivelane-bench    # or 12, or unset
+```
+
+| Placement | Socket bytes added to the worst survivor, two crashes | The same without a crash | Socket calls per broker and second |
+|---|---|---|---|
+| Staggered (chosen) | +2.4%, +1.4% | +0.2% | 3,195 |
+| Cells of 12 | +4.1%, +4.9% | +19%, void: the load was still starting | 2,870 |
+| Ring | +11.2%, +9.6% | +1.4% | 2,804 |
+
+- The order is the model's, but the ring's increase is a third of the 34% that I expected. The model hands all of the dead
+  replica's work to the survivors. Presumably much of it vanishes, since a group of two sends one copy less.
+- Full width costs about 14% more socket calls than a ring here. Batching depends on the host's load, so this is rough.
+- CPU time could not be resolved. The host's load average was 30 to 86, and a broker's busy time moved by up to 48% between two
+  windows without any crash. A third crash in the first two runs is left out, because its window ran past the end of the load.
+- **No cascade was shown.** That needs 60 brokers near saturation, which this host cannot hold. By bytes, a ring needs about 11%
+  of headroom for one crash and staggering about 2%.
+
+Ten brokers then joined a cluster of 60, 0.2 s apart, under `hivelane verify --server ADDRS --duration 30s` (`hivelane dev
+--brokers 60 --machines 20`, and `hivelane node --join` for each new one). The catalog's log shows one rebalance, of 432 replicas in
+388 shards; the minimum is 430. It finished 6.9 s after the first start, with 43 or 44 replicas and 14 or 15 leaderships on every
+broker. After two further crashes the checker passed, with 63,324 publishes acknowledged and none refused or unknown.
 
 ## Algorithm
 

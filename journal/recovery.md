@@ -41,6 +41,21 @@ also lets the whole cluster restart on new addresses.
 `recover` does not rebuild the catalog unless `--catalog` is given. On the minority side of a partition, status looks the same
 as after a real loss, and the extra refusal is the last guard against creating a second cluster.
 
+## Repair time
+
+`python3 journal/experiments/repair_time.py bin/hivelane`: five brokers with 1 GB retained each, under 2,000 publishes/s, on a
+shared and busy 32-core VM. Seconds after SIGKILL, for three crashes in one run, none of the catalog's leader:
+
+| Marked down | All 614 groups have a new voter (upper bound) | All messages copied |
+|---|---|---|
+| 3.34 | 3.67 | 6.61 |
+| 3.29 | 3.66 | 7.15 |
+| 4.03 | 4.47 | 8.82 |
+
+Voting redundancy returns about 0.4 s after the detection, against a target of 10 s, because a member votes before it copies the
+messages. The rest is the repair delay, 4 s from the last heartbeat. The checker passed and the longest pause was 146 ms. The
+latency target during a repair was not shown: p99 was 43 ms over the run, on a host with more runnable threads than cores.
+
 ## On real processes
 
 A throwaway script ran random kills, restarts, SIGTERMs, pauses and drains with no limit of f, for two minutes each on 3, 5 and 7
