@@ -16,6 +16,7 @@ import (
 )
 
 // The benchmarks use three broker processes and one gateway. cpu-ns/op is the SDK's process alone.
+// Run them with -benchtime 1x.
 
 func startBenchmarkCluster(t testing.TB) *devcluster.Cluster {
 	return devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 1024, BrokerMemoryBytes: 8 << 30})
@@ -27,14 +28,14 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func measure(b *testing.B, payloadBytes int, run func()) {
-	b.ReportAllocs()
-	b.SetBytes(int64(payloadBytes))
-	b.ResetTimer()
-	startTime := readCPUTime()
+// measure reports per operation. The counts are fixed, because brokers retain every message.
+func measure(b *testing.B, operationCount, payloadBytes int, run func()) {
+	startTime, startCPUTime := time.Now(), readCPUTime()
 	run()
-	b.StopTimer()
-	b.ReportMetric(float64(readCPUTime()-startTime)/float64(b.N), "cpu-ns/op")
+	elapsed := time.Since(startTime)
+	b.ReportMetric(float64(elapsed)/float64(operationCount), "ns/op")
+	b.ReportMetric(float64(readCPUTime()-startCPUTime)/float64(operationCount), "cpu-ns/op")
+	b.ReportMetric(float64(operationCount*payloadBytes)/1e6/elapsed.Seconds(), "MB/s")
 }
 
 // receiver signals each time that remainingCount reaches 0.
@@ -97,34 +98,32 @@ func TestMessagePathDoesNotAllocate(t *testing.T) {
 	}
 }
 
-// runSizes sets the number of messages itself, because brokers retain them all: use -benchtime 1x.
-func runSizes(b *testing.B, run func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte)) {
+func runSizes(b *testing.B, run func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte, count int)) {
 	for _, size := range []struct{ payloadBytes, topicCount, messageCount int }{
 		{32, 1, 2_000_000}, {200, 1, 2_000_000}, {200, 10_000, 2_000_000}, {4 << 10, 1, 100_000}, {64 << 10, 1, 8000}, {1 << 20, 1, 500},
 	} {
 		b.Run(fmt.Sprintf("bytes=%d/topics=%d", size.payloadBytes, size.topicCount), func(b *testing.B) {
-			b.N = size.messageCount
-			run(b, startBenchmarkCluster(b), listTopics(size.topicCount), make([]byte, size.payloadBytes))
+			run(b, startBenchmarkCluster(b), listTopics(size.topicCount), make([]byte, size.payloadBytes), size.messageCount)
 		})
 	}
 }
 
 func BenchmarkPublishAsync(b *testing.B) {
-	runSizes(b, func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte) {
+	runSizes(b, func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte, count int) {
 		conn := connectTo(b, cluster)
-		measure(b, len(payload), func() { publishAll(b, conn, topics, payload, b.N) })
+		measure(b, count, len(payload), func() { publishAll(b, conn, topics, payload, count) })
 	})
 }
 
 // BenchmarkCatchUp reads retained messages: one topic by name, or many through a filter.
 func BenchmarkCatchUp(b *testing.B) {
-	runSizes(b, func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte) {
-		conn, r, name := connectTo(b, cluster), newReceiver(b.N), topics[0]
-		publishAll(b, conn, topics, payload, b.N)
+	runSizes(b, func(b *testing.B, cluster *devcluster.Cluster, topics []string, payload []byte, count int) {
+		conn, r, name := connectTo(b, cluster), newReceiver(count), topics[0]
+		publishAll(b, conn, topics, payload, count)
 		if len(topics) > 1 {
 			name = "city/7/#"
 		}
-		measure(b, len(payload), func() {
+		measure(b, count, len(payload), func() {
 			r.subscribe(b, conn, name, client.WithEarliest())
 			<-r.done
 		})
@@ -133,9 +132,9 @@ func BenchmarkCatchUp(b *testing.B) {
 
 func BenchmarkPublishBlocking(b *testing.B) {
 	conn, payload := connectTo(b, startBenchmarkCluster(b)), make([]byte, 200)
-	b.N = 10_000
-	measure(b, len(payload), func() {
-		for range b.N {
+	const count = 10_000
+	measure(b, count, len(payload), func() {
+		for range count {
 			if _, err := conn.Publish(b.Context(), "a", payload); err != nil {
 				b.Fatal(err)
 			}
@@ -147,8 +146,7 @@ func BenchmarkSubscribeFilters(b *testing.B) {
 	for _, filterCount := range []int{250, 1000, 4000} {
 		b.Run(fmt.Sprint("filters=", filterCount), func(b *testing.B) {
 			conn, r := connectTo(b, startBenchmarkCluster(b)), newReceiver(0)
-			b.N = filterCount
-			measure(b, 0, func() {
+			measure(b, filterCount, 0, func() {
 				for index := range filterCount {
 					r.subscribe(b, conn, fmt.Sprintf("city/%d/#", index))
 				}
@@ -167,10 +165,11 @@ func BenchmarkIdleConnection(b *testing.B) {
 		return float64(statistics.HeapAlloc + statistics.StackInuse)
 	}
 	cluster, r := startBenchmarkCluster(b), newReceiver(0)
-	b.N = 5000
+	const count = 5000
 	initialBytes := readMemory()
-	for range b.N {
+	for range count {
 		r.subscribe(b, connectTo(b, cluster, client.WithKeepalive(time.Minute)), "a")
 	}
-	b.ReportMetric((readMemory()-initialBytes)/float64(b.N), "B/connection")
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric((readMemory()-initialBytes)/float64(count), "B/connection")
 }

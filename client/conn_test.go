@@ -40,17 +40,18 @@ func publishNumbers(t *testing.T, conn *client.Conn, first, last int) {
 	}
 }
 
-func expectNumbers(t *testing.T, subscription *client.Subscription, first, last int) {
+func expectNumbers(t *testing.T, subscription *client.Subscription, last int) {
 	t.Helper()
+	expected := 1
 	for message, err := range subscription.ReceiveMessages(t.Context()) {
-		if err != nil || string(message.Payload) != strconv.Itoa(first) || message.Position.Sequence != uint64(first) {
-			t.Fatalf("received %q at %v with error %v, expected message %d", message.Payload, message.Position, err, first)
+		if err != nil || string(message.Payload) != strconv.Itoa(expected) || message.Position.Sequence != uint64(expected) {
+			t.Fatalf("received %q at %v with error %v, expected message %d", message.Payload, message.Position, err, expected)
 		}
-		if first++; first > last {
+		if expected++; expected > last {
 			return
 		}
 	}
-	t.Fatalf("the subscription ended before message %d", first)
+	t.Fatalf("the subscription ended before message %d", expected)
 }
 
 func TestFailoverPause(t *testing.T) {
@@ -91,7 +92,7 @@ func TestFailoverPause(t *testing.T) {
 				})
 				faultAt := time.Now()
 				publishNumbers(t, conn, 11, 20)
-				expectNumbers(t, subscription, 1, 20)
+				expectNumbers(t, subscription, 20)
 				if elapsed := time.Since(faultAt); elapsed > test.limit {
 					t.Errorf("%s: the pause is %v, expected at most %v", test.name, elapsed, test.limit)
 				}
@@ -125,8 +126,8 @@ func TestSlowReceiverPausesOnlyItself(t *testing.T) {
 		conn := cluster.connect(t)
 		slow, fast := mustSubscribe(t, conn, "a", client.WithReceiveBuffer(10_000)), mustSubscribe(t, conn, "a")
 		publishNumbers(t, conn, 1, 500)
-		expectNumbers(t, fast, 1, 500)
-		expectNumbers(t, slow, 1, 500)
+		expectNumbers(t, fast, 500)
+		expectNumbers(t, slow, 500)
 		cluster.update(func() {
 			if cluster.subscribeCount <= 2 {
 				t.Errorf("%d subscribes, expected the slow subscription to have resumed from its cursor", cluster.subscribeCount)
@@ -153,7 +154,7 @@ func TestJumpIsRepairedAndGapIsReported(t *testing.T) {
 			}
 		})
 		publishNumbers(t, conn, 1, 5)
-		expectNumbers(t, subscription, 1, 5)
+		expectNumbers(t, subscription, 5)
 	})
 }
 
@@ -177,7 +178,7 @@ func TestSecondConnectionOnlyForAMissingRole(t *testing.T) {
 		expectConnections(1)
 		subscription := mustSubscribe(t, conn, "a")
 		publishNumbers(t, conn, 1, 3)
-		expectNumbers(t, subscription, 1, 3)
+		expectNumbers(t, subscription, 3)
 		expectConnections(2)
 	})
 	synctest.Test(t, func(t *testing.T) {
@@ -194,19 +195,20 @@ func TestPublishOutcomes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newMockCluster("a:1")
 		conn := cluster.connect(t)
-		expectFailure := func(ctx context.Context, topic string, payload []byte, outcome, cause error) error {
+		var err error
+		expectFailure := func(ctx context.Context, topic string, payload []byte, outcome, cause error) {
 			t.Helper()
-			_, err := conn.Publish(ctx, topic, payload)
+			_, err = conn.Publish(ctx, topic, payload)
 			if !errors.Is(err, outcome) || cause != nil && !errors.Is(err, cause) || errors.Is(err, client.ErrRefused) == errors.Is(err, client.ErrUnknown) {
 				t.Errorf("error = %v, expected %v and %v", err, outcome, cause)
 			}
-			return err
 		}
 		expectFailure(t.Context(), "a/+", nil, client.ErrRefused, client.ErrInvalidTopic)
 		expectFailure(t.Context(), "a", make([]byte, client.MaxPayloadBytes+1), client.ErrRefused, nil)
 
 		cluster.update(func() { cluster.dropsResults = true })
-		unknown := expectFailure(t.Context(), "a", nil, client.ErrUnknown, client.ErrTimeout)
+		expectFailure(t.Context(), "a", nil, client.ErrUnknown, client.ErrTimeout)
+		unknown := err
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		expectFailure(ctx, "a", nil, client.ErrUnknown, context.DeadlineExceeded)
@@ -239,7 +241,7 @@ func TestFullBufferBlocksAndCloseResolves(t *testing.T) {
 		conn := cluster.connect(t, client.WithPublishBuffer(1))
 		subscription := mustSubscribe(t, conn, "a")
 		publishNumbers(t, conn, 1, 20)
-		expectNumbers(t, subscription, 1, 20)
+		expectNumbers(t, subscription, 20)
 		subscription = mustSubscribe(t, conn, "a")
 		cluster.update(func() { cluster.servers["a:1"].isPaused = true })
 		var outcome error

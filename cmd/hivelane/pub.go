@@ -123,12 +123,14 @@ func newOutcomePrinter(command *cobra.Command, options *pubOptions, topic string
 // print leaves write errors to the last Flush.
 func (p *outcomePrinter) print(position client.Position, err error) {
 	p.messageCount++
-	if err != nil {
+	switch {
+	case err != nil:
 		p.printFailure(err)
-	} else if !p.options.quiet && *p.options.json {
+	case p.options.quiet:
+	case *p.options.json:
 		line := appendJSONLocation(append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...), p.topic, position)
 		_, _ = p.output.Write(append(line, "}\n"...))
-	} else if !p.options.quiet {
+	default:
 		_, _ = p.output.Write(append(appendPosition(p.output.AvailableBuffer(), position), '\n'))
 	}
 }

@@ -37,10 +37,7 @@ func Validate(filter string) error {
 var wildcardReplacer = strings.NewReplacer("+", "*", "#", "*")
 
 func cutLevel(name []byte) (level, rest []byte, hasMore bool) {
-	if index := bytes.IndexByte(name, '/'); index >= 0 {
-		return name[:index], name[index+1:], true
-	}
-	return name, nil, false
+	return bytes.Cut(name, []byte{'/'})
 }
 
 func isReserved(topic []byte) bool { return len(topic) > 0 && topic[0] == '$' }

@@ -181,8 +181,8 @@ func runFilterScenario(s *Simulation) {
 		if !isRunning {
 			return
 		}
-		slowdown := 1 + max(s.world.Now()-s.faults.phaseEndTime, 0)/(2*time.Second)
-		s.world.Schedule(s.drawInterval(s.config.ActionInterval*slowdown), runAction)
+		slowdown := 1 + int(max(s.world.Now()-s.faults.phaseEndTime, 0).Seconds()/2)
+		s.world.Schedule(s.drawInterval(s.config.ActionInterval*time.Duration(slowdown)), runAction)
 		chooseOne(s.random, services...).runAction()
 		topic := fmt.Sprintf("city/%d/%d", s.random.IntN(2), s.random.IntN(4))
 		for range 1 + s.random.IntN(4) {
