@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/filterfeed"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/route/routetest"
@@ -45,7 +46,8 @@ func newFixture(tb testing.TB, config Config) *fixture {
 		Ingress: ingress.New(ingress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: f.Logger}),
 		Egress:  egress.New(egress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger}),
 	}, config)
-	node.Tiers, node.AcceptClient = []stream.Machine{f.gateway.Ingress, f.gateway.Egress, f.gateway}, f.gateway.Accept
+	f.gateway.Filters = filterfeed.New(filterfeed.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Ingress: f.gateway.Ingress})
+	node.Tiers, node.AcceptClient = []stream.Machine{f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters, f.gateway}, f.gateway.Accept
 	f.clients = f.StartProcess("clients")
 	f.clients.Machine = idleMachine{}
 	f.AnnounceRoutes(1, 1)
@@ -59,7 +61,10 @@ func (f *fixture) getHead() wire.Position {
 func (f *fixture) handlePropose(peer *link.Peer, body []byte) error {
 	var propose wire.Propose
 	var command wire.PublishCommand
-	err := errors.Join(propose.Decode(bytes.Clone(body)), command.Decode(propose.Command))
+	if err := propose.Decode(bytes.Clone(body)); err != nil || wire.CommandKind(propose.Command[0]) != wire.CommandPublish {
+		return err
+	}
+	err := command.Decode(propose.Command)
 	f.log = append(f.log, command)
 	peer.Send(&wire.Result{Cookie: propose.Cookie, Position: f.getHead()})
 	for _, feed := range f.feeds {

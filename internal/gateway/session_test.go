@@ -80,7 +80,7 @@ func TestLimitsRefuseTheRequestAlone(t *testing.T) {
 
 func TestMissingRoleIsNamed(t *testing.T) {
 	f := newFixture(t, Config{})
-	f.gateway.Ingress, f.gateway.Egress = nil, nil
+	f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters = nil, nil, nil
 	c := f.connect(newHello(""))
 	c.send(f.newPublish(1, "a", 1), &wire.Unsubscribe{}, &wire.Subscribe{Topic: []byte("a")})
 	c.expectResult(wire.StatusWrongRole, "no ingress role")
@@ -262,6 +262,7 @@ func TestLimitOutOfRangeIsAnError(t *testing.T) {
 func FuzzSession(fuzz *testing.F) {
 	fuzz.Add((&wire.Subscribe{ID: 1, Topic: []byte("a")}).Append((&wire.Unsubscribe{ID: 1}).Append(pingFrame)))
 	fuzz.Add((&wire.Publish{PublishHeader: wire.PublishHeader{Counter: 1}, Topic: []byte("a")}).Append((&wire.RefreshToken{}).Append(nil)))
+	fuzz.Add((&wire.SubscribeFilter{ID: 2, Partition: wire.AllShards, Filter: []byte("a/#")}).Append(nil))
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
 		f := newFixture(t, Config{})
 		bystander, c := f.connect(newHello("")), f.connect(newHello(""))
