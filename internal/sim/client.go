@@ -28,6 +28,7 @@ type pendingPublish struct {
 	message history.MessageID
 	// retryCount is the number of Unknown outcomes that the client still answers with a retry.
 	retryCount int
+	isRetried  bool
 	done       func(wire.Position, error)
 }
 
@@ -106,11 +107,16 @@ func (c *client) publishAndWait(topic string, payloadBytes int) (position wire.P
 }
 
 func (c *client) handleOutcome(pending *pendingPublish, position wire.Position, err error) {
+	// A shard that accepted a later publish first drops this one, which keeps the order but loses a message.
+	if errors.Is(err, &clientcore.StatusError{Status: wire.StatusUnknown}) && !pending.isRetried && !c.sim.catalog.oracle.hasPermittedLoss() {
+		c.sim.failf("invariant: the shard cannot decide message %v, which its producer never gave up", pending.message)
+	}
 	if !errors.Is(err, clientcore.ErrUnknown) || pending.retryCount == 0 {
 		c.endPublish(pending, position, err)
 		return
 	}
 	pending.retryCount--
+	pending.isRetried = true
 	retry := func() {
 		request, retryErr := c.core.BuildRetry(c.process.Clock.Now, err)
 		if request.Context = pending; retryErr == nil {
