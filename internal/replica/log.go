@@ -18,12 +18,14 @@ type log struct {
 	// The entries up to baseIndex are committed and discarded.
 	baseIndex, baseTerm uint64
 	lastIndex, lastTerm uint64
+	// The entries from lastTermIndex on have lastTerm, so their terms need no read of data.
+	lastTermIndex uint64
 	// peakBytes is the largest len(data) since the last trim.
 	peakBytes int
 }
 
 func (l *log) reset(index, term uint64) {
-	*l = log{data: l.data[:0], bounds: append(l.bounds[:0], 0), baseIndex: index, baseTerm: term, lastIndex: index, lastTerm: term}
+	*l = log{data: l.data[:0], bounds: append(l.bounds[:0], 0), baseIndex: index, baseTerm: term, lastIndex: index, lastTerm: term, lastTermIndex: index}
 }
 
 // getEnd returns the offset in data at which the entry at index ends.
@@ -37,10 +39,10 @@ func (l *log) getBytes(afterIndex, throughIndex uint64) []byte {
 func (l *log) countBytesAfter(index uint64) int { return len(l.data) - l.getEnd(index) }
 
 func (l *log) getTerm(index uint64) uint64 {
-	switch index {
-	case l.lastIndex:
+	switch {
+	case index >= l.lastTermIndex:
 		return l.lastTerm
-	case l.baseIndex:
+	case index == l.baseIndex:
 		return l.baseTerm
 	}
 	var entry wire.Entry
@@ -67,12 +69,15 @@ func (l *log) findBatchEnd(afterIndex, limitIndex uint64, maxBytes int) uint64 {
 // finishAppend records the entry that the caller has just added to data.
 func (l *log) finishAppend(term uint64) {
 	l.bounds = append(l.bounds, len(l.data))
-	l.lastIndex, l.lastTerm = l.lastIndex+1, term
+	if l.lastIndex++; term != l.lastTerm {
+		l.lastTerm, l.lastTermIndex = term, l.lastIndex
+	}
 	l.peakBytes = max(l.peakBytes, len(l.data))
 }
 
 func (l *log) truncateAfter(index uint64) {
-	l.lastIndex, l.lastTerm = index, l.getTerm(index)
+	l.lastTerm = l.getTerm(index)
+	l.lastIndex, l.lastTermIndex = index, index
 	l.data, l.bounds = l.data[:l.getEnd(index)], l.bounds[:l.first+int(index-l.baseIndex)+1]
 }
 

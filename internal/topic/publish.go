@@ -15,8 +15,6 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	}
 	var target lookup
 	target.compute(&publish)
-	s.prefetchBuckets(&target, len(publish.Content))
-	s.prefetchRecords(&target)
 	producer := s.producers.find(target.key, target.producerHash)
 	slot, record := s.topics.findHashed(publish.Topic, target.nameHash)
 
