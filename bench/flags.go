@@ -71,7 +71,7 @@ func (f *runFlags) registerCommon(command *cobra.Command) {
 	flags.StringToStringVar(&f.p99Limits, "p99-limit", nil, "replace the 5 ms limit of a subscriber group, as `GROUP=MS`")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
 	flags.IntVar(&options.GeneratorProcessCount, "generator-processes", 0, "generator processes, apart from those for the phones of hot topics (default: by load and sockets)")
-	flags.StringVar((*string)(&options.WaitMode), "generator-wait", "", "how an idle generator waits: block, poll or spin (default: by free cores)")
+	flags.StringVar((*string)(&options.WaitMode), "generator-wait", "", "how an idle generator waits: block, poll, tick or spin (default: by free cores)")
 
 	flags.StringArrayVar(&serverOptions.Arguments, "node-arg", nil, "append an `ARGUMENT` to every server's command; repeatable")
 	flags.StringVar(&serverOptions.Directory, "log-dir", "", "keep the servers' logs under this `DIRECTORY`")

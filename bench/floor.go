@@ -79,7 +79,7 @@ func newFloorNodeCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&listenAddress, "listen", "127.0.0.1:7380", "`ADDRESS` for the previous hop")
 	command.Flags().StringSliceVar(&next, "next", nil, "`ADDRS` of the next nodes, each of which gets every message")
-	command.Flags().StringVar((*string)(&waitMode), "wait", string(waitMode), "how the idle node waits: block, poll or spin")
+	command.Flags().StringVar((*string)(&waitMode), "wait", string(waitMode), "how the idle node waits: block, poll, tick or spin")
 	return command
 }
 

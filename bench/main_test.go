@@ -149,7 +149,8 @@ func TestReportHasEveryField(t *testing.T) {
 	}
 	positive := strings.Fields(`setup_s publishes_per_s deliveries_per_s subscribes_per_s peak_connection_count generator.cpu_s
 		generator.send_lag_ms.p50 generator.send_lag_ms.p99 generator.send_lag_ms.p999 generator.send_lag_ms.max servers.core_count servers.cpu_s
-		servers.peak_rss_bytes servers.nodes.peak_rss_bytes timeline.rss_bytes timeline.p99_ms.dispatch subscriber_groups.dispatch.receive_lag_ms.p50`)
+		servers.peak_rss_bytes servers.nodes.peak_rss_bytes timeline.rss_bytes timeline.p99_ms.dispatch subscriber_groups.dispatch.receive_lag_ms.p50
+		subscriber_groups.dispatch.arrival_latency_ms.p50`)
 	for _, prefix := range []string{"topic_classes.trip.", "subscriber_groups.riders."} {
 		for key := range strings.FieldsSeq("lost_count gap_count reordered_count mismatch_count duplicate_count expired_count early_expired_count subscribe_failure_count") {
 			expected[prefix+key] = 0.0

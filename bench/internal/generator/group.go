@@ -33,10 +33,12 @@ type subscriberConnection struct {
 	dialer      *dialer
 	subscribers []*subscriber
 	// topics has the topics of the subscribers. It is nil unless several of them churn.
-	topics    map[int]bool
-	isStarted bool
-	canFreeze bool     // a disconnect fault has selected this connection
-	session   *session // nil before the start and while the workload keeps the connection offline
+	topics map[int]bool
+	// lastArrival is when the kernel received the newest data that was read, or Never outside the sample.
+	lastArrival time.Duration
+	isStarted   bool
+	canFreeze   bool     // a disconnect fault has selected this connection
+	session     *session // nil before the start and while the workload keeps the connection offline
 }
 
 // session lasts from a scheduled connect to a scheduled close. The library's own reconnects are within it.
@@ -70,9 +72,9 @@ func (g *Generator) addGroup(planned *workload.Group, owned share) {
 
 func (gr *group) addConnection(index int) {
 	g := gr.generator
-	connection := &subscriberConnection{group: gr, dialer: g.newDialer(g.config.Addresses.Subscribe, gr.owned.offset+index, gr.ArePhones)}
+	connection := &subscriberConnection{group: gr, lastArrival: workload.Never, dialer: g.newDialer(g.config.Addresses.Subscribe, gr.owned.offset+index, gr.ArePhones)}
 	if len(gr.connections)%receiveLagStride == 0 {
-		connection.dialer.recordReceiveLag = gr.recordReceiveLag
+		connection.dialer.recordReceiveLag = connection.recordReceiveLag
 	}
 	gr.connections = append(gr.connections, connection)
 	if gr.ChurnRate > 0 && !gr.ArePhones {
@@ -260,11 +262,13 @@ func (c *subscriberConnection) goOffline(returnTime time.Duration) *session {
 	return previous
 }
 
-func (gr *group) recordReceiveLag(lag time.Duration) {
-	g := gr.generator
+func (c *subscriberConnection) recordReceiveLag(lag time.Duration) {
+	gr, g := c.group, c.group.generator
+	now := g.readTime()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if !g.isFinished && g.plan.IsMeasured(g.readTime()) {
+	c.lastArrival = now - lag
+	if !g.isFinished && g.plan.IsMeasured(now) {
 		gr.statistics.ReceiveLag.Record(lag)
 	}
 }

@@ -30,6 +30,7 @@ type GroupStatistics struct {
 	SubscribeLatency      histogram.Histogram
 	ResumeLatency         histogram.Histogram
 	ReceiveLag            histogram.Histogram
+	ArrivalLatency        histogram.Histogram
 	SubscribeFailureCount int64
 	// CorruptCount counts deliveries with a bad checksum or of another topic.
 	CorruptCount int64
@@ -64,6 +65,7 @@ func (s *Statistics) Merge(other *Statistics) {
 		total.SteadyLatency.Merge(&group.SteadyLatency)
 		total.SubscribeLatency.Merge(&group.SubscribeLatency)
 		total.ReceiveLag.Merge(&group.ReceiveLag)
+		total.ArrivalLatency.Merge(&group.ArrivalLatency)
 		total.ResumeLatency.Merge(&group.ResumeLatency)
 		total.SubscribeFailureCount += group.SubscribeFailureCount
 		total.CorruptCount += group.CorruptCount

@@ -285,6 +285,9 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 		gr.statistics.SecondLatencies[message.scheduled/time.Second].Record(latency)
 		if g.plan.IsSteady(message.scheduled) {
 			gr.statistics.SteadyLatency.Record(latency)
+			if arrival := s.connection.lastArrival; arrival >= message.scheduled && arrival <= now {
+				gr.statistics.ArrivalLatency.Record(arrival - message.scheduled)
+			}
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 // WaitMode says how a process with GOMAXPROCS=1 spends the time until its next deadline.
 //
 // Over loopback, a writer pays for waking a reader that sleeps in epoll_wait, and in a virtual machine that
-// costs more than the write. A client on another machine costs a server nothing of the kind. WaitPoll and
-// WaitSpin never sleep there, so a server is measured without that cost (journal/benchmark-generator.md).
+// costs more than the write. A client on another machine costs a server nothing of the kind. The other
+// modes never sleep there, so a server is measured without that cost (journal/benchmark-generator.md).
 type WaitMode string
 
 // The wait modes.
@@ -24,14 +24,19 @@ const (
 	WaitBlock WaitMode = "block"
 	// WaitPoll sleeps without watching the sockets and checks them every pollInterval.
 	WaitPoll WaitMode = "poll"
+	// WaitTick wakes every tickInterval only, even if that misses the deadline. It is for a crowded core.
+	WaitTick WaitMode = "tick"
 	// WaitSpin checks the sockets continuously and needs a core of its own.
 	WaitSpin WaitMode = "spin"
 )
 
 // WaitModes lists the wait modes.
-var WaitModes = []WaitMode{WaitBlock, WaitPoll, WaitSpin}
+var WaitModes = []WaitMode{WaitBlock, WaitPoll, WaitTick, WaitSpin}
 
-const pollInterval = 100 * time.Microsecond
+const (
+	pollInterval = 100 * time.Microsecond
+	tickInterval = 250 * time.Microsecond
+)
 
 // Timer parks one goroutine with microsecond precision. time.Sleep cannot: an idle Go scheduler waits in
 // epoll_wait, whose timeout is in milliseconds.
@@ -69,7 +74,7 @@ func NewTimer(mode WaitMode) (*Timer, error) {
 }
 
 func (t *Timer) isBlocking() bool {
-	return t.mode != WaitPoll && t.mode != WaitSpin
+	return t.mode == "" || t.mode == WaitBlock
 }
 
 // signalOnce uses raw system calls for the same reason as RawSocket.
@@ -88,9 +93,12 @@ func (t *Timer) signalOnce(descriptor uintptr) (isDone bool) {
 
 // WaitUntil lets the other goroutines run and returns when ReadClock reaches deadline, or earlier.
 func (t *Timer) WaitUntil(deadline time.Duration) error {
-	if t.mode == WaitPoll {
+	if t.mode == WaitPoll || t.mode == WaitTick {
 		runtime.Gosched()
-		if deadline = min(deadline, t.lastPoll+pollInterval); deadline > ReadClock() {
+		if deadline = min(deadline, t.lastPoll+pollInterval); t.mode == WaitTick {
+			deadline = t.lastPoll + tickInterval
+		}
+		if deadline > ReadClock() {
 			t.setting.Value = unix.NsecToTimespec(int64(deadline))
 			// An interruption only ends the sleep early.
 			_, _, _ = unix.RawSyscall6(unix.SYS_CLOCK_NANOSLEEP, unix.CLOCK_MONOTONIC, unix.TIMER_ABSTIME, uintptr(unsafe.Pointer(&t.setting.Value)), 0, 0, 0)

@@ -111,6 +111,8 @@ type Group struct {
 	Deliveries
 	// ReceiveLag is the generator's share of the latency: how long data waited in a sample of the sockets.
 	ReceiveLag histogram.Summary `json:"receive_lag_ms"`
+	// ArrivalLatency is the steady latency without that share, for the same sample. No verdict depends on it.
+	ArrivalLatency histogram.Summary `json:"arrival_latency_ms"`
 	// P99LimitMilliseconds is 0 for a group with a read limit, whose latency and pause are not judged.
 	P99LimitMilliseconds float64 `json:"p99_limit_ms"`
 }

@@ -84,7 +84,9 @@ func (f *fleet) selectWaitMode(options *Options, index int) host.WaitMode {
 		return options.WaitMode
 	case len(options.Workers) > 0 || coreCount < minSpinningCoreCount:
 		return host.WaitBlock
-	case index < f.layout.ForegroundCount && hasDedicatedCores(f.layout, coreCount):
+	case !hasDedicatedCores(f.layout, coreCount):
+		return host.WaitTick
+	case index < f.layout.ForegroundCount:
 		return host.WaitSpin
 	}
 	return host.WaitPoll

@@ -126,7 +126,9 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 		var totals deliveryTotals
 		totals.add(&statistics.Groups[i], audited.Groups[i])
 		classTotals[group.Class.Index].add(&statistics.Groups[i], audited.Groups[i])
-		entry := report.Group{Deliveries: totals.summarize(), ReceiveLag: statistics.Groups[i].ReceiveLag.Summarize()}
+		entry := report.Group{
+			Deliveries: totals.summarize(), ReceiveLag: statistics.Groups[i].ReceiveLag.Summarize(), ArrivalLatency: statistics.Groups[i].ArrivalLatency.Summarize(),
+		}
 		if group.ReadLimit == 0 {
 			entry.P99LimitMilliseconds = cmp.Or(r.options.P99Limits[group.Name], report.DefaultP99LimitMilliseconds)
 		}
