@@ -23,6 +23,10 @@ var (
 	// withGateway is longer because a broker has hundreds of these links, and because gateways learn
 	// of a silent broker earlier, from the routes that its peers announce.
 	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, maxTimeout: 1500 * time.Millisecond}
+
+	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
+	betweenManyBrokers = timing{heartbeatInterval: 75 * time.Millisecond, minTimeout: 350 * time.Millisecond, maxTimeout: betweenBrokers.maxTimeout}
+	withManyGateways   = timing{heartbeatInterval: 475 * time.Millisecond, minTimeout: 1400 * time.Millisecond, maxTimeout: withGateway.maxTimeout}
 )
 
 const (
@@ -31,7 +35,9 @@ const (
 	gatewayTickInterval = 100 * time.Millisecond
 	// clockEchoInterval spaces heartbeats on a busy link, where they only bound the age of frames.
 	clockEchoInterval = time.Second
-	handshakeTimeout  = 3 * time.Second
+	// largeClusterBrokerCount is the number of brokers above which heartbeats are less frequent.
+	largeClusterBrokerCount = 16
+	handshakeTimeout        = 3 * time.Second
 	// maxQueuedBytes ends a session whose peer is alive but does not keep up. Tiers throttle far below it.
 	maxQueuedBytes = 512 << 20
 	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
@@ -97,24 +103,33 @@ func (m *Manager) checkSessions() {
 		}
 		state.currentSilence = silence
 
-		budget := withGateway
-		if isBroker && peer.Info.Roles.Has(wire.RoleBroker) {
-			budget = betweenBrokers
-		}
 		switch peer.state {
 		case sessionHandshaking:
 			if now-state.echoedAt > handshakeTimeout {
 				peer.close(fmt.Errorf("no handshake within %s", handshakeTimeout))
 			}
 		case sessionEstablished:
-			m.checkEstablishedSession(peer, budget)
+			m.checkEstablishedSession(peer)
 		case sessionClosed:
 		}
 	}
 }
 
-func (m *Manager) checkEstablishedSession(peer *Peer, budget timing) {
-	now, state := m.clock.Now, &peer.liveness
+func (m *Manager) selectTiming(peer *Peer) timing {
+	isBetweenBrokers := (m.config.Self.Roles & peer.Info.Roles).Has(wire.RoleBroker)
+	switch isLarge := len(m.directory.Brokers) > largeClusterBrokerCount; {
+	case isBetweenBrokers && isLarge:
+		return betweenManyBrokers
+	case isBetweenBrokers:
+		return betweenBrokers
+	case isLarge:
+		return withManyGateways
+	}
+	return withGateway
+}
+
+func (m *Manager) checkEstablishedSession(peer *Peer) {
+	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
 	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, budget.maxTimeout)
 	switch {
 	case state.currentSilence >= timeout:

@@ -93,6 +93,18 @@ func TestPausedBrokerIsDetectedWithinItsBudget(t *testing.T) {
 	}
 }
 
+func TestLargeClusterStaysLinkedAndDetectsAPause(t *testing.T) {
+	f, directory := newFixture(), makeDirectory(largeClusterBrokerCount+1)
+	first, second := f.startNode(1, wire.RoleBroker, 1, directory), f.startNode(2, wire.RoleBroker, 1, directory)
+	f.run(time.Second)
+	f.startNode(99, wire.RoleIngress, 1, directory)
+	f.run(time.Minute)
+	first.expectEvents(t, "up 2", "up 99")
+	second.Pause()
+	f.run(450 * time.Millisecond)
+	first.expectEvents(t, "down 2")
+}
+
 func TestOneWayPartitionEndsTheSessionAtBothEnds(t *testing.T) {
 	f, first, second := startLinkedBrokers(t)
 	f.Block("node-1", "node-2")
