@@ -67,7 +67,7 @@ func (s *Simulation) newClient(servers ...*node) *client {
 	}
 	c.sockets.process = c.process
 	c.core = clientcore.New(clientcore.Config{
-		Servers: addresses, Driver: &c.sockets, HandleEvent: c.handleEvent, PublishTimeout: s.config.PublishTimeout,
+		Servers: addresses, Driver: &c.sockets, HandleEvent: c.handleEvent, PublishTimeout: s.config.PublishTimeout, Keepalive: s.config.Keepalive,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.newLogger(c.process.Address),
 	})
 	c.process.Machine = c

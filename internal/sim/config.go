@@ -31,7 +31,8 @@ type Config struct {
 	// ActionInterval is the mean time between two client actions, such as a burst of publishes.
 	ActionInterval  time.Duration
 	MaxPayloadBytes int
-	PublishTimeout  time.Duration
+	// PublishTimeout and Keepalive default to the SDK's.
+	PublishTimeout, Keepalive time.Duration
 
 	// Faults are drawn from FaultKinds for FaultPhase, FaultInterval apart on average.
 	FaultKinds                      []FaultKind

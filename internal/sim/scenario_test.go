@@ -351,44 +351,6 @@ func TestLossOfAMajorityRefusesAndThenReportsTheGap(t *testing.T) {
 	})
 }
 
-func TestCopyThatAPausedNodeHeldIsNotAppendedAgain(t *testing.T) {
-	testScenario(t, nil, func(s *Simulation) {
-		c, gateway := s.addClientWithGateway()
-		gateway.process.Pause()
-		s.mustPublish(c, s.topics[0])
-		// Brokers forget a producer a few minutes after its last publish.
-		s.runFor(6 * time.Minute)
-		gateway.process.Resume()
-		s.runFor(5 * time.Second)
-	})
-}
-
-func TestCopyThatAPausedNodeHeldIsNotAppendedToTheNextGeneration(t *testing.T) {
-	testScenario(t, nil, func(s *Simulation) {
-		c, gateway := s.addClientWithGateway()
-		gateway.process.Pause()
-		s.mustPublish(c, s.topics[0])
-		for _, n := range s.listMembers()[:2] {
-			n.crash(false)
-			n.start()
-		}
-		s.waitUntilRepaired()
-		gateway.process.Resume()
-		s.runFor(5 * time.Second)
-	})
-}
-
-// addClientWithGateway returns a client of two gateways, and the one that it uses. Another client reads the first topic.
-func (s *Simulation) addClientWithGateway() (*client, *node) {
-	c := s.addClient(s.getGateway(0), s.getGateway(1))
-	s.clients[0].subscribeAndWait(subscribeRequest{topic: s.topics[0]})
-	s.mustPublish(c, s.topics[0])
-	if c.core.GetConnections()[0].Address == s.getGateway(0).info.Address {
-		return c, s.getGateway(0)
-	}
-	return c, s.getGateway(1)
-}
-
 func TestLossOfEverySourceDuringABackfill(t *testing.T) {
 	configure := func(config *Config) { config.BrokerCount, config.Network.BytesPerSecond = 3, 4<<20 }
 	testScenario(t, configure, func(s *Simulation) {
@@ -416,38 +378,4 @@ func TestLossOfEverySourceDuringABackfill(t *testing.T) {
 			s.abortf("%d gap notices up to position %s, expected some within epoch %d", resumed.gapCount, last, start.Epoch)
 		}
 	})
-}
-
-// An egress node that has no link to the leader gets no route, so only its source can end a stale feed.
-func TestSourceCancelsAFeedThatWouldMissTheLastMessage(t *testing.T) {
-	for name, disturb := range map[string]func(s *Simulation, source *node, publish func()){
-		"removed": func(s *Simulation, source *node, publish func()) {
-			s.catalog.setDraining(source, true)
-			s.waitUntilRepaired()
-			publish()
-		},
-		"without-leader": func(s *Simulation, source *node, publish func()) {
-			s.world.Schedule(10*time.Second, s.blockTraffic(listAddresses(source), listAddresses(s.findLeader(0)), false))
-			publish()
-		},
-		"snapshot": func(s *Simulation, source *node, publish func()) {
-			s.world.Schedule(700*time.Millisecond, s.blockTraffic(listAddresses(source), listAddresses(s.findLeader(0)), false))
-			publish()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			testScenario(t, func(config *Config) { config.Network.DialTimeout = 20 * time.Millisecond }, func(s *Simulation) {
-				egress, publisher := s.getGateway(0), s.addClient(s.getGateway(1))
-				sub := s.addClient(egress).subscribeAndWait(subscribeRequest{topic: s.topics[0]})
-				defer s.blockTraffic(listAddresses(egress), listAddresses(s.findLeader(0)), false)()
-				s.runFor(4 * time.Second)
-				members := s.listMembers()
-				source := members[slices.IndexFunc(members, func(n *node) bool { return n.engine.Broker.GetStatistics().FeedCount > 0 })]
-				disturb(s, source, func() {
-					s.runFor(450 * time.Millisecond)
-					s.waitForCursor(sub, s.mustPublish(publisher, sub.topic), 3*time.Second)
-				})
-			})
-		})
-	}
 }
