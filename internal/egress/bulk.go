@@ -20,7 +20,7 @@ const (
 	// about 15 µs, so a small topic's message waits for at most 0.5 ms behind bulk work.
 	maxPendingWriteCount = 32
 	// After starvationTimeout without a turn, bulk work takes one regardless of the pending writes.
-	starvationTimeout = 500 * time.Microsecond
+	starvationTimeout = 250 * time.Microsecond
 )
 
 // sweep is one pass over a hot topic's subscriptions, from the last to the first.
@@ -44,7 +44,11 @@ type bulkScheduler struct {
 }
 
 func (b *bulkScheduler) hasWork() bool {
-	return b.sweeps.Len() > 0 || b.subscribers.Len() > 0 || b.finishedFetches.Len() > 0
+	return b.sweeps.Len() > 0 || b.hasCatchUpWork()
+}
+
+func (b *bulkScheduler) hasCatchUpWork() bool {
+	return b.subscribers.Len() > 0 || b.finishedFetches.Len() > 0
 }
 
 func (b *bulkScheduler) scheduleSubscriber(subscriber *Subscriber) {
@@ -98,9 +102,9 @@ func (e *Egress) runBulkWork() {
 			return
 		}
 		b.lastTurnAt, b.isSweepsTurn = e.clock.Now, !b.isSweepsTurn
-		if b.isSweepsTurn && b.sweeps.Len() > 0 {
+		if b.sweeps.Len() > 0 && (b.isSweepsTurn || !b.hasCatchUpWork()) {
 			e.sweepSlice(b.sweeps.Pop())
-		} else if !b.isSweepsTurn {
+		} else {
 			e.catchUpSlice()
 		}
 	}
@@ -129,10 +133,7 @@ func (e *Egress) sweepSlice(current sweep) {
 
 func (e *Egress) catchUpSlice() {
 	b := &e.bulk
-	for visitCount := 0; visitCount < visitsPerSlice && b.spentCost < costPerPoll; visitCount++ {
-		if b.finishedFetches.Len() == 0 && b.subscribers.Len() == 0 {
-			return
-		}
+	for visitCount := 0; visitCount < visitsPerSlice && b.spentCost < costPerPoll && b.hasCatchUpWork(); visitCount++ {
 		b.spentCost += 2 * costPerVisit
 		if b.finishedFetches.Len() > 0 {
 			if f := b.finishedFetches.Get(0); f.waiters.first != nil {

@@ -126,7 +126,7 @@ func TestRelayOutlivesItsOwnSubscribers(t *testing.T) {
 
 // TestRandomOperations mixes churn, full sinks and source changes on topics that cross the hot threshold.
 func TestRandomOperations(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f, random := newFixture(t, 3), rand.New(rand.NewPCG(seed, 0))
 			f.relayFanOut = 1
@@ -134,10 +134,10 @@ func TestRandomOperations(t *testing.T) {
 			for index := range 30 {
 				sinks = append(sinks, f.newSink(f.nodes[index%3]))
 			}
-			for step := range uint32(1500) {
+			for step := range uint32(2500) {
 				sink, topic := sinks[random.IntN(len(sinks))], fmt.Sprint("topic/", random.IntN(1+random.IntN(8)))
 				switch choice := random.IntN(100); {
-				case choice < 30:
+				case choice < 40:
 					f.addSubscription(sink, step, topic, wire.Start(random.IntN(4)), random.Uint64N(f.heads[topic]+1))
 				case choice < 50 && len(sink.subscriptions) > 0:
 					id := sink.subscriptions[random.IntN(len(sink.subscriptions))].id

@@ -7,8 +7,8 @@ import (
 
 const (
 	// hotSubscriptionCount is the fan-out from which a topic is delivered in slices. Below it, the
-	// writes of one message delay the other topics by at most about 250 µs.
-	hotSubscriptionCount = 17
+	// writes of one message delay the other topics by at most about 1 ms.
+	hotSubscriptionCount = 65
 	topicsPerBlock       = 256
 )
 
