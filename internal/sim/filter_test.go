@@ -181,8 +181,7 @@ func runFilterScenario(s *Simulation) {
 		if !isRunning {
 			return
 		}
-		slowdown := 1 + int(max(s.world.Now()-s.faults.phaseEndTime, 0).Seconds()/2)
-		s.world.Schedule(s.drawInterval(s.config.ActionInterval*time.Duration(slowdown)), runAction)
+		s.world.Schedule(s.drawActionInterval(), runAction)
 		chooseOne(s.random, services...).runAction()
 		topic := fmt.Sprintf("city/%d/%d", s.random.IntN(2), s.random.IntN(4))
 		for range 1 + s.random.IntN(4) {
@@ -216,7 +215,7 @@ func runFilterScenario(s *Simulation) {
 	}
 }
 
-var filterSeedCount = flag.Uint64("filter-seeds", 20, "number of seeds of TestFiltersUnderFaults; -run selects one to replay")
+var filterSeedCount = flag.Uint64("filter-seeds", scaleDown[uint64](20), "number of seeds of TestFiltersUnderFaults; -run selects one to replay")
 
 func TestFiltersUnderFaults(t *testing.T) {
 	for seed := range *filterSeedCount {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/history"
 )
@@ -33,7 +34,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 }
 
 func (h logHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	h.attributes = append(h.attributes[:len(h.attributes):len(h.attributes)], attributes...)
+	h.attributes = append(slices.Clip(h.attributes), attributes...)
 	return h
 }
 

@@ -58,6 +58,9 @@ func measureHeapBytes() int64 {
 
 // This test is not parallel, because it measures the heap that all simulated nodes share.
 func TestMemoryReturnsAfterEachRound(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("needs thousands of topics to stand out from the heap's noise; see scaleDown")
+	}
 	const concurrentClientCount = 50
 	config := NewDefaultConfig(1)
 	config.BrokerCount, config.ClientCount, config.Retention = 3, 0, 20*time.Second

@@ -188,7 +188,7 @@ func (o *oracle) checkReplicas(replicas []assignment.ReplicaReport) {
 func (o *oracle) checkConfiguration(replica *assignment.ReplicaReport) {
 	key := logEnd{shardTerm{shard: replica.Shard, generation: replica.Generation, term: replica.LastTerm}, replica.LastIndex}
 	other, isKnown := o.configurations[key]
-	if isKnown && !(slices.Equal(replica.Voters, other.Voters) && slices.Equal(replica.OldVoters, other.OldVoters)) {
+	if isKnown && (!slices.Equal(replica.Voters, other.Voters) || !slices.Equal(replica.OldVoters, other.OldVoters)) {
 		o.sim.failf("invariant: equal logs have different configurations: %s; %s", describeReplica(&other), describeReplica(replica))
 	}
 	o.configurations[key] = *replica

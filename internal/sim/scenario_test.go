@@ -15,7 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-var scenarioSeedCount = flag.Uint64("scenario-seeds", 3, "number of seeds of each scenario")
+var scenarioSeedCount = flag.Uint64("scenario-seeds", scaleDown[uint64](3), "number of seeds of each scenario")
 
 // testScenario runs scenario on a repaired cluster with one shard, for several seeds, and then checks liveness.
 func testScenario(t *testing.T, configure func(config *Config), scenario func(s *Simulation)) {
@@ -144,7 +144,7 @@ func TestNoPositionIsReusedAfterExpiryAndReplacement(t *testing.T) {
 func TestPublishAtTheInstantOfConfirmationWhileLeadersDie(t *testing.T) {
 	testScenario(t, func(config *Config) { config.Network.Jitter = time.Millisecond }, func(s *Simulation) {
 		subscriber, publisher := s.addClient(s.getGateway(0)), s.addClient(s.getGateway(1))
-		for round := range 1500 {
+		for round := range scaleDown(1500) {
 			if leader := s.findLeader(0); leader != nil && round%50 == 0 && s.catalog.oracle.isCrashTolerated(leader.info.ID) {
 				s.world.Schedule(s.world.DrawDuration(5*time.Millisecond), func() {
 					leader.crash(false)
@@ -264,6 +264,9 @@ func TestLastMessageIsLostBetweenBrokerAndEgress(t *testing.T) {
 }
 
 func TestSaturatedLinksCauseNoElection(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("copies gigabytes; see scaleDown")
+	}
 	const linkBytesPerSecond = 8 << 20
 	configure := func(config *Config) {
 		config.Network.BytesPerSecond, config.Retention, config.BrokerCount = linkBytesPerSecond, 5*time.Second, 3

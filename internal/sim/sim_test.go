@@ -13,10 +13,19 @@ import (
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount       = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
+	seedCount       = flag.Uint64("seeds", scaleDown[uint64](300), "number of seeds of TestSeeds")
 	replaySeed      = flag.Uint64("seed", 0, "run only this seed, and print its log")
 	maxFailureCount = flag.Int64("max-failures", 10, "number of failed seeds after which TestSeeds stops")
 )
+
+// scaleDown shortens a test under the race detector, which is ten times slower and has nothing to find
+// in a single goroutine. `make test` also runs this package without it.
+func scaleDown[T int | uint64](count T) T {
+	if isRaceEnabled {
+		return max(count/30, 1)
+	}
+	return count
+}
 
 func TestSeeds(t *testing.T) {
 	if *replaySeed != 0 {
@@ -56,7 +65,7 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedDeterminesTheRunWithOrWithoutLogging(t *testing.T) {
 	var previousHash uint64
-	for seed := uint64(1); seed <= 15; seed++ {
+	for seed := uint64(1); seed <= scaleDown[uint64](15)+1; seed++ {
 		quiet, _ := Run(DrawConfig(seed), nil)
 		logged, _ := Run(DrawConfig(seed), io.Discard)
 		if quiet.TraceHash != logged.TraceHash || quiet.TraceHash == previousHash {

@@ -52,13 +52,17 @@ func (s *Simulation) drawInterval(mean time.Duration) time.Duration {
 	return time.Duration(s.random.ExpFloat64() * float64(mean))
 }
 
+// drawActionInterval slows down after the fault phase: only long faults remain, and a lower rate keeps such a run short.
+func (s *Simulation) drawActionInterval() time.Duration {
+	slowdown := 1 + int(max(s.world.Now()-s.faults.phaseEndTime, 0).Seconds()/2)
+	return s.drawInterval(s.config.ActionInterval * time.Duration(slowdown))
+}
+
 func (s *Simulation) runClientAction() {
 	if !s.workload.isRunning {
 		return
 	}
-	// After the fault phase only long faults remain, and a lower rate keeps such a run short.
-	slowdown := 1 + max(s.world.Now()-s.faults.phaseEndTime, 0)/(2*time.Second)
-	s.world.Schedule(s.drawInterval(s.config.ActionInterval*slowdown), s.runClientAction)
+	s.world.Schedule(s.drawActionInterval(), s.runClientAction)
 	c := chooseOne(s.random, s.clients...)
 	// The minimum of two draws leaves the last topics idle for long periods.
 	topic := s.topics[min(s.random.IntN(len(s.topics)), s.random.IntN(len(s.topics)))]

@@ -2,13 +2,17 @@ package verify
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/devcluster"
 )
 
@@ -36,6 +40,7 @@ const (
 	maxFaultDuration = 4 * time.Second
 	maxFaultInterval = 2 * time.Second
 	repairTimeout    = 2 * time.Minute
+	statusInterval   = 100 * time.Millisecond
 	// MaxOutage is the longest fault with the recovery from it.
 	MaxOutage = maxFaultDuration + 2*time.Second
 )
@@ -85,15 +90,34 @@ func (r *Run) InjectFault(ctx context.Context, cluster *devcluster.Cluster, faul
 	return WaitUntilRepaired(ctx, cluster)
 }
 
-// WaitUntilRepaired waits until every node is ready, which a broker is only while every shard has all
-// its replicas.
+// WaitUntilRepaired waits until every node is ready and every shard has all its replicas.
 func WaitUntilRepaired(ctx context.Context, cluster *devcluster.Cluster) error {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	if err := cluster.WaitUntilReady(ctx); err != nil {
-		return fmt.Errorf("wait up to %s for the repair: %w", repairTimeout, err)
+	err := cluster.WaitUntilReady(ctx)
+	for err == nil {
+		var status control.Status
+		if callAdmin(ctx, cluster.Nodes[0], catalog.StatusPath, &status) == nil && status.Healthy {
+			return nil
+		}
+		if err = Sleep(ctx, statusInterval); err != nil {
+			err = fmt.Errorf("%w; problems: %q", err, status.Problems)
+		}
 	}
-	return nil
+	return fmt.Errorf("wait up to %s for the repair: %w", repairTimeout, err)
+}
+
+func callAdmin(ctx context.Context, node *devcluster.Node, path string, answer any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.AdminAddress+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return json.NewDecoder(response.Body).Decode(answer)
 }
 
 func startFault(cluster *devcluster.Cluster, kind FaultKind, node *devcluster.Node) error {

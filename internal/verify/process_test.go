@@ -2,10 +2,8 @@ package verify
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
-	"net/http"
 	"net/url"
 	"runtime"
 	"sync/atomic"
@@ -109,13 +107,8 @@ func (f *fixture) surviveFault(kind FaultKind, nodes ...*devcluster.Node) {
 func (f *fixture) findReplicas(topic string) []*devcluster.Node {
 	f.t.Helper()
 	for {
-		address := "http://" + f.cluster.FindNode("gateway-0").AdminAddress + catalog.TopicPath + "?name=" + url.QueryEscape(topic)
-		request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, address, nil)
-		f.check(err)
-		response, err := http.DefaultClient.Do(request)
-		f.check(err)
 		var status control.TopicStatus
-		err = errors.Join(json.NewDecoder(response.Body).Decode(&status), response.Body.Close())
+		err := callAdmin(f.ctx, f.cluster.FindNode("gateway-0"), catalog.TopicPath+"?name="+url.QueryEscape(topic), &status)
 		if err == nil && status.Available {
 			replicas := []*devcluster.Node{f.cluster.FindNode(status.Leader)}
 			for _, name := range status.Replicas {
