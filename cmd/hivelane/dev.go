@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -94,6 +95,9 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	if err != nil {
 		if command.Context().Err() != nil {
 			return nil // A signal is the normal way to end this command.
+		}
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return fmt.Errorf("%w (stop the other cluster, or set --base-port)", err)
 		}
 		return err
 	}

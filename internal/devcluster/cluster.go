@@ -57,15 +57,28 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range cluster.Nodes {
-		if err := node.Start(); err != nil {
-			return nil, errors.Join(err, cluster.Close())
-		}
-	}
-	if err := cluster.WaitUntilReady(ctx); err != nil {
+	if err := cluster.startNodes(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
 	return cluster, nil
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
+	// A node reports its own port conflicts, but another cluster on the same ports would answer the
+	// readiness probes before it does.
+	for _, node := range c.Nodes {
+		listener, err := net.Listen("tcp", node.AdminAddress)
+		if err != nil {
+			return fmt.Errorf("admin port of node %s: %w", node.Name, err)
+		}
+		listener.Close()
+	}
+	for _, node := range c.Nodes {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	return c.WaitUntilReady(ctx)
 }
 
 // Plan reserves the ports and builds the commands, and starts no node. The caller must call Close.

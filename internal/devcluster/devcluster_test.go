@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -82,6 +85,18 @@ func TestValidateNamesTheValue(t *testing.T) {
 	}
 }
 
+func TestStartFailsIfAnotherServerHasAnAdminPort(t *testing.T) {
+	readyServer := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer readyServer.Close()
+	_, err := Start(t.Context(), Options{
+		Binary: "false", Combined: 1, Replicas: 1,
+		ConfigureNode: func(node *Node) { node.AdminAddress = readyServer.Listener.Addr().String() },
+	})
+	if !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("Start() = %v, expected %v", err, syscall.EADDRINUSE)
+	}
+}
+
 func TestEarlyExitIsReportedWithTheLog(t *testing.T) {
 	requireLinux(t)
 	exits := make(chan error, 1)
@@ -98,7 +113,7 @@ func TestEarlyExitIsReportedWithTheLog(t *testing.T) {
 		t.Errorf("WaitUntilReady() = %v, expected an error that ends with the log, cores=1", err)
 	}
 	if err := <-exits; !strings.Contains(err.Error(), "exit status 3") {
-		t.Errorf("OnUnexpectedExit got %v, expected exit status 3", err)
+		t.Errorf("OnUnexpectedExit received %v, expected exit status 3", err)
 	}
 }
 
