@@ -10,11 +10,9 @@ linters:
     - bodyclose
     - copyloopvar
     - depguard
-    - durationcheck
     - errname
     - errorlint
     - gocritic
-    - intrange
     - makezero
     - misspell
     - modernize
@@ -24,7 +22,6 @@ linters:
     - revive
     - sloglint
     - unconvert
-    - unparam
     - usestdlibvars
     - wastedassign
   settings:

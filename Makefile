@@ -6,8 +6,13 @@ MODULES := . bench
 build:
 	CGO_ENABLED=0 go build -o bin/hivelane ./cmd/hivelane
 
+# The simulator and the model checker share nothing between goroutines, so the race detector would only slow them down.
+SINGLE_THREADED := /internal/(sim|replica/model)$$
+
 test:
-	for module in $(MODULES); do go test -C $$module -race ./... || exit 1; done
+	go test -race $$(go list ./... | grep -vE '$(SINGLE_THREADED)')
+	go test $$(go list ./... | grep -E '$(SINGLE_THREADED)')
+	go test -C bench -race ./...
 
 # Needs golangci-lint, shellcheck, promtool and `npm ci`; .ci/run installs them.
 lint:
