@@ -66,6 +66,10 @@ type Group struct {
 	leadership *leadership
 	election   election
 	record     *assignment.Shard
+	// countedLogBytes is the group's part of Set.totalLogBytes.
+	countedLogBytes int
+	// reported is the last report, whose immutable lists the next one shares if they are unchanged.
+	reported assignment.ReplicaReport
 }
 
 // GetLeader returns the leader that this member is in contact with, or the zero Member.
@@ -96,6 +100,8 @@ func (g *Group) SetHasReaders(hasReaders bool) { g.hasReaders = hasReaders }
 // TrimLog releases log capacity that was not used since the last call, and returns the capacity.
 func (g *Group) TrimLog() int {
 	g.log.trim()
+	g.set.totalLogBytes += len(g.log.data) - g.countedLogBytes
+	g.countedLogBytes = len(g.log.data)
 	return cap(g.log.data)
 }
 
@@ -130,28 +136,36 @@ func (g *Group) BuildReport() assignment.ReplicaReport {
 	latest := g.configurations.getLatest()
 	report := assignment.ReplicaReport{
 		Shard: g.shard, Generation: g.generation, Member: g.self.ID, Term: g.term, Leader: g.leader.ID,
-		Voters: listIDs(latest.Voters), OldVoters: listIDs(latest.OldVoters), TargetVersion: latest.TargetVersion,
-		Fenced: g.role == roleFenced,
+		Voters: shareList(g.reported.Voters, g.set.listIDs(latest.Voters)), OldVoters: shareList(g.reported.OldVoters, g.set.listIDs(latest.OldVoters)),
+		TargetVersion: latest.TargetVersion,
+		Fenced:        g.role == roleFenced,
 	}
 	if g.leader.ID == 0 {
 		report.LastTerm, report.LastIndex = g.log.lastTerm, g.log.lastIndex
 	}
 	if g.role == roleLeader {
 		report.Converged = g.isConfigurationCommitted() && !latest.isJoint()
-		report.InSync = g.selectMembers(nil, (*follower).isCaughtUp)
+		report.InSync = shareList(g.reported.InSync, g.selectMembers(g.set.memberIDs[:0], (*follower).isCaughtUp))
 	}
+	g.reported = report
 	return report
 }
 
-func listIDs(members []wire.Member) []wire.MemberID {
-	if len(members) == 0 {
-		return nil
+// shareList returns previous if it equals current, and otherwise a copy of current.
+func shareList(previous, current []wire.MemberID) []wire.MemberID {
+	if slices.Equal(previous, current) {
+		return previous
 	}
-	ids := make([]wire.MemberID, len(members))
-	for index, member := range members {
-		ids[index] = member.ID
+	return append([]wire.MemberID(nil), current...)
+}
+
+// listIDs returns scratch space.
+func (s *Set) listIDs(members []wire.Member) []wire.MemberID {
+	s.memberIDs = s.memberIDs[:0]
+	for _, member := range members {
+		s.memberIDs = append(s.memberIDs, member.ID)
 	}
-	return ids
+	return s.memberIDs
 }
 
 func (g *Group) makeHeader(to wire.MemberID) wire.GroupHeader {

@@ -168,6 +168,23 @@ func TestSlowLinksCauseBackpressureAndNoElection(t *testing.T) {
 	c.expectApplied("a c", 1, 2, 3)
 }
 
+func TestLogIsNotKeptForBypassedFollowerAboveTheTotalLimit(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	leader := c.getNode(1)
+	leader.set.totalLogBytes = maxTotalLogBytes + 1
+	c.links[[2]int{1, 2}].isStalled = true
+	c.propose(1, "a")
+	c.run(time.Second)
+	c.propose(1, "b")
+	c.run(time.Second)
+	if logBytes := len(leader.group.log.data); logBytes != 0 {
+		t.Fatalf("the leader's log has %d bytes, expected 0", logBytes)
+	}
+	c.heal()
+	c.run(time.Second)
+	c.expectApplied("a b", 1, 2, 3)
+}
+
 func TestLeaderResignsWhenItsFollowersAreFenced(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.getNode(2).group.fence()

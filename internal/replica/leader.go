@@ -14,8 +14,10 @@ const (
 	// or while its uncommitted entries exceed maxUncommittedBytes.
 	maxLinkBacklogBytes = 4 << 20
 	maxUncommittedBytes = 32 << 20
-	// maxLogBytes bounds the entries kept for a lagging follower. Beyond it, that one gets a snapshot.
-	maxLogBytes = 16 << 20
+	// maxLogBytes bounds the committed entries kept for a lagging follower, which otherwise gets a
+	// snapshot. Above maxTotalLogBytes in all of a broker's logs, none are kept for a bypassed one.
+	maxLogBytes      = 16 << 20
+	maxTotalLogBytes = 256 << 20
 	// urgencyDuration is how long a follower's ProgressAwaitsCommit makes every member report at once.
 	urgencyDuration = 200 * time.Millisecond
 )
@@ -199,7 +201,8 @@ func (g *Group) compactLog() {
 		for _, f := range g.leadership.followers {
 			// A learner that has reported nothing starts from a snapshot anyway.
 			heldIndex := max(f.matchIndex, f.snapshotIndex)
-			if f.isResponsive() && (heldIndex > 0 || g.configurations.getLatest().isVoter(f.ID)) {
+			isGivenUp := g.set.totalLogBytes > maxTotalLogBytes && f.state != followerStreaming && f.snapshotIndex <= f.matchIndex
+			if f.isResponsive() && !isGivenUp && (heldIndex > 0 || g.configurations.getLatest().isVoter(f.ID)) {
 				index = min(index, heldIndex)
 			}
 		}

@@ -58,6 +58,8 @@ type Set struct {
 	// nextHandOverAt paces leadership transfers, each of which moves a shard's feeds.
 	nextHandOverAt time.Duration
 	isLeaving      bool
+	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
+	totalLogBytes int
 
 	// Scratch space, so that the message path does not allocate.
 	receivedAppend wire.Append
@@ -107,6 +109,7 @@ func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.
 func (s *Set) RemoveGroup(g *Group) {
 	g.fence()
 	s.groups[g.shard] = nil
+	s.totalLogBytes -= g.countedLogBytes
 }
 
 // HandlePeerUp starts to use a new session with a broker.
