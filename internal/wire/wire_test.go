@@ -3,7 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"math/rand"
+	"math/rand" //nolint:depguard // testing/quick takes this version.
 	"reflect"
 	"strings"
 	"testing"
