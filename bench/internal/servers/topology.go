@@ -2,6 +2,7 @@ package servers
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
 	"github.com/hivelane/hivelane/internal/devcluster"
@@ -59,6 +60,9 @@ func divideRoundingUp(dividend, divisor int) int {
 
 // completeTopology fills in whichever of the brokers and the gateways the user has not set.
 func completeTopology(topology Topology, plan *workload.Plan, coreCount int) Topology {
+	if topology == (Topology{}) && canCombineRoles(plan) {
+		return Topology{Combined: max(coreCount, devcluster.DefaultReplicas, countSocketNodes(plan))}
+	}
 	minBrokers := devcluster.DefaultReplicas
 	if faultedCount := countFaultedBrokers(plan); faultedCount > 0 {
 		minBrokers = max(minBrokers+spareBrokerCount, faultedCount)
@@ -81,6 +85,14 @@ func completeTopology(topology Topology, plan *workload.Plan, coreCount int) Top
 		topology.Gateways = max(coreCount-topology.Brokers, minGateways)
 	}
 	return topology
+}
+
+// canCombineRoles reports whether every node should have all roles, which balances the cores by itself and
+// saves some hops. Writing to phones would delay a node's replication, and a fault names one role.
+func canCombineRoles(plan *workload.Plan) bool {
+	return countFaulted(plan, func(string) bool { return true }) == 0 &&
+		!slices.ContainsFunc(plan.Classes, func(class *workload.Class) bool { return class.ArePhones }) &&
+		!slices.ContainsFunc(plan.Groups, func(group *workload.Group) bool { return group.ArePhones })
 }
 
 // estimateBrokerShare returns the brokers' fraction of the servers' CPU time.

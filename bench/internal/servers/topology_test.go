@@ -17,8 +17,9 @@ func TestCompleteTopology(t *testing.T) {
 		coreCount       int
 		given, expected Topology
 	}{
-		{"backend", 0.1, 6, Topology{}, Topology{Brokers: 3, Gateways: 3}},
-		{"backend", 0.1, 1, Topology{}, Topology{Brokers: 3, Gateways: 1}},
+		{"backend", 0.1, 6, Topology{}, Topology{Combined: 6}},
+		{"backend", 0.1, 1, Topology{}, Topology{Combined: 3}},
+		{"peak", 0.001, 1, Topology{}, Topology{Brokers: 3, Gateways: 1}},
 		{"backend", 0.1, 12, Topology{Brokers: 4}, Topology{Brokers: 4, Gateways: 8}},
 		{"backend", 0.1, 12, Topology{Ingress: 2, Egress: 3}, Topology{Brokers: 7, Ingress: 2, Egress: 3}},
 		{"backend", 0.1, 6, Topology{Combined: 6}, Topology{Combined: 6}},
