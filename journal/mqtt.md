@@ -64,4 +64,14 @@ its record and without the socket.
 One test changed its fault. `TestPublishWithoutAMajorityIsNeverAcknowledged` powered off two of three brokers, until
 gateways learned to send their clients away in that case, which ends the connection before any outcome. It now separates
 the brokers from each other and keeps its assertions. The original fault is in
-`TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment`.
+`TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment`. A reviewer who did not write the change compared the
+assertions, and found that both tests fail when a single replica is allowed to commit.
+
+## Found in review
+
+- MQTT 3.1.1 has no negative PUBACK, so a refusal closes the connection and the client repeats the publish. The publishes
+  behind it were still stored, ahead of the repetition. No fault test had refusals, or a 3.1.1 client.
+- Repeated deliveries lacked DUP. Saving a second cursor per subscription would be exact and would double a wildcard's
+  record; the session saves the latest timestamp that it has sent instead, which can only err toward setting the flag.
+- A QoS 0 delivery in transit at a disconnect stays lost. Sending it again breaks "at most once", and ending the session
+  at every unclean disconnect would discard its QoS 1 messages too.

@@ -55,3 +55,18 @@ work; the last three rows ran at the same time, three times each, and the first 
 - The goal was missed: the prefetch instructions themselves now take a third of the time.
 
 `BenchmarkRead`, from a random cursor in a topic of 200,000 messages: 12 µs for one message, 101 µs for 64 KiB.
+
+## The longest steps
+
+A review timed a shard at its limits of records and retained messages (`BenchmarkFullShard`, 2 cores of a VM with a load average
+near 30, one run each). Peers take a broker for failed after 300 ms.
+
+| Version | Snapshot | Restore | One page of `#` |
+|---|---|---|---|
+| Maps, sorted at each use; about 290,000 records | 668 ms | 525 ms | 100 ms |
+| Retained messages in a sorted slice, records in heap order, one allocation for the buffer, at most 1,024 topics per page | 311 ms | 412 ms | 0.1 ms |
+| Also at most 50,000 records (kept); the worst of three value sizes | 105 ms | 105 ms | 0.1 ms |
+
+The suspect had been the size in bytes, but 80 MiB of large values took only 127 ms at first: the cost is per entry. The page was
+the worse fault, because every replica runs it for every wildcard SUBSCRIBE. An incremental snapshot would remove the limit on
+records, and the advice on topics per shard, but needs copy-on-write tables; it was not built.

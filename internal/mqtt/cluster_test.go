@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	testRetention  = time.Minute
-	testShardCount = 4
+	testRetention       = time.Minute
+	testShardCount      = 4
+	testTopicQuotaBytes = 4 << 20
 	// answerTimeout is in simulated time, like every duration of these tests.
 	answerTimeout = 10 * time.Second
 )
@@ -82,7 +83,7 @@ func (c *cluster) startNode(info wire.NodeInfo) *node {
 	started := engine.New(engine.Config{
 		Self: info, Cluster: wire.Cluster{ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: testRetention},
 		Directory: c.table.Directory, Clock: &process.Clock, Network: process, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-		Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true}, Gateway: c.config,
+		Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes}, Gateway: c.config,
 	})
 	process.Machine, process.AcceptPeer = started, started.AcceptPeer
 	return &node{process, started}

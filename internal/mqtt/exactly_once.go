@@ -67,8 +67,7 @@ func (c *connection) answerRepetition(packetID uint16) bool {
 // wire.MaxRetryAge nobody can tell any more, and it is published again.
 func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Request) {
 	if earlier := c.findReceipt(packetID); earlier != nil && earlier.counter != 0 {
-		// The second covers the difference between the gateways' clocks.
-		if age := time.Duration(max(c.server.clock.UnixMicro-earlier.unixMicro, 0))*time.Microsecond + time.Second; age < wire.MaxRetryAge-proposalTimeout {
+		if age := time.Duration(max(c.server.clock.UnixMicro-earlier.unixMicro, 0))*time.Microsecond + maxClockOffset; age < wire.MaxRetryAge-proposalTimeout {
 			message.Counter, message.RetryAge = earlier.counter, age
 		}
 	}

@@ -72,6 +72,8 @@ type outbox struct {
 	unacknowledgedCount uint16
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
+	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
+	sentUntilUnixMicro int64
 }
 
 func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
@@ -176,6 +178,8 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		return c.replaceDelivery(next, "too_large")
 	case message.QoS > 0:
 		message.PacketID = c.outbox.getNextSlot() + 1
+		message.Duplicate = next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
+		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 		c.outbox.inFlight.Push(next.origin)
 		c.outbox.unacknowledgedCount++
 	default:

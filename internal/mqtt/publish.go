@@ -37,6 +37,9 @@ type inbox struct {
 	// isAwaitingSave holds back all attempts until the session has the latest receipts. More can join
 	// that save while isSaveBatchOpen.
 	isAwaitingSave, isSaveBatchOpen bool
+	// A publish that fails without a negative answer is repeated on the next connection, and no later one
+	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
+	isEnding, isAbandoning bool
 }
 
 func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.countUnresolved() > 0 }
@@ -53,7 +56,7 @@ type pendingAck struct {
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving || c.inbox.acks.Len() >= maxPendingAckCount || c.inbox.own.isFull() || c.inbox.named.isFull() ||
+	if c.requests != nil || c.isMoving || c.inbox.isEnding || c.inbox.acks.Len() >= maxPendingAckCount || c.inbox.own.isFull() || c.inbox.named.isFull() ||
 		c.inbox.isAwaitingSave && !c.inbox.isSaveBatchOpen {
 		return false, nil
 	}
@@ -80,7 +83,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	if refusal != nil {
 		// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
 		c.removeReceipt(c.findReceipt(request.PacketID))
-		ack.isDue, ack.refusal = true, refusal
+		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, c.version < packet.Version5
 	} else if !c.addPublish(target, &message, ack) {
 		return false, nil
 	}
@@ -198,12 +201,16 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 	if outcome.Err != nil {
 		cause = outcome.Err.Error()
 	}
-	if outcome.Kind == producer.Refused {
-		ack.isDue, ack.refusal = true, &packet.Error{Reason: translateStatus(outcome.Status), Detail: cause}
+	failure := &packet.Error{Reason: translateStatus(outcome.Status), Detail: cause}
+	if outcome.Kind == producer.Unknown {
+		failure = packet.NewError(packet.ReasonUnspecified, "the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause)
+	} else if c.version == packet.Version5 {
+		ack.isDue, ack.refusal = true, failure
 		return
 	}
 	c.sendDueAcks()
-	c.disconnect(packet.NewError(packet.ReasonUnspecified, "the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause))
+	c.disconnect(failure)
+	c.inbox.isAbandoning = true
 	c.server.schedule(0, c.abandonPublishes)
 }
 

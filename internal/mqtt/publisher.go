@@ -57,7 +57,8 @@ func (p *publisher) sendAttempts() {
 	c, s := p.connection, p.connection.server
 	p.isSending = true
 	var attempt wire.Publish
-	for p.producer.TakeAttempt(s.clock.Now, &attempt) {
+	// TakeAttempt can itself end a publish, so isAbandoning is read after it.
+	for p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
 		// A result is resolved for good only once the client has seen it, which only the client knows.
 		if p == c.inbox.named {
 			attempt.LowestCounter = 0

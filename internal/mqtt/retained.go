@@ -81,14 +81,14 @@ func (c *connection) readRetainedPage(scan *retainedScan, page retainedPage) {
 		scan.pendingCount--
 		var list wire.RetainedList
 		switch {
-		case scan.target.isRemoved || !answer.isAcknowledged() || list.Decode(answer.value) != nil || len(list.Messages) == 0:
+		case scan.target.isRemoved || !answer.isAcknowledged() || len(answer.value) == 0 || list.Decode(answer.value) != nil:
 		case c.outbox.getBacklogBytes() >= maxBacklogBytes:
 			// Keeping every page in flight would multiply the limit by maxLookupCount.
 			scan.pages = append(scan.pages, page)
 		default:
 			c.queueRetained(scan.target, &list)
-			if list.HasMore {
-				scan.pages = append(scan.pages, retainedPage{page.shard, slices.Clone(list.Messages[len(list.Messages)-1].Topic)})
+			if len(list.ContinueAfter) > 0 {
+				scan.pages = append(scan.pages, retainedPage{page.shard, slices.Clone(list.ContinueAfter)})
 			}
 		}
 		c.resumeDeliveries()

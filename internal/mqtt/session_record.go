@@ -7,7 +7,7 @@ import (
 
 const (
 	// sessionFormat is the first byte of a session record. A record of another format is no session.
-	sessionFormat = 1
+	sessionFormat = 2
 	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
 	maxSavedSubscriptionBytes = 512 << 10
 )
@@ -25,10 +25,11 @@ type sessionRecord struct {
 	isWillDelayed bool
 
 	// The other fields are set only if isResumable.
-	isResumable   bool
-	nextSlot      uint16
-	subscriptions []*subscription
-	receipts      []*receipt
+	isResumable        bool
+	nextSlot           uint16
+	sentUntilUnixMicro int64
+	subscriptions      []*subscription
+	receipts           []*receipt
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
@@ -41,6 +42,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	}
 	if record.isResumable {
 		record.nextSlot, record.subscriptions, record.receipts = c.outbox.getNextSlot(), c.listAcknowledgedCursors(), c.inbox.receipts
+		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
 	}
 	return record
 }
@@ -56,7 +58,7 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint64(buffer, field)
 	}
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, uint16(r.willShard)), r.isWillDelayed)
-	buffer = wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.nextSlot)
+	buffer = wire.AppendUint64(wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.nextSlot), uint64(r.sentUntilUnixMicro))
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
@@ -81,7 +83,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record := &sessionRecord{
 		owner: r.ReadUint64(), ownerNode: wire.NodeID(r.ReadUint64()), producer: r.ReadUint64(), lastCounter: r.ReadUint64(),
 		willToken: r.ReadUint64(), willShard: wire.ShardID(r.ReadUint16()), isWillDelayed: r.ReadBool(),
-		isResumable: r.ReadBool(), nextSlot: r.ReadUint16(),
+		isResumable: r.ReadBool(), nextSlot: r.ReadUint16(), sentUntilUnixMicro: int64(r.ReadUint64()),
 	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
 		saved := &subscription{filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), lacksRetained: r.ReadBool()}

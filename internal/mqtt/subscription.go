@@ -24,6 +24,8 @@ type subscription struct {
 	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
 	// shard, with the generation as its epoch and the offset as its sequence.
 	cursors []wire.Position
+	// sentUntilUnixMicro is the outbox's value at the resume, or 0. Messages up to it get the DUP flag.
+	sentUntilUnixMicro int64
 
 	connection *connection
 	filter     string

@@ -13,6 +13,8 @@ const (
 	// cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
 	handoverTimeout      = 250 * time.Millisecond
 	handoverPollInterval = 5 * time.Millisecond
+	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
+	maxClockOffset = time.Second
 )
 
 // claimSession takes the session from stored, its record at version, or creates it if stored is nil.
@@ -97,7 +99,13 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.isSessionPresent = stored != nil && stored.isResumable && !h.cleanStart && h.session.producer == stored.producer &&
 		h.checkPermissions(stored.subscriptions) == nil
 	if h.isSessionPresent {
+		h.outbox.sentUntilUnixMicro = stored.sentUntilUnixMicro
+		if stored.owner != 0 {
+			// The previous connection made no final save, so it may have sent anything until now.
+			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
+		}
 		for _, resumed := range stored.subscriptions {
+			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
 			h.addSubscription(resumed)
 		}
 		// A late PUBACK for the previous connection must not match a new delivery.

@@ -29,7 +29,7 @@ func ReadChain(r *wire.Reader) Chain {
 
 // AppendSnapshot appends everything but the bytes of the message stream.
 func (s *Store) AppendSnapshot(buffer []byte) []byte {
-	indexBytes := s.index.end - s.index.start
+	indexBytes := uint64(s.IndexBytes())
 	for _, field := range [...]uint64{s.quotaBytes, uint64(s.markEndsAt), s.messages.start, s.messages.end, s.index.start, indexBytes} {
 		buffer = wire.AppendUint64(buffer, field)
 	}

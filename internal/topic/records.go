@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// maxRecordSetBytes limits a shard's keyed records, which each snapshot contains. A write that
-	// would exceed it is refused.
+	// These limit a shard's keyed records, and with them the pause for a snapshot (BenchmarkFullShard).
+	// A write that would exceed one is refused.
 	maxRecordSetBytes = 64 << 20
+	maxRecordCount    = 50_000
 	// entryOverheadBytes estimates the heap cost of a keyed record or a retained message besides its bytes.
 	entryOverheadBytes = 192
 	// maxTimeToLiveMillis is 100 years, so that an expiry time cannot overflow.
@@ -174,7 +175,8 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			key: string(command.Key), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
 			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
 		}
-		if growth := written.getMemoryBytes() - record.getMemoryBytes(); growth > 0 && s.records.memoryBytes+growth > maxRecordSetBytes {
+		growth := written.getMemoryBytes() - record.getMemoryBytes()
+		if growth > 0 && s.records.memoryBytes+growth > maxRecordSetBytes || record == nil && len(s.records.queue) >= maxRecordCount {
 			return wire.StatusMemoryLimit
 		}
 		s.records.replace(record, written)

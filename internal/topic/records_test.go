@@ -88,12 +88,12 @@ func TestWillIsPublishedOnce(t *testing.T) {
 }
 
 func (f *fixture) listRetained(operation wire.RecordOperation, key string) (names []string) {
-	for list, after := (wire.RetainedList{HasMore: true}), ""; list.HasMore; {
-		_, value := f.operate(wire.RecordCommand{Operation: operation, Key: []byte(key), Value: []byte(after)}, wire.StatusAcknowledged)
+	var list wire.RetainedList
+	for isFirst := true; isFirst || len(list.ContinueAfter) > 0; isFirst = false {
+		_, value := f.operate(wire.RecordCommand{Operation: operation, Key: []byte(key), Value: list.ContinueAfter}, wire.StatusAcknowledged)
 		checkEqual(f.t, "Decode error", list.Decode([]byte(value)), nil)
 		for _, message := range list.Messages {
-			after = string(message.Topic)
-			names = append(names, after)
+			names = append(names, string(message.Topic))
 		}
 	}
 	return names
@@ -114,6 +114,19 @@ func TestRetainedMessagesOutliveTheWindow(t *testing.T) {
 	}
 	checkEqual(t, "retained messages of a/1", len(f.listRetained(wire.RecordGetRetained, "a/1")), 1)
 	checkEqual(t, "retained messages of a/deleted", len(f.listRetained(wire.RecordGetRetained, "a/deleted")), 0)
+}
+
+func TestListOfRetainedMessagesContinuesAfterPagesWithoutAMatch(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	for index := range 5000 {
+		f.tryPublish(fmt.Sprintf("car/%04d/%d", index, index%2499), wire.PublishRetain, encodeContent("x"))
+	}
+	_, value := f.operate(wire.RecordCommand{Operation: wire.RecordListRetained, Key: []byte("+/+/2000")}, wire.StatusAcknowledged)
+	var first wire.RetainedList
+	checkEqual(t, "Decode error", first.Decode([]byte(value)), nil)
+	checkEqual(t, "end of the first page", string(first.ContinueAfter), "car/1023/1023")
+	checkEqual(t, "matches", fmt.Sprint(f.listRetained(wire.RecordListRetained, "+/+/2000")), "[car/2000/2000 car/4499/2000]")
+	checkEqual(t, "number of all messages", len(f.listRetained(wire.RecordListRetained, "car/#")), 5000)
 }
 
 func TestRetainedMessagesAndRecordsAreBounded(t *testing.T) {

@@ -12,14 +12,17 @@ const (
 	// maxRetainedSetBytes limits a shard's retained messages, which never expire and which each snapshot
 	// contains. A publish with wire.PublishRetain that would exceed it is refused.
 	maxRetainedSetBytes = 16 << 20
-	// retainedPageBytes is the size at which a list of retained messages ends.
-	retainedPageBytes = 64 << 10
+	// A page of retained messages ends at retainedPageBytes, or after retainedPageVisitCount topics
+	// whether or not they match. That keeps one command from delaying a broker's other work.
+	retainedPageBytes      = 64 << 10
+	retainedPageVisitCount = 1024
 )
 
 // retainedSet holds each topic's latest message with wire.PublishRetain. As in MQTT, such a message
 // with an empty payload removes it.
 type retainedSet struct {
-	byTopic     map[string]*wire.RetainedMessage
+	// messages is sorted by topic, so that a page or a snapshot needs no sort.
+	messages    []*wire.RetainedMessage
 	memoryBytes int64
 }
 
@@ -35,26 +38,36 @@ func getRetainedBytes(message *wire.RetainedMessage) int64 {
 	return int64(2*len(message.Topic)+len(message.Content)) + entryOverheadBytes
 }
 
+// find returns the topic's message or nil, and the index that it has or would have.
+func (s *retainedSet) find(name []byte) (index int, message *wire.RetainedMessage) {
+	index, found := slices.BinarySearchFunc(s.messages, name, func(stored *wire.RetainedMessage, name []byte) int { return bytes.Compare(stored.Topic, name) })
+	if !found {
+		return index, nil
+	}
+	return index, s.messages[index]
+}
+
 func (s *retainedSet) hasQuota(name, content []byte) bool {
-	growth := getRetainedBytes(&wire.RetainedMessage{Topic: name, Content: content}) - getRetainedBytes(s.byTopic[string(name)])
+	_, stored := s.find(name)
+	growth := getRetainedBytes(&wire.RetainedMessage{Topic: name, Content: content}) - getRetainedBytes(stored)
 	return s.memoryBytes+growth <= maxRetainedSetBytes || !hasPayload(content)
 }
 
 func (s *retainedSet) put(message wire.RetainedMessage) {
-	stored := s.byTopic[string(message.Topic)]
+	index, stored := s.find(message.Topic)
 	s.memoryBytes -= getRetainedBytes(stored)
 	if !hasPayload(message.Content) {
-		if delete(s.byTopic, string(message.Topic)); len(s.byTopic) == 0 {
-			s.byTopic = nil
+		if stored != nil {
+			s.messages = slices.Delete(s.messages, index, index+1)
+		}
+		if len(s.messages) == 0 {
+			s.messages = nil
 		}
 		return
 	}
 	if stored == nil {
-		if s.byTopic == nil {
-			s.byTopic = make(map[string]*wire.RetainedMessage)
-		}
 		stored = &wire.RetainedMessage{Topic: cloneBytes(message.Topic)}
-		s.byTopic[string(message.Topic)] = stored
+		s.messages = slices.Insert(s.messages, index, stored)
 	}
 	if cap(stored.Content) > 2*len(message.Content) {
 		stored.Content = nil
@@ -63,30 +76,50 @@ func (s *retainedSet) put(message wire.RetainedMessage) {
 	s.memoryBytes += getRetainedBytes(stored)
 }
 
-// listSorted returns the messages whose topic satisfies matches, in order of topic name.
-func (s *retainedSet) listSorted(matches func(name []byte) bool) (messages []wire.RetainedMessage) {
-	for _, message := range s.byTopic {
-		if matches(message.Topic) {
-			messages = append(messages, *message)
-		}
+// RemovesRetainedMessage reports whether a publish command would remove an existing retained message.
+func (s *Shard) RemovesRetainedMessage(command []byte) bool {
+	var publish wire.PublishCommand
+	if publish.Decode(command) != nil || publish.Flags&wire.PublishRetain == 0 || hasPayload(publish.Content) {
+		return false
 	}
-	slices.SortFunc(messages, func(a, b wire.RetainedMessage) int { return bytes.Compare(a.Topic, b.Topic) })
-	return messages
+	_, stored := s.retained.find(publish.Topic)
+	return stored != nil
 }
 
 func (s *retainedSet) encodeOne(name []byte) []byte {
-	message := s.byTopic[string(name)]
+	_, message := s.find(name)
 	if message == nil {
 		return nil
 	}
 	return (&wire.RetainedList{Messages: []wire.RetainedMessage{*message}}).Append(nil)
 }
 
+// encodeMatches returns the page of the messages that match pattern and whose topic follows afterName.
 func (s *retainedSet) encodeMatches(pattern, afterName []byte) []byte {
-	messages := s.listSorted(func(name []byte) bool { return bytes.Compare(name, afterName) > 0 && filter.Match(pattern, name) })
-	count := 0
-	for pageBytes := 0; count < len(messages) && pageBytes < retainedPageBytes; count++ {
-		pageBytes += len(messages[count].Topic) + len(messages[count].Content)
+	// The separator before a wildcard is not part of the prefix, because "a/#" also matches "a".
+	prefix := pattern
+	if wildcardIndex := bytes.IndexAny(pattern, "+#"); wildcardIndex >= 0 {
+		prefix = pattern[:max(wildcardIndex-1, 0)]
 	}
-	return (&wire.RetainedList{HasMore: count < len(messages), Messages: messages[:count]}).Append(nil)
+	prefixIndex, _ := s.find(prefix)
+	afterIndex, previous := s.find(afterName)
+	if previous != nil {
+		afterIndex++
+	}
+	var list wire.RetainedList
+	candidates, pageBytes := s.messages[max(prefixIndex, afterIndex):], 0
+	for index, message := range candidates {
+		if !bytes.HasPrefix(message.Topic, prefix) {
+			break
+		}
+		if index == retainedPageVisitCount || pageBytes >= retainedPageBytes {
+			list.ContinueAfter = candidates[index-1].Topic
+			break
+		}
+		if filter.Match(pattern, message.Topic) {
+			list.Messages = append(list.Messages, *message)
+			pageBytes += len(message.Topic) + len(message.Content)
+		}
+	}
+	return list.Append(nil)
 }

@@ -3,7 +3,6 @@ package topic
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,10 +11,12 @@ import (
 )
 
 // snapshotFormat is the first byte of a snapshot. It changes with the encoding.
-const snapshotFormat = 1
+const snapshotFormat = 2
 
 // AppendSnapshot appends the shard's state without the bytes of its messages.
 func (s *Shard) AppendSnapshot(buffer []byte) []byte {
+	// The tables are at least as large as their encoding, so the buffer grows only once.
+	buffer = slices.Grow(buffer, int(s.MemoryBytes()+s.store.IndexBytes()))
 	buffer = wire.AppendUint32(append(buffer, snapshotFormat), uint32(s.config.Generation))
 	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
 	buffer = s.store.AppendSnapshot(s.producers.sweep.append(s.topics.sweep.append(buffer)))
@@ -38,16 +39,16 @@ func (s *Shard) AppendSnapshot(buffer []byte) []byte {
 		}
 	}
 
-	buffer = wire.AppendUint32(buffer, uint32(len(s.records.byKey)))
-	for _, key := range slices.Sorted(maps.Keys(s.records.byKey)) {
-		record := s.records.byKey[key]
-		buffer = wire.AppendBytes16(wire.AppendBytes32(wire.AppendBytes16(buffer, key), record.value), record.willTopic)
+	// Pushing a heap's elements in order reproduces it, so the order is equal on all replicas.
+	buffer = wire.AppendUint32(buffer, uint32(len(s.records.queue)))
+	for _, record := range s.records.queue {
+		buffer = wire.AppendBytes16(wire.AppendBytes32(wire.AppendBytes16(buffer, record.key), record.value), record.willTopic)
 		buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
 		buffer = appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
 	}
 
-	buffer = wire.AppendUint32(buffer, uint32(len(s.retained.byTopic)))
-	for _, message := range s.retained.listSorted(func([]byte) bool { return true }) {
+	buffer = wire.AppendUint32(buffer, uint32(len(s.retained.messages)))
+	for _, message := range s.retained.messages {
 		buffer = message.Append(buffer)
 	}
 	return buffer

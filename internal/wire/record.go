@@ -91,15 +91,16 @@ func (r *Reader) ReadRetainedMessage() RetainedMessage {
 
 // RetainedList is one page of retained messages. An empty list is encoded as no bytes.
 type RetainedList struct {
-	// HasMore means that another RecordListRetained continues after the last topic.
-	HasMore  bool
-	Messages []RetainedMessage
+	// ContinueAfter is the Value of the next RecordListRetained, or empty on the last page. An earlier
+	// page can have no messages.
+	ContinueAfter []byte
+	Messages      []RetainedMessage
 }
 
 // Append appends the list.
 func (l *RetainedList) Append(buffer []byte) []byte {
-	if len(l.Messages) > 0 {
-		buffer = AppendBool(buffer, l.HasMore)
+	if len(l.ContinueAfter)+len(l.Messages) > 0 {
+		buffer = AppendBytes16(buffer, l.ContinueAfter)
 	}
 	for index := range l.Messages {
 		buffer = l.Messages[index].Append(buffer)
@@ -110,7 +111,9 @@ func (l *RetainedList) Append(buffer []byte) []byte {
 // Decode parses the Value of a Result.
 func (l *RetainedList) Decode(value []byte) error {
 	r := NewReader(value)
-	l.HasMore, l.Messages = r.HasMore() && r.ReadBool(), l.Messages[:0]
+	if l.ContinueAfter, l.Messages = nil, l.Messages[:0]; r.HasMore() {
+		l.ContinueAfter = r.ReadBytes16()
+	}
 	for r.HasMore() {
 		l.Messages = append(l.Messages, r.ReadRetainedMessage())
 	}

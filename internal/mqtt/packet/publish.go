@@ -13,6 +13,8 @@ const (
 type Publish struct {
 	QoS    uint8
 	Retain bool
+	// Duplicate is the DUP flag. Decode does not set it.
+	Duplicate bool
 	// PacketID is 0 at QoS 0.
 	PacketID   uint16
 	Topic      []byte
@@ -53,6 +55,9 @@ func (p *Publish) Append(buffer []byte, version Version) []byte {
 	flags := p.QoS << 1
 	if p.Retain {
 		flags |= publishRetain
+	}
+	if p.Duplicate {
+		flags |= publishDuplicate
 	}
 	buffer = appendBinary(appendHeader(buffer, TypePublish, flags, p.countBodyBytes(version)), p.Topic)
 	if p.QoS > 0 {
