@@ -17,6 +17,10 @@ the group is dead, or the shard stays down.
 `TestQuorumProofUsesConfigurationsAndLogs` has these cases. A group without a leader also gets no new target: its learners could
 not catch up, and each would be one more member that must be fenced or declared lost.
 
+The proof was first tried only while a gone member was on record. A review found that gone members can leave the record as
+learners, on a leader's report from just before they became voters, after which the group was never fenced. It now always
+runs, and without a gone member needs reports from after the latest change.
+
 A generation is a Unix second. The first one waits for the second after the process started, and a reset never runs ahead of the
 clock, so a cluster that is erased and restarted within a second reuses none. That is up to 1 s of the start-up time.
 
@@ -55,6 +59,16 @@ shared and busy 32-core VM. Seconds after SIGKILL, for three crashes in one run,
 Voting redundancy returns about 0.4 s after the detection, against a target of 10 s, because a member votes before it copies the
 messages. The rest is the repair delay, 4 s from the last heartbeat. The checker passed and the longest pause was 146 ms. The
 latency target during a repair was not shown: p99 was 43 ms over the run, on a host with more runnable threads than cores.
+
+## Faults that the random tests could not show
+
+They heal every fault before checking liveness, and seldom fill the memory. A review added these as scenarios; each failed at first.
+
+| Case | What happened | Fix |
+|---|---|---|
+| A broker reaches the catalog but not a peer, for good | Its groups stayed under-replicated | Reports list missing links, and the controller takes a greedy vertex cover of them. Judging by the replicas' state was rejected: that evidence vanishes with the replicas, so the broker would return and fail in a cycle |
+| A full cluster loses a broker | Backfill took the whole reserve, so not even a resume within the window was served | Backfill pauses at 92% |
+| Retained messages alone reach the limit | The publish that removes one was refused too, for good | It is exempt |
 
 ## On real processes
 

@@ -46,6 +46,8 @@ type Report struct {
 	TableVersion     uint64 `json:"table_version"`
 	MemoryBytes      int64  `json:"memory_bytes"`
 	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
+	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
+	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
 }

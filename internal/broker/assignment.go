@@ -103,6 +103,11 @@ func (b *Broker) BuildReport() assignment.Report {
 		Node: b.self, TableVersion: b.tableVersion, MemoryBytes: b.getMemoryBytes(), MemoryLimitBytes: b.config.MemoryLimitBytes,
 		Replicas: make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
 	}
+	for _, peer := range b.links.GetDirectory().Brokers {
+		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {
+			report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.ID)
+		}
+	}
 	for _, s := range b.shards {
 		if s != nil {
 			replica := s.group.BuildReport()

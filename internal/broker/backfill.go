@@ -66,7 +66,7 @@ func (b *Broker) continueBackfill() time.Duration {
 	switch {
 	case b.shards[s.id] != s || s.state.MissingBytes() == 0:
 		s.isBackfilling = false
-	case !b.isReserveExhausted() && b.advanceTask(task):
+	case b.hasBackfillMemory() && b.advanceTask(task):
 		f.tasks = append(f.tasks, task)
 	default:
 		// The shard gives way to the others, and each has its turn again within the retry delay.

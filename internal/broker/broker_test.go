@@ -169,3 +169,28 @@ func BenchmarkPublish(b *testing.B) {
 		})
 	}
 }
+
+// Retained messages never expire, so only their removal can end the refusals.
+func TestFullBrokerAcceptsTheRemovalOfARetainedMessage(t *testing.T) {
+	f := newFixture(t, 1, Config{MemoryLimitBytes: 8 << 20})
+	retain := func(index, payloadBytes int) wire.Status {
+		f.lastCounter++
+		command := wire.PublishCommand{
+			Producer: 1, PublishHeader: wire.PublishHeader{Counter: f.lastCounter, LowestCounter: f.lastCounter, Flags: wire.PublishRetain},
+			Topic: fmt.Append(nil, "price/", index), Content: (&wire.Content{Payload: make([]byte, payloadBytes)}).Append(nil),
+		}
+		f.send(f.gateway, f.routes[0].Leader, &wire.Propose{Generation: 1, Cookie: f.lastCounter, Command: command.Append(nil)})
+		f.run(2 * f.cluster.Retention)
+		return f.results[f.lastCounter]
+	}
+	for index := 0; retain(index, 1<<20) != wire.StatusMemoryLimit; index++ {
+	}
+	for index := range 2 {
+		if status := retain(index, 0); status != wire.StatusAcknowledged {
+			t.Fatalf("removal of a retained message: status = %q, expected an acknowledgment", status)
+		}
+	}
+	if status := f.publish("trip", 10); status != wire.StatusAcknowledged {
+		t.Fatalf("publish after the removal: status = %q, expected an acknowledgment", status)
+	}
+}

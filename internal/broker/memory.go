@@ -10,6 +10,9 @@ const (
 	// The rest is reserved for entries in flight, control entries and the replicas of a failed broker.
 	refusalPercent = 80
 	resumePercent  = 78
+	// Backfill waits for expiry from backfillPercent on. If it took the whole reserve, the survivors of a
+	// crash in a full cluster would refuse new subscriptions and sessions too.
+	backfillPercent = 92
 	// defaultQuotaDivisor makes a runaway topic reach its quota long before its brokers are full.
 	defaultQuotaDivisor = 4
 )
@@ -25,6 +28,10 @@ type memoryAccount struct {
 func (b *Broker) getMemoryBytes() int64 { return b.pool.UsedBytes() + b.memory.tableBytes }
 
 func (b *Broker) isReserveExhausted() bool { return b.getMemoryBytes() >= b.config.MemoryLimitBytes }
+
+func (b *Broker) hasBackfillMemory() bool {
+	return b.getMemoryBytes() < b.config.MemoryLimitBytes/100*backfillPercent
+}
 
 func (b *Broker) getCredit() *wire.Credit {
 	return &wire.Credit{IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes}

@@ -46,7 +46,8 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	switch {
 	case s == nil || !s.group.IsLeader():
 		return wire.StatusNotLeader
-	case kind == wire.CommandPublish && s.isOutOfMemory,
+	// Retained messages never expire, so refusing their removal could make the refusals permanent.
+	case kind == wire.CommandPublish && s.isOutOfMemory && !s.state.RemovesRetainedMessage(propose.Command),
 		// Sessions and checkpoints may use the reserve, so that subscribers can still resume.
 		kind == wire.CommandRecord && b.isReserveExhausted() && isRecordWrite(propose.Command):
 		return wire.StatusMemoryLimit

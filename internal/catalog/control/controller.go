@@ -28,6 +28,7 @@ type Options struct {
 	RepairDelay time.Duration
 	// MassFailureDelay replaces a shorter RepairDelay while half of the brokers or more are
 	// unreachable: a network fault is then more likely, and the rest may not have room for their data.
+	// It is also how long a reporting broker may lack links to its peers.
 	MassFailureDelay time.Duration
 	// RebalanceDelay is how long no broker must have joined before a rebalance, so that a batch of new
 	// brokers causes only one. MaxRebalanceDelay bounds the total wait.
@@ -54,6 +55,8 @@ type Controller struct {
 	// uptime is the time that the controller has been running, without its pauses.
 	uptime, lastCallAt time.Duration
 	observations       map[wire.NodeID]*observation
+	// partitionedSince has the uptime from which each broker that lacks links has been a candidate for Down.
+	partitionedSince map[wire.NodeID]time.Duration
 	// voters and leader are the data directories in the catalog's Raft configuration.
 	voters []uint64
 	leader uint64
@@ -218,7 +221,7 @@ func (c *Controller) planLiveness(now time.Duration, state *State) *Change {
 	for _, broker := range state.Brokers {
 		isLive := c.isLive(now, broker.Info.ID)
 		if broker.Down {
-			if isLive && !broker.Lost {
+			if isLive && !broker.Lost && c.hasAllLinks(state, broker.Info.ID) {
 				broker.Down = false
 				returned = append(returned, broker)
 			}
@@ -240,10 +243,11 @@ func (c *Controller) planLiveness(now time.Duration, state *State) *Change {
 	if longestSilence < delay {
 		silent = nil
 	}
-	if len(returned)+len(silent) == 0 {
+	changed := slices.Concat(returned, silent, c.findPartitionedBrokers(now, state))
+	if len(changed) == 0 {
 		return nil
 	}
 	change := state.newChange()
-	change.Brokers = append(returned, silent...)
+	change.Brokers = changed
 	return change
 }

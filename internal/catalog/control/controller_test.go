@@ -297,16 +297,20 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 		name              string
 		first, second     assignment.ReplicaReport
 		isStale, expected bool
+		// areGoneDeleted leaves only the survivors on record.
+		areGoneDeleted bool
 	}{
 		{name: "the old configuration has a quorum", first: old, second: old},
 		{name: "the new half is lost", first: joint, second: joint, expected: true},
 		{name: "the old configuration has the shorter log", first: old, second: joint, expected: true},
 		{name: "the old configuration has the later term", first: laterTerm, second: joint},
+		{name: "the lost voters were deleted as learners", first: joint, second: joint, areGoneDeleted: true, expected: true},
+		{name: "the reports precede the deletion", first: joint, second: joint, areGoneDeleted: true, isStale: true},
 		{name: "a survivor still hears a leader", first: joint, second: led},
 		{name: "the reports precede the loss", first: joint, second: joint, isStale: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			state := &State{LossVersion: 7, Shards: make([]assignment.Shard, 1)}
+			state := &State{Version: 7, LossVersion: 7, Shards: make([]assignment.Shard, 1)}
 			view := &View{state: state, nodes: map[wire.NodeID]nodeView{}}
 			for id := range wire.MemberID(5) {
 				state.Shards[0].Members = append(state.Shards[0].Members, wire.Member{ID: id + 1, Node: wire.NodeID(id + 1)})
@@ -316,6 +320,9 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 				replica.Member = wire.MemberID(index + 1)
 				report := assignment.Report{TableVersion: 7 - uint64(countIf(test.isStale)), Replicas: []assignment.ReplicaReport{replica}}
 				view.nodes[wire.NodeID(index+1)] = nodeView{isLive: true, report: report}
+			}
+			if test.areGoneDeleted {
+				state.Shards[0].Members, state.LossVersion = state.Shards[0].Members[:2], 1
 			}
 			checkEqual(t, "isQuorumImpossible", view.isQuorumImpossible(0), test.expected)
 		})

@@ -65,8 +65,11 @@ func (v *View) isTerminated(id wire.ShardID) bool {
 // is not gone must have reported since the last loss; an unreachable one may hold any configuration.
 func (v *View) isQuorumImpossible(id wire.ShardID) bool {
 	shard := &v.state.Shards[id]
+	minTableVersion := v.state.LossVersion
 	if !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.nodes[member.Node].isGone }) {
-		return false
+		// A gone member can be deleted as a learner just after it became a voter. Only reports from after
+		// the latest deletion tell that from a group that has moved on without the deleted members.
+		minTableVersion = v.state.Version
 	}
 	for _, member := range shard.Members {
 		node := v.nodes[member.Node]
@@ -74,7 +77,7 @@ func (v *View) isQuorumImpossible(id wire.ShardID) bool {
 			continue
 		}
 		replica := v.findLiveReplica(id, member)
-		if replica == nil || node.report.TableVersion < v.state.LossVersion || replica.Leader != 0 || v.isElectable(id, replica) {
+		if replica == nil || node.report.TableVersion < minTableVersion || replica.Leader != 0 || v.isElectable(id, replica) {
 			return false
 		}
 	}

@@ -13,8 +13,11 @@ import (
 // and the cluster tolerates the stop of any one broker. Otherwise the error gives the reason.
 func (v *View) CheckReady(id wire.NodeID) error {
 	node := v.nodes[id]
-	if !node.isLive || v.state.Brokers[node.brokerIndex].Down {
+	if !node.isLive {
 		return errors.New("the catalog leader has no current report from this broker")
+	}
+	if v.state.Brokers[node.brokerIndex].Down {
+		return errors.New("this broker is not linked to all other brokers")
 	}
 	if err := v.checkClusterReady(); err != nil {
 		return err

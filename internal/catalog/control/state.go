@@ -66,7 +66,8 @@ type Broker struct {
 	Info wire.NodeInfo
 	// Draining is the operator's request to move all replicas away. It outlives restarts.
 	Draining bool
-	// Down is set while the broker has been unreachable for longer than the repair delay.
+	// Down is set while the broker has been unreachable for longer than the repair delay, or
+	// partitioned from its peers.
 	Down bool
 	// Lost is the operator's declaration that this incarnation will never return. It implies Down.
 	Lost bool

@@ -46,6 +46,7 @@ const (
 	NodeDrained     = "drained"
 	NodeUnreachable = "unreachable"
 	NodeDown        = "down"
+	NodePartitioned = "partitioned"
 	NodeLost        = "lost"
 )
 
@@ -58,7 +59,7 @@ type NodeStatus struct {
 	Address      string   `json:"address"`
 	AdminAddress string   `json:"admin_address"`
 	State        string   `json:"state"`
-	// Reachable is set for the states up, draining and drained.
+	// Reachable is set for the states up, partitioned, draining and drained.
 	Reachable        bool  `json:"reachable"`
 	ReplicaCount     int   `json:"replica_count"`
 	LeaderCount      int   `json:"leader_count"`
@@ -181,6 +182,8 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 		status.State = NodeDown
 	case !node.isLive:
 		status.State = NodeUnreachable
+	case broker.Down:
+		status.State = NodePartitioned
 	case broker.Draining && status.ReplicaCount > 0:
 		status.State = NodeDraining
 	case broker.Draining:
