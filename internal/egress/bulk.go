@@ -13,14 +13,16 @@ const (
 	costPerPoll  = 2048
 	// costPerTurn is the most that one subscription receives before the next one's turn.
 	costPerTurn = 128
-	// visitsPerSlice is the turn of one hot topic.
-	visitsPerSlice = 16
+	// visitsPerSlice is the turn of one hot topic, or of catch-up.
+	visitsPerSlice = 4
 
 	// maxPendingWriteCount stops bulk work while that many connections wait for a write. A write takes
-	// about 15 µs, so a small topic's message waits for at most 0.5 ms behind bulk work.
-	maxPendingWriteCount = 32
-	// After starvationTimeout without a turn, bulk work takes one regardless of the pending writes.
+	// about 15 µs, so a small topic's message waits for about 0.2 ms behind bulk work. A limit of 32
+	// triples that and gains no throughput (journal/hot-topics.md).
+	maxPendingWriteCount = 8
+	// If small topics alone exceed the limit for starvationTimeout, bulk work adds starvedWriteCount writes.
 	starvationTimeout = 250 * time.Microsecond
+	starvedWriteCount = 16
 )
 
 // sweep is one pass over a hot topic's subscriptions, from the last to the first.
@@ -96,11 +98,15 @@ func (e *Egress) visitSubscription(s *Subscription) {
 
 func (e *Egress) runBulkWork() {
 	b := &e.bulk
-	isStarved := e.clock.Now-b.lastTurnAt >= starvationTimeout
-	for b.spentCost = 0; b.hasWork() && b.spentCost < costPerPoll; isStarved = false {
-		if !isStarved && e.network.PendingWriteCount() >= maxPendingWriteCount {
-			return
-		}
+	b.spentCost = 0
+	if !b.hasWork() {
+		return
+	}
+	writeLimit := maxPendingWriteCount
+	if e.clock.Now-b.lastTurnAt >= starvationTimeout {
+		writeLimit = e.network.PendingWriteCount() + starvedWriteCount
+	}
+	for b.hasWork() && b.spentCost < costPerPoll && e.network.PendingWriteCount() < writeLimit {
 		b.lastTurnAt, b.isSweepsTurn = e.clock.Now, !b.isSweepsTurn
 		if b.sweeps.Len() > 0 && (b.isSweepsTurn || !b.hasCatchUpWork()) {
 			e.sweepSlice(b.sweeps.Pop())
