@@ -191,6 +191,20 @@ func TestSecondConnectionOnlyForAMissingRole(t *testing.T) {
 	})
 }
 
+func TestRoleMovesToTheOtherOpenConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("in:1", "both:1")
+		ingress, gateway := cluster.servers["in:1"], cluster.servers["both:1"]
+		ingress.roles, gateway.isDown = wire.RoleIngress, true
+		conn := cluster.connect(t)
+		cluster.update(func() { gateway.isDown = false })
+		subscription := mustSubscribe(t, conn, "a")
+		cluster.update(ingress.kill)
+		publishNumbers(t, conn, 1, 3)
+		expectNumbers(t, subscription, 3)
+	})
+}
+
 func TestPublishOutcomes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newMockCluster("a:1")

@@ -80,6 +80,7 @@ func (c *Connection) HandleClose(now time.Duration, cause error) {
 	wasEstablished := c.state == stateEstablished
 	c.core.now = now
 	c.release()
+	c.core.assignRoles()
 	c.core.recordFailure(now, c, wasEstablished, cause)
 }
 

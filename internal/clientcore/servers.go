@@ -57,7 +57,7 @@ func newServerSelector(addresses []string, random *rand.Rand) serverSelector {
 }
 
 // takeServer returns the next server that can be dialed now, or else the time when there will be one.
-func (s *serverSelector) takeServer(now time.Duration) (selected *server, retryAt time.Duration) {
+func (s *serverSelector) takeServer(now time.Duration, missingRoles wire.Roles) (selected *server, retryAt time.Duration) {
 	retryAt = stream.Never
 	for offset := range s.servers {
 		index := (s.nextIndex + offset) % len(s.servers)
@@ -65,11 +65,16 @@ func (s *serverSelector) takeServer(now time.Duration) (selected *server, retryA
 		if candidate.hasConnection {
 			continue
 		}
-		if candidate.retryAt <= now {
+		dueAt := candidate.retryAt
+		if candidate.roles != 0 && !candidate.roles.Has(missingRoles) {
+			// It helps only if it was restarted with other roles.
+			dueAt += maxRedialDelay
+		}
+		if dueAt <= now {
 			s.nextIndex = index + 1
 			return candidate, now
 		}
-		retryAt = min(retryAt, candidate.retryAt)
+		retryAt = min(retryAt, dueAt)
 	}
 	return nil, retryAt
 }
@@ -117,7 +122,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	if pendingCount > 0 && now < c.selector.hedgeAt {
 		return c.selector.hedgeAt
 	}
-	selected, retryAt := c.selector.takeServer(now)
+	selected, retryAt := c.selector.takeServer(now, c.findMissingRoles())
 	if selected == nil {
 		return retryAt
 	}
@@ -161,13 +166,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
 	connection.state, connection.startedAt = stateEstablished, now
-	if c.ingress == nil && welcome.Roles.Has(wire.RoleIngress) {
-		c.ingress = connection
-	}
-	if c.egress == nil && welcome.Roles.Has(wire.RoleEgress) {
-		c.egress = connection
-		c.queueAllSubscribes()
-	}
+	c.assignRoles()
 	if c.findMissingRoles() == 0 {
 		for _, other := range slices.Clone(c.connections) {
 			if other.state != stateEstablished {
@@ -178,6 +177,22 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	c.config.Logger.Info("connected", "server", connection.Address, "node", welcome.NodeName)
 	c.config.HandleEvent(Event{Kind: EventConnected})
 	return nil
+}
+
+// assignRoles gives each role without a connection to an established one that has it.
+func (c *Core) assignRoles() {
+	for _, connection := range c.connections {
+		if connection.state != stateEstablished {
+			continue
+		}
+		if c.ingress == nil && connection.server.roles.Has(wire.RoleIngress) {
+			c.ingress = connection
+		}
+		if c.egress == nil && connection.server.roles.Has(wire.RoleEgress) {
+			c.egress = connection
+			c.queueAllSubscribes()
+		}
+	}
 }
 
 // recordFailure schedules the next dial of a server, and closes the Core if no dial can succeed.
