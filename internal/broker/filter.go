@@ -251,15 +251,25 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 	switch {
 	case !hasState || cursor.Generation > s.generation:
 	case cursor.Generation == s.generation:
-		return b.scanState(s.state, cursor, request)
+		return s.scanCurrentState(cursor, request)
 	case cursor.Generation == 0 || request.AcceptLoss:
-		result := b.scanState(s.state, wire.ShardCursor{Generation: s.generation, Offset: s.state.StartOffset()}, request)
+		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: s.state.StartOffset()}, request)
 		if cursor.Generation != 0 {
 			result.Gap = wire.GapLost
 		}
 		return result
 	}
 	return wire.ScanResult{Status: wire.FetchNotHere}
+}
+
+// scanCurrentState reports no loss before backfill has given up, since backfill also asks former
+// members, which are in no route.
+func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+	result := s.broker.scanState(s.state, cursor, request)
+	if result.Gap == wire.GapLost && s.state.MissingBytes() > 0 {
+		return wire.ScanResult{Status: wire.FetchUnavailable}
+	}
+	return result
 }
 
 var scanStatuses = [...]wire.FetchStatus{
