@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/devcluster"
 	"github.com/hivelane/hivelane/internal/node"
 )
@@ -108,12 +109,12 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 			return err
 		}
 	}
-	printDevCluster(command.OutOrStdout(), cluster)
+	printDevCluster(command.OutOrStdout(), cluster, options.Credentials)
 	<-command.Context().Done()
 	return nil
 }
 
-func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {
+func printDevCluster(output io.Writer, cluster *devcluster.Cluster, credentialDirectory string) {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "NODE\tMACHINE\tPID\tCLIENT\tMQTT\tADMIN")
 	for _, node := range cluster.Nodes {
@@ -122,12 +123,15 @@ func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {
 	}
 	table.Flush()
 
-	formatServerFlag := func(role string) string {
-		addresses := cluster.GetClientAddresses(role)
-		if addresses[0] == defaultServerAddress {
-			return ""
+	formatClientFlags := func(role string) (flags string) {
+		if addresses := cluster.GetClientAddresses(role); addresses[0] != defaultServerAddress {
+			flags = " --server " + strings.Join(addresses, ",")
 		}
-		return " --server " + strings.Join(addresses, ",")
+		if credentialDirectory != "" {
+			flags += fmt.Sprintf(" --tls-ca %q --token-file %q",
+				filepath.Join(credentialDirectory, auth.ClientCAPath), filepath.Join(credentialDirectory, auth.ClientTokenPath))
+		}
+		return flags
 	}
 	fmt.Fprintf(output, `
 The cluster is ready. Press Ctrl-C to stop it.
@@ -136,6 +140,6 @@ The cluster is ready. Press Ctrl-C to stop it.
   Publish:    hivelane pub trip/42 hello%s
   Live page:  %s/
   Logs:       %s
-`, formatServerFlag(devcluster.RoleEgress), formatServerFlag(devcluster.RoleIngress),
+`, formatClientFlags(devcluster.RoleEgress), formatClientFlags(devcluster.RoleIngress),
 		cluster.FindNodes(devcluster.RoleIngress)[0].GetAdminURL(), cluster.Directory)
 }

@@ -23,7 +23,7 @@ const (
 
 	// sampleTimeout is how long a paused node delays an Overview.
 	sampleTimeout = SampleWindow + time.Second
-	// idleTimeout closes the connections to the other nodes once nobody watches.
+	// idleTimeout closes the connections to the other nodes once no client requests the overview.
 	idleTimeout = 10 * time.Second
 )
 
