@@ -60,3 +60,15 @@ leader announces itself to them. The 1,000 idle agents used 0.33 cores in total.
 - A gateway that found the leader before any broker had registered opened its session and never got a directory.
 - A leader that had just lost its majority called the catalog available until its lease ended.
 - A Raft dial that learned of a rebuilt catalog shut Raft down from one of Raft's own goroutines, and waited for itself.
+
+## Start-up, repair and growth
+
+Measured with `hivelane dev` under `hivelane verify --server` at 2,000 publishes/s, on one shared 32-core VM, in single runs:
+
+| Cluster | Event | Result |
+|---|---|---|
+| 5 brokers | Start | Every node ready after 0.7 to 1.1 s |
+| 5 brokers, 1 GB retained each | SIGKILL | Voters replaced after 3.7 to 4.5 s, messages copied after 6.6 to 8.8 s (three crashes) |
+| The same | SIGKILL and restart | Ready after 9.1 s |
+| 60 brokers on 20 machines | 10 brokers join within 2 s | One rebalance, finished 6.9 s after the first start |
+| 70 brokers | SIGKILL; SIGKILL of the catalog's leader | Healthy after 4.6 s; after 5.8 s |

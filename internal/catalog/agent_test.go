@@ -119,6 +119,18 @@ func TestWrongClusterAndDuplicateNameAreFatal(t *testing.T) {
 	c.brokers[1].waitUntilReady()
 }
 
+func TestGatewayNameIsRefusedWhileItsHolderRuns(t *testing.T) {
+	c := startTestCluster(t, 3)
+	first := c.newNode("gateway", wire.RoleIngress).start()
+	first.waitUntilReady()
+	duplicate := c.newNode("gateway", wire.RoleIngress)
+	duplicate.config.Self.Address = "elsewhere:1"
+	checkError(t, duplicate.start().waitForFailure(), `the name "gateway" is in use by a running node at gateway:1`)
+	first.kill()
+	duplicate.kill()
+	duplicate.start().waitUntilReady()
+}
+
 func TestBrokerThatCannotBeDialedIsNotRegistered(t *testing.T) {
 	c := startTestCluster(t, 3)
 	joiner := c.newNode("joiner", wire.RoleBroker)

@@ -26,10 +26,12 @@ type leaderSession struct {
 func (l *leader) serveSession(conn net.Conn, message *request) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
-	current := &leaderSession{info: message.Sender.Node, isBroker: message.Registration != nil, sendSignal: newSignal(), cancel: cancel}
+	current := &leaderSession{info: message.Sender.Node, isBroker: message.Sender.Node.Roles.Has(wire.RoleBroker), sendSignal: newSignal(), cancel: cancel}
 	var err error
 	if current.isBroker {
-		err = l.registerBroker(*message.Registration)
+		err = l.registerBroker(message.Registration)
+	} else {
+		err = l.checkGatewayName(message.Registration)
 	}
 	if err != nil {
 		l.agent.respond(conn, nil, err)
@@ -59,6 +61,24 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		}
 		current.sendSignal.notify()
 	}
+}
+
+// checkGatewayName refuses a starting gateway whose name a running node has. A gateway that has had a
+// session is never refused, so that a mistake elsewhere cannot stop one that serves clients.
+func (l *leader) checkGatewayName(registration control.Registration) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, other := range l.sessions {
+		if registration.WasRegistered || other.info.Name != registration.Info.Name || other.info.ID == registration.Info.ID {
+			continue
+		}
+		// The session of a process that died silently ends within this time.
+		if registration.RetryDuration > gatewayHeartbeatInterval+control.SilenceTimeout+control.ReportInterval {
+			return fmt.Errorf("the name %q is in use by a running node at %s; give each node its own --name", other.info.Name, other.info.Address)
+		}
+		return fmt.Errorf("node %q at %s may still be running: %w", other.info.Name, other.info.Address, control.ErrRetry)
+	}
+	return nil
 }
 
 func (l *leader) registerBroker(registration control.Registration) error {

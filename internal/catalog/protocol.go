@@ -65,8 +65,8 @@ type request struct {
 	Term uint64 `json:"term,omitempty"`
 	// StateVersion is that of the sender's state, for kindDescribe, kindSession and kindInspect.
 	StateVersion uint64 `json:"state_version,omitempty"`
-	// Registration is set for the kindSession of a broker.
-	Registration *control.Registration `json:"registration,omitempty"`
+	// Registration is set for kindSession.
+	Registration control.Registration `json:"registration,omitzero"`
 	Query        query                 `json:"query,omitzero"`
 	// PromisedEpoch makes a kindInspect also abandon every earlier epoch in favor of the sender's rebuild.
 	PromisedEpoch uint64 `json:"promised_epoch,omitempty"`
@@ -83,6 +83,8 @@ type response struct {
 var (
 	// errIncompatible marks a peer of another cluster or protocol version.
 	errIncompatible = errors.New("incompatible node")
+	// errWrongProtocol is the usual result of dialing a client port or an admin port.
+	errWrongProtocol = errors.New("the other end does not speak the peer protocol; --join and --bootstrap take a broker's --listen address")
 	// errNoLeader means that the request did not reach a catalog leader.
 	errNoLeader = errors.New("the catalog has no reachable leader")
 	// errRefused marks the peer's final answer, unlike a network failure or a retryable condition.
@@ -133,7 +135,7 @@ func readFrame(conn io.Reader, maxBytes uint32, value any) error {
 		return err
 	}
 	if length > maxBytes {
-		return fmt.Errorf("catalog frame of %d bytes exceeds the limit of %d", length, maxBytes)
+		return fmt.Errorf("%w: a frame of %d bytes exceeds the limit of %d bytes", errWrongProtocol, length, maxBytes)
 	}
 	var body bytes.Buffer
 	if _, err := io.CopyN(&body, conn, int64(length)); err != nil {

@@ -95,7 +95,7 @@ func TestIncompatibleProtocolVersionIsRefused(t *testing.T) {
 func FuzzDecodeMessages(f *testing.F) {
 	state := control.NewState(wire.Cluster{ID: 1, ShardCount: 4}, 3)
 	var frame bytes.Buffer
-	if err := writeFrame(&frame, request{Kind: kindSession, Registration: &control.Registration{}}); err != nil {
+	if err := writeFrame(&frame, request{Kind: kindSession, Registration: control.Registration{StartCount: 1}}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(frame.Bytes())

@@ -123,13 +123,11 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	current.ctx, current.cancel = context.WithCancel(a.ctx)
 	defer current.cancel()
 	a.mutex.Lock()
-	if a.isBroker {
-		message.Registration = &control.Registration{
-			Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
-		}
-		if !retryingSince.IsZero() {
-			message.Registration.RetryDuration = time.Since(retryingSince)
-		}
+	message.Registration = control.Registration{
+		Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
+	}
+	if !retryingSince.IsZero() {
+		message.Registration.RetryDuration = time.Since(retryingSince)
 	}
 	state := a.state
 	a.pendingSession = current
