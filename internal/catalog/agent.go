@@ -298,7 +298,7 @@ func (a *Agent) saveStates() {
 		if err := a.dataDirectory.saveState(a.getState()); err != nil {
 			a.logger.Warn("cannot save the cluster state", "error", err)
 		}
-		sleep(a.ctx, saveInterval, nil)
+		waitForSignal(a.ctx, saveInterval, nil)
 	}
 }
 
@@ -314,8 +314,8 @@ func (s signal) notify() {
 	}
 }
 
-// sleep waits for duration or for wake, which may be nil. It returns false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration, wake signal) bool {
+// waitForSignal waits for duration or for wake, which may be nil. It returns false if ctx has ended.
+func waitForSignal(ctx context.Context, duration time.Duration, wake signal) bool {
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
 	select {

@@ -122,13 +122,16 @@ func TestWrongClusterAndDuplicateNameAreFatal(t *testing.T) {
 func TestGatewayNameIsRefusedWhileItsHolderRuns(t *testing.T) {
 	c := startTestCluster(t, 3)
 	first := c.newNode("gateway", wire.RoleIngress).start()
-	first.waitUntilReady()
+	c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(status.Nodes) == 4 })
 	duplicate := c.newNode("gateway", wire.RoleIngress)
 	duplicate.config.Self.Address = "elsewhere:1"
 	checkError(t, duplicate.start().waitForFailure(), `the name "gateway" is in use by a running node at gateway:1`)
 	first.kill()
 	duplicate.kill()
-	duplicate.start().waitUntilReady()
+	duplicate.start()
+	c.brokers[0].waitForStatus(func(status *control.Status) bool {
+		return slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Address == "elsewhere:1" })
+	})
 }
 
 func TestBrokerThatCannotBeDialedIsNotRegistered(t *testing.T) {

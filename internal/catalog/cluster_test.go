@@ -156,7 +156,7 @@ func waitUntil(t *testing.T, condition func() error) {
 		if err == nil {
 			return
 		}
-		if time.Now().After(deadline) || !sleep(t.Context(), 20*time.Millisecond, nil) {
+		if time.Now().After(deadline) || !waitForSignal(t.Context(), 20*time.Millisecond, nil) {
 			t.Fatalf("condition not met within %s: %v", testTimeout, err)
 		}
 	}

@@ -55,7 +55,7 @@ func (a *Agent) runLeaders(node *raftNode) {
 	for ctx := node.streams.ctx; ctx.Err() == nil; {
 		if node.raft.State() == raft.Leader {
 			a.runLeader(node)
-			sleep(ctx, minRetryDelay, nil)
+			waitForSignal(ctx, minRetryDelay, nil)
 			continue
 		}
 		select {
@@ -120,7 +120,7 @@ func (l *leader) runAnnouncements() {
 		}
 		l.mutex.Unlock()
 		callAll[any](l.ctx, l.agent, addresses, request{Kind: kindAnnounce, Term: l.term}, nil)
-		if !sleep(l.ctx, announceInterval, nil) {
+		if !waitForSignal(l.ctx, announceInterval, nil) {
 			return
 		}
 	}
@@ -134,13 +134,13 @@ func (l *leader) runController() {
 		hasCommitted, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
 			return l.controller.Plan(now, time.Now().Unix(), state), nil
 		})
-		if err != nil || !sleep(l.ctx, minPlanInterval, nil) {
+		if err != nil || !waitForSignal(l.ctx, minPlanInterval, nil) {
 			return
 		}
 		if !hasCommitted {
 			// A new generation can be waiting for the next wall-clock second.
 			untilNextSecond := time.Second - time.Duration(time.Now().Nanosecond())
-			sleep(l.ctx, min(control.PlanInterval-minPlanInterval, untilNextSecond), l.planSignal)
+			waitForSignal(l.ctx, min(control.PlanInterval-minPlanInterval, untilNextSecond), l.planSignal)
 		}
 	}
 }

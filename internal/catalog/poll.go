@@ -72,7 +72,7 @@ func (l *leader) runPolls() {
 		for _, results := range requests {
 			results <- result
 		}
-		sleep(l.ctx, pollInterval, nil)
+		waitForSignal(l.ctx, pollInterval, nil)
 	}
 }
 
@@ -86,7 +86,7 @@ func (l *leader) pollUntilConclusive() (result pollResult) {
 		if result.view = l.buildView(result.unresponsive); earlier != nil {
 			result.view.Include(earlier)
 		}
-		if pollCount == maxPollCount || time.Since(startedAt) > pollTimeout || !result.view.IsInconclusive() || !sleep(l.ctx, pollInterval, nil) {
+		if pollCount == maxPollCount || time.Since(startedAt) > pollTimeout || !result.view.IsInconclusive() || !waitForSignal(l.ctx, pollInterval, nil) {
 			return result
 		}
 	}
@@ -112,7 +112,7 @@ func (l *leader) pollBrokers() []wire.NodeID {
 			}
 		}
 		l.mutex.Unlock()
-		if !isWaiting || time.Now().After(deadline) || !sleep(l.ctx, min(pollInterval, time.Until(deadline)), l.pollSignal) {
+		if !isWaiting || time.Now().After(deadline) || !waitForSignal(l.ctx, min(pollInterval, time.Until(deadline)), l.pollSignal) {
 			return unresponsive
 		}
 	}

@@ -20,7 +20,7 @@ import (
 
 // A connection starts with one request and one response, each a length and a JSON object. A session
 // then continues with gob messages, which cost a fraction of JSON, and a Raft connection with Raft's
-// own protocol. Both encodings ignore unknown fields, so adjacent versions can add them.
+// trackConn protocol. Both encodings ignore unknown fields, so adjacent versions can add them.
 const (
 	maxRequestBytes = 1 << 20
 	// maxMessageBytes limits responses and session messages, which can hold a whole state.
@@ -67,7 +67,7 @@ type request struct {
 	StateVersion uint64 `json:"state_version,omitempty"`
 	// Registration is set for kindSession.
 	Registration control.Registration `json:"registration,omitzero"`
-	Query        query                 `json:"query,omitzero"`
+	Query        query                `json:"query,omitzero"`
 	// PromisedEpoch makes a kindInspect also abandon every earlier epoch in favor of the sender's rebuild.
 	PromisedEpoch uint64 `json:"promised_epoch,omitempty"`
 	// VoterID is the data directory that a kindRaft must reach.

@@ -140,7 +140,7 @@ func (a *Agent) queryLeader(ctx context.Context, q query, body any) error {
 func (a *Agent) queryLeaderWithRetry(ctx context.Context, q query, body any) error {
 	for deadline := time.Now().Add(electionWait); ; {
 		err := a.queryLeader(ctx, q, body)
-		if !errors.Is(err, errNoLeader) && !errors.Is(err, control.ErrRetry) || time.Now().After(deadline) || !sleep(ctx, 2*pollInterval, nil) {
+		if !errors.Is(err, errNoLeader) && !errors.Is(err, control.ErrRetry) || time.Now().After(deadline) || !waitForSignal(ctx, 2*pollInterval, nil) {
 			return err
 		}
 	}

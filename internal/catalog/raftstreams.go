@@ -49,7 +49,7 @@ func (c *ownedConn) Close() error {
 	return nil
 }
 
-func (s *raftStreams) own(conn net.Conn) *ownedConn {
+func (s *raftStreams) trackConn(conn net.Conn) *ownedConn {
 	ctx, cancel := context.WithCancel(s.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	return &ownedConn{Conn: conn, closed: ctx.Done(), cancel: cancel}
@@ -57,7 +57,7 @@ func (s *raftStreams) own(conn net.Conn) *ownedConn {
 
 // serve passes an admitted connection to Raft and returns when it is closed.
 func (s *raftStreams) serve(conn net.Conn) {
-	owned := s.own(conn)
+	owned := s.trackConn(conn)
 	select {
 	case s.accepted <- owned:
 	case <-owned.closed:
@@ -101,10 +101,10 @@ func (s *raftStreams) Dial(address raft.ServerAddress, timeout time.Duration) (n
 			conn, _, err = s.agent.openConnection(attemptContext, s.agent.config.DialRaft, peerAddress, request{Kind: kindRaft, VoterID: directoryID}, nil)
 			cancelAttempt()
 			if err == nil {
-				return s.own(conn), nil
+				return s.trackConn(conn), nil
 			}
 		}
-		if !sleep(ctx, redialDelay, nil) {
+		if !waitForSignal(ctx, redialDelay, nil) {
 			return nil, err
 		}
 	}

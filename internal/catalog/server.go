@@ -23,7 +23,7 @@ const (
 func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *request)) {
 	for {
 		conn, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) || err != nil && !sleep(a.ctx, acceptRetryDelay, nil) {
+		if errors.Is(err, net.ErrClosed) || err != nil && !waitForSignal(a.ctx, acceptRetryDelay, nil) {
 			return
 		} else if err != nil {
 			continue

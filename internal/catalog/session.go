@@ -81,7 +81,7 @@ func (a *Agent) runSessions() {
 			warnedAt = time.Now()
 		}
 		delay = max(delay, fleetDelay)
-		sleep(a.ctx, delay/2+rand.N(delay/2), a.connectSignal)
+		waitForSignal(a.ctx, delay/2+rand.N(delay/2), a.connectSignal)
 		delay = min(delay*5/4, maxRetryDelay)
 	}
 }
@@ -220,7 +220,7 @@ func (a *Agent) sendReports(current *session, stream *messageStream) error {
 			interval = min(2*interval, control.ReportInterval)
 		}
 		previous = report
-		if !sleep(current.ctx, interval, a.reportSignal) {
+		if !waitForSignal(current.ctx, interval, a.reportSignal) {
 			return nil
 		}
 	}

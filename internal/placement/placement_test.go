@@ -118,19 +118,19 @@ func TestRepeatedRepairAndReturnKeepQuality(t *testing.T) {
 	input := Input{Brokers: newFleet(60, 20, 1), ShardCount: 1024, ReplicaCount: 3}
 	input.Previous = computeChecked(t, input)
 	for round := range 40 {
-		victim := random.IntN(60)
-		input.Brokers[victim].Excluded, input.Rebalance = true, false
+		failedBroker := random.IntN(60)
+		input.Brokers[failedBroker].Excluded, input.Rebalance = true, false
 		repaired := computeChecked(t, input)
 		for shard, group := range repaired {
 			expectedMoves := 0
-			if slices.Contains(input.Previous[shard], victim) {
+			if slices.Contains(input.Previous[shard], failedBroker) {
 				expectedMoves = 1
 			}
-			if slices.Contains(group, victim) || CountMoves(input.Previous[shard:shard+1], Placement{group}) != expectedMoves {
-				t.Fatalf("round %d: repair of broker %d changed shard %d from %v to %v", round, victim, shard, input.Previous[shard], group)
+			if slices.Contains(group, failedBroker) || CountMoves(input.Previous[shard:shard+1], Placement{group}) != expectedMoves {
+				t.Fatalf("round %d: repair of broker %d changed shard %d from %v to %v", round, failedBroker, shard, input.Previous[shard], group)
 			}
 		}
-		input.Brokers[victim].Excluded, input.Rebalance, input.Previous = false, true, repaired
+		input.Brokers[failedBroker].Excluded, input.Rebalance, input.Previous = false, true, repaired
 		input.Previous = computeChecked(t, input)
 		quality := MeasureQuality(input.Previous, 60)
 		checkBalance(t, quality)

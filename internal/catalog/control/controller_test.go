@@ -72,19 +72,19 @@ func TestRestartedBrokerKeepsItsShardsUnderNewMemberIDs(t *testing.T) {
 		for _, isEmpty := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%d brokers, empty directory %t", brokerCount, isEmpty), func(t *testing.T) {
 				c := newTestCluster(t, brokerCount, 3)
-				victim, memberCount := c.brokers[1], len(c.admitted)
-				shardCount := c.countShardsOn(1, victim)
-				c.kill(victim)
+				failedBroker, memberCount := c.brokers[1], len(c.admitted)
+				shardCount := c.countShardsOn(1, failedBroker)
+				c.kill(failedBroker)
 				if isEmpty {
-					c.startEmpty(victim)
+					c.startEmpty(failedBroker)
 				} else {
-					c.start(victim)
+					c.start(failedBroker)
 				}
 				if duration := c.settle(); duration > time.Second {
 					t.Errorf("the repair took %s of virtual time, expected no delay", duration)
 				}
 				checkEqual(t, "new members", len(c.admitted)-memberCount, shardCount)
-				checkEqual(t, "shards on the broker", c.countShardsOn(1, victim), shardCount)
+				checkEqual(t, "shards on the broker", c.countShardsOn(1, failedBroker), shardCount)
 				checkEqual(t, "predecessors", len(c.state.Predecessors), 0)
 				checkEqual(t, "re-created shards", c.countRecreatedShards(), 0)
 			})
@@ -94,19 +94,19 @@ func TestRestartedBrokerKeepsItsShardsUnderNewMemberIDs(t *testing.T) {
 
 func TestUnreachableBrokerIsReplacedAndTakesItsShareAgain(t *testing.T) {
 	c := newTestCluster(t, 6, 3)
-	victim, version := c.brokers[2], c.state.Version
-	c.setPaused(true, victim)
+	failedBroker, version := c.brokers[2], c.state.Version
+	c.setPaused(true, failedBroker)
 	c.run(DefaultRepairDelay - time.Second)
 	checkEqual(t, "version before the repair delay", c.state.Version, version)
 	checkEqual(t, "healthy", c.getStatus().Healthy, false)
 	c.settle()
-	checkEqual(t, "shards on the broker", c.countShardsOn(1, victim), 0)
-	checkEqual(t, "state", c.getNodeStatus(victim).State, NodeDown)
+	checkEqual(t, "shards on the broker", c.countShardsOn(1, failedBroker), 0)
+	checkEqual(t, "state", c.getNodeStatus(failedBroker).State, NodeDown)
 	c.checkBalance()
 
-	c.setPaused(false, victim)
+	c.setPaused(false, failedBroker)
 	c.settle()
-	checkEqual(t, "state", c.getNodeStatus(victim).State, NodeUp)
+	checkEqual(t, "state", c.getNodeStatus(failedBroker).State, NodeUp)
 	c.checkBalance()
 }
 

@@ -186,16 +186,16 @@ func TestRepairDrainAndRemove(t *testing.T) {
 	var topic control.TopicStatus
 	c.runJSON(&topic, "topic", formatTopic(0))
 	c.run(0, "Leader:     "+topic.Leader, "topic", formatTopic(0))
-	victim := c.FindNode(topic.Leader)
-	c.run(0, "safe to stop", "safe-to-stop", victim.Name, "--wait")
+	failedBroker := c.FindNode(topic.Leader)
+	c.run(0, "safe to stop", "safe-to-stop", failedBroker.Name, "--wait")
 	c.run(1, "without a majority", "safe-to-stop", topic.Replicas[0], topic.Replicas[1])
 
-	c.kill(victim)
+	c.kill(failedBroker)
 	c.run(0, "NOT HEALTHY", "status")
 	c.waitUntilSettled()
 	c.publishToAll()
-	c.check(os.RemoveAll(victim.DataDirectory))
-	c.start(victim)
+	c.check(os.RemoveAll(failedBroker.DataDirectory))
+	c.start(failedBroker)
 	for _, node := range c.waitUntilSettled().Nodes[:4] {
 		if node.ReplicaCount != 24 || node.LeaderCount != 8 {
 			t.Errorf("%s has %d replicas and leads %d shards, expected 24 and 8", node.Name, node.ReplicaCount, node.LeaderCount)
@@ -204,7 +204,7 @@ func TestRepairDrainAndRemove(t *testing.T) {
 
 	leaving := c.FindNode(topic.Replicas[1])
 	c.run(0, "drained", "drain", leaving.Name)
-	c.run(1, "machines would remain", "drain", victim.Name)
+	c.run(1, "machines would remain", "drain", failedBroker.Name)
 	c.run(1, "stop it first", "remove", leaving.Name)
 	c.check(leaving.Terminate(c.ctx))
 	c.waitUntilSettled()
