@@ -64,12 +64,12 @@ func (b *Broker) answerFetch(peer *link.Peer, request *wire.Fetch, isConfirmed b
 		sendFetchStatus(peer, request, wire.FetchNotHere)
 		return
 	}
-	result := b.readTopic(s.state, request.Topic, request.After, maxBytes, request.AcceptLoss)
+	// Only the backfill can declare a message lost: it asks members that the egress node cannot reach.
+	result := b.readTopic(s.state, request.Topic, request.After, maxBytes, request.AcceptLoss && s.state.MissingBytes() == 0)
 	switch {
+	case result.Status == topic.ReadMissing && request.AcceptLoss:
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
 	case result.Status == topic.ReadServed:
-		if request.After.IsZero() && result.Cursor.Sequence == 0 {
-			result.Gap = wire.GapExpired
-		}
 		sendFetchResult(peer, request, &result)
 	case result.Status == topic.ReadMissing:
 		sendFetchStatus(peer, request, wire.FetchNotHere)

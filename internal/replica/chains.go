@@ -60,11 +60,6 @@ func (g *Group) planChains() {
 	g.machine.HandleGroupChange()
 }
 
-// isForwardedTo reports whether f depends on another follower for its entries.
-func (l *leadership) isForwardedTo(f *follower) bool {
-	return slices.ContainsFunc(l.chains, func(c chain) bool { return containsMember(c.tail, f.ID) })
-}
-
 // findNextInChain returns the member to which id forwards, or 0.
 func (l *leadership) findNextInChain(id wire.MemberID) wire.MemberID {
 	for _, c := range l.chains {

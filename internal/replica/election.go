@@ -68,7 +68,7 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	if leader.ID != 0 {
 		g.election.timeout = 0
 	}
-	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.Now
+	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.getRunningTime()
 	g.leader = leader
 	g.following.leaderLink, g.following.hasRejected, g.following.snapshot = link, false, nil
 	g.machine.HandleGroupChange()

@@ -53,7 +53,7 @@ type Group struct {
 	commitIndex uint64
 	// acknowledgeIndex is the index up to which this replica answers the proposals that it applies.
 	acknowledgeIndex uint64
-	// Log time is storedLogTime plus the monotonic time since storedAt.
+	// Log time is storedLogTime plus the Set's running time since storedAt.
 	storedLogTime, storedAt time.Duration
 	configurations          configurationHistory
 
@@ -90,7 +90,7 @@ func (g *Group) GetLogTime() time.Duration {
 	if g.leader.ID == 0 {
 		return g.storedLogTime
 	}
-	return g.storedLogTime + g.set.clock.Now - g.storedAt
+	return g.storedLogTime + g.set.getRunningTime() - g.storedAt
 }
 
 // SetHasReaders says whether deliveries wait for this replica. If it is not a commit point, it then

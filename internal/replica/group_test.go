@@ -120,6 +120,15 @@ func TestLogTimeStandsStillWithoutLeader(t *testing.T) {
 	}
 }
 
+func TestLogTimeSkipsAPauseOfTheProcess(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	limit := c.getNode(1).group.GetLogTime() + time.Second
+	c.clock.Now += time.Hour
+	if actual := c.getNode(1).group.GetLogTime(); actual > limit {
+		t.Fatalf("log time = %s, expected at most %s", actual, limit)
+	}
+}
+
 func TestLeaderRoutesAroundBrokenChain(t *testing.T) {
 	c := newTestCluster(t, 1, 5)
 	c.disconnect(2, 3)

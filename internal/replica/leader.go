@@ -94,7 +94,7 @@ func (g *Group) isCongested() bool {
 }
 
 func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
-	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.Now
+	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.getRunningTime()
 	entry := wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
@@ -112,8 +112,7 @@ func (g *Group) requestBroadcast() {
 // isCommitAwaited reports whether anything waits for the leader itself to learn of a commit.
 func (g *Group) isCommitAwaited() bool {
 	l := g.leadership
-	return l.commitChainCount == 0 || g.hasReaders || l.handOver.successor != nil ||
-		!g.isConfigurationCommitted() || g.set.clock.Now < l.urgentUntil
+	return l.commitChainCount == 0 || g.hasReaders || !g.isConfigurationCommitted() || g.set.clock.Now < l.urgentUntil
 }
 
 // broadcast sends the unsent entries, or else the commit index alone, down every chain.
@@ -125,7 +124,7 @@ func (g *Group) broadcast() {
 	l.isUnsent, l.hasBroadcast = false, true
 	l.announcedCommitIndex, l.announcedCompactIndex = g.commitIndex, g.log.baseIndex
 	var flags wire.AppendFlags
-	if (l.sentIndex < g.log.lastIndex || l.handOver.successor != nil) && g.isCommitAwaited() {
+	if l.handOver.successor != nil || l.stallCount >= maxStallCount || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
 		flags = wire.AppendReportNow
 	}
 	for isFirst := true; isFirst || l.sentIndex < g.log.lastIndex; isFirst = false {

@@ -258,11 +258,14 @@ func (g *Group) superviseFollowers() {
 	isSettled := isPeriodic
 	if isPeriodic {
 		l.nextSupervisionAt = now.Truncate(supervisionInterval) + supervisionInterval
-		for _, f := range l.followers {
-			isSettled = g.superviseFollower(f) && isSettled
-		}
 		if l.stallCount++; g.commitIndex >= l.awaitedIndex {
 			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
+		} else if l.stallCount%maxStallCount == 0 {
+			// An append may have been lost on a chain, which only another append reveals.
+			g.requestBroadcast()
+		}
+		for _, f := range l.followers {
+			isSettled = g.superviseFollower(f) && isSettled
 		}
 		g.compactLog()
 		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
@@ -301,13 +304,10 @@ func (g *Group) superviseFollower(f *follower) bool {
 		return false
 	case f.matchIndex >= f.awaitedIndex:
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
+	case g.leadership.stallCount > 0:
+		// The whole group is slow, so there is no better route.
 	case f.lagCount < maxLagCount:
 		f.lagCount++
-	case g.commitIndex < f.awaitedIndex && !g.leadership.isForwardedTo(f):
-		// The whole group is slow, so there is no better route. The follower may also have missed an
-		// append on an earlier chain, which only another append reveals.
-		f.lagCount = 0
-		g.sendEntries(f.link, f.ID, g.leadership.sentIndex, g.leadership.sentIndex, wire.AppendReportNow, nil)
 	default:
 		g.bypass(f)
 	}

@@ -11,8 +11,12 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// timerResolution is the shortest time between two scans of the groups' deadlines.
-const timerResolution = 2 * time.Millisecond
+const (
+	// timerResolution is the shortest time between two scans of the groups' deadlines.
+	timerResolution = 2 * time.Millisecond
+	// maxPollInterval is the longest time between two calls of Poll in a process that is not paused.
+	maxPollInterval = 500 * time.Millisecond
+)
 
 // Link is the send queue of a session with another broker; see stream.Conn.
 type Link interface {
@@ -58,6 +62,8 @@ type Set struct {
 	// nextHandOverAt paces leadership transfers, each of which moves a shard's feeds.
 	nextHandOverAt time.Duration
 	isLeaving      bool
+	// runningTime is the result of getRunningTime at polledAt.
+	runningTime, polledAt time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 
@@ -93,7 +99,7 @@ func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.
 	}
 	g := &Group{
 		set: s, machine: machine, shard: shard, generation: record.Generation, self: self, record: record,
-		storedAt: s.clock.Now, configurations: make(configurationHistory, 1),
+		configurations: make(configurationHistory, 1),
 	}
 	if containsMember(record.Founders, self.ID) {
 		g.commitIndex = foundingIndex
@@ -181,6 +187,11 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 	}
 }
 
+// getRunningTime returns a clock that skips the pauses of this process, during which it refreshed no topic.
+func (s *Set) getRunningTime() time.Duration {
+	return s.runningTime + min(s.clock.Now-s.polledAt, maxPollInterval)
+}
+
 // schedule makes sure that g.handleTimer runs by deadline.
 func (s *Set) schedule(g *Group, deadline time.Duration) {
 	s.deadlines[g.shard] = min(s.deadlines[g.shard], deadline)
@@ -195,6 +206,7 @@ func (s *Set) reschedule(g *Group, deadline time.Duration) {
 
 // Poll runs the timers, sends what the groups have accumulated, and returns the next deadline.
 func (s *Set) Poll() time.Duration {
+	s.runningTime, s.polledAt = s.getRunningTime(), s.clock.Now
 	if s.clock.Now >= s.earliestDeadline {
 		s.runTimers()
 	}

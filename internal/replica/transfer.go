@@ -149,7 +149,7 @@ func (g *Group) installSnapshot(snapshot []byte) error {
 		}
 		g.log.reset(index, term)
 		g.commitIndex, g.following.matchIndex, g.configurations = index, index, configurationHistory{installed}
-		g.storedLogTime, g.storedAt = logTime, g.set.clock.Now
+		g.storedLogTime, g.storedAt = logTime, g.set.getRunningTime()
 		g.machine.HandleGroupChange()
 	}
 	return nil

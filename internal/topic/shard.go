@@ -81,7 +81,10 @@ func New(config Config) *Shard {
 }
 
 // GetRefreshInterval returns how often a topic with subscribers and no publishes needs a CommandTouch.
-func GetRefreshInterval(retention time.Duration) time.Duration { return max(retention/5, time.Second) }
+// Its floor exceeds the time for which an egress node may trust a feed whose source has failed.
+func GetRefreshInterval(retention time.Duration) time.Duration {
+	return max(retention/5, 5*time.Second)
+}
 
 // Release returns the shard's memory to the pool and leaves the shard as New does.
 func (s *Shard) Release() {
