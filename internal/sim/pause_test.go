@@ -50,3 +50,31 @@ func TestPauseAfterOneFault(t *testing.T) {
 		}
 	}
 }
+
+// A few shards in a hundred are hit by the second kill at a bad moment of their first election.
+func TestPauseAfterTwoKillsInQuickSuccession(t *testing.T) {
+	configure := func(config *Config) {
+		config.ReplicaCount, config.BrokerCount, config.ShardCount, config.TopicCount = 5, 6, 64, 128
+		config.MaxPause, config.Network.Jitter = 250*time.Millisecond, 3*time.Millisecond
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		publishOnEachTopic := func(period time.Duration) {
+			for _, topic := range s.topics {
+				s.world.Schedule(s.world.DrawDuration(period), func() { s.clients[1].publish(topic, 100, nil) })
+			}
+		}
+		for _, topic := range s.topics {
+			s.clients[0].subscribe(subscribeRequest{topic: topic})
+		}
+		s.runFor(time.Second)
+		publishOnEachTopic(60 * time.Millisecond)
+		s.runFor(20 * time.Millisecond)
+		for _, index := range s.random.Perm(s.config.BrokerCount)[:2] {
+			s.nodes[index].crash(false)
+			s.runFor(s.world.DrawDuration(25 * time.Millisecond))
+		}
+		publishOnEachTopic(50 * time.Millisecond)
+		s.runFor(time.Second)
+		s.restartRequiredNodes()
+	})
+}
