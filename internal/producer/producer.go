@@ -28,7 +28,9 @@ const (
 	// overheadBytes is charged per publish, so that the byte limit also bounds their number.
 	overheadBytes = 128
 
-	initialRetryDelay = time.Millisecond
+	// failoverWindow is a topic's window after an interruption; it halves with each repetition.
+	failoverWindow    int32 = 128
+	initialRetryDelay       = time.Millisecond
 	// maxRetryDelay is short because it adds to the pause of a failover.
 	maxRetryDelay = 40 * time.Millisecond
 	maxBusyDelay  = 500 * time.Millisecond
@@ -190,10 +192,19 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 		p.resolve(now, entry, result.Position, result.Detail, nil)
 	case entry.isInFlight && result.Attempt == entry.attempt:
 		topic.rewind(entry)
-		topic.window = 1
+		topic.window = selectRestartWindow(result.Status, topic.failureCount)
 		p.delayTopic(now, topic, result)
 		p.updateTopic(topic)
 	}
+}
+
+// selectRestartWindow lets a topic's backlog follow a failover in few round trips. It starts at 1 if
+// the attempts behind the first would probably fail again.
+func selectRestartWindow(status wire.Status, failureCount int32) int32 {
+	if status != wire.StatusRetry && status != wire.StatusNotLeader {
+		return 1
+	}
+	return max(failoverWindow>>failureCount, 1)
 }
 
 // delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.

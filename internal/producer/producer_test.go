@@ -195,6 +195,17 @@ func TestBusyTopicIsProbedWithBackoff(t *testing.T) {
 	}
 }
 
+func TestBacklogFollowsAFailoverInOneRoundTrip(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.addPublishes(t, slices.Repeat([]string{"a"}, 100)...)
+	for _, sent := range h.takeAttempts() {
+		h.answerAttempt(sent, wire.StatusRetry)
+	}
+	if count := len(h.takeAttempts()); count != 100 {
+		t.Errorf("%d publishes were sent again at once, expected 100", count)
+	}
+}
+
 // A producer that keeps sending behind a lost attempt would send everything twice from then on.
 func TestOneLossCostsOneWindow(t *testing.T) {
 	const roundCount, publishesPerRound = 200, 50

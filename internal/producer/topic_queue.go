@@ -19,7 +19,7 @@ type topicQueue struct {
 	// nextUnsent is the first publish without a current attempt, or nil.
 	nextUnsent    *publish
 	inFlightCount int32
-	// window limits inFlightCount. A failure sets it to 1 and each answered publish adds 1, so that it
+	// window limits inFlightCount. A failure makes it small and each answered publish adds 1, so that it
 	// doubles per round trip. Without it, each failure would resend the whole queue.
 	window int32
 	// failureCount counts rewinds since the last answered publish.
