@@ -19,7 +19,9 @@ not catch up, and each would be one more member that must be fenced or declared 
 
 The proof was first tried only while a gone member was on record. A review found that gone members can leave the record as
 learners, on a leader's report from just before they became voters, after which the group was never fenced. It now always
-runs, and without a gone member needs reports from after the latest change.
+runs. Worse, the proof could be wrong after one crash: a leader reported a finished change and was deleted, while the others'
+latest reports still had the configuration that needed it, so a healthy group was fenced. One simulated run in 5,000, of kills,
+pauses and drains with the production delays, showed it. The proof now needs reports from after the latest deletion too.
 
 A generation is a Unix second. The first one waits for the second after the process started, and a reset never runs ahead of the
 clock, so a cluster that is erased and restarted within a second reuses none. That is up to 1 s of the start-up time.

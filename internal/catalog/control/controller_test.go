@@ -305,12 +305,11 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 		{name: "the old configuration has the shorter log", first: old, second: joint, expected: true},
 		{name: "the old configuration has the later term", first: laterTerm, second: joint},
 		{name: "the lost voters were deleted as learners", first: joint, second: joint, areGoneDeleted: true, expected: true},
-		{name: "the reports precede the deletion", first: joint, second: joint, areGoneDeleted: true, isStale: true},
 		{name: "a survivor still hears a leader", first: joint, second: led},
 		{name: "the reports precede the loss", first: joint, second: joint, isStale: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			state := &State{Version: 7, LossVersion: 7, Shards: make([]assignment.Shard, 1)}
+			state := &State{LossVersion: 7, Shards: make([]assignment.Shard, 1)}
 			view := &View{state: state, nodes: map[wire.NodeID]nodeView{}}
 			for id := range wire.MemberID(5) {
 				state.Shards[0].Members = append(state.Shards[0].Members, wire.Member{ID: id + 1, Node: wire.NodeID(id + 1)})
@@ -322,11 +321,40 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 				view.nodes[wire.NodeID(index+1)] = nodeView{isLive: true, report: report}
 			}
 			if test.areGoneDeleted {
-				state.Shards[0].Members, state.LossVersion = state.Shards[0].Members[:2], 1
+				state.Shards[0].Members = state.Shards[0].Members[:2]
 			}
 			checkEqual(t, "isQuorumImpossible", view.isQuorumImpossible(0), test.expected)
 		})
 	}
+}
+
+// Member 3 is gone and member 1 was paused. It resumes, leads, and hands the group to members 2 and 4,
+// whose reports from before that election are still the latest when member 1 is deleted.
+func TestReportsFromBeforeADeletionDoNotFenceAGroup(t *testing.T) {
+	var members []wire.Member
+	state := &State{Version: 7, LossVersion: 7, Cluster: wire.Cluster{ShardCount: 1}}
+	for id := range wire.MemberID(4) {
+		members = append(members, wire.Member{ID: id + 1, Node: wire.NodeID(id + 1)})
+		state.Brokers = append(state.Brokers, Broker{Info: wire.NodeInfo{ID: wire.NodeID(id + 1), Name: fmt.Sprint(id + 1)}, Down: id%2 == 0, Lost: id == 2})
+	}
+	state.Shards = []assignment.Shard{{Members: members, Target: members[1:], TargetVersion: 6}}
+	controller := NewController(DefaultOptions(), 0, 0)
+	for _, replica := range []assignment.ReplicaReport{
+		{Member: 1, Term: 2, Leader: 1, Voters: []wire.MemberID{2, 3, 4}, TargetVersion: 6, Converged: true},
+		{Member: 2, Term: 1, Voters: []wire.MemberID{1, 2, 3}, LastTerm: 1, LastIndex: 74},
+		{Member: 4},
+	} {
+		controller.HandleReport(0, assignment.Report{Node: wire.NodeID(replica.Member), TableVersion: 7, Replicas: []assignment.ReplicaReport{replica}})
+	}
+	for range 2 {
+		change := state.newChange()
+		controller.planMembers(controller.NewView(0, state), testStartUnix, change)
+		next, err := state.Apply(change)
+		checkEqual(t, "Apply error", err, nil)
+		state = next
+	}
+	checkEqual(t, "member count", len(state.Shards[0].Members), 3)
+	checkEqual(t, "Fenced", state.Shards[0].Fenced, false)
 }
 
 func runRandomFaults(t *testing.T, seed uint64) *State {

@@ -36,6 +36,8 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 		default:
 			if members := view.listNeededMembers(id); len(members) < len(shard.Members) {
 				shard.Members, c.nextDeletionUptime = members, c.uptime+deletionInterval
+				// An earlier report can have a configuration that needs the deleted members.
+				change.HasLoss = true
 				change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 			}
 		}
@@ -63,21 +65,16 @@ func (v *View) isTerminated(id wire.ShardID) bool {
 
 // isQuorumImpossible reports whether the shard provably can never have a leader again. Each member that
 // is not gone must have reported since the last loss; an unreachable one may hold any configuration.
+// No gone member need be on record: one can be deleted as a learner just after it became a voter.
 func (v *View) isQuorumImpossible(id wire.ShardID) bool {
 	shard := &v.state.Shards[id]
-	minTableVersion := v.state.LossVersion
-	if !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.nodes[member.Node].isGone }) {
-		// A gone member can be deleted as a learner just after it became a voter. Only reports from after
-		// the latest deletion tell that from a group that has moved on without the deleted members.
-		minTableVersion = v.state.Version
-	}
 	for _, member := range shard.Members {
 		node := v.nodes[member.Node]
 		if node.isGone {
 			continue
 		}
 		replica := v.findLiveReplica(id, member)
-		if replica == nil || node.report.TableVersion < minTableVersion || replica.Leader != 0 || v.isElectable(id, replica) {
+		if replica == nil || node.report.TableVersion < v.state.LossVersion || replica.Leader != 0 || v.isElectable(id, replica) {
 			return false
 		}
 	}

@@ -40,7 +40,8 @@ type State struct {
 	DirectoryVersion uint64
 	// Predecessors are the replaced incarnations that still have members on record.
 	Predecessors []Predecessor
-	// LossVersion is the Version at which an incarnation was last proved gone or declared lost.
+	// LossVersion is the Version at which an incarnation was last proved gone or declared lost, or a
+	// member deleted. Only later reports can prove that a group has lost its quorum.
 	LossVersion  uint64
 	NextMemberID wire.MemberID
 	// Shards is empty until the first placement.
