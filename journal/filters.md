@@ -41,5 +41,5 @@ member. "All replicas lack it" was the wrong test; a broker now reports a loss o
 | A span must start at or before the cursor | 19 of 20 |
 | A checkpoint's cursor is used instead of the head | 6 of 20 |
 | A scan's gap is passed on | 3 of 20 |
-| A new generation is a gap | 0 of 20; 7 of 400 |
-| A replica closes its filter feeds when it restores a snapshot or stops being live | 0 of 20; 3 of 400 |
+| A new generation is a gap | 0 of 20; 8 of 400 |
+| A replica closes its filter feeds when it restores a snapshot or stops being live | 0 of 20; 4 of 400 |
