@@ -190,6 +190,7 @@ func (sub *subscription) handleEvent(event *clientcore.Event) {
 		var content wire.Content
 		if recorded.Kind = history.Delivered; content.Decode(event.Content) == nil {
 			recorded.Message = history.ParsePayload(content.Payload)
+			s.workload.deliveredBytes += len(event.Content)
 		}
 	case clientcore.EventGap:
 		recorded.Kind = history.Gap

@@ -173,7 +173,19 @@ func (s *Simulation) waitUntilRepaired() {
 
 // waitUntilComplete fails unless every publish gets an outcome and every subscription catches up.
 func (s *Simulation) waitUntilComplete() {
-	s.pollUntil(livenessTimeout, s.checker.IsComplete)
+	// A workload can leave more to deliver than a slow network carries within livenessTimeout, so a
+	// second in which the deliveries fill half a link does not count.
+	network := &s.config.Network
+	linkBytesPerSecond := int(float64(network.WindowBytes) / (network.Latency + network.Jitter).Seconds())
+	for remaining := livenessTimeout; remaining > 0; {
+		initialBytes := s.workload.deliveredBytes
+		if s.pollUntil(time.Second, s.checker.IsComplete) {
+			break
+		}
+		if s.workload.deliveredBytes-initialBytes < linkBytesPerSecond/2 {
+			remaining -= time.Second
+		}
+	}
 	s.record(history.Event{Kind: history.Settled})
 	s.runFor(0)
 }

@@ -14,6 +14,7 @@ const maxTransientCount = 12
 type workload struct {
 	isRunning         bool
 	subscriptionCount uint64
+	deliveredBytes    int
 	clientCount       int
 	transient         []*subscription
 	// closed keeps the cursors that a later subscription may resume after.
