@@ -23,6 +23,10 @@ runs. Worse, the proof could be wrong after one crash: a leader reported a finis
 latest reports still had the configuration that needed it, so a healthy group was fenced. One simulated run in 5,000, of kills,
 pauses and drains with the production delays, showed it. The proof now needs reports from after the latest deletion too.
 
+Stale reports could also delete the last copy of acknowledged messages: a member that had been cut off still looked complete while
+it installed a snapshot. A report now counts only if it has the final configuration, and an unreachable member stays until a
+majority is complete, not just one member.
+
 A generation is a Unix second. The first one waits for the second after the process started, and a reset never runs ahead of the
 clock, so a cluster that is erased and restarted within a second reuses none. That is up to 1 s of the start-up time.
 

@@ -328,33 +328,41 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 	}
 }
 
-// Member 3 is gone and member 1 was paused. It resumes, leads, and hands the group to members 2 and 4,
-// whose reports from before that election are still the latest when member 1 is deleted.
-func TestReportsFromBeforeADeletionDoNotFenceAGroup(t *testing.T) {
-	var members []wire.Member
-	state := &State{Version: 7, LossVersion: 7, Cluster: wire.Cluster{ShardCount: 1}}
-	for id := range wire.MemberID(4) {
-		members = append(members, wire.Member{ID: id + 1, Node: wire.NodeID(id + 1)})
-		state.Brokers = append(state.Brokers, Broker{Info: wire.NodeInfo{ID: wire.NodeID(id + 1), Name: fmt.Sprint(id + 1)}, Down: id%2 == 0, Lost: id == 2})
-	}
-	state.Shards = []assignment.Shard{{Members: members, Target: members[1:], TargetVersion: 6}}
-	controller := NewController(DefaultOptions(), 0, 0)
-	for _, replica := range []assignment.ReplicaReport{
-		{Member: 1, Term: 2, Leader: 1, Voters: []wire.MemberID{2, 3, 4}, TargetVersion: 6, Converged: true},
-		{Member: 2, Term: 1, Voters: []wire.MemberID{1, 2, 3}, LastTerm: 1, LastIndex: 74},
-		{Member: 4},
+// Member 1 has handed its group to members 2, 3 and 4 and reported that. The others' reports can be older.
+func TestOutgoingMemberIsDeletedOnlyOnCurrentEvidence(t *testing.T) {
+	leader := assignment.ReplicaReport{Term: 2, Leader: 1, Voters: []wire.MemberID{2, 3, 4}, TargetVersion: 6, Converged: true}
+	full := assignment.ReplicaReport{Term: 2, Leader: 1, Voters: leader.Voters, TargetVersion: 6}
+	stale, backfilling := assignment.ReplicaReport{Term: 1, Voters: []wire.MemberID{1, 2, 3}, LastTerm: 1, LastIndex: 74}, full
+	backfilling.MissingBytes = 1
+	for _, test := range []struct {
+		name                string
+		second, fourth      assignment.ReplicaReport
+		expectedMemberCount int
+	}{
+		{"a majority has all messages", full, full, 3},
+		{"one crash could lose the only other copy", full, backfilling, 4},
+		{"the reports precede the snapshots", stale, stale, 4},
 	} {
-		controller.HandleReport(0, assignment.Report{Node: wire.NodeID(replica.Member), TableVersion: 7, Replicas: []assignment.ReplicaReport{replica}})
+		t.Run(test.name, func(t *testing.T) {
+			// Member 1 counts as down, and member 3 is gone.
+			var members []wire.Member
+			state := &State{Version: 7, LossVersion: 7, Cluster: wire.Cluster{ShardCount: 1}}
+			controller := NewController(DefaultOptions(), 0, 0)
+			for index, replica := range []assignment.ReplicaReport{leader, test.second, {}, test.fourth} {
+				member := wire.Member{ID: wire.MemberID(index + 1), Node: wire.NodeID(index + 1)}
+				members, replica.Member = append(members, member), member.ID
+				state.Brokers = append(state.Brokers, Broker{Info: wire.NodeInfo{ID: member.Node, Name: fmt.Sprint(member.ID)}, Down: index%2 == 0, Lost: index == 2})
+				controller.HandleReport(0, assignment.Report{Node: member.Node, TableVersion: 7, Replicas: []assignment.ReplicaReport{replica}})
+			}
+			state.Shards = []assignment.Shard{{Members: members, Target: members[1:], TargetVersion: 6}}
+			change := state.newChange()
+			controller.planMembers(controller.NewView(0, state), testStartUnix, change)
+			next, err := state.Apply(change)
+			checkEqual(t, "Apply error", err, nil)
+			checkEqual(t, "member count", len(next.Shards[0].Members), test.expectedMemberCount)
+			checkEqual(t, "earlier reports cannot fence the group", next.LossVersion == next.Version, test.expectedMemberCount == 3)
+		})
 	}
-	for range 2 {
-		change := state.newChange()
-		controller.planMembers(controller.NewView(0, state), testStartUnix, change)
-		next, err := state.Apply(change)
-		checkEqual(t, "Apply error", err, nil)
-		state = next
-	}
-	checkEqual(t, "member count", len(state.Shards[0].Members), 3)
-	checkEqual(t, "Fenced", state.Shards[0].Fenced, false)
 }
 
 func runRandomFaults(t *testing.T, seed uint64) *State {

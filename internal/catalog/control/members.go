@@ -105,7 +105,11 @@ func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
 	if leader == nil {
 		return shard.Members
 	}
-	fullCount := countMatches(shard.Target, func(member wire.Member) bool { return v.hasFullWindow(id, member) })
+	// A report from before the final configuration can precede a snapshot, which leaves messages missing.
+	fullCount := countMatches(shard.Target, func(member wire.Member) bool {
+		replica := v.findLiveReplica(id, member)
+		return v.hasFullWindow(id, member) && replica.TargetVersion == shard.TargetVersion && len(replica.OldVoters) == 0
+	})
 	return slices.DeleteFunc(slices.Clone(shard.Members), func(member wire.Member) bool {
 		broker := v.getBrokerOf(member)
 		switch {
@@ -115,8 +119,8 @@ func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
 			// Without the second condition, a broker that keeps crashing as a learner would grow the record.
 			return isConverged(shard, leader) || !slices.Contains(leader.Voters, member.ID) && !slices.Contains(leader.OldVoters, member.ID)
 		case broker.Down || broker.Info.ID != member.Node:
-			// It may yet return, so it stays while it could hold the only copy of some messages.
-			return isConverged(shard, leader) && fullCount > 0
+			// It may yet return, so it stays until the messages would survive f crashes without it.
+			return isConverged(shard, leader) && isMajority(fullCount, len(shard.Target))
 		default:
 			return isConverged(shard, leader) && fullCount == len(shard.Target)
 		}
