@@ -239,6 +239,13 @@ func TestFaultThatCannotBeAppliedInvalidatesTheRun(t *testing.T) {
 	}
 }
 
+func TestTooManyConnectionsAreRefused(t *testing.T) {
+	t.Parallel()
+	if _, diagnostics := runProgram(t, exitFailure, "run", "workloads/peak.toml", "--target=nats-core"); !strings.Contains(diagnostics, "lower --scale") {
+		t.Errorf("diagnostics = %q, expected advice to lower --scale", diagnostics)
+	}
+}
+
 func startWorker(t *testing.T, token string) (address string) {
 	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})

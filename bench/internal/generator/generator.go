@@ -97,12 +97,12 @@ func New(config Config, client target.Client) (*Generator, error) {
 	}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.origin.Store(int64(host.ReadClock() + setupOriginOffset))
-	dealer := dealer{layout: config.Layout, processIndex: config.ProcessIndex}
+	assigner := connectionAssigner{layout: config.Layout, processIndex: config.ProcessIndex}
 	for _, class := range plan.Classes {
-		g.addPublishers(class, dealer.dealConnections(class.ConnectionCount, false))
+		g.addPublishers(class, assigner.assignConnections(class.ConnectionCount, false))
 	}
 	for _, group := range plan.Groups {
-		g.addGroup(group, dealer.dealConnections(group.ConnectionCount, isBackground(group)))
+		g.addGroup(group, assigner.assignConnections(group.ConnectionCount, isBackground(group)))
 	}
 	var cpuTimeAtStart time.Duration
 	g.scheduleAction(0, func() { cpuTimeAtStart = host.ReadOwnCPUTime() })

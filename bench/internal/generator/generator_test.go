@@ -204,10 +204,10 @@ func TestLayoutGivesEachConnectionOneProcess(t *testing.T) {
 	layout.ForegroundCount = 4
 	ownerCounts := [2][]int{make([]int, 21), make([]int, 70_000)}
 	for index := range layout.CountProcesses() {
-		d := dealer{layout: layout, processIndex: index}
-		d.dealConnections(7, false)
+		a := connectionAssigner{layout: layout, processIndex: index}
+		a.assignConnections(7, false)
 		for i, group := range plan.Groups {
-			owned := d.dealConnections(group.ConnectionCount, isBackground(group))
+			owned := a.assignConnections(group.ConnectionCount, isBackground(group))
 			for local := range owned.count {
 				if found, isOwned := owned.findLocalIndex(owned.first + local*owned.stride); isOwned && found == local {
 					ownerCounts[i][owned.first+local*owned.stride]++

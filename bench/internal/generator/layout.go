@@ -84,17 +84,17 @@ func (s share) findLocalIndex(connection int) (int, bool) {
 	return connection / s.stride, true
 }
 
-// dealer hands out the connections of consecutive tables round-robin, so no process gets two more than another.
-type dealer struct {
+// connectionAssigner assigns the connections of consecutive tables round-robin, so no process gets two more than another.
+type connectionAssigner struct {
 	layout       Layout
 	processIndex int
 	offsets      [2]int // foreground, background
 }
 
-func (d *dealer) dealConnections(connectionCount int, isBackground bool) share {
-	index, stride, offset := d.processIndex, d.layout.ForegroundCount, &d.offsets[0]
+func (a *connectionAssigner) assignConnections(connectionCount int, isBackground bool) share {
+	index, stride, offset := a.processIndex, a.layout.ForegroundCount, &a.offsets[0]
 	if isBackground {
-		index, stride, offset = index-stride, d.layout.BackgroundCount, &d.offsets[1]
+		index, stride, offset = index-stride, a.layout.BackgroundCount, &a.offsets[1]
 	}
 	result := share{offset: *offset}
 	*offset += connectionCount

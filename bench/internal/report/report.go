@@ -113,12 +113,12 @@ type Group struct {
 	ReceiveLag histogram.Summary `json:"receive_lag_ms"`
 	// ArrivalLatency is the steady latency without that share, for the same sample. No verdict depends on it.
 	ArrivalLatency histogram.Summary `json:"arrival_latency_ms"`
-	// P99LimitMilliseconds is 0 for a group with a read limit, whose latency and pause are not judged.
+	// P99LimitMilliseconds is 0 for a group with a read limit, whose latency and pause have no limit.
 	P99LimitMilliseconds float64 `json:"p99_limit_ms"`
 }
 
-// Judge sets Valid, Correct, Passed and Failures. invalidReasons are the reasons why the run is not valid.
-func (r *Report) Judge(invalidReasons []string) {
+// SetVerdicts sets Valid, Correct, Passed and Failures. invalidReasons are the reasons why the run is not valid.
+func (r *Report) SetVerdicts(invalidReasons []string) {
 	r.Failures = append([]string{}, invalidReasons...)
 	r.Valid, r.Correct = len(invalidReasons) == 0, true
 	addFailure := func(isFailure bool, format string, arguments ...any) {
@@ -153,7 +153,7 @@ func (d Deliveries) describeViolations() string {
 		d.LostCount, d.GapCount, d.ReorderedCount, d.MismatchCount, d.EarlyExpiredCount)
 }
 
-// GetWorstSteadyLatency returns the steady latency of the judged group with the highest p99.
+// GetWorstSteadyLatency returns the steady latency of the group with the highest p99 among those with a limit.
 func (r *Report) GetWorstSteadyLatency() histogram.Summary {
 	var worst histogram.Summary
 	for _, group := range r.SubscriberGroups {

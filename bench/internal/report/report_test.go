@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestJudge(t *testing.T) {
+func TestSetVerdicts(t *testing.T) {
 	for _, test := range []struct {
 		name           string
 		change         func(class *Class, group *Group)
@@ -34,7 +34,7 @@ func TestJudge(t *testing.T) {
 		class, group := Class{}, Group{P99LimitMilliseconds: DefaultP99LimitMilliseconds}
 		test.change(&class, &group)
 		result := Report{TopicClasses: map[string]Class{"c": class}, SubscriberGroups: map[string]Group{"g": group}}
-		result.Judge(test.invalidReasons)
+		result.SetVerdicts(test.invalidReasons)
 		if actual := result.FormatVerdict(); !strings.HasPrefix(actual, test.expected) {
 			t.Errorf("%s: verdict = %q, expected %q", test.name, actual, test.expected)
 		}

@@ -42,10 +42,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		class := r.TopicClasses[name]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", name, class.AcknowledgedCount, class.RefusedCount, class.UnknownCount, formatQuantiles(class.AckLatency))
 	}
-	fmt.Fprint(table, "\ngroup\tdelivered\tlost\tp50 ms\tp99\tp99.9\tmax\tsteady p99\tpause\tsubscribe p99\tresume p99\treceive lag p99\tarrival p99\n")
+	fmt.Fprint(table, "\ngroup\tdelivered\tlost\tgap notices\tp50 ms\tp99\tp99.9\tmax\tsteady p99\tpause\tsubscribe p99\tresume p99\treceive lag p99\tarrival p99\n")
 	for _, name := range slices.Sorted(maps.Keys(r.SubscriberGroups)) {
 		group := r.SubscriberGroups[name]
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%.2f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\n", name, group.DeliveredCount, group.LostCount, formatQuantiles(group.Latency),
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%.2f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\n", name, group.DeliveredCount, group.LostCount, group.ExpiredCount, formatQuantiles(group.Latency),
 			group.SteadyLatency.P99, group.MaxPauseMilliseconds, group.SubscribeLatency.P99, group.ResumeLatency.P99, group.ReceiveLag.P99, group.ArrivalLatency.P99)
 	}
 	if servers := r.Servers; len(servers.Nodes) > 0 {

@@ -140,7 +140,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 			AckLatency: statistics.AckLatencies[i].Summarize(), ClassResult: audited.Classes[i], Deliveries: classTotals[i].summarize(),
 		}
 	}
-	result.Judge(r.invalidReasons)
+	result.SetVerdicts(r.invalidReasons)
 	return result
 }
 

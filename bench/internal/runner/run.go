@@ -24,6 +24,9 @@ const (
 	startDelayPerProcess = time.Millisecond
 	minStartDelay        = 200 * time.Millisecond
 
+	// maxConnectionsPerCore stops a forgotten --scale from starting hundreds of servers.
+	maxConnectionsPerCore = 150_000
+
 	progressSeconds   = 5
 	drainPollInterval = 100 * time.Millisecond
 	// drainQuietTime without a delivery ends the drain of a target whose messages have no numbers.
@@ -105,6 +108,10 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	r := &run{options: &options, plan: plan, guarantees: client.GetGuarantees(), faults: []string{}}
 	defer r.fleet.close()
 	if len(options.Addresses.Publish) == 0 {
+		if publisherCount, subscriberCount := plan.CountConnections(); publisherCount+subscriberCount > maxConnectionsPerCore*len(options.Servers.Cores) {
+			return nil, fmt.Errorf("%w: scale=%g has %d connections, above %d for each of %d server cores; lower --scale",
+				ErrSetup, plan.Scale, publisherCount+subscriberCount, maxConnectionsPerCore, len(options.Servers.Cores))
+		}
 		if err := host.TouchMemory(estimateMemory(plan)); err != nil {
 			return nil, err
 		}

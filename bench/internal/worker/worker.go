@@ -24,6 +24,7 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/generator"
 	"github.com/hivelane/hivelane/bench/internal/host"
+	nodehost "github.com/hivelane/hivelane/internal/host"
 )
 
 const (
@@ -43,6 +44,8 @@ func ServeInheritedSocket() error {
 	if err != nil {
 		return err
 	}
+	// The state of a phone is cold whenever a message arrives, so page walks are much of the cost of a read.
+	nodehost.RequestHugePageHeap()
 	return generator.Serve(connection)
 }
 
