@@ -25,6 +25,10 @@ type election struct {
 	votedFor wire.MemberID
 	grants   []wire.MemberID
 	timeout  time.Duration
+	// Until defendsUntil, a pre-candidate refuses rivals with an equal log and a higher member ID. If
+	// two granted each other's pre-votes, the vote would split. The limit keeps one that cannot win
+	// from blocking the other.
+	defendsUntil time.Duration
 	// lostLeader is skipped when this member computes its rank.
 	lostLeader wire.MemberID
 	// deferred is a pre-vote that arrived while this member still had a leader. It is answered when
@@ -143,6 +147,7 @@ func (g *Group) startCampaign(candidacy role) {
 	}
 	g.role = candidacy
 	g.awaitElection()
+	g.election.defendsUntil = g.set.clock.Now + g.election.timeout/2
 	request := wire.VoteRequest{IsPreVote: candidacy == rolePreCandidate, LastIndex: g.log.lastIndex, LastTerm: g.log.lastTerm}
 	for _, voter := range g.configurations.getLatest().listVoters() {
 		if link := g.set.links[voter.Node]; link != nil && voter.ID != g.self.ID {
@@ -198,7 +203,10 @@ func (g *Group) answerBallot(request *ballot) {
 		g.becomeFollower(request.term)
 	}
 	isLogCurrent := request.LastTerm > g.log.lastTerm || request.LastTerm == g.log.lastTerm && request.LastIndex >= g.log.lastIndex
-	isFree := request.IsPreVote || g.election.votedFor == request.candidate.ID || g.election.votedFor == 0 && g.leader.ID == 0
+	isFree := g.election.votedFor == request.candidate.ID || g.election.votedFor == 0 && g.leader.ID == 0
+	if request.IsPreVote {
+		isFree = !g.outranksRival(request)
+	}
 	reply := wire.VoteReply{IsPreVote: request.IsPreVote, IsGranted: request.term == g.term && isLogCurrent && isFree}
 	if link := g.set.links[request.candidate.Node]; link != nil {
 		header := g.makeHeader(request.candidate.ID)
@@ -206,13 +214,21 @@ func (g *Group) answerBallot(request *ballot) {
 	}
 	switch {
 	case g.leader.ID != 0:
-	case reply.IsGranted && !request.IsPreVote:
-		g.election.votedFor, g.role = request.candidate.ID, roleFollower
+	case reply.IsGranted:
+		if !request.IsPreVote {
+			g.election.votedFor = request.candidate.ID
+		}
+		g.role = roleFollower
 		g.awaitElection()
 	case !isLogCurrent && g.role == roleFollower && isFirstCampaign:
 		// The preferred successor cannot win, and no other campaign is known to be in progress.
 		g.startPreVote()
 	}
+}
+
+func (g *Group) outranksRival(rival *ballot) bool {
+	return g.role == rolePreCandidate && g.set.clock.Now < g.election.defendsUntil &&
+		rival.LastTerm == g.log.lastTerm && rival.LastIndex == g.log.lastIndex && g.self.ID < rival.candidate.ID
 }
 
 func (g *Group) handleVoteReply(voter wire.Member, term uint64, r *wire.Reader) error {

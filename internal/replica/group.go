@@ -212,7 +212,9 @@ func (g *Group) handleLinkChange(node wire.NodeID, link Link) {
 	case g.role == roleFenced:
 	case link == nil && g.leader.Node == node:
 		g.loseLeader()
-	case link != nil && g.leader.ID == 0:
+	case g.leader.ID != 0:
+	case link != nil, g.role == roleFollower && slices.ContainsFunc(g.record.Target, func(m wire.Member) bool { return m.Node == node }):
+		// A quorum may have become reachable, or the member that was expected to campaign has failed too.
 		g.scheduleCampaign()
 	}
 }

@@ -78,6 +78,22 @@ func TestPreVoteIsAnsweredOnceTheVoterLosesTheLeader(t *testing.T) {
 	c.expectLeader(2)
 }
 
+func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	term := c.getNode(2).group.term
+	c.crash(1)
+	c.getNode(2).group.startPreVote()
+	c.getNode(3).group.startPreVote()
+	for range 4 {
+		c.deliverFrame(2, 3)
+		c.deliverFrame(3, 2)
+	}
+	c.expectLeader(2)
+	if actual := c.getNode(2).group.term; actual != term+1 {
+		t.Fatalf("term = %d, expected %d", actual, term+1)
+	}
+}
+
 func TestMemberCutOffFromLeaderCausesNoElection(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	term := c.getNode(1).group.term
