@@ -214,22 +214,29 @@ func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
 		c.completeDelivery(&dropped.origin)
 		return true
 	}
-	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason)
+	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason, dropped.position)
 	return c.sendDelivery(&notice)
 }
 
-func makeGapNotice(source origin, topic, reason string) delivery {
-	payload, _ := json.Marshal(struct { //nolint:errchkjson // Strings always encode.
-		Type   string `json:"type"`
-		Topic  string `json:"topic"`
-		Reason string `json:"reason"`
-	}{"gap", topic, reason})
+// makeGapNotice names the position after which the messages continue, unless it is zero as for a filter.
+// Without it, a client of an idle topic would resume before the gap and be told of it again.
+func makeGapNotice(source origin, topic, reason string, position wire.Position) delivery {
+	notice := struct {
+		Type     string `json:"type"`
+		Topic    string `json:"topic"`
+		Reason   string `json:"reason"`
+		Position string `json:"position,omitempty"`
+	}{Type: "gap", Topic: topic, Reason: reason}
+	if !position.IsZero() {
+		notice.Position = position.String()
+	}
+	payload, _ := json.Marshal(notice) // Strings always encode.
 	return delivery{origin: source, topic: []byte(gapTopic), content: (&wire.Content{Payload: payload}).Append(nil)}
 }
 
 // queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
 // that a session that outlives this connection meets the same gap.
-func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason) bool {
+func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason, position wire.Position) bool {
 	if !c.wantsPositions || c.IsClosed() {
 		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
 		return false
@@ -237,7 +244,7 @@ func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason)
 	if target.gapCount++; target.gapCount == 1 {
 		target.cursorsBeforeGap = slices.Clone(target.cursors)
 	}
-	c.queueDelivery(makeGapNotice(origin{subscription: target, kind: kindGapNotice}, target.filter, reason.String()))
+	c.queueDelivery(makeGapNotice(origin{subscription: target, kind: kindGapNotice}, target.filter, reason.String(), position))
 	c.server.schedule(0, c.resumeDeliveries)
 	return true
 }

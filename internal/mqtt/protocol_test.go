@@ -182,7 +182,9 @@ func TestPositionsResumeAndReportGaps(t *testing.T) {
 	driver.publish("trip", "3", strings.Repeat("4", 500))
 	rider = c.connect(1, "late rider", withPositions, func(request *packets.Connect) { request.Properties.MaximumPacketSize = new(uint32(200)) })
 	rider.trySubscribe(makeUser("after", first), trip)
-	messages := rider.expectPayloads(`{"type":"gap","topic":"trip","reason":"expired"}`, "3", `{"type":"gap","topic":"trip","reason":"too_large"}`)
+	epoch, _, _ := strings.Cut(first, ":")
+	messages := rider.expectPayloads(`{"type":"gap","topic":"trip","reason":"expired","position":"`+epoch+`:2"}`, "3",
+		`{"type":"gap","topic":"trip","reason":"too_large","position":"`+epoch+`:4"}`)
 	checkEqual(t, "topic of the notice", messages[0].Topic, "$hivelane/gap")
 }
 

@@ -79,19 +79,22 @@ func TestNewConnectionReplacesTheOldOne(t *testing.T) {
 func TestGapEndsTheSessionOrRepeatsItsNotice(t *testing.T) {
 	for _, filter := range []string{"trip", "+"} {
 		c := newCluster(t, 1, gateway.Config{})
-		driver := c.connect(1, "driver")
+		driver := c.connect(1, "driver", withPositions)
 		c.connect(0, "stock", withSession(60)).subscribe(filter)
 		c.connect(0, "tracking", withSession(60), withPositions).subscribe(filter)
 		// The sessions of a dead gateway outlive the window by their lease.
 		c.gateways[0].Kill()
-		driver.publish("trip", "missed")
+		missed := getUser(driver.tryPublish(packets.Publish{Topic: "trip", Payload: []byte("missed")}).Properties, "position")
 		c.run(testRetention * 11 / 10)
 		driver.publish("trip", "retained")
 
 		c.resume(1, "stock", withSession(60)).expectDisconnect(packets.DisconnectUnspecifiedError)
 		c.connect(1, "stock", withSession(60)).expectPayloads()
 
-		notice := fmt.Sprintf(`{"type":"gap","topic":%q,"reason":"expired"}`, filter)
+		notice := map[string]string{
+			"trip": `{"type":"gap","topic":"trip","reason":"expired","position":"` + missed + `"}`,
+			"+":    `{"type":"gap","topic":"+","reason":"expired"}`,
+		}[filter]
 		tracking := c.resume(1, "tracking", withSession(60), withPositions)
 		checkEqual(t, "unacknowledged notice", string(expect[*packets.Publish](tracking).Payload), notice)
 		c.resume(1, "tracking", withSession(60), withPositions).expectPayloads(notice, "retained")

@@ -209,7 +209,7 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 
 // ReportGap implements egress.Sink.
 func (c *connection) ReportGap(source *egress.Subscription, reason wire.GapReason) {
-	if target := c.subscriptions.byID[source.GetID()]; c.queueGapNotice(target, reason) {
+	if target := c.subscriptions.byID[source.GetID()]; c.queueGapNotice(target, reason, source.GetCursor()) {
 		target.cursors[0] = source.GetCursor()
 	}
 }
@@ -253,7 +253,7 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 // HandleFilterProgress implements filterfeed.Sink.
 func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	c := s.connection
-	if progress.Kind == wire.ProgressGap && (!s.checkRoom() || !c.queueGapNotice(s, progress.Gap)) {
+	if progress.Kind == wire.ProgressGap && (!s.checkRoom() || !c.queueGapNotice(s, progress.Gap, wire.Position{})) {
 		return false
 	}
 	for span := range progress.Spans.All() {

@@ -53,8 +53,10 @@ func (c mqttClient) GetGuarantees() Guarantees {
 type mqttConnection struct {
 	mqttClient
 	options ConnectOptions
-	ctx     context.Context
-	cancel  context.CancelFunc
+	// clientID is the same after a reconnect, since a server orders publishes per client ID.
+	clientID string
+	ctx      context.Context
+	cancel   context.CancelFunc
 
 	mutex         sync.Mutex   // Guards the fields below and the subscriptions.
 	output        *outputQueue // nil while reconnecting
@@ -70,8 +72,6 @@ type mqttSubscription struct {
 	topic   string
 	handler Handler
 	cursor  Position
-	// hasGap is true after a gap notice, whose range only the next message reveals.
-	hasGap bool
 	// confirmed receives the result of the first SUBACK, and is nil afterwards.
 	confirmed chan error
 	start     Position
@@ -80,7 +80,7 @@ type mqttSubscription struct {
 func (c mqttClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
 	options.Keepalive = min(max(cmp.Or(options.Keepalive, mqttDefaultKeepalive), time.Second), math.MaxUint16*time.Second)
 	m := &mqttConnection{
-		mqttClient: c, options: options, publishes: map[uint16]Completion{},
+		mqttClient: c, options: options, clientID: rand.Text(), publishes: map[uint16]Completion{},
 		subscribes: map[uint16]*mqttSubscription{}, subscriptions: map[string]*mqttSubscription{},
 	}
 	m.canPublish.L = &m.mutex
@@ -106,7 +106,7 @@ func (m *mqttConnection) openSocket(ctx context.Context, address string) (*outpu
 	}
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	connect := &packets.Connect{
-		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: rand.Text(), CleanStart: true, KeepAlive: uint16(m.options.Keepalive / time.Second),
+		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: m.clientID, CleanStart: true, KeepAlive: uint16(m.options.Keepalive / time.Second),
 		PasswordFlag: m.token != "", Password: []byte(m.token), Properties: &packets.Properties{},
 	}
 	if m.hasPositions {
@@ -212,11 +212,15 @@ func (m *mqttConnection) failPublishes() {
 func findPosition(properties *packets.Properties) Position {
 	for _, property := range properties.User {
 		if property.Key == "position" {
-			position, _ := client.ParsePosition(property.Value)
-			return Position(position)
+			return parsePosition(property.Value)
 		}
 	}
 	return Position{}
+}
+
+func parsePosition(text string) Position {
+	position, _ := client.ParsePosition(text)
+	return Position(position)
 }
 
 func (m *mqttConnection) allocatePacketID() uint16 {
@@ -339,10 +343,10 @@ func (m *mqttConnection) handleConfirmation(packet *packets.Suback) {
 
 func (m *mqttConnection) handleDelivery(packet *packets.Publish) {
 	topic, position := packet.Topic, findPosition(packet.Properties)
-	var gap struct{ Topic string }
+	var gap struct{ Topic, Position string }
 	isGap := topic == mqttGapTopic && json.Unmarshal(packet.Payload, &gap) == nil
 	if isGap {
-		topic = gap.Topic
+		topic, position = gap.Topic, parsePosition(gap.Position)
 	}
 	m.mutex.Lock()
 	if packet.QoS > 0 {
@@ -354,18 +358,14 @@ func (m *mqttConnection) handleDelivery(packet *packets.Publish) {
 		m.mutex.Unlock()
 		return
 	}
-	previous, followsGap := s.cursor, s.hasGap
-	if s.hasGap = isGap; !isGap {
-		s.cursor = position
-	}
+	previous := s.cursor
+	s.cursor = position
 	m.mutex.Unlock()
 	if isGap {
-		return
+		s.handler.HandleNotice(previous, Position{Epoch: position.Epoch, Sequence: position.Sequence + 1})
+	} else {
+		s.handler.HandleMessage(position, packet.Payload)
 	}
-	if followsGap {
-		s.handler.HandleNotice(previous, position)
-	}
-	s.handler.HandleMessage(position, packet.Payload)
 }
 
 func (m *mqttConnection) Close() {
