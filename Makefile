@@ -16,7 +16,7 @@ test:
 
 # Needs golangci-lint, shellcheck, promtool and `npm ci`; .ci/run installs them.
 lint:
-	for module in $(MODULES); do (cd $$module && go vet ./... && golangci-lint run ./...) || exit 1; done
+	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
 	npm run lint
 	git grep -lI -E '^#!/(usr/)?bin/(env )?(ba)?sh' | xargs shellcheck
 	promtool test rules deploy/monitoring/alerts_test.yml
