@@ -211,7 +211,7 @@ func (w metricWriter) writeBrokerMetrics(s *broker.Statistics) {
 	w.writeGauge("broker_missing_bytes", "Retained messages that this broker has yet to copy.", float64(s.MissingBytes))
 	w.writeCounter("broker_backfilled_bytes_total", "Retained messages copied from other brokers.", float64(s.BackfilledBytes))
 	w.writeCounter("broker_committed_entries_total", "Log entries committed on this broker's replicas.", float64(s.CommittedEntryCount))
-	w.writeCounter("broker_elections_total", "Elections that this broker started.", float64(s.ElectionCount))
+	w.writeCounter("broker_elections_total", "Elections that this broker won.", float64(s.ElectionCount))
 	w.writeCounter("broker_bypasses_total", "Times that a leader routed around a slow follower.", float64(s.BypassCount))
 	w.writeCounter("broker_fetches_total", "Reads for subscribers that are behind.", float64(s.FetchCount))
 }
