@@ -75,7 +75,7 @@ type shardState struct {
 	// held is nil unless proposals wait for the leader.
 	held       *holdQueue
 	generation wire.Generation
-	// timeoutCount is the number of timeouts since the last acknowledgment.
+	// timeoutCount is the number of timeouts since the last timely acknowledgment.
 	timeoutCount uint8
 	hasLeader    bool
 	isAbandoning bool
@@ -138,8 +138,12 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
 		state.generation, state.generationSince = generation, i.clock.Now
 	}
-	if change.IsInterruption {
+	if change.IsNewTerm || !state.hasLeader {
 		state.timeoutCount = 0
+	}
+	// A shard that times out is too slow for the extra load of a retry. If its leader stays, the
+	// results will most likely still come, and the timeout covers the others.
+	if change.IsInterruption && state.timeoutCount == 0 {
 		i.abandonProposals(change.Shard, i.pending.lastCookie)
 	}
 }

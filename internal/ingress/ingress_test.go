@@ -217,6 +217,24 @@ func TestTimeoutSparesASlowShard(t *testing.T) {
 	f.expectResults(result{counter: 1}, result{counter: 2}, result{counter: 3}, result{counter: 4, status: wire.StatusRetry})
 }
 
+func TestTimeoutOutgrowsASlowCommit(t *testing.T) {
+	f, version := newFixture(t), uint32(1)
+	f.publish(newPublish(1))
+	f.WaitUntil(2*resultTimeout, "a timeout", func() bool { return len(f.results) == 1 })
+	for counter := uint64(2); counter <= 3; counter++ {
+		f.publish(newPublish(counter))
+		for _, commitPoint := range []wire.NodeID{2, 3, 2} {
+			f.RunFor(resultTimeout / 2)
+			version++
+			f.SendFrames(f.Brokers[0], &wire.Route{
+				Shard: f.ingress.FindShard([]byte("trip/1")), Generation: routetest.Generation, Term: 1, Version: version, Leader: 1, CommitPoints: []wire.NodeID{commitPoint},
+			})
+		}
+		f.acknowledge(len(f.proposals) - 1)
+	}
+	f.expectResults(result{counter: 1, status: wire.StatusRetry}, result{counter: 2}, result{counter: 3})
+}
+
 func TestOvertakenProposalTimesOut(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newPublish(1), newPublish(2), newPublish(3))

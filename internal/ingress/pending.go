@@ -18,7 +18,7 @@ const (
 	// resultTimeout covers a result that is lost without a route change. It doubles with each
 	// consecutive timeout, up to maxTimeoutDoublings times.
 	resultTimeout        = time.Second
-	maxTimeoutDoublings  = 3
+	maxTimeoutDoublings  = 5
 	timeoutCheckInterval = 100 * time.Millisecond
 
 	latencySampleInterval = 16
@@ -115,7 +115,10 @@ func (i *Ingress) handleResult(_ *link.Peer, body []byte) error {
 	}
 	state := &i.shards[entry.shard]
 	if result.Status == wire.StatusAcknowledged {
-		state.acknowledgedCookie, state.acknowledgedAt, state.timeoutCount = result.Cookie, i.clock.Now, 0
+		state.acknowledgedCookie, state.acknowledgedAt = result.Cookie, i.clock.Now
+		if i.clock.Now-entry.forwardedAt < resultTimeout/2 {
+			state.timeoutCount = 0
+		}
 		if result.Cookie>>slotBits%latencySampleInterval == 0 {
 			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)
 		}

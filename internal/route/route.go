@@ -20,6 +20,8 @@ type Change struct {
 	// IsInterruption is set if an outstanding request may never be answered: the term or the leader
 	// changed, a commit point left the route, or the session with one of them ended.
 	IsInterruption bool
+	// IsNewTerm is set if the term or the leader changed.
+	IsNewTerm bool
 }
 
 // Observer is told after a shard's route, or the session with one of its nodes, has changed.
@@ -109,7 +111,7 @@ func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
 	}
 	t.routes[shard], t.spare = t.spare, t.routes[shard]
 	t.updateCount++
-	t.publishChange(Change{Shard: shard, IsInterruption: interrupts(&t.routes[shard], &t.spare)})
+	t.publishChange(describeChange(&t.routes[shard], &t.spare))
 	return nil
 }
 
@@ -127,9 +129,10 @@ func supersedes(next, current *wire.Route, sender wire.NodeID) bool {
 	return current.Leader == 0 || next.Version > current.Version
 }
 
-func interrupts(next, previous *wire.Route) bool {
-	return next.Leader != previous.Leader || compareTerms(next, previous) != 0 ||
-		slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool { return !slices.Contains(next.CommitPoints, id) })
+func describeChange(next, previous *wire.Route) Change {
+	isNewTerm := next.Leader != previous.Leader || compareTerms(next, previous) != 0
+	hasLostCommitPoint := slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool { return !slices.Contains(next.CommitPoints, id) })
+	return Change{Shard: next.Shard, IsInterruption: isNewTerm || hasLostCommitPoint, IsNewTerm: isNewTerm}
 }
 
 // HandlePeerUp implements link.Observer.

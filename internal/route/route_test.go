@@ -15,7 +15,7 @@ type changeLog []route.Change
 func (l *changeLog) HandleRouteChange(change route.Change) { *l = append(*l, change) }
 
 func TestRouteOrder(t *testing.T) {
-	both, ignored, adopted, interrupted := []wire.NodeID{2, 3}, changeLog(nil), changeLog{{}}, changeLog{{IsInterruption: true}}
+	both, ignored, adopted, interrupted := []wire.NodeID{2, 3}, changeLog(nil), changeLog{{}}, changeLog{{IsInterruption: true, IsNewTerm: true}}
 	for _, test := range []struct {
 		name     string
 		sender   wire.NodeID
@@ -26,7 +26,7 @@ func TestRouteOrder(t *testing.T) {
 		{"earlier term", 2, wire.Route{Generation: 5, Term: 4, Version: 9, Leader: 2}, ignored},
 		{"earlier generation", 2, wire.Route{Generation: 4, Term: 9, Version: 9, Leader: 2}, ignored},
 		{"later version", 1, wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: both}, adopted},
-		{"commit point leaves", 1, wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: both[:1]}, interrupted},
+		{"commit point leaves", 1, wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: both[:1]}, changeLog{{IsInterruption: true}}},
 		{"same leader in a later term", 1, wire.Route{Generation: 5, Term: 6, Version: 1, Leader: 1, CommitPoints: both}, interrupted},
 		{"later generation", 2, wire.Route{Generation: 6, Term: 1, Version: 1, Leader: 2}, interrupted},
 		{"follower has no leader", 2, wire.Route{Generation: 5, Term: 5}, ignored},
