@@ -141,14 +141,29 @@ func TestFullSinkStopsItsFetches(t *testing.T) {
 	sink.credit = 0
 	for id := range uint32(1000) {
 		topic := fmt.Sprint("topic/", id)
-		f.heads[topic] = 20
+		f.heads[topic] = 256
 		f.addSubscription(sink, id, topic, wire.StartAfter, 0)
 	}
-	if f.RunFor(time.Second); f.brokers[1].fetchCount > maxSubscriberFetchCount {
-		t.Fatalf("%d fetches, expected at most %d", f.brokers[1].fetchCount, maxSubscriberFetchCount)
+	if f.RunFor(time.Second); f.brokers[1].fetchCount > maxSubscriberFetchBytes/maxPageBytes {
+		t.Fatalf("%d fetches, expected at most %d", f.brokers[1].fetchCount, maxSubscriberFetchBytes/maxPageBytes)
 	}
 	f.grantCredit(sink, -1)
 	f.waitUntilCaughtUp(time.Second, sink)
+}
+
+func TestCatchUpOnADistantNetwork(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Conditions.Latency = 50 * time.Millisecond
+	var sinks []*checkingSink
+	for index := range 500 {
+		if index%125 == 0 {
+			sinks = append(sinks, f.newSink(f.nodes[0]))
+		}
+		topic := fmt.Sprint("t", index)
+		f.heads[topic] = 60
+		f.addSubscription(sinks[len(sinks)-1], uint32(index), topic, wire.StartAfter, 0)
+	}
+	f.waitUntilCaughtUp(time.Second/2, sinks...)
 }
 
 func TestCacheIsBounded(t *testing.T) {

@@ -124,6 +124,7 @@ func (e *Egress) HandlePeerUp(peer *link.Peer) {
 
 // HandlePeerDown implements link.Observer. The loss of a broker also arrives as route changes.
 func (e *Egress) HandlePeerDown(peer *link.Peer) {
+	delete(e.fetches.window.roundTrips, peer.Info.ID)
 	e.fetches.noteUnreachable(peer.Info.ID, e.clock.Now)
 	e.abandonFetches(func(f *fetch) bool { return f.peer == peer })
 	e.relays.checkAt = e.clock.Now

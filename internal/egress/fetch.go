@@ -13,13 +13,8 @@ import (
 )
 
 const (
-	maxPageBytes = 128 << 10
-	// fetchWindowBytes limits the estimated size of the outstanding results, and so the time that live
-	// messages wait behind them on a link. On overflow, fetches wait in order.
-	fetchWindowBytes      = 512 << 10
-	estimatedMessageBytes = 512
-	minFetchCostBytes     = 4 << 10
-	fetchesPerPoll        = 256
+	maxPageBytes   = 128 << 10
+	fetchesPerPoll = 256
 
 	minFetchBackoff = 2 * time.Millisecond
 	maxFetchBackoff = time.Second
@@ -47,6 +42,7 @@ type fetch struct {
 	request   uint64
 	peer      *link.Peer
 	costBytes int
+	sentAt    time.Duration
 
 	replicas  []wire.NodeID
 	nextIndex int
@@ -64,19 +60,22 @@ type fetchTable struct {
 	byKey    map[fetchKey]*fetch
 	deferred timer.Queue[*fetch]
 	ready    fifo.Queue[*fetch]
-	// outstanding has at most fetchWindowBytes/minFetchCostBytes fetches, oldest first.
+	// outstanding has at most maxDivisor*windowBytes/minFetchCostBytes fetches, oldest first.
 	outstanding      []*fetch
-	outstandingBytes int
+	window           fetchWindow
 	lastRequest      uint64
 	unreachableSince map[wire.NodeID]time.Duration
 }
 
 func newFetchTable() fetchTable {
-	return fetchTable{byKey: make(map[fetchKey]*fetch), unreachableSince: make(map[wire.NodeID]time.Duration)}
+	return fetchTable{
+		byKey: make(map[fetchKey]*fetch), unreachableSince: make(map[wire.NodeID]time.Duration),
+		window: fetchWindow{roundTrips: make(map[wire.NodeID]roundTrip)},
+	}
 }
 
 func (table *fetchTable) canSend() bool {
-	return table.ready.Len() > 0 && table.outstandingBytes < fetchWindowBytes
+	return table.ready.Len() > 0 && table.window.hasRoom()
 }
 
 // noteUnreachable returns how long the node has been unreachable.
@@ -92,7 +91,7 @@ func (table *fetchTable) noteUnreachable(id wire.NodeID, now time.Duration) time
 func (table *fetchTable) takeOutstanding(index int) *fetch {
 	f := table.outstanding[index]
 	table.outstanding = slices.Delete(table.outstanding, index, index+1)
-	table.outstandingBytes -= f.costBytes
+	table.window.usedBytes -= f.costBytes
 	return f
 }
 
@@ -111,9 +110,10 @@ func (e *Egress) joinFetch(lag *lagState) {
 		}
 	}
 	f.waiters.pushBack(lag)
-	lag.fetch, lag.isCounted = f, lag.failureCount == 0
-	if lag.isCounted {
-		s.subscriber.fetchCount++
+	lag.fetch = f
+	if lag.failureCount == 0 {
+		lag.costBytes = int32(estimateFetchBytes(s.topic, s.cursor))
+		s.subscriber.fetchingBytes += lag.costBytes
 	}
 }
 
@@ -143,10 +143,6 @@ func (e *Egress) startFetch(f *fetch) {
 			f.replicas = append(f.replicas, id)
 		}
 	}
-	f.costBytes = minFetchCostBytes
-	if missingCount := t.head.Sequence - f.after.Sequence; f.isBehind {
-		f.costBytes = max(f.costBytes, int(min(missingCount, maxPageBytes/estimatedMessageBytes))*estimatedMessageBytes)
-	}
 	e.askNextReplica(f)
 }
 
@@ -172,9 +168,9 @@ func (e *Egress) askNextReplica(f *fetch) {
 			continue
 		}
 		table.lastRequest++
-		f.request = table.lastRequest
+		f.request, f.sentAt = table.lastRequest, e.clock.Now
 		table.outstanding = append(table.outstanding, f)
-		table.outstandingBytes += f.costBytes
+		f.costBytes = table.window.reserve(id, estimateFetchBytes(f.topic, f.after))
 		e.statistics.FetchCount++
 		frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: maxPageBytes, AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
 		f.peer.Commit(frame.Append(f.peer.Buffer(len(frame.Topic))), stream.Immediate)
@@ -238,6 +234,7 @@ func (e *Egress) handleFetchResult(_ *link.Peer, body []byte) error {
 		return err
 	}
 	f := e.fetches.takeOutstanding(index)
+	e.fetches.window.recordRoundTrip(f.peer.Info.ID, f.sentAt, e.clock.Now)
 	if e.judgeAnswer(f, result.Status, answer) {
 		e.finishFetch(f, answer)
 	} else {

@@ -1,8 +1,8 @@
 package egress
 
-// maxSubscriberFetchCount bounds what is fetched ahead of a sink that may then be full. On overflow,
+// maxSubscriberFetchBytes bounds the estimate of what is fetched ahead of a sink that may then be full. On overflow,
 // the Subscriber's other lagging subscriptions wait.
-const maxSubscriberFetchCount = 64
+const maxSubscriberFetchBytes = 4 << 20
 
 // lagState is the state of a subscription that has left the feed. It is in the waiters of its fetch
 // if it has one, and otherwise in its Subscriber's runnable list.
@@ -13,9 +13,9 @@ type lagState struct {
 	page           *page
 	// failureCount is the number of consecutive fetches that no replica could answer.
 	failureCount int
-	// isCounted is set while the fetch counts toward maxSubscriberFetchCount. A retry does not, so
-	// that an unavailable shard delays only its own topics.
-	isCounted bool
+	// costBytes is the fetch's share of maxSubscriberFetchBytes. A retry has none, so that an
+	// unavailable shard delays only its own topics.
+	costBytes int32
 }
 
 type lagList struct{ first, last *lagState }
@@ -72,11 +72,9 @@ func (e *Egress) endLag(s *Subscription) {
 // leaveFetch makes a waiter runnable. It goes first, so that its page is read before it is evicted.
 func (e *Egress) leaveFetch(lag *lagState) {
 	subscriber := lag.subscription.subscriber
-	if lag.isCounted {
-		subscriber.fetchCount--
-	}
+	subscriber.fetchingBytes -= lag.costBytes
 	lag.fetch.waiters.remove(lag)
-	lag.fetch, lag.isCounted = nil, false
+	lag.fetch, lag.costBytes = nil, 0
 	subscriber.runnable.pushFront(lag)
 	e.bulk.scheduleSubscriber(subscriber)
 }
@@ -97,7 +95,7 @@ func (e *Egress) runSubscriber(subscriber *Subscriber) {
 			subscriber.runnable.pushBack(lag)
 		}
 	case progressNeedsFetch:
-		if lag.failureCount == 0 && subscriber.fetchCount >= maxSubscriberFetchCount {
+		if lag.failureCount == 0 && subscriber.fetchingBytes >= maxSubscriberFetchBytes {
 			return
 		}
 		subscriber.runnable.remove(lag)

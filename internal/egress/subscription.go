@@ -37,8 +37,8 @@ type Subscriber struct {
 	isRemoved bool
 	// isScheduled is set while the Subscriber is in bulkScheduler.subscribers.
 	isScheduled bool
-	// fetchCount is the number of its subscriptions with lagState.isCounted.
-	fetchCount int32
+	// fetchingBytes is the sum of its subscriptions' lagState.costBytes.
+	fetchingBytes int32
 	// runnable has the lagging subscriptions that do not wait for a fetch.
 	runnable      lagList
 	subscriptions []*Subscription

@@ -72,7 +72,7 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 // reads; 0 disables either. Activate returns false if it has closed the connection instead.
 func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Duration) bool {
 	if c.gateway.mover.isDraining {
-		c.turnAway()
+		c.rejectConnection()
 		return false
 	}
 	c.name = strings.Clone(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))

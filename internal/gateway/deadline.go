@@ -96,7 +96,7 @@ func (g *Gateway) checkDeadlines() {
 		}
 		switch {
 		case now >= c.closeAt && c.isMoving:
-			c.turnAway()
+			c.rejectConnection()
 		case now >= c.closeAt:
 			g.statistics.TimeoutCount++
 			c.Disconnect(wire.StatusTooOld, fmt.Sprintf("the handshake did not finish within %s", g.config.HandshakeTimeout))

@@ -13,7 +13,7 @@ const (
 	goAwayTimeout = 2 * time.Second
 	// isolationDelay outlasts the redials of a node that was only paused.
 	isolationDelay = 200 * time.Millisecond
-	// An isolated gateway turns a client away for searchDuration. A client that still comes back has
+	// An isolated gateway rejects a client for searchDuration. A client that still comes back has
 	// found no better gateway, and is admitted so that it gets its refusals and what survivors hold.
 	searchDuration = 500 * time.Millisecond
 	// maxSearchingCount bounds the record of those clients. On overflow, clients are admitted.
@@ -25,7 +25,7 @@ type mover struct {
 	isDraining bool
 	// isolatedAt is the time from which the gateway counts as isolated, or stream.Never.
 	isolatedAt time.Duration
-	// searchingSince has the producers that were turned away. It is nil unless the gateway is isolated.
+	// searchingSince has the producers that were rejected. It is nil unless the gateway is isolated.
 	searchingSince map[uint64]time.Duration
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining        []*Client
@@ -33,7 +33,7 @@ type mover struct {
 }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
-// reconnect storm, and turns new clients away. Each connection ends goAwayTimeout after its request.
+// reconnect storm, and rejects new clients. Each connection ends goAwayTimeout after its request.
 func (g *Gateway) Drain(period time.Duration) {
 	if !g.mover.isDraining {
 		g.mover.isDraining = true
@@ -75,8 +75,8 @@ func (g *Gateway) moveClients() time.Duration {
 	return deadline
 }
 
-// shouldTurnAway reports whether a connecting producer should try the other gateways first.
-func (g *Gateway) shouldTurnAway(producer uint64) bool {
+// shouldRejectConnection reports whether a connecting producer should try the other gateways first.
+func (g *Gateway) shouldRejectConnection(producer uint64) bool {
 	searchingSince := g.mover.searchingSince
 	since, found := searchingSince[producer]
 	if !found {
@@ -88,7 +88,7 @@ func (g *Gateway) shouldTurnAway(producer uint64) bool {
 	return g.Clock.Now-since < searchDuration
 }
 
-func (c *Client) turnAway() {
+func (c *Client) rejectConnection() {
 	if c.gateway.mover.isDraining {
 		c.Disconnect(wire.StatusBusy, "the gateway is shutting down")
 	} else {
@@ -98,7 +98,7 @@ func (c *Client) turnAway() {
 
 func (c *Client) requestMove() {
 	if !c.isActive {
-		c.turnAway()
+		c.rejectConnection()
 	} else if !c.isClosed && !c.isMoving {
 		c.isMoving, c.closeAt = true, c.gateway.Clock.Now+goAwayTimeout
 		c.scheduleCheck()

@@ -114,8 +114,8 @@ func (s *session) handleHello(body []byte) error {
 	case keepalive == 0 || keepalive > maxKeepalive:
 		return fmt.Errorf("keepalive is %s, expected 1ms to %s", keepalive, maxKeepalive)
 	}
-	if s.gateway.shouldTurnAway(hello.Producer) {
-		s.turnAway()
+	if s.gateway.shouldRejectConnection(hello.Producer) {
+		s.rejectConnection()
 		return nil
 	}
 	s.Authenticate(hello.Token, func(err error) {
