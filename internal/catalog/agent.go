@@ -91,8 +91,10 @@ type Agent struct {
 	// peerAddresses maps a data directory to the address at which its broker has been seen. It is needed
 	// when brokers restart on new addresses while there is no leader to record them.
 	peerAddresses map[uint64]string
-	raftNode      *raftNode
-	leader        *leader
+	// arrivals has the time of each broker's latest request before the first placement, by name.
+	arrivals map[string]time.Time
+	raftNode *raftNode
+	leader   *leader
 	// session is open, and pendingSession is being opened. At most one is set.
 	session, pendingSession *session
 	// leaderHint is the address to try before a round of discovery.
@@ -121,6 +123,7 @@ func Start(config Config) (*Agent, error) {
 		reportSignal:  newSignal(),
 		saveSignal:    newSignal(),
 		peerAddresses: map[uint64]string{},
+		arrivals:      map[string]time.Time{},
 		connectError:  errors.New("the node is starting"),
 	}
 	a.markDiscovered = sync.OnceFunc(func() { close(a.discovered) })

@@ -131,7 +131,9 @@ func (l *leader) runController() {
 		if l.changeVoters() {
 			continue
 		}
+		hasArrivingBroker := l.agent.hasArrivingBroker(l.node.fsm.getState())
 		hasCommitted, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
+			l.controller.SetHasArrivingBroker(hasArrivingBroker)
 			return l.controller.Plan(now, time.Now().Unix(), state), nil
 		})
 		if err != nil || !waitForSignal(l.ctx, minPlanInterval, nil) {

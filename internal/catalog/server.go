@@ -67,6 +67,7 @@ func (a *Agent) respond(conn net.Conn, body any, err error) bool {
 }
 
 func (a *Agent) serveRequest(conn net.Conn, message *request) {
+	a.recordArrival(message.Sender.Node)
 	a.mutex.Lock()
 	currentLeader := a.leader
 	a.mutex.Unlock()

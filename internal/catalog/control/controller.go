@@ -67,6 +67,7 @@ type Controller struct {
 	hasNewEvidence bool
 	// nextDeletionUptime is the earliest uptime for the next deletion of members.
 	nextDeletionUptime time.Duration
+	hasArrivingBroker  bool
 	// isPlacementStale is set from a change of the brokers until the targets reflect it.
 	isPlacementStale bool
 	// deferredShards need a new target but have no leader to adopt it.

@@ -34,6 +34,17 @@ func TestFirstPlacementWaitsForFoundersAndMachines(t *testing.T) {
 	checkEqual(t, "shard count without the last founder", len(c.state.Shards), 0)
 }
 
+func TestFirstPlacementWaitsForAnArrivingBrokerButNotForever(t *testing.T) {
+	c := newEmptyCluster(t, 3, 3)
+	c.controller.SetHasArrivingBroker(true)
+	for range 3 {
+		c.addBroker()
+	}
+	c.run(DefaultOptions().MaxRebalanceDelay - time.Second)
+	checkEqual(t, "shard count during the wait", len(c.state.Shards), 0)
+	c.settle()
+}
+
 func TestFirstGenerationFollowsTheSecondOfTheProcessStart(t *testing.T) {
 	checkEqual(t, "generation", newTestCluster(t, 3, 3).state.Shards[0].Generation, testStartUnix+1)
 }

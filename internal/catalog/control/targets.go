@@ -33,10 +33,16 @@ func (s *State) countIncludedMachines() int {
 	return len(machines)
 }
 
+// SetHasArrivingBroker says whether a broker is about to register. The first placement waits for it, up
+// to MaxRebalanceDelay, since a rebalance would follow at once.
+func (c *Controller) SetHasArrivingBroker(hasArrivingBroker bool) {
+	c.hasArrivingBroker = hasArrivingBroker
+}
+
 func (c *Controller) planFirstPlacement(now time.Duration, unixSeconds int64, state *State) *Change {
 	awaitsFounders := len(state.Brokers) < state.FounderCount
 	awaitsJoiners := len(state.Brokers) > state.FounderCount && now-c.lastJoinAt < firstPlacementDelay
-	if (awaitsFounders || awaitsJoiners) && c.uptime < c.options.MaxRebalanceDelay {
+	if (awaitsFounders || awaitsJoiners || c.hasArrivingBroker) && c.uptime < c.options.MaxRebalanceDelay {
 		return nil
 	}
 	// An erased cluster may have used the second in which this process started as its generation.
