@@ -27,6 +27,7 @@ The path is direct: it crosses no goroutine or channel, and each copy is into a 
 | `deadcode -test` | Nothing, in either module. Without tests: five SDK options and three test aids |
 | Size | No file above 400 lines, no function above 75 |
 | Libraries | Flags, TOML, JWT, TLS, metrics, WebSocket framing and the catalog's Raft come from libraries |
+| Dependencies | Viper served only to call the TOML parser, which the command now calls itself |
 | Vocabulary | Renames such as `victim`, `turnAway`, `dealer` and `Judge` |
 
 Left as it is, with the reason:
@@ -46,9 +47,6 @@ Left as it is, with the reason:
 | `maintenance.toml --mqtt --scale 0.01 --seed 5` | 108 messages counted as lost. A gap notice had no position, so on an idle topic the client could not move past the gap | The notice has `position` |
 | The same run | 1,000 deliveries out of order. The benchmark drew a new client ID at each reconnect, so nothing tied a late copy to its publisher | It keeps the ID, as real clients do; the gateway then drops the late copies |
 | The tests under the race detector | The simulator took 245 s on 32 cores, although it shares nothing between goroutines | It runs without the detector |
-
-The first guess for the lost messages was a fault in resuming. The notices had arrived; the client held each until the topic's
-next message, which never came.
 
 ## Small and large inputs
 

@@ -1,19 +1,18 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"github.com/spf13/viper"
 )
 
 const (
@@ -80,36 +79,45 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return err
 	}
-	settings := viper.New()
-	settings.SetConfigType("toml")
-	if err := settings.ReadConfig(bytes.NewReader(data)); err != nil {
+	var values map[string]any
+	if err := toml.Unmarshal(data, &values); err != nil {
 		if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := decodeError.Position()
 			return fmt.Errorf("line %d: %w\n%s", line, decodeError, decodeError.String())
 		}
 		return err
 	}
-	values := settings.AllSettings()
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
+		flag := flags.Lookup(strings.ReplaceAll(strings.ToLower(key), "_", "-"))
 		if flag == nil || !isSetting(flag) || flag.Name == configFlagName {
 			return fmt.Errorf("unknown key %q: the keys are the flag names", key)
 		}
 		if flag.Changed {
 			continue
 		}
-		value := settings.GetString(key)
-		switch values[key].(type) {
-		case []any:
-			value = strings.Join(settings.GetStringSlice(key), ",")
-		case map[string]any:
+		if _, isTable := values[key].(map[string]any); isTable {
 			return fmt.Errorf("key %q is a table, expected a value", key)
 		}
-		if err := flags.Set(flag.Name, value); err != nil {
+		if err := flags.Set(flag.Name, formatFlagValue(values[key])); err != nil {
 			return fmt.Errorf("key %q: %w", key, err)
 		}
 	}
 	return nil
+}
+
+// formatFlagValue writes a TOML value as it would be on the command line.
+func formatFlagValue(value any) string {
+	switch value := value.(type) {
+	case float64:
+		return strconv.FormatFloat(value, 'f', -1, 64)
+	case []any:
+		elements := make([]string, len(value))
+		for index, element := range value {
+			elements[index] = formatFlagValue(element)
+		}
+		return strings.Join(elements, ",")
+	}
+	return fmt.Sprint(value)
 }
 
 // printSettings writes, as a configuration file, the settings that differ from their defaults.
