@@ -17,7 +17,6 @@ const (
 	// catalogAddress lets partitions separate brokers from the catalog.
 	catalogAddress      = "catalog"
 	catalogTickInterval = 100 * time.Millisecond
-	minCatalogDelay     = time.Millisecond
 )
 
 // catalog stands in for the catalog's Raft group and its sessions with the brokers.
@@ -37,16 +36,15 @@ type catalogSession struct {
 	node         *node
 	process      *simnet.Process
 	info         wire.NodeInfo
-	startedAt    time.Duration
 	isRegistered bool
 	sentVersion  uint64
-	// isReporting is set while a report is being built or in transit, which keeps reports in order.
-	isReporting bool
+	// nextReportAt is after the arrival of the previous report, which keeps reports in order.
+	nextReportAt time.Duration
 }
 
 func newCatalog(s *Simulation) *catalog {
 	cluster := wire.Cluster{ID: 1, ShardCount: s.config.ShardCount, ReplicaCount: s.config.ReplicaCount, Retention: s.config.Retention}
-	c := &catalog{sim: s, state: control.NewState(cluster, s.config.BrokerCount), maxDelay: minCatalogDelay, oracle: newOracle(s)}
+	c := &catalog{sim: s, state: control.NewState(cluster, s.config.BrokerCount), maxDelay: s.config.CatalogDelay, oracle: newOracle(s)}
 	c.electLeader()
 	s.world.Schedule(0, c.runTick)
 	return c
@@ -77,7 +75,7 @@ func (c *catalog) runTick() {
 	for _, n := range c.sim.nodes {
 		if session := n.session; session != nil && session.process.IsRunning() && !c.sim.world.IsBlocked(n.info.Address, catalogAddress) {
 			c.register(session)
-			c.requestReport(session)
+			session.process.Call(func() { c.sendReport(session) })
 		}
 	}
 	c.plan()
@@ -97,20 +95,19 @@ func (c *catalog) register(session *catalogSession) {
 	c.commit(change)
 }
 
-func (c *catalog) requestReport(session *catalogSession) {
-	if !session.isRegistered || session.isReporting {
+// sendReport sends the broker's state unless its previous report is too recent. Reports that stay
+// unrefreshed for a while let the controller combine states from different moments.
+func (c *catalog) sendReport(session *catalogSession) {
+	controller, world := c.controller, c.sim.world
+	if controller == nil || !session.isRegistered || world.Now() <= session.nextReportAt || world.IsBlocked(session.info.Address, catalogAddress) {
 		return
 	}
-	session.isReporting = true
-	controller, world := c.controller, c.sim.world
-	session.process.Call(func() {
-		report := session.node.engine.Broker.BuildReport()
-		world.Schedule(world.DrawDuration(c.maxDelay), func() {
-			session.isReporting = false
-			if c.controller == controller && !session.process.IsDead() && controller.HandleReport(world.Now(), report) {
-				c.plan()
-			}
-		})
+	report, delay := session.node.engine.Broker.BuildReport(), world.DrawDuration(world.DrawDuration(c.maxDelay))
+	session.nextReportAt = world.Now() + max(delay, world.DrawDuration(c.maxDelay))
+	world.Schedule(delay, func() {
+		if c.controller == controller && !session.process.IsDead() && controller.HandleReport(world.Now(), report) {
+			c.plan()
+		}
 	})
 }
 

@@ -21,7 +21,9 @@ type Config struct {
 	Retention                  time.Duration
 	Broker                     broker.Config
 	Controller                 control.Options
-	Network                    simnet.Conditions
+	// CatalogDelay bounds the usual delay of a report or a table.
+	CatalogDelay time.Duration
+	Network      simnet.Conditions
 
 	ClientCount, TopicCount int
 	// CrowdSize more subscriptions make the first topic hot, through a client on each egress node.
@@ -53,7 +55,7 @@ type Config struct {
 func NewDefaultConfig(seed uint64) Config {
 	return Config{
 		Seed: seed, ReplicaCount: 3, ShardCount: 2, BrokerCount: 4, GatewayCount: 2, Retention: 10 * time.Minute,
-		Broker: broker.Config{OnHeap: true}, Controller: control.DefaultOptions(),
+		Broker: broker.Config{OnHeap: true}, Controller: control.DefaultOptions(), CatalogDelay: time.Millisecond,
 		Network:     simnet.Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, DialTimeout: time.Second, WindowBytes: 256 << 10},
 		ClientCount: 3, TopicCount: 4, ActionInterval: 20 * time.Millisecond, MaxPayloadBytes: 200,
 	}
@@ -84,6 +86,10 @@ func DrawConfig(seed uint64) Config {
 		c.MaxPayloadBytes = min(c.MaxPayloadBytes, 3000)
 		return c
 	}
+	if random.IntN(6) == 0 {
+		drawMembershipConfig(random, &c)
+		return c
+	}
 	if random.IntN(3) == 0 {
 		drawElectionConfig(random, &c)
 		return c
@@ -91,6 +97,17 @@ func DrawConfig(seed uint64) Config {
 	drawHostileConfig(random, &c)
 	c.ActionInterval = c.FaultPhase / time.Duration(chooseOne(random, 30, 150, 400))
 	return c
+}
+
+// drawMembershipConfig concentrates on the catalog: many shards that move for a long time, and reports
+// of different ages.
+func drawMembershipConfig(random *rand.Rand, c *Config) {
+	c.ShardCount, c.GatewayCount, c.EgressCount, c.ClientCount, c.TopicCount = 6, 2, 0, 2, 8
+	c.MaxPayloadBytes, c.ActionInterval, c.PermitLoss = 200, 200*time.Millisecond, random.IntN(3) == 0
+	c.FaultKinds = []FaultKind{FaultKill, FaultKill, FaultDrain, FaultPause, chooseOne(random, FaultPause, FaultIsolate, FaultScaleOut, FaultCatalogOutage)}
+	c.FaultPhase, c.FaultInterval = 20*time.Second, chooseOne(random, 300*time.Millisecond, time.Second)
+	c.MaxFaultDuration, c.TriggerProbability = chooseOne(random, 3*time.Second, 10*time.Second), chooseOne(random, 0, 0.005)
+	c.CatalogDelay = chooseOne(random, time.Millisecond, 100*time.Millisecond, 500*time.Millisecond)
 }
 
 // drawElectionConfig concentrates on the group protocol: one shard that changes its leader and its

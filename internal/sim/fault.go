@@ -169,7 +169,7 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 		return s.catalog.endOutage
 	case FaultCatalogDelay:
 		s.catalog.maxDelay = min(duration, 3*time.Second)
-		return func() { s.catalog.maxDelay = minCatalogDelay }
+		return func() { s.catalog.maxDelay = s.config.CatalogDelay }
 	case FaultScaleOut:
 		if len(s.selectNodes(wire.RoleBroker)) < s.config.BrokerCount+maxAddedBrokerCount {
 			s.addNode("broker", wire.RoleBroker).start()

@@ -80,7 +80,7 @@ func (n *node) start() {
 		n.process.AcceptClient = n.engine.AcceptClient
 	}
 	if n.isBroker() {
-		n.session = &catalogSession{node: n, process: n.process, info: n.info, startedAt: s.world.Now()}
+		n.session = &catalogSession{node: n, process: n.process, info: n.info}
 	}
 }
 
@@ -103,6 +103,10 @@ func (n *node) Poll() time.Duration {
 	}
 	n.sim.catalog.oracle.checkReplicas(replicas)
 	n.sim.triggerFault(n)
+	// A periodic report would almost never show a state that lasts for a millisecond.
+	if n.sim.random.IntN(3) == 0 {
+		n.sim.catalog.sendReport(n.session)
+	}
 	return deadline
 }
 

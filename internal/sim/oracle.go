@@ -158,7 +158,7 @@ func (o *oracle) checkChange(state *control.State, change *control.Change) {
 			o.memberNodes[member.ID] = member.Node
 		}
 		isFirst := len(state.Shards) == 0
-		if !isFirst && (shard.Fenced || shard.Generation != state.Shards[id].Generation) && !o.shards[id].isLossPermitted {
+		if !isFirst && (shard.Fenced || shard.Generation != state.Shards[id].Generation) && o.shards[id].crashCount <= o.sim.config.ReplicaCount/2 {
 			o.sim.failf("invariant: the catalog fenced or re-created shard %d after at most f crashes", id)
 		}
 		if isFirst || shard.Generation != state.Shards[id].Generation {
