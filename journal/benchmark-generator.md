@@ -44,6 +44,30 @@ generator from 14.6 to 10.3 cores and left the latency as it was).
 - An idle Go scheduler sleeps in whole milliseconds, so the pacer uses a timerfd or `clock_nanosleep`.
 - One thread per process lets one mutex guard everything, and lets a library hand work to its writer without a wake-up.
 
+## Where the generator is the limit
+
+Quiet 32-core VM. `receive_lag_ms` and `arrival_latency_ms`, from kernel timestamps, were added because send lag looked fine
+while the readers of hot topics were hundreds of milliseconds behind.
+
+| Load | Generator cores | Send lag p99 (ms) | Receive lag p99 (ms) |
+|---|---|---|---|
+| Floor client, 1.5 million publishes/s and 3 million deliveries/s | 26 | 0.46 | 0.70 |
+| SDK, `backend.toml` at 0.4 (600,000 publishes/s) | 14 | 0.3 to 0.4 | 0.4 to 0.6 |
+| SDK, `peak.toml` at 0.02, surge phones | 12 | 0.1 | 3.6 to 7.6 |
+| SDK, `peak.toml` at 0.06, surge phones | 12 | 0.5 to 0.9 | 29 to 35 |
+
+Services are no problem. Hot topics are: 17 gateways write to sockets faster than 9 to 12 generator cores read them, because a
+read meets a cold socket, goroutine and connection. The profile is flat, and almost half of it is the kernel. The verdict still
+uses the receipt, so it understates the servers there.
+
+| Change | Surge p99 (ms) before | After |
+|---|---|---|
+| Heap on huge pages, scale 0.02 | 9.8, 6.8, 5.7 | 5.5, 5.4, 6.3 |
+| Waking every 250 µs instead of at each event on shared cores, scale 0.06 | 122 | 40 |
+
+The second change costs the small topics: their p99 went from 1.9 and 3.2 ms to 5.3 and 8.0 ms (one run each). Idle priority
+for the hot readers on cores of their own was a mistake: unrelated programs starved them.
+
 ## Checking every answer across processes
 
 A topic's publishers and subscribers are in different processes or on different machines.

@@ -32,6 +32,10 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 	if len(options.Workers) > 0 {
 		f.layout = generator.NewLayout(plan, len(options.Workers)*options.WorkerCoreCount)
 	}
+	if coreCount := len(options.GeneratorCores); len(options.Workers) == 0 && !hasDedicatedCores(f.layout, coreCount) {
+		// The slowest background process sets the tail of a fan-out, so every core must leave it the same time.
+		f.layout.ForegroundCount = max(f.layout.ForegroundCount, coreCount)
+	}
 	if options.GeneratorProcessCount > 0 {
 		f.layout.ForegroundCount = options.GeneratorProcessCount
 	}
