@@ -114,8 +114,10 @@ func (c *Checker) skipGap(s *subscription, cursor wire.Position, reason wire.Gap
 		c.checkLoss(s, reason)
 		return
 	}
-	c.checkGap(s, cursor, reason)
-	s.cursor = cursor
+	if !s.atLeastOnce || s.cursor.Before(cursor) {
+		c.checkGap(s, cursor, reason)
+		s.cursor = cursor
+	}
 }
 
 func (c *Checker) checkLoss(s *subscription, reason wire.GapReason) {

@@ -185,9 +185,12 @@ func describeDelivery(packet *paho.Publish) history.Event {
 	if packet.Topic != mqttGapTopic {
 		return history.Event{Kind: history.Delivered, Position: parsePositionProperty(packet.Properties.User), Message: history.ParsePayload(packet.Payload)}
 	}
-	var notice struct{ Reason string }
+	// A notice that cannot be read counts as a loss.
+	var notice struct{ Reason, Position string }
+	event := history.Event{Kind: history.Gap, Reason: wire.GapLost}
 	if json.Unmarshal(packet.Payload, &notice) == nil && notice.Reason == wire.GapExpired.String() {
-		return history.Event{Kind: history.Gap, Reason: wire.GapExpired}
+		event.Reason = wire.GapExpired
 	}
-	return history.Event{Kind: history.Gap, Reason: wire.GapLost}
+	event.Position, _ = wire.ParsePosition(notice.Position)
+	return event
 }

@@ -1,0 +1,108 @@
+# Checking the promises
+
+## Problem
+
+The unit tests of each tier are written by its author, against the author's idea of the others. Gaps, duplicates and false
+notices arise between the tiers, under faults, so the promises need a judge that sees only what clients see, and a way to
+run millions of faults through the production code.
+
+## Decisions
+
+**One streaming checker for the simulator and for real processes.** A general linearizability checker was not tried: the
+system reports its own order (positions), so no search is needed. Events about one position arrive in any order, so each
+only sets an upper bound on that position (first seen, first confirmed as a cursor, first reported as expired), and one pass
+compares the bounds with the latest publish at or below it. That is constant time per event, and lets the checker forget
+messages after the window.
+
+**A pause is time without progress while a message is due**, or during which every publish on a topic fails. The first half
+alone lets a cluster hide an outage by refusing publishes.
+
+**The simulator decides from the true state whether a crash is within f** (crashes of members on record since the shard was
+last complete), not from the controller's status, which is under test.
+
+**Each seed enables a subset of the faults**, in one of four shapes: mixed faults; one fault at a time with the 2 s limit;
+elections on one shard; membership changes on many. Faults are also triggered by changes of a replica's state, since the
+dangerous moments last a millisecond. The first plan was to trigger on log records, but the group protocol logs almost nothing.
+
+## What was found
+
+| Finding | Found by | Fix |
+|---|---|---|
+| A gateway that started before any broker had registered hung for good | The first two runs of `hivelane verify` | It stays in discovery |
+| Slow links (200 KB/s): the leader took a progressing follower for silent, resigned, and the retries refilled the log | 2 of the first 1,500 seeds | Progress counts as life; busy by commit age |
+| A first attempt held by a paused gateway was appended again after a generation reset | Reading `topic/publish.go`, then a scenario; no seed reached it | Ingress refuses a copy older than its knowledge of the generation |
+| An isolated gateway kept its clients: 3.2 to 4.1 s, the partition's length | `hivelane verify`; 1,500 seeds had missed it, because they rarely held a fault on a gateway for 2 s | It sends them away |
+| A returning follower entered a chain before its other links were up: 700 ms | `TestPauseAfterOneFault` | It waits 2 s; a broken chain is reported |
+| A handshake that waited out a fault counted as jitter, so the next failover took 1.25 s instead of 0.4 s | Node logs of two real runs | Reset at establishment |
+| False `lost` notice without any crash: egress gave up on replicas that only it could not reach | 4 of 100,000 seeds | A hole that awaits backfill is not a loss |
+| No acknowledgment for a minute once a commit took over 1 s: ingress forgot each proposal before its result came | 6 of 100,000 | The timeout survives bypasses and grows |
+| `expired` notice on a live topic with a window of 1 to 4 s, or after a pause of the next leader | 7 of 100,000 | Log time stops without a leader and in a pause; a floor on the refresh margin |
+| A client with two connections did not move the ingress role to the one that was left | 4 of 100,000 | It does |
+| f = 2, two kills 20 ms apart: split votes, 400 to 790 ms | Real runs; then 1 of 14 seeds of a scenario | Pre-votes break the tie |
+| An isolated gateway whose timeouts had grown: 2,013 ms | 1 of the faults of a 30-minute run | See the results below |
+
+The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
+
+## Removing each safety rule
+
+One rule was removed at a time in a scratch copy. "Seed" is the first of `TestSeeds` that failed, with the seed shapes of that
+moment; the numbers shift with every change. "Added" means that the mutant first survived 1,500 seeds and all scenarios.
+
+| Removed rule | Caught by | Check |
+|---|---|---|
+| A follower commits only in the current term | Added: `TestEntryOfAnEarlierTermOnAMajorityIsNotCommitted` | Two messages at one position |
+| The leader commits only in the current term | The same | The same |
+| A follower commits only with a quorum of holders | Seed 66 | Two messages at one position |
+| A follower commits only its matching prefix | Seed 151 | Early expiry (an indirect symptom, not traced) |
+| Log matching | Seed 41 | Two messages at one position |
+| Up-to-date log for a vote | Seed 12 | One publish at two positions |
+| One vote per term | Seed 7 | Two leaders in a term |
+| A joint quorum needs the old half | Seed 718 | Two messages at one position |
+| Joint configuration | Seed 307 | Two leaders in a term |
+| One configuration change at a time | Seed 817 | Two leaders in a term |
+| A configuration reverts on truncation | Seed 572, with an added invariant | Equal logs, different configurations |
+| Non-voters may campaign | Seed 758 | Not repaired in 3 minutes |
+| Step-down message | Seed 10 | Not repaired in 3 minutes |
+| A restart is a new node with new member IDs | Seed 2 | Acknowledged without a majority |
+| Member IDs are not reused within a process | Seed 1,087 | Two leaders in a term |
+| Stale tables are ignored | Seed 20 | Not repaired in 3 minutes |
+| Backfill | Seed 5 | Loss with at most f failed |
+| A closed feed is reported | Seed 44 | Completeness |
+| Feeds close on a snapshot; on removal; without a leader (three mutants) | Added: `TestSourceCancelsAFeedThatWouldMissTheLastMessage` | One subtest each |
+| Predecessor check | Seed 5, with an added invariant | Unknown for a publish that was never given up |
+| Duplicate check | Seed 1 | More positions than publishes |
+| A retry is not accepted in the next generation | Seed 206 | One publish at two positions |
+| Nor is a late first attempt | `TestLateCopyIsNotAppendedAgain` | One publish at two positions |
+| Age drop at ingress | Added: the same test, with a stalled network | Its producer expiry subtest |
+| An interrupted attempt is not a refusal | Seed 20 | Refused but delivered |
+| Records with subscribers are refreshed | `TestResumeAfterTheWindow` | Gap notice on an idle topic |
+| Age drop on links | **Not by the simulator**; `TestFrameOlderThanMaxLinkAgeIsDropped` in `link` | |
+| A frame names its destination member | **Nothing** (1,500 seeds) | |
+| No configuration change before the no-op commits | **Nothing** (8,000 seeds) | |
+| A snapshot keeps a matching log | **Nothing** (8,000 seeds) | |
+
+What the survivors taught:
+
+- Without the predecessor check nothing is reordered: the later publish is accepted and the earlier one ends as unknown, which
+  every promise permits. The checker was blind to it until "unknown" needed a cause.
+- Egress moves its feeds on every route change, which hides a broker that fails to cancel them. Only an egress node without a
+  link to the leader depends on the broker.
+- Figure 8 of the Raft paper needs old entries and the new no-op in different frames, so more than 256 KiB uncommitted.
+- A leader compacts its log without waiting for unreachable followers, so they get a snapshot, and truncation is rare.
+- The last four look redundant rather than untested, by argument only. A silent link is closed long before its frames are
+  minutes old. A reply carries its sender's real member ID, so it is not counted for the old one. The no-op rule repairs
+  single-server changes, and joint consensus does not need it. A follower whose log matches answers the probe and gets no
+  snapshot, unless a chain delivers entries meanwhile.
+
+## Misses and wrong guesses
+
+- A review, not the simulator, found that the catalog could fence a working group on stale reports. Membership-heavy seeds and
+  reports of short-lived states were added, but with that fix reverted 4,000 seeds still pass, and two attempts at a scenario
+  did not reach it. A unit test in `catalog/control` is its only guard.
+- Two early "safety failures" were the checker's: it had forgotten messages that a client cut off for minutes saw late.
+- The first answer to the `expired` notices was to relax the check for long outages. The review of that change rejected it,
+  the system was fixed instead, and the strict check is back.
+- Six seeds failed liveness only because their workload exceeded what their network carries in three minutes. Seconds in
+  which deliveries fill half a link no longer count toward that timeout.
+- Line coverage under 1,500 seeds showed that hot topics, deep relay trees, snapshots of several chunks and abandoned backfills
+  never ran. They now have seeds or a scenario. Queue limits of many megabytes are still reached only by unit tests.
