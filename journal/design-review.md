@@ -35,6 +35,7 @@ Left as it is, with the reason:
 - `timer.Queue` is a second heap beside `container/heap`, whose `Push` would allocate for each entry.
 - There are three histograms: fixed Prometheus buckets in `telemetry`, HdrHistogram in `history`, and the benchmark's own, which
   is sent between processes. The last could be HdrHistogram too. Replacing it would have changed the instrument between measurements.
+- `--io-model` has no use in production, but it is the only way to run the macOS code in a Linux process.
 - Accessors are mostly `GetX`, but `retention`, `topic` and `stream` use Go's bare nouns (`EndOffset`, `QueuedBytes`).
 
 ## Faults that use revealed

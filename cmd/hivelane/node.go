@@ -94,7 +94,8 @@ func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IPVar(&config.PeerSource, "peer-source", nil, "local address of the connections to other nodes")
 	flags.BoolVar(&config.ReusePort, "reuse-port", false, "share the client ports with other gateways on this host")
 	flags.BoolVar(&config.ProxyProtocol, "proxy-protocol", false, "require a load balancer's PROXY header on the client ports")
-	flags.StringVar((*string)(&config.Loop.IOModel), "io-model", "", "`model` of socket I/O: epoll or goroutines (default epoll on Linux)")
+	flags.Var(choice{(*string)(&config.Loop.IOModel), []string{string(transport.IOModelEpoll), string(transport.IOModelGoroutines)}},
+		"io-model", "how to wait for sockets (default epoll on Linux)")
 	flags.Var(newChoice((*string)(&config.Loop.Spin), string(transport.SpinAuto), string(transport.SpinOn), string(transport.SpinOff)),
 		"spin", "poll for 1 ms before sleeping while there is traffic, for lower latency at 100% CPU; auto is on if pinned to one CPU")
 }
