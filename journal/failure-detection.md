@@ -22,6 +22,8 @@ without election storms under overload. Heartbeats per group would be 60,000 fra
 - A dial to a stopped broker is accepted by its kernel, so the handshake waits out the whole fault. That wait was learned
   as jitter, and the next fault of the same broker paused delivery for 1.25 s instead of 0.4 s, in 6 of 13 faults of one
   run. The measurement now starts when the session is established.
+- With a maximum of 1.5 s on gateway links, an isolated gateway's clients paused for 2,013 ms in one of 275 faults:
+  1.6 s to detect, 0.2 s until they were sent away, 0.2 s to resume. The maximum is now 1.3 s.
 - Brokers dialed their seeds as well as the directory, so most pairs crossed their dials and dropped a session at start-up.
 - Heartbeats every 50 ms between brokers and 300 ms with gateways were 481 writes/s per broker with 18 brokers and 42
   gateways, and would be 2,800 with 60 and 500. Above 16 brokers the intervals are now 100 ms and 500 ms.

@@ -61,6 +61,20 @@ Reading peers after the clients' slice instead of before it (9fc5bb3) should sav
 that have all roles, at scale 0.24, the p99 of the four quiet runs went from 5.2, 5.3, 4.5, 4.8 to 4.6, 4.7, 4.6, 4.7.
 That is no more than a hint. With 3 brokers and 3 gateways there was no difference.
 
+Six nodes with all roles at scale 0.28, in the two quiet rounds of three (the first had 8 to 17% of steal time):
+
+| Option | p50 | p99 |
+|---|---|---|
+| Reference (4 runs) | 3.7*, 3.3, 2.9, 2.8 | 42*, 6.2, 6.2, 5.0 |
+| Defer acknowledgments for 8 ms, in slices of 60 µs | 3.3, 2.7 | 7.4, 5.1 |
+| That, with slices of 350 µs for writes and 120 µs for reads | 3.6, 2.1 | 10.1, 5.7 |
+| 8 ms, and slices of 150, 60 and 40 µs | 3.2, 2.5 | 7.1, 5.0 |
+| 8 ms, and slices of 500, 150 and 100 µs | 3.9, 2.7 | 12.9, 5.9 |
+| Reference, with 8 generator processes instead of the default number | 3.0, 2.0, 1.8 | 6.1, 3.9, 3.0 |
+
+No schedule beat the reference by more than the noise. The measuring tool did: with fewer spinning generators the
+steal time vanished, presumably because they no longer shared the host's physical cores with the servers.
+
 ## Decision
 
 The loop flushes in every iteration. It spins for up to 1 ms if the process is pinned to one CPU and worked for at

@@ -12,8 +12,8 @@ import (
 type timing struct {
 	// heartbeatInterval is the silence after which the next tick sends a heartbeat.
 	heartbeatInterval time.Duration
-	// The timeout grows from minTimeout on a link with jitter. maxTimeout leaves time for an election
-	// within the 2 s that a failover may take.
+	// The timeout grows from minTimeout on a link with jitter. maxTimeout leaves time for an election,
+	// or for an isolated gateway's clients to move, within the 2 s that a failover may take.
 	minTimeout, maxTimeout time.Duration
 }
 
@@ -22,11 +22,11 @@ var (
 	betweenBrokers = timing{heartbeatInterval: 25 * time.Millisecond, minTimeout: 300 * time.Millisecond, maxTimeout: 1200 * time.Millisecond}
 	// withGateway is longer because a broker has hundreds of these links, and because gateways learn
 	// of a silent broker earlier, from the routes that its peers announce.
-	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, maxTimeout: 1500 * time.Millisecond}
+	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, maxTimeout: 1300 * time.Millisecond}
 
 	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
 	betweenManyBrokers = timing{heartbeatInterval: 75 * time.Millisecond, minTimeout: 350 * time.Millisecond, maxTimeout: betweenBrokers.maxTimeout}
-	withManyGateways   = timing{heartbeatInterval: 475 * time.Millisecond, minTimeout: 1400 * time.Millisecond, maxTimeout: withGateway.maxTimeout}
+	withManyGateways   = timing{heartbeatInterval: 475 * time.Millisecond, minTimeout: withGateway.maxTimeout, maxTimeout: withGateway.maxTimeout}
 )
 
 const (
