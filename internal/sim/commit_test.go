@@ -63,3 +63,38 @@ func TestEntryOfAnEarlierTermOnAMajorityIsNotCommitted(t *testing.T) {
 		reconnectFirst()
 	})
 }
+
+// A leader learns of a commit last, so it can hold an acknowledged message only as an unapplied entry.
+// After one crash that entry is the last copy, and the next leader's snapshot must not discard it.
+func TestSnapshotKeepsTheLastCopyInAFollowersLog(t *testing.T) {
+	configure := func(config *Config) { config.BrokerCount, config.Network.DialTimeout = 3, 20*time.Millisecond }
+	testScenario(t, configure, func(s *Simulation) {
+		members := s.listMembers()
+		first, second, third := members[0], members[1], members[2]
+		s.mustPublish(s.clients[0], s.topics[0])
+		reconnectThird := s.isolateFromBrokers(third)
+		s.runFor(time.Second)
+		s.mustPublish(s.clients[0], s.topics[0])
+		s.runFor(time.Second)
+		defer s.blockTraffic(listAddresses(second), listAddresses(first), true)()
+		if _, err := s.clients[0].publishAndWait(s.topics[0], wire.MaxPayloadBytes); err != nil {
+			s.abortf("publish: %v", err)
+		}
+		reconnectFirst := s.isolateFromBrokers(first)
+		s.runFor(time.Second)
+
+		// The third member gets a snapshot and compacts its log, but copies only a part of the last message.
+		s.world.Conditions.BytesPerSecond = 1 << 20
+		reconnectThird()
+		s.waitForElection(second)
+		hasSnapshot := func() bool { return third.replicas[0].MissingBytes > 0 }
+		if !s.runUntil(time.Second, hasSnapshot) {
+			s.abortf("%s received no snapshot: %s", third.info.Name, s.catalog.describe())
+		}
+		s.runFor(600 * time.Millisecond)
+		second.crash(false)
+		reconnectFirst()
+		s.waitForElection(third)
+		second.start()
+	})
+}

@@ -62,7 +62,8 @@ func (s *Simulation) runFaults() {
 		if s.config.MaxPause > 0 {
 			s.runUntil(s.config.MaxFaultDuration+time.Second, isUndone)
 			s.waitUntilRepaired()
-			s.runFor(time.Second) // Gateways link to a restarted broker with a backoff.
+			s.runFor(time.Second)
+			s.waitUntilRouted()
 		}
 	}
 	s.runUntil(s.config.MaxFaultDuration+time.Second, isUndone)
@@ -73,6 +74,15 @@ func (s *Simulation) runFaults() {
 	if s.catalog.oracle.hasPermittedLoss() {
 		s.runOperator()
 	}
+}
+
+// waitUntilRouted waits for the gateways' links, which come back after a dial timeout and a backoff.
+func (s *Simulation) waitUntilRouted() {
+	lacksRoute := func(n *node) bool { return n.engine.Routes.GetStatistics().LeaderlessShardCount > 0 }
+	if !s.pollUntil(time.Second, func() bool { return !slices.ContainsFunc(s.selectNodes(wire.RoleIngress|wire.RoleEgress), lacksRoute) }) {
+		s.abortf("liveness: a gateway has no route to a shard 2 s after the repair")
+	}
+	s.runFor(10 * time.Millisecond)
 }
 
 // restartRequiredNodes leaves brokers dead if the others can take over their replicas.
