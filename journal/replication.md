@@ -64,3 +64,13 @@ The first attempt to run the random schedules had no bound on frames per tick, s
 It finds each of seven removed rules within 34,000 states. Committing an earlier term's entry is invisible with 3 terms,
 which is why the second search exists. "Every member votes and campaigns" fails as a liveness check: after one crash no
 member can win. Votes are collected in one step, and f = 2 is not modelled; the random schedules and the simulator cover both.
+
+## A snapshot discarded a copy
+
+Raft lets a snapshot replace a log that ends before it, because the snapshot contains those entries. Here it contains no
+messages. An old leader held entries that its follower had committed, never learned of that, and lost them to a snapshot; the
+follower then crashed before the backfill. One crash lost acknowledged messages, in 1 of 3,000 simulated seeds. The model cannot
+show it, since it has no snapshots.
+
+The receiver now applies its entries that the snapshot covers. It cannot apply its whole log, whose tail may have been
+overwritten, so the snapshot lists the first index of each of the last 256 terms.

@@ -32,7 +32,9 @@ type testNode struct {
 	group        *Group
 	applied      []string
 	acknowledged []string
-	isCrashed    bool
+	// appliedBeforeRestore is the state that the latest snapshot replaced.
+	appliedBeforeRestore []string
+	isCrashed            bool
 }
 
 func (n *testNode) Apply(entry *wire.Entry, acknowledge bool) {
@@ -54,7 +56,7 @@ func (n *testNode) AppendSnapshot(buffer []byte) []byte {
 }
 
 func (n *testNode) Restore(snapshot []byte) error {
-	n.applied = strings.Fields(string(snapshot))
+	n.appliedBeforeRestore, n.applied = n.applied, strings.Fields(string(snapshot))
 	return nil
 }
 

@@ -22,6 +22,7 @@ type log struct {
 	lastTermIndex uint64
 	// peakBytes is the largest len(data) since the last trim.
 	peakBytes int
+	terms     termHistory
 }
 
 func (l *log) reset(index, term uint64) {
@@ -71,12 +72,13 @@ func (l *log) finishAppend(term uint64) {
 	l.bounds = append(l.bounds, len(l.data))
 	if l.lastIndex++; term != l.lastTerm {
 		l.lastTerm, l.lastTermIndex = term, l.lastIndex
+		l.terms = l.terms.add(termStart{term: term, index: l.lastIndex})
 	}
 	l.peakBytes = max(l.peakBytes, len(l.data))
 }
 
 func (l *log) truncateAfter(index uint64) {
-	l.lastTerm = l.getTerm(index)
+	l.lastTerm, l.terms = l.getTerm(index), l.terms.truncateAfter(index)
 	l.lastIndex, l.lastTermIndex = index, index
 	l.data, l.bounds = l.data[:l.getEnd(index)], l.bounds[:l.first+int(index-l.baseIndex)+1]
 }

@@ -90,7 +90,7 @@ func (g *Group) takeSnapshot() []byte {
 	g.set.statistics.SnapshotCount++
 	snapshot := wire.AppendUint64(wire.AppendUint64(nil, g.commitIndex), g.log.getTerm(g.commitIndex))
 	snapshot = wire.AppendBytes32(wire.AppendUint64(snapshot, uint64(g.GetLogTime())), g.configurations[0].Append(nil))
-	return g.machine.AppendSnapshot(snapshot)
+	return g.machine.AppendSnapshot(g.log.terms.truncateAfter(g.commitIndex).encode(snapshot))
 }
 
 func (g *Group) sendSnapshotChunk(f *follower) int {
@@ -138,16 +138,21 @@ func (g *Group) installSnapshot(snapshot []byte) error {
 	if err := installed.Decode(r.ReadBytes32()); err != nil {
 		return err
 	}
+	terms := readTermHistory(&r)
 	switch {
 	case index <= g.commitIndex:
 	case g.log.contains(index, term):
 		// The entries after index may have counted towards a commit, so the log must stay.
 		g.commitThrough(index)
 	default:
+		// A snapshot has no messages, and this member may be one of the majority that stored some of them.
+		// Applying the entries that the snapshot covers keeps its copies.
+		g.commitThrough(g.log.findCommonIndex(terms, index))
 		if err := g.machine.Restore(r.ReadRest()); err != nil {
 			return err
 		}
 		g.log.reset(index, term)
+		g.log.terms = terms
 		g.commitIndex, g.following.matchIndex, g.configurations = index, index, configurationHistory{installed}
 		g.storedLogTime, g.storedAt = logTime, g.set.getRunningTime()
 		g.machine.HandleGroupChange()
