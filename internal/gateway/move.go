@@ -11,8 +11,10 @@ import (
 const (
 	// goAwayTimeout is the time for which a client that was asked to move can collect its results.
 	goAwayTimeout = 2 * time.Second
-	// isolationDelay outlasts the redials of a node that was only paused.
-	isolationDelay = 200 * time.Millisecond
+	// isolationDelay outlasts the redials after a reset or this node's own pause. Links that timed out
+	// have been silent for a second already, and the wait is only for ingress to answer what it holds.
+	isolationDelay         = 200 * time.Millisecond
+	timedOutIsolationDelay = 10 * time.Millisecond
 	// An isolated gateway rejects a client for searchDuration. A client that still comes back has
 	// found no better gateway, and is admitted so that it gets its refusals and what survivors hold.
 	searchDuration = 500 * time.Millisecond
@@ -52,6 +54,8 @@ func (g *Gateway) moveClients() time.Duration {
 	switch {
 	case !g.Routes.IsIsolated():
 		m.isolatedAt, m.searchingSince = stream.Never, nil
+	case m.isolatedAt == stream.Never && g.Routes.HasLastSessionTimedOut():
+		m.isolatedAt = now + timedOutIsolationDelay
 	case m.isolatedAt == stream.Never:
 		m.isolatedAt = now + isolationDelay
 	case now >= m.isolatedAt && m.searchingSince == nil:

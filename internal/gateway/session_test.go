@@ -214,6 +214,14 @@ func TestIsolatedGatewayMovesClientsAndThenRefuses(t *testing.T) {
 	}
 }
 
+func TestSilentBrokersMoveClientsAtOnce(t *testing.T) {
+	f := newFixture(t, Config{})
+	c := f.connect(newHello(""))
+	f.Brokers[0].Pause()
+	f.WaitUntil(2*time.Second, "the link's timeout", f.node.Routes.IsIsolated)
+	f.WaitUntil(2*timedOutIsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
+}
+
 func TestTokenBindsPermissionsAndProducer(t *testing.T) {
 	f := newAuthenticatingFixture(t)
 	anonymous := f.dial()

@@ -49,6 +49,9 @@ type Table struct {
 	spare           wire.Route
 	updateCount     uint64
 	leaderlessCount int
+	// timeoutCount is the links' count when the latest session ended.
+	timeoutCount uint64
+	hasTimedOut  bool
 }
 
 // New returns a Table that learns its routes from links.
@@ -139,7 +142,14 @@ func describeChange(next, previous *wire.Route) Change {
 func (t *Table) HandlePeerUp(peer *link.Peer) { t.refreshShardsOf(peer) }
 
 // HandlePeerDown implements link.Observer.
-func (t *Table) HandlePeerDown(peer *link.Peer) { t.refreshShardsOf(peer) }
+func (t *Table) HandlePeerDown(peer *link.Peer) {
+	timeoutCount := t.links.GetStatistics().TimeoutCount
+	t.hasTimedOut, t.timeoutCount = timeoutCount != t.timeoutCount, timeoutCount
+	t.refreshShardsOf(peer)
+}
+
+// HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
+func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }
 
 func (t *Table) refreshShardsOf(peer *link.Peer) {
 	id := peer.Info.ID
