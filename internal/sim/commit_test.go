@@ -98,3 +98,26 @@ func TestSnapshotKeepsTheLastCopyInAFollowersLog(t *testing.T) {
 		second.start()
 	})
 }
+
+// A candidate can be removed without the others ever learning of its term, which then stays above the leader's.
+func TestRouteOfARemovedCandidateDoesNotHideTheLeader(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		members := s.listMembers()
+		leader, candidate := members[0], members[1]
+		term := leader.replicas[0].Term
+		// The followers lose the leader, which does not notice because it is paused.
+		leader.process.Pause()
+		if !s.runUntil(time.Second, func() bool { return candidate.replicas[0].Term > term }) {
+			s.abortf("%s did not become a candidate: %s", candidate.info.Name, s.catalog.describe())
+		}
+		// The vote request is lost, and only the gateways still hear from the candidate.
+		defer s.isolateFromBrokers(candidate)()
+		s.runFor(200 * time.Millisecond)
+		leader.process.Resume()
+		s.runFor(5 * time.Second)
+		if s.findLeader(0) == nil || s.findLeader(0).replicas[0].Term != term {
+			s.abortf("the group left term %d: %s", term, s.catalog.describe())
+		}
+		s.mustPublish(s.clients[0], s.topics[0])
+	})
+}
