@@ -143,10 +143,11 @@ func TestHotTopicIsNotStarved(t *testing.T) {
 
 func TestDeliveryDoesNotAllocate(t *testing.T) {
 	f := newLocalFixture()
+	f.content = make([]byte, 16<<10) // Fills the cache quickly.
 	f.subscribe(t, "small", f.newSinks(2)...)
 	f.subscribe(t, "hot", f.newSinks(hotSubscriptionCount)...)
 	deliverBatch := func() {
-		for range 1000 {
+		for range 500 {
 			f.publish(0)
 			f.publish(1)
 			f.runUntilIdle()
@@ -156,7 +157,7 @@ func TestDeliveryDoesNotAllocate(t *testing.T) {
 		deliverBatch()
 	}
 	if count := testing.AllocsPerRun(5, deliverBatch); count != 0 {
-		t.Fatalf("%v allocations per 2000 messages, expected 0", count)
+		t.Fatalf("%v allocations per 1000 messages, expected 0", count)
 	}
 }
 

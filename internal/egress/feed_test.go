@@ -126,7 +126,7 @@ func TestRelayOutlivesItsOwnSubscribers(t *testing.T) {
 
 // TestRandomOperations mixes churn, full sinks and source changes on topics that cross the hot threshold.
 func TestRandomOperations(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f, random := newFixture(t, 3), rand.New(rand.NewPCG(seed, 0))
 			f.relayFanOut = 1

@@ -47,7 +47,9 @@ type Client struct {
 	isActive     bool
 	isClosed     bool
 	isMoving     bool
-	heapIndex    int32
+	// isAdmitted is set from the end of a wait in the admission queue until the request runs.
+	isAdmitted bool
+	heapIndex  int32
 
 	protocol Protocol
 	name     string

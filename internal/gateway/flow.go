@@ -19,6 +19,7 @@ const (
 	pausedForIngress
 	pausedForSendQueue
 	pausedToYield
+	pausedForAdmission
 )
 
 func computeDeliveryLimit(subscriptionCount int) int {

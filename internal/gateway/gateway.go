@@ -64,6 +64,7 @@ type Gateway struct {
 	timeoutsSuspendedUntil time.Duration
 	yielded                fifo.Queue[*Client]
 
+	admissions admissionQueue
 	mover      mover
 	statistics Statistics
 }
@@ -102,5 +103,5 @@ func (g *Gateway) Poll() time.Duration {
 	}
 	moveDeadline := g.moveClients()
 	g.checkDeadlines()
-	return min(moveDeadline, g.clients.getDeadline())
+	return min(moveDeadline, g.admitClients(), g.clients.getDeadline())
 }

@@ -25,9 +25,10 @@ const (
 type session struct {
 	subscriber egress.Subscriber
 	Client
-	producer   uint64
-	lastPongAt time.Duration
-	filters    *sessionFilters
+	producer      uint64
+	hasSubscribed bool
+	lastPongAt    time.Duration
+	filters       *sessionFilters
 }
 
 // HandleData implements stream.Handler.
@@ -48,6 +49,8 @@ func (s *session) HandleData(data []byte) (consumedBytes int) {
 		case requestCount == requestsPerTurn:
 			s.Yield()
 			return consumedBytes
+		case s.isOpeningRequest(frameType) && !s.admitRequest():
+			return consumedBytes
 		default:
 			requestCount++
 			err = s.handleRequest(frameType, body)
@@ -63,6 +66,12 @@ func (s *session) HandleData(data []byte) (consumedBytes int) {
 		return len(data)
 	}
 	return consumedBytes
+}
+
+// isOpeningRequest reports whether a frame is one that every reconnecting client sends. Later requests
+// never wait, so that a storm does not stop a connected service.
+func (s *session) isOpeningRequest(frameType wire.Type) bool {
+	return frameType == wire.TypeHello || frameType == wire.TypeSubscribe && !s.hasSubscribed
 }
 
 func (s *session) splitFrame(data []byte) (frameType wire.Type, body []byte, frameBytes int, err error) {

@@ -7,6 +7,7 @@ import (
 )
 
 func (s *session) handleSubscribe(body []byte) error {
+	s.hasSubscribed = true
 	var request wire.Subscribe
 	if err := request.Decode(body); err != nil {
 		return err

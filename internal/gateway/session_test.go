@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -174,6 +175,35 @@ func TestBackpressureKeepsEveryPublishOnce(t *testing.T) {
 	}
 	if f.gateway.Ingress.GetStatistics().BackpressureCount == 0 {
 		t.Fatal("BackpressureCount = 0, expected the client to have waited")
+	}
+}
+
+// saturatedNetwork always has a long write queue.
+type saturatedNetwork struct{ stream.Network }
+
+func (saturatedNetwork) PendingWriteCount() int { return maxAdmissionWriteCount }
+
+func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
+	const clientCount = 400
+	f := newFixture(t, Config{})
+	connected := f.connect(newHello(""))
+	connected.subscribe(1, "a")
+	var clients []*testClient
+	for range clientCount {
+		clients = append(clients, f.dial())
+	}
+	f.gateway.Network = saturatedNetwork{f.gateway.Network}
+	f.RunOn(f.clients, func() {
+		for _, c := range clients {
+			c.conn.Commit((&wire.Subscribe{Topic: []byte("a")}).Append(newHello("").Append(c.conn.Buffer(0))), stream.Normal)
+		}
+	})
+	connected.subscribe(2, "a")
+	if count := f.gateway.admissions.clients.Len(); count < clientCount/2 {
+		t.Fatalf("%d clients wait when the connected client has its answer, expected most of %d", count, clientCount)
+	}
+	for _, c := range clients {
+		c.expectFrame(wire.TypeSubscribed, new(wire.Subscribed))
 	}
 }
 
