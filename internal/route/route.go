@@ -109,8 +109,11 @@ func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
 	if int(shard) >= len(t.routes) {
 		return fmt.Errorf("route names shard %d, expected one below %d", shard, len(t.routes))
 	}
-	if !supersedes(&t.spare, &t.routes[shard], peer.Info.ID) {
+	if !t.supersedes(&t.spare, peer.Info.ID) {
 		return nil
+	}
+	if t.spare.Leader == 0 {
+		mergeLeaderlessRoute(&t.spare, &t.routes[shard])
 	}
 	t.routes[shard], t.spare = t.spare, t.routes[shard]
 	t.updateCount++
@@ -122,14 +125,31 @@ func compareTerms(a, b *wire.Route) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term))
 }
 
-func supersedes(next, current *wire.Route, sender wire.NodeID) bool {
-	if order := compareTerms(next, current); order != 0 {
+func (t *Table) supersedes(next *wire.Route, sender wire.NodeID) bool {
+	current := &t.routes[next.Shard]
+	order := compareTerms(next, current)
+	switch {
+	case next.Leader == 0 && next.Generation == current.Generation:
+		return order >= 0 && (current.Leader == sender || t.leaders[next.Shard] == nil)
+	case order != 0:
 		return order > 0
 	}
-	if next.Leader == 0 {
-		return current.Leader == sender
-	}
 	return current.Leader == 0 || next.Version > current.Version
+}
+
+// mergeLeaderlessRoute keeps a route without a leader from hiding anything. Its sender may be a removed
+// member, whose term the group never reaches and whose list of replicas is out of date.
+func mergeLeaderlessRoute(next, current *wire.Route) {
+	next.Term = 0
+	if next.Generation != current.Generation {
+		return
+	}
+	next.Term = current.Term
+	for _, id := range current.Replicas {
+		if !slices.Contains(next.Replicas, id) {
+			next.Replicas = append(next.Replicas, id)
+		}
+	}
 }
 
 func describeChange(next, previous *wire.Route) Change {

@@ -31,7 +31,7 @@ func TestRouteOrder(t *testing.T) {
 		{"later generation", 2, wire.Route{Generation: 6, Term: 1, Version: 1, Leader: 2}, interrupted},
 		{"follower has no leader", 2, wire.Route{Generation: 5, Term: 5}, ignored},
 		{"leader resigns", 1, wire.Route{Generation: 5, Term: 5}, interrupted},
-		{"later term has no leader", 2, wire.Route{Generation: 5, Term: 6}, interrupted},
+		{"later term has no leader", 2, wire.Route{Generation: 5, Term: 6}, ignored},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			cluster := routetest.NewCluster(t, 3, 1)
@@ -47,6 +47,22 @@ func TestRouteOrder(t *testing.T) {
 				t.Fatalf("leader = %d, expected %d", routes.GetRoute(0).Leader, test.next.Leader)
 			}
 		})
+	}
+}
+
+func TestLeaderlessRouteDoesNotHideALeaderOfAnEarlierTerm(t *testing.T) {
+	cluster := routetest.NewCluster(t, 3, 1)
+	routes := cluster.AddGateway().Routes
+	for _, generation := range []wire.Generation{5, 6} {
+		cluster.SendFrames(cluster.Brokers[2], &wire.Route{Generation: generation, Term: 3, Replicas: []wire.NodeID{3}})
+		cluster.SendFrames(cluster.Brokers[1], &wire.Route{Generation: generation, Term: 4, Replicas: []wire.NodeID{2}})
+		if replicas := routes.GetRoute(0).Replicas; !slices.Equal(replicas, []wire.NodeID{2, 3}) {
+			t.Fatalf("replicas = %v, expected those of both routes", replicas)
+		}
+		cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: generation, Term: 2, Version: 1, Leader: 1})
+		if routes.GetLeader(0) == nil {
+			t.Fatalf("generation %d has no leader, expected broker 1", generation)
+		}
 	}
 }
 

@@ -11,7 +11,8 @@ const (
 // session and after each change, in order of (Generation, Term, Version).
 //
 // A replica that has no leader announces a Route with Leader = 0 and Version = 0, so that gateways can
-// still read from it. Such a route replaces only an older term's route, or one that its sender led.
+// still read from it. Within a generation, such a route replaces only one whose leader is its sender
+// or is unreachable, and its term orders nothing.
 type Route struct {
 	Shard      ShardID
 	Generation Generation
