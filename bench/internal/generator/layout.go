@@ -11,11 +11,13 @@ const (
 	MaxSocketsPerProcess = 15_000
 	// backgroundFanOut is the number of phones on one topic whose reads take a process about a millisecond.
 	backgroundFanOut = 200
-	// messagesPerProcess is the rate of deliveries that keeps a process about half busy before any batching.
+	// messagesPerProcess is the rate of deliveries to phones that keeps a process about half busy before any batching.
 	// A publish and a subscribe count as several deliveries.
 	messagesPerProcess = 50_000
 	publishWeight      = 2
 	subscribeWeight    = 10
+	// serviceWeight is lower because the messages of a service share their system calls.
+	serviceWeight = 0.25
 )
 
 // Layout assigns the connections of a plan to generator processes, foreground processes first.
@@ -32,21 +34,28 @@ func isBackground(group *workload.Group) bool {
 	return group.ArePhones && group.MaxSubscribersPerTopic >= backgroundFanOut
 }
 
+func getClientWeight(clients workload.Clients) float64 {
+	if clients.ArePhones {
+		return 1
+	}
+	return serviceWeight
+}
+
 // NewLayout returns the layout for coreCount cores. It uses no more processes than the load needs: a few
-// busy ones batch their system calls, and leave the other cores idle.
+// busy ones batch their system calls, and leave the other cores idle, whose sibling threads may be the servers'.
 func NewLayout(plan *workload.Plan, coreCount int) Layout {
 	var foregroundSockets, backgroundSockets, maxFanOut int
 	var messageRate float64
 	for _, class := range plan.Classes {
 		foregroundSockets += class.ConnectionCount
-		messageRate += class.TotalRate * publishWeight
+		messageRate += class.TotalRate * publishWeight * getClientWeight(class.Clients)
 	}
 	for _, group := range plan.Groups {
 		if isBackground(group) {
 			backgroundSockets, maxFanOut = backgroundSockets+group.ConnectionCount, max(maxFanOut, group.MaxSubscribersPerTopic)
 		} else {
 			foregroundSockets += group.ConnectionCount
-			messageRate += group.DeliveryRate + (group.ChurnRate+group.ReconnectRate)*subscribeWeight
+			messageRate += group.DeliveryRate*getClientWeight(group.Clients) + (group.ChurnRate+group.ReconnectRate)*subscribeWeight
 		}
 	}
 	countProcesses := func(loadCount float64, socketCount int) int {
