@@ -62,7 +62,12 @@ Single runs against `hivelane dev` on a 32-core VM with a load average near 25.
 ## The new workloads
 
 `maintenance.toml` was correct at scale 0.01. Services paused for at most 1.75 s. Phones on the paused gateway waited for all of
-its 5 s, because of their keepalive.
+its 5 s, because of their keepalive. Three more seeds at scale 0.02, with MQTT, TLS and a relay tree, were correct too. They ran
+beside the test suite, and services paused for 2.1 s, 7.4 s and 1.5 s.
+
+Repeated without the tests, the run with `--tls --seed 11` still paused services for 4.5 s. An isolated gateway moved its 2,419
+clients at once, and the services' handshakes queued behind the phones'. The generator's own handshakes made it up to 3.1 s late, so
+the share of the servers is not known.
 
 `stadium.toml` was correct at scales 0.02 and 0.15, and missed the 5 ms limit. Removing classes at scale 0.1, on six server cores
 that other programs also used, in single runs:
