@@ -39,7 +39,9 @@ dangerous moments last a millisecond. The first plan was to trigger on log recor
 | `expired` notice on a live topic with a window of 1 to 4 s, or after a pause of the next leader | 7 of 100,000 | Log time stops without a leader and in a pause; a floor on the refresh margin |
 | A client with two connections did not move the ingress role to the one that was left | 4 of 100,000 | It does |
 | f = 2, two kills 20 ms apart: split votes, 400 to 790 ms | Real runs; then 1 of 14 seeds of a scenario | Pre-votes break the tie |
-| An isolated gateway whose timeouts had grown: 2,013 ms | 1 of the faults of a 30-minute run | See the results below |
+| An isolated gateway whose timeouts had grown: 2,013 ms | 1 of 473 faults of a 30-minute run | A lower cap on the timeout, and no delay after one |
+| **Acknowledged messages lost after one crash.** The old leader held them only as unapplied entries, and a snapshot replaced its log | 3 seeds of the second large run; none of the first 100,000 | A member applies the entries that a snapshot covers before it installs it |
+| A shard refused publishes for good: a removed candidate's leaderless route had a higher term than the leader's | 1 seed of the second run | A leaderless route's term orders nothing |
 
 The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
 
@@ -77,9 +79,9 @@ moment; the numbers shift with every change. "Added" means that the mutant first
 | An interrupted attempt is not a refusal | Seed 20 | Refused but delivered |
 | Records with subscribers are refreshed | `TestResumeAfterTheWindow` | Gap notice on an idle topic |
 | Age drop on links | **Not by the simulator**; `TestFrameOlderThanMaxLinkAgeIsDropped` in `link` | |
-| A frame names its destination member | **Nothing** (1,500 seeds) | |
-| No configuration change before the no-op commits | **Nothing** (8,000 seeds) | |
-| A snapshot keeps a matching log | **Nothing** (8,000 seeds) | |
+| A frame names its destination member | **Not by the simulator** (1,500 seeds); added: `replica/rules_test.go` | |
+| No configuration change before the no-op commits | **Not by the simulator** (8,000 seeds); added there too | |
+| A snapshot keeps a matching log | **Not by the simulator** (8,000 seeds); added there too | |
 
 What the survivors taught:
 
@@ -99,6 +101,10 @@ What the survivors taught:
 - A review, not the simulator, found that the catalog could fence a working group on stale reports. Membership-heavy seeds and
   reports of short-lived states were added, but with that fix reverted 4,000 seeds still pass, and two attempts at a scenario
   did not reach it. A unit test in `catalog/control` is its only guard.
+- The one-crash loss had a rate of about 1 in 30,000 seeds and escaped the first 100,000. A clean run of that size bounds a
+  bug's rate under these seed shapes; it does not show that none is left.
+- Seeds with one fault at a time waited a fixed second after each repair, and one stacked two gateway faults. They now wait for
+  the gateways' routes, for at most 2 s.
 - Two early "safety failures" were the checker's: it had forgotten messages that a client cut off for minutes saw late.
 - The first answer to the `expired` notices was to relax the check for long outages. The review of that change rejected it,
   the system was fixed instead, and the strict check is back.

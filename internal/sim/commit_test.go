@@ -101,23 +101,25 @@ func TestSnapshotKeepsTheLastCopyInAFollowersLog(t *testing.T) {
 
 // A candidate can be removed without the others ever learning of its term, which then stays above the leader's.
 func TestRouteOfARemovedCandidateDoesNotHideTheLeader(t *testing.T) {
+	hasKeptTerm := false
 	testScenario(t, nil, func(s *Simulation) {
 		members := s.listMembers()
-		leader, candidate := members[0], members[1]
-		term := leader.replicas[0].Term
+		leader, term := members[0], members[0].replicas[0].Term
+		findCandidate := func() int { return slices.IndexFunc(members, func(n *node) bool { return n.replicas[0].Term > term }) }
 		// The followers lose the leader, which does not notice because it is paused.
 		leader.process.Pause()
-		if !s.runUntil(time.Second, func() bool { return candidate.replicas[0].Term > term }) {
-			s.abortf("%s did not become a candidate: %s", candidate.info.Name, s.catalog.describe())
+		if !s.runUntil(time.Second, func() bool { return findCandidate() >= 0 }) {
+			s.abortf("no member became a candidate: %s", s.catalog.describe())
 		}
 		// The vote request is lost, and only the gateways still hear from the candidate.
-		defer s.isolateFromBrokers(candidate)()
+		defer s.isolateFromBrokers(members[findCandidate()])()
 		s.runFor(200 * time.Millisecond)
 		leader.process.Resume()
 		s.runFor(5 * time.Second)
-		if s.findLeader(0) == nil || s.findLeader(0).replicas[0].Term != term {
-			s.abortf("the group left term %d: %s", term, s.catalog.describe())
-		}
+		hasKeptTerm = hasKeptTerm || leader.replicas[0].Term == term
 		s.mustPublish(s.clients[0], s.topics[0])
 	})
+	if !hasKeptTerm {
+		t.Error("the leader lost its term in every seed, so none reached the case")
+	}
 }
