@@ -20,6 +20,8 @@ const (
 	searchDuration = 500 * time.Millisecond
 	// maxSearchingCount bounds the record of those clients. On overflow, clients are admitted.
 	maxSearchingCount = 100_000
+	// A client whose keepalive is fast enough for maxServiceHeartbeatInterval is taken for a service.
+	maxServiceHeartbeatInterval = time.Second
 )
 
 // mover sends the clients to other gateways when this one shuts down or is cut off from the brokers.
@@ -46,6 +48,14 @@ func (g *Gateway) Drain(period time.Duration) {
 func (g *Gateway) startMoves(period time.Duration) {
 	m := &g.mover
 	m.remaining, m.nextAt, m.interval = slices.Clone(g.clients), g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
+	// Services go first, so that their TLS handshakes do not queue behind those of the phones.
+	serviceCount := 0
+	for index, c := range m.remaining {
+		if c.heartbeatInterval > 0 && c.heartbeatInterval <= maxServiceHeartbeatInterval {
+			m.remaining[index], m.remaining[serviceCount] = m.remaining[serviceCount], c
+			serviceCount++
+		}
+	}
 }
 
 // moveClients returns the next deadline.

@@ -207,6 +207,16 @@ func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
 	}
 }
 
+func TestServicesMoveFirst(t *testing.T) {
+	f, serviceHello := newFixture(t, Config{}), newHello("")
+	serviceHello.KeepaliveMillis = 500
+	phone, service := f.connect(newHello("")), f.connect(serviceHello)
+	f.RunOn(f.node.Process, func() { f.gateway.Drain(time.Second) })
+	if f.RunFor(100 * time.Millisecond); service.bodies[wire.TypeGoAway] == nil || phone.bodies[wire.TypeGoAway] != nil {
+		t.Fatal("expected a request to move for the service only")
+	}
+}
+
 func TestDrainMovesClientsEvenly(t *testing.T) {
 	f := newFixture(t, Config{})
 	var clients []*testClient
