@@ -24,6 +24,10 @@ without election storms under overload. Heartbeats per group would be 60,000 fra
   run. The measurement now starts when the session is established.
 - With a maximum of 1.5 s on gateway links, an isolated gateway's clients paused for 2,013 ms in one of 275 faults:
   1.6 s to detect, 0.2 s until they were sent away, 0.2 s to resume. The maximum is now 1.3 s.
+- On 1,000 congested machines, some publishes were refused or ended as unknown for 45 s after a broker's restart
+  (`fleet.md`). One mechanism that does this was reproduced in a test: the broker took its leaderships back after 2 s, whether
+  or not every gateway had a link to it. It now needs as many gateways as the current leader. That run's logs were not kept
+  and it was not repeated, so the cause is likely but not confirmed.
 - Brokers dialed their seeds as well as the directory, so most pairs crossed their dials and dropped a session at start-up.
 - Heartbeats every 50 ms between brokers and 300 ms with gateways were 481 writes/s per broker with 18 brokers and 42
   gateways, and would be 2,800 with 60 and 500. Above 16 brokers the intervals are now 100 ms and 500 ms.

@@ -78,6 +78,8 @@ type Broker struct {
 
 	// gateways and brokers are the open sessions by role.
 	gateways, brokers []*link.Peer
+	// isCreditStale is set when gateways changes. The sweep announces it, so that a storm sends few frames.
+	isCreditStale bool
 
 	feeds         feedTable
 	filters       filterTable
@@ -138,7 +140,7 @@ func (b *Broker) HandlePeerUp(peer *link.Peer) {
 		b.groups.HandlePeerUp(peer.Info.ID, peer)
 	}
 	if peer.Info.Roles.Has(wire.RoleIngress | wire.RoleEgress) {
-		b.gateways = append(b.gateways, peer)
+		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.sendAllRoutes(peer)
 	}
 }
@@ -146,7 +148,7 @@ func (b *Broker) HandlePeerUp(peer *link.Peer) {
 // HandlePeerDown implements link.Observer. The session's feeds are removed by the next sweeps.
 func (b *Broker) HandlePeerDown(peer *link.Peer) {
 	isPeer := func(other *link.Peer) bool { return other == peer }
-	b.gateways = slices.DeleteFunc(b.gateways, isPeer)
+	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
 		b.setCredit(peer.Info.ID, wire.Credit{})

@@ -81,6 +81,22 @@ func TestLeaderRelaysResultsWhenCommitPointsLackTheGateway(t *testing.T) {
 	}
 }
 
+func TestLeadershipWaitsUntilTheSuccessorHasItsGateways(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.world.Block("node-100", "node-2")
+	f.run(3 * time.Second)
+	f.table.Shards[0].Target, f.table.Shards[0].TargetVersion = makeMembers(2, 1, 3), 1
+	f.publishTable()
+	if f.brokers[0].broker.GetStatistics().LeaderCount != 1 {
+		t.Fatal("broker 1 handed over to a broker that the gateway cannot reach, expected it to lead")
+	}
+	f.world.Unblock("node-100", "node-2")
+	f.run(10 * time.Second)
+	if leader := f.routes[0].Leader; leader != 2 {
+		t.Fatalf("leader = node %d, expected node 2", leader)
+	}
+}
+
 func TestRunawayTopicIsRefusedBeforeOthers(t *testing.T) {
 	f := newFixture(t, 1, Config{MemoryLimitBytes: 8 << 20})
 	fillTopic := func(topic string) (status wire.Status) {

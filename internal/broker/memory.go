@@ -34,7 +34,7 @@ func (b *Broker) hasBackfillMemory() bool {
 }
 
 func (b *Broker) getCredit() *wire.Credit {
-	return &wire.Credit{IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes}
+	return &wire.Credit{IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes, GatewayCount: uint32(len(b.gateways))}
 }
 
 func (b *Broker) updateCredit() {
@@ -49,10 +49,15 @@ func (b *Broker) updateCredit() {
 	b.memory.isExhausted = isExhausted
 	b.logger.Warn("memory credit changed", "refusing_publishes", isExhausted,
 		"memory_bytes", b.getMemoryBytes(), "memory_limit_bytes", b.config.MemoryLimitBytes)
+	b.announceCredit()
+	b.updateMemoryStates()
+}
+
+func (b *Broker) announceCredit() {
+	b.isCreditStale = false
 	for _, peer := range b.brokers {
 		peer.Send(b.getCredit())
 	}
-	b.updateMemoryStates()
 }
 
 func (b *Broker) handleCredit(peer *link.Peer, body []byte) error {

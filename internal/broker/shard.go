@@ -79,6 +79,12 @@ func (s *shard) HandleGroupChange() {
 	}
 }
 
+// CanLead implements replica.StateMachine. A gateway refuses the publishes of a leader that it has no
+// link to, and on a congested network a restarted broker can take many seconds to get all of them.
+func (s *shard) CanLead(node wire.NodeID) bool {
+	return int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
+}
+
 // isLive reports whether the replica can expect to see every commit.
 func (s *shard) isLive() bool {
 	hasLeader := s.group.GetLeader().ID != 0

@@ -36,6 +36,9 @@ func (b *Broker) continueSweep() {
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
 	stepCount := int(w.getPeriod() / sweepStepInterval)
 	for range (len(b.shards) + stepCount - 1) / stepCount {
+		if w.nextShard == 0 && b.isCreditStale {
+			b.announceCredit()
+		}
 		b.expireArchives(w.nextShard)
 		if s := b.shards[w.nextShard]; s != nil {
 			s.maintain()

@@ -21,6 +21,9 @@ type StateMachine interface {
 	Restore(snapshot []byte) error
 	// HandleGroupChange is called when the leader, the members or the commit points may have changed.
 	HandleGroupChange()
+	// CanLead reports whether node would serve the group as well as this one. It only delays the
+	// transfers that balance the leaderships.
+	CanLead(node wire.NodeID) bool
 }
 
 type role uint8

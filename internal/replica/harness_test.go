@@ -62,6 +62,8 @@ func (n *testNode) Restore(snapshot []byte) error {
 
 func (n *testNode) HandleGroupChange() {}
 
+func (n *testNode) CanLead(wire.NodeID) bool { return true }
+
 type committedEntry struct {
 	term    uint64
 	command string

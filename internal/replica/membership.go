@@ -13,8 +13,7 @@ const (
 	// handOverInterval spaces a broker's transfers, and leavingHandOverInterval those of one that stops.
 	handOverInterval        = 5 * time.Millisecond
 	leavingHandOverInterval = time.Millisecond
-	// minSuccessorUptime keeps leadership off a member that has just returned: it may fail again, and
-	// gateways may not be linked to it yet.
+	// minSuccessorUptime keeps leadership off a member that has just returned: it may fail again.
 	minSuccessorUptime = 2 * time.Second
 )
 
@@ -74,7 +73,7 @@ func (g *Group) findSuccessor() *follower {
 	mustYield := g.set.isLeaving || !containsMember(latest.Voters, g.self.ID)
 	isReady := func(f *follower) bool {
 		return f.isCaughtUp() && containsMember(latest.Voters, f.ID) && !f.isLeaving &&
-			(mustYield || f.bypassedUntil == 0 && g.set.clock.Now-f.streamingSince >= minSuccessorUptime)
+			(mustYield || f.bypassedUntil == 0 && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node))
 	}
 	// The followers are in order of preference, starting with the target's members.
 	candidates := g.leadership.followers

@@ -28,23 +28,25 @@ func (f *RelayedResult) Decode(body []byte) error {
 	return f.Result.Decode(r.ReadRest())
 }
 
-// Credit tells the other brokers whether the sender has memory for more messages. It is sent on each
-// new session and when a field changes.
+// Credit tells the other brokers whether the sender can take more messages and leaderships. It is
+// sent on each new session and after a field changes.
 type Credit struct {
 	IsExhausted bool
 	LimitBytes  int64
+	// GatewayCount is the number of ingress and egress nodes that the sender is linked to.
+	GatewayCount uint32
 }
 
 // Append appends the frame.
 func (f *Credit) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeCredit)
-	return EndFrame(AppendUint64(AppendBool(buffer, f.IsExhausted), uint64(f.LimitBytes)), start)
+	return EndFrame(AppendUint32(AppendUint64(AppendBool(buffer, f.IsExhausted), uint64(f.LimitBytes)), f.GatewayCount), start)
 }
 
 // Decode parses the frame's body.
 func (f *Credit) Decode(body []byte) error {
 	r := NewReader(body)
-	f.IsExhausted, f.LimitBytes = r.ReadBool(), int64(r.ReadUint64())
+	f.IsExhausted, f.LimitBytes, f.GatewayCount = r.ReadBool(), int64(r.ReadUint64()), r.ReadUint32()
 	return r.Finish("credit frame")
 }
 
