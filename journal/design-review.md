@@ -65,9 +65,9 @@ Single runs against `hivelane dev` on a 32-core VM with a load average near 25.
 its 5 s, because of their keepalive. Three more seeds at scale 0.02, with MQTT, TLS and a relay tree, were correct too. They ran
 beside the test suite, and services paused for 2.1 s, 7.4 s and 1.5 s.
 
-Repeated without the tests, the run with `--tls --seed 11` still paused services for 4.5 s. An isolated gateway moved its 2,419
-clients at once, and the services' handshakes queued behind the phones'. The generator's own handshakes made it up to 3.1 s late, so
-the share of the servers is not known.
+Repeated, the run with `--tls --seed 11` still paused services for 4.5 s and 4.8 s, when an isolated gateway moved its 2,419 clients
+at once. The wrong guess was that the services' handshakes queued behind the phones' on the other gateway. The generator was up to
+3.6 s late, busy with its own side of the handshakes: with `--generator-processes 16` the pause was 1.46 s.
 
 `stadium.toml` was correct at scales 0.02 and 0.15, and missed the 5 ms limit. Removing classes at scale 0.1, on six server cores
 that other programs also used, in single runs:
