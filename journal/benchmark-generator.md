@@ -37,6 +37,13 @@ three modes.
 Two wrong guesses came first: page faults (1% of the profile) and the kernel's packing of unpinned tasks (pinning took the
 generator from 14.6 to 10.3 cores and left the latency as it was).
 
+## Too many spinning processes
+
+At first a process was added per 50,000 messages/s, whatever the client. `backend.toml` at scale 0.28 then had 26 spinning
+cores, and Hivelane on the other 6 had a p99 of 10.9, 11.5 and 27 ms. With 9 processes, on another VM of the same type, it had
+5.7, 6.9 and 7.9 ms. The likely cause is that virtual CPUs share physical cores. Core NATS at 0.15 went from 5.3, 5.9 and 5.9
+to 2.9, 4.5 and 6.5 ms. A service's message now counts a quarter. Send lag p99 rose from under 0.1 to 0.3 ms.
+
 ## The Go runtime
 
 - An ordinary system call after an idle period wakes the runtime's monitor thread. The wake-up and the thread were about 30% of
