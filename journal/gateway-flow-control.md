@@ -49,3 +49,27 @@ from dead brokers, and in the second case clients must get refusals rather than 
 move once, rejects each producer for 500 ms, and admits one that comes back. It answers held publishes with a transient
 status first, which keeps their outcome from becoming unknown. The cost is one reconnect per client when most brokers
 really are down.
+
+Waiting 200 ms for redials before that request took one pause to 2,013 ms. The wait now applies only after resets.
+
+## A route without a leader
+
+Routes were ordered by term, whoever sent them. A removed member that had been a candidate announced a term that its group
+never reached, and every gateway then ignored the real leader for good. The term of a leaderless route now orders nothing.
+
+## Reconnect storms
+
+Catch-up yielded to live traffic, but the answers to hellos and subscribes did not, and a request is read faster than its
+answer is written. A connection's hello and first subscribe now wait while 32 writes are pending. MQTT connections are not paced this way.
+
+`reconnect-storm.toml` with only its `surge_phones` fault, scale 0.012, 3 brokers and 3 gateways: 9,000 phones reconnect at
+once. Three alternating 8 s runs on an otherwise idle 32-core AMD EPYC VM, all correct.
+
+| | Not paced | **Paced** |
+|---|---|---|
+| `dispatch` p99 in the second of the storm (ms) | 86, 73, 74 | 11, 12, 16 |
+| `dispatch` p99 over the run (ms) | 50, 42, 42 | 2.6, 2.9, 3.2 |
+| Last phone caught up (ms) | 362, 298, 324 | 322, 305, 354 |
+
+The storm's second is still above 5 ms, and I have not found why. With all three faults at scale 0.02 the publishers'
+own processes reconnect too, their send lag reaches 106 to 131 ms, and both builds show 101 to 119 ms in that second.
