@@ -45,6 +45,51 @@ dangerous moments last a millisecond. The first plan was to trigger on log recor
 
 The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
 
+## Results
+
+The one-host runs shared a 32-core VM with other work (load average 15 to 50), and their peer traffic went through the
+partitioning proxy.
+
+| Simulator run | Seeds | Failed | |
+|---|---|---|---|
+| 7c73df9 | 100,000 | 27 | The findings above |
+| 9136ea2 | Stopped past 62,000 | 5 | The one-crash loss (3), the hidden leader, and one seed that stacked two faults |
+| fe476c5 | 100,000 | **0** | 36.0 million acknowledged publishes, 3.4 million faults drawn, 469 h of virtual time, in 16 minutes on 8 cores |
+| 2d05734 | 8,000 new ones | **0** | One later change, to leadership balancing |
+
+`hivelane verify` with SDK, filter and MQTT clients. The f = 2 runs on one host had a window of 1 minute, the others the default.
+
+| Code | Run | Faults | Acknowledged | Refused | Unknown | Longest pause | Verdict |
+|---|---|---|---|---|---|---|---|
+| cd64692 | One host, f = 1, 30 min | 473 | 2,327,361 | 0 | 142 | 2,013 ms | Fail: that one pause |
+| d7ed934 | One host, f = 1, 8 min | 129 | 1,106,330 | 0 | 27 | 1,517 ms | Pass |
+| d7ed934 | One host, f = 2, 8 min | 120 | 625,926 | 0 | 34 | 1,534 ms | Pass |
+| 2d05734 | One host, f = 1, 5 min | 83 | 690,279 | 0 | 28 | 1,778 ms | Pass |
+| 2d05734 | One host, f = 2, 5 min | 77 | 390,847 | 0 | 27 | 1,698 ms | Pass |
+| fe476c5 | Separate VMs, f = 1, 4 min | See below | 301,537 | 0 | 3 | 1,066 ms | Pass |
+| fe476c5 | Separate VMs, f = 2, 4 min | See below | 300,295 | 0 | 4 | 1,060 ms | Pass |
+
+The VM runs had 7 brokers and 3 gateways of 2 cores each. Their faults were a power loss of a broker and of a gateway, two-way
+and one-way partitions of a broker, 2% packet loss, a gateway cut off from the brokers, SIGSTOP, and a destroyed and replaced
+machine. With f = 1, broker faults paused delivery for 336 to 418 ms, and once for 634 ms just after the packet loss.
+
+Pauses in ms at 2d05734 on one host, as median and maximum. A fault follows the last every 4 s or so, which keeps the adaptive
+timeouts above their minimum; some faults are shorter than their detection, and a kill's figure includes the restart and repair.
+
+| Fault | Target | f = 1 | f = 2 |
+|---|---|---|---|
+| SIGKILL of brokers | 100 | 14, **191** | 18, **130** |
+| SIGKILL that includes a gateway | 100 | 10, 58 | 35, **156** |
+| Pause or partition of brokers | 500 | **534**, **1,056** | 485, **1,112** |
+| Pause or partition that includes a gateway | 2,000 | 623, 1,778 | 946, 1,698 |
+
+So the promise of 2 s held, but the targets of 100 and 500 ms hold only for an isolated fault on a quiet host.
+
+The 30-minute run was not repeated after the last fixes. In it, the largest broker stayed at 230 to 290 MB from minute 10 on,
+and the checker reached 400 MB at minute 20 and ended at 430 MB. The brokers were restarted all the time, so it says little about
+a slow leak. For that, `TestMemoryReturnsAfterEachRound -round-topics 100000` had a heap of 79 MB at the end of each of three
+rounds, and 4.97, 5.00 and 5.00 MB after their expiry.
+
 ## Removing each safety rule
 
 One rule was removed at a time in a scratch copy. "Seed" is the first of `TestSeeds` that failed, with the seed shapes of that
