@@ -7,12 +7,10 @@ import (
 )
 
 const (
-	// Each shard is visited once per period, in steps small enough not to delay deliveries.
+	// Each shard is visited once per sweepPeriod, in steps small enough not to delay deliveries.
 	sweepStepInterval = 50 * time.Millisecond
-	maxSweepPeriod    = 500 * time.Millisecond
+	sweepPeriod       = 500 * time.Millisecond
 )
-
-var tickCommand = []byte{byte(wire.CommandTick)}
 
 // sweep visits the shards in turn for the work that needs no timer of its own.
 type sweep struct {
@@ -23,10 +21,6 @@ type sweep struct {
 	name []byte
 }
 
-func (w *sweep) getPeriod() time.Duration {
-	return max(min(maxSweepPeriod, w.refreshInterval/4), sweepStepInterval)
-}
-
 // continueSweep asks for no wake-up: the link's ticks already run Poll often enough.
 func (b *Broker) continueSweep() {
 	w := &b.sweep
@@ -34,7 +28,7 @@ func (b *Broker) continueSweep() {
 		return
 	}
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
-	stepCount := int(w.getPeriod() / sweepStepInterval)
+	const stepCount = int(sweepPeriod / sweepStepInterval)
 	for range (len(b.shards) + stepCount - 1) / stepCount {
 		if w.nextShard == 0 && b.isCreditStale {
 			b.announceCredit()
@@ -62,7 +56,7 @@ func (s *shard) maintain() {
 	s.maintainFeeds()
 	s.updateMemoryState()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
-		s.proposeControl(0, tickCommand)
+		s.proposeControl(0, wire.TickCommand)
 	}
 }
 
@@ -70,7 +64,7 @@ func (s *shard) maintain() {
 // closed sessions, and keeps the other topics' records alive.
 func (s *shard) maintainFeeds() {
 	b := s.broker
-	visitCount := max(int(b.sweep.refreshInterval/4/b.sweep.getPeriod()), 1)
+	visitCount := max(int(b.sweep.refreshInterval/4/sweepPeriod), 1)
 	for remaining := (len(s.feedTags) + visitCount - 1) / visitCount; remaining > 0 && len(s.feedTags) > 0; remaining-- {
 		// Downwards, because a removal fills its slot with the last tag, which is then already visited.
 		if s.sweepIndex--; s.sweepIndex < 0 || s.sweepIndex >= len(s.feedTags) {

@@ -22,8 +22,6 @@ const (
 	urgencyDuration = 200 * time.Millisecond
 )
 
-var tickCommand = []byte{byte(wire.CommandTick)}
-
 // leadership is a member's state for the one term that it leads.
 type leadership struct {
 	// chains partition the streaming followers; the first commitChainCount of them end in a commit point.
@@ -37,8 +35,8 @@ type leadership struct {
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
 	// stallCount is the number of supervisions that have waited for awaitedIndex to commit.
-	awaitedIndex                   uint64
 	stallCount                     int
+	awaitedIndex                   uint64
 	urgentUntil, nextSupervisionAt time.Duration
 	// isUnsent and isSupervised say that the group is in Set.unsent and has a timer.
 	isUnsent, isSupervised bool
@@ -54,7 +52,7 @@ func (g *Group) becomeLeader() {
 	g.set.statistics.LeaderCount++
 	g.set.logger.Debug("leader elected", "shard", g.shard, "term", g.term)
 	g.set.reschedule(g, stream.Never)
-	g.appendEntry(0, 0, tickCommand)
+	g.appendEntry(0, 0, wire.TickCommand)
 	g.updateFollowers()
 }
 

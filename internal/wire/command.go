@@ -112,6 +112,9 @@ func (c *PublishCommand) Decode(command []byte) error {
 	return newTruncationError("publish command", len(command))
 }
 
+// TickCommand is an encoded CommandTick. It must not be modified.
+var TickCommand = []byte{byte(CommandTick)}
+
 // AppendTouchCommand appends a CommandTouch.
 func AppendTouchCommand(buffer, topic []byte) []byte {
 	return append(append(buffer, byte(CommandTouch)), topic...)
