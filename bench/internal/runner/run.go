@@ -74,6 +74,7 @@ type run struct {
 	plan       *workload.Plan
 	guarantees target.Guarantees
 	cluster    *servers.Cluster // nil with a running cluster
+	memory     *memoryReserve   // likewise
 	fleet      fleet
 	origin     time.Duration
 
@@ -112,9 +113,10 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 			return nil, fmt.Errorf("%w: scale=%g has %d connections, above %d for each of %d server cores; lower --scale",
 				ErrSetup, plan.Scale, publisherCount+subscriberCount, maxConnectionsPerCore, len(options.Servers.Cores))
 		}
-		if err := host.TouchMemory(estimateMemory(plan)); err != nil {
+		if r.memory, err = reserveMemory(plan); err != nil {
 			return nil, err
 		}
+		defer r.memory.Close()
 		if r.cluster, err = servers.Start(ctx, plan, options.Servers); err != nil {
 			return nil, err
 		}
@@ -128,21 +130,6 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		return nil, errors.Join(err, r.checkNodes())
 	}
 	return r.finish(ctx)
-}
-
-// estimateMemory returns a generous estimate of the bytes that the servers and the generators will use.
-// It does not depend on the target.
-func estimateMemory(plan *workload.Plan) uint64 {
-	const bytesPerPublish, bytesPerConnection, bytesPerClient = 2 << 10, 64 << 10, 4 << 10
-	publisherCount, subscriberCount := plan.CountConnections()
-	total := float64((publisherCount + subscriberCount) * bytesPerConnection)
-	for _, class := range plan.Classes {
-		total += class.TotalRate*min(plan.End-plan.Begin, plan.Retention).Seconds()*bytesPerPublish + float64(class.ClientCount*bytesPerClient)
-	}
-	for _, group := range plan.Groups {
-		total += float64(group.ClientCount * bytesPerClient)
-	}
-	return uint64(total)
 }
 
 func (r *run) printProgress(format string, arguments ...any) {
@@ -206,6 +193,9 @@ func (r *run) followTimeline(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	faults.Go(func() { r.invalidate(r.applyFaults(ctx)) })
+	if r.memory != nil {
+		faults.Go(func() { r.memory.releaseGradually(ctx, r.origin+r.plan.Begin) })
+	}
 	if err := r.followTraffic(ctx); err != nil {
 		return err
 	}
