@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
@@ -29,9 +28,7 @@ func TestSourceCancelsAFeedThatWouldMissTheLastMessage(t *testing.T) {
 				sub := s.addClient(egress).subscribeAndWait(subscribeRequest{topic: s.topics[0]})
 				defer s.blockTraffic(listAddresses(egress), listAddresses(s.findLeader(0)), false)()
 				s.runFor(4 * time.Second)
-				members := s.listMembers()
-				source := members[slices.IndexFunc(members, func(n *node) bool { return n.engine.Broker.GetStatistics().FeedCount > 0 })]
-				disturb(s, source, func() {
+				disturb(s, s.findFeedSource(), func() {
 					s.runFor(450 * time.Millisecond)
 					s.waitForCursor(sub, s.mustPublish(publisher, sub.topic), 3*time.Second)
 				})

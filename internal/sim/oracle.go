@@ -78,15 +78,19 @@ func (o *oracle) countDead(members []wire.Member) (count int) {
 
 // isRepaired reports whether a shard has only live members, 2f+1 of which are voters with all its messages.
 func (o *oracle) isRepaired(id wire.ShardID) bool {
+	return o.countCompleteVoters(id) >= o.sim.config.ReplicaCount && o.countDead(o.sim.catalog.state.Shards[id].Members) == 0
+}
+
+// countCompleteVoters counts the live voters that have the shard's final configuration and all its messages.
+func (o *oracle) countCompleteVoters(id wire.ShardID) (completeCount int) {
 	shard := &o.sim.catalog.state.Shards[id]
-	completeCount := 0
 	o.sim.visitReplicas(id, func(_ *node, replica *assignment.ReplicaReport) {
 		if replica.Generation == shard.Generation && replica.TargetVersion == shard.TargetVersion && replica.MissingBytes == 0 &&
 			!replica.Fenced && len(replica.OldVoters) == 0 && slices.Contains(replica.Voters, replica.Member) {
 			completeCount++
 		}
 	})
-	return completeCount >= o.sim.config.ReplicaCount && o.countDead(shard.Members) == 0
+	return completeCount
 }
 
 // haveReplicasConverged reports whether all replicas of each shard retain the same number of bytes.

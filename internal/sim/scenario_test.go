@@ -116,6 +116,10 @@ func TestSecondReplicaDiesOnceTheRestartedOneIsReady(t *testing.T) {
 			if !s.runUntil(time.Minute, isReady) {
 				s.abortf("%s is not ready after its restart: %s", n.info.Name, s.catalog.describe())
 			}
+			// The crashed member may still be on record, which is no loss of redundancy.
+			if count := s.catalog.oracle.countCompleteVoters(0); count < s.config.ReplicaCount {
+				s.abortf("%s is ready with %d complete voters, expected %d: %s", n.info.Name, count, s.config.ReplicaCount, s.catalog.describe())
+			}
 			// Readiness claims that the next crash is safe, so the checker permits no loss after it.
 			s.catalog.oracle.shards[0].crashCount = 0
 		}
