@@ -69,15 +69,16 @@ func (s *shard) awaitConfirmation(c *confirmation) {
 }
 
 func (s *shard) proposeConfirmation(c *confirmation) {
-	s.broker.confirmations.lastCookie++
-	c.cookie, c.proposedAt = s.broker.confirmations.lastCookie, s.broker.clock.Now
-	s.proposeTouch(c.cookie, c.topic)
+	c.cookie, c.proposedAt = s.proposeTouch(c.topic), s.broker.clock.Now
 }
 
-func (s *shard) proposeTouch(cookie uint64, name []byte) {
-	command := &s.broker.confirmations.command
-	*command = wire.AppendTouchCommand((*command)[:0], name)
-	s.proposeControl(cookie, *command)
+// proposeTouch returns the touch's cookie: the local time in nanoseconds, raised to make it unique.
+func (s *shard) proposeTouch(name []byte) (cookie uint64) {
+	table := &s.broker.confirmations
+	table.lastCookie = max(table.lastCookie+1, uint64(s.broker.clock.Now))
+	table.command = wire.AppendTouchCommand(table.command[:0], name)
+	s.proposeControl(table.lastCookie, table.command)
+	return table.lastCookie
 }
 
 // repeatConfirmations proposes the touches again, since the previous leader may have lost them.

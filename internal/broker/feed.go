@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"time"
-
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/topic"
@@ -164,9 +162,4 @@ func (s *shard) readShortBacklog(request *wire.OpenFeed, head wire.Position) [][
 		return nil
 	}
 	return result.Contents
-}
-
-// getSpareLifetime returns the time by which a topic's record outlives a retention window that starts now.
-func (s *shard) getSpareLifetime(info topic.Info) time.Duration {
-	return info.ExpiresAt - s.group.GetLogTime() - s.broker.cluster.Retention
 }

@@ -41,6 +41,7 @@ type shard struct {
 	// accountedBytes is the shard's part of memoryAccount.tableBytes.
 	accountedBytes int64
 	isBackfilling  bool
+	timeBound      logTimeBound
 }
 
 // Apply implements replica.StateMachine.
@@ -50,6 +51,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	case entry.Cookie == 0:
 	case wire.CommandKind(entry.Command[0]) == wire.CommandTouch:
 		if entry.Origin == s.broker.self {
+			s.timeBound = logTimeBound{logTime: entry.LogTime, measuredAt: time.Duration(entry.Cookie)}
 			s.completeConfirmations(entry.Cookie)
 		}
 	case acknowledge:

@@ -53,6 +53,7 @@ func (s *shard) maintain() {
 		return
 	}
 	s.failConfirmations(b.clock.Now - confirmationTimeout)
+	s.calibrateLogTime()
 	s.maintainFeeds()
 	s.updateMemoryState()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
@@ -77,7 +78,7 @@ func (s *shard) maintainFeeds() {
 		b.sweep.name = append(b.sweep.name[:0], b.feeds.getName(tag)...)
 		// A touch is not repeated before the next visit, so the margin allows for several lost ones.
 		if info, _ := s.state.Lookup(b.sweep.name); s.getSpareLifetime(info) < 3*b.sweep.refreshInterval/2 {
-			s.proposeTouch(0, b.sweep.name)
+			s.proposeTouch(b.sweep.name)
 		}
 	}
 }
