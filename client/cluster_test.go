@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -244,6 +245,42 @@ func TestFilterReportsExpiredMessages(t *testing.T) {
 	}
 	if gap, isGap := errors.AsType[*client.GapError](err); !isGap || gap.Reason != client.GapExpired {
 		t.Errorf("error = %v, expected a gap of expired messages", err)
+	}
+}
+
+func TestCheckpointLostOnAllShardsIsReportedOnce(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1})
+	conn := connectTo(t, cluster)
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	// consume publishes payload, and returns the gaps that a new subscription reports before it.
+	consume := func(payload string) (reasons []client.GapReason) {
+		subscription := mustSubscribe(t, conn, "a/#", client.WithCheckpoint("dispatch"))
+		_, err := conn.Publish(ctx, "a/b", []byte(payload))
+		check(t, err)
+		for message, err := range subscription.ReceiveMessages(ctx) {
+			if gap, isGap := errors.AsType[*client.GapError](err); isGap {
+				reasons = append(reasons, gap.Reason)
+			} else if check(t, err); string(message.Payload) == payload {
+				subscription.Close()
+			}
+		}
+		check(t, subscription.SaveCheckpoint(ctx))
+		return reasons
+	}
+	if reasons := consume("first"); len(reasons) > 0 {
+		t.Errorf("a new checkpoint in a cluster that has all of its messages got the gaps %v", reasons)
+	}
+	_, err := conn.Publish(ctx, "a/b", []byte("missed"))
+	check(t, err)
+	check(t, cluster.Nodes[0].Kill())
+	check(t, cluster.Nodes[0].Start())
+	check(t, cluster.Nodes[0].WaitUntilReady(ctx))
+	if reasons := consume("second"); !slices.Equal(reasons, []client.GapReason{client.GapNoCheckpoint}) {
+		t.Errorf("after the restart: gaps = %v, expected one %v", reasons, client.GapNoCheckpoint)
+	}
+	if reasons := consume("third"); len(reasons) > 0 {
+		t.Errorf("after a save: gaps = %v, expected none", reasons)
 	}
 }
 

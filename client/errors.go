@@ -32,6 +32,8 @@ var (
 	ErrMemoryLimit error = &clientcore.StatusError{Status: wire.StatusMemoryLimit}
 	// ErrTopicQuota means that the topic retains as many bytes as its quota allows.
 	ErrTopicQuota error = &clientcore.StatusError{Status: wire.StatusTopicQuota}
+	// ErrSubjectQuota means that the token's subject has as many checkpoints as its quota allows.
+	ErrSubjectQuota error = &clientcore.StatusError{Status: wire.StatusSubjectQuota}
 	// ErrForbidden means that the token is missing, invalid, expired or lacks the permission.
 	ErrForbidden error = &clientcore.StatusError{Status: wire.StatusForbidden}
 	// ErrRateLimit means that the connection is above a limit of its server.
@@ -41,7 +43,8 @@ var (
 // PublishError is the error of a publish. Its fields are Topic and Cause.
 type PublishError = clientcore.PublishError
 
-// GapReason says why messages cannot be delivered. Its String method returns "expired" or "lost".
+// GapReason says why messages cannot be delivered. Its String method returns "expired", "lost" or
+// "no_checkpoint".
 type GapReason = wire.GapReason
 
 const (
@@ -49,6 +52,9 @@ const (
 	GapExpired = wire.GapExpired
 	// GapLost means that more replicas failed than the cluster tolerates.
 	GapLost = wire.GapLost
+	// GapNoCheckpoint means that the checkpoint of WithCheckpoint is new, expired or lost, and that messages
+	// before the oldest retained ones are gone. Only the application knows whether it needed those.
+	GapNoCheckpoint = wire.GapNoCheckpoint
 )
 
 // GapError reports that a subscription missed messages. The subscription continues.
@@ -60,10 +66,14 @@ type GapError struct {
 	// If their epochs differ, the number of missed messages is unknown. Both are zero for a filter.
 	After, Next Position
 	// Shard is set for a filter, which reports a gap for each shard that may have had matching messages.
+	// One GapNoCheckpoint covers many shards, of which Shard is one.
 	Shard int
 }
 
 func (e *GapError) Error() string {
+	if e.Reason == GapNoCheckpoint {
+		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, and messages before the oldest retained ones are gone", e.Topic)
+	}
 	if e.Next.IsZero() {
 		return fmt.Sprintf("gap in filter %q: messages of shard %d %v", e.Topic, e.Shard, e.Reason)
 	}

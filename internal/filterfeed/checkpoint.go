@@ -11,8 +11,10 @@ import (
 
 const (
 	// checkpointLifetime far exceeds the retention window, so that a service that returns late is told
-	// of its gap.
+	// which shards have a gap.
 	checkpointLifetime = 7 * 24 * time.Hour
+	// maxCheckpointCount limits the checkpoints of one subject. Each takes about 300 bytes on every shard.
+	maxCheckpointCount = 4096
 	// checkpointRetryDelay paces the reads of an unavailable shard.
 	checkpointRetryDelay = 100 * time.Millisecond
 )
@@ -38,10 +40,17 @@ type checkpointLoad struct {
 	key          []byte
 	pendingCount int
 	// absentShards have no stored cursor. They wait for the other shards until isOverdue.
-	absentShards []wire.ShardID
+	absentShards []absentShard
 	isOverdue    bool
 	// oldestGeneration is the lowest among the cursors that were read, or 0.
 	oldestGeneration wire.Generation
+}
+
+type absentShard struct {
+	// start is empty, and precedes the oldest retained message.
+	start wire.Span
+	// isTruncated means that messages may precede start.
+	isTruncated bool
 }
 
 func (l *checkpointLoad) start() {
@@ -64,64 +73,76 @@ func (l *checkpointLoad) start() {
 
 func (l *checkpointLoad) readCursor(shard wire.ShardID) {
 	if s := l.subscription; !s.isClosed {
-		s.feed.tier.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGet, Key: l.key})
+		s.feed.tier.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: l.key})
 	}
 }
 
 // HandleResult implements ingress.Sink.
-func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
+func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	s, shard := l.subscription, wire.ShardID(tag.Counter)
 	if s.isClosed {
 		return
 	}
-	if status != wire.StatusAcknowledged {
+	if status != wire.StatusAcknowledged && status != wire.StatusUnknown {
 		s.feed.tier.schedule(checkpointRetryDelay, func() { l.readCursor(shard) })
 		return
 	}
 	l.pendingCount--
 	if len(value) == 0 {
-		l.absentShards = append(l.absentShards, shard)
+		l.absentShards = append(l.absentShards, absentShard{
+			start:       wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: wire.Generation(position.Epoch), Offset: position.Sequence}),
+			isTruncated: status == wire.StatusUnknown,
+		})
 	}
 	for stored := range wire.Spans(value).All() {
 		if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
 			l.oldestGeneration = stored.Generation
 		}
-		l.startShard(shard, stored.GetEnd())
+		l.startShard(stored)
 	}
-	if l.pendingCount == 0 || l.isOverdue {
-		l.startAbsentShards()
-	}
+	l.startAbsentShards()
 }
 
 // ResumeProposals implements ingress.Sink.
 func (l *checkpointLoad) ResumeProposals() {}
 
-// startAbsentShards starts the shards without a stored cursor at their oldest retained messages. A
-// shard that is newer than another's cursor has probably lost its own, so it starts in that earlier
-// generation, which yields a gap notice.
+// startAbsentShards starts the shards without a stored cursor at their oldest retained messages, after
+// one gap notice for all those that had earlier ones. A shard that is newer than another's cursor has
+// lost its own, so it starts in that earlier generation, whose scan reports the loss.
 func (l *checkpointLoad) startAbsentShards() {
-	s := l.subscription
-	for _, shard := range l.absentShards {
-		if s.isClosed {
-			break
-		}
-		var cursor wire.ShardCursor
-		if s.feed.tier.routes.GetRoute(shard).Generation > l.oldestGeneration {
-			cursor.Generation = l.oldestGeneration
-		}
-		l.startShard(shard, cursor)
+	if l.pendingCount > 0 && !l.isOverdue {
+		return
 	}
+	s, notice := l.subscription, wire.FilterProgress{Kind: wire.ProgressGap, Gap: wire.GapNoCheckpoint}
+	for index := range l.absentShards {
+		switch absent := &l.absentShards[index]; {
+		case !absent.isTruncated:
+		case l.oldestGeneration != 0 && absent.start.Generation > l.oldestGeneration:
+			*absent = absentShard{start: wire.Span{Shard: absent.start.Shard, Generation: l.oldestGeneration}}
+		default:
+			notice.Spans = notice.Spans.Add(absent.start)
+		}
+	}
+	// Resume repeats a notice that the sink refuses.
+	if len(notice.Spans) > 0 && !s.deliverProgress(notice) {
+		return
+	}
+	absentShards := l.absentShards
 	l.absentShards = nil
+	for _, absent := range absentShards {
+		l.startShard(absent.start)
+	}
 }
 
-func (l *checkpointLoad) startShard(shard wire.ShardID, cursor wire.ShardCursor) {
+func (l *checkpointLoad) startShard(start wire.Span) {
 	s := l.subscription
-	index := s.feed.partition.GetShardIndex(shard)
-	s.cursors[index].set(cursor)
-	if cursor.Generation != 0 {
-		// The client saves the cursor again, which keeps that of an idle shard from expiring.
-		s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(wire.MakeEmptySpan(shard, cursor))})
+	if s.isClosed {
+		return
 	}
+	index := s.feed.partition.GetShardIndex(start.Shard)
+	s.cursors[index].set(start.GetEnd())
+	// The client saves the cursor again, which keeps that of an idle shard from expiring.
+	s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(wire.MakeEmptySpan(start.Shard, start.GetEnd()))})
 	s.catchUp(index)
 }
 
@@ -147,6 +168,9 @@ func (t *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, don
 	command := wire.RecordCommand{
 		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
 		Key: makeCheckpointKey(subject, request.Filter, request.Checkpoint),
+	}
+	if subject != "" {
+		command.Owner, command.MaxOwnedCount = []byte("checkpoint/"+subject), maxCheckpointCount
 	}
 	for span := range request.Cursors.All() {
 		save.pendingCount++

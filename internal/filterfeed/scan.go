@@ -1,6 +1,7 @@
 package filterfeed
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -204,6 +205,10 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 // deliverRange delivers as much of a result as the sink takes.
 func (s *Subscription) deliverRange(index int, result *wire.ScanResult) error {
 	t, rest := s.feed.tier, result.Range
+	// A cursor at "the oldest retained message" that waited for a whole window has skipped new ones.
+	if s.cursors[index].generation == 0 && rest.StartOffset > 0 && t.clock.Now-s.openedAt >= t.routes.GetCluster().Retention {
+		result.Gap = cmp.Or(result.Gap, wire.GapExpired)
+	}
 	if rest.GetStart() != s.cursors[index].get() {
 		t.spans = t.spans[:0].Add(wire.MakeEmptySpan(rest.Shard, rest.GetStart()))
 		progress := wire.FilterProgress{Gap: result.Gap, Spans: t.spans}

@@ -67,6 +67,8 @@ type Subscription struct {
 	// cursors is indexed as feed.shards is.
 	cursors []shardCursor
 	start   wire.Start
+	// openedAt is the time of the Subscribe.
+	openedAt time.Duration
 	// checkpoint is nil unless one is being loaded.
 	checkpoint *checkpointLoad
 	// waitingScans are ready but not among the activeScanCount that a broker has or will get.
@@ -90,7 +92,7 @@ func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilt
 	t.cursorCount += count
 	t.statistics.SubscriptionCount++
 	f := t.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition})
-	s := &Subscription{feed: f, sink: sink, cursors: make([]shardCursor, count), start: request.Start}
+	s := &Subscription{feed: f, sink: sink, cursors: make([]shardCursor, count), start: request.Start, openedAt: t.clock.Now}
 	f.subscriptions = append(f.subscriptions, s)
 	f.markChanged()
 	for span := range request.Cursors.All() {
@@ -151,6 +153,9 @@ func (s *Subscription) Close() {
 func (s *Subscription) Resume() {
 	if s.isBlocked {
 		s.isBlocked = false
+		if s.checkpoint != nil {
+			s.checkpoint.startAbsentShards()
+		}
 		s.startScans()
 	}
 }

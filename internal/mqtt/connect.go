@@ -111,7 +111,7 @@ func (h *handshake) begin() {
 // abort ends the handshake after a failed proposal, or after the connection has closed.
 func (h *handshake) abort(operation string, status wire.Status) {
 	reason := packet.ReasonServerUnavailable
-	if status == wire.StatusMemoryLimit && h.version == packet.Version5 {
+	if translateStatus(status) == packet.ReasonQuotaExceeded && h.version == packet.Version5 {
 		reason = packet.ReasonQuotaExceeded
 	}
 	h.disconnect(packet.NewError(reason, "%s of client %q: %s", operation, h.clientID, status))

@@ -179,7 +179,7 @@ func translateStatus(status wire.Status) packet.Reason {
 	switch status {
 	case wire.StatusForbidden:
 		return packet.ReasonNotAuthorized
-	case wire.StatusMemoryLimit, wire.StatusTopicQuota, wire.StatusRateLimit:
+	case wire.StatusMemoryLimit, wire.StatusTopicQuota, wire.StatusSubjectQuota, wire.StatusRateLimit:
 		return packet.ReasonQuotaExceeded
 	case wire.StatusInvalid:
 		return packet.ReasonImplementationError

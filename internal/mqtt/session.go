@@ -49,6 +49,14 @@ type session struct {
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
 
+// getRecordOwner returns the owner that is charged for the session and the will.
+func (c *connection) getRecordOwner() []byte {
+	if len(c.GetPublisher()) == 0 {
+		return nil
+	}
+	return append([]byte("mqtt/"), c.GetPublisher()...)
+}
+
 // setSessionExpiry caps the expiry at the retention window, beyond which the session would have a gap.
 func (c *connection) setSessionExpiry(seconds uint32) {
 	c.session.expiry = min(time.Duration(seconds)*time.Second, c.server.gateway.Cluster.Retention)
@@ -173,7 +181,7 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 		}
 	}
 	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Key: state.key, Expected: state.version,
+		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,
 		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: c.buildSessionRecord(isReleased).encode(),
 	}
 	startedAt := s.clock.Now

@@ -42,7 +42,6 @@ func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
 // prepareTakeover lets the previous owner save its state, and then settles its will. The will comes
 // before the claim, because the claim overwrites the only reference to it.
 func (h *handshake) prepareTakeover(current result) {
-	s := h.server
 	stored := decodeSessionRecord(current.value)
 	switch {
 	case h.IsClosed():
@@ -54,7 +53,7 @@ func (h *handshake) prepareTakeover(current result) {
 		h.claimSession(current.position, stored)
 	default:
 		// A delayed will is due when its session ends. Any other belongs to a stale connection.
-		s.endWill(stored.willShard, stored.willToken, stored.isWillDelayed && h.cleanStart, func(status wire.Status) {
+		h.endWill(stored.willShard, stored.willToken, stored.isWillDelayed && h.cleanStart, func(status wire.Status) {
 			if status == wire.StatusAcknowledged {
 				h.claimSession(current.position, stored)
 			} else {

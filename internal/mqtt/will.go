@@ -74,7 +74,7 @@ func (h *handshake) storeWill() {
 	}
 	message.content.UnixMicro, message.content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
 	h.server.proposeRecord(h.will.shard, wire.RecordCommand{
-		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
+		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
 		WillTopic: message.topic, WillFlags: message.content.Flags, Value: message.content.Append(nil),
 	}, func(answer result) {
 		if h.will.version = answer.position; answer.isAcknowledged() {
@@ -132,7 +132,8 @@ func (r willRenewal) send(version wire.Position, done func(answer result)) {
 }
 
 // endWill publishes or cancels a will now. A will that has ended already counts as acknowledged.
-func (s *Server) endWill(shard wire.ShardID, token uint64, isDue bool, done func(status wire.Status)) {
+func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done func(status wire.Status)) {
+	s := c.server
 	finish := func(answer result) {
 		if answer.status == wire.StatusConflict {
 			answer.status = wire.StatusAcknowledged
@@ -145,7 +146,7 @@ func (s *Server) endWill(shard wire.ShardID, token uint64, isDue bool, done func
 	}
 	// An empty record, unlike a deletion, also stops a creation that is still on its way.
 	s.proposeRecord(shard, wire.RecordCommand{
-		Operation: wire.RecordPut, Key: formatWillKey(token), TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
+		Operation: wire.RecordPut, Key: formatWillKey(token), Owner: c.getRecordOwner(), TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
 	}, finish)
 }
 
@@ -171,7 +172,7 @@ func (c *connection) settleWill(done func()) {
 
 func (c *connection) cancelWill(deadline time.Duration, done func()) {
 	s := c.server
-	s.endWill(c.will.shard, c.session.token, false, func(status wire.Status) {
+	c.endWill(c.will.shard, c.session.token, false, func(status wire.Status) {
 		if c.will.isPending = status != wire.StatusAcknowledged; c.will.isPending && s.clock.Now < deadline {
 			s.schedule(maxRetryDelay, func() { c.cancelWill(deadline, done) })
 		} else {

@@ -160,7 +160,7 @@ var statusLabels = map[wire.Status]string{
 	wire.StatusPredecessorMissing: "predecessor_missing", wire.StatusTooOld: "too_old", wire.StatusBusy: "busy",
 	wire.StatusUnavailable: "unavailable", wire.StatusMemoryLimit: "memory_limit", wire.StatusTopicQuota: "topic_quota",
 	wire.StatusInvalid: "invalid", wire.StatusForbidden: "forbidden", wire.StatusRateLimit: "rate_limit",
-	wire.StatusWrongRole: "wrong_role", wire.StatusConflict: "conflict",
+	wire.StatusWrongRole: "wrong_role", wire.StatusConflict: "conflict", wire.StatusSubjectQuota: "subject_quota",
 }
 
 func (w metricWriter) writeIngressMetrics(s *ingress.Statistics) {

@@ -149,10 +149,7 @@ func (f *filterService) findMissing(acknowledged []topicPosition) (missing topic
 }
 
 func (s *Simulation) mayHaveGap(reason wire.GapReason) bool {
-	if reason == wire.GapLost {
-		return s.catalog.oracle.hasPermittedLoss()
-	}
-	return s.world.Now() > s.config.Retention
+	return reason != wire.GapExpired && s.catalog.oracle.hasPermittedLoss() || reason != wire.GapLost && s.world.Now() > s.config.Retention
 }
 
 func runFilterScenario(s *Simulation) {
@@ -199,10 +196,6 @@ func runFilterScenario(s *Simulation) {
 	s.waitUntilRepaired()
 	s.pollUntil(3*wire.MaxRetryAge, func() bool { return pendingCount == 0 })
 	for _, f := range services {
-		// A checkpoint reports no gap before its first save, or once all of its shards have lost it.
-		if f.checkpoint != "" && (s.mayHaveGap(wire.GapExpired) || s.mayHaveGap(wire.GapLost)) {
-			continue
-		}
 		if !s.pollUntil(livenessTimeout, func() bool { _, found := f.findMissing(acknowledged); return !found }) {
 			missing, _ := f.findMissing(acknowledged)
 			s.abortf("filter %q with checkpoint %q missed %v without a gap notice", f.filter, f.checkpoint, missing)

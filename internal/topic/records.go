@@ -21,8 +21,10 @@ const (
 	recordTickInterval = 100 * time.Millisecond
 )
 
+var recordLimit = usage{maxRecordCount, maxRecordSetBytes}
+
 type keyedRecord struct {
-	key              string
+	key, owner       string
 	value, willTopic []byte
 	willFlags        wire.PublishFlags
 	version, request uint64
@@ -31,11 +33,11 @@ type keyedRecord struct {
 	queueIndex           int
 }
 
-func (r *keyedRecord) getMemoryBytes() int64 {
+func (r *keyedRecord) getUsage() usage {
 	if r == nil {
-		return 0
+		return usage{}
 	}
-	return int64(len(r.key)+len(r.value)+len(r.willTopic)) + entryOverheadBytes
+	return usage{1, int64(len(r.key)+len(r.owner)+len(r.value)+len(r.willTopic)) + entryOverheadBytes}
 }
 
 // expiryQueue is a heap with a total order, so its minimum does not depend on its history.
@@ -68,7 +70,7 @@ type recordSet struct {
 	byKey       map[string]*keyedRecord
 	queue       expiryQueue
 	lastVersion uint64
-	memoryBytes int64
+	ledger
 }
 
 func (s *recordSet) add(record *keyedRecord) {
@@ -77,7 +79,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	}
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
-	s.memoryBytes += record.getMemoryBytes()
+	s.charge(record.owner, record.getUsage())
 }
 
 func (s *recordSet) remove(record *keyedRecord) {
@@ -86,7 +88,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	}
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
-	s.memoryBytes -= record.getMemoryBytes()
+	s.charge(record.owner, record.getUsage().negate())
 	if len(s.queue) == 0 {
 		s.byKey, s.queue = nil, nil
 	}
@@ -118,6 +120,11 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return status, head, s.retained.encodeOne(command.Key)
 	case wire.RecordListRetained:
 		return wire.StatusAcknowledged, wire.Position{}, s.retained.encodeMatches(command.Key, command.Value)
+	case wire.RecordGetOrStart:
+		command.Operation = wire.RecordGet
+		if s.findRecord(command.Key) == nil {
+			return s.getStreamStart()
+		}
 	}
 	status := s.updateRecord(s.findRecord(command.Key), &command)
 	record := s.findRecord(command.Key)
@@ -128,9 +135,17 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	return status, s.getVersion(record), nil
 }
 
+func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
+	start := wire.Position{Epoch: uint64(s.config.Generation), Sequence: s.StartOffset()}
+	if s.config.Recreated || start.Sequence > 0 {
+		return wire.StatusUnknown, start, nil
+	}
+	return wire.StatusAcknowledged, start, nil
+}
+
 func isValidRecordCommand(command *wire.RecordCommand) bool {
-	return command.Operation <= wire.RecordListRetained && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
-		isValidRecord(command.Key, command.Value, command.WillTopic)
+	return command.Operation <= wire.RecordGetOrStart && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
+		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
 }
 
 func isValidRecord(key, value, willTopic []byte) bool {
@@ -172,12 +187,17 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			expiresAt = stream.Never
 		}
 		written := &keyedRecord{
-			key: string(command.Key), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
+			key: string(command.Key), owner: string(command.Owner), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
 			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
 		}
-		growth := written.getMemoryBytes() - record.getMemoryBytes()
-		if growth > 0 && s.records.memoryBytes+growth > maxRecordSetBytes || record == nil && len(s.records.queue) >= maxRecordCount {
+		// A key names its owner, so a replacement keeps it.
+		growth := written.getUsage().add(record.getUsage().negate())
+		if !s.records.hasRoom(growth, recordLimit) {
 			return wire.StatusMemoryLimit
+		}
+		if !s.records.hasShare(written.owner, growth, recordLimit) ||
+			record == nil && command.MaxOwnedCount > 0 && s.records.byOwner[written.owner].count >= int64(command.MaxOwnedCount) {
+			return wire.StatusSubjectQuota
 		}
 		s.records.replace(record, written)
 	default:
@@ -201,7 +221,7 @@ func (s *Shard) expireRecord(record *keyedRecord) {
 		s.records.remove(record)
 		return
 	}
-	s.records.replace(record, &keyedRecord{key: record.key, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime})
+	s.records.replace(record, &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime})
 	var content wire.Content
 	_ = content.Decode(record.value) // isValidRecord has decoded it.
 	content.UnixMicro += (s.now - record.writtenAt).Microseconds()

@@ -143,3 +143,68 @@ func TestRetainedMessagesAndRecordsAreBounded(t *testing.T) {
 	checkEqual(t, "status of a replacement", retainStatus, wire.StatusAcknowledged)
 	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("0"), Value: content}, wire.StatusAcknowledged)
 }
+
+func TestOneOwnerCannotLockOutTheOthers(t *testing.T) {
+	for name, write := range map[string]func(f *fixture, owner string, index int) wire.Status{
+		"record count": func(f *fixture, owner string, index int) wire.Status { return f.putOwned(owner, index, 0, 0) },
+		"record bytes": func(f *fixture, owner string, index int) wire.Status { return f.putOwned(owner, index, 10_000, 0) },
+		"retained messages": func(f *fixture, owner string, index int) wire.Status {
+			content := wire.Content{Publisher: []byte(owner), Payload: make([]byte, 1000)}
+			status, _ := f.tryPublish(fmt.Sprint(owner, "/", index), wire.PublishRetain, content.Append(nil))
+			return status
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, topic.Config{})
+			fill := func(owner string) (count int) {
+				for write(f, owner, count) == wire.StatusAcknowledged {
+					count++
+				}
+				return count
+			}
+			firstCount := fill("first")
+			checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+			checkEqual(t, "a replacement", write(f, "first", 0), wire.StatusAcknowledged)
+			checkEqual(t, "writes after a snapshot", fill("first"), firstCount)
+			checkEqual(t, "the second owner gets a quarter", fill("second") > firstCount*49/100, true)
+			for index := range 200 {
+				checkEqual(t, fmt.Sprint("owner ", index, " has room"), fill(fmt.Sprint("owner-", index)) > 0, true)
+			}
+		})
+	}
+}
+
+func (f *fixture) putOwned(owner string, index, valueBytes int, maxOwnedCount uint32) wire.Status {
+	command := wire.RecordCommand{
+		Operation: wire.RecordPut, Key: fmt.Append(nil, owner, "/", index), Owner: []byte(owner), MaxOwnedCount: maxOwnedCount,
+		TimeToLiveMillis: 1000, Value: make([]byte, valueBytes),
+	}
+	status, _, _ := f.Apply(f.now, command.Append(nil))
+	return status
+}
+
+func TestOwnedCountIsLimitedUntilRecordsExpire(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	for index, expected := range []wire.Status{wire.StatusAcknowledged, wire.StatusAcknowledged, wire.StatusSubjectQuota} {
+		checkEqual(t, fmt.Sprint("status of record ", index), f.putOwned("ann", index, 1, 2), expected)
+	}
+	checkEqual(t, "status of a replacement", f.putOwned("ann", 0, 5, 2), wire.StatusAcknowledged)
+	checkEqual(t, "status of another owner", f.putOwned("bob", 0, 1, 2), wire.StatusAcknowledged)
+	f.advance(2 * time.Second)
+	checkEqual(t, "status after the expiry", f.putOwned("ann", 2, 1, 2), wire.StatusAcknowledged)
+}
+
+func TestAbsentRecordTellsWhetherMessagesAreGone(t *testing.T) {
+	get := wire.RecordCommand{Operation: wire.RecordGetOrStart}
+	newFixture(t, topic.Config{Recreated: true}).operate(get, wire.StatusUnknown)
+	f := newFixture(t, topic.Config{})
+	f.publish("a", encodeContent("x"))
+	start, _ := f.operate(get, wire.StatusAcknowledged)
+	checkEqual(t, "start offset", start.Sequence, 0)
+	f.advance(time.Hour)
+	start, _ = f.operate(get, wire.StatusUnknown)
+	checkEqual(t, "start offset after the expiry", start.Sequence, f.EndOffset())
+	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Value: []byte("cursor")}, wire.StatusAcknowledged)
+	_, value := f.operate(get, wire.StatusAcknowledged)
+	checkEqual(t, "value", value, "cursor")
+}

@@ -18,12 +18,15 @@ const (
 	retainedPageVisitCount = 1024
 )
 
+var retainedLimit = usage{maxRetainedSetBytes / entryOverheadBytes, maxRetainedSetBytes}
+
 // retainedSet holds each topic's latest message with wire.PublishRetain. As in MQTT, such a message
 // with an empty payload removes it.
 type retainedSet struct {
 	// messages is sorted by topic, so that a page or a snapshot needs no sort.
-	messages    []*wire.RetainedMessage
-	memoryBytes int64
+	messages []*wire.RetainedMessage
+	// ledger charges each message to its publisher.
+	ledger
 }
 
 func hasPayload(encodedContent []byte) bool {
@@ -31,11 +34,12 @@ func hasPayload(encodedContent []byte) bool {
 	return content.Decode(encodedContent) == nil && len(content.Payload) > 0
 }
 
-func getRetainedBytes(message *wire.RetainedMessage) int64 {
-	if message == nil {
-		return 0
+func getRetainedUsage(message *wire.RetainedMessage) (publisher string, used usage) {
+	var content wire.Content
+	if message == nil || content.Decode(message.Content) != nil || len(content.Payload) == 0 {
+		return "", usage{}
 	}
-	return int64(2*len(message.Topic)+len(message.Content)) + entryOverheadBytes
+	return string(content.Publisher), usage{1, int64(2*len(message.Topic)+len(message.Content)) + entryOverheadBytes}
 }
 
 // find returns the topic's message or nil, and the index that it has or would have.
@@ -49,13 +53,19 @@ func (s *retainedSet) find(name []byte) (index int, message *wire.RetainedMessag
 
 func (s *retainedSet) hasQuota(name, content []byte) bool {
 	_, stored := s.find(name)
-	growth := getRetainedBytes(&wire.RetainedMessage{Topic: name, Content: content}) - getRetainedBytes(stored)
-	return s.memoryBytes+growth <= maxRetainedSetBytes || !hasPayload(content)
+	previousPublisher, previous := getRetainedUsage(stored)
+	publisher, added := getRetainedUsage(&wire.RetainedMessage{Topic: name, Content: content})
+	growth := added.add(previous.negate())
+	if publisher == previousPublisher {
+		added = growth
+	}
+	return s.hasRoom(growth, retainedLimit) && s.hasShare(publisher, added, retainedLimit)
 }
 
 func (s *retainedSet) put(message wire.RetainedMessage) {
 	index, stored := s.find(message.Topic)
-	s.memoryBytes -= getRetainedBytes(stored)
+	publisher, previous := getRetainedUsage(stored)
+	s.charge(publisher, previous.negate())
 	if !hasPayload(message.Content) {
 		if stored != nil {
 			s.messages = slices.Delete(s.messages, index, index+1)
@@ -73,7 +83,7 @@ func (s *retainedSet) put(message wire.RetainedMessage) {
 		stored.Content = nil
 	}
 	stored.Position, stored.Content = message.Position, append(stored.Content[:0], message.Content...)
-	s.memoryBytes += getRetainedBytes(stored)
+	s.charge(getRetainedUsage(stored))
 }
 
 // RemovesRetainedMessage reports whether a publish command would remove an existing retained message.

@@ -97,7 +97,7 @@ func (s *Shard) Release() {
 // MemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
 func (s *Shard) MemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
-		s.store.DirectoryBytes() + s.records.memoryBytes + s.retained.memoryBytes
+		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes
 }
 
 // RetainedBytes returns the size of the unexpired message stream, including its missing ranges.

@@ -11,7 +11,7 @@ import (
 )
 
 // snapshotFormat is the first byte of a snapshot. It changes with the encoding.
-const snapshotFormat = 2
+const snapshotFormat = 3
 
 // AppendSnapshot appends the shard's state without the bytes of its messages.
 func (s *Shard) AppendSnapshot(buffer []byte) []byte {
@@ -43,6 +43,7 @@ func (s *Shard) AppendSnapshot(buffer []byte) []byte {
 	buffer = wire.AppendUint32(buffer, uint32(len(s.records.queue)))
 	for _, record := range s.records.queue {
 		buffer = wire.AppendBytes16(wire.AppendBytes32(wire.AppendBytes16(buffer, record.key), record.value), record.willTopic)
+		buffer = wire.AppendBytes16(buffer, record.owner)
 		buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
 		buffer = appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
 	}
@@ -123,7 +124,7 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 		return newSnapshotError("record %q is a duplicate or invalid", key)
 	}
 	s.records.add(&keyedRecord{
-		key: string(key), value: cloneBytes(value), willTopic: cloneBytes(willTopic), willFlags: wire.PublishFlags(r.ReadUint8()),
+		key: string(key), value: cloneBytes(value), willTopic: cloneBytes(willTopic), owner: r.ReadString(), willFlags: wire.PublishFlags(r.ReadUint8()),
 		version: r.ReadUint64(), request: r.ReadUint64(), writtenAt: readTime(r), expiresAt: readTime(r),
 	})
 	return nil
@@ -131,7 +132,7 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 
 func (s *Shard) readRetained(r *wire.Reader) error {
 	message := r.ReadRetainedMessage()
-	if !isValidName(message.Topic) || !hasPayload(message.Content) || !s.retained.hasQuota(message.Topic, message.Content) {
+	if _, used := getRetainedUsage(&message); !isValidName(message.Topic) || used.count == 0 || !s.retained.hasRoom(used, retainedLimit) {
 		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
 	}
 	s.retained.put(message)

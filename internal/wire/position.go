@@ -67,6 +67,9 @@ const (
 	GapExpired
 	// GapLost means that more than f replicas failed.
 	GapLost
+	// GapNoCheckpoint means that a checkpoint has no cursor for shards that no longer have their first
+	// messages. It is new, expired or lost, which the cluster cannot tell apart.
+	GapNoCheckpoint
 )
 
 func (r GapReason) String() string {
@@ -77,6 +80,8 @@ func (r GapReason) String() string {
 		return "expired"
 	case GapLost:
 		return "lost"
+	case GapNoCheckpoint:
+		return "no_checkpoint"
 	}
 	return "reason_" + strconv.Itoa(int(r))
 }

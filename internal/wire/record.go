@@ -5,6 +5,8 @@ const (
 	MaxRecordKeyBytes = 2 << 10
 	// MaxRecordValueBytes limits the value of a record. It admits a will with the largest content.
 	MaxRecordValueBytes = MaxClientBodyBytes
+	// MaxRecordOwnerBytes admits a subject and a prefix.
+	MaxRecordOwnerBytes = 2 * MaxPublisherBytes
 )
 
 // RecordOperation selects what a RecordCommand does.
@@ -33,6 +35,10 @@ const (
 	// RecordListRetained returns the retained messages that match the filter Key, as a RetainedList in
 	// order of topic name, starting after the name in Value.
 	RecordListRetained
+	// RecordGetOrStart is a RecordGet that, without a record, returns the start of the shard's stream in
+	// Position: the generation as the epoch, and the offset as the sequence. The status is then
+	// StatusUnknown if messages may precede that start, in this generation or an earlier one.
+	RecordGetOrStart
 )
 
 // RecordCommand operates on a keyed record of the shard to which it is proposed. Keys are independent
@@ -46,6 +52,10 @@ type RecordCommand struct {
 	// TimeToLiveMillis counts from the write, in log time. 0 keeps a written record until it is deleted.
 	TimeToLiveMillis uint64
 	Key              []byte
+	// Owner is charged for the record, unless it is empty. A write gives StatusSubjectQuota if the owner
+	// would exceed its share of the shard's records, or a MaxOwnedCount that is not 0.
+	Owner         []byte
+	MaxOwnedCount uint32
 	// WillTopic, a topic of the same shard, makes the record a will: when it expires, Value, an encoded
 	// Content, is published there once with WillFlags and with its timestamp advanced by the record's
 	// age. An empty record stays for some minutes, so that a delayed RecordSwap cannot create it again.
@@ -58,6 +68,7 @@ type RecordCommand struct {
 func (c *RecordCommand) Append(buffer []byte) []byte {
 	buffer = AppendPosition(AppendUint64(append(buffer, byte(CommandRecord), byte(c.Operation)), c.Request), c.Expected)
 	buffer = AppendBytes16(AppendBytes16(AppendUint64(buffer, c.TimeToLiveMillis), c.Key), c.WillTopic)
+	buffer = AppendUint32(AppendBytes16(buffer, c.Owner), c.MaxOwnedCount)
 	return append(append(buffer, byte(c.WillFlags)), c.Value...)
 }
 
@@ -67,6 +78,7 @@ func (c *RecordCommand) Decode(command []byte) error {
 	r.ReadUint8()
 	c.Operation, c.Request, c.Expected = RecordOperation(r.ReadUint8()), r.ReadUint64(), r.ReadPosition()
 	c.TimeToLiveMillis, c.Key, c.WillTopic = r.ReadUint64(), r.ReadBytes16(), r.ReadBytes16()
+	c.Owner, c.MaxOwnedCount = r.ReadBytes16(), r.ReadUint32()
 	c.WillFlags, c.Value = PublishFlags(r.ReadUint8()), r.ReadRest()
 	return r.Finish("record command")
 }

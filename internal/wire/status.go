@@ -38,6 +38,8 @@ const (
 	StatusWrongRole
 	// StatusConflict means that the precondition of a record operation did not hold.
 	StatusConflict
+	// StatusSubjectQuota refuses a record of an owner that has too many.
+	StatusSubjectQuota
 )
 
 // IsTransient reports whether the attempt had no effect and should be repeated.
@@ -56,12 +58,13 @@ var statusDescriptions = map[Status]string{
 	StatusBusy:               "the cluster is overloaded",
 	StatusUnavailable:        "the topic's shard has no majority of its replicas",
 	StatusMemoryLimit:        "a broker of the topic's shard is at its memory limit",
-	StatusTopicQuota:         "the topic's retained bytes are at the per-topic quota",
+	StatusTopicQuota:         "the topic is at its quota, or its shard at the quota of retained messages",
 	StatusInvalid:            "the request is invalid",
 	StatusForbidden:          "the token does not permit the request",
 	StatusRateLimit:          "the connection is above its rate limit",
 	StatusWrongRole:          "the node lacks the role for the request",
 	StatusConflict:           "the record was changed by another writer",
+	StatusSubjectQuota:       "the token's subject is at its quota of checkpoints or sessions",
 }
 
 func (s Status) String() string {
