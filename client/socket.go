@@ -15,8 +15,8 @@ import (
 const (
 	// A read buffer grows when a read fills it and shrinks after a run of small reads, so that an idle
 	// connection holds little memory.
-	minReadBufferBytes    = 512
-	maxReadBufferBytes    = 64 << 10
+	minReadBufferBytes    = 2 << 10
+	maxReadBufferBytes    = 128 << 10
 	readBufferGrowth      = 4
 	smallReadsUntilShrink = 16
 )

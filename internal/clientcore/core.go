@@ -98,7 +98,7 @@ type Event struct {
 type Core struct {
 	config     Config
 	producerID uint64
-	producer   *producer.Producer
+	producer   producer.Producer
 	selector   serverSelector
 	// connections are those that are not closed; ingress and egress are the ones in use, or nil.
 	connections     []*Connection
@@ -109,7 +109,9 @@ type Core struct {
 	clusterID  uint64
 	shardCount int
 
-	subscriptions      map[uint32]*Subscription
+	subscriptions map[uint32]*Subscription
+	// recentSubscription received the last frame, or is nil. It saves a phone two cache misses per message.
+	recentSubscription *Subscription
 	lastSubscriptionID uint32
 	// delayedIDs and unsentIDs may name subscriptions that have since been closed or renumbered.
 	delayedIDs timer.Queue[uint32]
@@ -131,7 +133,7 @@ func New(config Config) *Core {
 	}
 	c := &Core{config: config, producerID: config.Random.Uint64() | 1, selector: newServerSelector(config.Servers, config.Random)}
 	c.config.Random, c.config.Servers = nil, nil
-	c.producer = producer.New(producer.Config{
+	c.producer = *producer.New(producer.Config{
 		Timeout: config.PublishTimeout, MaxBufferedBytes: config.MaxBufferedBytes, HandleOutcome: c.handleOutcome,
 	})
 	return c
@@ -143,7 +145,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 func (c *Core) GetConnections() []*Connection { return c.connections }
 
 // GetProducer returns the producer, for its read-only methods.
-func (c *Core) GetProducer() *producer.Producer { return c.producer }
+func (c *Core) GetProducer() *producer.Producer { return &c.producer }
 
 // Poll runs the timers that are due and dials if a role lacks a connection. It returns the time of
 // the next Poll.

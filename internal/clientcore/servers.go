@@ -20,9 +20,12 @@ const (
 
 	// A paused server accepts connections and never answers. So when a handshake takes three times as
 	// long as the previous one did, the next server is dialed as well, and the first to answer is used.
-	initialHedgeDelay = 250 * time.Millisecond
-	minHedgeDelay     = 30 * time.Millisecond
-	maxHedgeDelay     = 400 * time.Millisecond
+	// A client with a long keepalive also waits a fraction of that: when thousands reconnect at once, every
+	// handshake is slow, and their second dials would multiply the load.
+	hedgesPerKeepalive = 32
+	initialHedgeDelay  = 250 * time.Millisecond
+	minHedgeDelay      = 30 * time.Millisecond
+	maxHedgeDelay      = 400 * time.Millisecond
 )
 
 type server struct {
@@ -129,7 +132,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	selected.hasConnection = true
 	connection := &Connection{Address: selected.address, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
-	c.selector.hedgeAt = now + c.selector.hedgeDelay<<min(pendingCount, 8)
+	c.selector.hedgeAt = now + min(max(c.selector.hedgeDelay, c.config.Keepalive/hedgesPerKeepalive), maxHedgeDelay)<<min(pendingCount, 8)
 	c.config.Driver.Dial(connection)
 	return c.selector.hedgeAt
 }
@@ -163,7 +166,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	}
 	selected.err, selected.isRefusing = nil, false
 	c.selector.lastErr = nil
-	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
+	c.selector.hedgeDelay = max(3*(now-connection.startedAt), minHedgeDelay)
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
 	connection.state, connection.startedAt = stateEstablished, now
 	c.assignRoles()

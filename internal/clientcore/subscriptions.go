@@ -57,7 +57,7 @@ func (c *Core) Unsubscribe(s *Subscription) {
 		c.egress.control = (&wire.Unsubscribe{ID: s.id}).Append(c.egress.control)
 	}
 	delete(c.subscriptions, s.id)
-	s.id, s.isSent = 0, false
+	s.id, s.isSent, c.recentSubscription = 0, false, nil
 }
 
 // SetPaused closes a subscription on the server, or opens it again from its cursor. It is the flow
@@ -144,7 +144,10 @@ func (c *Core) endAllSubscriptions(cause error) {
 func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, body []byte) error {
 	// Every frame of a subscription starts with its ID.
 	reader := wire.NewReader(body)
-	s := c.subscriptions[reader.ReadUint32()]
+	if id := reader.ReadUint32(); c.recentSubscription == nil || c.recentSubscription.id != id {
+		c.recentSubscription = c.subscriptions[id]
+	}
+	s := c.recentSubscription
 	if s == nil || !s.isSent {
 		return nil
 	}
