@@ -6,10 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
@@ -40,12 +37,15 @@ type dialer struct {
 }
 
 // newDialer takes doubled, which is a list of addresses twice in a row, so that each rotation is a subslice.
-func (g *Generator) newDialer(doubled []string, number int, isPhone bool) *dialer {
+func (g *Generator) newDialer(doubled []string, owned share, index int, isPhone bool) *dialer {
 	if isPhone && g.config.Target.PhonesUseMQTT {
 		doubled = g.config.Addresses.MQTT
 	}
-	count := len(doubled) / 2
-	return &dialer{generator: g, number: number, addresses: doubled[number%count:][:count:count], isPhone: isPhone}
+	count, number := len(doubled)/2, owned.offset+index
+	// Processes and servers are both assigned round-robin. If their counts had a common divisor, the connections
+	// of a failed server would all be in a few processes, so the servers' order shifts after each full cycle.
+	first := (number + number/(count*owned.stride)) % count
+	return &dialer{generator: g, number: number, addresses: doubled[first:][:count:count], isPhone: isPhone}
 }
 
 // connect retries until it succeeds, and returns nil if ctx ends first. It calls reportFailure once if the
@@ -84,19 +84,23 @@ func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, erro
 	if d.gate != nil && d.gate.waitIfFrozen() {
 		return nil, net.ErrClosed
 	}
-	socketDialer := net.Dialer{KeepAlive: -1, Control: d.configureSocket}
-	if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().Is4() && server.Addr().IsLoopback() {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	server := resolved.AddrPort()
+	var options host.DialOptions
+	if ip := server.Addr().Unmap(); ip.Is4() && ip.IsLoopback() {
 		process := d.generator.config.ProcessIndex
 		source := d.number / d.generator.config.Layout.CountProcesses() % sourceAddressCount
-		socketDialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(16+process>>8), byte(process), byte(1+source))}
+		options.Source = netip.AddrFrom4([4]byte{127, byte(16 + process>>8), byte(process), byte(1 + source)})
 	}
-	socket, err := socketDialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
+	if d.gate != nil && d.gate.readInterval > 0 {
+		options.ReceiveBufferBytes = slowReceiveBufferBytes
 	}
-	raw, err := host.NewRawSocket(socket.(*net.TCPConn))
+	raw, err := host.DialRawSocket(ctx, server, options)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
 	if d.gate != nil {
 		return &gatedSocket{raw, d.gate}, nil
@@ -108,21 +112,6 @@ func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, erro
 		}
 	}
 	return raw, nil
-}
-
-func (d *dialer) configureSocket(_, _ string, connection syscall.RawConn) error {
-	var optionErr error
-	err := connection.Control(func(descriptor uintptr) {
-		// Without this, bind would reserve the port for all destinations.
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-		if optionErr == nil && d.gate != nil && d.gate.readInterval > 0 {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, slowReceiveBufferBytes)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return optionErr
 }
 
 // gate applies a read limit and a disconnect fault to the sockets of one session, underneath the client library.

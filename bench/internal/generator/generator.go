@@ -99,10 +99,10 @@ func New(config Config, client target.Client) (*Generator, error) {
 	g.origin.Store(int64(host.ReadClock() + setupOriginOffset))
 	assigner := connectionAssigner{layout: config.Layout, processIndex: config.ProcessIndex}
 	for _, class := range plan.Classes {
-		g.addPublishers(class, assigner.assignConnections(class.ConnectionCount, false))
+		g.addPublishers(class, assigner.assignConnections(class.Clients, false))
 	}
 	for _, group := range plan.Groups {
-		g.addGroup(group, assigner.assignConnections(group.ConnectionCount, isBackground(group)))
+		g.addGroup(group, assigner.assignConnections(group.Clients, isBackground(group)))
 	}
 	var cpuTimeAtStart time.Duration
 	g.scheduleAction(0, func() { cpuTimeAtStart = host.ReadOwnCPUTime() })

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -201,13 +202,13 @@ func TestLayoutGivesEachConnectionOneProcess(t *testing.T) {
 	if expected := (Layout{ForegroundCount: 1, BackgroundCount: 6}); layout != expected {
 		t.Fatalf("layout = %+v, expected %+v", layout, expected)
 	}
-	layout.ForegroundCount = 4
+	layout.ForegroundCount, layout.ServiceCount = 4, 1
 	ownerCounts := [2][]int{make([]int, 21), make([]int, 70_000)}
 	for index := range layout.CountProcesses() {
 		a := connectionAssigner{layout: layout, processIndex: index}
-		a.assignConnections(7, false)
+		a.assignConnections(plan.Classes[0].Clients, false)
 		for i, group := range plan.Groups {
-			owned := a.assignConnections(group.ConnectionCount, isBackground(group))
+			owned := a.assignConnections(group.Clients, isBackground(group))
 			for local := range owned.count {
 				if found, isOwned := owned.findLocalIndex(owned.first + local*owned.stride); isOwned && found == local {
 					ownerCounts[i][owned.first+local*owned.stride]++
@@ -217,6 +218,33 @@ func TestLayoutGivesEachConnectionOneProcess(t *testing.T) {
 	}
 	if all := slices.Concat(ownerCounts[:]...); slices.Min(all) != 1 || slices.Max(all) != 1 {
 		t.Errorf("connections have %d to %d owners, expected 1", slices.Min(all), slices.Max(all))
+	}
+}
+
+func TestDedicatedLayout(t *testing.T) {
+	text, err := os.ReadFile("../../workloads/peak.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		name                       string
+		scale                      float64
+		coreCount, foregroundCount int
+		expected                   Layout
+	}{
+		{"the background has the free cores", 0.02, 12, 0, Layout{ForegroundCount: 3, ServiceCount: 1, BackgroundCount: 9}},
+		{"background processes share cores evenly", 0.1, 12, 0, Layout{ForegroundCount: 7, ServiceCount: 1, BackgroundCount: 15}},
+		{"a higher count keeps the proportion", 0.02, 12, 6, Layout{ForegroundCount: 6, ServiceCount: 2, BackgroundCount: 6}},
+		{"a lower count mixes services and phones", 0.02, 12, 2, Layout{ForegroundCount: 2, BackgroundCount: 10}},
+		{"too few cores", 0.1, 8, 0, Layout{}},
+	} {
+		plan, err := workload.NewPlan(workload.Parameters{Text: string(text), Scale: test.scale})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if layout, isPossible := NewDedicatedLayout(plan, test.coreCount, test.foregroundCount); layout != test.expected || isPossible != (layout != Layout{}) {
+			t.Errorf("%s: NewDedicatedLayout() = %+v, %t; expected %+v", test.name, layout, isPossible, test.expected)
+		}
 	}
 }
 

@@ -1,74 +1,108 @@
 package generator
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
 )
 
 const (
-	// MaxSocketsPerProcess leaves a quarter of a 20,000-file limit for sockets that are closing.
-	MaxSocketsPerProcess = 15_000
-	// backgroundFanOut is the number of phones on one topic whose reads take a process about a millisecond.
+	// MaxSocketsPerProcess leaves a twentieth of a 20,000-file limit for sockets that are closing.
+	MaxSocketsPerProcess = 19_000
+	// backgroundFanOut is the number of phones on one topic whose reads take a process about two milliseconds.
 	backgroundFanOut = 200
 	// messagesPerProcess is the rate of deliveries to phones that keeps a process about half busy before any batching.
 	// A publish and a subscribe count as several deliveries.
-	messagesPerProcess = 50_000
+	messagesPerProcess = 60_000
 	publishWeight      = 2
 	subscribeWeight    = 10
 	// serviceWeight is lower because the messages of a service share their system calls.
-	serviceWeight = 0.25
+	serviceWeight = 0.125
+	// minBackgroundCoreShare of the cores must remain for background processes, or all processes share all cores.
+	minBackgroundCoreShare = 0.4
 )
 
 // Layout assigns the connections of a plan to generator processes, foreground processes first.
 //
-// One message to a hot topic makes thousands of sockets readable at once. A process that held those
-// beside other clients would delay them by tens of milliseconds, and the servers would get the blame.
-// So the phones of hot topics have processes of their own, which run at background priority.
+// One message to a hot topic makes thousands of sockets readable at once, and a reconnect storm starts
+// thousands of dials. A process that held those beside other clients would delay them by tens of
+// milliseconds, and the servers would get the blame. So the phones of hot topics have processes of their
+// own, the background, and so have the services if there are enough cores.
 type Layout struct {
 	ForegroundCount int
 	BackgroundCount int
+	// ServiceCount is the number of foreground processes, from the first, that have the services and no
+	// phones. If it is 0, every foreground process has both.
+	ServiceCount int
 }
 
 func isBackground(group *workload.Group) bool {
 	return group.ArePhones && group.MaxSubscribersPerTopic >= backgroundFanOut
 }
 
-func getClientWeight(clients workload.Clients) float64 {
-	if clients.ArePhones {
-		return 1
-	}
-	return serviceWeight
+// demand is the work of one kind of process.
+type demand struct {
+	socketCount int
+	// load is in processes.
+	load float64
 }
 
-// NewLayout returns the layout for coreCount cores. It uses no more processes than the load needs: a few
-// busy ones batch their system calls, and leave the other cores idle, whose sibling threads may be the servers'.
-func NewLayout(plan *workload.Plan, coreCount int) Layout {
-	var foregroundSockets, backgroundSockets, maxFanOut int
-	var messageRate float64
+// countProcesses returns enough processes for the sockets, and for the load as far as there are cores.
+func (d demand) countProcesses(coreCount int) int {
+	count := max(int(min(math.Ceil(d.load), float64(min(coreCount, d.socketCount)))), (d.socketCount+MaxSocketsPerProcess-1)/MaxSocketsPerProcess)
+	if count > coreCount {
+		return (count + coreCount - 1) / coreCount * coreCount // Every core gets the same load.
+	}
+	return count
+}
+
+func estimateDemands(plan *workload.Plan) (services, phones, background demand) {
+	addClients := func(clients workload.Clients, messageRate, subscribeRate float64) {
+		kind, weight := &services, serviceWeight
+		if clients.ArePhones {
+			kind, weight = &phones, 1
+		}
+		kind.socketCount += clients.ConnectionCount
+		kind.load += (messageRate*weight + subscribeRate*subscribeWeight) / messagesPerProcess
+	}
 	for _, class := range plan.Classes {
-		foregroundSockets += class.ConnectionCount
-		messageRate += class.TotalRate * publishWeight * getClientWeight(class.Clients)
+		addClients(class.Clients, class.TotalRate*publishWeight, 0)
 	}
 	for _, group := range plan.Groups {
 		if isBackground(group) {
-			backgroundSockets, maxFanOut = backgroundSockets+group.ConnectionCount, max(maxFanOut, group.MaxSubscribersPerTopic)
+			background.socketCount += group.ConnectionCount
+			background.load = max(background.load, 2*float64(group.MaxSubscribersPerTopic)/backgroundFanOut)
 		} else {
-			foregroundSockets += group.ConnectionCount
-			messageRate += group.DeliveryRate*getClientWeight(group.Clients) + (group.ChurnRate+group.ReconnectRate)*subscribeWeight
+			addClients(group.Clients, group.DeliveryRate, group.ChurnRate+group.ReconnectRate)
 		}
 	}
-	countProcesses := func(loadCount float64, socketCount int) int {
-		count := max(int(min(math.Ceil(loadCount), float64(min(coreCount, socketCount)))), (socketCount+MaxSocketsPerProcess-1)/MaxSocketsPerProcess)
-		if count > coreCount {
-			return (count + coreCount - 1) / coreCount * coreCount // Every core gets the same load.
-		}
-		return count
+	return services, phones, background
+}
+
+// NewLayout returns the layout for coreCount cores that all processes share.
+func NewLayout(plan *workload.Plan, coreCount int) Layout {
+	services, phones, background := estimateDemands(plan)
+	foreground := demand{services.socketCount + phones.socketCount, services.load + phones.load}
+	return Layout{ForegroundCount: max(foreground.countProcesses(coreCount), 1), BackgroundCount: background.countProcesses(coreCount)}
+}
+
+// NewDedicatedLayout returns a layout in which each foreground process has a core of its own, if coreCount
+// allows one. A foregroundCount of 0 selects no more processes than the load needs: a few busy ones batch
+// their system calls, and leave the other cores idle, whose sibling threads may be the servers'.
+func NewDedicatedLayout(plan *workload.Plan, coreCount, foregroundCount int) (layout Layout, isPossible bool) {
+	services, phones, background := estimateDemands(plan)
+	serviceCount, phoneCount := services.countProcesses(coreCount), phones.countProcesses(coreCount)
+	layout.ForegroundCount = cmp.Or(foregroundCount, serviceCount+phoneCount, 1)
+	if phoneCount > 0 && layout.ForegroundCount >= serviceCount+phoneCount {
+		layout.ServiceCount = layout.ForegroundCount * serviceCount / (serviceCount + phoneCount)
 	}
-	return Layout{
-		ForegroundCount: max(countProcesses(messageRate/messagesPerProcess, foregroundSockets), 1),
-		BackgroundCount: countProcesses(2*float64(maxFanOut)/backgroundFanOut, backgroundSockets),
+	freeCoreCount := coreCount - layout.ForegroundCount
+	if freeCoreCount < min(background.countProcesses(coreCount), int(math.Ceil(minBackgroundCoreShare*float64(coreCount)))) {
+		return Layout{}, false
 	}
+	layout.BackgroundCount = background.countProcesses(freeCoreCount)
+	return layout, true
 }
 
 // CountProcesses returns the total of both kinds.
@@ -97,13 +131,16 @@ func (s share) findLocalIndex(connection int) (int, bool) {
 type connectionAssigner struct {
 	layout       Layout
 	processIndex int
-	offsets      [2]int // foreground, background
+	offsets      [3]int // per kind of process
 }
 
-func (a *connectionAssigner) assignConnections(connectionCount int, isBackground bool) share {
-	index, stride, offset := a.processIndex, a.layout.ForegroundCount, &a.offsets[0]
+func (a *connectionAssigner) assignConnections(clients workload.Clients, isBackground bool) share {
+	layout, connectionCount := a.layout, clients.ConnectionCount
+	index, stride, offset := a.processIndex-layout.ServiceCount, layout.ForegroundCount-layout.ServiceCount, &a.offsets[0]
 	if isBackground {
-		index, stride, offset = index-stride, a.layout.BackgroundCount, &a.offsets[1]
+		index, stride, offset = a.processIndex-layout.ForegroundCount, layout.BackgroundCount, &a.offsets[1]
+	} else if !clients.ArePhones && layout.ServiceCount > 0 {
+		index, stride, offset = a.processIndex, layout.ServiceCount, &a.offsets[2]
 	}
 	result := share{offset: *offset}
 	*offset += connectionCount

@@ -63,7 +63,7 @@ func (g *Generator) addPublishers(class *workload.Class, owned share) {
 			g.publishers = append(g.publishers, p)
 			g.events.push(p.schedule.Time, p)
 		}
-		dialer := g.newDialer(g.config.Addresses.Publish, owned.offset+index, class.ArePhones)
+		dialer := g.newDialer(g.config.Addresses.Publish, owned, index, class.ArePhones)
 		g.scheduleStart(class.GetStartTime(index), func(scheduled time.Duration) {
 			g.connectingPublisherCount++
 			g.goroutines.Go(func() { g.connectPublishers(connection, dialer, scheduled) })

@@ -20,7 +20,9 @@ const (
 	maxGarbageBytes = 1 << 30
 	// memoryShareDivisor limits the garbage of all the processes of a machine to a quarter of its free memory.
 	memoryShareDivisor = 4
-	clockProbeCount    = 32
+	// residentGarbageBytes of the heap are touched in advance, since a page fault can stall a virtual machine for 5 ms.
+	residentGarbageBytes = 128 << 20
+	clockProbeCount      = 32
 )
 
 // service exposes a Generator through net/rpc. Its methods are the only requests that a generator process accepts.
@@ -67,6 +69,9 @@ func (s *service) Setup(request SetupRequest, _ *struct{}) error {
 	runtime.ReadMemStats(&memory)
 	garbageBytes := min(maxGarbageBytes, available/memoryShareDivisor/uint64(max(request.NeighborCount, 1)))
 	debug.SetGCPercent(max(100, int(100*garbageBytes/(memory.HeapAlloc+memory.StackInuse))))
+	host.TouchPages(make([]byte, min(residentGarbageBytes, garbageBytes/2)))
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
 	s.collectionsAtStart = int64(memory.NumGC)
 	return nil
 }

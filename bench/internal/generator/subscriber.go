@@ -40,7 +40,12 @@ type subscription struct {
 // attachment is one Subscribe call and its target.Handler. It ignores events once the subscriber has another.
 type attachment struct {
 	subscriber *subscriber
-	session    *session
+	// group, connection and subscription repeat the subscriber's pointers, so that the cache misses of a
+	// message overlap. subscription is nil until the confirmation.
+	group        *group
+	connection   *subscriberConnection
+	subscription *subscription
+	session      *session
 	// isRetry is true if the product, not the workload, made this call necessary.
 	isRetry     bool
 	isConfirmed bool
@@ -133,7 +138,7 @@ func (s *subscriber) attach(unsubscribe func()) {
 	if !s.isStarted || current == nil || current.client == nil {
 		return
 	}
-	a := &attachment{subscriber: s, session: current}
+	a := &attachment{subscriber: s, group: gr, connection: s.connection, session: current}
 	s.attachment = a
 	var after *target.Position
 	if s.subscription != nil && gr.generator.guarantees.CanResume {
@@ -208,7 +213,7 @@ func (a *attachment) confirm(now time.Duration) {
 	gr := s.connection.group
 	g := gr.generator
 	gr.onlineCount++
-	if a.isRetry {
+	if a.subscription = s.subscription; a.isRetry {
 		return
 	}
 	if g.plan.IsMeasured(now) {
@@ -224,7 +229,7 @@ func (a *attachment) confirm(now time.Duration) {
 		}
 		g.subscriptionLogs = append(g.subscriptionLogs, &s.subscription.log)
 	}
-	s.subscription.confirmTime = now
+	a.subscription, s.subscription.confirmTime = s.subscription, now
 }
 
 func (s *subscriber) allocateLog(now time.Duration) []byte {
@@ -248,8 +253,7 @@ func (s *subscription) advance(position target.Position) bool {
 
 // HandleMessage implements target.Handler.
 func (a *attachment) HandleMessage(position target.Position, payload []byte) {
-	s := a.subscriber
-	gr := s.connection.group
+	s, gr := a.subscriber, a.group
 	g := gr.generator
 	now, position := g.readTime(), g.filterPosition(position)
 	message, isIntact := decodePayload(payload)
@@ -268,7 +272,7 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 		gr.statistics.CorruptCount++
 		return
 	}
-	current := s.subscription
+	current := a.subscription
 	current.log.AppendMessage(now, position, publisher, message.counter)
 	g.progress.DeliveredCount++
 	if !current.advance(position) {
@@ -285,7 +289,7 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 		gr.statistics.SecondLatencies[message.scheduled/time.Second].Record(latency)
 		if g.plan.IsSteady(message.scheduled) {
 			gr.statistics.SteadyLatency.Record(latency)
-			if arrival := s.connection.lastArrival; arrival >= message.scheduled && arrival <= now {
+			if arrival := a.connection.lastArrival; arrival >= message.scheduled && arrival <= now {
 				gr.statistics.ArrivalLatency.Record(arrival - message.scheduled)
 			}
 		}

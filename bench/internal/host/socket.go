@@ -29,8 +29,14 @@ type transfer struct {
 	attempt func(descriptor uintptr) bool
 }
 
+// SyscallSocket is a connection that exposes its descriptor.
+type SyscallSocket interface {
+	net.Conn
+	syscall.Conn
+}
+
 // NewRawSocket takes ownership of socket.
-func NewRawSocket(socket *net.TCPConn) (*RawSocket, error) {
+func NewRawSocket(socket SyscallSocket) (*RawSocket, error) {
 	connection, err := socket.SyscallConn()
 	if err != nil {
 		socket.Close()

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -19,26 +20,30 @@ const maxConcurrentClockProbes = 8
 
 // fleet is the generator processes of a run, on this host or on workers.
 type fleet struct {
-	layout    generator.Layout
-	remotes   []*generator.Remote
-	processes []*host.Process // empty with workers
+	layout generator.Layout
+	// hasDedicatedCores is true if each foreground process has a core of this host that no other process uses.
+	hasDedicatedCores bool
+	remotes           []*generator.Remote
+	processes         []*host.Process // empty with workers
 	// clockOffsets has each process's clock minus this one's.
 	clockOffsets []time.Duration
 	clockError   time.Duration
 }
 
-func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options) error {
-	f.layout = generator.NewLayout(plan, len(options.GeneratorCores))
+func (f *fleet) selectLayout(plan *workload.Plan, options *Options) {
+	coreCount := len(options.GeneratorCores)
 	if len(options.Workers) > 0 {
 		f.layout = generator.NewLayout(plan, len(options.Workers)*options.WorkerCoreCount)
-	}
-	if coreCount := len(options.GeneratorCores); len(options.Workers) == 0 && !hasDedicatedCores(f.layout, coreCount) {
+	} else if f.layout, f.hasDedicatedCores = generator.NewDedicatedLayout(plan, coreCount, options.GeneratorProcessCount); !f.hasDedicatedCores {
 		// The slowest background process sets the tail of a fan-out, so every core must leave it the same time.
+		f.layout = generator.NewLayout(plan, coreCount)
 		f.layout.ForegroundCount = max(f.layout.ForegroundCount, coreCount)
 	}
-	if options.GeneratorProcessCount > 0 {
-		f.layout.ForegroundCount = options.GeneratorProcessCount
-	}
+	f.layout.ForegroundCount = cmp.Or(options.GeneratorProcessCount, f.layout.ForegroundCount)
+}
+
+func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options) error {
+	f.selectLayout(plan, options)
 	count := f.layout.CountProcesses()
 	f.remotes, f.clockOffsets = make([]*generator.Remote, count), make([]time.Duration, count)
 	if len(options.Workers) > 0 {
@@ -52,9 +57,9 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 		})
 	}
 	for index := range count {
-		scheduling := host.Scheduling{Cores: selectCore(f.layout, index, options.GeneratorCores)}
+		scheduling := host.Scheduling{Cores: f.selectCore(index, options.GeneratorCores)}
 		// Idle priority would also yield to unrelated programs, so it is only for cores that the foreground uses too.
-		scheduling.IsBackground = index >= f.layout.ForegroundCount && !hasDedicatedCores(f.layout, len(options.GeneratorCores))
+		scheduling.IsBackground = index >= f.layout.ForegroundCount && !f.hasDedicatedCores
 		connection, process, err := worker.StartLocalGenerator(options.GeneratorCommand, scheduling)
 		if err != nil {
 			return err
@@ -67,15 +72,10 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 // minSpinningCoreCount keeps a small machine usable: with fewer generator cores, the processes block.
 const minSpinningCoreCount = 4
 
-// hasDedicatedCores reports whether each foreground process can have a core that no other process uses.
-func hasDedicatedCores(layout generator.Layout, coreCount int) bool {
-	return layout.ForegroundCount+min(layout.BackgroundCount, (coreCount+1)/2) <= coreCount
-}
-
 // selectCore pins each process to one core, because some kernels pack unpinned tasks onto few virtual CPUs.
-func selectCore(layout generator.Layout, index int, cores []int) []int {
-	if index >= layout.ForegroundCount && hasDedicatedCores(layout, len(cores)) {
-		cores, index = cores[layout.ForegroundCount:], index-layout.ForegroundCount
+func (f *fleet) selectCore(index int, cores []int) []int {
+	if foregroundCount := f.layout.ForegroundCount; index >= foregroundCount && f.hasDedicatedCores {
+		cores, index = cores[foregroundCount:], index-foregroundCount
 	}
 	return cores[index%len(cores):][:1]
 }
@@ -88,7 +88,7 @@ func (f *fleet) selectWaitMode(options *Options, index int) host.WaitMode {
 		return options.WaitMode
 	case len(options.Workers) > 0 || coreCount < minSpinningCoreCount:
 		return host.WaitBlock
-	case !hasDedicatedCores(f.layout, coreCount):
+	case !f.hasDedicatedCores:
 		return host.WaitTick
 	case index < f.layout.ForegroundCount:
 		return host.WaitSpin

@@ -1,0 +1,103 @@
+package host
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// DialOptions configure a socket. A zero value leaves the choice to the kernel.
+type DialOptions struct {
+	Source             netip.Addr
+	ReceiveBufferBytes int
+}
+
+// DialRawSocket connects with raw system calls. Over loopback, connect also runs the server's side of the
+// handshake, and takes so long that the runtime would hand the processor to another thread each time.
+func DialRawSocket(ctx context.Context, server netip.AddrPort, options DialOptions) (*RawSocket, error) {
+	address := newSocketAddress(server)
+	descriptor, err := unix.Socket(int(address.Family), unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	if err := configureSocket(descriptor, options); err != nil {
+		unix.Close(descriptor)
+		return nil, err
+	}
+	errno := address.call(unix.SYS_CONNECT, descriptor)
+	socket, err := NewRawSocket(fileSocket{os.NewFile(uintptr(descriptor), "socket"), server})
+	if err != nil {
+		return nil, err
+	}
+	if errno == unix.EINPROGRESS {
+		stop := context.AfterFunc(ctx, func() { _ = socket.SetWriteDeadline(time.Unix(1, 0)) })
+		err = socket.connection.Write(func(uintptr) bool {
+			errno = address.call(unix.SYS_CONNECT, descriptor)
+			return errno != unix.EALREADY
+		})
+		if !stop() {
+			err = context.Cause(ctx)
+		}
+	}
+	if err == nil && errno != 0 {
+		err = os.NewSyscallError("connect", errno)
+	}
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+func configureSocket(descriptor int, options DialOptions) error {
+	err := setOption(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+	if options.ReceiveBufferBytes > 0 {
+		err = errors.Join(err, setOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, options.ReceiveBufferBytes))
+	}
+	if options.Source.IsValid() {
+		// Without this, bind would reserve the port for all destinations.
+		err = errors.Join(err, setOption(descriptor, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1))
+		if errno := newSocketAddress(netip.AddrPortFrom(options.Source, 0)).call(unix.SYS_BIND, descriptor); errno != 0 {
+			err = errors.Join(err, os.NewSyscallError("bind", errno))
+		}
+	}
+	return err
+}
+
+func setOption(descriptor, level, name, value int) error {
+	return os.NewSyscallError("setsockopt", unix.SetsockoptInt(descriptor, level, name, value))
+}
+
+// socketAddress is large enough for both address families.
+type socketAddress unix.RawSockaddrInet6
+
+func newSocketAddress(address netip.AddrPort) *socketAddress {
+	result := &socketAddress{Family: unix.AF_INET6, Addr: address.Addr().As16()}
+	if ip := address.Addr().Unmap(); ip.Is4() {
+		*(*unix.RawSockaddrInet4)(unsafe.Pointer(result)) = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: ip.As4()}
+	}
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&result.Port))[:], address.Port())
+	return result
+}
+
+func (a *socketAddress) call(trap uintptr, descriptor int) unix.Errno {
+	_, _, errno := unix.RawSyscall(trap, uintptr(descriptor), uintptr(unsafe.Pointer(a)), unsafe.Sizeof(*a))
+	return errno
+}
+
+// fileSocket is a net.Conn that does not know its local address.
+type fileSocket struct {
+	*os.File
+	server netip.AddrPort
+}
+
+func (fileSocket) LocalAddr() net.Addr { return &net.TCPAddr{} }
+
+func (s fileSocket) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(s.server) }
