@@ -23,8 +23,8 @@ type admissionQueue struct {
 	lastTurnAt time.Duration
 }
 
-// admitRequest reports whether an opening request may run now. Otherwise it is offered again later.
-func (c *Client) admitRequest() bool {
+// AdmitRequest reports whether an opening request may run now. Otherwise it is offered again later.
+func (c *Client) AdmitRequest() bool {
 	g := c.gateway
 	if c.isAdmitted || g.admissions.clients.Len() == 0 && g.Network.PendingWriteCount() < maxAdmissionWriteCount {
 		c.isAdmitted = false

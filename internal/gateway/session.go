@@ -49,7 +49,7 @@ func (s *session) HandleData(data []byte) (consumedBytes int) {
 		case requestCount == requestsPerTurn:
 			s.Yield()
 			return consumedBytes
-		case s.isOpeningRequest(frameType) && !s.admitRequest():
+		case s.isOpeningRequest(frameType) && !s.AdmitRequest():
 			return consumedBytes
 		default:
 			requestCount++

@@ -49,7 +49,8 @@ type connection struct {
 	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
 	// isClosing is set from HandleClose until the release of the session begins.
-	isClosing bool
+	isClosing     bool
+	hasSubscribed bool
 }
 
 // HandleData implements stream.Handler.
@@ -90,6 +91,10 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 	request, packetBytes, err := packet.Split(data, limitBytes)
 	if packetBytes == 0 {
 		return 0, err
+	}
+	// Every reconnecting client sends these, so they are paced. Later requests never wait.
+	if (c.phase == phaseNew || request.Type == packet.TypeSubscribe && !c.hasSubscribed) && !c.AdmitRequest() {
+		return 0, nil
 	}
 	isHandled, err := c.handlePacket(request)
 	if !isHandled {
@@ -160,6 +165,7 @@ func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency st
 		answer.Properties = nil
 		extended = answer.Append(buffer, c.version)
 	}
+	c.outbox.writtenBytes += uint64(len(extended) - len(buffer))
 	c.Conn.Commit(extended, urgency)
 }
 

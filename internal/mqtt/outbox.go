@@ -14,8 +14,6 @@ import (
 const (
 	// maxInFlightCount limits unacknowledged QoS 1 deliveries if the client's Receive Maximum does not.
 	maxInFlightCount = 4096
-	// packetIDCount is the number of packet identifiers, which start at 1.
-	packetIDCount = 65535
 	// maxBacklogBytes limits the backlog. On overflow, filters fall back to cursor reads, and retained
 	// messages are read later.
 	maxBacklogBytes = 256 << 10
@@ -35,10 +33,9 @@ const (
 type origin struct {
 	subscription *subscription
 	// cursorBefore is the value of cursors[cursorIndex] that repeats a live message.
-	cursorBefore   wire.Position
-	cursorIndex    wire.ShardID
-	kind           deliveryKind
-	isAcknowledged bool
+	cursorBefore wire.Position
+	cursorIndex  wire.ShardID
+	kind         deliveryKind
 }
 
 type delivery struct {
@@ -64,12 +61,15 @@ type backlog struct {
 type outbox struct {
 	// backlog is nil while it would be empty.
 	backlog *backlog
-	// inFlight[index] has the packet identifier (firstSlot + index) % packetIDCount + 1.
-	inFlight       fifo.Queue[origin]
-	firstSlot      uint16
+	// transit is nil unless QoS 0 deliveries were written since the last save.
+	transit *transit
+	// writtenBytes counts all packets since the CONNECT.
+	writtenBytes uint64
+	// inFlight is indexed by packet identifier. It includes reservedIDs, which have not been repeated yet.
+	inFlight       map[uint16]sentDelivery
+	reservedIDs    map[deliveryKey]uint16
+	lastPooledID   uint16
 	receiveMaximum uint16
-	// unacknowledgedCount is less than len(inFlight) after acknowledgments out of order.
-	unacknowledgedCount uint16
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
@@ -93,17 +93,18 @@ func (o *outbox) ensureBacklog() *backlog {
 }
 
 func (o *outbox) isWindowFull() bool {
-	return o.unacknowledgedCount >= o.receiveMaximum || o.inFlight.Len() >= 2*maxInFlightCount
+	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum)
 }
 
-func (o *outbox) getNextSlot() uint16 {
-	return uint16((int(o.firstSlot) + o.inFlight.Len()) % packetIDCount)
-}
-
-// listUnacknowledged is an iterator over the deliveries in flight and in the backlog.
+// listUnacknowledged is an iterator over the deliveries in flight, in transit and in the backlog, in no order.
 func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
-	for index := range o.inFlight.Len() {
-		if sent := o.inFlight.GetPointer(index); !sent.isAcknowledged && !yield(sent) {
+	for _, sent := range o.inFlight {
+		if sent.subscription != nil && !yield(&sent.origin) {
+			return
+		}
+	}
+	for index := 0; o.transit != nil && index < o.transit.deliveries.Len(); index++ {
+		if !yield(&o.transit.deliveries.GetPointer(index).origin) {
 			return
 		}
 	}
@@ -163,7 +164,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if content.Flags&wire.PublishAtMostOnce == 0 {
 		message.QoS = min(options.GetQoS(), 1)
 	}
-	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.CanDeliver(len(c.subscriptions.byID)) {
+	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasTransitRoom() || !c.CanDeliver(len(c.subscriptions.byID)) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)
@@ -177,15 +178,14 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case packetBytes > int(c.maxPacketBytes):
 		return c.replaceDelivery(next, "too_large")
 	case message.QoS > 0:
-		message.PacketID = c.outbox.getNextSlot() + 1
-		message.Duplicate = next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
+		message.PacketID, message.Duplicate = c.outbox.addInFlight(next)
+		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
-		c.outbox.inFlight.Push(next.origin)
-		c.outbox.unacknowledgedCount++
-	default:
-		c.completeDelivery(&next.origin)
 	}
 	c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
+	if c.outbox.writtenBytes += uint64(packetBytes); message.QoS == 0 {
+		c.addInTransit(&next.origin)
+	}
 	return true
 }
 
@@ -249,7 +249,7 @@ func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason,
 	return true
 }
 
-// completeDelivery follows a PUBACK, or the sending at QoS 0.
+// completeDelivery follows a PUBACK, or the end of the transit at QoS 0.
 func (c *connection) completeDelivery(completed *origin) {
 	if target := completed.subscription; completed.kind == kindGapNotice {
 		if target.gapCount--; target.gapCount == 0 {
@@ -259,22 +259,13 @@ func (c *connection) completeDelivery(completed *origin) {
 	}
 }
 
-// handlePuback ignores an unknown identifier, which may answer a delivery of the previous connection.
+// handlePuback ignores an unknown or reserved identifier, which answers a delivery of the previous connection.
 func (c *connection) handlePuback(body []byte) *packet.Error {
 	packetID, err := packet.DecodeAcknowledgment(body, c.version)
-	o := &c.outbox
-	index := (int(packetID) - 1 - int(o.firstSlot) + packetIDCount) % packetIDCount
-	if err != nil || index >= o.inFlight.Len() || o.inFlight.Get(index).isAcknowledged {
-		return err
+	if sent := c.outbox.inFlight[packetID]; err == nil && sent.subscription != nil {
+		delete(c.outbox.inFlight, packetID)
+		c.completeDelivery(&sent.origin)
+		c.session.changeCount = max(c.session.changeCount, 1)
 	}
-	acknowledged := o.inFlight.GetPointer(index)
-	acknowledged.isAcknowledged = true
-	o.unacknowledgedCount--
-	c.completeDelivery(acknowledged)
-	c.session.changeCount = max(c.session.changeCount, 1)
-	for o.inFlight.Len() > 0 && o.inFlight.Get(0).isAcknowledged {
-		o.inFlight.Pop()
-		o.firstSlot = uint16((int(o.firstSlot) + 1) % packetIDCount)
-	}
-	return nil
+	return err
 }

@@ -3,6 +3,9 @@ package mqtt_test
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -52,10 +55,7 @@ func TestNoPublishOvertakesOneThatVersion311Repeats(t *testing.T) {
 
 func TestRepeatedDeliveryHasTheDuplicateFlag(t *testing.T) {
 	for _, filter := range []string{"trip/42", "trip/#"} {
-		for name, interrupt := range map[string]func(c *cluster, rider *client){
-			"socket closes": func(_ *cluster, rider *client) { rider.closeSocket() },
-			"gateway dies":  func(c *cluster, _ *client) { c.gateways[0].Kill() },
-		} {
+		for name, interrupt := range interruptions {
 			t.Run(filter+"/"+name, func(t *testing.T) {
 				c := newCluster(t, 1, gateway.Config{})
 				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
@@ -71,6 +71,123 @@ func TestRepeatedDeliveryHasTheDuplicateFlag(t *testing.T) {
 				messages := c.resume(1, "rider", withSession(30)).expectPayloads("unacknowledged", "offline")
 				checkEqual(t, "DUP of the third attempt", messages[0].Duplicate, true)
 				checkEqual(t, "DUP of a message that was never sent", messages[1].Duplicate, false)
+			})
+		}
+	}
+}
+
+var interruptions = map[string]func(c *cluster, rider *client){
+	"socket closes":    func(_ *cluster, rider *client) { rider.closeSocket() },
+	"client is silent": func(_ *cluster, rider *client) { rider.process.PowerOff() },
+	"gateway dies":     func(c *cluster, _ *client) { c.gateways[0].Kill() },
+}
+
+// receivePacketIDs returns the packet identifiers of the next messages by payload, and acknowledges none.
+func (c *client) receivePacketIDs(count int) map[string]uint16 {
+	c.t.Helper()
+	packetIDs := map[string]uint16{}
+	for range count {
+		message := expect[*packets.Publish](c)
+		packetIDs[string(message.Payload)] = message.PacketID
+	}
+	checkEqual(c.t, "distinct packet identifiers", len(slices.Compact(slices.Sorted(maps.Values(packetIDs)))), count)
+	return packetIDs
+}
+
+func TestRepeatedDeliveryKeepsItsPacketID(t *testing.T) {
+	topics := []string{"trip/0", "trip/1", "trip/2", "trip/3", "trip/4", "trip/5"}
+	for _, test := range []struct {
+		name    string
+		filters []string
+		// unsavedTopicCount is the number of topics that keep their identifiers even without a save.
+		unsavedTopicCount int
+	}{{"topics", topics, 4}, {"wildcard", []string{"trip/+"}, 0}} {
+		for name, interrupt := range interruptions {
+			t.Run(test.name+"/"+name, func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
+				for _, filter := range test.filters {
+					rider.subscribe(filter)
+				}
+				for _, round := range []string{"saved ", "unsaved "} {
+					c.run(testRetention / 10)
+					for _, topic := range slices.Backward(topics) {
+						driver.publish(topic, round+topic)
+					}
+				}
+				original := rider.receivePacketIDs(2 * len(topics))
+				interrupt(c, rider)
+				rider = c.resume(1, "rider", withSession(30))
+				repeated := rider.receivePacketIDs(len(original))
+				for index, topic := range topics {
+					checkEqual(t, "identifier of saved "+topic, repeated["saved "+topic], original["saved "+topic])
+					if packetID := repeated["unsaved "+topic]; name != "gateway dies" || index < test.unsavedTopicCount {
+						checkEqual(t, "identifier of unsaved "+topic, packetID, original["unsaved "+topic])
+					} else {
+						checkEqual(t, "a new identifier was in use", slices.Contains(slices.Collect(maps.Values(original)), packetID), false)
+					}
+				}
+				third := c.resume(1, "rider", withSession(30)).receivePacketIDs(len(original))
+				checkEqual(t, "identifiers of the third attempt are equal", maps.Equal(third, repeated), true)
+			})
+		}
+	}
+}
+
+// MQTT.js and others send the PUBACKs that they owed the previous connection after the reconnect.
+func TestLatePubackAcknowledgesNoOtherMessage(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		for name, interrupt := range interruptions {
+			t.Run(filter+"/"+name, func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
+				rider.subscribe(filter)
+				driver.publish("trip/42", "old")
+				late := expect[*packets.Publish](rider)
+				interrupt(c, rider)
+				rider = c.resume(1, "rider", withSession(30))
+				rider.expectPayloads("old")
+				driver.publish("trip/42", "new")
+				expect[*packets.Publish](rider)
+				rider.send(&packets.Puback{PacketID: late.PacketID})
+				rider.closeSocket()
+				c.resume(1, "rider", withSession(30)).expectPayloads("new")
+			})
+		}
+	}
+}
+
+func TestRetainedMessageIsRepeatedAfterTheGatewayDies(t *testing.T) {
+	for _, filter := range []string{"price", "+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		c.connect(1, "pricing").tryPublish(packets.Publish{Topic: "price", Payload: []byte("12"), Retain: true})
+		c.connect(0, "rider", withSession(60)).subscribe(filter)
+		c.gateways[0].Kill()
+		c.resume(1, "rider", withSession(60)).expectPayloads("12")
+	}
+}
+
+func TestQoS0DeliveriesThatDidNotArriveFollowTheResume(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		// The larger count exceeds what a connection keeps in transit.
+		for _, count := range []int{3, 9000} {
+			t.Run(fmt.Sprint(filter, "/", count), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
+				rider.trySubscribe(nil, packets.SubOptions{Topic: filter})
+				driver.publish("trip/42", "received")
+				rider.expectPayloads("received")
+				rider.process.PowerOff()
+				var missed []string
+				for number := range count {
+					missed = append(missed, fmt.Sprint(number))
+					driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte(missed[number])})
+				}
+				c.run(testRetention / 10)
+				rider = c.resume(1, "rider", withSession(30))
+				rider.expectPayloads(missed...)
+				rider.closeSocket()
+				c.resume(0, "rider", withSession(30)).expectPayloads()
 			})
 		}
 	}

@@ -87,6 +87,7 @@ func (c *connection) scheduleSessionSave() {
 		if c.checkSessionLease(); c.IsClosed() {
 			return
 		}
+		c.outbox.trimInFlight()
 		if c.session.changeCount > 0 && c.isPersistent() || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
 			c.saveSessionLazily()
 		}

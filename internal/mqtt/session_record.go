@@ -7,7 +7,7 @@ import (
 
 const (
 	// sessionFormat is the first byte of a session record. A record of another format is no session.
-	sessionFormat = 2
+	sessionFormat = 3
 	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
 	maxSavedSubscriptionBytes = 512 << 10
 )
@@ -26,7 +26,8 @@ type sessionRecord struct {
 
 	// The other fields are set only if isResumable.
 	isResumable        bool
-	nextSlot           uint16
+	lastPooledID       uint16
+	packetIDs          []savedPacketID
 	sentUntilUnixMicro int64
 	subscriptions      []*subscription
 	receipts           []*receipt
@@ -41,7 +42,9 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		record.willToken, record.willShard, record.isWillDelayed = c.session.token, c.will.shard, c.will.isDelayed
 	}
 	if record.isResumable {
-		record.nextSlot, record.subscriptions, record.receipts = c.outbox.getNextSlot(), c.listAcknowledgedCursors(), c.inbox.receipts
+		c.settleTransit()
+		record.subscriptions, record.receipts = c.listAcknowledgedCursors(), c.inbox.receipts
+		record.lastPooledID, record.packetIDs = c.outbox.lastPooledID, c.outbox.listPacketIDs()
 		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
 	}
 	return record
@@ -49,7 +52,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 
 // countSavedBytes returns the encoded size of a subscription.
 func countSavedBytes(filterText string, cursorCount int) int {
-	return 12 + len(filterText) + 16*cursorCount
+	return 14 + len(filterText) + 16*cursorCount
 }
 
 func (r *sessionRecord) encode() []byte {
@@ -58,11 +61,15 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint64(buffer, field)
 	}
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, uint16(r.willShard)), r.isWillDelayed)
-	buffer = wire.AppendUint64(wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.nextSlot), uint64(r.sentUntilUnixMicro))
+	buffer = wire.AppendUint64(wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.lastPooledID), uint64(r.sentUntilUnixMicro))
+	buffer = wire.AppendUint16(buffer, uint16(len(r.packetIDs)))
+	for _, saved := range r.packetIDs {
+		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
+	}
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
-		buffer = wire.AppendUint32(wire.AppendBool(buffer, saved.lacksRetained), uint32(len(saved.cursors)))
+		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained), uint32(len(saved.cursors)))
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, cursor)
 		}
@@ -83,10 +90,15 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record := &sessionRecord{
 		owner: r.ReadUint64(), ownerNode: wire.NodeID(r.ReadUint64()), producer: r.ReadUint64(), lastCounter: r.ReadUint64(),
 		willToken: r.ReadUint64(), willShard: wire.ShardID(r.ReadUint16()), isWillDelayed: r.ReadBool(),
-		isResumable: r.ReadBool(), nextSlot: r.ReadUint16(), sentUntilUnixMicro: int64(r.ReadUint64()),
+		isResumable: r.ReadBool(), lastPooledID: r.ReadUint16(), sentUntilUnixMicro: int64(r.ReadUint64()),
+	}
+	for range r.ReadUint16() {
+		record.packetIDs = append(record.packetIDs, savedPacketID{deliveryKey(r.ReadUint64()), r.ReadUint16()})
 	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
-		saved := &subscription{filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), lacksRetained: r.ReadBool()}
+		saved := &subscription{
+			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
+		}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, r.ReadPosition())
 		}

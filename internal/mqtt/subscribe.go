@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -79,6 +80,7 @@ func (c *connection) handleSubscribe(raw packet.Packet) (isHandled bool, err *pa
 		next.entries = append(next.entries, &entry{Filter: requested, identifier: identifier, isUnsubscribe: raw.Type == packet.TypeUnsubscribe})
 	}
 	if raw.Type == packet.TypeSubscribe {
+		c.hasSubscribed = true
 		c.checkEntries(next.entries, decoded.Properties)
 	}
 	if c.requests == nil {
@@ -129,6 +131,10 @@ func (e *entry) parseAfter(text string) *packet.Error {
 // isSubscription reports whether the entry is still to become a subscription. Gap notices need none.
 func (e *entry) isSubscription() bool {
 	return !e.isUnsubscribe && !e.reason.IsFailure() && e.Text != gapTopic
+}
+
+func (e *entry) needsRetained() bool {
+	return e.after.IsZero() && e.Options&packet.OptionNoRetained == 0 && (e.isNew || e.Options&packet.OptionRetainedIfNew == 0)
 }
 
 func (q *requestQueue) startBatch() {
@@ -216,6 +222,10 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	}
 	existing.options, existing.identifier = granted.Options, granted.identifier
 	existing.holdCount++
+	// The save precedes the retained message, which a gateway's death must not lose.
+	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
+		existing.lacksRetained = true
+	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
 	if granted.target = existing; existing.feed == nil {
 		granted.start = existing.cursors[0]
@@ -228,8 +238,8 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	created := &subscription{filter: granted.Text, cursors: []wire.Position{granted.head}}
 	if hasWildcard {
 		created.cursors = make([]wire.Position, q.server.gateway.Cluster.ShardCount)
-	} else if !granted.after.IsZero() {
-		created.cursors[0] = granted.after
+	} else {
+		created.cursors[0], created.idBase = cmp.Or(granted.after, granted.head), q.drawIDBase()
 	}
 	switch refusal := translateRefusal(q.CheckSubscriptionLimit(len(set.byFilter))); {
 	case refusal != nil:
@@ -290,14 +300,17 @@ func (q *requestQueue) sendReasons(answered *request) {
 func (q *requestQueue) activateEntry(granted *entry) {
 	target := granted.target
 	switch {
-	case !granted.after.IsZero() || granted.Options&packet.OptionNoRetained != 0 || granted.Options&packet.OptionRetainedIfNew != 0 && !granted.isNew:
+	case !granted.needsRetained():
 	case granted.retained != nil && !granted.head.Before(granted.start):
 		q.queueRetained(target, granted.retained)
 	default:
 		// A filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
 		q.addRetainedScan(target)
 	}
-	target.holdCount--
+	if target.holdCount--; target.lacksRetained {
+		target.lacksRetained = false
+		q.countCursorChange()
+	}
 	if granted.isNew && target.feed == nil {
 		q.startSubscription(target)
 	}

@@ -19,6 +19,8 @@ type subscription struct {
 	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
 	holdCount                  int32
 	isRemoved, hasRetainedScan bool
+	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
+	idBase uint16
 	// identifier is the client's Subscription Identifier, or 0.
 	identifier uint32
 	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
@@ -52,6 +54,8 @@ type subscriptionSet struct {
 	filterCount    int
 	savedBytes     int
 	usesNoLocal    bool
+	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
+	usedIDRanges uint8
 }
 
 func (c *connection) addSubscription(added *subscription) {
@@ -66,6 +70,7 @@ func (c *connection) addSubscription(added *subscription) {
 	}
 	added.connection, set.byID[added.id], set.byFilter[added.filter] = c, added, added
 	set.savedBytes += countSavedBytes(added.filter, len(added.cursors))
+	set.usedIDRanges |= getIDRangeBit(added.idBase)
 	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
 	if filter.HasWildcard(added.filter) {
 		set.filterCount++
@@ -77,6 +82,7 @@ func (c *connection) removeSubscription(removed *subscription) {
 	delete(set.byFilter, removed.filter)
 	set.byID[removed.id], set.freeIDs = nil, append(set.freeIDs, removed.id)
 	set.savedBytes -= countSavedBytes(removed.filter, len(removed.cursors))
+	set.usedIDRanges &^= getIDRangeBit(removed.idBase)
 	if removed.feed != nil {
 		removed.feed.Close()
 		set.filterCount--
@@ -170,7 +176,7 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		if original.gapCount > 0 {
 			cursors = original.cursorsBeforeGap
 		}
-		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, cursors: slices.Clone(cursors)}
+		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase, cursors: slices.Clone(cursors)}
 		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
 	}
 	for unacknowledged := range c.outbox.listUnacknowledged {

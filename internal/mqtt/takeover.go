@@ -94,7 +94,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	}
 	h.inbox.lastCounter++
 
-	h.subscriptions, h.inbox.receipts = subscriptionSet{}, nil
+	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
 	h.isSessionPresent = stored != nil && stored.isResumable && !h.cleanStart && h.session.producer == stored.producer &&
 		h.checkPermissions(stored.subscriptions) == nil
 	if h.isSessionPresent {
@@ -107,8 +107,8 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
 			h.addSubscription(resumed)
 		}
-		// A late PUBACK for the previous connection must not match a new delivery.
-		h.inbox.receipts, h.outbox.firstSlot = stored.receipts, uint16((int(stored.nextSlot)+packetIDCount/2)%packetIDCount)
+		h.inbox.receipts = stored.receipts
+		h.outbox.reservePacketIDs(stored)
 	}
 }
 

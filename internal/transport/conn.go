@@ -21,7 +21,9 @@ type conn struct {
 	closeErr   error
 	remote     netip.AddrPort
 	descriptor int
-	isPeer     bool
+	// abandonedBytes is the value of UnacknowledgedBytes at the close.
+	abandonedBytes int32
+	isPeer         bool
 
 	// readable is set while the socket may hold bytes, and blocked while it has no room for more.
 	readable, blocked bool
@@ -69,6 +71,13 @@ func (c *conn) QueuedBytes() int {
 		return c.queue.byteCount + c.codec.encoded.byteCount
 	}
 	return c.queue.byteCount
+}
+
+func (c *conn) UnacknowledgedBytes() int {
+	if c.closed {
+		return int(c.abandonedBytes)
+	}
+	return c.QueuedBytes() + countKernelSendBytes(c.descriptor)
 }
 
 func (c *conn) NotifyWhenDrained() {
@@ -154,6 +163,7 @@ func (c *conn) notifyHandler() {
 
 // release writes what the kernel accepts, closes the socket and returns the buffers to their pools.
 func (c *conn) release() {
+	c.abandonedBytes = int32(c.UnacknowledgedBytes())
 	c.closed = true
 	c.writeUntilBlocked()
 	if c.codec != nil {

@@ -246,3 +246,34 @@ func TestIdleConnectionHoldsNoBuffer(t *testing.T) {
 		t.Errorf("an idle connection holds %d bytes, expected at most %d", byteCount, maxBytes)
 	}
 }
+
+func TestUnacknowledgedBytesOutliveAReset(t *testing.T) {
+	const totalBytes = 4 << 20
+	runWithEachIOModel(t, func(t *testing.T, config Config) {
+		loop, conns := startLoop(t, config), make(chan stream.Conn, 1)
+		client := protocolStack{}.connect(t, loop, func(accepted stream.Conn) stream.Handler {
+			conns <- accepted
+			return &testHandler{}
+		})
+		server, data := receiveValue(t, conns).(*conn), generateBytes(1, totalBytes)
+		callOnLoop(t, loop, func() { queueBytes(server, []byte(data), stream.Normal) })
+		expectBytes(t, client, data)
+		waitUntil(t, loop, func() bool { return server.UnacknowledgedBytes() == 0 })
+
+		// The client's receive buffer fills, and the server's kernel keeps the rest.
+		waitUntil(t, loop, func() bool {
+			if server.QueuedBytes() == 0 {
+				queueBytes(server, []byte(data), stream.Normal)
+			}
+			return server.blocked
+		})
+		callOnLoop(t, loop, server.queue.clear)
+		requireNoError(t, client.Close())
+		waitUntil(t, loop, func() bool { return server.closed })
+		callOnLoop(t, loop, func() {
+			if server.UnacknowledgedBytes() == 0 {
+				t.Error("UnacknowledgedBytes() = 0 after a reset, expected the bytes that the kernel held")
+			}
+		})
+	})
+}

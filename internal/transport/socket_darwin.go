@@ -25,6 +25,11 @@ func writeSocket(descriptor int, vectors [][]byte) (int, error) {
 	return max(byteCount, 0), err
 }
 
+func countKernelSendBytes(descriptor int) int {
+	byteCount, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+	return byteCount
+}
+
 func closeSocket(descriptor int) { _ = unix.Close(descriptor) }
 
 func acceptSocket(listener int) (int, netip.AddrPort, error) {

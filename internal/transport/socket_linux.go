@@ -42,6 +42,12 @@ func convertResult(byteCount, _ uintptr, errno unix.Errno) (int, error) {
 	return int(byteCount), nil
 }
 
+// countKernelSendBytes returns the bytes that are unsent or unacknowledged, also after a reset.
+func countKernelSendBytes(descriptor int) int {
+	byteCount, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ) // It fails only for a listener.
+	return int(byteCount)
+}
+
 func closeSocket(descriptor int) {
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
 }

@@ -37,6 +37,8 @@ type conn struct {
 	isClosed     bool
 	isReleased   bool
 	isReadPaused bool
+	// unacknowledgedBytes were committed and have not reached an open connection.
+	unacknowledgedBytes int
 
 	// input holds, in this order, bytes offered but not consumed, bytes that arrived, and segments.
 	input                      []byte
@@ -71,10 +73,13 @@ func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	if c.urgency = max(c.urgency, urgency); c.urgency == stream.Immediate {
 		c.flushAt = w.now
 	}
+	c.unacknowledgedBytes += len(buffer) - len(c.queue)
 	c.queue = buffer
 }
 
 func (c *conn) QueuedBytes() int { return len(c.queue) }
+
+func (c *conn) UnacknowledgedBytes() int { return c.unacknowledgedBytes }
 
 func (c *conn) NotifyWhenDrained() {
 	c.notifyDrain = true
@@ -225,6 +230,9 @@ func (c *conn) receiveSegment() {
 	count := 0
 	for ; count < len(c.segments) && c.segments[count].arrivesAt <= w.now; count++ {
 		c.arrivedBytes += c.segments[count].byteCount
+		if !c.isClosed && !c.peer.isClosed {
+			c.peer.unacknowledgedBytes -= c.segments[count].byteCount
+		}
 		c.hasReceivedEnd = c.hasReceivedEnd || c.segments[count].byteCount == 0
 	}
 	c.segments = slices.Delete(c.segments, 0, count)
