@@ -268,7 +268,7 @@ func (l *leader) transferLeadership() {
 	state, voters := l.node.fsm.getState(), l.node.listVoters()
 	l.mutex.Lock()
 	index := slices.IndexFunc(state.Brokers, func(broker control.Broker) bool {
-		return !broker.Draining && broker.DirectoryID != l.node.identity.DirectoryID && l.sessions[broker.Info.ID] != nil && slices.Contains(voters, broker.DirectoryID)
+		return !broker.Draining && !broker.Down && broker.DirectoryID != l.node.identity.DirectoryID && l.sessions[broker.Info.ID] != nil && slices.Contains(voters, broker.DirectoryID)
 	})
 	l.mutex.Unlock()
 	if index < 0 {

@@ -188,7 +188,7 @@ func TestTopicStatusNamesTheActualLeader(t *testing.T) {
 }
 
 func TestVotersConverge(t *testing.T) {
-	// Each broker is machine, zone and an optional mark: d for down, r for draining. The last voter leads.
+	// Each broker is machine, zone and an optional mark: d for down, p for partitioned, r for draining. The last voter leads.
 	for _, test := range []struct {
 		name, brokers    string
 		voters, expected []uint64
@@ -200,21 +200,31 @@ func TestVotersConverge(t *testing.T) {
 		{"a dead voter stays without a spare", "a1d b1 c1", []uint64{1, 2, 3}, []uint64{1, 2, 3}},
 		{"an erased directory is replaced", "a1 b1 c1", []uint64{9, 2, 3}, []uint64{1, 2, 3}},
 		{"a draining voter is replaced", "a1r b1 c1 d1", []uint64{1, 2, 3}, []uint64{2, 3, 4}},
+		{"a partitioned leader is replaced", "a1 b1 c1p d1", []uint64{1, 2, 3}, []uint64{1, 2, 4}},
+		{"a partitioned leader replaces a dead voter", "a1d b1 c1p d1 e1", []uint64{1, 2, 3}, []uint64{2, 4, 5}},
+		{"a leader that has not registered waits", "a1d b1 c1d d1 e1", []uint64{1, 2, 3}, []uint64{1, 2, 3}},
+		{"the only voter drains", "a1r b1 c1 d1", []uint64{1}, []uint64{2, 3, 4}},
 		{"voters spread over new zones", "a1 b1 c1 d1 e1 f2 g2 h3", []uint64{1, 2, 3, 4, 5}, []uint64{4, 5, 6, 7, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			state, controller := &State{}, NewController(DefaultOptions(), 0, 0)
 			for index, text := range strings.Fields(test.brokers) {
-				broker := Broker{Info: wire.NodeInfo{ID: wire.NodeID(index + 1), Machine: text[:1], Zone: text[1:2]}, Down: text[2:] == "d", Draining: text[2:] == "r"}
-				broker.DirectoryID = uint64(index + 1)
+				broker := Broker{Info: wire.NodeInfo{ID: wire.NodeID(index + 1), Machine: text[:1], Zone: text[1:2]}, Draining: text[2:] == "r"}
+				broker.DirectoryID, broker.Down = uint64(index+1), text[2:] == "d" || text[2:] == "p"
 				state.Brokers = append(state.Brokers, broker)
-				if !broker.Down {
+				if text[2:] != "d" {
 					controller.recordContact(0, broker.Info.ID)
 				}
 			}
-			voters := slices.Clone(test.voters)
+			voters, leader := slices.Clone(test.voters), test.voters[len(test.voters)-1]
 			for range 20 {
-				controller.SetVoters(test.voters[len(test.voters)-1], voters)
+				if !slices.Contains(voters, leader) {
+					if len(voters) == 0 {
+						t.Fatal("the last voter was removed")
+					}
+					leader = voters[0]
+				}
+				controller.SetVoters(leader, voters)
 				change, isNeeded := controller.PlanVoterChange(0, state, nil)
 				if !isNeeded {
 					checkEqual(t, "voters", fmt.Sprint(slices.Sorted(slices.Values(voters))), fmt.Sprint(test.expected))

@@ -51,12 +51,13 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	for _, voter := range c.voters {
 		broker := state.FindBrokerByDirectory(voter)
 		switch {
-		case voter == c.leader && (broker == nil || broker.Down):
+		case voter == c.leader && (broker == nil || broker.Down && !c.isLive(now, broker.Info.ID)):
 			return VoterChange{}, false // The leader's own registration comes first.
-		case broker == nil || broker.Down:
+		case broker == nil || broker.Down && voter != c.leader:
 			dead = append(dead, voter)
 			continue
-		case broker.Draining || machines[broker.Info.Machine]:
+		// A partitioned leader goes on replacing dead voters, and then hands over to a voter that removes it.
+		case broker.isExcluded() || machines[broker.Info.Machine]:
 			surplus = append(surplus, voter)
 		default:
 			kept = append(kept, broker)
@@ -84,7 +85,7 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	case len(kept)+candidateCount < minVoterCount:
 	case len(dead) > 0:
 		return VoterChange{DirectoryID: dead[0], IsRemoval: true}, true
-	case len(surplus) > 0 && areAllLive:
+	case len(surplus) > 0 && len(kept) > 0 && areAllLive:
 		return VoterChange{DirectoryID: surplus[0], IsRemoval: true}, true
 	case best == nil || !areAllLive:
 	case len(kept) < maxVoterCount && (len(kept)%2 == 0 || candidateCount > 1):
