@@ -65,6 +65,7 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 
 func (b *Broker) destroyShard(s *shard, isArchived bool) {
 	b.groups.RemoveGroup(s.group)
+	s.updateOffer()
 	s.closeAllFeeds()
 	s.failConfirmations(stream.Never)
 	b.shards[s.id] = nil

@@ -78,6 +78,8 @@ type Broker struct {
 
 	// gateways and brokers are the open sessions by role.
 	gateways, brokers []*link.Peer
+	// unlinkedBrokers has, by gateway, the leaders for which it needs a proxy.
+	unlinkedBrokers map[*link.Peer][]wire.NodeID
 	// isCreditStale is set when gateways changes. The sweep announces it, so that a storm sends few frames.
 	isCreditStale bool
 
@@ -108,9 +110,10 @@ func New(dependencies Dependencies, config Config) *Broker {
 		pool:   retention.NewPool(!config.OnHeap),
 		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
 		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
-		confirmations: confirmations{feeds: make(map[feedKey]*confirmation)},
-		memory:        memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
-		sweep:         sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
+		unlinkedBrokers: make(map[*link.Peer][]wire.NodeID),
+		confirmations:   confirmations{feeds: make(map[feedKey]*confirmation)},
+		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
+		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
 	if !config.OnHeap {
 		b.pool.SetOffload(dependencies.Network.Offload)
@@ -119,6 +122,8 @@ func New(dependencies Dependencies, config Config) *Broker {
 		links.Handle(frameType, func(peer *link.Peer, body []byte) error { return b.groups.HandleFrame(peer.Info.ID, frameType, body) })
 	}
 	links.Handle(wire.TypePropose, b.handlePropose)
+	links.Handle(wire.TypeProxiedPropose, b.handleProxiedPropose)
+	links.Handle(wire.TypeUnlinkedBrokers, b.handleUnlinkedBrokers)
 	links.Handle(wire.TypeRelayedResult, b.handleRelayedResult)
 	links.Handle(wire.TypeOpenFeed, b.handleOpenFeed)
 	links.Handle(wire.TypeCloseFeed, b.handleCloseFeed)
@@ -149,6 +154,7 @@ func (b *Broker) HandlePeerUp(peer *link.Peer) {
 func (b *Broker) HandlePeerDown(peer *link.Peer) {
 	isPeer := func(other *link.Peer) bool { return other == peer }
 	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
+	delete(b.unlinkedBrokers, peer)
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
 		b.setCredit(peer.Info.ID, wire.Credit{})

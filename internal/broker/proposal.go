@@ -16,29 +16,45 @@ func (b *Broker) handlePropose(peer *link.Peer, body []byte) error {
 	if err := propose.Decode(body); err != nil {
 		return err
 	}
-	if len(propose.Command) == 0 || len(propose.Command) > maxCommandBytes {
-		return fmt.Errorf("%w proposal: the command has %d bytes, expected 1 to %d", wire.ErrMalformed, len(propose.Command), maxCommandBytes)
+	kind, err := checkProposal(&propose)
+	if err != nil {
+		return err
 	}
-	kind := wire.CommandKind(propose.Command[0])
-	if kind != wire.CommandPublish && kind != wire.CommandTouch && kind != wire.CommandRecord {
-		return fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
-	}
+	// A broker repeats its touch when the leader changes, so only ingress needs a proxy or a refusal.
 	status := b.appendProposal(peer.Info.ID, &propose, kind)
-	switch status {
-	case wire.StatusAcknowledged:
-		return nil
-	case wire.StatusNotLeader:
-		b.statistics.NotLeaderCount++
-	case wire.StatusBusy:
-		b.statistics.BusyCount++
-	default:
-		b.statistics.MemoryRefusalCount++
+	if status == wire.StatusNotLeader && kind != wire.CommandTouch {
+		status = b.forwardProposal(peer, &propose)
 	}
-	// A broker repeats its touch when the leader changes, so only ingress needs the refusal.
+	if status == wire.StatusAcknowledged {
+		return nil
+	}
+	b.countRefusal(status)
 	if propose.Cookie != 0 && kind != wire.CommandTouch {
 		sendResult(peer, &wire.Result{Cookie: propose.Cookie, Status: status})
 	}
 	return nil
+}
+
+func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
+	if len(propose.Command) == 0 || len(propose.Command) > maxCommandBytes {
+		return 0, fmt.Errorf("%w proposal: the command has %d bytes, expected 1 to %d", wire.ErrMalformed, len(propose.Command), maxCommandBytes)
+	}
+	kind := wire.CommandKind(propose.Command[0])
+	if kind != wire.CommandPublish && kind != wire.CommandTouch && kind != wire.CommandRecord {
+		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
+	}
+	return kind, nil
+}
+
+func (b *Broker) countRefusal(status wire.Status) {
+	switch status {
+	case wire.StatusNotLeader:
+		b.statistics.NotLeaderCount++
+	case wire.StatusMemoryLimit:
+		b.statistics.MemoryRefusalCount++
+	default:
+		b.statistics.BusyCount++
+	}
 }
 
 func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind wire.CommandKind) wire.Status {

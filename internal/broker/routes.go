@@ -20,12 +20,7 @@ func (s *shard) updateRoute() {
 		s.route = wire.Route{}
 		return
 	}
-	for _, member := range s.group.ListMembers() {
-		route.Replicas = append(route.Replicas, member.Node)
-	}
-	route.Replicas = append(route.Replicas, s.group.GetRecord().Survivors...)
-	slices.Sort(route.Replicas)
-	route.Replicas = slices.Compact(route.Replicas)
+	route.Replicas = s.listReplicas()
 	slices.Sort(route.CommitPoints)
 
 	previous := &s.route
@@ -40,6 +35,16 @@ func (s *shard) updateRoute() {
 	for _, gateway := range s.broker.gateways {
 		gateway.Send(&s.route)
 	}
+}
+
+// listReplicas returns the brokers that may hold the shard's messages, sorted.
+func (s *shard) listReplicas() []wire.NodeID {
+	nodes := slices.Clone(s.group.GetRecord().Survivors)
+	for _, member := range s.group.ListMembers() {
+		nodes = append(nodes, member.Node)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 func (b *Broker) sendAllRoutes(gateway *link.Peer) {

@@ -30,6 +30,7 @@ type shard struct {
 	leaderlessSince time.Duration
 	// route is the last announcement, or has no Generation.
 	route wire.Route
+	offer wire.ProxyRoute
 
 	// filterFeedCount is the number of filter feeds that have this shard.
 	filterFeedCount int
@@ -58,8 +59,8 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		result := wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
 		if origin := s.broker.links.GetPeer(entry.Origin); origin != nil {
 			sendResult(origin, &result)
-		} else if leader := s.broker.links.GetPeer(s.group.GetLeader().Node); leader != nil && !s.group.IsLeader() {
-			leader.Send(&wire.RelayedResult{Origin: entry.Origin, Result: result})
+		} else {
+			s.relayResult(entry.Origin, &result)
 		}
 	}
 }
@@ -81,8 +82,8 @@ func (s *shard) HandleGroupChange() {
 	}
 }
 
-// CanLead implements replica.StateMachine. A gateway refuses the publishes of a leader that it has no
-// link to, and on a congested network a restarted broker can take many seconds to get all of them.
+// CanLead implements replica.StateMachine. A gateway without a link to the leader needs a slower path
+// through a proxy, and a congested network can delay a restarted broker's links by many seconds.
 func (s *shard) CanLead(node wire.NodeID) bool {
 	return int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
 }
@@ -110,6 +111,7 @@ func (s *shard) reconcile() {
 	}
 	s.updateMemoryState()
 	s.updateRoute()
+	s.updateOffer()
 	s.broker.requestBackfill(s)
 }
 

@@ -108,6 +108,9 @@ func (e *Engine) AcceptClient(conn stream.Conn) stream.Handler { return e.Gatewa
 // Poll implements stream.Machine.
 func (e *Engine) Poll() time.Duration {
 	linkDeadline := e.Links.Poll()
+	if e.Routes != nil {
+		e.Routes.Poll(e.clock.Now)
+	}
 	for range maxLocalRoundCount {
 		e.Links.DeliverLocalFrames()
 		deadline := linkDeadline

@@ -70,6 +70,14 @@ func (p *Peer) Send(frame Frame) { p.Commit(frame.Append(p.Buffer(0)), stream.Im
 // QueuedBytes returns the size of the send queue.
 func (p *Peer) QueuedBytes() int { return p.queue.QueuedBytes() }
 
+// GetMaxFrameAge bounds the time that the frame being dispatched has spent on the link.
+func (p *Peer) GetMaxFrameAge() time.Duration {
+	if p.conn == nil {
+		return 0
+	}
+	return p.clock.Now - p.liveness.echoedAt
+}
+
 // IsClosed reports whether the session has ended.
 func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 
@@ -87,7 +95,7 @@ func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
 // HandleData implements stream.Handler.
 func (p *Peer) HandleData(data []byte) int {
 	p.liveness.lastReceivedAt = p.clock.Now
-	if age := p.clock.Now - p.liveness.echoedAt; age > wire.MaxLinkAge {
+	if age := p.GetMaxFrameAge(); age > wire.MaxLinkAge {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}
 	consumedBytes, unprefetchedBytes := 0, len(data)

@@ -44,6 +44,7 @@ type Table struct {
 	// leaders is apart from routes, so that the publish path reads 8 bytes per shard.
 	leaders   []*link.Peer
 	routes    []wire.Route
+	proxies   proxyTable
 	observers []Observer
 	// spare lends its lists to the decoder.
 	spare           wire.Route
@@ -59,7 +60,9 @@ func New(links *link.Manager, cluster wire.Cluster) *Table {
 	t := &Table{
 		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount,
 		leaders: make([]*link.Peer, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
+		proxies: proxyTable{offers: make([][]*link.Peer, cluster.ShardCount)},
 	}
+	links.Handle(wire.TypeProxyRoute, t.handleProxyRoute)
 	links.Handle(wire.TypeRoute, t.handleRoute)
 	links.Observe(t)
 	return t
@@ -78,7 +81,8 @@ func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(top
 // modify it, or keep its lists beyond the next change.
 func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shard] }
 
-// GetLeader returns the session with a shard's leader, or nil if it has no reachable leader.
+// GetLeader returns the session that takes a shard's proposals: with its leader, or else with a follower
+// that is a proxy for it. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
 
 // GetStatistics returns the current counters.
@@ -102,23 +106,37 @@ func (t *Table) IsIsolated() bool {
 }
 
 func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
+	if err := t.decodeRoute(body); err != nil || !t.supersedes(&t.spare, peer.Info.ID) {
+		return err
+	}
+	if t.spare.Leader == 0 {
+		mergeLeaderlessRoute(&t.spare, &t.routes[t.spare.Shard])
+	}
+	t.publishChange(t.adoptRoute())
+	return nil
+}
+
+// decodeRoute parses body into spare.
+func (t *Table) decodeRoute(body []byte) error {
 	if err := t.spare.Decode(body); err != nil {
 		return err
 	}
+	if int(t.spare.Shard) >= len(t.routes) {
+		return fmt.Errorf("route names shard %d, expected one below %d", t.spare.Shard, len(t.routes))
+	}
+	return nil
+}
+
+// adoptRoute makes spare its shard's route.
+func (t *Table) adoptRoute() Change {
 	shard := t.spare.Shard
-	if int(shard) >= len(t.routes) {
-		return fmt.Errorf("route names shard %d, expected one below %d", shard, len(t.routes))
-	}
-	if !t.supersedes(&t.spare, peer.Info.ID) {
-		return nil
-	}
-	if t.spare.Leader == 0 {
-		mergeLeaderlessRoute(&t.spare, &t.routes[shard])
-	}
 	t.routes[shard], t.spare = t.spare, t.routes[shard]
 	t.updateCount++
-	t.publishChange(describeChange(&t.routes[shard], &t.spare))
-	return nil
+	change := describeChange(&t.routes[shard], &t.spare)
+	if change.IsNewTerm {
+		t.proxies.offers[shard] = nil
+	}
+	return change
 }
 
 func compareTerms(a, b *wire.Route) int {
@@ -159,7 +177,10 @@ func describeChange(next, previous *wire.Route) Change {
 }
 
 // HandlePeerUp implements link.Observer.
-func (t *Table) HandlePeerUp(peer *link.Peer) { t.refreshShardsOf(peer) }
+func (t *Table) HandlePeerUp(peer *link.Peer) {
+	t.proxies.handlePeerUp(peer)
+	t.refreshShardsOf(peer)
+}
 
 // HandlePeerDown implements link.Observer.
 func (t *Table) HandlePeerDown(peer *link.Peer) {
@@ -175,7 +196,7 @@ func (t *Table) refreshShardsOf(peer *link.Peer) {
 	id := peer.Info.ID
 	for shard := range t.routes {
 		route := &t.routes[shard]
-		isOnPath := route.Leader == id || slices.Contains(route.CommitPoints, id)
+		isOnPath := t.removeOffer(wire.ShardID(shard), peer) || route.Leader == id || slices.Contains(route.CommitPoints, id)
 		if isOnPath || slices.Contains(route.Replicas, id) {
 			t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: isOnPath && peer.IsClosed()})
 		}
@@ -186,7 +207,7 @@ func (t *Table) publishChange(change Change) {
 	if t.leaders[change.Shard] == nil {
 		t.leaderlessCount--
 	}
-	if t.leaders[change.Shard] = t.links.GetPeer(t.routes[change.Shard].Leader); t.leaders[change.Shard] == nil {
+	if t.leaders[change.Shard] = t.resolveLeader(change.Shard); t.leaders[change.Shard] == nil {
 		t.leaderlessCount++
 	}
 	for _, observer := range t.observers {

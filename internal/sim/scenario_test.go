@@ -204,8 +204,10 @@ func TestLeaderThatIsCutOffAcknowledgesNoRetry(t *testing.T) {
 		members, gateway := s.listMembers(), s.getGateway(0)
 		c := s.addClient(gateway)
 		s.mustPublish(c, s.topics[0])
-		// The gateway still reaches the leader, which has the first attempt in its log.
-		heal := s.blockTraffic(listAddresses(members[0], gateway), append(listAddresses(members[1:]...), catalogAddress), false)
+		// The gateway reaches only the leader, which has the first attempt in its log. The spare broker
+		// is on the other side too, because it would become a proxy for the next leader.
+		others := slices.DeleteFunc(s.selectNodes(wire.RoleBroker), func(n *node) bool { return n == members[0] })
+		heal := s.blockTraffic(listAddresses(members[0], gateway), append(listAddresses(others...), catalogAddress), false)
 		var outcomes []error
 		c.publish(s.topics[0], 100, func(_ wire.Position, err error) { outcomes = append(outcomes, err) })
 		s.runFor(20 * time.Millisecond)

@@ -8,7 +8,7 @@ const (
 	TypeRelayedResult
 )
 
-// RelayedResult asks the leader to pass on a Result, because the commit point has no link to Origin.
+// RelayedResult asks a broker to pass on a Result, because the sender has no link to Origin.
 type RelayedResult struct {
 	Origin NodeID
 	Result Result

@@ -12,7 +12,7 @@ const (
 	MaxRetryAge = 2 * time.Minute
 	// MaxTransitAge bounds the time from a client's send to the moment that ingress forwards the copy.
 	MaxTransitAge = 20 * time.Second
-	// MaxLinkAge bounds the time that a frame spends on a peer link; the link enforces it.
+	// MaxLinkAge bounds the time that a frame spends on a peer link, and a proposal on its one or two links.
 	MaxLinkAge = 10 * time.Second
 )
 

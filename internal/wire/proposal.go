@@ -5,6 +5,9 @@ const (
 	TypeRoute Type = 80 + iota
 	TypePropose
 	TypeResult
+	TypeUnlinkedBrokers
+	TypeProxyRoute
+	TypeProxiedPropose
 )
 
 // Route tells gateways who serves a shard. A broker announces the shards that it leads on each new
@@ -26,8 +29,10 @@ type Route struct {
 }
 
 // Append appends the frame.
-func (f *Route) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeRoute)
+func (f *Route) Append(buffer []byte) []byte { return f.appendFrame(buffer, TypeRoute) }
+
+func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
+	buffer, start := BeginFrame(buffer, frameType)
 	buffer = AppendUint64(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.Term)
 	buffer = AppendUint64(AppendUint32(buffer, f.Version), uint64(f.Leader))
 	return EndFrame(appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas), start)
@@ -42,7 +47,7 @@ func (f *Route) Decode(body []byte) error {
 	return r.Finish("route frame")
 }
 
-// Propose asks a shard's leader to append a command.
+// Propose asks a shard's leader to append a command. A follower forwards a gateway's as a ProxiedPropose.
 type Propose struct {
 	Shard      ShardID
 	Generation Generation

@@ -1,0 +1,95 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxProxyBacklogBytes bounds the queue to a leader. Above it, a proposal for that leader is answered StatusBusy.
+const maxProxyBacklogBytes = 4 << 20
+
+func (b *Broker) handleUnlinkedBrokers(gateway *link.Peer, body []byte) error {
+	var unlinked wire.UnlinkedBrokers
+	if err := unlinked.Decode(body); err != nil {
+		return err
+	}
+	b.unlinkedBrokers[gateway] = unlinked.Nodes
+	for _, s := range b.shards {
+		if s != nil && slices.Contains(unlinked.Nodes, s.offer.Leader) {
+			gateway.Send(&s.offer)
+		}
+	}
+	return nil
+}
+
+// updateOffer tells the gateways without a link to the shard's leader whether this replica can be their proxy.
+func (s *shard) updateOffer() {
+	previous := s.offer
+	s.offer = wire.ProxyRoute{Route: wire.Route{Shard: s.id}}
+	withdrawal := s.offer
+	if leader := s.group.GetLeader().Node; leader != 0 && !s.group.IsLeader() {
+		s.offer.Route = wire.Route{Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader, Replicas: s.listReplicas()}
+	}
+	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && slices.Equal(s.offer.Replicas, previous.Replicas) {
+		return
+	}
+	for _, gateway := range s.broker.gateways {
+		switch unlinked := s.broker.unlinkedBrokers[gateway]; {
+		case slices.Contains(unlinked, s.offer.Leader):
+			gateway.Send(&s.offer)
+		case slices.Contains(unlinked, previous.Leader):
+			gateway.Send(&withdrawal)
+		}
+	}
+}
+
+// forwardProposal passes a gateway's proposal to the leader, and returns StatusAcknowledged if it did.
+func (b *Broker) forwardProposal(gateway *link.Peer, propose *wire.Propose) wire.Status {
+	s := b.findShard(propose.Shard, propose.Generation)
+	if s == nil || s.group.IsLeader() {
+		return wire.StatusNotLeader
+	}
+	leader := b.links.GetPeer(s.group.GetLeader().Node)
+	switch {
+	case leader == nil:
+		return wire.StatusNotLeader
+	case leader.QueuedBytes() > maxProxyBacklogBytes:
+		return wire.StatusBusy
+	}
+	proxied := wire.ProxiedPropose{Origin: gateway.Info.ID, Age: gateway.GetMaxFrameAge(), Propose: *propose}
+	leader.Commit(proxied.Append(leader.Buffer(len(propose.Command))), stream.Immediate)
+	return wire.StatusAcknowledged
+}
+
+func (b *Broker) handleProxiedPropose(proxy *link.Peer, body []byte) error {
+	var proxied wire.ProxiedPropose
+	if err := proxied.Decode(body); err != nil {
+		return err
+	}
+	kind, err := checkProposal(&proxied.Propose)
+	if err != nil {
+		return err
+	}
+	status := wire.StatusTooOld
+	if proxied.Age <= wire.MaxLinkAge-proxy.GetMaxFrameAge() {
+		status = b.appendProposal(proxied.Origin, &proxied.Propose, kind)
+	}
+	if status != wire.StatusAcknowledged {
+		b.countRefusal(status)
+		proxy.Send(&wire.RelayedResult{Origin: proxied.Origin, Result: wire.Result{Cookie: proxied.Propose.Cookie, Status: status}})
+	}
+	return nil
+}
+
+// relayResult asks all other members to pass on a result, since it is not known which has a link to origin.
+func (s *shard) relayResult(origin wire.NodeID, result *wire.Result) {
+	relayed := wire.RelayedResult{Origin: origin, Result: *result}
+	for _, member := range s.group.GetRecord().Members {
+		if peer := s.broker.links.GetPeer(member.Node); peer != nil && member.Node != s.broker.self {
+			peer.Commit(relayed.Append(peer.Buffer(len(result.Value))), stream.Immediate)
+		}
+	}
+}
