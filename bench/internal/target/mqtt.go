@@ -6,16 +6,18 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
 )
 
 const (
@@ -24,15 +26,14 @@ const (
 	mqttReconnectWait    = 50 * time.Millisecond
 	mqttPhoneBufferBytes = 2 << 10
 	mqttBufferBytes      = 64 << 10
-	// mqttFirstErrorCode is the lowest reason code that reports a failure.
-	mqttFirstErrorCode = 0x80
 	// mqttRetainNever asks for no retained message on subscribe.
 	mqttRetainNever = 2
 	mqttGapTopic    = "$hivelane/gap"
 )
 
-// mqttClient is an MQTT 5 client on Paho's codec. Paho's own client reports the outcome of a publish only
-// by blocking its caller, which would either close the loop or reorder a publisher's messages.
+// mqttClient is an MQTT 5 client. Paho's own client reports the outcome of a publish only by blocking its
+// caller, which would either close the loop or reorder a publisher's messages. Paho's codec allocates so
+// much that it would limit the run, so it encodes only the requests that are not per message.
 //
 // Sessions are clean. A publish that is in flight when the connection fails is unknown. With Hivelane's
 // positions, each subscription then resumes after its last message.
@@ -57,6 +58,8 @@ type mqttConnection struct {
 	clientID string
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// hasReceived is cleared by each ping.
+	hasReceived atomic.Bool
 
 	mutex         sync.Mutex   // Guards the fields below and the subscriptions.
 	output        *outputQueue // nil while reconnecting
@@ -66,6 +69,13 @@ type mqttConnection struct {
 	publishes     map[uint16]Completion
 	subscribes    map[uint16]*mqttSubscription
 	subscriptions map[string]*mqttSubscription
+	// lastDelivered saves a phone the cache misses of a lookup in subscriptions.
+	lastDelivered *mqttSubscription
+}
+
+type mqttSocket struct {
+	output  *outputQueue
+	scanner *bufio.Scanner
 }
 
 type mqttSubscription struct {
@@ -86,10 +96,10 @@ func (c mqttClient) Connect(ctx context.Context, options ConnectOptions) (Connec
 	m.canPublish.L = &m.mutex
 	var err error
 	for index, address := range options.Addresses {
-		var output *outputQueue
-		if output, err = m.openSocket(ctx, address); err == nil {
+		var socket mqttSocket
+		if socket, err = m.openSocket(ctx, address); err == nil {
 			m.ctx, m.cancel = context.WithCancel(context.Background())
-			go m.serveSockets(output, index)
+			go m.serveSockets(socket, index)
 			return m, nil
 		}
 	}
@@ -97,12 +107,12 @@ func (c mqttClient) Connect(ctx context.Context, options ConnectOptions) (Connec
 }
 
 // openSocket connects, and repeats the subscribes.
-func (m *mqttConnection) openSocket(ctx context.Context, address string) (*outputQueue, error) {
+func (m *mqttConnection) openSocket(ctx context.Context, address string) (mqttSocket, error) {
 	ctx, cancel := context.WithTimeout(ctx, mqttConnectTimeout)
 	defer cancel()
 	socket, err := dialSecurely(ctx, m.options.Dial, address, m.tlsConfig)
 	if err != nil {
-		return nil, err
+		return mqttSocket{}, err
 	}
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	connect := &packets.Connect{
@@ -114,86 +124,74 @@ func (m *mqttConnection) openSocket(ctx context.Context, address string) (*outpu
 	}
 	output := newOutputQueue(socket)
 	sendPacket(output, connect)
-	reply, err := packets.ReadPacket(socket)
-	if err != nil {
-		socket.Close()
-		return nil, fmt.Errorf("read CONNACK: %w", err)
+	scanner, bufferBytes := bufio.NewScanner(socket), mqttBufferBytes
+	if m.options.IsPhone {
+		bufferBytes = mqttPhoneBufferBytes
 	}
-	accepted, isConnack := reply.Content.(*packets.Connack)
-	if !isConnack || accepted.ReasonCode >= mqttFirstErrorCode {
+	scanner.Buffer(make([]byte, bufferBytes), math.MaxInt32)
+	scanner.Split(splitPacket)
+	reply, _ := readPacket(scanner)
+	if reply.Type != packet.TypeConnack || len(reply.Body) < 2 || packet.Reason(reply.Body[1]).IsFailure() {
 		socket.Close()
-		return nil, fmt.Errorf("CONNECT was answered with %v", reply)
+		return mqttSocket{}, errors.Join(fmt.Errorf("CONNECT was answered with packet type %d and body %q", reply.Type, reply.Body), scanner.Err())
 	}
+	properties, _ := splitProperties(reply.Body, 2)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// Half of the packet identifiers stay free for subscribes.
-	m.output, m.maxInFlight = output, math.MaxUint16/2
-	if limit := accepted.Properties.ReceiveMaximum; limit != nil {
-		m.maxInFlight = min(m.maxInFlight, int(*limit))
-	}
+	m.output, m.maxInFlight = output, int(min(properties.GetInteger(packet.ReceiveMaximum, math.MaxUint16), math.MaxUint16/2))
 	for _, s := range m.subscriptions {
 		m.sendSubscribe(s)
 	}
-	return output, nil
+	return mqttSocket{output, scanner}, nil
 }
 
 // sendPacket closes the socket if the packet cannot be encoded.
-func sendPacket(output *outputQueue, packet io.WriterTo) {
-	if _, err := packet.WriteTo(output); err != nil {
+func sendPacket(output *outputQueue, request io.WriterTo) {
+	if _, err := request.WriteTo(output); err != nil {
 		output.socket.Close()
 	}
 }
 
-func (m *mqttConnection) serveSockets(output *outputQueue, addressIndex int) {
+func (m *mqttConnection) serveSockets(socket mqttSocket, addressIndex int) {
 	for {
-		m.readPackets(output)
+		m.serveSocket(socket)
 		m.failPublishes()
-		for output = nil; output == nil; {
+		for socket.output = nil; socket.output == nil; {
 			select {
 			case <-m.ctx.Done():
 				return
 			case <-time.After(mqttReconnectWait):
 			}
 			addressIndex = (addressIndex + 1) % len(m.options.Addresses)
-			output, _ = m.openSocket(m.ctx, m.options.Addresses[addressIndex]) // The report shows the outage as a pause.
+			socket, _ = m.openSocket(m.ctx, m.options.Addresses[addressIndex]) // The report shows the outage as a pause.
 		}
 	}
 }
 
-// readPackets returns when the socket fails, or when nothing answers a ping within the keepalive.
-func (m *mqttConnection) readPackets(output *outputQueue) {
-	socket, keepalive := output.socket, m.options.Keepalive
-	defer socket.Close()
-	defer context.AfterFunc(m.ctx, func() { socket.Close() })()
+// serveSocket returns when the socket fails, or when nothing answers a ping within the keepalive.
+func (m *mqttConnection) serveSocket(socket mqttSocket) {
+	output, keepalive := socket.output, m.options.Keepalive
+	defer output.socket.Close()
+	defer context.AfterFunc(m.ctx, func() { output.socket.Close() })()
 	var pinger *time.Timer
+	m.hasReceived.Store(true)
 	m.mutex.Lock()
 	pinger = time.AfterFunc(keepalive, func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		if m.output == output {
+		switch {
+		case m.output != output:
+		case !m.hasReceived.Swap(false):
+			go output.socket.Close() // Closing a TLS stream can block.
+		default:
 			sendPacket(output, &packets.Pingreq{})
 			pinger.Reset(keepalive)
 		}
 	})
 	m.mutex.Unlock()
-	bufferBytes := mqttBufferBytes
-	if m.options.IsPhone {
-		bufferBytes = mqttPhoneBufferBytes
-	}
-	for reader := bufio.NewReaderSize(socket, bufferBytes); socket.SetReadDeadline(time.Now().Add(2*keepalive)) == nil; {
-		packet, err := packets.ReadPacket(reader)
-		if err != nil {
-			return
-		}
-		switch content := packet.Content.(type) {
-		case *packets.Publish:
-			m.handleDelivery(content)
-		case *packets.Puback:
-			m.handleAcknowledgment(content)
-		case *packets.Suback:
-			m.handleConfirmation(content)
-		}
-	}
+	defer pinger.Stop()
+	m.readPackets(socket.scanner)
 }
 
 func (m *mqttConnection) failPublishes() {
@@ -206,21 +204,6 @@ func (m *mqttConnection) failPublishes() {
 	for _, completion := range publishes {
 		completion.Complete(Unknown, Position{})
 	}
-}
-
-// findPosition returns the zero position if the property is missing or invalid, which the audit then reports.
-func findPosition(properties *packets.Properties) Position {
-	for _, property := range properties.User {
-		if property.Key == "position" {
-			return parsePosition(property.Value)
-		}
-	}
-	return Position{}
-}
-
-func parsePosition(text string) Position {
-	position, _ := client.ParsePosition(text)
-	return Position(position)
 }
 
 func (m *mqttConnection) allocatePacketID() uint16 {
@@ -240,12 +223,12 @@ func (m *mqttConnection) Publish(_ context.Context, topic string, payload []byte
 	}
 	output := m.output
 	if output != nil {
-		packet := &packets.Publish{Topic: topic, Payload: payload, QoS: m.qos, Properties: &packets.Properties{}}
+		request := packet.Publish{Topic: []byte(topic), Payload: payload, QoS: m.qos}
 		if m.qos > 0 {
-			packet.PacketID = m.allocatePacketID()
-			m.publishes[packet.PacketID] = completion
+			request.PacketID = m.allocatePacketID()
+			m.publishes[request.PacketID] = completion
 		}
-		sendPacket(output, packet)
+		output.append(func(buffer []byte) []byte { return request.Append(buffer, packet.Version5) })
 	}
 	m.mutex.Unlock()
 	if output == nil {
@@ -256,23 +239,6 @@ func (m *mqttConnection) Publish(_ context.Context, topic string, payload []byte
 	}
 }
 
-func (m *mqttConnection) handleAcknowledgment(packet *packets.Puback) {
-	m.mutex.Lock()
-	completion := m.publishes[packet.PacketID]
-	delete(m.publishes, packet.PacketID)
-	m.canPublish.Signal()
-	m.mutex.Unlock()
-	switch {
-	case completion == nil:
-	case packet.ReasonCode < mqttFirstErrorCode:
-		completion.Complete(Acknowledged, findPosition(packet.Properties))
-	case packet.ReasonCode == packets.PubackUnspecifiedError:
-		completion.Complete(Unknown, Position{})
-	default:
-		completion.Complete(Refused, Position{})
-	}
-}
-
 func (m *mqttConnection) Subscribe(ctx context.Context, topic string, after *Position, handler Handler) (Subscription, error) {
 	confirmed := make(chan error, 1)
 	s := &mqttSubscription{topic: topic, handler: handler, confirmed: confirmed}
@@ -280,7 +246,7 @@ func (m *mqttConnection) Subscribe(ctx context.Context, topic string, after *Pos
 		s.cursor = *after
 	}
 	m.mutex.Lock()
-	m.subscriptions[topic] = s
+	m.subscriptions[topic], m.lastDelivered = s, nil
 	if m.output != nil {
 		m.sendSubscribe(s)
 	}
@@ -299,15 +265,15 @@ func (m *mqttConnection) Subscribe(ctx context.Context, topic string, after *Pos
 }
 
 func (m *mqttConnection) sendSubscribe(s *mqttSubscription) {
-	packet := &packets.Subscribe{
+	request := &packets.Subscribe{
 		PacketID: m.allocatePacketID(), Properties: &packets.Properties{},
 		Subscriptions: []packets.SubOptions{{Topic: s.topic, QoS: m.qos, RetainHandling: mqttRetainNever}},
 	}
 	if s.cursor != (Position{}) {
-		packet.Properties.User = []packets.User{{Key: "after", Value: client.Position(s.cursor).String()}}
+		request.Properties.User = []packets.User{{Key: "after", Value: client.Position(s.cursor).String()}}
 	}
-	m.subscribes[packet.PacketID] = s
-	sendPacket(m.output, packet)
+	m.subscribes[request.PacketID] = s
+	sendPacket(m.output, request)
 }
 
 func (m *mqttConnection) unsubscribe(s *mqttSubscription) {
@@ -317,54 +283,9 @@ func (m *mqttConnection) unsubscribe(s *mqttSubscription) {
 		return
 	}
 	delete(m.subscriptions, s.topic)
+	m.lastDelivered = nil
 	if m.output != nil {
 		sendPacket(m.output, &packets.Unsubscribe{PacketID: m.allocatePacketID(), Topics: []string{s.topic}, Properties: &packets.Properties{}})
-	}
-}
-
-func (m *mqttConnection) handleConfirmation(packet *packets.Suback) {
-	var err error
-	if len(packet.Reasons) != 1 || packet.Reasons[0] >= mqttFirstErrorCode {
-		err = fmt.Errorf("SUBACK has reason codes %#x", packet.Reasons)
-	}
-	m.mutex.Lock()
-	s := m.subscribes[packet.PacketID]
-	delete(m.subscribes, packet.PacketID)
-	if s != nil && s.confirmed != nil {
-		s.start = cmp.Or(s.cursor, findPosition(packet.Properties))
-		s.confirmed <- err
-		s.cursor, s.confirmed, err = s.start, nil, nil
-	}
-	m.mutex.Unlock()
-	if s != nil && err != nil {
-		s.handler.HandleFailure(err)
-	}
-}
-
-func (m *mqttConnection) handleDelivery(packet *packets.Publish) {
-	topic, position := packet.Topic, findPosition(packet.Properties)
-	var gap struct{ Topic, Position string }
-	isGap := topic == mqttGapTopic && json.Unmarshal(packet.Payload, &gap) == nil
-	if isGap {
-		topic, position = gap.Topic, parsePosition(gap.Position)
-	}
-	m.mutex.Lock()
-	if packet.QoS > 0 {
-		sendPacket(m.output, &packets.Puback{PacketID: packet.PacketID, Properties: &packets.Properties{}})
-	}
-	// A message that precedes the SUBACK belongs to an earlier subscription to the topic.
-	s := m.subscriptions[topic]
-	if s == nil || s.confirmed != nil {
-		m.mutex.Unlock()
-		return
-	}
-	previous := s.cursor
-	s.cursor = position
-	m.mutex.Unlock()
-	if isGap {
-		s.handler.HandleNotice(previous, Position{Epoch: position.Epoch, Sequence: position.Sequence + 1})
-	} else {
-		s.handler.HandleMessage(position, packet.Payload)
 	}
 }
 

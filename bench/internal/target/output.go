@@ -12,6 +12,8 @@ const maxQueuedBytes = 16 << 20
 // there is output, and sends all that was queued in one write. A write error closes the socket.
 type outputQueue struct {
 	socket net.Conn
+	// runWriter is writeQueued, stored so that starting a writer allocates nothing.
+	runWriter func()
 
 	mutex         sync.Mutex // Guards the fields below.
 	hasSpace      sync.Cond
@@ -21,7 +23,7 @@ type outputQueue struct {
 
 func newOutputQueue(socket net.Conn) *outputQueue {
 	q := &outputQueue{socket: socket}
-	q.hasSpace.L = &q.mutex
+	q.hasSpace.L, q.runWriter = &q.mutex, q.writeQueued
 	return q
 }
 
@@ -35,14 +37,19 @@ func (q *outputQueue) waitForSpace() {
 
 // Write neither blocks nor fails.
 func (q *outputQueue) Write(data []byte) (int, error) {
+	q.append(func(buffer []byte) []byte { return append(buffer, data...) })
+	return len(data), nil
+}
+
+// append queues the bytes that encode appends to buffer.
+func (q *outputQueue) append(encode func(buffer []byte) []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.queued = append(q.queued, data...)
+	q.queued = encode(q.queued)
 	if !q.isWriting {
 		q.isWriting = true
-		go q.writeQueued()
+		go q.runWriter()
 	}
-	return len(data), nil
 }
 
 func (q *outputQueue) writeQueued() {
