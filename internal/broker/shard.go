@@ -65,13 +65,24 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	}
 }
 
-// AppendSnapshot implements replica.StateMachine.
-func (s *shard) AppendSnapshot(buffer []byte) []byte { return s.state.AppendSnapshot(buffer) }
+// NewSnapshotWriter implements replica.StateMachine.
+func (s *shard) NewSnapshotWriter() replica.SnapshotWriter { return s.state.NewSnapshotWriter() }
 
-// Restore implements replica.StateMachine.
-func (s *shard) Restore(snapshot []byte) error {
-	s.closeAllFeeds()
-	return s.state.Restore(snapshot)
+// NewSnapshotReader implements replica.StateMachine.
+func (s *shard) NewSnapshotReader() replica.SnapshotReader {
+	return snapshotReader{SnapshotReader: s.state.NewSnapshotReader(), shard: s}
+}
+
+// snapshotReader closes the feeds, which would miss the messages that the snapshot skips.
+type snapshotReader struct {
+	*topic.SnapshotReader
+	shard *shard
+}
+
+// Install implements replica.SnapshotReader.
+func (r snapshotReader) Install() error {
+	r.shard.closeAllFeeds()
+	return r.SnapshotReader.Install()
 }
 
 // HandleGroupChange implements replica.StateMachine.

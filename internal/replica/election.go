@@ -74,7 +74,8 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	}
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.getRunningTime()
 	g.leader = leader
-	g.following.leaderLink, g.following.hasRejected, g.following.snapshot = link, false, nil
+	g.following.leaderLink, g.following.hasRejected = link, false
+	g.discardSnapshot()
 	g.machine.HandleGroupChange()
 }
 

@@ -17,8 +17,8 @@ type following struct {
 	unreportedWeight int
 	// hasRejected limits a follower to one rejection for all the appends that were in flight.
 	hasRejected bool
-	// snapshot collects the chunks received so far.
-	snapshot []byte
+	// snapshot is set while chunks arrive.
+	snapshot *incomingSnapshot
 }
 
 // acceptLeader checks the term of a leader's frame. Only a frame that came directly establishes

@@ -15,10 +15,10 @@ type StateMachine interface {
 	// Apply runs one committed entry, which is valid only during the call. If acknowledge is set,
 	// this replica answers the proposal.
 	Apply(entry *wire.Entry, acknowledge bool)
-	// AppendSnapshot appends the state after the last applied entry.
-	AppendSnapshot(buffer []byte) []byte
-	// Restore replaces the state with a snapshot, skipping the entries before it.
-	Restore(snapshot []byte) error
+	// NewSnapshotWriter starts to encode the state. No entry is applied while the writer is in use.
+	NewSnapshotWriter() SnapshotWriter
+	// NewSnapshotReader starts to decode a state. Entries may be applied while the reader is in use.
+	NewSnapshotReader() SnapshotReader
 	// HandleGroupChange is called when the leader, the members or the commit points may have changed.
 	HandleGroupChange()
 	// CanLead reports whether node would serve the group as well as this one. It only delays the

@@ -51,14 +51,41 @@ func (n *testNode) Apply(entry *wire.Entry, acknowledge bool) {
 	}
 }
 
-func (n *testNode) AppendSnapshot(buffer []byte) []byte {
-	return append(buffer, strings.Join(n.applied, " ")...)
+// testSnapshot is a writer or a reader.
+type testSnapshot struct {
+	node *testNode
+	data []byte
+	// index is the writer's commit index.
+	index uint64
 }
 
-func (n *testNode) Restore(snapshot []byte) error {
-	n.appliedBeforeRestore, n.applied = n.applied, strings.Fields(string(snapshot))
+func (n *testNode) NewSnapshotWriter() SnapshotWriter {
+	return &testSnapshot{node: n, data: []byte(strings.Join(n.applied, " ")), index: n.group.commitIndex}
+}
+
+func (n *testNode) NewSnapshotReader() SnapshotReader { return &testSnapshot{node: n} }
+
+func (s *testSnapshot) AppendPart(buffer []byte, limitBytes int) ([]byte, bool) {
+	if actual := s.node.group.commitIndex; actual != s.index {
+		s.node.cluster.t.Fatalf("commitIndex = %d during a snapshot, expected %d", actual, s.index)
+	}
+	// Even a small state takes several parts, so that faults strike between them.
+	part := s.data[:min(len(s.data), limitBytes, 8+len(s.data)/2)]
+	s.data = s.data[len(part):]
+	return append(buffer, part...), len(s.data) == 0
+}
+
+func (s *testSnapshot) ReadPart(part []byte) error {
+	s.data = append(s.data, part...)
 	return nil
 }
+
+func (s *testSnapshot) Install() error {
+	s.node.appliedBeforeRestore, s.node.applied = s.node.applied, strings.Fields(string(s.data))
+	return nil
+}
+
+func (s *testSnapshot) Discard() {}
 
 func (n *testNode) HandleGroupChange() {}
 

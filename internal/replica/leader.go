@@ -163,7 +163,7 @@ func (g *Group) advanceCommit() {
 			commitIndex = f.matchIndex
 		}
 	}
-	if commitIndex > g.commitIndex {
+	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() {
 		wasReconfiguring := !g.isConfigurationCommitted()
 		g.commitThrough(commitIndex)
 		if g.set.clock.Now < l.urgentUntil {
@@ -194,7 +194,7 @@ func (g *Group) isHeldByQuorum(index uint64) bool {
 // if it returns, a snapshot and a backfill cost less than logs that grow during every failover.
 func (g *Group) compactLog() {
 	index := g.commitIndex
-	if len(g.log.getBytes(g.log.baseIndex, index)) <= maxLogBytes {
+	if excessBytes := len(g.log.getBytes(g.log.baseIndex, index)) - maxLogBytes; excessBytes <= 0 || g.isLogKeptForSnapshot(excessBytes) {
 		for _, f := range g.leadership.followers {
 			// A learner that has reported nothing starts from a snapshot anyway.
 			heldIndex := max(f.matchIndex, f.snapshotIndex)

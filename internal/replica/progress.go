@@ -49,10 +49,11 @@ type follower struct {
 	// sentIndex is the last entry sent while catching up. A streaming follower that has not reported
 	// it yet is still behind.
 	sentIndex uint64
-	// snapshot is being sent from snapshotOffset on. The log is kept from snapshotIndex.
-	snapshotIndex  uint64
-	snapshot       []byte
-	snapshotOffset int
+	// snapshot is set until all of it is sent. The log is kept from snapshotIndex.
+	snapshotIndex uint64
+	snapshot      *outgoingSnapshot
+	// snapshotBytes is the size of the latest snapshot until the follower has caught up.
+	snapshotBytes int
 	// isQueued is set while the follower is in the transfer queue.
 	isQueued bool
 
@@ -209,6 +210,7 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 		g.handleProgressFlags(f, progress.Flags)
 	}
 	if !wasCaughtUp && f.isCaughtUp() {
+		f.snapshotBytes = 0
 		g.planChains()
 		g.advanceMembership()
 	}

@@ -48,12 +48,15 @@ func TestSnapshotKeepsTheEntriesAfterIt(t *testing.T) {
 	c.propose(1, "a")
 	c.deliverFrame(1, 2)
 	leader.commitThrough(leader.log.lastIndex)
-	snapshot := leader.takeSnapshot()
+	recipient := leader.leadership.findFollower(follower.self.ID)
+	leader.startSnapshot(recipient)
+	leader.continueEncoding(recipient)
+	snapshot := &wire.SnapshotChunk{IsLast: true, Data: recipient.snapshot.parts[0]}
 	// The second entry reaches the follower without the news that the first has committed.
 	leader.commitIndex--
 	c.propose(1, "b")
 	c.deliverFrame(1, 2)
-	if err := follower.installSnapshot(snapshot); err != nil || follower.log.lastIndex != leader.log.lastIndex {
+	if err := follower.readSnapshotChunk(snapshot); err != nil || follower.log.lastIndex != leader.log.lastIndex {
 		t.Fatalf("lastIndex = %d with error %v, expected %d", follower.log.lastIndex, err, leader.log.lastIndex)
 	}
 	c.expectApplied("a", 2)

@@ -55,8 +55,8 @@ func TestHolesMatchAByteModel(t *testing.T) {
 	source := NewStore(pool, time.Minute)
 	source.Append(0, &Chain{}, 0, make([]byte, 96))
 	for range 200 {
-		store, r := NewStore(pool, time.Minute), wire.NewReader(source.AppendSnapshot(nil))
-		if err := store.ReadSnapshot(&r); err != nil {
+		store, r := NewStore(pool, time.Minute), wire.NewReader(source.AppendSnapshotHeader(nil))
+		if _, err := store.ReadSnapshotHeader(&r); err != nil {
 			t.Fatal(err)
 		}
 		states := make([]int, source.EndOffset())

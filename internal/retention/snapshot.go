@@ -27,47 +27,75 @@ func ReadChain(r *wire.Reader) Chain {
 	return Chain{r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint32(), r.ReadUint32()}
 }
 
-// AppendSnapshot appends everything but the bytes of the message stream.
-func (s *Store) AppendSnapshot(buffer []byte) []byte {
-	indexBytes := uint64(s.IndexBytes())
-	for _, field := range [...]uint64{s.quotaBytes, uint64(s.markEndsAt), s.messages.start, s.messages.end, s.index.start, indexBytes} {
+// A store's snapshot has everything but the bytes of the message stream: a header, the index entries
+// and the time marks. A Read method has no effect if its input is truncated. After another error, the
+// caller releases the store.
+
+// AppendSnapshotHeader appends the first part of a snapshot.
+func (s *Store) AppendSnapshotHeader(buffer []byte) []byte {
+	for _, field := range [...]uint64{s.quotaBytes, uint64(s.markEndsAt), s.messages.start, s.messages.end, s.index.start, uint64(s.IndexBytes())} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
-	buffer = wire.AppendUint32(s.index.appendRange(buffer, s.index.start, int(indexBytes)), uint32(len(s.marks)))
+	return buffer
+}
+
+// ReadSnapshotHeader starts to fill a new store, with all of its messages missing.
+func (s *Store) ReadSnapshotHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
+	quotaBytes, markEndsAt := r.ReadUint64(), time.Duration(r.ReadUint64())
+	start, end, indexStart, indexBytes := r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
+	if err := r.Finish("snapshot"); err != nil {
+		return 0, err
+	}
+	if start > end || end > maxOffset || end-start > maxStreamBytes || indexStart < indexEntryBytes || indexStart > maxOffset || indexBytes%indexEntryBytes != 0 {
+		return 0, fmt.Errorf("%w snapshot: messages span offsets %d to %d and the index has %d bytes from offset %d", wire.ErrMalformed, start, end, indexBytes, indexStart)
+	}
+	s.SetQuota(quotaBytes)
+	s.markEndsAt = markEndsAt
+	s.discardBefore(start, indexStart)
+	if s.messages.end = end; start < end {
+		s.holes, s.restoredEnds = []hole{{start: start, end: end}}, []uint64{end}
+	}
+	return indexBytes / indexEntryBytes, nil
+}
+
+// IndexEntryCount returns the number of unexpired index entries.
+func (s *Store) IndexEntryCount() int { return int(s.IndexBytes() / indexEntryBytes) }
+
+// AppendIndexEntry appends an index entry for a snapshot. The oldest has the ordinal 0.
+func (s *Store) AppendIndexEntry(buffer []byte, ordinal int) []byte {
+	return s.index.appendRange(buffer, s.index.start+uint64(ordinal)*indexEntryBytes, indexEntryBytes)
+}
+
+// ReadIndexEntry adds the next index entry.
+func (s *Store) ReadIndexEntry(r *wire.Reader) { s.index.append(r.ReadBytes(indexEntryBytes)) }
+
+// AppendTimeMarks appends the last part of a snapshot.
+func (s *Store) AppendTimeMarks(buffer []byte) []byte {
+	buffer = wire.AppendUint32(buffer, uint32(len(s.marks)))
 	for _, mark := range s.marks {
 		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, uint64(mark.expiresAt)), mark.messageOffset), mark.indexOffset)
 	}
 	return buffer
 }
 
-// ReadSnapshot fills a new store, with all of its messages missing. After an error, the caller
-// releases the store.
-func (s *Store) ReadSnapshot(r *wire.Reader) error {
-	s.SetQuota(r.ReadUint64())
-	s.markEndsAt = time.Duration(r.ReadUint64())
-	start, end, indexStart := r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
-	if start > end || end > maxOffset || end-start > maxStreamBytes || indexStart < indexEntryBytes || indexStart > maxOffset {
-		return fmt.Errorf("%w snapshot: messages span offsets %d to %d and the index starts at %d", wire.ErrMalformed, start, end, indexStart)
-	}
-	s.discardBefore(start, indexStart)
-	s.index.append(r.ReadBytes(int(r.ReadUint64())))
-	if s.messages.end = end; start < end {
-		s.holes, s.restoredEnds = []hole{{start: start, end: end}}, []uint64{end}
-	}
-	previous := timeMark{messageOffset: start, indexOffset: indexStart}
+// ReadTimeMarks completes the store.
+func (s *Store) ReadTimeMarks(r *wire.Reader) error {
+	var marks []timeMark
+	previous := timeMark{messageOffset: s.messages.start, indexOffset: s.index.start}
 	for count := r.ReadUint32(); count > 0; count-- {
 		mark := timeMark{time.Duration(r.ReadUint64()), r.ReadUint64(), r.ReadUint64()}
-		if mark.expiresAt <= previous.expiresAt || mark.messageOffset < previous.messageOffset || mark.messageOffset >= end ||
+		if mark.expiresAt <= previous.expiresAt || mark.messageOffset < previous.messageOffset || mark.messageOffset >= s.messages.end ||
 			mark.indexOffset < previous.indexOffset || mark.indexOffset > s.index.end {
 			return fmt.Errorf("%w snapshot: time mark %+v is out of order or out of range after %+v", wire.ErrMalformed, mark, previous)
 		}
-		s.marks, previous = append(s.marks, mark), mark
+		marks, previous = append(marks, mark), mark
 	}
+	s.marks = marks
 	return nil
 }
 
 // TakeMessages moves the message bytes of older, an earlier state of the same log, to a store that
-// ReadSnapshot has just filled.
+// has just read a snapshot.
 func (s *Store) TakeMessages(older *Store) {
 	start, end := s.messages.start, s.messages.end
 	older.discardBefore(start, older.index.start)

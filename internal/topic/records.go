@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// These limit a shard's keyed records, and with them the pause for a snapshot (BenchmarkFullShard).
+	// These limit a shard's keyed records, and with them the size of a snapshot.
 	// A write that would exceed one is refused.
 	maxRecordSetBytes = 64 << 20
 	maxRecordCount    = 50_000

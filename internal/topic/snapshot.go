@@ -1,146 +1,124 @@
 package topic
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // snapshotFormat is the first byte of a snapshot. It changes with the encoding.
-const snapshotFormat = 3
+const snapshotFormat = 2
 
-// AppendSnapshot appends the shard's state without the bytes of its messages.
-func (s *Shard) AppendSnapshot(buffer []byte) []byte {
-	// The tables are at least as large as their encoding, so the buffer grows only once.
-	buffer = slices.Grow(buffer, int(s.MemoryBytes()+s.store.IndexBytes()))
-	buffer = wire.AppendUint32(append(buffer, snapshotFormat), uint32(s.config.Generation))
-	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
-	buffer = s.store.AppendSnapshot(s.producers.sweep.append(s.topics.sweep.append(buffer)))
+// snapshotSection is a header and a list of entries. Each is small, so a snapshot is written and read
+// in slices. A read function has no effect on the state if its input is truncated.
+type snapshotSection struct {
+	appendHeader func(s *Shard, buffer []byte) []byte
+	readHeader   func(s *Shard, r *wire.Reader) (entryCount uint64, err error)
+	// findEntry returns the first index from index on that has an entry, or -1.
+	findEntry   func(s *Shard, index int) int
+	appendEntry func(s *Shard, buffer []byte, index int) []byte
+	readEntry   func(s *Shard, r *wire.Reader) error
+}
 
-	buffer = wire.AppendUint32(buffer, uint32(s.TopicCount()))
-	for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
-		record := s.topics.get(slot)
-		buffer = wire.AppendBytes16(wire.AppendUint32(buffer, uint32(slot)), s.topics.getName(slot, record))
-		buffer = record.chain.Append(appendTime(wire.AppendUint32(buffer, record.creation), record.expiresAt))
+var snapshotSections = [...]snapshotSection{{
+	appendHeader: (*Shard).appendHeader, readHeader: (*Shard).readHeader,
+	findEntry:   func(s *Shard, index int) int { return findBelow(index, s.store.IndexEntryCount()) },
+	appendEntry: func(s *Shard, buffer []byte, index int) []byte { return s.store.AppendIndexEntry(buffer, index) },
+	readEntry:   func(s *Shard, r *wire.Reader) error { s.store.ReadIndexEntry(r); return nil },
+}, {
+	appendHeader: func(s *Shard, buffer []byte) []byte { return s.store.AppendTimeMarks(buffer) },
+	readHeader:   func(s *Shard, r *wire.Reader) (uint64, error) { return 0, s.store.ReadTimeMarks(r) },
+	findEntry:    func(*Shard, int) int { return -1 },
+}, {
+	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint32(buffer, uint32(s.TopicCount())) },
+	findEntry:    func(s *Shard, index int) int { return s.topics.used.FindNext(index) },
+	readHeader:   readEntryCount, appendEntry: (*Shard).appendTopic, readEntry: (*Shard).readTopic,
+}, {
+	appendHeader: func(s *Shard, buffer []byte) []byte {
+		return wire.AppendUint32(buffer, uint32(s.producers.used.Count()))
+	},
+	findEntry:  func(s *Shard, index int) int { return s.producers.used.FindNext(index) },
+	readHeader: readEntryCount, appendEntry: (*Shard).appendProducer, readEntry: (*Shard).readProducer,
+}, {
+	// Pushing a heap's elements in order reproduces it, so the order is equal on all replicas.
+	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint32(buffer, uint32(len(s.records.queue))) },
+	findEntry:    func(s *Shard, index int) int { return findBelow(index, len(s.records.queue)) },
+	readHeader:   readEntryCount, appendEntry: (*Shard).appendRecord, readEntry: (*Shard).readRecord,
+}, {
+	appendHeader: func(s *Shard, buffer []byte) []byte {
+		return wire.AppendUint32(buffer, uint32(len(s.retained.messages)))
+	},
+	findEntry:   func(s *Shard, index int) int { return findBelow(index, len(s.retained.messages)) },
+	appendEntry: func(s *Shard, buffer []byte, index int) []byte { return s.retained.messages[index].Append(buffer) },
+	readHeader:  readEntryCount, readEntry: (*Shard).readRetained,
+}}
+
+func findBelow(index, count int) int {
+	if index >= count {
+		return -1
 	}
+	return index
+}
 
-	buffer = wire.AppendUint32(buffer, uint32(s.producers.used.Count()))
-	for slot := s.producers.used.FindNext(0); slot >= 0; slot = s.producers.used.FindNext(slot + 1) {
-		record := s.producers.get(slot)
-		runs := s.producers.getHistory(record)
-		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint32(buffer, uint32(slot)), record.key.producer), record.key.topicHash)
-		buffer = wire.AppendUint32(record.latest.append(wire.AppendUint64(buffer, record.lowestCounter)), uint32(len(runs)))
-		for index := range runs {
-			buffer = runs[index].append(buffer)
+// SnapshotWriter encodes a shard's state without the bytes of its messages.
+type SnapshotWriter struct {
+	shard               *Shard
+	section, entryIndex int
+	hasHeader           bool
+}
+
+// NewSnapshotWriter starts a snapshot. The caller must not call Apply until the writer is done or dropped.
+func (s *Shard) NewSnapshotWriter() *SnapshotWriter { return &SnapshotWriter{shard: s} }
+
+// AppendPart appends the snapshot's next entries, until buffer has limitBytes or none remains.
+func (w *SnapshotWriter) AppendPart(buffer []byte, limitBytes int) (extended []byte, isDone bool) {
+	s := w.shard
+	// The tables are at least as large as their encoding, and the last entry is usually small.
+	buffer = slices.Grow(buffer, min(int(s.MemoryBytes()+s.store.IndexBytes()), limitBytes+limitBytes/16))
+	for ; w.section < len(snapshotSections); w.section, w.entryIndex, w.hasHeader = w.section+1, 0, false {
+		section := &snapshotSections[w.section]
+		if !w.hasHeader {
+			buffer, w.hasHeader = section.appendHeader(s, buffer), true
+		}
+		for w.entryIndex = section.findEntry(s, w.entryIndex); w.entryIndex >= 0; w.entryIndex = section.findEntry(s, w.entryIndex+1) {
+			if len(buffer) >= limitBytes {
+				return buffer, false
+			}
+			buffer = section.appendEntry(s, buffer, w.entryIndex)
 		}
 	}
+	return buffer, true
+}
 
-	// Pushing a heap's elements in order reproduces it, so the order is equal on all replicas.
-	buffer = wire.AppendUint32(buffer, uint32(len(s.records.queue)))
-	for _, record := range s.records.queue {
-		buffer = wire.AppendBytes16(wire.AppendBytes32(wire.AppendBytes16(buffer, record.key), record.value), record.willTopic)
-		buffer = wire.AppendBytes16(buffer, record.owner)
-		buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
-		buffer = appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
-	}
+func (s *Shard) appendHeader(buffer []byte) []byte {
+	buffer = wire.AppendUint32(append(buffer, snapshotFormat), uint32(s.config.Generation))
+	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
+	return s.store.AppendSnapshotHeader(s.producers.sweep.append(s.topics.sweep.append(buffer)))
+}
 
-	buffer = wire.AppendUint32(buffer, uint32(len(s.retained.messages)))
-	for _, message := range s.retained.messages {
-		buffer = message.Append(buffer)
+func (s *Shard) appendTopic(buffer []byte, slot int) []byte {
+	record := s.topics.get(slot)
+	buffer = wire.AppendBytes16(wire.AppendUint32(buffer, uint32(slot)), s.topics.getName(slot, record))
+	return record.chain.Append(appendTime(wire.AppendUint32(buffer, record.creation), record.expiresAt))
+}
+
+func (s *Shard) appendProducer(buffer []byte, slot int) []byte {
+	record := s.producers.get(slot)
+	runs := s.producers.getHistory(record)
+	buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint32(buffer, uint32(slot)), record.key.producer), record.key.topicHash)
+	buffer = wire.AppendUint32(record.latest.append(wire.AppendUint64(buffer, record.lowestCounter)), uint32(len(runs)))
+	for index := range runs {
+		buffer = runs[index].append(buffer)
 	}
 	return buffer
 }
 
-// Restore replaces the state with a snapshot of the same generation. The shard keeps the message bytes
-// that it holds, and the others are missing. All tags are cleared. After an error nothing has changed.
-func (s *Shard) Restore(snapshot []byte) error {
-	restored := New(s.config)
-	if err := restored.readSnapshot(snapshot); err != nil {
-		restored.Release()
-		return fmt.Errorf("restore generation %d from a snapshot of %d bytes: %w", s.config.Generation, len(snapshot), err)
-	}
-	restored.store.TakeMessages(&s.store)
-	s.Release()
-	*s = *restored
-	s.updateDeadline()
-	return nil
-}
-
-func (s *Shard) readSnapshot(snapshot []byte) error {
-	r := wire.NewReader(snapshot)
-	if format, generation := r.ReadUint8(), wire.Generation(r.ReadUint32()); format != snapshotFormat || generation != s.config.Generation {
-		return newSnapshotError("format is %d and generation is %d, expected %d and %d", format, generation, snapshotFormat, s.config.Generation)
-	}
-	s.now, s.creationCount, s.records.lastVersion = readTime(&r), r.ReadUint32(), r.ReadUint64()
-	s.topics.sweep, s.producers.sweep = readSweep(&r), readSweep(&r)
-	if err := s.store.ReadSnapshot(&r); err != nil {
-		return err
-	}
-	for _, readEntry := range []func(*wire.Reader) error{s.readTopic, s.readProducer, s.readRecord, s.readRetained} {
-		for range r.ReadUint32() {
-			// A truncation makes an entry invalid, and is the better explanation.
-			if err := readEntry(&r); err != nil || r.Finish("snapshot") != nil {
-				return cmp.Or(r.Finish("snapshot"), err)
-			}
-		}
-	}
-	if r.HasMore() {
-		return newSnapshotError("%d bytes follow its end", len(r.ReadRest()))
-	}
-	return r.Finish("snapshot")
-}
-
-func (s *Shard) readTopic(r *wire.Reader) error {
-	slot, name, creation := int(r.ReadUint32()), r.ReadBytes16(), r.ReadUint32()
-	if _, duplicate := s.topics.find(name); duplicate != nil || !isValidName(name) || slot >= maxSlotCount ||
-		s.topics.used.Contains(slot) || creation > s.creationCount {
-		return newSnapshotError("topic %q with slot=%d and creation=%d is a duplicate or out of range", name, slot, creation)
-	}
-	record := s.topics.add(s.config.Pool, slot, name)
-	record.creation, record.expiresAt, record.chain = creation, readTime(r), retention.ReadChain(r)
-	return nil
-}
-
-func (s *Shard) readProducer(r *wire.Reader) error {
-	slot, key := int(r.ReadUint32()), producerKey{r.ReadUint64(), r.ReadUint64()}
-	if slot >= maxSlotCount || s.producers.used.Contains(slot) || s.producers.find(key, key.hash()) != nil {
-		return newSnapshotError("producer %d with slot=%d is a duplicate or out of range", key.producer, slot)
-	}
-	record := s.producers.add(s.config.Pool, slot, key)
-	record.lowestCounter, record.latest = r.ReadUint64(), readRun(r)
-	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
-		s.producers.pushHistory(record, readRun(r))
-	}
-	return nil
-}
-
-func (s *Shard) readRecord(r *wire.Reader) error {
-	key, value, willTopic := r.ReadBytes16(), r.ReadBytes32(), r.ReadBytes16()
-	if !isValidRecord(key, value, willTopic) || s.records.byKey[string(key)] != nil {
-		return newSnapshotError("record %q is a duplicate or invalid", key)
-	}
-	s.records.add(&keyedRecord{
-		key: string(key), value: cloneBytes(value), willTopic: cloneBytes(willTopic), owner: r.ReadString(), willFlags: wire.PublishFlags(r.ReadUint8()),
-		version: r.ReadUint64(), request: r.ReadUint64(), writtenAt: readTime(r), expiresAt: readTime(r),
-	})
-	return nil
-}
-
-func (s *Shard) readRetained(r *wire.Reader) error {
-	message := r.ReadRetainedMessage()
-	if _, used := getRetainedUsage(&message); !isValidName(message.Topic) || used.count == 0 || !s.retained.hasRoom(used, retainedLimit) {
-		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
-	}
-	s.retained.put(message)
-	return nil
-}
-
-func newSnapshotError(format string, arguments ...any) error {
-	return fmt.Errorf("%w snapshot: %s", wire.ErrMalformed, fmt.Sprintf(format, arguments...))
+func (s *Shard) appendRecord(buffer []byte, index int) []byte {
+	record := s.records.queue[index]
+	buffer = wire.AppendBytes16(wire.AppendBytes32(wire.AppendBytes16(buffer, record.key), record.value), record.willTopic)
+	buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
+	return appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {
@@ -154,6 +132,9 @@ func (s *sweep) append(buffer []byte) []byte {
 }
 
 func readSweep(r *wire.Reader) sweep { return sweep{readTime(r), int(r.ReadUint32()), readTime(r)} }
+
+// encodedRunBytes is the size of an encoded run.
+const encodedRunBytes = 32
 
 func (r *run) append(buffer []byte) []byte {
 	buffer = appendTime(wire.AppendUint64(wire.AppendUint64(buffer, r.lastCounter), r.lastSequence), r.expiresAt)

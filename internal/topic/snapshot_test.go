@@ -3,6 +3,7 @@ package topic_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/topic"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -31,8 +32,7 @@ func TestShardAtItsLimitOfRecordsRestoresAndAcceptsReplacements(t *testing.T) {
 	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("1")}, wire.StatusMemoryLimit)
 }
 
-// BenchmarkFullShard times the longest steps of a broker's event loop, which must stay well below the
-// 300 ms after which its peers take it for failed.
+// BenchmarkFullShard times the longest steps of a broker's event loop.
 func BenchmarkFullShard(b *testing.B) {
 	for _, valueBytes := range []int{1, 1000, 64 << 10} {
 		b.Run(fmt.Sprint("valueBytes=", valueBytes), func(b *testing.B) {
@@ -57,17 +57,25 @@ func BenchmarkSnapshotOfTopics(b *testing.B) {
 	measureSnapshots(b, f)
 }
 
+// measureSnapshots reports the longest step of a transfer in parts of 256 KiB.
 func measureSnapshots(b *testing.B, f *fixture) {
-	snapshot := f.AppendSnapshot(nil)
-	b.Run("snapshot", func(b *testing.B) {
+	b.Run("transfer", func(b *testing.B) {
+		var longestWrite, longestRead time.Duration
 		for b.Loop() {
-			f.AppendSnapshot(nil)
+			writer, reader := f.NewSnapshotWriter(), f.NewSnapshotReader()
+			for isDone := false; !isDone; {
+				var part []byte
+				start := time.Now()
+				part, isDone = writer.AppendPart(nil, 256<<10)
+				longestWrite, start = max(longestWrite, time.Since(start)), time.Now()
+				checkEqual(b, "ReadPart error", reader.ReadPart(part), nil)
+				if isDone {
+					checkEqual(b, "Install error", reader.Install(), nil)
+				}
+				longestRead = max(longestRead, time.Since(start))
+			}
 		}
-		b.ReportMetric(float64(len(snapshot))/(1<<20), "MiB")
-	})
-	b.Run("restore", func(b *testing.B) {
-		for b.Loop() {
-			checkEqual(b, "Restore error", f.Restore(snapshot), nil)
-		}
+		b.ReportMetric(longestWrite.Seconds()*1000, "longest-write-ms")
+		b.ReportMetric(longestRead.Seconds()*1000, "longest-read-ms")
 	})
 }
