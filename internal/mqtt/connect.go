@@ -3,6 +3,7 @@ package mqtt
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/mqtt/packet"
@@ -101,7 +102,7 @@ func (h *handshake) begin() {
 		}
 	}
 	h.phase = phaseConnecting
-	h.session.key = append(wire.AppendBytes16([]byte("mqtt/session/"), h.GetPublisher()), h.clientID...)
+	h.session.key = slices.Concat([]byte("mqtt/session/"), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()

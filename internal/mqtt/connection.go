@@ -38,8 +38,8 @@ type connection struct {
 	subscriptions  subscriptionSet
 	gateway.Client
 
-	inbox   inbox
 	session session
+	inbox   inbox
 	will    will
 	// requests holds the SUBSCRIBE and UNSUBSCRIBE packets that are not answered yet, if there are any.
 	requests *requestQueue

@@ -28,21 +28,22 @@ const (
 
 // session is a connection's hold on its session record.
 type session struct {
-	key   []byte
-	shard wire.ShardID
+	// expiry is how long the session outlives the connection; at 0 it cannot be resumed.
+	expiry time.Duration
+	// changeCount counts the cursor changes since the last write began.
+	changeCount int
+
+	key []byte
 	// token names the connection, as the record's owner and in the key of its will.
 	token    uint64
 	producer uint64
 	version  wire.Position
-	// expiry is how long the session outlives the connection; at 0 it cannot be resumed.
-	expiry time.Duration
 	// writtenAt is the start of the last successful write.
 	writtenAt time.Duration
 	// waiters are called after the next write, which starts once no other is in flight.
 	waiters []func(isSaved bool)
-	// changeCount counts the cursor changes since the last write began.
-	changeCount int
 
+	shard                          wire.ShardID
 	wasPersistent                  bool
 	isOwned, isWriting, isReleased bool
 }

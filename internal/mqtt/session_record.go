@@ -51,8 +51,8 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 }
 
 // countSavedBytes returns the encoded size of a subscription.
-func countSavedBytes(filterText string, cursorCount int) int {
-	return 14 + len(filterText) + 16*cursorCount
+func countSavedBytes(filterText string, cursorCount int) int32 {
+	return int32(14 + len(filterText) + 16*cursorCount)
 }
 
 func (r *sessionRecord) encode() []byte {

@@ -194,7 +194,7 @@ func (q *requestQueue) applyBatch() {
 	q.pendingCount = 1
 	for _, next := range q.batch {
 		for _, applied := range next.entries {
-			existing := q.subscriptions.byFilter[applied.Text]
+			existing := q.subscriptions.findSubscription(applied.Text)
 			switch {
 			case applied.isSubscription():
 				applied.refuse(q.grantEntry(applied, existing))
@@ -235,13 +235,13 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 
 func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packet.Error) {
 	set, hasWildcard := &q.subscriptions, filter.HasWildcard(granted.Text)
-	created := &subscription{filter: granted.Text, cursors: []wire.Position{granted.head}}
+	created := &subscription{filter: granted.Text}
 	if hasWildcard {
 		created.cursors = make([]wire.Position, q.server.gateway.Cluster.ShardCount)
 	} else {
-		created.cursors[0], created.idBase = cmp.Or(granted.after, granted.head), q.drawIDBase()
+		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(granted.after, granted.head)), q.drawIDBase()
 	}
-	switch refusal := translateRefusal(q.CheckSubscriptionLimit(len(set.byFilter))); {
+	switch refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions())); {
 	case refusal != nil:
 		return nil, refusal
 	case hasWildcard && set.filterCount >= maxFilterCount:

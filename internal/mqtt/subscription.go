@@ -13,12 +13,17 @@ import (
 // maxFilterCount limits a connection's wildcard subscriptions, each of which has a cursor per shard.
 const maxFilterCount = 128
 
+// maxUnindexedCount saves a phone's connection the memory of a map.
+const maxUnindexedCount = 8
+
 // subscription is one entry of a SUBSCRIBE, to a topic or to a filter with wildcards.
 type subscription struct {
-	options packet.Options
-	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
-	holdCount                  int32
+	options                    packet.Options
 	isRemoved, hasRetainedScan bool
+	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
+	lacksRetained bool
+	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
+	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
 	idBase uint16
 	// identifier is the client's Subscription Identifier, or 0.
@@ -26,49 +31,77 @@ type subscription struct {
 	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
 	// shard, with the generation as its epoch and the offset as its sequence.
 	cursors []wire.Position
+	// topicCursor holds the cursors of a topic, which saves each delivery a cache miss.
+	topicCursor [1]wire.Position
 	// sentUntilUnixMicro is the outbox's value at the resume, or 0. Messages up to it get the DUP flag.
 	sentUntilUnixMicro int64
 
 	connection *connection
 	filter     string
 	// id is the index in subscriptionSet.byID, and the ID at egress.
-	id uint32
+	id       uint32
+	gapCount int32
 	// feed is set for a filter.
 	feed *filterfeed.Subscription
 	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
 	cursorsBeforeGap []wire.Position
-	gapCount         int
-	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
-	lacksRetained bool
 	// handleConfirmation is set while the SUBACK waits for a filter's first cursors.
 	handleConfirmation func()
 }
 
 type subscriptionSet struct {
-	// byID has nil at each of freeIDs.
-	byID     []*subscription
-	freeIDs  []uint32
+	// byID has nil at each of freeIDs. It starts in firstByID.
+	byID      []*subscription
+	firstByID [2]*subscription
+	freeIDs   []uint32
+	// byFilter is nil until byID exceeds maxUnindexedCount.
 	byFilter map[string]*subscription
 	// blockedFilters have refused a frame.
 	blockedFilters []*subscription
-	filterCount    int
-	savedBytes     int
+	savedBytes     int32
+	filterCount    int16
 	usesNoLocal    bool
 	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
 	usedIDRanges uint8
 }
 
+func (s *subscriptionSet) countSubscriptions() int { return len(s.byID) - len(s.freeIDs) }
+
+func (s *subscriptionSet) findSubscription(text string) *subscription {
+	if s.byFilter != nil {
+		return s.byFilter[text]
+	}
+	for _, candidate := range s.byID {
+		if candidate != nil && candidate.filter == text {
+			return candidate
+		}
+	}
+	return nil
+}
+
 func (c *connection) addSubscription(added *subscription) {
 	set := &c.subscriptions
+	if set.byID == nil {
+		set.byID = set.firstByID[:0]
+	}
+	if len(added.cursors) == 1 {
+		added.cursors = append(added.topicCursor[:0], added.cursors[0])
+	}
 	if last := len(set.freeIDs) - 1; last >= 0 {
 		added.id, set.freeIDs = set.freeIDs[last], set.freeIDs[:last]
 	} else {
 		added.id, set.byID = uint32(len(set.byID)), append(set.byID, nil)
 	}
-	if set.byFilter == nil {
+	added.connection, set.byID[added.id] = c, added
+	if set.byFilter != nil {
+		set.byFilter[added.filter] = added
+	} else if len(set.byID) > maxUnindexedCount {
+		// byID grows only while it has no nil.
 		set.byFilter = make(map[string]*subscription)
+		for _, existing := range set.byID {
+			set.byFilter[existing.filter] = existing
+		}
 	}
-	added.connection, set.byID[added.id], set.byFilter[added.filter] = c, added, added
 	set.savedBytes += countSavedBytes(added.filter, len(added.cursors))
 	set.usedIDRanges |= getIDRangeBit(added.idBase)
 	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
