@@ -33,6 +33,7 @@ type backfillTask struct {
 	// source is set while request awaits its reply.
 	source  *link.Peer
 	request wire.BackfillRequest
+	members []wire.Member
 	// The members that were asked for request: those that lack all of it, and those that cannot tell yet.
 	lacking, deferred []wire.NodeID
 }
@@ -82,11 +83,12 @@ func (b *Broker) advanceTask(task *backfillTask) bool {
 	offset, length := s.state.NextMissingRange()
 	requestBytes := min(length, backfillRequestBytes)
 	missing := wire.RetentionRange{Shard: s.id, Generation: s.generation, Offset: offset + uint64(length-requestBytes), Length: uint32(requestBytes)}
-	if missing != task.request.RetentionRange {
-		task.request.RetentionRange, task.lacking, task.deferred = missing, nil, nil
+	// A member that lacked the range may have copied it from one that has since left the record.
+	members, isLost := s.group.GetRecord().Members, true
+	if missing != task.request.RetentionRange || !slices.Equal(members, task.members) {
+		task.request.RetentionRange, task.members, task.lacking, task.deferred = missing, members, nil, nil
 	}
 	task.source = nil
-	members, isLost := s.group.GetRecord().Members, true
 	start := b.random.IntN(len(members))
 	for step := range members {
 		node := members[(start+step)%len(members)].Node

@@ -23,7 +23,7 @@ import (
 
 // Config holds a broker's settings. A zero field selects its default.
 type Config struct {
-	// MemoryLimitBytes bounds retained messages, tables and logs. The default is 1 GiB.
+	// MemoryLimitBytes bounds retained messages, tables, logs and send queues. The default is 1 GiB.
 	MemoryLimitBytes int64
 	// TopicQuotaBytes bounds one topic's retained messages. The default is a quarter of the smallest
 	// memory limit in the topic's group.
@@ -87,6 +87,7 @@ type Broker struct {
 	filters       filterTable
 	confirmations confirmations
 	memory        memoryAccount
+	backlog       backlogAccount
 	backfill      backfill
 	sweep         sweep
 	// contents is scratch space for reads.
@@ -115,6 +116,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
+	b.updateBacklog()
 	if !config.OnHeap {
 		b.pool.SetOffload(dependencies.Network.Offload)
 	}

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// maxFeedBacklogBytes bounds the queue to a slow egress node. Above it, each feed that has a
-	// message is closed, and egress continues from its cursor.
-	maxFeedBacklogBytes = 64 << 20
 	// A feed starts with the backlog after the opener's cursor if that is within these limits.
 	maxReplayCount = 1024
 	maxReplayBytes = 128 << 10
@@ -29,11 +26,11 @@ func (s *shard) HandleMessage(message *topic.Message) {
 	feeds, hasSlowFeed := b.feeds.get(message.Tag).feeds, false
 	for _, f := range feeds {
 		f.send(message.Position.Sequence, message.Content)
-		hasSlowFeed = hasSlowFeed || f.peer.QueuedBytes() > maxFeedBacklogBytes
+		hasSlowFeed = hasSlowFeed || f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes
 	}
 	b.statistics.FeedMessageCount += uint64(len(feeds))
 	if hasSlowFeed {
-		s.closeFeeds(message.Tag, func(f feed) bool { return f.peer.QueuedBytes() > maxFeedBacklogBytes })
+		s.closeFeeds(message.Tag, func(f feed) bool { return f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes })
 	}
 }
 
@@ -77,7 +74,7 @@ func (b *Broker) handleOpenFeed(peer *link.Peer, body []byte) error {
 		return err
 	}
 	s := b.dropFeed(peer, request.Topic)
-	if s == nil || !s.isLive() || peer.QueuedBytes() > maxFeedBacklogBytes/2 {
+	if s == nil || !s.isLive() || peer.QueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor {
 		feed{peer: peer, id: request.Feed}.sendClosed()
 		return nil
 	}

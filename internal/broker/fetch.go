@@ -9,12 +9,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// maxFetchBytes keeps one read short enough not to delay live messages.
-	maxFetchBytes = 256 << 10
-	// maxFetchBacklogBytes is the link backlog above which reads yield to live messages.
-	maxFetchBacklogBytes = 8 << 20
-)
+// maxFetchBytes keeps one read short enough not to delay live messages.
+const maxFetchBytes = 256 << 10
 
 func checkTopicLength(name []byte) error {
 	if len(name) == 0 || len(name) > wire.MaxTopicBytes {
@@ -47,7 +43,7 @@ func (b *Broker) handleFetch(peer *link.Peer, body []byte) error {
 
 // answerFetch serves a read. isConfirmed means that a quorum confirmed the head after the request.
 func (b *Broker) answerFetch(peer *link.Peer, request *wire.Fetch, isConfirmed bool) {
-	if peer.QueuedBytes() > maxFetchBacklogBytes {
+	if peer.QueuedBytes() > b.backlog.gatewayLimitBytes/readBacklogDivisor {
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}

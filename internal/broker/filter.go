@@ -100,7 +100,7 @@ func (s *shard) sendToFilters(message *topic.Message) {
 		}
 		f.peer.Commit(frame.Append(f.peer.Buffer(len(message.Topic)+len(message.Content))), stream.Immediate)
 		b.statistics.FeedMessageCount++
-		if f.peer.QueuedBytes() > maxFeedBacklogBytes {
+		if f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes {
 			s.closeFilterFeed(f)
 		}
 	}
@@ -135,7 +135,7 @@ func (b *Broker) handleUpdateFilterFeed(peer *link.Peer, body []byte) error {
 		switch s := b.shards[span.Shard]; {
 		case s == nil || !s.group.HasState():
 			refused = refused.Add(wire.Span{Shard: span.Shard})
-		case !s.isLive() || peer.QueuedBytes() > maxFeedBacklogBytes/2:
+		case !s.isLive() || peer.QueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor:
 			refused = refused.Add(s.getHeadSpan())
 		default:
 			s.addToFilterFeed(f)
@@ -232,7 +232,7 @@ func (b *Broker) handleScan(peer *link.Peer, body []byte) error {
 	}
 	b.statistics.FetchCount++
 	result := wire.ScanResult{Status: wire.FetchUnavailable}
-	if peer.QueuedBytes() <= maxFetchBacklogBytes {
+	if peer.QueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
 		result = b.scanShard(&request)
 	}
 	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)

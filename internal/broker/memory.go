@@ -25,7 +25,9 @@ type memoryAccount struct {
 	credits     map[wire.NodeID]wire.Credit
 }
 
-func (b *Broker) getMemoryBytes() int64 { return b.pool.UsedBytes() + b.memory.tableBytes }
+func (b *Broker) getMemoryBytes() int64 {
+	return b.pool.UsedBytes() + b.memory.tableBytes + b.backlog.queuedBytes
+}
 
 func (b *Broker) isReserveExhausted() bool { return b.getMemoryBytes() >= b.config.MemoryLimitBytes }
 

@@ -28,6 +28,7 @@ func (b *Broker) continueSweep() {
 		return
 	}
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
+	b.updateBacklog()
 	const stepCount = int(sweepPeriod / sweepStepInterval)
 	for range (len(b.shards) + stepCount - 1) / stepCount {
 		if w.nextShard == 0 && b.isCreditStale {

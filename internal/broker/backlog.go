@@ -1,0 +1,52 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// The send queues to the gateways share the memory limit divided by backlogDivisor. Above its share,
+	// or above maxGatewayBacklogBytes, each feed of a gateway that has a message is closed, and egress
+	// continues from its cursor.
+	backlogDivisor         = 16
+	maxGatewayBacklogBytes = 64 << 20
+	// Above a fraction of that limit, a gateway opens no feed, and its reads yield to live messages.
+	openBacklogDivisor = 2
+	readBacklogDivisor = 8
+)
+
+// backlogAccount tracks the send queues. Those to brokers are bounded by the logs that they copy.
+type backlogAccount struct {
+	// queuedBytes is the size of all queues at the last update.
+	queuedBytes       int64
+	gatewayLimitBytes int
+	// sizes is scratch space.
+	sizes []int
+}
+
+// updateBacklog divides what the short queues leave of the budget equally among the long ones, so that
+// one slow gateway may use nearly all of it, and a thousand slow ones no more.
+func (b *Broker) updateBacklog() {
+	account := &b.backlog
+	account.queuedBytes, account.sizes = 0, account.sizes[:0]
+	for _, peer := range b.brokers {
+		account.queuedBytes += int64(peer.QueuedBytes())
+	}
+	for _, peer := range b.gateways {
+		if account.sizes = append(account.sizes, peer.QueuedBytes()); !peer.Info.Roles.Has(wire.RoleBroker) {
+			account.queuedBytes += int64(peer.QueuedBytes())
+		}
+	}
+	slices.Sort(account.sizes)
+	budgetBytes := int(b.config.MemoryLimitBytes / backlogDivisor)
+	shareBytes := budgetBytes
+	for index, size := range account.sizes {
+		if shareBytes = budgetBytes / (len(account.sizes) - index); size >= shareBytes {
+			break
+		}
+		budgetBytes -= size
+	}
+	account.gatewayLimitBytes = min(shareBytes, maxGatewayBacklogBytes)
+}
