@@ -104,6 +104,10 @@ func (c *catalog) sendReport(session *catalogSession) {
 	}
 	report, delay := session.node.engine.Broker.BuildReport(), world.DrawDuration(world.DrawDuration(c.maxDelay))
 	session.nextReportAt = world.Now() + max(delay, world.DrawDuration(c.maxDelay))
+	isLeaderless := func(replica assignment.ReplicaReport) bool { return replica.Leader == 0 }
+	if probability := c.sim.config.ReportStallProbability; probability > 0 && slices.ContainsFunc(report.Replicas, isLeaderless) && c.sim.random.Float64() < probability {
+		session.nextReportAt = world.Now() + control.SilenceTimeout - 2*catalogTickInterval
+	}
 	world.Schedule(delay, func() {
 		if c.controller == controller && !session.process.IsDead() && controller.HandleReport(world.Now(), report) {
 			c.plan()

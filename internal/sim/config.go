@@ -23,7 +23,10 @@ type Config struct {
 	Controller                 control.Options
 	// CatalogDelay bounds the usual delay of a report or a table.
 	CatalogDelay time.Duration
-	Network      simnet.Conditions
+	// ReportStallProbability is the chance that a report with a leaderless replica stays the broker's
+	// latest for as long as it counts as evidence.
+	ReportStallProbability float64
+	Network                simnet.Conditions
 
 	ClientCount, TopicCount int
 	// CrowdSize more subscriptions make the first topic hot, through a client on each egress node.
@@ -80,6 +83,14 @@ func DrawConfig(seed uint64) Config {
 	c.FaultInterval = chooseOne(random, 100*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond)
 	c.MaxFaultDuration = chooseOne(random, 600*time.Millisecond, 2*time.Second, 6*time.Second)
 
+	switch seed % 16 {
+	case 0:
+		drawStaleReportConfig(random, &c)
+		return c
+	case 1:
+		drawTransferConfig(random, &c)
+		return c
+	}
 	if random.IntN(6) == 0 {
 		c.MaxPause, c.MaxFaultDuration, c.CombinedCount = 2*time.Second, 5*time.Second, 0
 		c.FaultKinds = []FaultKind{FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultClockStep, FaultDrain}
@@ -108,6 +119,27 @@ func drawMembershipConfig(random *rand.Rand, c *Config) {
 	c.FaultPhase, c.FaultInterval = 20*time.Second, chooseOne(random, 300*time.Millisecond, time.Second)
 	c.MaxFaultDuration, c.TriggerProbability = chooseOne(random, 3*time.Second, 10*time.Second), chooseOne(random, 0, 0.005)
 	c.CatalogDelay = chooseOne(random, time.Millisecond, 100*time.Millisecond, 500*time.Millisecond)
+}
+
+// drawStaleReportConfig concentrates on the catalog's evidence: a group is repaired and fails again while
+// the latest reports of some members are from the election before.
+func drawStaleReportConfig(random *rand.Rand, c *Config) {
+	c.ReplicaCount, c.BrokerCount, c.ShardCount = 3, chooseOne(random, 3, 3, 4, 5), chooseOne(random, 1, 3)
+	c.CombinedCount, c.EgressCount, c.Retention, c.MaxPayloadBytes, c.ActionInterval = 0, 0, 10*time.Minute, 200, 100*time.Millisecond
+	c.FaultKinds = []FaultKind{FaultKill, FaultKill, chooseOne(random, FaultKill, FaultDrain, FaultResetAndIsolate)}
+	c.FaultPhase, c.FaultInterval, c.MaxFaultDuration = 20*time.Second, 150*time.Millisecond, chooseOne(random, 20*time.Millisecond, 500*time.Millisecond)
+	c.ReportStallProbability, c.Network.DialTimeout = chooseOne(random, 0.3, 0.7), 20*time.Millisecond
+	c.Controller.RebalanceDelay = 100 * time.Millisecond
+}
+
+// drawTransferConfig concentrates on snapshots and backfills: each has several parts and takes long enough
+// for the next fault to strike during it.
+func drawTransferConfig(random *rand.Rand, c *Config) {
+	drawElectionConfig(random, c)
+	c.IdleTopicCount, c.MaxPayloadBytes, c.PermitLoss = chooseOne(random, 0, 600), 3000, false
+	c.Network.BytesPerSecond, c.ActionInterval = chooseOne(random, 0, 8<<20), 10*time.Millisecond
+	c.FaultKinds = append(c.FaultKinds, FaultKill, FaultKill, FaultDrain, FaultResetAndIsolate)
+	c.ReportStallProbability = chooseOne(random, 0, 0.05)
 }
 
 // drawElectionConfig concentrates on the group protocol: one shard that changes its leader and its

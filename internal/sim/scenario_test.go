@@ -104,25 +104,40 @@ func TestEgressAndLeaderDieTogether(t *testing.T) {
 	})
 }
 
+// restartEachMemberOnceReady restarts the members of shard 0 as a rolling upgrade does.
+func (s *Simulation) restartEachMemberOnceReady() {
+	for _, n := range s.listMembers() {
+		n.crash(false)
+		n.start()
+		isReady := func() bool {
+			return s.catalog.controller.NewView(s.world.Now(), s.catalog.state).CheckReady(n.info.ID) == nil
+		}
+		if !s.runUntil(time.Minute, isReady) {
+			s.abortf("%s is not ready after its restart: %s", n.info.Name, s.catalog.describe())
+		}
+		// The crashed member may still be on record, which is no loss of redundancy.
+		if count := s.catalog.oracle.countCompleteVoters(0); count < s.config.ReplicaCount {
+			s.abortf("%s is ready with %d complete voters, expected %d: %s", n.info.Name, count, s.config.ReplicaCount, s.catalog.describe())
+		}
+		// Readiness claims that the next crash is safe, so the checker permits no loss after it.
+		s.catalog.oracle.shards[0].crashCount = 0
+	}
+}
+
 func TestSecondReplicaDiesOnceTheRestartedOneIsReady(t *testing.T) {
 	testScenario(t, func(config *Config) { enforcePauseLimit(config); config.BrokerCount = 3 }, func(s *Simulation) {
 		s.startSteadyWorkload()
-		for _, n := range s.listMembers() {
-			n.crash(false)
-			n.start()
-			isReady := func() bool {
-				return s.catalog.controller.NewView(s.world.Now(), s.catalog.state).CheckReady(n.info.ID) == nil
-			}
-			if !s.runUntil(time.Minute, isReady) {
-				s.abortf("%s is not ready after its restart: %s", n.info.Name, s.catalog.describe())
-			}
-			// The crashed member may still be on record, which is no loss of redundancy.
-			if count := s.catalog.oracle.countCompleteVoters(0); count < s.config.ReplicaCount {
-				s.abortf("%s is ready with %d complete voters, expected %d: %s", n.info.Name, count, s.config.ReplicaCount, s.catalog.describe())
-			}
-			// Readiness claims that the next crash is safe, so the checker permits no loss after it.
-			s.catalog.oracle.shards[0].crashCount = 0
+		s.restartEachMemberOnceReady()
+	})
+}
+
+func TestRestartedBrokerIsNotReadyDuringASlowBackfill(t *testing.T) {
+	testScenario(t, func(config *Config) { config.BrokerCount, config.Network.BytesPerSecond = 3, 4<<20 }, func(s *Simulation) {
+		for range 100 {
+			s.clients[0].publish(s.topics[0], 100<<10, nil)
+			s.runFor(100 * time.Millisecond)
 		}
+		s.restartEachMemberOnceReady()
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seeds", scaleDown[uint64](300), "number of seeds of TestSeeds")
+	seedStep        = flag.Uint64("seed-step", 1, "distance between the seeds of TestSeeds; with 16, they all have the first one's residue, which can select a shape")
 	replaySeed      = flag.Uint64("seed", 0, "run only this seed, and print its log")
 	maxFailureCount = flag.Int64("max-failures", 10, "number of failed seeds after which TestSeeds stops")
 )
@@ -46,7 +47,7 @@ func TestSeeds(t *testing.T) {
 				if index >= *seedCount {
 					return
 				}
-				seed := *firstSeed + index
+				seed := *firstSeed + index**seedStep
 				result, err := Run(DrawConfig(seed), nil)
 				if err != nil {
 					failureCount.Add(1)
