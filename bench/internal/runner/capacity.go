@@ -12,6 +12,7 @@ import (
 const (
 	// maxBracketStepCount bounds the doublings or halvings, and the attempts to confirm.
 	maxBracketStepCount = 8
+	maxRunsPerScale     = 3
 	scaleDigitCount     = 3
 )
 
@@ -79,12 +80,31 @@ func (s Search) bisect(run func(float64) (*report.Report, error)) (*report.Repor
 	}
 }
 
+// tryScale returns a report with the verdict of a scale, which is nil if the setup failed. A run that may have
+// failed through the host's noise is outvoted if the next two pass. An incorrect run is never outvoted.
 func tryScale(run func(float64) (*report.Report, error), scale float64) (*report.Report, error) {
-	result, err := run(scale)
-	if errors.Is(err, ErrSetup) {
-		return nil, nil
+	for runCount := 1; ; runCount++ {
+		result, err := run(scale)
+		switch {
+		case errors.Is(err, ErrSetup):
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case runCount == 1 && (result.Passed || !result.Correct || isOverloaded(result)),
+			runCount > 1 && !result.Passed, runCount == maxRunsPerScale:
+			return result, nil
+		}
 	}
-	return result, err
+}
+
+// isOverloaded reports whether even the median of a group is above its limit, which no stall explains.
+func isOverloaded(result *report.Report) bool {
+	for _, group := range result.SubscriberGroups {
+		if limit := group.P99LimitMilliseconds; limit > 0 && group.SteadyLatency.P50 >= limit {
+			return true
+		}
+	}
+	return false
 }
 
 func roundScale(scale float64) float64 {

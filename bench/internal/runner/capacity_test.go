@@ -39,6 +39,31 @@ func TestFindCapacity(t *testing.T) {
 	}
 }
 
+func TestTryScaleOutvotesOnlyNoise(t *testing.T) {
+	overloadedGroup := report.Group{P99LimitMilliseconds: 5}
+	overloadedGroup.SteadyLatency.P50 = 6
+	passed, noisy, incorrect := &report.Report{Correct: true, Passed: true}, &report.Report{Correct: true}, &report.Report{}
+	overloaded := &report.Report{Correct: true, SubscriberGroups: map[string]report.Group{"g": overloadedGroup}}
+	// The expected result is the last run.
+	for name, runs := range map[string][]*report.Report{
+		"pass":                    {passed},
+		"one noisy run":           {noisy, passed, passed},
+		"two failures":            {noisy, noisy},
+		"a pass between failures": {noisy, passed, noisy},
+		"incorrect":               {incorrect},
+		"overloaded":              {overloaded},
+	} {
+		runCount := 0
+		result, err := tryScale(func(float64) (*report.Report, error) {
+			runCount++
+			return runs[min(runCount, len(runs))-1], nil
+		}, 1)
+		if err != nil || runCount != len(runs) || result != runs[len(runs)-1] {
+			t.Errorf("%s: tryScale() = %+v, %v after %d runs; expected the report of run %d", name, result, err, runCount, len(runs))
+		}
+	}
+}
+
 func TestFindCapacityFails(t *testing.T) {
 	if _, err := (Search{StartScale: 1, Precision: 0.1, Probe: newFakeRun(1, ""), Confirm: newFakeRun(0, "")}).FindCapacity(); err == nil {
 		t.Error("FindCapacity() succeeded although no full run passes")
