@@ -19,6 +19,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/fifo"
 )
 
 const (
@@ -59,6 +60,7 @@ type Generator struct {
 	// These belong to the pacer's goroutine once it runs.
 	timer        *host.Timer
 	events       eventQueue
+	dueConnects  fifo.Queue[action]
 	encoder      *payloadEncoder
 	setupActions []func(scheduled time.Duration)
 

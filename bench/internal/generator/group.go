@@ -252,7 +252,7 @@ func (c *subscriberConnection) goOffline(returnTime time.Duration) *session {
 	for _, s := range c.subscribers {
 		s.suspend()
 	}
-	g.scheduleAction(returnTime, func() {
+	g.scheduleConnect(returnTime, func() {
 		previous.cancel()
 		for _, s := range c.subscribers {
 			s.scheduleResume(returnTime)

@@ -18,7 +18,7 @@ const (
 	publishWeight      = 2
 	subscribeWeight    = 10
 	// serviceWeight is lower because the messages of a service share their system calls.
-	serviceWeight = 0.125
+	serviceWeight = 0.19
 	// minBackgroundCoreShare of the cores must remain for background processes, or all processes share all cores.
 	minBackgroundCoreShare = 0.4
 )

@@ -12,6 +12,9 @@ const (
 	minSleep = 30 * time.Microsecond
 	// maxBatchDuration keeps a pacer that is behind from starving those writers and readers.
 	maxBatchDuration = 500 * time.Microsecond
+	// connectsPerBatch keeps a reconnect storm from starving the connected clients. Starting a connect is cheap,
+	// but the goroutines that it starts then run for about 150 µs, ahead of the next batch.
+	connectsPerBatch = 2
 )
 
 // eventSource is a publisher, a stream of churn or reconnect events, or a single action.
@@ -78,15 +81,27 @@ func (g *Generator) scheduleAction(t time.Duration, run func()) {
 	g.events.push(t, action{g, run})
 }
 
+// scheduleConnect is scheduleAction for an action that opens a connection. It may run late.
+func (g *Generator) scheduleConnect(t time.Duration, run func()) {
+	g.scheduleAction(t, func() { g.dueConnects.Push(action{g, run}) })
+}
+
 // runPacer fires every event at its time. It returns after the last event, or once the timer is closed.
 func (g *Generator) runPacer() {
-	for len(g.events) > 0 {
+	for len(g.events)+g.dueConnects.Len() > 0 {
 		now := g.readTime()
 		for batchEnd := now + maxBatchDuration; len(g.events) > 0 && g.events[0].time <= now && now < batchEnd; now = g.readTime() {
 			next := g.events.pop()
 			g.events.push(next.source.fire(next.time, now), next.source)
 		}
-		if len(g.events) > 0 && g.timer.WaitUntil(g.getOrigin()+max(g.events[0].time, now+minSleep)) != nil {
+		for range min(g.dueConnects.Len(), connectsPerBatch) {
+			g.dueConnects.Pop().fire(now, now)
+		}
+		deadline := now + minSleep
+		if g.dueConnects.Len() == 0 && len(g.events) > 0 {
+			deadline = max(deadline, g.events[0].time)
+		}
+		if g.timer.WaitUntil(g.getOrigin()+deadline) != nil {
 			return
 		}
 	}
