@@ -118,8 +118,9 @@ func (e *Engine) Poll() time.Duration {
 			deadline = min(deadline, tier.Poll())
 		}
 		if !e.Links.HasLocalFrames() {
-			return deadline
+			return min(deadline, e.Links.FlushDueFrames())
 		}
 	}
+	e.Links.FlushDueFrames()
 	return e.clock.Now
 }

@@ -59,6 +59,7 @@ type liveness struct {
 	peerClock time.Duration
 	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
 	echoedAt time.Duration
+	delay    linkDelay
 }
 
 type detector struct {
@@ -147,6 +148,8 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	peer.liveness.lastHeartbeatAt = m.clock.Now
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
+	// The receiver would take a wait in this node for queueing in the network.
+	peer.paced.flush()
 }
 
 func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
@@ -155,6 +158,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		return err
 	}
 	peer.liveness.peerClock = heartbeat.Clock
+	m.queueing.addSample(&peer.liveness.delay, m.clock.Now, heartbeat.Clock)
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
 	return nil

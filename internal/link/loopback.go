@@ -16,7 +16,10 @@ type loopback struct {
 	queued, spare []byte
 }
 
-func (l *loopback) Buffer(sizeHint int) []byte { return slices.Grow(l.queued, sizeHint+256) }
+func (l *loopback) Buffer(sizeHint int) []byte { return growBuffer(l.queued, sizeHint) }
+
+// growBuffer makes the room that stream.Conn.Buffer promises.
+func growBuffer(buffer []byte, sizeHint int) []byte { return slices.Grow(buffer, sizeHint+256) }
 
 func (l *loopback) Commit(buffer []byte, _ stream.Urgency) { l.queued = buffer }
 

@@ -44,6 +44,9 @@ type Statistics struct {
 	PeerCount      int
 	TimeoutCount   uint64
 	RejectionCount uint64
+	// QueueingDelay is the median time that frames from other nodes wait in queues, and FlushInterval the
+	// resulting shortest time between two writes of a link.
+	QueueingDelay, FlushInterval time.Duration
 }
 
 // Manager owns a node's sessions.
@@ -65,6 +68,8 @@ type Manager struct {
 	directoryRequestedAt time.Duration
 
 	detector   detector
+	queueing   queueingMeter
+	pacer      pacer
 	statistics Statistics
 }
 
@@ -119,6 +124,7 @@ func (m *Manager) ListPeers() []wire.NodeInfo {
 func (m *Manager) GetStatistics() Statistics {
 	statistics := m.statistics
 	statistics.PeerCount = len(m.peers)
+	statistics.QueueingDelay, statistics.FlushInterval = m.queueing.delay, m.pacer.interval
 	return statistics
 }
 
@@ -133,6 +139,9 @@ func (m *Manager) Poll() time.Duration {
 	if m.clock.Now >= m.detector.nextTickAt {
 		m.sessions = slices.DeleteFunc(m.sessions, (*Peer).IsClosed)
 		m.checkSessions()
+		if m.queueing.finishWindow(m.clock.Now) {
+			m.adaptFlushInterval()
+		}
 		m.dialTargets()
 	}
 	return m.detector.nextTickAt

@@ -52,6 +52,7 @@ type Peer struct {
 	// target is set if this node dialed.
 	target   *dialTarget
 	liveness liveness
+	paced    pacedQueue
 }
 
 // Buffer returns the tail of the send queue, as stream.Conn.Buffer does.
@@ -84,6 +85,7 @@ func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
 	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target}
 	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.Now, m.clock.Now
+	peer.paced.peer = peer
 	m.sessions = append(m.sessions, peer)
 	peer.Send(&wire.Handshake{
 		MinVersion: wire.MinPeerProtocolVersion, MaxVersion: wire.PeerProtocolVersion,

@@ -1,0 +1,73 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A delay window ends once it has lasted minDelayWindow and has minDelaySampleCount samples, so that
+	// one pause of this node or of a peer does not move the median.
+	minDelayWindow      = 500 * time.Millisecond
+	minDelaySampleCount = 12
+	maxDelaySampleCount = 1024
+	// maxQueueingDelay keeps timeouts from following a queue that grows without bound.
+	maxQueueingDelay = 200 * time.Millisecond
+	// congestionThreshold is above the jitter of a busy machine that keeps up.
+	congestionThreshold = 20 * time.Millisecond
+	// A link's lowest clock offset rises by 1/clockDriftDivisor of the elapsed time, which is faster than
+	// two clocks drift apart.
+	clockDriftDivisor = 2000
+)
+
+// linkDelay measures the queueing on one link, in the direction of this node.
+type linkDelay struct {
+	// minOffset is the lowest recent difference between a heartbeat's arrival and the peer's clock in it.
+	// A heartbeat with a higher difference has waited that much longer in queues.
+	minOffset, sampledAt time.Duration
+	hasOffset            bool
+	// mean is a moving average of those waits.
+	mean time.Duration
+}
+
+// queueingMeter measures how long the frames from other nodes wait in queues. It sees a saturated
+// network stack or a packet rate limit, during which the event loop itself is idle.
+type queueingMeter struct {
+	// delay is the median of the last window.
+	delay       time.Duration
+	windowStart time.Duration
+	samples     []time.Duration
+}
+
+func (q *queueingMeter) addSample(link *linkDelay, now, peerClock time.Duration) {
+	minOffset := now - peerClock
+	if link.hasOffset {
+		minOffset = min(minOffset, link.minOffset+(now-link.sampledAt)/clockDriftDivisor)
+		delay := now - peerClock - minOffset
+		if link.mean += (min(delay, maxQueueingDelay) - link.mean) / 8; len(q.samples) < maxDelaySampleCount {
+			q.samples = append(q.samples, delay)
+		}
+	}
+	link.minOffset, link.sampledAt, link.hasOffset = minOffset, now, true
+}
+
+// finishWindow reports whether it has updated delay.
+func (q *queueingMeter) finishWindow(now time.Duration) bool {
+	if now-q.windowStart < minDelayWindow || len(q.samples) < minDelaySampleCount {
+		return false
+	}
+	slices.Sort(q.samples)
+	q.delay = min(q.samples[len(q.samples)/2], maxQueueingDelay)
+	q.samples, q.windowStart = q.samples[:0], now
+	return true
+}
+
+// GetRoundTripMargin returns the time that congestion can add to a round trip between nodes, which is twice
+// its typical share. A timeout adds it for each round trip that it covers: one that expired only because of
+// congestion would cause a retry, and so more congestion.
+func (m *Manager) GetRoundTripMargin() time.Duration { return 4*m.queueing.delay + 2*m.pacer.interval }
+
+// IsCongested reports whether frames from the node wait much longer than those from the other nodes.
+func (p *Peer) IsCongested() bool {
+	return p.liveness.delay.mean > 2*p.manager.queueing.delay+congestionThreshold
+}
