@@ -170,6 +170,7 @@ func (b *Broker) HandOverLeadership() { b.groups.Leave() }
 
 // Poll runs the timers, sends what has accumulated, and returns the next deadline.
 func (b *Broker) Poll() time.Duration {
+	b.groups.SetRoundTripMargin(b.links.GetRoundTripMargin())
 	b.updateCredit()
 	b.continueSweep()
 	deadline := min(b.sendWatermarks(), b.continueBackfill(), b.groups.Poll())

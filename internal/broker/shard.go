@@ -94,9 +94,11 @@ func (s *shard) HandleGroupChange() {
 }
 
 // CanLead implements replica.StateMachine. A gateway without a link to the leader needs a slower path
-// through a proxy, and a congested network can delay a restarted broker's links by many seconds.
+// through a proxy, and a congested network can delay a restarted broker's links by many seconds. A
+// congested broker would slow every publish of the shard, and the transfer to it would time out.
 func (s *shard) CanLead(node wire.NodeID) bool {
-	return int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
+	peer := s.broker.links.GetPeer(node)
+	return peer != nil && !peer.IsCongested() && int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
 }
 
 // isLive reports whether the replica can expect to see every commit.

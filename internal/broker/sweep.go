@@ -53,7 +53,7 @@ func (s *shard) maintain() {
 		s.HandleGroupChange()
 		return
 	}
-	s.failConfirmations(b.clock.Now - confirmationTimeout)
+	s.failConfirmations(b.clock.Now - confirmationTimeout - 2*b.links.GetRoundTripMargin())
 	s.calibrateLogTime()
 	s.maintainFeeds()
 	s.updateMemoryState()

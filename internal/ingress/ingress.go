@@ -87,6 +87,7 @@ type Ingress struct {
 	TopicLoad telemetry.LoadSampler
 
 	clock  *stream.Clock
+	links  *link.Manager
 	routes *route.Table
 	logger *slog.Logger
 
@@ -107,7 +108,7 @@ type Ingress struct {
 // New returns an Ingress and registers its frame handler.
 func New(config Config) *Ingress {
 	i := &Ingress{
-		clock: config.Clock, routes: config.Routes, logger: config.Logger,
+		clock: config.Clock, links: config.Links, routes: config.Routes, logger: config.Logger,
 		shards: make([]shardState, config.Routes.GetCluster().ShardCount), pending: newPendingTable(),
 	}
 	for shard := range i.shards {

@@ -116,7 +116,7 @@ func (i *Ingress) handleResult(_ *link.Peer, body []byte) error {
 	state := &i.shards[entry.shard]
 	if result.Status == wire.StatusAcknowledged {
 		state.acknowledgedCookie, state.acknowledgedAt = result.Cookie, i.clock.Now
-		if i.clock.Now-entry.forwardedAt < resultTimeout/2 {
+		if i.clock.Now-entry.forwardedAt < i.getResultTimeout()/2 {
 			state.timeoutCount = 0
 		}
 		if result.Cookie>>slotBits%latencySampleInterval == 0 {
@@ -128,6 +128,11 @@ func (i *Ingress) handleResult(_ *link.Peer, body []byte) error {
 	return nil
 }
 
+// getResultTimeout covers three hops: to the leader, to a commit point, and back.
+func (i *Ingress) getResultTimeout() time.Duration {
+	return resultTimeout + 3*i.links.GetRoundTripMargin()/2
+}
+
 // checkTimeouts spares a shard that is only slow, since a retry would add to its load. Results
 // arrive in log order, so a proposal is still queued while the ones before it are being acknowledged.
 func (i *Ingress) checkTimeouts() {
@@ -135,7 +140,7 @@ func (i *Ingress) checkTimeouts() {
 	i.timeoutCheckAt = now + timeoutCheckInterval
 	for index := range i.shards {
 		shard, state := wire.ShardID(index), &i.shards[index]
-		oldest, timeout := i.pending.getOldest(state.pending), resultTimeout<<state.timeoutCount
+		oldest, timeout := i.pending.getOldest(state.pending), i.getResultTimeout()<<state.timeoutCount
 		switch {
 		case oldest == nil || now-oldest.forwardedAt < timeout || state.isAbandoning:
 		case oldest.cookie < state.acknowledgedCookie:

@@ -114,7 +114,7 @@ func (g *Group) scheduleCampaign() {
 	if g.election.lostLeader == g.self.ID {
 		rank++
 	}
-	delay := time.Duration(rank) * rankDelay
+	delay := time.Duration(rank) * (rankDelay + g.set.roundTripMargin/2)
 	if g.log.lastIndex == foundingIndex {
 		delay = time.Duration(slices.Index(g.record.Founders, g.self)) * foundingRankDelay
 	}
@@ -148,7 +148,7 @@ func (g *Group) startCampaign(candidacy role) {
 	}
 	g.role = candidacy
 	g.awaitElection()
-	g.election.defendsUntil = g.set.clock.Now + g.election.timeout/2
+	g.election.defendsUntil = g.set.clock.Now + (g.election.timeout+g.set.roundTripMargin)/2
 	request := wire.VoteRequest{IsPreVote: candidacy == rolePreCandidate, LastIndex: g.log.lastIndex, LastTerm: g.log.lastTerm}
 	for _, voter := range g.configurations.getLatest().listVoters() {
 		if link := g.set.links[voter.Node]; link != nil && voter.ID != g.self.ID {
@@ -164,7 +164,7 @@ func (g *Group) startCampaign(candidacy role) {
 func (g *Group) awaitElection() {
 	timeout := max(g.election.timeout, minCampaignTimeout)
 	g.election.timeout = timeout
-	g.set.reschedule(g, g.set.clock.Now+timeout+time.Duration(g.set.random.Int64N(int64(timeout))))
+	g.set.reschedule(g, g.set.clock.Now+g.set.roundTripMargin+timeout+time.Duration(g.set.random.Int64N(int64(timeout))))
 }
 
 func (g *Group) countGrant(voter wire.MemberID) {

@@ -80,7 +80,7 @@ func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isCon
 
 func (g *Group) isCongested() bool {
 	l := g.leadership
-	if l.stallCount >= maxStallCount && g.commitIndex < l.awaitedIndex || g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
+	if g.hasStalled() && g.commitIndex < l.awaitedIndex || g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
 		return true
 	}
 	for index := range l.commitChainCount {
@@ -122,7 +122,7 @@ func (g *Group) broadcast() {
 	l.isUnsent, l.hasBroadcast = false, true
 	l.announcedCommitIndex, l.announcedCompactIndex = g.commitIndex, g.log.baseIndex
 	var flags wire.AppendFlags
-	if l.handOver.successor != nil || l.stallCount >= maxStallCount || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
+	if l.handOver.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
 		flags = wire.AppendReportNow
 	}
 	for isFirst := true; isFirst || l.sentIndex < g.log.lastIndex; isFirst = false {

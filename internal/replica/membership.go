@@ -120,7 +120,7 @@ func (g *Group) balanceLeadership() bool {
 		g.set.schedule(g, l.handOver.turnAt)
 		return false
 	}
-	l.handOver = handOver{successor: successor, deadline: now + handOverTimeout}
+	l.handOver = handOver{successor: successor, deadline: now + handOverTimeout + 2*g.set.roundTripMargin}
 	g.requestBroadcast()
 	return false
 }

@@ -245,6 +245,19 @@ func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
 	}
 }
 
+// countMarginSupervisions returns the number of supervisions that congestion can add to a round trip.
+func (s *Set) countMarginSupervisions() int { return int(s.roundTripMargin / supervisionInterval) }
+
+// hasStalled reports whether the leader has waited for a commit for longer than the network explains.
+func (g *Group) hasStalled() bool {
+	roundTripCount := 1
+	if g.commitIndex < g.leadership.noOpIndex {
+		// A follower with a shorter log rejects the no-op, is probed, and then catches up.
+		roundTripCount = 3
+	}
+	return g.leadership.stallCount >= maxStallCount+roundTripCount*g.set.countMarginSupervisions()
+}
+
 // requestSupervision aligns the groups' timers, so that they share a wake-up and their frames a packet.
 func (g *Group) requestSupervision() {
 	if !g.leadership.isSupervised {
@@ -308,7 +321,7 @@ func (g *Group) superviseFollower(f *follower) bool {
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
 	case g.leadership.stallCount > 0:
 		// The whole group is slow, so there is no better route.
-	case f.lagCount < maxLagCount:
+	case f.lagCount < maxLagCount+g.set.countMarginSupervisions():
 		f.lagCount++
 	default:
 		g.bypass(f)

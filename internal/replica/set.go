@@ -60,8 +60,9 @@ type Set struct {
 	reports   reportQueue
 	transfers transferQueue
 	// nextHandOverAt paces leadership transfers, each of which moves a shard's feeds.
-	nextHandOverAt time.Duration
-	isLeaving      bool
+	nextHandOverAt  time.Duration
+	isLeaving       bool
+	roundTripMargin time.Duration
 	// runningTime is the result of getRunningTime at polledAt.
 	runningTime, polledAt time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
@@ -91,6 +92,9 @@ func NewSet(shardCount int, clock *stream.Clock, random *rand.Rand, logger *slog
 
 // GetStatistics returns the current counters.
 func (s *Set) GetStatistics() Statistics { return s.statistics }
+
+// SetRoundTripMargin extends the timeouts by margin for each round trip that they cover.
+func (s *Set) SetRoundTripMargin(margin time.Duration) { s.roundTripMargin = margin }
 
 // AddGroup creates self's replica: a founder if record lists it as one, and otherwise an empty learner.
 func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.Shard, machine StateMachine) *Group {

@@ -18,9 +18,11 @@ type Config struct {
 	// CombinedCount of the brokers also have the ingress and egress roles.
 	BrokerCount, CombinedCount int
 	GatewayCount, EgressCount  int
-	Retention                  time.Duration
-	Broker                     broker.Config
-	Controller                 control.Options
+	// ZoneCount, if not 0, spreads the nodes over that many zones in turn.
+	ZoneCount  int
+	Retention  time.Duration
+	Broker     broker.Config
+	Controller control.Options
 	// CatalogDelay bounds the usual delay of a report or a table.
 	CatalogDelay time.Duration
 	// ReportStallProbability is the chance that a report with a leaderless replica stays the broker's

@@ -31,6 +31,9 @@ type node struct {
 func (s *Simulation) addNode(prefix string, roles wire.Roles) *node {
 	name := fmt.Sprintf("%s-%d", prefix, len(s.nodes))
 	n := &node{sim: s, info: wire.NodeInfo{Name: name, Address: name, Machine: name, Roles: roles}, directoryID: s.random.Uint64()}
+	if s.config.ZoneCount > 0 {
+		n.info.Zone = fmt.Sprintf("zone-%d", len(s.nodes)%s.config.ZoneCount)
+	}
 	s.nodes = append(s.nodes, n)
 	return n
 }

@@ -188,7 +188,11 @@ func (c *conn) flush() (hasWritten bool) {
 		if rate := w.Conditions.BytesPerSecond; rate > 0 {
 			p.sendableAt += time.Duration(byteCount) * time.Second / time.Duration(rate)
 		}
-		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: p.sendableAt + w.drawDelay()})
+		delay := w.drawDelay()
+		if maxDelay := p.MaxQueueingDelay + c.peer.process.MaxQueueingDelay; maxDelay > 0 {
+			delay += w.DrawDuration(maxDelay)
+		}
+		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: p.sendableAt + delay})
 		remainingBytes -= byteCount
 	}
 	return true

@@ -29,6 +29,8 @@ type Process struct {
 	Clock                    stream.Clock
 	Machine                  stream.Machine
 	AcceptPeer, AcceptClient stream.Acceptor
+	// MaxQueueingDelay adds up to that much to each segment from or to the process, as a saturated machine does.
+	MaxQueueingDelay time.Duration
 
 	world     *World
 	startedAt time.Duration
