@@ -142,15 +142,32 @@ func BenchmarkPublishBlocking(b *testing.B) {
 	})
 }
 
+// BenchmarkSubscribeFilters subscribes one filter after another, and then resumes them
+// from cursors that precede messages on every shard.
 func BenchmarkSubscribeFilters(b *testing.B) {
-	for _, filterCount := range []int{250, 1000, 4000} {
+	for _, filterCount := range []int{1, 100, 1000, 10_000} {
 		b.Run(fmt.Sprint("filters=", filterCount), func(b *testing.B) {
-			conn, r := connectTo(b, startBenchmarkCluster(b)), newReceiver(0)
+			cluster, cursors := startBenchmarkCluster(b), make([]client.Cursor, filterCount)
+			conn, r := connectTo(b, cluster), newReceiver(filterCount)
+			formatFilter := func(index int) string { return fmt.Sprintf("region/%d/#", index) }
 			measure(b, filterCount, 0, func() {
 				for index := range filterCount {
-					r.subscribe(b, conn, fmt.Sprintf("city/%d/#", index))
+					cursors[index] = mustSubscribe(b, conn, formatFilter(index)).Cursor()
 				}
 			})
+			conn.Close()
+			conn = connectTo(b, cluster)
+			publishAll(b, conn, listTopics(5000), nil, 5000)
+			for index := range filterCount {
+				check(b, conn.PublishAsync(b.Context(), fmt.Sprint("region/", index), nil, nil))
+			}
+			check(b, conn.Flush(b.Context()))
+			startTime := time.Now()
+			for index, cursor := range cursors {
+				r.subscribe(b, conn, formatFilter(index), client.WithCursor(cursor))
+			}
+			<-r.done
+			b.ReportMetric(float64(time.Since(startTime))/float64(filterCount), "resume-ns/op")
 		})
 	}
 }

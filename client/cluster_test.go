@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/devcluster"
@@ -282,6 +284,28 @@ func TestCheckpointLostOnAllShardsIsReportedOnce(t *testing.T) {
 	if reasons := consume("third"); len(reasons) > 0 {
 		t.Errorf("after a save: gaps = %v, expected none", reasons)
 	}
+}
+
+func TestManyCheckpointsAreSavedAtOnce(t *testing.T) {
+	conn := connectTo(t, devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1}))
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	_, err := conn.Publish(ctx, "a/b", nil)
+	check(t, err)
+	var subscriptions []*client.Subscription
+	for index := range 100 {
+		subscription := mustSubscribe(t, conn, "a/#", client.WithCheckpoint(strconv.Itoa(index)), client.WithCheckpointInterval(0))
+		for _, err := range subscription.ReceiveMessages(ctx) {
+			check(t, err)
+			subscription.Close()
+		}
+		subscriptions = append(subscriptions, subscription)
+	}
+	var saves errgroup.Group
+	for _, subscription := range subscriptions {
+		saves.Go(func() error { return subscription.SaveCheckpoint(ctx) })
+	}
+	check(t, saves.Wait())
 }
 
 func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 // All times in this file are those of testing/synctest, so they are exact.
 
-func mustSubscribe(t *testing.T, conn *client.Conn, topic string, options ...client.SubscribeOption) *client.Subscription {
+func mustSubscribe(t testing.TB, conn *client.Conn, topic string, options ...client.SubscribeOption) *client.Subscription {
 	t.Helper()
 	subscription, err := conn.Subscribe(t.Context(), topic, options...)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
 )
@@ -18,6 +19,8 @@ const (
 	checkpointInterval = time.Second
 	// finalSaveTimeout outlasts a failover.
 	finalSaveTimeout = 5 * time.Second
+	// concurrentSaveCount is low enough that a save does not spend its timeout behind the others.
+	concurrentSaveCount = 8
 )
 
 var errCountReached = errors.New("--count is reached")
@@ -73,24 +76,30 @@ func (p *messagePrinter) run(ctx context.Context, conn *client.Conn, sources []*
 	p.isStopped = true
 	p.mutex.Unlock()
 
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalSaveTimeout)
+	saves, ctx := errgroup.WithContext(context.WithoutCancel(ctx))
+	saves.SetLimit(concurrentSaveCount)
+	flushContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
 	defer cancel()
 	// Flush waits for the running handler, whose message the cursor must cover. Without that, the
 	// message is only printed again.
-	_ = conn.Flush(ctx)
-	var errs []error
+	_ = conn.Flush(flushContext)
 	for _, source := range sources {
 		if !source.isFilter || source.subscription == nil {
 			continue
 		}
 		cursor := p.getCursor(source)
 		if p.options.checkpoint != "" {
-			errs = append(errs, p.saveCheckpoint(ctx, source, cursor))
+			saves.Go(func() error {
+				saveContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
+				defer cancel()
+				return p.saveCheckpoint(saveContext, source, cursor)
+			})
 		} else {
 			p.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: cursor})
 		}
 	}
-	return cmp.Or(p.output.Flush(), errors.Join(errs...))
+	err := saves.Wait()
+	return cmp.Or(p.output.Flush(), err)
 }
 
 func (p *messagePrinter) subscribe(ctx context.Context, conn *client.Conn, source *messageSource) {

@@ -88,21 +88,25 @@ func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *w
 	c.applyVerdict(now, s, verdict, &event)
 }
 
+// maxSentSaveCount is below the number of saves at which a gateway answers StatusBusy. Later ones wait.
+const maxSentSaveCount = 8
+
 type checkpointSave struct {
-	request uint32
+	wire.SaveCheckpoint
 	context any
 }
 
-// SaveCheckpoint makes one attempt to store cursors in the checkpoint of s. Unless it returns an
-// error, one EventCheckpointSaved with context follows.
+// SaveCheckpoint makes one attempt to store cursors in the checkpoint of s, and takes ownership of them.
+// Unless it returns an error, one EventCheckpointSaved with context follows.
 func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) error {
 	if c.egress == nil {
 		return cmp.Or(c.closeErr, ErrDisconnected)
 	}
 	c.lastCheckpointRequest++
-	c.checkpointSaves = append(c.checkpointSaves, checkpointSave{c.lastCheckpointRequest, context})
 	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest, Filter: []byte(s.topic), Checkpoint: []byte(s.filter.checkpoint), Cursors: cursors}
-	c.egress.control = frame.Append(c.egress.control)
+	if c.checkpointSaves = append(c.checkpointSaves, checkpointSave{frame, context}); len(c.checkpointSaves) <= maxSentSaveCount {
+		c.egress.control = frame.Append(c.egress.control)
+	}
 	return nil
 }
 
@@ -111,7 +115,7 @@ func (c *Core) handleCheckpointResult(body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
-	index := slices.IndexFunc(c.checkpointSaves, func(save checkpointSave) bool { return save.request == frame.Request })
+	index := slices.IndexFunc(c.checkpointSaves, func(save checkpointSave) bool { return save.Request == frame.Request })
 	if index < 0 {
 		return nil
 	}
@@ -119,7 +123,9 @@ func (c *Core) handleCheckpointResult(body []byte) error {
 	if frame.Status != wire.StatusAcknowledged {
 		event.Err = &StatusError{Status: frame.Status, Detail: frame.Detail}
 	}
-	c.checkpointSaves = slices.Delete(c.checkpointSaves, index, index+1)
+	if c.checkpointSaves = slices.Delete(c.checkpointSaves, index, index+1); len(c.checkpointSaves) >= maxSentSaveCount {
+		c.egress.control = c.checkpointSaves[maxSentSaveCount-1].Append(c.egress.control)
+	}
 	c.config.HandleEvent(event)
 	return nil
 }

@@ -13,10 +13,14 @@ import (
 )
 
 const (
-	// maxScansPerSubscription bounds what is read in vain when a sink becomes full.
-	maxScansPerSubscription = 8
-	// maxScansPerBroker bounds how long this node's scans can delay a broker's live messages.
-	maxScansPerBroker = 4
+	// A scan costs the bytes from its cursor to the head, within these limits. So hundreds of short scans,
+	// as after a reconnect, share one round trip.
+	minScanCostBytes = 1 << 10
+	maxScanCostBytes = 64 << 10
+	// maxSubscriptionScanBytes bounds what is read in vain when a sink becomes full.
+	maxSubscriptionScanBytes = 8 * maxScanCostBytes
+	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.
+	maxBrokerScanBytes = 4 * maxScanCostBytes
 	// An unreachable replica may hold what the others lack, so a loss is reported only after this time.
 	// After a generation reset, that replica is most likely dead.
 	lossDelay                  = time.Minute
@@ -29,6 +33,7 @@ type scan struct {
 	shardIndex   int
 	// requested is the cursor in the outstanding request.
 	requested wire.ShardCursor
+	costBytes int
 
 	// The remaining fields describe the failures since the last progress. A round asks every replica.
 	askedCount, roundCount int
@@ -45,10 +50,11 @@ type scan struct {
 // scanQueue holds the scans for one broker, which answers in order.
 type scanQueue struct {
 	waiting, sent fifo.Queue[*scan]
+	sentBytes     int
 }
 
 func (s *Subscription) startScans() {
-	for s.canDeliver() && s.activeScanCount < maxScansPerSubscription && s.waitingScans.Len() > 0 {
+	for s.canDeliver() && s.activeScanBytes < maxSubscriptionScanBytes && s.waitingScans.Len() > 0 {
 		c, t := s.waitingScans.Pop(), s.feed.tier
 		if !s.isBehind(c.shardIndex) {
 			s.cursors[c.shardIndex].state = cursorLive
@@ -64,10 +70,19 @@ func (s *Subscription) startScans() {
 			queue = new(scanQueue)
 			t.scanQueues[peer] = queue
 		}
-		s.activeScanCount++
+		c.costBytes = c.estimateCost()
+		s.activeScanBytes += c.costBytes
 		queue.waiting.Push(c)
 		t.sendScans(peer, queue)
 	}
+}
+
+func (c *scan) estimateCost() int {
+	cursor, head := c.subscription.cursors[c.shardIndex], &c.subscription.feed.shards[c.shardIndex]
+	if cursor.generation != 0 && cursor.generation != head.generation {
+		return maxScanCostBytes
+	}
+	return int(min(max(head.offset-cursor.offset, minScanCostBytes), maxScanCostBytes))
 }
 
 // selectReplica returns nil at the end of a round. The feed's source comes first: its answer is
@@ -117,7 +132,7 @@ func (c *scan) finishRound() {
 }
 
 func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
-	for queue.sent.Len() < maxScansPerBroker && queue.waiting.Len() > 0 {
+	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
 		c := queue.waiting.Pop()
 		s := c.subscription
 		if s.isClosed {
@@ -127,6 +142,7 @@ func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
 		request := wire.Scan{Shard: s.feed.partition.GetShard(c.shardIndex), Cursor: c.requested, AcceptLoss: c.acceptLoss, Filter: []byte(s.feed.filter)}
 		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
 		queue.sent.Push(c)
+		queue.sentBytes += c.costBytes
 		t.statistics.ScanCount++
 	}
 }
@@ -149,7 +165,7 @@ func (t *Feeds) abortScans(peer *link.Peer) {
 // requeue gives the scan's slot to the subscription's next scan.
 func (c *scan) requeue() {
 	if s := c.subscription; !s.isClosed {
-		s.activeScanCount--
+		s.activeScanBytes -= c.costBytes
 		s.waitingScans.Push(c)
 		s.startScans()
 	}
@@ -165,6 +181,7 @@ func (t *Feeds) handleScanResult(peer *link.Peer, body []byte) error {
 		return fmt.Errorf("%w scan result: no scan is outstanding", wire.ErrMalformed)
 	}
 	c := queue.sent.Pop()
+	queue.sentBytes -= c.costBytes
 	err := c.applyResult(&result)
 	c.requeue()
 	t.sendScans(peer, queue)
@@ -198,7 +215,7 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 			return err
 		}
 	}
-	*c = scan{subscription: s, shardIndex: index}
+	*c = scan{subscription: s, shardIndex: index, costBytes: c.costBytes}
 	return nil
 }
 

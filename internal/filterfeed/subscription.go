@@ -71,9 +71,9 @@ type Subscription struct {
 	openedAt time.Duration
 	// checkpoint is nil unless one is being loaded.
 	checkpoint *checkpointLoad
-	// waitingScans are ready but not among the activeScanCount that a broker has or will get.
+	// waitingScans are ready. activeScanBytes is the cost of those that a broker has or will get.
 	waitingScans    fifo.Queue[*scan]
-	activeScanCount int
+	activeScanBytes int
 
 	isConfirmed, isBlocked, isClosed bool
 }

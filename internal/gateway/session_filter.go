@@ -14,7 +14,7 @@ import (
 
 const (
 	// MaxFilterCount limits a connection's filter subscriptions, each of which has a cursor per shard.
-	MaxFilterCount = 4096
+	MaxFilterCount = 10_000
 	// maxCheckpointSaveCount limits a connection's unanswered saves; further ones are answered StatusBusy.
 	maxCheckpointSaveCount = 16
 	// filterQueueShareCount gives a connection's filters the send queue of this many topic subscriptions.
