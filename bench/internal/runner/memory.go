@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
@@ -32,6 +33,10 @@ func reserveMemory(plan *workload.Plan) (*memoryReserve, error) {
 	for _, class := range plan.Classes {
 		setupBytes += class.TotalRate*(plan.End-plan.Begin).Seconds()*generatorBytesPerPublish + float64(class.ClientCount*bytesPerClient)
 		growthBytes += class.TotalRate * r.growthDuration.Seconds() * serverBytesPerPublish
+	}
+	// A repair copies retained messages, and the memory of a killed server is reported as free before that.
+	if slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action != workload.ActionDisconnect }) {
+		growthBytes *= 2
 	}
 	for _, group := range plan.Groups {
 		setupBytes += float64(group.ClientCount * bytesPerClient)
