@@ -159,27 +159,23 @@ func (p *Pool) addSlab(created slab) (index int) {
 }
 
 // prefaultSlabs keeps empty slabs ready, but no more than are in use, so that an idle broker stays small.
+// Each offload maps one, because on one core it delays the loop: by 0.1 ms, or 6 ms if a hypervisor must back it.
 func (p *Pool) prefaultSlabs() {
-	slabCount := min(prefaultSlabCount, p.mapped.Count()-p.emptySlabCount) - p.emptySlabCount
-	if p.offload == nil || p.isPrefaulting || slabCount <= 0 {
+	if p.offload == nil || p.isPrefaulting || p.emptySlabCount >= min(prefaultSlabCount, p.mapped.Count()-p.emptySlabCount) {
 		return
 	}
 	p.isPrefaulting = true
-	created := make([]slab, slabCount)
+	var created slab
 	p.offload(func() {
-		for index := range created {
-			created[index] = mapSlab()
-			touchPages(created[index].memory)
-		}
+		created = mapSlab()
+		touchPages(created.memory)
 	}, func() {
-		p.isPrefaulting = false
-		for _, ready := range created {
-			if p.isClosed {
-				unmapSlab(ready.mapping)
-			} else {
-				p.addSlab(ready)
-			}
+		if p.isPrefaulting = false; p.isClosed {
+			unmapSlab(created.mapping)
+			return
 		}
+		p.addSlab(created)
+		p.prefaultSlabs()
 	})
 }
 
