@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// One request per backfillInterval copies up to 256 MB/s, in pieces that take well under a
-	// millisecond at either end.
+	// backfillRequestBytes take well under a millisecond at either end.
 	backfillRequestBytes = 128 << 10
-	backfillInterval     = 500 * time.Microsecond
 	// maxBackfillTaskCount shards are copied at a time, each from a source of its own choice.
 	maxBackfillTaskCount = 8
 	// backfillRetryDelay spaces the attempts while a possible source is unreachable or lagging.
@@ -25,6 +23,7 @@ type backfill struct {
 	waiting       []*shard
 	tasks         []*backfillTask
 	nextRequestAt time.Duration
+	pace          backfillPace
 }
 
 // backfillTask has at most one request in flight.
@@ -33,6 +32,7 @@ type backfillTask struct {
 	// source is set while request awaits its reply.
 	source  *link.Peer
 	request wire.BackfillRequest
+	sentAt  time.Duration
 	members []wire.Member
 	// The members that were asked for request: those that lack all of it, and those that cannot tell yet.
 	lacking, deferred []wire.NodeID
@@ -40,6 +40,9 @@ type backfillTask struct {
 
 func (b *Broker) requestBackfill(s *shard) {
 	if !s.isBackfilling && s.state.MissingBytes() > 0 {
+		if len(b.backfill.waiting)+len(b.backfill.tasks) == 0 {
+			b.backfill.pace = newBackfillPace()
+		}
 		s.isBackfilling = true
 		b.backfill.waiting = append(b.backfill.waiting, s)
 	}
@@ -53,7 +56,7 @@ func (b *Broker) continueBackfill() time.Duration {
 	if b.clock.Now < f.nextRequestAt {
 		return f.nextRequestAt
 	}
-	f.nextRequestAt = b.clock.Now + backfillInterval
+	f.nextRequestAt = b.clock.Now + minBackfillInterval
 	for len(f.tasks) < maxBackfillTaskCount && len(f.waiting) > 0 {
 		f.tasks, f.waiting = append(f.tasks, &backfillTask{shard: f.waiting[0]}), f.waiting[1:]
 	}
@@ -68,7 +71,9 @@ func (b *Broker) continueBackfill() time.Duration {
 	case b.shards[s.id] != s || s.state.MissingBytes() == 0:
 		s.isBackfilling = false
 	case b.hasBackfillMemory() && b.advanceTask(task):
-		f.tasks = append(f.tasks, task)
+		if f.tasks = append(f.tasks, task); task.source != nil {
+			f.nextRequestAt = b.clock.Now + f.pace.getInterval(task.request.Length)
+		}
 	default:
 		// The shard gives way to the others, and each has its turn again within the retry delay.
 		f.waiting = append(f.waiting, s)
@@ -97,7 +102,7 @@ func (b *Broker) advanceTask(task *backfillTask) bool {
 		}
 		isLost = false
 		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) {
-			task.source = peer
+			task.source, task.sentAt = peer, b.clock.Now
 			peer.Send(&task.request)
 			return true
 		}
@@ -139,6 +144,7 @@ func (b *Broker) handleBackfillReply(peer *link.Peer, body []byte) error {
 			continue
 		}
 		task.source = nil
+		b.backfill.pace.recordRoundTrip(peer.Info.ID, len(reply.Data), b.clock.Now-task.sentAt)
 		switch {
 		case b.shards[task.shard.id] != task.shard:
 		case len(reply.Data) > 0:

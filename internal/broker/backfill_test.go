@@ -28,3 +28,24 @@ func TestBackfillAsksAgainAfterTheMembersChange(t *testing.T) {
 		t.Fatal("the range was abandoned, expected another request")
 	}
 }
+
+func TestBackfillSlowsDownWithQueueingDelayButNotWithDistance(t *testing.T) {
+	for _, test := range []struct {
+		name                      string
+		shortest, usual, expected time.Duration
+	}{
+		{"idle", 200 * time.Microsecond, 250 * time.Microsecond, minBackfillInterval},
+		{"idle and distant", 20 * time.Millisecond, 20 * time.Millisecond, minBackfillInterval},
+		{"loaded", 200 * time.Microsecond, 1200 * time.Microsecond, 4 * time.Millisecond},
+		{"overloaded", 200 * time.Microsecond, time.Second, maxBackfillInterval},
+	} {
+		pace := newBackfillPace()
+		pace.recordRoundTrip(1, backfillRequestBytes, test.shortest)
+		for range 100 {
+			pace.recordRoundTrip(1, backfillRequestBytes, test.usual)
+		}
+		if actual := pace.getInterval(backfillRequestBytes).Round(10 * time.Microsecond); actual != test.expected {
+			t.Errorf("%s: interval = %s, expected %s", test.name, actual, test.expected)
+		}
+	}
+}
