@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/mqtt"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -29,7 +30,12 @@ type singleNode struct {
 
 func (*singleNode) PendingWriteCount() int { return 0 }
 
-func newSingleNode() *singleNode {
+func (*singleNode) Offload(work, done func()) {
+	work()
+	done()
+}
+
+func newSingleNode(config gateway.Config) *singleNode {
 	n := &singleNode{}
 	self := wire.NodeInfo{ID: 1, Name: "node", Roles: wire.RoleBroker | wire.RoleIngress | wire.RoleEgress}
 	members := []wire.Member{{ID: 1, Node: 1}}
@@ -40,6 +46,7 @@ func newSingleNode() *singleNode {
 	n.engine = engine.New(engine.Config{
 		Self: self, Cluster: wire.Cluster{ID: 1, ShardCount: 1, ReplicaCount: 1, Retention: testRetention}, Directory: table.Directory,
 		Clock: &n.clock, Network: n, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true},
+		Gateway: config,
 	})
 	n.engine.Broker.ApplyTable(&table)
 	n.run(time.Second)
@@ -113,7 +120,7 @@ func FuzzConnection(fuzz *testing.F) {
 	fuzz.Add(conversation, append(conversation, encodePackets(&packets.Disconnect{})...))
 	fuzz.Add([]byte("\x10\x0d\x00\x04MQTT\x04\x00\x00\x00\x00\x01a\x82\x06\x00\x01\x00\x01#\x01\x34\x06\x00\x01t\x00\x07x"), conversation)
 	fuzz.Fuzz(func(t *testing.T, first, second []byte) {
-		n := newSingleNode()
+		n := newSingleNode(gateway.Config{})
 		conns := []*memoryConn{n.open(), n.open()}
 		for index, data := range [][]byte{first, second} {
 			conns[index].deliver(t, data)
@@ -142,7 +149,7 @@ func FuzzConnection(fuzz *testing.F) {
 
 // makeEcho returns a function that publishes one message, which the same client receives and acknowledges.
 func makeEcho(t testing.TB, qos byte) func() {
-	conn := newSingleNode().open()
+	conn := newSingleNode(gateway.Config{}).open()
 	conn.deliver(t, encodePackets(makeConnect("a", withPositions), &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip", QoS: 1}}}))
 	publish := encodePackets(&packets.Publish{Topic: "trip", QoS: qos, PacketID: 1, Payload: make([]byte, 200), Properties: makeUser("a", "b")})
 	puback := []byte{0x40, 2, 0, 0}
@@ -191,7 +198,7 @@ func readHeapBytes() float64 {
 // BenchmarkIdleConnection reports the heap of a persistent session with one subscription, including its
 // record on the broker, and without a socket's buffers.
 func BenchmarkIdleConnection(b *testing.B) {
-	n, before := newSingleNode(), readHeapBytes()
+	n, before := newSingleNode(gateway.Config{}), readHeapBytes()
 	subscribe := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "surge", QoS: 1}}}
 	for index := 0; b.Loop(); index++ {
 		n.open().deliver(b, encodePackets(makeConnect(fmt.Sprint("phone-", index), withSession(60)), subscribe))
