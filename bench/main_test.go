@@ -109,6 +109,7 @@ func TestTargets(t *testing.T) {
 	for name, flags := range map[string][]string{
 		"hivelane with MQTT and TLS": append(listHivelaneFlags(t), "--mqtt", "--tls"),
 		"hivelane with MQTT QoS 0":   append(listHivelaneFlags(t), "--mqtt", "--mqtt-qos=0", "--combined=3"),
+		"hivelane with SDK phones":   append(listHivelaneFlags(t), "--phone-sdk"),
 		"nats-core":                  {"--target=nats-core", "--nats-servers=2"},
 		"nats-jetstream":             {"--target=nats-jetstream", "--nats-servers=3"},
 		"mosquitto":                  {"--target=mosquitto", "--tls"},

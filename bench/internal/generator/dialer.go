@@ -1,10 +1,12 @@
 package generator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +38,18 @@ type dialer struct {
 	recordReceiveLag func(lag time.Duration)
 }
 
+// listWeightedIndexes returns each index as many times as its weight, in rounds.
+func listWeightedIndexes(weights []int) (indexes []int) {
+	for round := 0; len(weights) > 0 && round < slices.Max(weights); round++ {
+		for index, weight := range weights {
+			if round < weight {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	return indexes
+}
+
 // newDialer takes doubled, which is a list of addresses twice in a row, so that each rotation is a subslice.
 func (g *Generator) newDialer(doubled []string, owned share, index int, isPhone bool) *dialer {
 	if isPhone && g.config.Target.PhonesUseMQTT {
@@ -44,7 +58,11 @@ func (g *Generator) newDialer(doubled []string, owned share, index int, isPhone 
 	count, number := len(doubled)/2, owned.offset+index
 	// Processes and servers are both assigned round-robin. If their counts had a common divisor, the connections
 	// of a failed server would all be in a few processes, so the servers' order shifts after each full cycle.
-	first := (number + number/(count*owned.stride)) % count
+	cycleLength := cmp.Or(len(g.weightedIndexes), count)
+	first := (number + number/(cycleLength*owned.stride)) % cycleLength
+	if g.weightedIndexes != nil {
+		first = g.weightedIndexes[first]
+	}
 	return &dialer{generator: g, number: number, addresses: doubled[first:][:count:count], isPhone: isPhone}
 }
 
@@ -56,6 +74,9 @@ func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFai
 	options := target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, IsPhone: d.isPhone}
 	if d.isPhone {
 		options.Keepalive = g.config.PhoneKeepalive
+	}
+	if d.gate == nil {
+		options.DialPolled = d.dialPolledSocket
 	}
 	deadline := host.ReadClock() + workload.ResponseTimeout
 	for {
@@ -80,23 +101,47 @@ func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFai
 	}
 }
 
+// prepareSocket resolves each name once, because a lookup would block the loop of all phones.
+func (d *dialer) prepareSocket(address string) (netip.AddrPort, host.DialOptions, error) {
+	g, options := d.generator, host.DialOptions{RecordReceiveLag: d.recordReceiveLag}
+	resolved, isResolved := g.resolvedAddresses.Load(address)
+	if !isResolved {
+		found, err := net.ResolveTCPAddr("tcp", address)
+		if err != nil {
+			return netip.AddrPort{}, options, err
+		}
+		resolved = found.AddrPort()
+		g.resolvedAddresses.Store(address, resolved)
+	}
+	server := resolved.(netip.AddrPort)
+	if ip := server.Addr().Unmap(); ip.Is4() && ip.IsLoopback() {
+		process, source := g.config.ProcessIndex, d.number/g.config.Layout.CountProcesses()%sourceAddressCount
+		options.Source = netip.AddrFrom4([4]byte{127, byte(16 + process>>8), byte(process), byte(1 + source)})
+	}
+	if d.gate != nil {
+		options.RecordReceiveLag = nil
+		if d.gate.readInterval > 0 {
+			options.ReceiveBufferBytes = slowReceiveBufferBytes
+		}
+	}
+	return server, options, nil
+}
+
+func (d *dialer) dialPolledSocket(poller *host.Poller, address string) (host.PolledSocket, error) {
+	server, options, err := d.prepareSocket(address)
+	if err != nil {
+		return host.PolledSocket{}, err
+	}
+	return poller.Connect(server, options)
+}
+
 func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	if d.gate != nil && d.gate.waitIfFrozen() {
 		return nil, net.ErrClosed
 	}
-	resolved, err := net.ResolveTCPAddr("tcp", address)
+	server, options, err := d.prepareSocket(address)
 	if err != nil {
 		return nil, err
-	}
-	server := resolved.AddrPort()
-	var options host.DialOptions
-	if ip := server.Addr().Unmap(); ip.Is4() && ip.IsLoopback() {
-		process := d.generator.config.ProcessIndex
-		source := d.number / d.generator.config.Layout.CountProcesses() % sourceAddressCount
-		options.Source = netip.AddrFrom4([4]byte{127, byte(16 + process>>8), byte(process), byte(1 + source)})
-	}
-	if d.gate != nil && d.gate.readInterval > 0 {
-		options.ReceiveBufferBytes = slowReceiveBufferBytes
 	}
 	raw, err := host.DialRawSocket(ctx, server, options)
 	if err != nil {
@@ -104,12 +149,6 @@ func (d *dialer) dialSocket(ctx context.Context, address string) (net.Conn, erro
 	}
 	if d.gate != nil {
 		return &gatedSocket{raw, d.gate}, nil
-	}
-	if d.recordReceiveLag != nil {
-		if err := raw.MeasureReceiveLag(d.recordReceiveLag); err != nil {
-			raw.Close()
-			return nil, err
-		}
 	}
 	return raw, nil
 }

@@ -48,6 +48,8 @@ type Generator struct {
 	plan       *workload.Plan
 	client     target.Client
 	guarantees target.Guarantees
+	// weightedIndexes is the cycle of servers to which connections are assigned, or nil for each server once.
+	weightedIndexes []int
 
 	ctx             context.Context
 	cancel          context.CancelFunc
@@ -56,6 +58,8 @@ type Generator struct {
 	subscribeSlots  chan struct{}
 	origin          atomic.Int64 // the host's clock at t = 0
 	connectionCount atomic.Int64
+	// resolvedAddresses maps a server's address to a netip.AddrPort.
+	resolvedAddresses sync.Map
 
 	// These belong to the pacer's goroutine once it runs.
 	timer        *host.Timer
@@ -88,9 +92,10 @@ func New(config Config, client target.Client) (*Generator, error) {
 	if len(addresses.Publish) == 0 || len(addresses.Subscribe) == 0 || config.Target.PhonesUseMQTT && len(addresses.MQTT) == 0 {
 		return nil, fmt.Errorf("a list of server addresses is empty: %+v", *addresses)
 	}
+	weightedIndexes := listWeightedIndexes(addresses.Weights)
 	*addresses = target.Addresses{Publish: slices.Repeat(addresses.Publish, 2), Subscribe: slices.Repeat(addresses.Subscribe, 2), MQTT: slices.Repeat(addresses.MQTT, 2)}
 	g := &Generator{
-		config: config, plan: plan, client: client, guarantees: client.GetGuarantees(),
+		config: config, plan: plan, weightedIndexes: weightedIndexes, client: client, guarantees: client.GetGuarantees(),
 		connectSlots: make(chan struct{}, maxSetupConnects), subscribeSlots: make(chan struct{}, maxSetupSubscribes),
 		encoder: newPayloadEncoder(plan.Seed), statistics: NewStatistics(plan),
 	}
@@ -104,7 +109,7 @@ func New(config Config, client target.Client) (*Generator, error) {
 		g.addPublishers(class, assigner.assignConnections(class.Clients, false))
 	}
 	for _, group := range plan.Groups {
-		g.addGroup(group, assigner.assignConnections(group.Clients, isBackground(group)))
+		g.addGroup(group, assigner.assignConnections(group.Clients, group.HasHotTopic()))
 	}
 	var cpuTimeAtStart time.Duration
 	g.scheduleAction(0, func() { cpuTimeAtStart = host.ReadOwnCPUTime() })

@@ -208,7 +208,7 @@ func TestLayoutGivesEachConnectionOneProcess(t *testing.T) {
 		a := connectionAssigner{layout: layout, processIndex: index}
 		a.assignConnections(plan.Classes[0].Clients, false)
 		for i, group := range plan.Groups {
-			owned := a.assignConnections(group.Clients, isBackground(group))
+			owned := a.assignConnections(group.Clients, group.HasHotTopic())
 			for local := range owned.count {
 				if found, isOwned := owned.findLocalIndex(owned.first + local*owned.stride); isOwned && found == local {
 					ownerCounts[i][owned.first+local*owned.stride]++
@@ -233,7 +233,7 @@ func TestDedicatedLayout(t *testing.T) {
 		expected                   Layout
 	}{
 		{"the background has the free cores", 0.02, 12, 0, Layout{ForegroundCount: 3, ServiceCount: 1, BackgroundCount: 9}},
-		{"background processes share cores evenly", 0.1, 12, 0, Layout{ForegroundCount: 7, ServiceCount: 1, BackgroundCount: 15}},
+		{"background processes share cores evenly", 0.1, 12, 0, Layout{ForegroundCount: 8, ServiceCount: 2, BackgroundCount: 12}},
 		{"a higher count keeps the proportion", 0.02, 12, 6, Layout{ForegroundCount: 6, ServiceCount: 2, BackgroundCount: 6}},
 		{"a lower count mixes services and phones", 0.02, 12, 2, Layout{ForegroundCount: 2, BackgroundCount: 10}},
 		{"too few cores", 0.1, 8, 0, Layout{}},

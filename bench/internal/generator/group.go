@@ -37,7 +37,8 @@ type subscriberConnection struct {
 	// lastArrival is when the kernel received the newest data that was read, or Never outside the sample.
 	lastArrival time.Duration
 	isStarted   bool
-	canFreeze   bool     // a disconnect fault has selected this connection
+	// freezeCount is the number of disconnect faults that have selected this connection and not started yet.
+	freezeCount int
 	session     *session // nil before the start and while the workload keeps the connection offline
 }
 
@@ -198,9 +199,9 @@ func (gr *group) addDisconnect(fault *workload.PlannedFault) {
 		end := fault.DrawEnd(&random)
 		if local, isOwned := gr.owned.findLocalIndex(index); isOwned {
 			connection := gr.connections[local]
-			connection.canFreeze = true
+			connection.freezeCount++
 			g.scheduleAction(fault.Start, func() {
-				if connection.isOnline() {
+				if connection.freezeCount--; connection.isOnline() {
 					connection.session.gate.isFrozen.Store(true)
 					connection.goOffline(end)
 				}
@@ -223,7 +224,7 @@ func (c *subscriberConnection) openSession(scheduled time.Duration) {
 	g := gr.generator
 	current, dialer := &session{}, *c.dialer
 	current.ctx, current.cancel = context.WithCancel(g.ctx)
-	if c.canFreeze || gr.ReadLimit > 0 {
+	if c.freezeCount > 0 || gr.ReadLimit > 0 {
 		current.gate = &gate{generator: g, ctx: current.ctx}
 		if gr.ReadLimit > 0 {
 			current.gate.readInterval = workload.ConvertSeconds(min(1/gr.ReadLimit, (g.plan.End - g.plan.Begin).Seconds()))

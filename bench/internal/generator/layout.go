@@ -10,17 +10,15 @@ import (
 const (
 	// MaxSocketsPerProcess leaves a twentieth of a 20,000-file limit for sockets that are closing.
 	MaxSocketsPerProcess = 19_000
-	// backgroundFanOut is the number of phones on one topic whose reads take a process about two milliseconds.
-	backgroundFanOut = 200
 	// messagesPerProcess is the rate of deliveries to phones that keeps a process about half busy before any batching.
 	// A publish and a subscribe count as several deliveries.
 	messagesPerProcess = 60_000
 	publishWeight      = 2
 	subscribeWeight    = 10
 	// serviceWeight is lower because the messages of a service share their system calls.
-	serviceWeight = 0.19
+	serviceWeight = 0.25
 	// minBackgroundCoreShare of the cores must remain for background processes, or all processes share all cores.
-	minBackgroundCoreShare = 0.4
+	minBackgroundCoreShare = 1.0 / 3
 )
 
 // Layout assigns the connections of a plan to generator processes, foreground processes first.
@@ -35,10 +33,6 @@ type Layout struct {
 	// ServiceCount is the number of foreground processes, from the first, that have the services and no
 	// phones. If it is 0, every foreground process has both.
 	ServiceCount int
-}
-
-func isBackground(group *workload.Group) bool {
-	return group.ArePhones && group.MaxSubscribersPerTopic >= backgroundFanOut
 }
 
 // demand is the work of one kind of process.
@@ -70,9 +64,9 @@ func estimateDemands(plan *workload.Plan) (services, phones, background demand) 
 		addClients(class.Clients, class.TotalRate*publishWeight, 0)
 	}
 	for _, group := range plan.Groups {
-		if isBackground(group) {
+		if group.HasHotTopic() {
 			background.socketCount += group.ConnectionCount
-			background.load = max(background.load, 2*float64(group.MaxSubscribersPerTopic)/backgroundFanOut)
+			background.load = max(background.load, 2*float64(group.MaxSubscribersPerTopic)/workload.HotFanOut)
 		} else {
 			addClients(group.Clients, group.DeliveryRate, group.ChurnRate+group.ReconnectRate)
 		}

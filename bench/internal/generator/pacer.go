@@ -11,7 +11,8 @@ const (
 	// high rates it trades 15 µs of mean send lag for fewer timer system calls.
 	minSleep = 30 * time.Microsecond
 	// maxBatchDuration keeps a pacer that is behind from starving those writers and readers.
-	maxBatchDuration = 500 * time.Microsecond
+	// It must not be much shorter than their turn, or a busy process could never catch up.
+	maxBatchDuration = 2 * time.Millisecond
 	// connectsPerBatch keeps a reconnect storm from starving the connected clients. Starting a connect is cheap,
 	// but the goroutines that it starts then run for about 150 µs, ahead of the next batch.
 	connectsPerBatch = 2

@@ -251,6 +251,13 @@ func (s *subscription) advance(position target.Position) bool {
 	return true
 }
 
+// Prefetch implements target.Handler. It takes no lock: a stale pointer only loads memory in vain.
+//
+//go:norace
+func (a *attachment) Prefetch() byte {
+	return host.Prefetch(a.subscriber) + host.Prefetch(a.connection) + host.Prefetch(a.subscription)
+}
+
 // HandleMessage implements target.Handler.
 func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 	s, gr := a.subscriber, a.group

@@ -17,36 +17,33 @@ import (
 type DialOptions struct {
 	Source             netip.Addr
 	ReceiveBufferBytes int
+	// RecordReceiveLag, if set, is called by each read with the time that its newest bytes waited in the kernel.
+	RecordReceiveLag func(lag time.Duration)
 }
 
 // DialRawSocket connects with raw system calls. Over loopback, connect also runs the server's side of the
 // handshake, and takes so long that the runtime would hand the processor to another thread each time.
 func DialRawSocket(ctx context.Context, server netip.AddrPort, options DialOptions) (*RawSocket, error) {
-	address := newSocketAddress(server)
-	descriptor, err := unix.Socket(int(address.Family), unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	descriptor, err := startConnect(server, options)
 	if err != nil {
-		return nil, os.NewSyscallError("socket", err)
-	}
-	if err := configureSocket(descriptor, options); err != nil {
-		unix.Close(descriptor)
 		return nil, err
 	}
-	errno := address.call(unix.SYS_CONNECT, descriptor)
 	socket, err := NewRawSocket(fileSocket{os.NewFile(uintptr(descriptor), "socket"), server})
 	if err != nil {
 		return nil, err
 	}
-	if errno == unix.EINPROGRESS {
-		stop := context.AfterFunc(ctx, func() { _ = socket.SetWriteDeadline(time.Unix(1, 0)) })
-		err = socket.connection.Write(func(uintptr) bool {
-			errno = address.call(unix.SYS_CONNECT, descriptor)
-			return errno != unix.EALREADY
-		})
-		if !stop() {
-			err = context.Cause(ctx)
-		}
+	if options.RecordReceiveLag != nil {
+		socket.read.attempt = (&timestampReader{transfer: &socket.read, recordLag: options.RecordReceiveLag}).callKernel
 	}
-	if err == nil && errno != 0 {
+	var errno unix.Errno
+	stop := context.AfterFunc(ctx, func() { _ = socket.SetWriteDeadline(time.Unix(1, 0)) })
+	err = socket.connection.Write(func(uintptr) bool {
+		errno = newSocketAddress(server).call(unix.SYS_CONNECT, descriptor)
+		return errno != unix.EALREADY
+	})
+	if !stop() {
+		err = context.Cause(ctx)
+	} else if err == nil && errno != 0 {
 		err = os.NewSyscallError("connect", errno)
 	}
 	if err != nil {
@@ -56,10 +53,30 @@ func DialRawSocket(ctx context.Context, server netip.AddrPort, options DialOptio
 	return socket, nil
 }
 
+// startConnect returns a non-blocking socket whose handshake has begun.
+func startConnect(server netip.AddrPort, options DialOptions) (descriptor int, err error) {
+	address := newSocketAddress(server)
+	if descriptor, err = unix.Socket(int(address.Family), unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+		return 0, os.NewSyscallError("socket", err)
+	}
+	if err = configureSocket(descriptor, options); err == nil {
+		if errno := address.call(unix.SYS_CONNECT, descriptor); errno != 0 && errno != unix.EINPROGRESS {
+			err = os.NewSyscallError("connect", errno)
+		}
+	}
+	if err != nil {
+		unix.Close(descriptor)
+	}
+	return descriptor, err
+}
+
 func configureSocket(descriptor int, options DialOptions) error {
 	err := setOption(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 	if options.ReceiveBufferBytes > 0 {
 		err = errors.Join(err, setOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, options.ReceiveBufferBytes))
+	}
+	if options.RecordReceiveLag != nil {
+		err = errors.Join(err, setOption(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
 	}
 	if options.Source.IsValid() {
 		// Without this, bind would reserve the port for all destinations.

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"errors"
 	"time"
 	"unsafe"
 
@@ -18,17 +17,6 @@ type timestampReader struct {
 		header  unix.Cmsghdr
 		arrival unix.Timespec
 	}
-}
-
-// MeasureReceiveLag makes each Read call recordLag with the time that its newest bytes waited in the kernel.
-// It must be called before the first Read.
-func (s *RawSocket) MeasureReceiveLag(recordLag func(lag time.Duration)) error {
-	s.read.attempt = (&timestampReader{transfer: &s.read, recordLag: recordLag}).callKernel
-	var optionErr error
-	err := s.connection.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-	})
-	return errors.Join(err, optionErr)
 }
 
 func (r *timestampReader) callKernel(descriptor uintptr) bool {

@@ -39,6 +39,15 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 	if err := c.startNodes(cluster.Nodes); err != nil {
 		return err
 	}
+	if options.Topology == (Topology{}) && topology.Combined > 0 && topology.Gateways > 0 {
+		for _, n := range cluster.Nodes {
+			weight := gatewayWeight
+			if n.HasRole(devcluster.RoleBroker) {
+				weight = computeCombinedWeight(plan, topology.Gateways, topology.Combined)
+			}
+			c.Addresses.Weights = append(c.Addresses.Weights, weight)
+		}
+	}
 	return cluster.WaitUntilReady(ctx)
 }
 

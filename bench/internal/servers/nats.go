@@ -24,11 +24,15 @@ import (
 const natsGCPercent = 1000
 
 // countNATSServers returns as few core servers as the sockets and the faults allow, because a route adds
-// a hop. JetStream is fastest with one server per core.
+// a hop. JetStream is fastest with one server per core, and so is a hot topic, whose fan-out uses one
+// goroutine per server.
 func countNATSServers(plan *workload.Plan, coreCount int, isJetStream bool) int {
 	count := countSocketNodes(plan) + countFaulted(plan, func(string) bool { return true })
 	if isJetStream {
 		return max(count, coreCount, devcluster.DefaultReplicas)
+	}
+	if slices.ContainsFunc(plan.Groups, (*workload.Group).HasHotTopic) {
+		return max(count, coreCount)
 	}
 	return count
 }

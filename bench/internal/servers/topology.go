@@ -11,6 +11,10 @@ import (
 const (
 	// maxClientsPerNode leaves room under a 20,000-file limit for peers and for closing sockets.
 	maxClientsPerNode = 17_000
+	// maxClientsPerFullNode is just under what a Hivelane node accepts, for runs in which no client changes its node.
+	maxClientsPerFullNode = 18_700
+	// gatewayWeight is the unit of computeCombinedWeight.
+	gatewayWeight = 16
 	// spareBrokerCount gives the groups of a failed broker somewhere to go.
 	spareBrokerCount = 2
 
@@ -64,6 +68,15 @@ func completeTopology(topology Topology, plan *workload.Plan, coreCount int) Top
 		return Topology{Combined: max(coreCount, devcluster.DefaultReplicas, countSocketNodes(plan))}
 	}
 	minBrokers := devcluster.DefaultReplicas
+	if gatewayCount := coreCount - minBrokers; topology == (Topology{}) && !hasServerFaults(plan) && gatewayCount > 0 && countSocketNodes(plan) > gatewayCount {
+		// Nodes that share a core delay each other by milliseconds, so the brokers take the clients that do not fit.
+		switch weight := computeCombinedWeight(plan, gatewayCount, minBrokers); {
+		case weight == 0:
+			return Topology{Brokers: minBrokers, Gateways: gatewayCount}
+		case weight <= gatewayWeight:
+			return Topology{Combined: minBrokers, Gateways: gatewayCount}
+		}
+	}
 	if faultedCount := countFaultedBrokers(plan); faultedCount > 0 {
 		minBrokers = max(minBrokers+spareBrokerCount, faultedCount)
 	}
@@ -87,10 +100,22 @@ func completeTopology(topology Topology, plan *workload.Plan, coreCount int) Top
 	return topology
 }
 
+func hasServerFaults(plan *workload.Plan) bool {
+	return countFaulted(plan, func(string) bool { return true }) > 0
+}
+
+// computeCombinedWeight returns the lowest share of the clients for a combined node, relative to gatewayWeight,
+// with which no gateway is full. A result above gatewayWeight means that there is none.
+func computeCombinedWeight(plan *workload.Plan, gatewayCount, combinedCount int) int {
+	publisherCount, subscriberCount := plan.CountConnections()
+	totalWeight := divideRoundingUp((publisherCount+subscriberCount)*gatewayWeight, maxClientsPerFullNode)
+	return divideRoundingUp(max(totalWeight-gatewayCount*gatewayWeight, 0), combinedCount)
+}
+
 // canCombineRoles reports whether every node should have all roles, which balances the cores by itself and
 // saves some hops. Writing to phones would delay a node's replication, and a fault names one role.
 func canCombineRoles(plan *workload.Plan) bool {
-	return countFaulted(plan, func(string) bool { return true }) == 0 &&
+	return !hasServerFaults(plan) &&
 		!slices.ContainsFunc(plan.Classes, func(class *workload.Class) bool { return class.ArePhones }) &&
 		!slices.ContainsFunc(plan.Groups, func(group *workload.Group) bool { return group.ArePhones })
 }

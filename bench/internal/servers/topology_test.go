@@ -23,7 +23,9 @@ func TestCompleteTopology(t *testing.T) {
 		{"backend", 0.1, 12, Topology{Brokers: 4}, Topology{Brokers: 4, Gateways: 8}},
 		{"backend", 0.1, 12, Topology{Ingress: 2, Egress: 3}, Topology{Brokers: 7, Ingress: 2, Egress: 3}},
 		{"backend", 0.1, 6, Topology{Combined: 6}, Topology{Combined: 6}},
-		{"peak", 0.1, 20, Topology{}, Topology{Brokers: 3, Gateways: 20}},
+		{"peak", 0.09, 20, Topology{}, Topology{Brokers: 3, Gateways: 17}},
+		{"peak", 0.1, 20, Topology{}, Topology{Combined: 3, Gateways: 17}},
+		{"peak", 0.12, 20, Topology{}, Topology{Brokers: 3, Gateways: 24}},
 		{"failover", 0.005, 6, Topology{}, Topology{Brokers: 5, Gateways: 3}},
 		{"failover", 0.1, 20, Topology{}, Topology{Brokers: 5, Gateways: 26}},
 	} {

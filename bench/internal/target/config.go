@@ -30,6 +30,9 @@ type Config struct {
 	Name string
 	// StreamCount is the number of JetStream streams over which the topics are spread.
 	StreamCount int
+	// PhonesUseSDK gives each of Hivelane's phones a client.Conn instead of a share of an event loop. It doubles
+	// the generator's cost per message, so it is for measuring the SDK (journal/benchmark-generator.md).
+	PhonesUseSDK bool
 	// PhonesUseMQTT makes Hivelane's phones use MQTT 5 instead of the SDK.
 	PhonesUseMQTT bool
 	QoS           uint8
@@ -64,7 +67,7 @@ func NewClient(config Config) (Client, error) {
 	}
 	switch config.Name {
 	case Hivelane:
-		sdk := hivelaneClient{tlsConfig, config.Token}
+		sdk := hivelaneClient{tlsConfig, config.Token, config.PhonesUseSDK}
 		if config.PhonesUseMQTT {
 			return mixedClient{mqttClient{tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: config.QoS > 0}, sdk}, nil
 		}

@@ -1,6 +1,7 @@
 package target
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,8 +12,9 @@ import (
 )
 
 type hivelaneClient struct {
-	tlsConfig *tls.Config
-	token     string
+	tlsConfig    *tls.Config
+	token        string
+	phonesUseSDK bool
 }
 
 func (hivelaneClient) GetGuarantees() Guarantees {
@@ -20,6 +22,9 @@ func (hivelaneClient) GetGuarantees() Guarantees {
 }
 
 func (c hivelaneClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
+	if options.IsPhone && options.DialPolled != nil && c.tlsConfig == nil && !c.phonesUseSDK {
+		return connectPhone(ctx, options, c.token)
+	}
 	settings := []client.Option{client.WithDialer(preferFirstAddress(options)), client.WithTLS(c.tlsConfig), client.WithToken(c.token)}
 	if options.Keepalive > 0 {
 		settings = append(settings, client.WithKeepalive(options.Keepalive))
@@ -31,19 +36,29 @@ func (c hivelaneClient) Connect(ctx context.Context, options ConnectOptions) (Co
 	return hivelaneConnection{connection}, nil
 }
 
-// preferFirstAddress swaps the SDK's first, random choice with the preferred address, as a load balancer
+// addressPreference swaps the client's first, random choice with the preferred address, as a load balancer
 // would. With few connections, a random choice would load the servers unevenly and differently in each run.
+type addressPreference struct {
+	preferred, firstChoice string
+}
+
+func (p *addressPreference) replaceAddress(address string) string {
+	switch p.firstChoice = cmp.Or(p.firstChoice, address); address {
+	case p.firstChoice:
+		return p.preferred
+	case p.preferred:
+		return p.firstChoice
+	}
+	return address
+}
+
 func preferFirstAddress(options ConnectOptions) DialFunc {
-	var once sync.Once
-	var firstChoice string
+	var mutex sync.Mutex
+	preference := addressPreference{preferred: options.Addresses[0]}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		once.Do(func() { firstChoice = address })
-		switch address {
-		case firstChoice:
-			address = options.Addresses[0]
-		case options.Addresses[0]:
-			address = firstChoice
-		}
+		mutex.Lock()
+		address = preference.replaceAddress(address)
+		mutex.Unlock()
 		return options.Dial(ctx, address)
 	}
 }
@@ -61,15 +76,25 @@ type hivelanePublish struct {
 var hivelanePublishes sync.Pool
 
 func (p *hivelanePublish) complete(position client.Position, err error) {
-	outcome, completion := Acknowledged, p.completion
+	completion := p.completion
 	p.completion = nil
 	hivelanePublishes.Put(p)
-	if errors.Is(err, client.ErrRefused) {
-		outcome = Refused
-	} else if err != nil {
-		outcome = Unknown
+	completion.Complete(convertOutcome(err), Position(position))
+}
+
+func convertOutcome(err error) Outcome {
+	switch {
+	case err == nil:
+		return Acknowledged
+	case errors.Is(err, client.ErrRefused):
+		return Refused
 	}
-	completion.Complete(outcome, Position(position))
+	return Unknown
+}
+
+// reportGap takes the cursors before and after the gap.
+func reportGap(handler Handler, after, next client.Position) {
+	handler.HandleNotice(Position(after), Position{Epoch: next.Epoch, Sequence: next.Sequence + 1})
 }
 
 func (c hivelaneConnection) Publish(ctx context.Context, topic string, payload []byte, completion Completion) {
@@ -89,7 +114,7 @@ func (c hivelaneConnection) Subscribe(ctx context.Context, topic string, after *
 		if err == nil {
 			handler.HandleMessage(Position(message.Position), message.Payload)
 		} else if gap, isGap := errors.AsType[*client.GapError](err); isGap {
-			handler.HandleNotice(Position(gap.After), Position{Epoch: gap.Next.Epoch, Sequence: gap.Next.Sequence + 1})
+			reportGap(handler, gap.After, gap.Next)
 		} else {
 			handler.HandleFailure(err)
 		}

@@ -7,6 +7,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/hivelane/hivelane/bench/internal/host"
 )
 
 // Position is the number that a product gives a message. It is zero if the product gives none.
@@ -64,6 +66,8 @@ type Handler interface {
 	HandleNotice(after, next Position)
 	// HandleFailure reports that the product ended the subscription.
 	HandleFailure(err error)
+	// Prefetch loads the memory that HandleMessage needs, as host.Prefetch does.
+	Prefetch() byte
 }
 
 // Subscription is a confirmed subscription.
@@ -87,17 +91,24 @@ type Addresses struct {
 	Publish, Subscribe []string
 	// MQTT is for the phones of a Config with PhonesUseMQTT.
 	MQTT []string
+	// Weights, if set, has the share of the clients for each index of the lists, which then have the same servers.
+	Weights []int
 }
 
 // DialFunc opens the TCP connection of a client.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// DialPolledFunc starts the TCP connection of a client that has an event loop.
+type DialPolledFunc func(poller *host.Poller, address string) (host.PolledSocket, error)
 
 // ConnectOptions describe one connection.
 type ConnectOptions struct {
 	// Addresses are in order of preference. The slice is shared and must not be modified.
 	Addresses []string
 	Dial      DialFunc
-	IsPhone   bool
+	// DialPolled is nil if the workload interferes with the socket, which only Dial supports.
+	DialPolled DialPolledFunc
+	IsPhone    bool
 	// Keepalive is 0 for the library's default.
 	Keepalive time.Duration
 }

@@ -319,3 +319,11 @@ func (c *Class) GetGeneration(topic int, t time.Duration) (generation int, end t
 func (g *Group) GetInitialTopic(subscriber int) int {
 	return sort.Search(len(g.cumulativeCounts), func(topic int) bool { return int(g.cumulativeCounts[topic]) > subscriber })
 }
+
+// HotFanOut is the number of phones on one topic whose writes or reads take a core a few milliseconds.
+const HotFanOut = 200
+
+// HasHotTopic reports whether the group has at least HotFanOut phones on one topic.
+func (g *Group) HasHotTopic() bool {
+	return g.ArePhones && g.MaxSubscribersPerTopic >= HotFanOut
+}

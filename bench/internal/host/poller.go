@@ -1,0 +1,127 @@
+package host
+
+import (
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// eventsPerWait bounds the time between two turns of the other goroutines to about half a millisecond.
+const eventsPerWait = 64
+
+// Poller watches many sockets for one goroutine, with an edge-triggered epoll instance.
+type Poller struct {
+	descriptor int
+	connection syscall.RawConn
+	// yield parks until the scheduler has polled the network, which Gosched would not wait for.
+	yield      *Timer
+	events     [eventsPerWait]unix.EpollEvent
+	eventCount int
+	takeEvents func(uintptr) bool
+}
+
+// NewPoller returns a Poller that lasts as long as the process.
+func NewPoller() (*Poller, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	p := &Poller{descriptor: descriptor}
+	p.takeEvents = func(uintptr) bool {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), eventsPerWait, 0, 0, 0)
+		p.eventCount = max(int(count), 0)
+		return p.eventCount > 0 || errno == unix.EINTR
+	}
+	nonblockErr := unix.SetNonblock(descriptor, true) // Makes os.NewFile register it with the runtime.
+	var connectionErr, timerErr error
+	p.connection, connectionErr = os.NewFile(uintptr(descriptor), "epoll").SyscallConn()
+	p.yield, timerErr = NewTimer(WaitSpin)
+	return p, errors.Join(nonblockErr, connectionErr, timerErr)
+}
+
+// WaitForEvents lets the other goroutines run, and returns events that are valid until the next call.
+func (p *Poller) WaitForEvents() ([]unix.EpollEvent, error) {
+	err := errors.Join(p.yield.WaitUntil(0), p.connection.Read(p.takeEvents))
+	return p.events[:p.eventCount], err
+}
+
+// PolledSocket is a TCP connection whose calls never wait.
+type PolledSocket struct {
+	Descriptor int
+	// timestamps is nil unless the receive lag is measured.
+	timestamps *timestampReader
+}
+
+// Connect starts to connect. A failure of the handshake is the error of a later Read or Write.
+func (p *Poller) Connect(server netip.AddrPort, options DialOptions) (PolledSocket, error) {
+	descriptor, err := startConnect(server, options)
+	if err != nil {
+		return PolledSocket{}, err
+	}
+	socket := PolledSocket{Descriptor: descriptor}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
+	if err := unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
+		socket.Close()
+		return PolledSocket{}, os.NewSyscallError("epoll_ctl", err)
+	}
+	if options.RecordReceiveLag != nil {
+		socket.timestamps = &timestampReader{transfer: &transfer{}, recordLag: options.RecordReceiveLag}
+	}
+	return socket, nil
+}
+
+// Read returns 0 and no error if no bytes are ready.
+func (s PolledSocket) Read(buffer []byte) (int, error) {
+	read := transfer{trap: unix.SYS_RECVFROM, buffer: buffer}
+	if s.timestamps == nil {
+		read.callKernel(uintptr(s.Descriptor))
+	} else {
+		s.timestamps.transfer.buffer = buffer
+		s.timestamps.callKernel(uintptr(s.Descriptor))
+		read = *s.timestamps.transfer
+	}
+	if read.count == 0 {
+		return 0, io.EOF
+	}
+	return read.finishWithoutWait("read")
+}
+
+// Write returns the number of bytes that the kernel accepted. An event follows when it has room for more.
+func (s PolledSocket) Write(buffer []byte) (int, error) {
+	write := transfer{trap: unix.SYS_SENDTO, buffer: buffer}
+	write.callKernel(uintptr(s.Descriptor))
+	return write.finishWithoutWait("write")
+}
+
+func (t *transfer) finishWithoutWait(operation string) (int, error) {
+	if t.errno == unix.EAGAIN {
+		return 0, nil
+	}
+	return t.finish(operation, nil)
+}
+
+// Close also removes the socket from its Poller.
+func (s PolledSocket) Close() {
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(s.Descriptor), 0, 0)
+}
+
+// Prefetch loads the cache lines of a value, so that the misses of several values overlap. The caller must use
+// the result, or the compiler removes the loads. It needs no lock, because the result means nothing.
+//
+//go:norace
+func Prefetch[T any](value *T) (sum byte) {
+	const cacheLineBytes = 64
+	if value == nil {
+		return 0
+	}
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+	for offset := 0; offset < len(bytes); offset += cacheLineBytes {
+		sum += bytes[offset]
+	}
+	return sum + bytes[len(bytes)-1]
+}
