@@ -53,7 +53,7 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 
 func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assignment.Shard) *shard {
 	s := &shard{broker: b, id: id, generation: record.Generation, member: member.ID, leaderlessSince: b.clock.Now}
-	s.state = topic.New(topic.Config{
+	s.state = *topic.New(topic.Config{
 		Generation: record.Generation, Recreated: record.Recreated, Retention: b.cluster.Retention, Pool: b.pool, Observer: s,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
@@ -72,7 +72,7 @@ func (b *Broker) destroyShard(s *shard, isArchived bool) {
 	b.statistics.ReplicaCount--
 	b.memory.tableBytes -= s.accountedBytes
 	if isArchived {
-		b.archives[s.id] = append(b.archives[s.id], &archive{generation: s.generation, state: s.state, expiresAt: b.clock.Now + b.cluster.Retention})
+		b.archives[s.id] = append(b.archives[s.id], &archive{generation: s.generation, state: &s.state, expiresAt: b.clock.Now + b.cluster.Retention})
 	} else {
 		s.state.Release()
 	}
@@ -88,7 +88,7 @@ func (b *Broker) expireArchives(id int) {
 // findState returns the current or archived state of a shard's generation, or nil.
 func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.Shard {
 	if s := b.findShard(id, generation); s != nil {
-		return s.state
+		return &s.state
 	}
 	for _, archived := range b.archives[id] {
 		if archived.generation == generation {

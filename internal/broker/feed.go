@@ -14,11 +14,11 @@ const (
 )
 
 // HandleMessage implements topic.Observer.
-func (s *shard) HandleMessage(message *topic.Message) {
+func (s *shard) HandleMessage(message topic.Message) {
 	b := s.broker
 	b.statistics.MessageCount++
 	if s.filterFeedCount > 0 {
-		s.sendToFilters(message)
+		s.sendToFilters(&message)
 	}
 	if message.Tag == 0 {
 		return
@@ -154,7 +154,7 @@ func (s *shard) readShortBacklog(request *wire.OpenFeed, head wire.Position) [][
 	if request.After.Epoch != head.Epoch || !request.After.Before(head) || count > maxReplayCount {
 		return nil
 	}
-	result := s.broker.readTopic(s.state, request.Topic, request.After, maxReplayBytes, false)
+	result := s.broker.readTopic(&s.state, request.Topic, request.After, maxReplayBytes, false)
 	if result.Gap != wire.GapNone || uint64(len(result.Contents)) != count {
 		return nil
 	}

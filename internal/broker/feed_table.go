@@ -6,7 +6,7 @@ import (
 	"github.com/hivelane/hivelane/internal/link"
 )
 
-const feedPageSize = 256
+const feedPageSize = 1024
 
 // feed is one egress node's subscription to a topic.
 type feed struct {
@@ -25,15 +25,16 @@ type topicFeeds struct {
 	nextRelayIndex uint32
 }
 
+// feedPage holds slices, since indexing through a pointer to an array reads the array's first line.
 type feedPage struct {
-	topics [feedPageSize]topicFeeds
-	names  [feedPageSize]string
+	topics []topicFeeds
+	names  []string
 }
 
 // feedTable finds a topic's feeds by the tag in its record, without a second hash lookup. Its pages
 // never move, because topicFeeds.feeds points into them. Tag 0 is unused.
 type feedTable struct {
-	pages    []*feedPage
+	pages    []feedPage
 	freeTags []uint32
 	lastTag  uint32
 }
@@ -54,7 +55,7 @@ func (s *shard) addTopic(name []byte) (tag uint32) {
 	} else {
 		t.lastTag++
 		if tag = t.lastTag; int(tag/feedPageSize) == len(t.pages) {
-			t.pages = append(t.pages, new(feedPage))
+			t.pages = append(t.pages, feedPage{make([]topicFeeds, feedPageSize), make([]string, feedPageSize)})
 		}
 	}
 	t.pages[tag/feedPageSize].names[tag%feedPageSize] = string(name)

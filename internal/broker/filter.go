@@ -265,7 +265,7 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 // scanCurrentState reports no loss before backfill has given up, since backfill also asks former
 // members, which are in no route.
 func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	result := s.broker.scanState(s.state, cursor, request)
+	result := s.broker.scanState(&s.state, cursor, request)
 	if result.Gap == wire.GapLost && s.state.MissingBytes() > 0 {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}

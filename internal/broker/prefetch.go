@@ -8,16 +8,32 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// registerPrefetcher overlaps the cache misses of the frames of one read, which otherwise take most
-// of a broker's time (journal/broker-cache-misses.md).
+// prefetcher overlaps the cache misses of the frames of one read, which otherwise take most of a
+// broker's time (journal/broker-cache-misses.md).
+type prefetcher struct {
+	broker *Broker
+	topics topic.Prefetcher
+}
+
 func (b *Broker) registerPrefetcher() {
-	topics := &topic.Prefetcher{PrefetchTag: func(tag uint32) { prefetch.Value(b.feeds.get(tag)) }}
-	prefetchShard := func(id wire.ShardID) { prefetch.Value((*[64]byte)(unsafe.Pointer(b.shards[id]))) }
-	visit := func(id wire.ShardID, command []byte) {
-		topics.Add(b.shards[id].state, command)
-	}
-	b.links.AddPrefetcher(func(frames []byte) {
-		b.groups.Prefetch(frames, prefetchShard, visit)
-		topics.Flush()
+	p := &prefetcher{broker: b, topics: topic.Prefetcher{PrefetchTag: func(tag uint32) { prefetch.Value(b.feeds.get(tag)) }}}
+	b.links.AddPrefetcher(func(stage int, frames []wire.RawFrame) bool {
+		hasTopicStep := p.topics.Step()
+		return b.groups.Prefetch(stage, frames, p) || hasTopicStep
 	})
+}
+
+// PrefetchShard implements replica.MachinePrefetcher.
+func (p *prefetcher) PrefetchShard(id wire.ShardID, willApply bool) {
+	sizeBytes := unsafe.Offsetof(shard{}.state)
+	if willApply {
+		sizeBytes += topic.HotBytes
+	}
+	prefetch.Prefix(p.broker.shards[id], sizeBytes)
+}
+
+// PrefetchCommand implements replica.MachinePrefetcher.
+func (p *prefetcher) PrefetchCommand(id wire.ShardID, command []byte) {
+	// Taking the field's address would read the shard, as a nil check, before it has arrived.
+	p.topics.Add((*topic.Shard)(unsafe.Add(unsafe.Pointer(p.broker.shards[id]), unsafe.Offsetof(shard{}.state))), command)
 }

@@ -13,16 +13,18 @@ import (
 // part of the group may be committing messages that this replica does not see.
 const maxLeaderlessDuration = time.Second
 
-// shard joins one group's replica to its state machine.
+// shard joins one group's replica to its state machine. The fields that each message uses come first.
 type shard struct {
 	broker     *Broker
 	group      *replica.Group
-	state      *topic.Shard
 	id         wire.ShardID
 	generation wire.Generation
 	// isOutOfMemory is set while a member's broker has no credit.
 	isOutOfMemory bool
 	isChanged     bool
+	// filterFeedCount is the number of filter feeds that have this shard.
+	filterFeedCount int
+	state           topic.Shard
 
 	member wire.MemberID
 	// leader is the group's leader as of the last reconcile, which lost it at leaderlessSince.
@@ -32,8 +34,6 @@ type shard struct {
 	route wire.Route
 	offer wire.ProxyRoute
 
-	// filterFeedCount is the number of filter feeds that have this shard.
-	filterFeedCount int
 	// feedTags lists the shard's topics that have feeds. The sweep continues at sweepIndex.
 	feedTags   []uint32
 	sweepIndex int

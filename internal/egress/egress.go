@@ -81,8 +81,9 @@ type Egress struct {
 
 	nameBuffer    []byte
 	receivedCount uint64
-	prefetchSum   uint64
-	statistics    Statistics
+	// upcoming is the scratch space of prefetchTopics.
+	upcoming   []*topic
+	statistics Statistics
 }
 
 // New returns an Egress and registers its frame handlers.

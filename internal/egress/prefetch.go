@@ -3,41 +3,42 @@ package egress
 import (
 	"encoding/binary"
 
+	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	prefetchBatchSize = 32
-	// minPrefetchBlockCount skips the prefetch while all topics fit the processor's second-level cache.
-	minPrefetchBlockCount = 8
+	// maxPrefetchSubscriptionCount covers the usual topic. A larger one pays for its writes, not for misses.
+	maxPrefetchSubscriptionCount = 4
+	// subscriberPrefetchBytes covers a Subscriber and the first fields of the session that embeds it.
+	subscriberPrefetchBytes = 128
 )
 
-// prefetchTopics loads the topics of the feed messages in frames before they are dispatched. The
-// loads do not depend on each other, so the processor overlaps their cache misses, which otherwise
-// take most of a delivery's time. Go has no prefetch instruction; the sum keeps the loads alive.
-func (e *Egress) prefetchTopics(frames []byte) {
-	blocks := e.topics.blocks
-	if len(blocks) < minPrefetchBlockCount {
-		return
-	}
-	var batch [prefetchBatchSize]*topic
-	for len(frames) > 0 {
-		count := 0
-		for count < len(batch) && len(frames) > 0 {
-			frameType, body, frameBytes, _ := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
-			if frameBytes == 0 {
-				frameBytes = len(frames)
+// prefetchTopics is the link.Prefetcher of feed messages. It loads their topics, then the subscriptions
+// that are not inline, and then the subscribers.
+func (e *Egress) prefetchTopics(stage int, frames []wire.RawFrame) (hasNextStage bool) {
+	if stage == 0 {
+		e.upcoming = e.upcoming[:0]
+		for _, frame := range frames {
+			if frame.Type != wire.TypeFeedMessage || len(frame.Body) < 4 {
+				continue
 			}
-			frames = frames[frameBytes:]
-			if frameType == wire.TypeFeedMessage && len(body) >= 4 {
-				if slot := binary.LittleEndian.Uint32(body); int(slot/topicsPerBlock) < len(blocks) {
-					batch[count] = &blocks[slot/topicsPerBlock][slot%topicsPerBlock]
-					count++
-				}
+			if t := e.topics.findSlot(binary.LittleEndian.Uint32(frame.Body)); t != nil {
+				prefetch.Value(t)
+				e.upcoming = append(e.upcoming, t)
 			}
 		}
-		for _, t := range batch[:count] {
-			e.prefetchSum += t.feed + t.announcedSequence + t.inlineSubscriptions[0].cursor.Epoch + t.inlineSubscriptions[1].cursor.Epoch
+		return len(e.upcoming) > 0
+	}
+	for _, t := range e.upcoming {
+		for index, s := range t.subscriptions[:min(len(t.subscriptions), maxPrefetchSubscriptionCount)] {
+			switch isInline := s == &t.inlineSubscriptions[0] || s == &t.inlineSubscriptions[1]; {
+			case stage == 1 && !isInline:
+				prefetch.Value(t.subscriptions[index])
+			case stage == 2:
+				prefetch.Prefix(s.subscriber, subscriberPrefetchBytes)
+			}
 		}
 	}
+	return stage < 2
 }

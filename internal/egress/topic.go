@@ -71,7 +71,8 @@ func (t *topic) getNewestPosition() wire.Position {
 // topicTable allocates topics in blocks, so that a feed's ID leads to its topic with one cache miss
 // and no hash, and so that the garbage collector sees few objects.
 type topicTable struct {
-	blocks     []*[topicsPerBlock]topic
+	// blocks holds slices, since indexing through a pointer to an array reads the array's first line.
+	blocks     [][]topic
 	freeSlots  []uint32
 	byName     map[string]*topic
 	feedSerial uint32
@@ -79,13 +80,18 @@ type topicTable struct {
 
 func newTopicTable() topicTable { return topicTable{byName: make(map[string]*topic)} }
 
+// findSlot returns nil for a slot that was never allocated. It does not read the topic.
+func (table *topicTable) findSlot(slot uint32) *topic {
+	if block := int(slot / topicsPerBlock); block < len(table.blocks) {
+		return &table.blocks[block][slot%topicsPerBlock]
+	}
+	return nil
+}
+
 // findFeed returns nil if the feed has been closed or replaced.
 func (table *topicTable) findFeed(feed uint64) *topic {
-	slot := uint32(feed)
-	if block := int(slot / topicsPerBlock); block < len(table.blocks) && feed != uint64(slot) {
-		if t := &table.blocks[block][slot%topicsPerBlock]; t.feed == feed {
-			return t
-		}
+	if t := table.findSlot(uint32(feed)); t != nil && t.feed == feed && feed != uint64(uint32(feed)) {
+		return t
 	}
 	return nil
 }
@@ -97,7 +103,7 @@ func (table *topicTable) assignFeed(t *topic) {
 
 func (table *topicTable) allocate(name string) *topic {
 	if len(table.freeSlots) == 0 {
-		table.blocks = append(table.blocks, new([topicsPerBlock]topic))
+		table.blocks = append(table.blocks, make([]topic, topicsPerBlock))
 		for index := range topicsPerBlock {
 			table.freeSlots = append(table.freeSlots, uint32(len(table.blocks)*topicsPerBlock-1-index))
 		}

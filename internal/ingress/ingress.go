@@ -115,6 +115,7 @@ func New(config Config) *Ingress {
 		i.shards[shard].leaderlessSince = i.clock.Now
 	}
 	config.Links.Handle(wire.TypeResult, i.handleResult)
+	config.Links.AddPrefetcher(i.prefetchResults)
 	config.Routes.Observe(i)
 	return i
 }

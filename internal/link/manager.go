@@ -51,11 +51,11 @@ type Statistics struct {
 
 // Manager owns a node's sessions.
 type Manager struct {
-	config      Config
-	clock       *stream.Clock
-	handlers    [256]FrameHandler
-	observers   []Observer
-	prefetchers []Prefetcher
+	config    Config
+	clock     *stream.Clock
+	handlers  [256]FrameHandler
+	observers []Observer
+	prefetch  prefetchState
 
 	// sessions includes those in their handshake; peers has the established ones.
 	sessions []*Peer

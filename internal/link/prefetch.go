@@ -1,22 +1,50 @@
 package link
 
+import "github.com/hivelane/hivelane/internal/wire"
+
 // prefetchWindowBytes keeps what a Prefetcher loads within the processor's cache until it is used.
 const prefetchWindowBytes = 16 << 10
 
 // Prefetcher loads the memory that the handlers of frames will need, so that their cache misses
-// overlap. frames starts at a frame, may end inside one, and is unchecked. A Prefetcher changes nothing.
-type Prefetcher func(frames []byte)
+// overlap (journal/broker-cache-misses.md). Each stage, from 0 on, follows the pointers that the previous
+// one loaded, until it returns false. The bodies are unchecked. A Prefetcher changes no result.
+type Prefetcher func(stage int, frames []wire.RawFrame) (hasNextStage bool)
+
+// prefetchState holds the Prefetchers, and scratch space for one window.
+type prefetchState struct {
+	prefetchers, unfinished []Prefetcher
+	frames                  []wire.RawFrame
+}
 
 // AddPrefetcher registers a Prefetcher for the frames of all sessions.
 func (m *Manager) AddPrefetcher(prefetcher Prefetcher) {
-	m.prefetchers = append(m.prefetchers, prefetcher)
+	m.prefetch.prefetchers = append(m.prefetch.prefetchers, prefetcher)
 }
 
-// prefetchFrames covers the window at the start of frames, and returns the number of bytes after it.
-func (m *Manager) prefetchFrames(frames []byte) (remainingBytes int) {
-	window := frames[:min(len(frames), prefetchWindowBytes)]
-	for _, prefetch := range m.prefetchers {
-		prefetch(window)
+// prefetchFrames covers the window at the start of data, and returns the number of bytes after it.
+func (m *Manager) prefetchFrames(data []byte) (remainingBytes int) {
+	p := &m.prefetch
+	frames, offset := p.frames[:0], 0
+	for offset < prefetchWindowBytes {
+		frameType, body, frameBytes, _ := wire.SplitFrame(data[offset:], wire.MaxPeerBodyBytes)
+		if frameBytes == 0 {
+			offset = len(data)
+			break
+		}
+		frames, offset = append(frames, wire.RawFrame{Type: frameType, Body: body}), offset+frameBytes
 	}
-	return len(frames) - len(window)
+	// The tiers take turns, so that the loads of one arrive during the work of the others.
+	p.unfinished = append(p.unfinished, p.prefetchers...)
+	for stage := 0; len(p.unfinished) > 0; stage++ {
+		unfinished := p.unfinished[:0]
+		for _, prefetch := range p.unfinished {
+			if prefetch(stage, frames) {
+				unfinished = append(unfinished, prefetch)
+			}
+		}
+		p.unfinished = unfinished
+	}
+	clear(frames)
+	p.frames = frames
+	return len(data) - offset
 }

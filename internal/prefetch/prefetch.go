@@ -7,6 +7,9 @@ import "unsafe"
 // Value starts to load all of *value.
 func Value[Type any](value *Type) { loadLines(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// Prefix starts to load sizeBytes from the start of *value, which may extend into the structure that embeds it.
+func Prefix[Type any](value *Type, sizeBytes uintptr) { loadLines(unsafe.Pointer(value), sizeBytes) }
+
 // Slice starts to load the elements.
 func Slice[Type any](elements []Type) {
 	var element Type

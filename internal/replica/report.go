@@ -14,6 +14,8 @@ const (
 	maxUnreportedWeight = 1 << 20
 	// reportSliceWeight bounds the entries that the leaders apply on receiving one slice of reports.
 	reportSliceWeight = 64 << 10
+	// reportPrefetchDistance is the number of reports that take as long as a cache miss.
+	reportPrefetchDistance = 6
 )
 
 type deferredReport struct {
@@ -44,6 +46,9 @@ func (s *Set) sendDueReports() time.Duration {
 			return dueAt
 		}
 		for floor := q.weight - reportSliceWeight; q.head < len(q.items) && q.weight > floor; q.head++ {
+			if ahead := q.head + reportPrefetchDistance; ahead < len(q.items) {
+				q.items[ahead].group.prefetch()
+			}
 			g := q.items[q.head].group
 			q.weight -= g.following.unreportedWeight
 			g.following.unreportedWeight = 0

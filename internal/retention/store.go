@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/stream"
@@ -96,6 +97,9 @@ func (s *Store) IndexBytes() int64 { return int64(s.index.end - s.index.start) }
 
 // DirectoryBytes returns the heap memory that locates the store's chunks.
 func (s *Store) DirectoryBytes() int64 { return 4 * int64(cap(s.messages.chunks)+cap(s.index.chunks)) }
+
+// HotBytes is the size of the first fields of a Store, which each Append uses.
+const HotBytes = unsafe.Offsetof(Store{}.messages) + unsafe.Offsetof(byteStream{}.pool)
 
 // PrefetchTail starts to load the first cache lines that an Append of contentBytes will write. The
 // processor detects a longer copy by itself.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/retention"
 	"github.com/hivelane/hivelane/internal/topic"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -27,8 +28,8 @@ type load struct {
 
 type discardingObserver struct{}
 
-func (discardingObserver) HandleMessage(*topic.Message) {}
-func (discardingObserver) HandleTopicExpiry(uint32)     {}
+func (discardingObserver) HandleMessage(topic.Message) {}
+func (discardingObserver) HandleTopicExpiry(uint32)    {}
 
 func newLoad(t testing.TB, shardCount, topicCount, payloadBytes int, interval time.Duration) *load {
 	l := &load{pool: retention.NewPool(true), random: rand.New(rand.NewPCG(1, 2)), topicCount: topicCount, interval: interval}
@@ -113,7 +114,7 @@ func BenchmarkApply(b *testing.B) {
 			l := newLoad(b, 1024, topicCount, 200, 4*time.Microsecond)
 			l.unresolvedCount = 8
 			l.run(3_000_000, make([]byte, 1024))
-			for _, batchCount := range []int{1, 4, topic.PrefetchBatchCount} {
+			for _, batchCount := range []int{1, 4, 32} {
 				b.Run(fmt.Sprint("batch=", batchCount), func(b *testing.B) { l.measureApply(b, batchCount) })
 			}
 		})
@@ -134,9 +135,11 @@ func (l *load) measureApply(b *testing.B, batchCount int) {
 		for index := range commandCount {
 			if batchCount > 1 && index%batchCount == 0 {
 				for next := index; next < index+batchCount; next++ {
+					prefetch.Prefix(shards[next], topic.HotBytes)
 					prefetcher.Add(shards[next], commands[next])
 				}
-				prefetcher.Flush()
+				for prefetcher.Step() {
+				}
 			}
 			l.now += l.interval
 			shards[index].Apply(l.now, commands[index])

@@ -1,17 +1,15 @@
 package topic
 
 import (
+	"cmp"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hivelane/hivelane/internal/prefetch"
+	"github.com/hivelane/hivelane/internal/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
-
-// PrefetchBatchCount is the number of publishes that a Prefetcher loads together: enough to overlap
-// their cache misses, and few enough for the result to stay in the processor's private caches.
-const PrefetchBatchCount = 32
 
 // lookup holds the hashes that lead to a publish's records.
 type lookup struct {
@@ -24,31 +22,16 @@ func (l *lookup) compute(publish *wire.PublishCommand) {
 	l.nameHash, l.producerHash = hashName(publish.Topic), l.key.hash()
 }
 
-// prefetchBuckets and prefetchRecords are the two dependent steps of a publish's memory accesses.
-func (s *Shard) prefetchBuckets(target *lookup, contentBytes int) {
-	s.topics.prefetchBucket(target.nameHash)
-	s.producers.prefetchBucket(target.producerHash)
-	s.store.PrefetchTail(contentBytes)
-}
-
-func (s *Shard) prefetchRecords(target *lookup) {
-	s.topics.prefetchRecord(target.nameHash)
-	s.producers.prefetchRecord(target.producerHash)
-}
-
-// prefetchDependents loads what the records point to. A wrong match on the hash only wastes a load.
-func (s *Shard) prefetchDependents(target *lookup, prefetchTag func(tag uint32)) {
-	if slot, _ := s.topics.probe(target.nameHash, target.nameHash); slot != noSlot && prefetchTag != nil {
-		if tag := s.topics.get(slot).tag; tag != 0 {
-			prefetchTag(tag)
-		}
-	}
-}
-
-type pendingPrefetch struct {
+// upcomingPublish is a publish whose memory is being loaded.
+type upcomingPublish struct {
 	shard *Shard
-	lookup
-	contentBytes int
+	// A wrong match on the hash only wastes loads.
+	topic                  *topicRecord
+	producer               *producerRecord
+	nameHash, producerHash uint32
+	lowestCounter          uint64
+	contentBytes           int32
+	stage                  uint8
 }
 
 // Prefetcher loads the memory that upcoming publishes will need, for many of them at once. With many
@@ -58,36 +41,79 @@ type Prefetcher struct {
 	// PrefetchTag, if set, receives the tags that the Observer is about to get.
 	PrefetchTag func(tag uint32)
 
-	pending [PrefetchBatchCount]pendingPrefetch
-	count   int
+	upcoming []upcomingPublish
 }
 
-// Add notes that command is about to be applied to shard. It does not retain command.
+// HotBytes is the size of the first fields of a Shard, which each publish uses.
+const HotBytes = unsafe.Offsetof(Shard{}.store) + retention.HotBytes
+
+// Add notes that command is about to be applied to shard, whose HotBytes the caller prefetches. It does
+// not retain command. No shard may change until Step returns false.
 func (p *Prefetcher) Add(shard *Shard, command []byte) {
 	var publish wire.PublishCommand
 	if len(command) == 0 || wire.CommandKind(command[0]) != wire.CommandPublish || publish.Decode(command) != nil {
 		return
 	}
-	prefetch.Value((*[unsafe.Offsetof(shard.creationCount)]byte)(unsafe.Pointer(shard)))
-	next := &p.pending[p.count]
-	next.shard, next.contentBytes = shard, len(publish.Content)
-	next.compute(&publish)
-	if p.count++; p.count == len(p.pending) {
-		p.Flush()
+	var target lookup
+	target.compute(&publish)
+	p.upcoming = append(p.upcoming, upcomingPublish{
+		shard: shard, nameHash: target.nameHash, producerHash: target.producerHash,
+		lowestCounter: publish.LowestCounter, contentBytes: int32(len(publish.Content)),
+	})
+}
+
+// Step follows one more level of pointers for each publish, and reports whether any remains.
+func (p *Prefetcher) Step() (hasNextStep bool) {
+	unfinishedCount := 0
+	for index := range p.upcoming {
+		if u := &p.upcoming[index]; u.step(p.PrefetchTag) {
+			p.upcoming[unfinishedCount] = *u
+			unfinishedCount++
+		}
+	}
+	clear(p.upcoming[unfinishedCount:])
+	p.upcoming = p.upcoming[:unfinishedCount]
+	return unfinishedCount > 0
+}
+
+func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (hasNextStep bool) {
+	s := u.shard
+	switch u.stage++; u.stage {
+	case 1:
+		s.topics.prefetchBucket(u.nameHash)
+		s.producers.prefetchBucket(u.producerHash)
+		s.store.PrefetchTail(int(u.contentBytes))
+		return true
+	case 2:
+		u.topic, u.producer = s.topics.prefetchRecord(u.nameHash), s.producers.prefetchRecord(u.producerHash)
+		return true
+	case 3:
+		if u.topic != nil && u.topic.tag != 0 && prefetchTag != nil {
+			prefetchTag(u.topic.tag)
+		}
+		return u.producer != nil && s.producers.prefetchHistory(u.producer, u.lowestCounter)
+	default:
+		s.producers.prefetchRuns(u.producer)
+		return false
 	}
 }
 
-// Flush starts the remaining loads. Call it before applying the commands.
-func (p *Prefetcher) Flush() {
-	pending := p.pending[:p.count]
-	for index := range pending {
-		pending[index].shard.prefetchBuckets(&pending[index].lookup, pending[index].contentBytes)
+// prefetchHistory reports whether the next publish will use a history, and starts to load it.
+func (t *producerTable) prefetchHistory(record *producerRecord, lowestCounter uint64) bool {
+	if record.historyPlusOne == 0 && (record.latest.lastCounter < lowestCounter || t.firstFreeHistory == 0) {
+		return false
 	}
-	for index := range pending {
-		pending[index].shard.prefetchRecords(&pending[index].lookup)
-	}
-	for index := range pending {
-		pending[index].shard.prefetchDependents(&pending[index].lookup, p.PrefetchTag)
-	}
-	p.count = 0
+	prefetch.Value(t.findNextHistory(record))
+	return true
+}
+
+func (t *producerTable) prefetchRuns(record *producerRecord) {
+	const maxRunCount = 8
+	queue := t.findNextHistory(record)
+	prefetch.Slice(queue.runs[queue.start:min(len(queue.runs)+1, cap(queue.runs), queue.start+maxRunCount)])
+}
+
+// findNextHistory returns the record's history, or else the free one that it would get.
+func (t *producerTable) findNextHistory(record *producerRecord) *history {
+	return &t.histories[cmp.Or(record.historyPlusOne, t.firstFreeHistory)-1]
 }

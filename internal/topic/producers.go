@@ -65,14 +65,17 @@ var _ [64]byte = [unsafe.Sizeof(producerRecord{})]byte{}
 type history struct {
 	runs  []run
 	start int
+	// nextFree links the unused histories, by index plus one.
+	nextFree uint32
 }
 
 type producerTable struct {
+	histories []history
+	// firstFreeHistory is an index plus one.
+	firstFreeHistory uint32
 	table[producerRecord]
-	sweep         sweep
-	histories     []history
-	freeHistories []uint32
-	historyBytes  int64
+	sweep        sweep
+	historyBytes int64
 }
 
 // find returns nil if there is no record.
@@ -138,8 +141,8 @@ func (t *producerTable) recordAccepted(record *producerRecord, accepted run, low
 
 func (t *producerTable) pushHistory(record *producerRecord, older run) {
 	if record.historyPlusOne == 0 {
-		if last := len(t.freeHistories) - 1; last >= 0 {
-			record.historyPlusOne, t.freeHistories = t.freeHistories[last], t.freeHistories[:last]
+		if t.firstFreeHistory != 0 {
+			record.historyPlusOne, t.firstFreeHistory = t.firstFreeHistory, t.histories[t.firstFreeHistory-1].nextFree
 		} else {
 			t.histories = append(t.histories, history{})
 			record.historyPlusOne = uint32(len(t.histories))
@@ -149,9 +152,10 @@ func (t *producerTable) pushHistory(record *producerRecord, older run) {
 	if len(queue.runs) == cap(queue.runs) && 2*queue.start >= len(queue.runs) {
 		queue.runs, queue.start = slices.Delete(queue.runs, 0, queue.start), 0
 	}
-	t.historyBytes -= int64(cap(queue.runs)) * runBytes
-	queue.runs = append(queue.runs, older)
-	t.historyBytes += int64(cap(queue.runs)) * runBytes
+	previousCapacity := cap(queue.runs)
+	if queue.runs = append(queue.runs, older); cap(queue.runs) != previousCapacity {
+		t.historyBytes += int64(cap(queue.runs)-previousCapacity) * runBytes
+	}
 }
 
 // trimHistory also drops runs by age, which bounds a producer that never raises its lowest counter.
@@ -168,22 +172,23 @@ func (t *producerTable) trimHistory(record *producerRecord, now time.Duration) {
 
 func (t *producerTable) freeHistory(record *producerRecord) {
 	queue := &t.histories[record.historyPlusOne-1]
-	*queue = history{runs: queue.runs[:0]}
+	*queue = history{runs: queue.runs[:0], nextFree: t.firstFreeHistory}
 	if cap(queue.runs) > maxSpareRunCount {
 		t.historyBytes -= int64(cap(queue.runs)) * runBytes
 		queue.runs = nil
 	}
-	t.freeHistories = append(t.freeHistories, record.historyPlusOne)
-	record.historyPlusOne = 0
+	t.firstFreeHistory, record.historyPlusOne = record.historyPlusOne, 0
 }
 
 // releaseSpareHistories frees the storage that a burst of unresolved publishes left behind.
 func (t *producerTable) releaseSpareHistories() {
-	for _, indexPlusOne := range t.freeHistories {
+	freeCount := 0
+	for indexPlusOne := t.firstFreeHistory; indexPlusOne != 0; indexPlusOne = t.histories[indexPlusOne-1].nextFree {
+		freeCount++
 		t.historyBytes -= int64(cap(t.histories[indexPlusOne-1].runs)) * runBytes
 		t.histories[indexPlusOne-1].runs = nil
 	}
-	if len(t.freeHistories) == len(t.histories) {
-		t.histories, t.freeHistories = nil, nil
+	if freeCount == len(t.histories) {
+		t.histories, t.firstFreeHistory = nil, 0
 	}
 }

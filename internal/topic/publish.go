@@ -76,12 +76,9 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 		s.retained.put(wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content})
 	}
 	if s.config.Observer != nil {
-		message := &s.message
-		message.Tag, message.Topic, message.Position = record.tag, publish.Topic, position
-		message.Offset, message.EndOffset, message.Content = offset, s.store.EndOffset(), publish.Content
-		s.config.Observer.HandleMessage(message)
-		// The command's buffer must not stay reachable from an idle shard.
-		message.Topic, message.Content = nil, nil
+		s.config.Observer.HandleMessage(Message{
+			Tag: record.tag, Topic: publish.Topic, Position: position, Offset: offset, EndOffset: s.store.EndOffset(), Content: publish.Content,
+		})
 	}
 	return position
 }

@@ -77,14 +77,14 @@ type ScanResult struct {
 // checks that a message starts there. message is valid only during the call of visit.
 func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(message *Message)) ScanResult {
 	result := s.findScanStart(offset, acceptLoss)
+	var message Message
 	for result.Status == ReadServed && result.EndOffset-result.Offset < uint64(max(maxBytes, 1)) {
-		if _, found := s.loadMessage(result.EndOffset); !found {
+		if _, found := s.loadMessage(result.EndOffset, &message); !found {
 			break
 		}
-		result.EndOffset = s.message.EndOffset
-		visit(&s.message)
+		result.EndOffset = message.EndOffset
+		visit(&message)
 	}
-	s.message = Message{}
 	return result
 }
 
@@ -112,11 +112,12 @@ func (s *Shard) findScanStart(requested uint64, acceptLoss bool) ScanResult {
 // checkMessageStart asks the topic's own back links, because a payload can imitate a header and
 // claim the messages of other topics as its content.
 func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
-	if record, found := s.loadMessage(offset); found {
+	var message Message
+	if record, found := s.loadMessage(offset, &message); found {
 		if offset == s.StartOffset() || s.store.FindNextBoundary(offset-1) == offset {
 			return ReadServed
 		}
-		if linkedOffset, gap := s.store.FindOffset(&record.chain, s.message.Position.Sequence); gap == wire.GapNone && linkedOffset == offset {
+		if linkedOffset, gap := s.store.FindOffset(&record.chain, message.Position.Sequence); gap == wire.GapNone && linkedOffset == offset {
 			return ReadServed
 		}
 	}
@@ -126,8 +127,8 @@ func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
 	return ReadInvalid
 }
 
-// loadMessage sets s.message to the message at offset and returns the record of its topic.
-func (s *Shard) loadMessage(offset uint64) (record *topicRecord, found bool) {
+// loadMessage sets message to the message at offset and returns the record of its topic.
+func (s *Shard) loadMessage(offset uint64, message *Message) (record *topicRecord, found bool) {
 	stored, found := s.store.ReadMessage(offset)
 	slot := int(stored.TopicSlot)
 	if !found || !s.topics.used.Contains(slot) {
@@ -136,7 +137,7 @@ func (s *Shard) loadMessage(offset uint64) (record *topicRecord, found bool) {
 	if record = s.topics.get(slot); stored.Sequence == 0 || stored.Sequence > record.chain.Sequence {
 		return nil, false
 	}
-	s.message = Message{record.tag, s.topics.getName(slot, record), s.makePosition(record.creation, stored.Sequence), offset, stored.EndOffset, stored.Content}
+	*message = Message{record.tag, s.topics.getName(slot, record), s.makePosition(record.creation, stored.Sequence), offset, stored.EndOffset, stored.Content}
 	return record, true
 }
 

@@ -32,8 +32,8 @@ type Config struct {
 
 // Observer receives the events of Apply. It may read the shard and set tags, but not call Apply.
 type Observer interface {
-	// HandleMessage receives each accepted publish. message is valid only during the call.
-	HandleMessage(message *Message)
+	// HandleMessage receives each accepted publish. Its slices are valid only during the call.
+	HandleMessage(message Message)
 	// HandleTopicExpiry reports that the record of a topic with a tag other than 0 was removed.
 	HandleTopicExpiry(tag uint32)
 }
@@ -57,7 +57,6 @@ type Shard struct {
 	deadline      time.Duration
 	topicLifetime time.Duration
 	config        Config
-	message       Message
 	topics        topicTable
 	producers     producerTable
 	store         retention.Store

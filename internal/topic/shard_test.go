@@ -39,8 +39,8 @@ func newFixture(t testing.TB, config topic.Config) *fixture {
 	return f
 }
 
-func (f *fixture) HandleMessage(message *topic.Message) {
-	copied := *message
+func (f *fixture) HandleMessage(message topic.Message) {
+	copied := message
 	copied.Topic, copied.Content = bytes.Clone(message.Topic), bytes.Clone(message.Content)
 	f.messages = append(f.messages, copied)
 }

@@ -16,6 +16,8 @@ const (
 	minBucketCount = 8
 	// noSlot is the result of a lookup without a match.
 	noSlot = -1
+	// maxPrefetchPageCount is two cache lines of a page list.
+	maxPrefetchPageCount = 8
 )
 
 // hashSeed keeps clients from choosing colliding keys. It affects the buckets only, never a result.
@@ -66,16 +68,23 @@ func (t *table[Record]) probe(hash, position uint32) (slot int, nextPosition uin
 	return noSlot, 0
 }
 
+// prefetchBucket also loads the start of the page list, which is all of it in a shard of the usual size.
 func (t *table[Record]) prefetchBucket(hash uint32) {
 	if len(t.buckets) > 0 {
 		prefetch.Value(&t.buckets[hash&uint32(len(t.buckets)-1)])
+		prefetch.Slice(t.pages[:min(len(t.pages), maxPrefetchPageCount)])
 	}
 }
 
-func (t *table[Record]) prefetchRecord(hash uint32) {
-	if slot, _ := t.probe(hash, hash); slot != noSlot {
-		prefetch.Value(t.get(slot))
+// prefetchRecord returns the first record with the hash, or nil, and starts to load it.
+func (t *table[Record]) prefetchRecord(hash uint32) *Record {
+	slot, _ := t.probe(hash, hash)
+	if slot == noSlot {
+		return nil
 	}
+	record := t.get(slot)
+	prefetch.Value(record)
+	return record
 }
 
 func (t *table[Record]) isFull() bool { return t.used.Count() >= maxSlotCount }

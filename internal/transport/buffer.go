@@ -62,7 +62,7 @@ func appendToChunk(c *chunk, data []byte) *chunk {
 type sendQueue struct {
 	head, tail *chunk
 	byteCount  int
-	// expectedBytes is the size of the last write. A chunk with that much room usually holds the whole
+	// expectedBytes is the size of the last write. A chunk with twice that room usually holds the whole
 	// next one, which makes its system call cheaper.
 	expectedBytes int
 }
@@ -72,7 +72,7 @@ func (q *sendQueue) reserve(size int) []byte {
 	if q.tail != nil && cap(q.tail.data)-len(q.tail.data) >= size {
 		return q.tail.data
 	}
-	added := acquireChunk(max(size+q.expectedBytes, min(3*q.byteCount, maxGrowthBytes)))
+	added := acquireChunk(max(size+2*q.expectedBytes, min(3*q.byteCount, maxGrowthBytes)))
 	if q.tail == nil {
 		q.head = added
 	} else {

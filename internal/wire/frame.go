@@ -52,6 +52,12 @@ func (e *FrameSizeError) Error() string {
 	return fmt.Sprintf("frame of type %d has a body of %d bytes, above the limit of %d bytes", e.Type, e.BodyBytes, e.LimitBytes)
 }
 
+// RawFrame is a frame whose body has not been decoded.
+type RawFrame struct {
+	Type Type
+	Body []byte
+}
+
 // SplitFrame returns the first frame of data, or frameBytes = 0 if it is incomplete. An oversized
 // frame is refused from its header alone.
 func SplitFrame(data []byte, limitBytes int) (frameType Type, body []byte, frameBytes int, err error) {

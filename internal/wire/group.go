@@ -14,6 +14,9 @@ const (
 	TypeSnapshotChunk
 )
 
+// groupHeaderBytes is the size of an encoded GroupHeader.
+const groupHeaderBytes = 30
+
 // GroupHeader addresses a frame to one member. The receiver drops it on any mismatch.
 type GroupHeader struct {
 	Shard      ShardID
@@ -78,6 +81,18 @@ func (f *Append) Read(r *Reader) error {
 	return r.Finish("append frame")
 }
 
+// PeekAppendEntries returns the Entries of an Append's body, or nil, without decoding the other fields.
+func PeekAppendEntries(body []byte) []byte {
+	offset := groupHeaderBytes + 4*8 + 1
+	for _, elementBytes := range [...]int{8, 16} { // Holders and Chain.
+		if offset >= len(body) {
+			return nil
+		}
+		offset += 1 + elementBytes*int(body[offset])
+	}
+	return body[min(offset, len(body)):]
+}
+
 // ProgressFlags modify a Progress.
 type ProgressFlags uint8
 
@@ -112,6 +127,13 @@ func (f *Progress) Append(buffer []byte, header *GroupHeader) []byte {
 func (f *Progress) Read(r *Reader) error {
 	f.MatchIndex, f.Flags = r.ReadUint64(), ProgressFlags(r.ReadUint8())
 	return r.Finish("progress frame")
+}
+
+// PeekMatchIndex returns the MatchIndex of a Progress's body, or 0.
+func PeekMatchIndex(body []byte) uint64 {
+	r := NewReader(body)
+	r.ReadBytes(groupHeaderBytes)
+	return r.ReadUint64()
 }
 
 // VoteRequest asks for a vote in the header's term or, as a pre-vote, in the term after it.
