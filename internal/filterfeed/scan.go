@@ -17,10 +17,16 @@ const (
 	// as after a reconnect, share one round trip.
 	minScanCostBytes = 1 << 10
 	maxScanCostBytes = 64 << 10
-	// maxSubscriptionScanBytes bounds what is read in vain when a sink becomes full.
-	maxSubscriptionScanBytes = 8 * maxScanCostBytes
+	// maxSubscriptionResultBytes bounds the expected results that are read in vain when a sink becomes full.
+	maxSubscriptionResultBytes = 8 * maxScanCostBytes
+	// minResultBytes is charged for a scan that is expected to match nothing.
+	minResultBytes = 256
 	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.
 	maxBrokerScanBytes = 4 * maxScanCostBytes
+	// Congestion lengthens the round trip in which those limits are used once, so they grow by their size per
+	// roundTripUnit. Otherwise a cluster can append faster than a subscription scans.
+	roundTripUnit     = 8 * time.Millisecond
+	maxWindowMultiple = 8
 	// An unreachable replica may hold what the others lack, so a loss is reported only after this time.
 	// After a generation reset, that replica is most likely dead.
 	lossDelay                  = time.Minute
@@ -33,7 +39,8 @@ type scan struct {
 	shardIndex   int
 	// requested is the cursor in the outstanding request.
 	requested wire.ShardCursor
-	costBytes int
+	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
+	costBytes, resultBytes int
 
 	// The remaining fields describe the failures since the last progress. A round asks every replica.
 	askedCount, roundCount int
@@ -53,8 +60,24 @@ type scanQueue struct {
 	sentBytes     int
 }
 
+// selectivity is the share of the recently scanned bytes that matched a filter.
+type selectivity struct{ scannedBytes, matchedBytes int }
+
+func (s *selectivity) recordScan(scannedBytes, matchedBytes int) {
+	s.scannedBytes += scannedBytes - s.scannedBytes/16
+	s.matchedBytes += min(matchedBytes, scannedBytes) - s.matchedBytes/16
+}
+
+func (s *selectivity) estimateResultBytes(costBytes int) int {
+	return max(costBytes*(s.matchedBytes+1)/(s.scannedBytes+1), minResultBytes)
+}
+
+func (t *Feeds) scaleWindow(limitBytes int) int {
+	return limitBytes * min(1+int(t.links.GetRoundTripMargin()/roundTripUnit), maxWindowMultiple)
+}
+
 func (s *Subscription) startScans() {
-	for s.canDeliver() && s.activeScanBytes < maxSubscriptionScanBytes && s.waitingScans.Len() > 0 {
+	for s.canDeliver() && s.awaitedResultBytes < s.feed.tier.scaleWindow(maxSubscriptionResultBytes) && s.waitingScans.Len() > 0 {
 		c, t := s.waitingScans.Pop(), s.feed.tier
 		if !s.isBehind(c.shardIndex) {
 			s.cursors[c.shardIndex].state = cursorLive
@@ -71,7 +94,8 @@ func (s *Subscription) startScans() {
 			t.scanQueues[peer] = queue
 		}
 		c.costBytes = c.estimateCost()
-		s.activeScanBytes += c.costBytes
+		c.resultBytes = s.selectivity.estimateResultBytes(c.costBytes)
+		s.awaitedResultBytes += c.resultBytes
 		queue.waiting.Push(c)
 		t.sendScans(peer, queue)
 	}
@@ -132,7 +156,7 @@ func (c *scan) finishRound() {
 }
 
 func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
-	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
+	for queue.sentBytes < t.scaleWindow(maxBrokerScanBytes) && queue.waiting.Len() > 0 {
 		c := queue.waiting.Pop()
 		s := c.subscription
 		if s.isClosed {
@@ -165,7 +189,7 @@ func (t *Feeds) abortScans(peer *link.Peer) {
 // requeue gives the scan's slot to the subscription's next scan.
 func (c *scan) requeue() {
 	if s := c.subscription; !s.isClosed {
-		s.activeScanBytes -= c.costBytes
+		s.awaitedResultBytes -= c.resultBytes
 		s.waitingScans.Push(c)
 		s.startScans()
 	}
@@ -211,11 +235,12 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 		}
 		return nil
 	default:
+		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
 		if err := s.deliverRange(index, result); err != nil {
 			return err
 		}
 	}
-	*c = scan{subscription: s, shardIndex: index, costBytes: c.costBytes}
+	*c = scan{subscription: s, shardIndex: index, resultBytes: c.resultBytes}
 	return nil
 }
 

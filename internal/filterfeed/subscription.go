@@ -71,9 +71,10 @@ type Subscription struct {
 	openedAt time.Duration
 	// checkpoint is nil unless one is being loaded.
 	checkpoint *checkpointLoad
-	// waitingScans are ready. activeScanBytes is the cost of those that a broker has or will get.
-	waitingScans    fifo.Queue[*scan]
-	activeScanBytes int
+	// waitingScans are ready. awaitedResultBytes is the estimate for those that a broker has or will get.
+	waitingScans       fifo.Queue[*scan]
+	awaitedResultBytes int
+	selectivity        selectivity
 
 	isConfirmed, isBlocked, isClosed bool
 }

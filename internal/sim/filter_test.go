@@ -44,12 +44,16 @@ type filterInstance struct {
 }
 
 func (f *filterService) deploy(start wire.Start) {
+	f.deployInstances(1+f.sim.random.IntN(min(f.sim.config.ShardCount, 3)), start)
+}
+
+func (f *filterService) deployInstances(instanceCount int, start wire.Start) {
 	s := f.sim
 	for _, instance := range f.instances {
 		instance.service = nil
 		instance.process.Call(func() { instance.core.Close(instance.process.Clock.Now, os.ErrClosed) })
 	}
-	f.instances = make([]*filterInstance, 1+s.random.IntN(min(s.config.ShardCount, 3)))
+	f.instances = make([]*filterInstance, instanceCount)
 	for index := range f.instances {
 		instance := &filterInstance{
 			client: &client{sim: s, process: s.world.StartProcess(fmt.Sprintf("filter-%d", s.random.Uint64()))}, service: f,
