@@ -172,7 +172,10 @@ func mergeLeaderlessRoute(next, current *wire.Route) {
 
 func describeChange(next, previous *wire.Route) Change {
 	isNewTerm := next.Leader != previous.Leader || compareTerms(next, previous) != 0
-	hasLostCommitPoint := slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool { return !slices.Contains(next.CommitPoints, id) })
+	// A leader that stops being the commit point still answers what it has appended.
+	hasLostCommitPoint := slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool {
+		return id != next.Leader && !slices.Contains(next.CommitPoints, id)
+	})
 	return Change{Shard: next.Shard, IsInterruption: isNewTerm || hasLostCommitPoint, IsNewTerm: isNewTerm}
 }
 

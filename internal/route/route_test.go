@@ -84,3 +84,15 @@ func TestUnknownShardEndsTheSession(t *testing.T) {
 		t.Fatalf("RejectionCount = %d, expected 1", count)
 	}
 }
+
+func TestLeaderThatStopsBeingTheCommitPointInterruptsNothing(t *testing.T) {
+	cluster := routetest.NewCluster(t, 3, 1)
+	routes := cluster.AddGateway().Routes
+	cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: 5, Term: 5, Version: 5, Leader: 1, CommitPoints: []wire.NodeID{1}})
+	var changes changeLog
+	routes.Observe(&changes)
+	cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: []wire.NodeID{2}})
+	if expected := (changeLog{{}}); !slices.Equal(changes, expected) {
+		t.Fatalf("changes = %v, expected %v", changes, expected)
+	}
+}
