@@ -44,7 +44,7 @@ type Statistics struct {
 	PeerCount      int
 	TimeoutCount   uint64
 	RejectionCount uint64
-	// QueueingDelay is the median time that frames from other nodes wait in queues, and FlushInterval the
+	// QueueingDelay is the upper quartile of the time that frames from other nodes wait in queues, and FlushInterval the
 	// resulting shortest time between two writes of a link.
 	QueueingDelay, FlushInterval time.Duration
 }

@@ -9,8 +9,8 @@ import (
 const (
 	// The flush interval is flushIntervalGain times the queueing delay above toleratedQueueingDelay. A node
 	// that meets the latency target stays below that, and never holds a frame (journal/fleet.md).
-	toleratedQueueingDelay = 750 * time.Microsecond
-	flushIntervalGain      = 16
+	toleratedQueueingDelay = 1500 * time.Microsecond
+	flushIntervalGain      = 10
 	maxFlushInterval       = 40 * time.Millisecond
 	// Deferred frames wait for up to deferredIntervalCount intervals for a write that they can join.
 	deferredIntervalCount = 2
@@ -75,12 +75,12 @@ func (q *pacedQueue) flush() {
 	}
 }
 
-// adaptFlushInterval moves the interval halfway to a multiple of the queueing delay.
+// adaptFlushInterval lowers the interval more slowly than it raises it, since pacing removes its own signal.
 func (m *Manager) adaptFlushInterval() {
 	limit := min(time.Duration(len(m.sessions))*maxFlushIntervalPerLink, maxFlushInterval)
 	target := min(max(flushIntervalGain*(m.queueing.delay-toleratedQueueingDelay), 0), limit)
 	p := &m.pacer
-	if p.interval = (p.interval + target) / 2; p.interval < minFlushInterval {
+	if p.interval += max((target-p.interval)/2, (target-p.interval)/4); p.interval < minFlushInterval {
 		p.interval = 0
 	}
 	for _, peer := range m.sessions {
