@@ -89,6 +89,11 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	case err = <-connected:
 	case <-ctx.Done():
 		err = fmt.Errorf("no handshake with any of %v: %w", servers, context.Cause(ctx))
+		c.mutex.Lock()
+		if lastErr := c.core.GetLastFailure(); lastErr != nil {
+			err = fmt.Errorf("%w; last failure: %w", err, lastErr)
+		}
+		c.mutex.Unlock()
 	}
 	if err != nil {
 		c.Close()

@@ -311,6 +311,19 @@ func TestConnectFailures(t *testing.T) {
 	})
 }
 
+func TestConnectTimeoutNamesTheRefusalOfAFullServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		cluster.servers["a:1"].helloFailure = wire.StatusBusy
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := client.Connect(ctx, []string{"a:1"}, client.WithDialer(cluster.dial))
+		if !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "a:1: "+wire.StatusBusy.String()) {
+			t.Errorf("error = %v, expected the timeout and the server's refusal", err)
+		}
+	})
+}
+
 func TestServerOfAnotherClusterIsSkipped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newMockCluster("a:1", "b:1")

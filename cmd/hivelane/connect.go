@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // connect connects a client command, which reports lost connections on stderr.
@@ -38,6 +40,8 @@ func (f *serverFlags) connect(command *cobra.Command, timeout time.Duration, opt
 		return conn, nil
 	case errors.Is(err, client.ErrForbidden):
 		return nil, fmt.Errorf("%w (set the token with --token or --token-file)", err)
+	case errors.Is(err, &clientcore.StatusError{Status: wire.StatusBusy}):
+		return nil, err
 	case tlsConfig == nil && !errors.Is(err, syscall.ECONNREFUSED):
 		return nil, fmt.Errorf("%w (set the servers with --server; if they require TLS, add --tls-ca)", err)
 	}

@@ -94,6 +94,9 @@ func (s *serverSelector) joinErrors() error {
 	return errors.Join(failures...)
 }
 
+// GetLastFailure returns the latest failure of a connection since the last handshake, or nil.
+func (c *Core) GetLastFailure() error { return c.selector.lastErr }
+
 // findMissingRoles returns the roles of which a new connection must have one to be useful.
 func (c *Core) findMissingRoles() (missing wire.Roles) {
 	if c.ingress == nil {
