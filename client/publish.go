@@ -141,15 +141,6 @@ func (c *Conn) queuePublish(ctx context.Context, request *producer.Request) (cou
 			counter, err = c.core.Publish(now, request)
 		}
 		if !errors.Is(err, producer.ErrBufferFull) {
-			if _, isBlocking := request.Context.(outcomeWaiter); isBlocking && len(c.core.GetConnections()) == 1 {
-				if s := getSocket(c.core.GetConnections()[0]); !s.isWriting && s.stream != nil {
-					s.isWriting = true
-					c.goroutines.Add(1)
-					c.mutex.Unlock()
-					s.writeAll()
-					return counter, err
-				}
-			}
 			c.pollUnlessWriting(now)
 			c.mutex.Unlock()
 			return counter, err

@@ -104,10 +104,7 @@ func (c *Connection) release() {
 func (c *Connection) HandleData(now time.Duration, data []byte) (consumedBytes int) {
 	c.core.now = now
 	c.resetSilence(now)
-	for prefetchedBytes := 0; c.state != stateClosed; {
-		if consumedBytes >= prefetchedBytes {
-			prefetchedBytes += c.prefetchResults(data[consumedBytes:])
-		}
+	for c.state != stateClosed {
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], wire.MaxClientBodyBytes)
 		if err == nil && c.state != stateEstablished && len(data) > 0 {
 			err = checkFirstFrameType(wire.Type(data[0]))
@@ -124,23 +121,6 @@ func (c *Connection) HandleData(now time.Duration, data []byte) (consumedBytes i
 		}
 	}
 	return len(data)
-}
-
-func (c *Connection) prefetchResults(data []byte) (coveredBytes int) {
-	var storage [32]uint64
-	counters := storage[:0]
-	for len(counters) < len(storage) {
-		frameType, body, frameBytes, err := wire.SplitFrame(data[coveredBytes:], wire.MaxClientBodyBytes)
-		if err != nil || frameBytes == 0 {
-			break
-		}
-		if coveredBytes += frameBytes; frameType == wire.TypePublishResult {
-			reader := wire.NewReader(body)
-			counters = append(counters, reader.ReadUint64())
-		}
-	}
-	c.core.producer.Prefetch(counters)
-	return coveredBytes
 }
 
 func checkFirstFrameType(frameType wire.Type) error {

@@ -73,7 +73,6 @@ type Producer struct {
 	// delayed holds the hashes of the topics that wait for their backoff.
 	delayed        timer.Queue[uint64]
 	nextExpiryScan time.Duration
-	prefetchSum    uint64
 }
 
 // New returns an empty Producer.
