@@ -37,19 +37,19 @@ func TestFeedSurvivesItsSource(t *testing.T) {
 	}
 }
 
-func TestFeedsSpreadOverCommitPointsAndEnd(t *testing.T) {
+func TestFeedsMoveToTheFirstCommitPointAndEnd(t *testing.T) {
 	f := newFixture(t, 1)
 	node, sink := f.nodes[0], f.newSink(f.nodes[0])
 	for id := range uint32(600) {
 		f.addSubscription(sink, id, fmt.Sprint("topic/", id), wire.StartNext, 0)
 	}
-	f.AnnounceRoutes(1, 2, 3)
+	f.AnnounceRoutes(1, 3, 2)
 	if f.RunFor(settleDelay / 2); f.brokers[1].countFeeds() != 600 {
 		t.Fatalf("%d feeds stayed on their working source, expected 600", f.brokers[1].countFeeds())
 	}
 	f.RunFor(settleDelay)
-	if second, third := f.brokers[1].countFeeds(), f.brokers[2].countFeeds(); second == 0 || third == 0 || second+third != 600 {
-		t.Fatalf("the commit points have %d and %d feeds, expected a share of 600 each", second, third)
+	if second, third := f.brokers[1].countFeeds(), f.brokers[2].countFeeds(); second != 0 || third != 600 {
+		t.Fatalf("brokers 2 and 3 have %d and %d feeds, expected 0 and 600", second, third)
 	}
 	f.RunOn(node.Process, func() { node.RemoveSubscriber(&sink.Subscriber) })
 	f.RunFor(time.Second)

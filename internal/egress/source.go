@@ -130,9 +130,9 @@ func (table *sourceTable) armTimer(shard wire.ShardID) {
 	}
 }
 
-// chooseSource returns the best reachable broker, or nil. Among equals it prefers this node, and then
-// a hash of the shard and the broker. Every egress node computes the same hash, so that one broker
-// sends all copies of a message, while the shards spread over the commit points.
+// chooseSource returns the best reachable broker, or nil. That is the first commit point, which
+// lets the others take their entries in batches. Among equals it prefers this node, and then a hash of
+// the shard and the broker, which every egress node computes alike, so that one broker sends all copies.
 func (e *Egress) chooseSource(shard wire.ShardID) (best *link.Peer) {
 	shardRoute, bestScore := e.routes.GetRoute(shard), uint64(0)
 	for _, ids := range [...][]wire.NodeID{shardRoute.CommitPoints, {shardRoute.Leader}, shardRoute.Replicas} {
@@ -140,6 +140,9 @@ func (e *Egress) chooseSource(shard wire.ShardID) (best *link.Peer) {
 			score := uint64(rankSource(shardRoute, id))<<33 | hashSource(shard, id)
 			if id == e.links.Self().ID {
 				score |= 1 << 32
+			}
+			if slices.Index(shardRoute.CommitPoints, id) == 0 {
+				score |= 1 << 39
 			}
 			if !slices.Contains(e.sources.shards[shard].refusers, id) {
 				score |= 1 << 40

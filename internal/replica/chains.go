@@ -19,6 +19,7 @@ type chain struct {
 // leader. Every other streaming follower gets the broadcast directly.
 func (g *Group) planChains() {
 	l, latest := g.leadership, g.configurations.getLatest()
+	g.dissolveSecondaries()
 	var candidates, others []*follower
 	for _, f := range l.followers {
 		switch {
@@ -48,11 +49,12 @@ func (g *Group) planChains() {
 	}
 	l.commitChainCount = len(l.chains)
 	if l.commitChainCount > 0 {
-		l.chains[int(g.shard)%l.commitChainCount].flags = wire.AppendAcknowledge
+		l.chains[0].flags = wire.AppendAcknowledge
 	}
 	for _, f := range slices.Concat(candidates[start:], others) {
 		l.chains = append(l.chains, chain{head: f.Member, link: f.link})
 	}
+	g.updateSecondaryReaders()
 
 	// The follower that was to acknowledge the entries in flight may be gone. A second Result is harmless.
 	g.acknowledgeIndex = g.log.lastIndex
@@ -74,7 +76,7 @@ func (l *leadership) findNextInChain(id wire.MemberID) wire.MemberID {
 	return 0
 }
 
-// AppendCommitPoints appends the nodes that learn of a commit first. Only the leader knows them.
+// AppendCommitPoints appends the nodes that learn of a commit first, in the order of their chains. Only the leader knows them.
 func (g *Group) AppendCommitPoints(nodes []wire.NodeID) []wire.NodeID {
 	l := g.leadership
 	if l.commitChainCount == 0 {

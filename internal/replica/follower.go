@@ -136,7 +136,7 @@ func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 	}
 	forwarded, header := *frame, g.makeHeader(next.ID)
 	forwarded.Chain, header.From = frame.Chain[1:], leader
-	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), &header), stream.Immediate)
+	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), &header), selectUrgency(frame.Flags))
 }
 
 func (g *Group) reportAppend(frame *wire.Append) {
@@ -147,6 +147,8 @@ func (g *Group) reportAppend(frame *wire.Append) {
 		g.sendProgress(wire.ProgressAwaitsCommit, stream.Immediate)
 	case frame.Flags&wire.AppendReportNow != 0:
 		g.sendProgress(0, stream.Immediate)
+	case frame.Flags&wire.AppendBatched != 0:
+		g.sendProgress(0, stream.Deferred)
 	case len(frame.Entries) > 0:
 		g.set.deferReport(g, len(frame.Entries))
 	}
@@ -159,6 +161,9 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 	}
 	if g.set.isLeaving {
 		flags |= wire.ProgressLeaving
+	}
+	if g.hasReaders {
+		flags |= wire.ProgressHasReaders
 	}
 	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
 	link.Commit(progress.Append(link.Buffer(0), &header), urgency)

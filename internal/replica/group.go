@@ -96,9 +96,14 @@ func (g *Group) GetLogTime() time.Duration {
 	return g.storedLogTime + g.set.getRunningTime() - g.storedAt
 }
 
-// SetHasReaders says whether deliveries wait for this replica. If it is not a commit point, it then
-// gets the commit index at once rather than with later traffic.
-func (g *Group) SetHasReaders(hasReaders bool) { g.hasReaders = hasReaders }
+// SetHasReaders says whether deliveries wait for this replica. It then gets the entries and
+// the commit index at once rather than with later traffic.
+func (g *Group) SetHasReaders(hasReaders bool) {
+	hadReaders := g.hasReaders
+	if g.hasReaders = hasReaders; hasReaders && !hadReaders {
+		g.sendProgress(0, stream.Deferred)
+	}
+}
 
 // TrimLog releases log capacity that was not used since the last call, and returns the capacity.
 func (g *Group) TrimLog() int {

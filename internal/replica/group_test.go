@@ -14,11 +14,10 @@ func TestFollowerCommitsWithoutReturnTrip(t *testing.T) {
 	c.expectLeader(1)
 	c.propose(1, "a")
 	c.deliverFrame(1, 2)
-	c.deliverFrame(1, 3)
-	c.expectApplied("a", 2, 3)
+	c.expectApplied("a", 2)
 	c.expectApplied("", 1)
 	c.run(time.Second)
-	c.expectApplied("a", 1)
+	c.expectApplied("a", 1, 3)
 	if acknowledged := slices.Concat(c.nodes[0].acknowledged, c.nodes[1].acknowledged, c.nodes[2].acknowledged); len(acknowledged) != 1 {
 		t.Fatalf("acknowledgments = %q, expected one", acknowledged)
 	}
@@ -60,6 +59,9 @@ func TestSettledGroupHasNoTimerOrFrame(t *testing.T) {
 
 func TestLongestLogWinsWithoutWaitingForItsRank(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
+	// With a reader, the secondary follower is sent each entry at once.
+	c.getNode(3).group.SetHasReaders(true)
+	c.settle()
 	c.propose(1, "a")
 	c.deliverFrame(1, 3)
 	c.crash(1)

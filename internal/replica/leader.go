@@ -30,6 +30,7 @@ type leadership struct {
 	followers        []*follower
 	// sentIndex is the last entry that was broadcast.
 	sentIndex uint64
+	secondary secondaryState
 	// noOpIndex is the term's first entry.
 	noOpIndex uint64
 	// The indexes that the last broadcast carried.
@@ -125,18 +126,30 @@ func (g *Group) broadcast() {
 	if l.handOver.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
 		flags = wire.AppendReportNow
 	}
-	for isFirst := true; isFirst || l.sentIndex < g.log.lastIndex; isFirst = false {
-		endIndex := g.log.findBatchEnd(l.sentIndex, g.log.lastIndex, maxBatchBytes)
-		for index := range l.chains {
-			c := &l.chains[index]
-			g.sendEntries(c.link, c.head.ID, l.sentIndex, endIndex, flags|c.flags, c.tail)
+	afterIndex := l.sentIndex
+	l.sentIndex = g.log.lastIndex
+	for index := range l.chains {
+		if !l.isSecondary(index) {
+			g.sendToChain(&l.chains[index], afterIndex, l.sentIndex, flags)
 		}
-		l.sentIndex = endIndex
+	}
+	l.secondary.unsentBytes += g.log.countBytesAfter(afterIndex)
+	if flags != 0 || afterIndex == l.sentIndex || l.secondary.hasReaders || l.secondary.unsentBytes >= maxBatchedBytes {
+		g.sendToSecondaries(flags)
 	}
 	g.requestSupervision()
 	if l.commitChainCount == 0 {
 		g.acknowledgeIndex = g.log.lastIndex
 		g.advanceCommit()
+	}
+}
+
+// sendToChain sends the entries in (afterIndex, throughIndex] in as many frames as they need, at least one.
+func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wire.AppendFlags) {
+	for isFirst := true; isFirst || afterIndex < throughIndex; isFirst = false {
+		endIndex := g.log.findBatchEnd(afterIndex, throughIndex, maxBatchBytes)
+		g.sendEntries(c.link, c.head.ID, afterIndex, endIndex, flags|c.flags, c.tail)
+		afterIndex = endIndex
 	}
 }
 
@@ -148,7 +161,14 @@ func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughInde
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
 		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex),
 	}
-	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), &header), stream.Immediate)
+	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), &header), selectUrgency(flags))
+}
+
+func selectUrgency(flags wire.AppendFlags) stream.Urgency {
+	if flags&wire.AppendBatched != 0 {
+		return stream.Deferred
+	}
+	return stream.Immediate
 }
 
 // advanceCommit commits the highest index of this term that a quorum holds, and compacts the log.
@@ -194,6 +214,7 @@ func (g *Group) isHeldByQuorum(index uint64) bool {
 // if it returns, a snapshot and a backfill cost less than logs that grow during every failover.
 func (g *Group) compactLog() {
 	index := g.commitIndex
+	g.flushSecondaries(index)
 	if excessBytes := len(g.log.getBytes(g.log.baseIndex, index)) - maxLogBytes; excessBytes <= 0 || g.isLogKeptForSnapshot(excessBytes) {
 		for _, f := range g.leadership.followers {
 			// A learner that has reported nothing starts from a snapshot anyway.

@@ -45,6 +45,7 @@ type follower struct {
 	state followerState
 	// isMissing is set while the follower's broker answers that it has no such member.
 	isMissing  bool
+	hasReaders bool
 	matchIndex uint64
 	// sentIndex is the last entry sent while catching up. A streaming follower that has not reported
 	// it yet is still behind.
@@ -120,10 +121,14 @@ func (g *Group) createFollower(member wire.Member) *follower {
 	switch {
 	case f.link == nil:
 	case l.sentIndex < l.noOpIndex && g.configurations.getLatest().isVoter(f.ID):
-		// After an election the logs nearly always match, and a probe would delay the failover. This
-		// direct frame establishes contact with a follower that is later at the end of a chain.
+		// After an election a voter nearly always has the log up to its base, and a probe would delay the
+		// failover. This direct frame establishes contact with a follower that is later at the end of a chain.
 		f.state, f.streamingSince = followerStreaming, g.set.clock.Now
-		g.sendEntries(f.link, f.ID, l.sentIndex, l.sentIndex, 0, nil)
+		afterIndex := l.sentIndex
+		if len(g.log.getBytes(g.log.baseIndex, l.sentIndex)) <= maxBatchBytes {
+			afterIndex = g.log.baseIndex
+		}
+		g.sendEntries(f.link, f.ID, afterIndex, l.sentIndex, 0, nil)
 	default:
 		g.sendProbe(f)
 	}
@@ -206,7 +211,11 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 	}
 	wasCaughtUp := f.isCaughtUp()
 	f.matchIndex = max(f.matchIndex, progress.MatchIndex)
-	if progress.Flags != 0 {
+	if hasReaders := progress.Flags&wire.ProgressHasReaders != 0; hasReaders != f.hasReaders {
+		f.hasReaders = hasReaders
+		g.updateSecondaryReaders()
+	}
+	if progress.Flags&^wire.ProgressHasReaders != 0 {
 		g.handleProgressFlags(f, progress.Flags)
 	}
 	if !wasCaughtUp && f.isCaughtUp() {
@@ -282,6 +291,7 @@ func (g *Group) superviseFollowers() {
 		for _, f := range l.followers {
 			isSettled = g.superviseFollower(f) && isSettled
 		}
+		g.flushSecondaries(l.sentIndex)
 		g.compactLog()
 		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
 			isSettled = false

@@ -48,6 +48,8 @@ const (
 	AppendReportNow
 	// AppendProbe asks for a Progress with ProgressProbeReply, whether or not the log matches.
 	AppendProbe
+	// AppendBatched marks entries that the leader has accumulated for a secondary chain. Nothing waits for them.
+	AppendBatched
 )
 
 // Append replicates entries. Its header's From is the leader, also when a follower forwards it.
@@ -109,6 +111,8 @@ const (
 	ProgressNoMember
 	// ProgressChainBroken means that the follower has no link to the next member of its chain.
 	ProgressChainBroken
+	// ProgressHasReaders is set while deliveries wait for the follower, whose entries must then not be batched.
+	ProgressHasReaders
 )
 
 // Progress tells the leader up to which index the follower's log matches its own.

@@ -22,7 +22,8 @@ type Route struct {
 	Term       uint64
 	Version    uint32
 	Leader     NodeID
-	// CommitPoints are the brokers that learn of a commit first, and so the best to open a feed on.
+	// CommitPoints are the brokers that learn of a commit first. The first of them is the best to open a
+	// feed on: the others get their entries in batches unless they have a feed.
 	CommitPoints []NodeID
 	// Replicas are all brokers that may hold retained messages, including those of the previous generation.
 	Replicas []NodeID
