@@ -331,7 +331,7 @@ func (g *Group) superviseFollower(f *follower) bool {
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
 	case g.leadership.stallCount > 0:
 		// The whole group is slow, so there is no better route.
-	case f.lagCount < maxLagCount+g.set.countMarginSupervisions():
+	case f.lagCount < maxLagCount:
 		f.lagCount++
 	default:
 		g.bypass(f)
