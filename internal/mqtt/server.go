@@ -21,8 +21,13 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// tasksPerPoll bounds the work of one Poll, so that a reconnect storm does not delay deliveries.
-const tasksPerPoll = 128
+// These bound the work of one Poll, so that a reconnect storm does not delay deliveries. A task may write
+// an answer, which later deliveries queue behind, so few run while maxPendingWriteCount writes wait.
+const (
+	minTasksPerPoll      = 4
+	maxTasksPerPoll      = 64
+	maxPendingWriteCount = 16
+)
 
 // Statistics are a Server's counters.
 type Statistics struct {
@@ -85,17 +90,22 @@ func (s *Server) Accept(conn stream.Conn) stream.Handler {
 // Poll runs deferred work and returns the next deadline. It runs after the other tiers, whose callbacks
 // defer that work. The work calls those tiers in turn, so it asks for another round after doing any.
 func (s *Server) Poll() time.Duration {
-	for taskCount := range tasksPerPoll {
-		switch task, isDue := s.timers.TakeExpired(s.clock.Now); {
-		case isDue:
-			task()
-		case s.tasks.Len() > 0:
-			s.tasks.Pop()()
-		case taskCount == 0:
-			return s.timers.GetDeadline()
-		default:
-			return s.clock.Now
+	timerCount, taskCount := 0, 0
+	for ; timerCount < maxTasksPerPoll; timerCount++ {
+		task, isDue := s.timers.TakeExpired(s.clock.Now)
+		if !isDue {
+			break
 		}
+		task()
+	}
+	for ; s.tasks.Len() > 0 && taskCount < maxTasksPerPoll; taskCount++ {
+		if taskCount >= minTasksPerPoll && s.gateway.Network.PendingWriteCount() >= maxPendingWriteCount {
+			break
+		}
+		s.tasks.Pop()()
+	}
+	if timerCount+taskCount == 0 {
+		return s.timers.GetDeadline()
 	}
 	return s.clock.Now
 }
