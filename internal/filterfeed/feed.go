@@ -28,7 +28,7 @@ type feedShard struct {
 	// offset and generation are the furthest cursor that any source has reported.
 	offset     uint64
 	generation wire.Generation
-	// refusalCount selects the next source.
+	// refusalCount, since the shard was last open, selects the next source.
 	refusalCount uint8
 	isOpen       bool
 }
@@ -125,16 +125,14 @@ func (f *feed) reconcile() {
 	f.confirmSubscriptions()
 }
 
-// selectSource prefers the current source, and commit points to other replicas. It returns nil if no
-// replica is reachable; a route change follows when one is.
+// selectSource prefers the first commit point. It acknowledges the publishes, so a new subscription
+// starts after them, and the other replicas can take their entries in batches. selectSource returns nil
+// if no replica is reachable; a route change follows when one is.
 func (f *feed) selectSource(id wire.ShardID, shard *feedShard) *link.Peer {
 	route := f.tier.routes.GetRoute(id)
 	for _, nodes := range [...][]wire.NodeID{route.CommitPoints, route.Replicas} {
-		if shard.source != nil && !shard.source.IsClosed() && slices.Contains(nodes, shard.source.Info.ID) {
-			return shard.source
-		}
 		for offset := range nodes {
-			if peer := f.tier.links.GetPeer(nodes[(offset+int(id)+int(f.id)+int(shard.refusalCount))%len(nodes)]); peer != nil {
+			if peer := f.tier.links.GetPeer(nodes[(offset+int(shard.refusalCount))%len(nodes)]); peer != nil {
 				return peer
 			}
 		}
@@ -201,7 +199,9 @@ func (t *Feeds) handleProgress(peer *link.Peer, body []byte) error {
 			return err
 		}
 		if shard := &f.shards[index]; shard.source == peer {
-			if shard.isOpen = progress.Kind != wire.ProgressClosure; !shard.isOpen {
+			if shard.isOpen = progress.Kind != wire.ProgressClosure; shard.isOpen {
+				shard.refusalCount = 0
+			} else {
 				f.handleClosure(span.Shard, shard)
 			}
 		}
