@@ -39,6 +39,9 @@ type conn struct {
 	inWriteQueue               [stream.Immediate + 1]bool
 	// urgency is the highest among the queued bytes.
 	urgency stream.Urgency
+	// deferralCount counts the waits of the queued bytes in the Deferred queue, and hasNewInput a read during the last.
+	deferralCount uint8
+	hasNewInput   bool
 }
 
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.

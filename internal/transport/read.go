@@ -75,6 +75,7 @@ func (c *conn) read(buffer []byte) {
 	default:
 		// A short read emptied the socket, which saves the call that would confirm it.
 		c.readable = byteCount == len(buffer) || c.hungUp
+		c.hasNewInput = true
 		c.receive(buffer[:byteCount])
 		c.scheduleRead()
 	}

@@ -16,6 +16,10 @@ const (
 	writeSlice = 250 * time.Microsecond
 	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
 	deferredDelay = 2 * time.Millisecond
+	// While deliveries wait for the loop, a client that keeps sending waits up to maxDeferralCount times as long.
+	maxDeferralCount = 4
+	// A busy loop writes 1/deferredSpread of the due connections per iteration, so that no iteration is long.
+	deferredSpread = 4
 )
 
 // writer holds the connections that have bytes to write and room for them.
@@ -46,8 +50,12 @@ func (c *conn) scheduleWrite() {
 		return
 	}
 	w := &c.loop.writer
-	if c.urgency == stream.Deferred && w.queues[stream.Deferred].Len() == w.dueCount {
-		w.deferredDeadline = c.loop.clock.Now + deferredDelay
+	if c.urgency == stream.Deferred {
+		if w.queues[stream.Deferred].Len() == w.dueCount {
+			w.deferredDeadline = c.loop.clock.Now + deferredDelay
+		}
+		c.hasNewInput = false
+		c.deferralCount++
 	}
 	c.inWriteQueue[c.urgency] = true
 	w.queues[c.urgency].Push(c)
@@ -60,11 +68,15 @@ func (l *Loop) writeConnections() time.Duration {
 	for remaining := immediate.Len(); remaining > 0; remaining-- {
 		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	l.writeForSlice(stream.Normal, normal.Len())
+	l.writeForSlice(normal.Len(), func() { normal.Pop().writeInTurn(stream.Normal) })
 	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
 		w.dueCount = deferred.Len()
 	}
-	w.dueCount -= l.writeForSlice(stream.Deferred, w.dueCount)
+	maxCount := w.dueCount
+	if l.load.level == loadBusy {
+		maxCount = (maxCount + deferredSpread - 1) / deferredSpread
+	}
+	l.writeForSlice(maxCount, w.serveDeferred)
 	switch {
 	case immediate.Len()+normal.Len()+w.dueCount > 0:
 		return 0
@@ -74,19 +86,31 @@ func (l *Loop) writeConnections() time.Duration {
 	return stream.Never
 }
 
-// writeForSlice serves up to maxCount connections of one queue and returns how many it served.
-func (l *Loop) writeForSlice(urgency stream.Urgency, maxCount int) (count int) {
+// writeForSlice calls serve maxCount times, or until the slice ends.
+func (l *Loop) writeForSlice(maxCount int, serve func()) {
 	if maxCount == 0 {
-		return 0
+		return
 	}
 	sliceEnd := l.readTime() + writeSlice
-	for count < maxCount {
-		l.writer.queues[urgency].Pop().writeInTurn(urgency)
-		if count++; l.readTime() >= sliceEnd {
-			break
+	for range maxCount {
+		if serve(); l.readTime() >= sliceEnd {
+			return
 		}
 	}
-	return count
+}
+
+// serveDeferred writes the first due connection, or defers it again. A client that still sends does not
+// wait for its acknowledgments, and writing them every deferredDelay takes 5% of a saturated node's time.
+func (w *writer) serveDeferred() {
+	c := w.queues[stream.Deferred].Pop()
+	w.dueCount--
+	isSaturated := w.queues[stream.Normal].Len() > 0
+	if isSaturated && c.hasNewInput && !c.isPeer && c.urgency == stream.Deferred && c.deferralCount < maxDeferralCount && c.QueuedBytes() > 0 {
+		c.inWriteQueue[stream.Deferred] = false
+		c.scheduleWrite()
+		return
+	}
+	c.writeInTurn(stream.Deferred)
 }
 
 // writeInTurn serves a connection that was taken from the queue of urgency.
@@ -102,7 +126,7 @@ func (c *conn) writeInTurn(urgency stream.Urgency) {
 		return
 	}
 	c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
-	c.urgency = stream.Deferred
+	c.urgency, c.deferralCount = stream.Deferred, 0
 	if c.wantsDrain {
 		c.scheduleNotification()
 	}
