@@ -112,13 +112,19 @@ func (p *planner) setLeader(shard, broker int, leaderCounts []int) int {
 	return previousLeader
 }
 
-// balanceSuccessors spreads the second choices of each broker's leaderships over its followers, so
-// that its crash adds few leaderships to any one survivor.
+// balanceSuccessors evens out the groups' second members in two ways: over all brokers, because that
+// member delivers the group's messages, and over each leader's followers, so that the leader's crash adds
+// few leaderships to any one survivor. Each swap lowers the sum of the squares of both counts.
 func (p *planner) balanceSuccessors() {
-	successorCounts := newPairCounter(len(p.Brokers))
+	totalCounts, successorCounts := make([]int, len(p.Brokers)), newPairCounter(len(p.Brokers))
+	addCount := func(leader, successor, delta int) {
+		totalCounts[successor] += delta
+		successorCounts.add(leader, successor, delta)
+	}
+	getCost := func(leader, successor int) int { return totalCounts[successor] + successorCounts.get(leader, successor) }
 	for _, group := range p.groups {
 		if len(group) > 1 {
-			successorCounts.add(group[0], group[1], 1)
+			addCount(group[0], group[1], 1)
 		}
 	}
 	for hasChanged := true; hasChanged; {
@@ -126,11 +132,11 @@ func (p *planner) balanceSuccessors() {
 		for _, group := range p.groups {
 			for index := 2; index < len(group); index++ {
 				leader, successor, candidate := group[0], group[1], group[index]
-				if p.Brokers[candidate].Excluded || successorCounts.get(leader, candidate)+2 > successorCounts.get(leader, successor) {
+				if p.Brokers[candidate].Excluded || getCost(leader, candidate)+2 >= getCost(leader, successor) {
 					continue
 				}
-				successorCounts.add(leader, successor, -1)
-				successorCounts.add(leader, candidate, 1)
+				addCount(leader, successor, -1)
+				addCount(leader, candidate, 1)
 				group[1], group[index] = candidate, successor
 				hasChanged = true
 			}

@@ -83,6 +83,13 @@ func TestNewClusterIsBalancedAndStaggered(t *testing.T) {
 			if limit := quality.MaxLeaderCount/max(1, quality.MinScatterWidth) + 2; quality.MaxSuccessorCount > limit {
 				t.Errorf("MaxSuccessorCount = %d, expected at most %d", quality.MaxSuccessorCount, limit)
 			}
+			deliveringCounts := make([]int, len(brokers))
+			for _, group := range groups {
+				deliveringCounts[group[min(1, len(group)-1)]]++
+			}
+			if count, limit := slices.Max(deliveringCounts), quality.MaxLeaderCount+1; count > limit {
+				t.Errorf("a broker is the second member of %d groups, expected at most %d", count, limit)
+			}
 		})
 	}
 }
