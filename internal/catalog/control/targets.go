@@ -105,6 +105,7 @@ func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.
 	}
 	c.isRebalancePending, c.deferredShards = isRebalancePending, nil
 
+	var reorderedShards []wire.ShardID
 	for index, group := range groups {
 		id := wire.ShardID(index)
 		generation, isReset := resets[id]
@@ -116,8 +117,16 @@ func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.
 		case view.findLeader(id) == nil:
 			// Learners could not catch up, and each one on record would be one more to fence.
 			c.deferredShards = append(c.deferredShards, id)
+		case view.isTargetApartFromFollowerOrder(id, group):
+			reorderedShards = append(reorderedShards, id)
 		default:
 			view.planTarget(id, group, change)
+		}
+	}
+	// The orders balance each other. Applied without the deferred shards, they could alternate forever.
+	if len(c.deferredShards) == 0 {
+		for _, id := range reorderedShards {
+			view.planTarget(id, groups[id], change)
 		}
 	}
 	// Until the change has committed, a status must not take the old targets for final.
@@ -176,6 +185,17 @@ func (v *View) isTarget(id wire.ShardID, group []int) bool {
 		member, _ := v.findMember(id, brokerIndex)
 		return member == target
 	})
+}
+
+func (v *View) isTargetApartFromFollowerOrder(id wire.ShardID, group []int) bool {
+	target := v.state.Shards[id].Target
+	for rank, brokerIndex := range group {
+		member, _ := v.findMember(id, brokerIndex)
+		if index := slices.Index(target, member); index < 0 || (index == 0) != (rank == 0) {
+			return false
+		}
+	}
+	return len(target) == len(group)
 }
 
 func (v *View) planTarget(id wire.ShardID, group []int, change *Change) {
