@@ -22,10 +22,11 @@ const (
 	// long as the previous one did, the next server is dialed as well, and the first to answer is used.
 	// A client with a long keepalive also waits a fraction of that: when thousands reconnect at once, every
 	// handshake is slow, and their second dials would multiply the load.
-	hedgesPerKeepalive = 32
-	initialHedgeDelay  = 250 * time.Millisecond
-	minHedgeDelay      = 30 * time.Millisecond
-	maxHedgeDelay      = 400 * time.Millisecond
+	hedgesPerKeepalive     = 20
+	maxKeepaliveHedgeDelay = 1500 * time.Millisecond
+	initialHedgeDelay      = 250 * time.Millisecond
+	minHedgeDelay          = 30 * time.Millisecond
+	maxHedgeDelay          = 400 * time.Millisecond
 )
 
 type server struct {
@@ -135,7 +136,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	selected.hasConnection = true
 	connection := &Connection{Address: selected.address, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
-	c.selector.hedgeAt = now + min(max(c.selector.hedgeDelay, c.config.Keepalive/hedgesPerKeepalive), maxHedgeDelay)<<min(pendingCount, 8)
+	c.selector.hedgeAt = now + max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))<<min(pendingCount, 8)
 	c.config.Driver.Dial(connection)
 	return c.selector.hedgeAt
 }
@@ -169,7 +170,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	}
 	selected.err, selected.isRefusing = nil, false
 	c.selector.lastErr = nil
-	c.selector.hedgeDelay = max(3*(now-connection.startedAt), minHedgeDelay)
+	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
 	connection.state, connection.startedAt = stateEstablished, now
 	c.assignRoles()
