@@ -21,7 +21,6 @@ func (s *shard) updateRoute() {
 		return
 	}
 	route.Replicas = s.listReplicas()
-	slices.Sort(route.CommitPoints)
 
 	previous := &s.route
 	if route.Term == previous.Term && route.Leader == previous.Leader &&
