@@ -13,31 +13,23 @@ import (
 func TestPoolReusesChunksAndReturnsSlabs(t *testing.T) {
 	pool := NewPool(true)
 	defer pool.Close()
-	var completions []func()
-	pool.SetOffload(func(work, done func()) {
-		work()
-		completions = append(completions, done)
-	})
+	pool.SetOffload(func(work, _ func()) { work() })
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2 {
 		ids := make([]ChunkID, 40*hugePageBytes/ChunkBytes)
 		for index := range ids {
-			var chunk *Chunk
-			ids[index], chunk = pool.AllocatePage()
-			wire.AppendUint32(chunk[:0], uint32(ids[index]))
-			for ; len(completions) > 0; completions = completions[1:] {
-				completions[0]()
-			}
+			ids[index] = pool.streams.allocate()
+			wire.AppendUint32(pool.streams.getChunk(ids[index])[:0], uint32(ids[index]))
 		}
-		if expected := int64(40+prefaultSlabCount) * hugePageBytes; pool.MappedBytes() != expected {
+		if expected := int64(40 * hugePageBytes); pool.MappedBytes() != expected {
 			t.Errorf("MappedBytes() = %d with 40 slabs in use, expected %d", pool.MappedBytes(), expected)
 		}
 		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		for _, id := range ids {
-			if r := wire.NewReader(pool.getChunk(id)); r.ReadUint32() != uint32(id) {
+			if r := wire.NewReader(pool.streams.getChunk(id)); r.ReadUint32() != uint32(id) {
 				t.Fatalf("chunk %d was overwritten", id)
 			}
-			pool.FreePage(id)
+			pool.streams.free(id)
 		}
 		if expected := int64(minSpareSlabCount * hugePageBytes); pool.MappedBytes() != expected {
 			t.Errorf("MappedBytes() = %d with nothing in use, expected %d", pool.MappedBytes(), expected)

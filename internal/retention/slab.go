@@ -2,22 +2,44 @@ package retention
 
 import (
 	"fmt"
-	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// mapSlab maps twice a slab's size and uses the aligned part; the rest is never touched and costs
-// only address space. Like the Go allocator, it stops the process when no memory is left.
-func mapSlab() slab {
-	mapping, err := unix.Mmap(-1, 0, 2*hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err != nil {
-		panic(fmt.Errorf("map %d bytes for retained messages: %w", 2*hugePageBytes, err))
-	}
-	requestHugePages(mapping)
+const (
+	// hugePageBytes is the size of an off-heap slab.
+	hugePageBytes = 2 << 20
+	// heapSlabBytes is small because a simulation creates many pools that hold little.
+	heapSlabBytes = 64 << 10
+)
+
+func allocateHeapSlab() slab {
+	return slab{memory: make([]byte, heapSlabBytes), populatedCount: heapSlabBytes / ChunkBytes}
+}
+
+// mapHugeSlab maps twice a slab's size and uses the aligned part; the rest is never touched and costs
+// only address space.
+func mapHugeSlab() slab {
+	mapping := mapMemory(2 * hugePageBytes)
+	requestHugePages(mapping, true)
 	padding := -uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes
-	return slab{memory: mapping[padding:][:hugePageBytes], mapping: mapping}
+	return slab{memory: mapping[padding:][:hugePageBytes], mapping: mapping, populatedCount: hugePageBytes / ChunkBytes}
+}
+
+func mapSmallSlab() slab {
+	mapping := mapMemory(hugePageBytes)
+	requestHugePages(mapping, false)
+	return slab{memory: mapping, mapping: mapping}
+}
+
+// mapMemory stops the process when no memory is left, as the Go allocator does.
+func mapMemory(sizeBytes int) []byte {
+	mapping, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		panic(fmt.Errorf("map %d bytes for retained messages: %w", sizeBytes, err))
+	}
+	return mapping
 }
 
 // unmapSlab does nothing for a heap slab, which has no mapping.
@@ -27,11 +49,5 @@ func unmapSlab(mapping []byte) {
 	}
 	if err := unix.Munmap(mapping); err != nil {
 		panic(fmt.Errorf("unmap %d bytes of retained messages: %w", len(mapping), err))
-	}
-}
-
-func touchPages(memory []byte) {
-	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
-		memory[offset] = 0
 	}
 }

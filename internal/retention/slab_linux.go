@@ -1,6 +1,24 @@
 package retention
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
-// requestHugePages is only advice: a kernel without transparent huge pages refuses it and uses small pages.
-func requestHugePages(mapping []byte) { _ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) }
+	"golang.org/x/sys/unix"
+)
+
+// These calls are only advice: a kernel that refuses them uses small pages and faults each on its first write.
+
+func requestHugePages(mapping []byte, isHuge bool) {
+	advice := uintptr(unix.MADV_NOHUGEPAGE)
+	if isHuge {
+		advice = unix.MADV_HUGEPAGE
+	}
+	adviseKernel(mapping, advice)
+}
+
+func populatePages(memory []byte) { adviseKernel(memory, unix.MADV_POPULATE_WRITE) }
+
+// adviseKernel makes a raw call, since an ordinary one wakes the runtime's monitor thread (journal/io-model.md).
+func adviseKernel(memory []byte, advice uintptr) {
+	_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), advice)
+}

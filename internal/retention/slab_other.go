@@ -2,5 +2,8 @@
 
 package retention
 
-// requestHugePages does nothing, since only Linux has transparent huge pages.
-func requestHugePages([]byte) {}
+// Only Linux takes this advice.
+
+func requestHugePages([]byte, bool) {}
+
+func populatePages([]byte) {}

@@ -38,7 +38,7 @@ func (s *byteStream) getWritable(offset uint64) []byte {
 		s.chunks = append(s.chunks, make([]ChunkID, index+1-len(s.chunks))...)
 	}
 	if s.chunks[index] == 0 {
-		s.chunks[index] = s.pool.allocateStreamChunk()
+		s.chunks[index] = s.pool.streams.allocate()
 	}
 	return s.getContiguous(offset)
 }
@@ -49,7 +49,7 @@ func (s *byteStream) getChunkIndex(offset uint64) int {
 
 // getContiguous returns the bytes from offset, which was written, to the end of its chunk.
 func (s *byteStream) getContiguous(offset uint64) []byte {
-	return s.pool.getChunk(s.chunks[s.getChunkIndex(offset)])[offset%ChunkBytes:]
+	return s.pool.streams.getChunk(s.chunks[s.getChunkIndex(offset)])[offset%ChunkBytes:]
 }
 
 // appendRange appends written bytes to buffer.
@@ -84,7 +84,7 @@ func (s *byteStream) discardBefore(offset uint64) {
 	}
 	for _, id := range s.chunks[:chunkCount] {
 		if id != 0 {
-			s.pool.freeStreamChunk(id)
+			s.pool.streams.free(id)
 		}
 	}
 	s.start, s.chunks = offset, slices.Delete(s.chunks, 0, chunkCount)
