@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/host"
 	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // nodeFlags are the settings of `hivelane node`.
@@ -125,6 +126,9 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 
 func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	f.config.Logger, f.config.Version = f.newLogger(logOutput), getVersion()
+	if f.config.Roles.Has(wire.RoleBroker) {
+		host.ExtendHeapHeadroom()
+	}
 	host.RequestHugePageHeap()
 
 	ctx, cancel := context.WithCancel(ctx)
