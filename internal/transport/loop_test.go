@@ -174,6 +174,33 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 	expectBytes(t, client, "abcd")
 }
 
+func TestSaturatedLoopDefersOnlyClientsThatKeepSending(t *testing.T) {
+	for _, test := range []struct {
+		isSaturated, isSending bool
+		expectedCount          int
+	}{{true, true, maxDeferralCount}, {true, false, 1}, {false, true, 1}} {
+		loop := startLoop(t, Config{})
+		accepted := make(chan *conn, 1)
+		client := protocolStack{}.connect(t, loop, func(server stream.Conn) stream.Handler {
+			accepted <- server.(*conn)
+			return &testHandler{}
+		})
+		server, deferralCount := receiveValue(t, accepted), 0
+		callOnLoop(t, loop, func() {
+			if test.isSaturated {
+				loop.writer.queues[stream.Normal].Push(server)
+			}
+			for queueBytes(server, []byte("a"), stream.Deferred); server.QueuedBytes() > 0; deferralCount++ {
+				server.hasNewInput, loop.writer.dueCount = test.isSending, 1
+				loop.writer.serveDeferred()
+			}
+		})
+		if expectBytes(t, client, "a"); deferralCount != test.expectedCount {
+			t.Errorf("%+v: the write followed %d deferrals", test, deferralCount)
+		}
+	}
+}
+
 func TestNewLoopRejectsInvalidConfig(t *testing.T) {
 	for _, config := range []Config{{IOModel: "select"}, {Spin: "yes"}, {MaxClientConnections: -1}, {MaxClientConnections: 1 << 40}, {HandshakeTimeout: -1}} {
 		if loop, err := NewLoop(config); err == nil {

@@ -4,8 +4,8 @@ import "time"
 
 // The range of peer protocol versions that this build speaks. Two nodes link if their ranges overlap.
 const (
-	MinPeerProtocolVersion = 1
-	PeerProtocolVersion    = 1
+	MinPeerProtocolVersion = 2
+	PeerProtocolVersion    = 2
 )
 
 // Frames of the link itself use types 64 to 79.
