@@ -43,3 +43,43 @@ member. "All replicas lack it" was the wrong test; a broker now reports a loss o
 | A scan's gap is passed on | 3 of 20 |
 | A new generation is a gap | 0 of 20; 8 of 400 |
 | A replica closes its filter feeds when it restores a snapshot or stops being live | 0 of 20; 4 of 400 |
+
+## A checkpoint that is missing everywhere
+
+After a restart of the whole cluster, or seven days, a checkpoint counted as new and its consumer skipped messages silently. The
+simulator's test had an exemption for exactly that case, which is now removed (2,000 seeds pass).
+
+| Option | Why |
+|---|---|
+| Record checkpoint names in the catalog, on disk | Exact, but a subscribe would then need the catalog. Not built. |
+| Notify only if the shard was re-created or is older than seven days | Misses a consumer that died before its first save, and changes its behavior on day seven. Not built. |
+| Notify whenever a shard has no cursor and no longer has its first message | Chosen. A first deployment on an old cluster also gets the notice, so it has its own reason, and one covers all shards. |
+
+The read of an absent record returns the shard's start from the log, so every shard has a cursor from the first moment, and the first save stores them all.
+
+## Quotas
+
+One subject could fill a shard's 50,000 records or 16 MiB of retained messages. A small fixed quota would break fleets whose phones share a
+subject, and a large one falls to a few subjects. So a subject gets half, and the last quarter is for subjects below 1/1,024 of the limit: locking
+out a new one takes more than 250 subjects. Checkpoints are on every shard and also have a count limit. Not solved: one subject's half of
+every shard can still exceed a small broker's memory limit, as four topics at their quota can.
+
+## Many filters
+
+Three brokers, one gateway and 1,024 shards on 14 shared cores; single runs. The SDK subscribes one filter after another
+(`go test ./client -run '^$' -bench SubscribeFilters -benchtime 1x`), and `hivelane sub` all at once.
+
+| Filters | 1 | 100 | 1,000 | 10,000 |
+|---|---|---|---|---|
+| SDK subscribe, per filter | 3.3 ms | 1.4 ms | 1.1 ms | 1.6 ms |
+| SDK resume, per filter, 4 scans per broker | 34 ms | 11.9 ms | 11.4 ms | Refused above 4,096 |
+| The same with a window in bytes | 7.0 ms | 1.2 ms | 1.2 ms | 1.7 ms |
+| `sub`, until all are confirmed | 0.01 s | 0.05 s | 0.30 s | 4.7 s |
+| `sub --checkpoint`, until all are confirmed | 0.02 s | 0.13 s | 1.1 s | Above the quota |
+
+4,000 filters took `sub` 1.03 s, and 0.32 s with `--partition 0/8`. The worst gap was the resume: a filter scans every shard that moved, and
+nearly all of those scans are a few bytes long, so round trips set the time. With 1,000 checkpoints, `sub` also failed at exit, because the saves
+shared one timeout and most were answered "busy". The client now queues them. They still take 5 s, for a million replicated writes.
+
+Feeds used to spread over both commit points. Once the second one took its entries in batches, a new filter started at its older head and received
+messages that had been acknowledged before the subscription. Three MQTT tests showed it. Feeds now open at the first commit point.

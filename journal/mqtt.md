@@ -73,5 +73,6 @@ assertions, and found that both tests fail when a single replica is allowed to c
   behind it were still stored, ahead of the repetition. No fault test had refusals, or a 3.1.1 client.
 - Repeated deliveries lacked DUP. Saving a second cursor per subscription would be exact and would double a wildcard's
   record; the session saves the latest timestamp that it has sent instead, which can only err toward setting the flag.
-- A QoS 0 delivery in transit at a disconnect stays lost. Sending it again breaks "at most once", and ending the session
-  at every unclean disconnect would discard its QoS 1 messages too.
+- A new subscription was saved before its retained message was queued, so a gateway's death in the next 10 s lost that message.
+
+[mqtt-redelivery.md](mqtt-redelivery.md) covers packet identifiers and QoS 0 in transit, and [mqtt-speed.md](mqtt-speed.md) the capacity.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/mqtt/packet"
@@ -68,6 +69,7 @@ type outbox struct {
 	// inFlight is indexed by packet identifier. It includes reservedIDs, which have not been repeated yet.
 	inFlight       map[uint16]sentDelivery
 	reservedIDs    map[deliveryKey]uint16
+	reservedUntil  time.Duration
 	lastPooledID   uint16
 	receiveMaximum uint16
 	// isBlocked is set once a subscription has been refused a message.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -23,6 +24,8 @@ const (
 	unsavedIDCount = 10_000
 	// maxReservedIDCount keeps a part of the pool free.
 	maxReservedIDCount = 2 * maxInFlightCount
+	// reservationLifetime frees the identifiers of messages that are never repeated, such as expired ones.
+	reservationLifetime = time.Minute
 )
 
 // sentDelivery awaits its PUBACK. Without a subscription, it reserves the identifier of a previous connection's delivery.
@@ -100,7 +103,7 @@ func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 }
 
 // reservePacketIDs continues the identifiers of a stored session.
-func (o *outbox) reservePacketIDs(stored *sessionRecord) {
+func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 	if o.lastPooledID = stored.lastPooledID; stored.owner != 0 {
 		o.lastPooledID = (o.lastPooledID + unsavedIDCount) % pooledIDCount
 	}
@@ -108,6 +111,7 @@ func (o *outbox) reservePacketIDs(stored *sessionRecord) {
 		return
 	}
 	o.inFlight, o.reservedIDs = make(map[uint16]sentDelivery), make(map[deliveryKey]uint16)
+	o.reservedUntil = now + reservationLifetime
 	for _, saved := range stored.packetIDs[:min(len(stored.packetIDs), maxReservedIDCount)] {
 		// A filter's gap notices are all equal, so only one keeps its identifier.
 		if _, found := o.reservedIDs[saved.key]; !found {
@@ -116,10 +120,9 @@ func (o *outbox) reservePacketIDs(stored *sessionRecord) {
 	}
 }
 
-// trimInFlight runs periodically. It frees the reservations of messages that were not repeated, such as
-// expired ones, and the memory of an empty map.
-func (o *outbox) trimInFlight() {
-	if !o.isBlocked && !o.hasBacklog() {
+// trimInFlight runs periodically. It frees old reservations, and the memory of an empty map.
+func (o *outbox) trimInFlight(now time.Duration) {
+	if now >= o.reservedUntil && !o.isBlocked && !o.hasBacklog() {
 		for _, packetID := range o.reservedIDs {
 			delete(o.inFlight, packetID)
 		}

@@ -88,7 +88,7 @@ func (c *connection) scheduleSessionSave() {
 		if c.checkSessionLease(); c.IsClosed() {
 			return
 		}
-		c.outbox.trimInFlight()
+		c.outbox.trimInFlight(s.clock.Now)
 		if c.session.changeCount > 0 && c.isPersistent() || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
 			c.saveSessionLazily()
 		}

@@ -108,7 +108,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 			h.addSubscription(resumed)
 		}
 		h.inbox.receipts = stored.receipts
-		h.outbox.reservePacketIDs(stored)
+		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
 	}
 }
 
