@@ -347,6 +347,20 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 		check(t, subscription.SaveCheckpoint(ctx))
 	}
 
+	cursor := mustSubscribe(t, ann, "a/#", client.WithPartition(0, 32)).Cursor()
+	saveAs := func(conn *client.Conn, name string) error {
+		named := mustSubscribe(t, conn, "a/#", client.WithPartition(0, 32), client.WithCheckpoint(name), client.WithCheckpointInterval(0))
+		defer named.Close()
+		return named.SaveCheckpointAt(ctx, cursor)
+	}
+	for index := 0; index <= 4096 && err == nil; index++ {
+		err = saveAs(ann, strconv.Itoa(index))
+	}
+	if !errors.Is(err, client.ErrSubjectQuota) {
+		t.Errorf("save of 4,097 checkpoints: error = %v, expected ErrSubjectQuota", err)
+	}
+	check(t, saveAs(bob, "another"))
+
 	subscription := mustSubscribe(t, bob, "a/+")
 	check(t, bob.RefreshToken(signToken("bob")))
 	for _, err := range subscription.ReceiveMessages(ctx) {

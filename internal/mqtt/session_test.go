@@ -239,3 +239,24 @@ func TestQoS2RepetitionIsRecognizedAfterLaterPublishes(t *testing.T) {
 	expect[*packets.Pubrec](driver)
 	rider.expectPayloads("once", "later")
 }
+
+func TestOneSubjectCannotUseUpAShardsRecords(t *testing.T) {
+	verifier := &subjectVerifier{}
+	c := newCluster(t, 1, gateway.Config{Verifier: verifier})
+	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
+	connect := func(subject string, index int) byte {
+		_, answer := c.tryConnect(0, fmt.Sprint(index), withToken(subject), withWill(subject+"/status", 0), func(request *packets.Connect) {
+			request.WillMessage = make([]byte, 65_000)
+		})
+		return answer.ReasonCode
+	}
+	// Half of a shard's 64 MiB holds fewer than 520 of these wills.
+	var reason byte
+	for index := 0; index < 520 && reason == 0; index++ {
+		reason = connect("ann", index)
+	}
+	checkEqual(t, "CONNACK reason at the quota", reason, packets.ConnackQuotaExceeded)
+	for index := range 16 {
+		checkEqual(t, "CONNACK reason of another subject", connect(fmt.Sprint("subject-", index), 0), 0)
+	}
+}
