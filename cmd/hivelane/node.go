@@ -98,7 +98,7 @@ func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var(choice{(*string)(&config.Loop.IOModel), []string{string(transport.IOModelEpoll), string(transport.IOModelGoroutines)}},
 		"io-model", "how to wait for sockets (default epoll on Linux)")
 	flags.Var(newChoice((*string)(&config.Loop.Spin), string(transport.SpinAuto), string(transport.SpinOn), string(transport.SpinOff)),
-		"spin", "poll for 1 ms before sleeping while there is traffic, for lower latency at 100% CPU; auto is on if pinned to one CPU")
+		"spin", "poll instead of sleeping while messages flow, for lower latency at 100% CPU; auto is on if pinned to one CPU")
 }
 
 func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {

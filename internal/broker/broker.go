@@ -184,6 +184,9 @@ func (b *Broker) Poll() time.Duration {
 	return b.clock.Now
 }
 
+// CountMessages returns the number of messages applied so far.
+func (b *Broker) CountMessages() uint64 { return b.statistics.MessageCount }
+
 // GetStatistics returns the current counters.
 func (b *Broker) GetStatistics() Statistics {
 	statistics := b.statistics

@@ -109,6 +109,9 @@ func New(config Config) *Egress {
 	return e
 }
 
+// CountMessages returns the number of messages that feeds have brought so far.
+func (e *Egress) CountMessages() uint64 { return e.receivedCount }
+
 // GetStatistics returns the current counters.
 func (e *Egress) GetStatistics() Statistics {
 	statistics := e.statistics

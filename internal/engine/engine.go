@@ -105,6 +105,20 @@ func (e *Engine) AcceptPeer(conn stream.Conn) stream.Handler { return e.Links.Ac
 // AcceptClient is the stream.Acceptor for native clients of a node with the ingress or egress role.
 func (e *Engine) AcceptClient(conn stream.Conn) stream.Handler { return e.Gateway.Accept(conn) }
 
+// CountMessages returns the sum of the messages that each tier has handled.
+func (e *Engine) CountMessages() (count uint64) {
+	if e.Broker != nil {
+		count += e.Broker.CountMessages()
+	}
+	if e.Ingress != nil {
+		count += e.Ingress.CountMessages()
+	}
+	if e.Egress != nil {
+		count += e.Egress.CountMessages()
+	}
+	return count
+}
+
 // Poll implements stream.Machine.
 func (e *Engine) Poll() time.Duration {
 	linkDeadline := e.Links.Poll()

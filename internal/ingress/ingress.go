@@ -123,6 +123,9 @@ func New(config Config) *Ingress {
 // FindShard returns the shard that holds a topic or a record's key.
 func (i *Ingress) FindShard(name []byte) wire.ShardID { return i.routes.FindShard(name) }
 
+// CountMessages returns the number of valid publish attempts so far.
+func (i *Ingress) CountMessages() uint64 { return i.statistics.PublishCount }
+
 // GetStatistics returns the current counters.
 func (i *Ingress) GetStatistics() Statistics {
 	statistics := i.statistics

@@ -47,6 +47,8 @@ type machineFunc func() time.Duration
 
 func (f machineFunc) Poll() time.Duration { return f() }
 
+func (machineFunc) CountMessages() uint64 { return 0 }
+
 var idleMachine = machineFunc(func() time.Duration { return stream.Never })
 
 // runWithEachIOModel runs test for each I/O model of the operating system.
@@ -66,7 +68,7 @@ func createLoop(t testing.TB, config Config) *Loop {
 }
 
 // runLoop runs loop until the test ends or stop is called.
-func runLoop(t testing.TB, loop *Loop, machine stream.Machine) (stop func()) {
+func runLoop(t testing.TB, loop *Loop, machine Machine) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() {

@@ -7,6 +7,8 @@ const (
 	loadWindow = 20 * time.Millisecond
 	// activeIterationInterval is the longest mean time between the iterations of an active loop.
 	activeIterationInterval = 2 * time.Millisecond
+	// messageLinger keeps a node with 100 messages/s awake, which saves each of their hops about 40 µs.
+	messageLinger = 40 * time.Millisecond
 )
 
 // loadLevel selects how the loop trades CPU time and latency.
@@ -17,7 +19,7 @@ const (
 	loadIdle loadLevel = iota
 	// loadActive is steady traffic. The loop waits in the way that wakes it soonest.
 	loadActive
-	// loadModerate is at least a twentieth of the time at work. The loop may spin before it waits.
+	// loadModerate is any message in the last messageLinger. The loop may spin instead of waiting.
 	loadModerate
 	// loadBusy is more than half of the time at work. The loop lets Deferred bytes accumulate.
 	loadBusy
@@ -29,11 +31,17 @@ type loadMeter struct {
 	windowStart    time.Duration
 	busyTime       time.Duration
 	iterationCount int
+	// messageCount is the machine's total, which keeps the level at loadModerate until moderateUntil.
+	messageCount  uint64
+	moderateUntil time.Duration
 }
 
-func (m *loadMeter) recordIteration(now, busyTime time.Duration) {
+func (m *loadMeter) recordIteration(now, busyTime time.Duration, messageCount uint64) {
 	m.busyTime += busyTime
 	m.iterationCount++
+	if messageCount != m.messageCount {
+		m.messageCount, m.moderateUntil = messageCount, now+messageLinger
+	}
 	elapsed := now - m.windowStart
 	if elapsed < loadWindow {
 		return
@@ -42,11 +50,10 @@ func (m *loadMeter) recordIteration(now, busyTime time.Duration) {
 	switch {
 	case 2*m.busyTime > elapsed:
 		level = loadBusy
-	case time.Duration(m.iterationCount)*activeIterationInterval < elapsed:
-	case m.busyTime >= elapsed/20:
+	case now < m.moderateUntil:
 		level = loadModerate
-	default:
+	case time.Duration(m.iterationCount)*activeIterationInterval >= elapsed:
 		level = loadActive
 	}
-	*m = loadMeter{level: level, windowStart: now}
+	m.level, m.windowStart, m.busyTime, m.iterationCount = level, now, 0, 0
 }

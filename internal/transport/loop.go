@@ -59,6 +59,13 @@ type Statistics struct {
 	MaxClientConnections  int
 }
 
+// Machine is what a Loop runs.
+type Machine interface {
+	stream.Machine
+	// CountMessages returns a total that users' messages change and heartbeats do not.
+	CountMessages() uint64
+}
+
 // watcher is the owner of a descriptor that the loop polls.
 type watcher interface {
 	// handleEvents only records ready; the I/O follows in the order of the iteration.
@@ -136,7 +143,7 @@ func (l *Loop) GetStatistics() Statistics { return l.statistics }
 
 // Run drives machine on the calling goroutine until ctx ends, and then closes the loop.
 // It returns ErrLoopStopped if the loop was closed before, and nil otherwise.
-func (l *Loop) Run(ctx context.Context, machine stream.Machine) error {
+func (l *Loop) Run(ctx context.Context, machine Machine) error {
 	if l.lifetime.Err() != nil {
 		return ErrLoopStopped
 	}
@@ -149,7 +156,7 @@ func (l *Loop) Run(ctx context.Context, machine stream.Machine) error {
 		l.poller.yield(l.clock.Now)
 		now := l.readTime()
 		l.statistics.BusyTime += now - busySince
-		l.load.recordIteration(now, now-busySince)
+		l.load.recordIteration(now, now-busySince, machine.CountMessages())
 		if running {
 			l.waitUntil(now, deadline)
 		}

@@ -18,7 +18,7 @@ const (
 	IOModelGoroutines IOModel = "goroutines"
 )
 
-// SpinPolicy says whether a loop with traffic polls for up to a millisecond before it sleeps. That
+// SpinPolicy says whether a loop polls instead of sleeping while messages flow. That
 // spares each hop a wake-up, which is half of the latency at low load in a virtual machine, but the
 // core then shows as fully used. A loop without traffic never spins (journal/flush-policy.md).
 type SpinPolicy string

@@ -22,7 +22,7 @@ const (
 	// It exceeds the kernel's tick (4 ms at most, usually), because an earlier timeout reprograms
 	// the hardware timer twice, which costs a virtual machine 10 µs per wait.
 	maxDirectWait = 5 * time.Millisecond
-	// maxSpin is the longest time for which one wait polls without sleeping.
+	// maxSpin is the longest time for which a spinning loop keeps the processor from other goroutines.
 	maxSpin = time.Millisecond
 	// parkResolution is by how much a park can overrun its deadline.
 	parkResolution = time.Millisecond
@@ -118,11 +118,8 @@ func (p *epollPoller) remove(descriptor int) { closeSocket(descriptor) }
 
 func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
 	if p.maySpin && load >= loadModerate && timeout > 0 {
-		spinTime := min(timeout, maxSpin)
-		if p.spin(spinTime) {
-			return
-		}
-		timeout -= spinTime
+		p.spin(min(timeout, maxSpin))
+		return
 	}
 	isIdle := load == loadIdle
 	if timeout <= maxDirectWait && (!isIdle || timeout <= parkResolution) {
@@ -139,15 +136,11 @@ func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
 	p.waitDirectly(0)
 }
 
-// spin reports whether an event arrived within timeout.
-func (p *epollPoller) spin(timeout time.Duration) bool {
-	for start := time.Now(); !p.waitDirectly(0); {
-		if time.Since(start) >= timeout {
-			return false
-		}
+// spin returns on an event or after timeout.
+func (p *epollPoller) spin(timeout time.Duration) {
+	for start := time.Now(); !p.waitDirectly(0) && time.Since(start) < timeout; {
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // In case the core is shared after all.
 	}
-	return true
 }
 
 // waitDirectly reports whether the wait ended before timeout.

@@ -31,14 +31,16 @@ func TestEpollParkSeesEventThatPrecedesIt(t *testing.T) {
 }
 
 func TestSpinEndsAtEventOrTimeout(t *testing.T) {
-	created, err := newEpollPoller(func(int, events) {}, true)
+	eventCount := 0
+	created, err := newEpollPoller(func(int, events) { eventCount++ }, true)
 	requireNoError(t, err)
 	p := created.(*epollPoller)
 	defer p.close()
-	if p.spin(time.Microsecond) {
-		t.Error("spin reported an event, expected a timeout")
+	if p.spin(time.Microsecond); eventCount != 0 {
+		t.Errorf("spin dispatched %d events, expected a timeout", eventCount)
 	}
-	if p.wake(); !p.spin(testTimeout) {
-		t.Error("spin missed an event")
+	p.wake()
+	if p.spin(testTimeout); eventCount != 1 {
+		t.Errorf("spin dispatched %d events, expected 1", eventCount)
 	}
 }
