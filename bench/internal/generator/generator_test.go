@@ -233,7 +233,8 @@ func TestDedicatedLayout(t *testing.T) {
 		expected                   Layout
 	}{
 		{"the background has the free cores", 0.02, 12, 0, Layout{ForegroundCount: 3, ServiceCount: 1, BackgroundCount: 9}},
-		{"background processes share cores evenly", 0.1, 12, 0, Layout{ForegroundCount: 8, ServiceCount: 2, BackgroundCount: 12}},
+		{"background processes share cores evenly", 0.1, 13, 0, Layout{ForegroundCount: 7, BackgroundCount: 12}},
+		{"scarce cores mix services and phones", 0.1, 12, 0, Layout{ForegroundCount: 7, BackgroundCount: 15}},
 		{"a higher count keeps the proportion", 0.02, 12, 6, Layout{ForegroundCount: 6, ServiceCount: 2, BackgroundCount: 6}},
 		{"a lower count mixes services and phones", 0.02, 12, 2, Layout{ForegroundCount: 2, BackgroundCount: 10}},
 		{"too few cores", 0.1, 8, 0, Layout{}},

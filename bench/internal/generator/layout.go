@@ -18,7 +18,7 @@ const (
 	// serviceWeight is lower because the messages of a service share their system calls.
 	serviceWeight = 0.25
 	// minBackgroundCoreShare of the cores must remain for background processes, or all processes share all cores.
-	minBackgroundCoreShare = 1.0 / 3
+	minBackgroundCoreShare = 0.4
 )
 
 // Layout assigns the connections of a plan to generator processes, foreground processes first.
@@ -40,6 +40,10 @@ type demand struct {
 	socketCount int
 	// load is in processes.
 	load float64
+}
+
+func (d demand) add(other demand) demand {
+	return demand{d.socketCount + other.socketCount, d.load + other.load}
 }
 
 // countProcesses returns enough processes for the sockets, and for the load as far as there are cores.
@@ -77,8 +81,7 @@ func estimateDemands(plan *workload.Plan) (services, phones, background demand) 
 // NewLayout returns the layout for coreCount cores that all processes share.
 func NewLayout(plan *workload.Plan, coreCount int) Layout {
 	services, phones, background := estimateDemands(plan)
-	foreground := demand{services.socketCount + phones.socketCount, services.load + phones.load}
-	return Layout{ForegroundCount: max(foreground.countProcesses(coreCount), 1), BackgroundCount: background.countProcesses(coreCount)}
+	return Layout{ForegroundCount: max(services.add(phones).countProcesses(coreCount), 1), BackgroundCount: background.countProcesses(coreCount)}
 }
 
 // NewDedicatedLayout returns a layout in which each foreground process has a core of its own, if coreCount
@@ -87,15 +90,18 @@ func NewLayout(plan *workload.Plan, coreCount int) Layout {
 func NewDedicatedLayout(plan *workload.Plan, coreCount, foregroundCount int) (layout Layout, isPossible bool) {
 	services, phones, background := estimateDemands(plan)
 	serviceCount, phoneCount := services.countProcesses(coreCount), phones.countProcesses(coreCount)
-	layout.ForegroundCount = cmp.Or(foregroundCount, serviceCount+phoneCount, 1)
+	mixedCount := services.add(phones).countProcesses(coreCount)
+	maxForegroundCount := coreCount - min(background.countProcesses(coreCount), int(math.Ceil(minBackgroundCoreShare*float64(coreCount))))
+	if layout.ForegroundCount = cmp.Or(foregroundCount, serviceCount+phoneCount, 1); foregroundCount == 0 && layout.ForegroundCount > maxForegroundCount {
+		layout.ForegroundCount = max(mixedCount, 1)
+	}
+	if layout.ForegroundCount > maxForegroundCount {
+		return Layout{}, false
+	}
 	if phoneCount > 0 && layout.ForegroundCount >= serviceCount+phoneCount {
 		layout.ServiceCount = layout.ForegroundCount * serviceCount / (serviceCount + phoneCount)
 	}
-	freeCoreCount := coreCount - layout.ForegroundCount
-	if freeCoreCount < min(background.countProcesses(coreCount), int(math.Ceil(minBackgroundCoreShare*float64(coreCount)))) {
-		return Layout{}, false
-	}
-	layout.BackgroundCount = background.countProcesses(freeCoreCount)
+	layout.BackgroundCount = background.countProcesses(coreCount - layout.ForegroundCount)
 	return layout, true
 }
 
