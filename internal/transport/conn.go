@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/stream"
 )
@@ -21,6 +22,7 @@ type conn struct {
 	closeErr   error
 	remote     netip.AddrPort
 	descriptor int
+	writtenAt  time.Duration
 	// abandonedBytes is the value of UnacknowledgedBytes at the close.
 	abandonedBytes int32
 	isPeer         bool

@@ -201,6 +201,32 @@ func TestSaturatedLoopDefersOnlyClientsThatKeepSending(t *testing.T) {
 	}
 }
 
+func TestSparseConnectionsTakeTurnsWithTheOthers(t *testing.T) {
+	loop := startLoop(t, Config{})
+	accepted := make(chan *conn, 1)
+	var servers []*conn
+	for range 5 {
+		protocolStack{}.connect(t, loop, func(server stream.Conn) stream.Handler {
+			accepted <- server.(*conn)
+			return &testHandler{}
+		})
+		servers = append(servers, receiveValue(t, accepted))
+	}
+	callOnLoop(t, loop, func() {
+		for index, server := range servers {
+			if server.writtenAt = loop.clock.Now; index >= 3 {
+				server.writtenAt -= sparseInterval
+			}
+			queueBytes(server, []byte("a"), stream.Normal)
+		}
+		for _, expected := range []int{3, 0, 4, 1, 2} {
+			if loop.writer.serveNormal(); servers[expected].QueuedBytes() != 0 {
+				t.Errorf("connection %d was not written in its turn", expected)
+			}
+		}
+	})
+}
+
 func TestNewLoopRejectsInvalidConfig(t *testing.T) {
 	for _, config := range []Config{{IOModel: "select"}, {Spin: "yes"}, {MaxClientConnections: -1}, {MaxClientConnections: 1 << 40}, {HandshakeTimeout: -1}} {
 		if loop, err := NewLoop(config); err == nil {

@@ -14,6 +14,8 @@ const (
 	maxClientWriteBytes = 256 << 10
 	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
 	writeSlice = 250 * time.Microsecond
+	// sparseInterval marks a connection that gains no larger batch by waiting for the others' round.
+	sparseInterval = 10 * time.Millisecond
 	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
 	deferredDelay = 2 * time.Millisecond
 	// While deliveries wait for the loop, a client that keeps sending waits up to maxDeferralCount times as long.
@@ -26,6 +28,10 @@ const (
 type writer struct {
 	// queues is indexed by urgency. A connection whose urgency rose stays in the lower queue too.
 	queues [stream.Immediate + 1]fifo.Queue[*conn]
+	// sparse takes the place of the Normal queue for a connection that was not written for sparseInterval.
+	// The two take turns.
+	sparse       fifo.Queue[*conn]
+	isSparseTurn bool
 	// The first dueCount connections of the Deferred queue are due, and the others at deferredDeadline.
 	dueCount         int
 	deferredDeadline time.Duration
@@ -43,7 +49,9 @@ func (w *writer) getScratch(size int) []byte {
 }
 
 // PendingWriteCount implements stream.Network.
-func (l *Loop) PendingWriteCount() int { return l.writer.queues[stream.Normal].Len() }
+func (l *Loop) PendingWriteCount() int { return l.writer.countNormal() }
+
+func (w *writer) countNormal() int { return w.queues[stream.Normal].Len() + w.sparse.Len() }
 
 func (c *conn) scheduleWrite() {
 	if c.inWriteQueue[c.urgency] || c.blocked {
@@ -58,17 +66,21 @@ func (c *conn) scheduleWrite() {
 		c.deferralCount++
 	}
 	c.inWriteQueue[c.urgency] = true
-	w.queues[c.urgency].Push(c)
+	if c.urgency == stream.Normal && c.loop.clock.Now-c.writtenAt >= sparseInterval {
+		w.sparse.Push(c)
+	} else {
+		w.queues[c.urgency].Push(c)
+	}
 }
 
 // writeConnections writes in order of urgency and returns the time by which it must run again.
 func (l *Loop) writeConnections() time.Duration {
 	w := &l.writer
-	immediate, normal, deferred := &w.queues[stream.Immediate], &w.queues[stream.Normal], &w.queues[stream.Deferred]
+	immediate, deferred := &w.queues[stream.Immediate], &w.queues[stream.Deferred]
 	for remaining := immediate.Len(); remaining > 0; remaining-- {
 		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	l.writeForSlice(normal.Len(), func() { normal.Pop().writeInTurn(stream.Normal) })
+	l.writeForSlice(w.countNormal(), w.serveNormal)
 	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
 		w.dueCount = deferred.Len()
 	}
@@ -78,7 +90,7 @@ func (l *Loop) writeConnections() time.Duration {
 	}
 	l.writeForSlice(maxCount, w.serveDeferred)
 	switch {
-	case immediate.Len()+normal.Len()+w.dueCount > 0:
+	case immediate.Len()+w.countNormal()+w.dueCount > 0:
 		return 0
 	case deferred.Len() > 0:
 		return w.deferredDeadline
@@ -99,12 +111,20 @@ func (l *Loop) writeForSlice(maxCount int, serve func()) {
 	}
 }
 
+func (w *writer) serveNormal() {
+	queue := &w.queues[stream.Normal]
+	if w.isSparseTurn = w.sparse.Len() > 0 && (!w.isSparseTurn || queue.Len() == 0); w.isSparseTurn {
+		queue = &w.sparse
+	}
+	queue.Pop().writeInTurn(stream.Normal)
+}
+
 // serveDeferred writes the first due connection, or defers it again. A client that still sends does not
 // wait for its acknowledgments, and writing them every deferredDelay takes 5% of a saturated node's time.
 func (w *writer) serveDeferred() {
 	c := w.queues[stream.Deferred].Pop()
 	w.dueCount--
-	isSaturated := w.queues[stream.Normal].Len() > 0
+	isSaturated := w.countNormal() > 0
 	if isSaturated && c.hasNewInput && !c.isPeer && c.urgency == stream.Deferred && c.deferralCount < maxDeferralCount && c.QueuedBytes() > 0 {
 		c.inWriteQueue[stream.Deferred] = false
 		c.scheduleWrite()
@@ -156,6 +176,7 @@ func (c *conn) write() {
 	}
 	queue.expectedBytes = min(byteCount, maxGrowthBytes)
 	writtenBytes, err := writeSocket(c.descriptor, vectors)
+	c.writtenAt = c.loop.clock.Now
 	c.loop.statistics.WriteCount++
 	c.loop.statistics.WrittenBytes += uint64(writtenBytes)
 	queue.discard(writtenBytes)
