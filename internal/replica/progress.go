@@ -291,7 +291,9 @@ func (g *Group) superviseFollowers() {
 		for _, f := range l.followers {
 			isSettled = g.superviseFollower(f) && isSettled
 		}
-		g.flushSecondaries(l.sentIndex)
+		if l.stallCount > 0 {
+			g.flushSecondaries(l.sentIndex)
+		}
 		g.compactLog()
 		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
 			isSettled = false

@@ -13,7 +13,7 @@ const (
 	// maxUnreportedWeight keeps the logs, which wait for the reports, small enough for the CPU cache.
 	maxUnreportedWeight = 1 << 20
 	// reportSliceWeight bounds the entries that the leaders apply on receiving one slice of reports.
-	reportSliceWeight = 64 << 10
+	reportSliceWeight = 16 << 10
 	// reportPrefetchDistance is the number of reports that take as long as a cache miss.
 	reportPrefetchDistance = 6
 )

@@ -61,8 +61,10 @@ func TestBatchingResumesWhenTheReaderLeaves(t *testing.T) {
 func TestSecondaryFollowerCommitsWhileTheFirstIsSilent(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.propose(1, "a")
-	c.clock.Now += supervisionInterval
-	c.getNode(1).set.Poll()
+	for range 2 {
+		c.clock.Now += supervisionInterval
+		c.getNode(1).set.Poll()
+	}
 	for c.deliverFrame(1, 3) {
 	}
 	c.expectApplied("a", 3)
