@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/placement"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -70,6 +71,10 @@ type Controller struct {
 	hasArrivingBroker  bool
 	// isPlacementStale is set from a change of the brokers until the targets reflect it.
 	isPlacementStale bool
+	// pendingShards get their targets from groups, a batch at a time from nextBatchUptime on.
+	pendingShards   []wire.ShardID
+	groups          placement.Placement
+	nextBatchUptime time.Duration
 	// deferredShards need a new target but have no leader to adopt it.
 	deferredShards []wire.ShardID
 	// isRebalancePending is set while a rebalance waits for its delay, which began at rebalancePendingSince.
@@ -179,9 +184,12 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 		return change
 	}
 	hasDeferredLeader := slices.ContainsFunc(c.deferredShards, func(id wire.ShardID) bool { return view.findLeader(id) != nil })
-	if c.isPlacementStale || isRebalanceDue || hasDeferredLeader || len(resets) > 0 {
-		c.planTargets(now, view, resets, change)
+	if len(resets) > 0 || len(c.pendingShards) == 0 && (c.isPlacementStale || isRebalanceDue || hasDeferredLeader) {
+		c.planPlacement(now, view, resets, change)
 	}
+	c.planTargetBatch(view, change)
+	// Until the last change has committed, a status must not take the old targets for final.
+	c.isPlacementStale = len(change.Shards)+len(c.pendingShards) > 0
 	if len(change.Shards) > 0 {
 		return change
 	}
@@ -198,7 +206,7 @@ func (c *Controller) observeState(now time.Duration, state *State) {
 	if previous != nil && slices.Equal(previous.Brokers, state.Brokers) {
 		return
 	}
-	c.isPlacementStale = true
+	c.isPlacementStale, c.pendingShards = true, nil
 	observations := make(map[wire.NodeID]*observation, len(state.Brokers))
 	for _, broker := range state.Brokers {
 		if o := c.observations[broker.Info.ID]; o != nil {

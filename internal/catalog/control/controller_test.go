@@ -121,6 +121,30 @@ func TestUnreachableBrokerIsReplacedAndTakesItsShareAgain(t *testing.T) {
 	c.checkBalance()
 }
 
+func TestTargetsOfManyShardsChangeInBatchesThatSurviveANewLeader(t *testing.T) {
+	c := newEmptyCluster(t, 6, 3)
+	c.state.Cluster.ShardCount = 1024
+	for range 6 {
+		c.addBroker()
+	}
+	c.settle()
+	failedBroker := c.brokers[2]
+	c.setPaused(true, failedBroker)
+	for stepCount, batchCount := 0, 0; c.countShardsOn(1, failedBroker) > 0; stepCount++ {
+		version := c.state.Version
+		c.step()
+		changedCount := countMatches(c.state.Shards, func(shard assignment.Shard) bool { return shard.TargetVersion > version })
+		if changedCount > maxBatchShardCount || stepCount > 100 {
+			t.Fatalf("step %d changed %d targets, expected at most %d in each of 100 steps", stepCount, changedCount, maxBatchShardCount)
+		}
+		if batchCount += countIf(changedCount > 0); changedCount > 0 && batchCount == 3 {
+			c.replaceController()
+		}
+	}
+	c.settle()
+	c.checkBalance()
+}
+
 func TestDeadBrokerKeepsItsMembersWithoutASpare(t *testing.T) {
 	c := newTestCluster(t, 3, 3)
 	c.kill(c.brokers[0])

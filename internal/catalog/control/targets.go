@@ -10,9 +10,15 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// firstPlacementDelay is how long the first placement waits for further brokers once more than the
-// founders have registered.
-const firstPlacementDelay = 300 * time.Millisecond
+const (
+	// firstPlacementDelay is how long the first placement waits for further brokers once more than the
+	// founders have registered.
+	firstPlacementDelay = 300 * time.Millisecond
+	// Targets change for maxBatchShardCount shards per batchInterval. In a small cluster, one failure moves
+	// half of all shards, and doing that at once delays every broker's deliveries (journal/repair-latency.md).
+	maxBatchShardCount = 64
+	batchInterval      = 100 * time.Millisecond
+)
 
 func (s *State) buildPlacementInput() placement.Input {
 	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount}
@@ -83,8 +89,8 @@ func (c *Controller) canRebalance(now time.Duration, state *State) bool {
 	})
 }
 
-// planTargets adds the new targets and the new generations to change.
-func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.ShardID]wire.Generation, change *Change) {
+// planPlacement adds the new generations to change, and lists the shards that need a new target.
+func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wire.ShardID]wire.Generation, change *Change) {
 	state := view.state
 	input := state.buildPlacementInput()
 	input.Previous = make(placement.Placement, len(state.Shards))
@@ -103,7 +109,7 @@ func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.
 	if isRebalancePending && !c.isRebalancePending {
 		c.rebalancePendingSince = now
 	}
-	c.isRebalancePending, c.deferredShards = isRebalancePending, nil
+	c.isRebalancePending, c.groups, c.pendingShards, c.deferredShards = isRebalancePending, groups, nil, nil
 
 	var reorderedShards []wire.ShardID
 	for index, group := range groups {
@@ -120,17 +126,29 @@ func (c *Controller) planTargets(now time.Duration, view *View, resets map[wire.
 		case view.isTargetApartFromFollowerOrder(id, group):
 			reorderedShards = append(reorderedShards, id)
 		default:
-			view.planTarget(id, group, change)
+			c.pendingShards = append(c.pendingShards, id)
 		}
 	}
 	// The orders balance each other. Applied without the deferred shards, they could alternate forever.
 	if len(c.deferredShards) == 0 {
-		for _, id := range reorderedShards {
-			view.planTarget(id, groups[id], change)
+		c.pendingShards = append(c.pendingShards, reorderedShards...)
+	}
+}
+
+// planTargetBatch adds the next new targets to change, if they are due.
+func (c *Controller) planTargetBatch(view *View, change *Change) {
+	if len(c.pendingShards) == 0 || c.uptime < c.nextBatchUptime {
+		return
+	}
+	batch := c.pendingShards[:min(len(c.pendingShards), maxBatchShardCount)]
+	c.pendingShards, c.nextBatchUptime = c.pendingShards[len(batch):], c.uptime+batchInterval
+	for _, id := range batch {
+		if view.findLeader(id) == nil {
+			c.deferredShards = append(c.deferredShards, id)
+		} else {
+			view.planTarget(id, c.groups[id], change)
 		}
 	}
-	// Until the change has committed, a status must not take the old targets for final.
-	c.isPlacementStale = len(change.Shards) > 0
 }
 
 // listPreferredBrokers returns the brokers that the shard should keep, best first: its target, the
