@@ -157,3 +157,26 @@ What the survivors taught:
   which deliveries fill half a link no longer count toward that timeout.
 - Line coverage under 1,500 seeds showed that hot topics, deep relay trees, snapshots of several chunks and abandoned backfills
   never ran. They now have seeds or a scenario. Queue limits of many megabytes are still reached only by unit tests.
+
+## A second review of the known doubts
+
+By a reader who had not written the code.
+
+| Doubt | Result | Fix |
+|---|---|---|
+| A lagging follower causes a false `expired` notice | Reproduced, after both a pause and an isolation. An idle shard appends nothing that would correct the follower's log time, so it opened a feed without a touch. | Each touch that a replica proposes bounds the leader's clock from above. A tick when a follower returns was rejected: it leaves a window, and a slow link too. |
+| A `partitioned` catalog leader stops voter changes | Reproduced in the controller; not run on real processes. A sole voter that was drained never got a successor either. | It replaces dead voters and then hands over. |
+| Only a unit test guards fencing on stale reports | Seeds that are multiples of 16 now keep a leaderless report as the latest for 2.3 s, across a repair and the next crash. Without the guard, 6 of 400 fail; with it, none of 2,400. | |
+| The restart scenario asserts no loss instead of the member list | **It was less strict.** It no longer looked at the replicas at the moment of readiness, and no crash followed the last restart. Its backfill is also too short to matter: a controller that ignores missing bytes passed 50 seeds. | It again requires 2f+1 complete voters, without the part that was wrong (a dead member may still be on record). A variant with a slow backfill catches that mutant and one that ignores the cluster's health. |
+
+Reading the group protocol, the backfill and the controller found no further loss after one crash. It found one way to abandon a
+range that still existed: a backfill remembered which members lacked it after they had copied it from a member that then left.
+That would have left one replica incomplete while it reported no missing bytes. Only a unit test reaches it.
+
+Seeds with the remainder 1 aim faults at snapshots of several parts and at slow backfills; none of 2,400 failed. They are less
+sensitive than hoped: 1,000 of them missed the removal of the rule that applies entries before a snapshot. Two of the catalog's
+guards, fresh reports after a deletion and the final configuration before one, also survived 1,000 of the new seeds. Scenarios and
+unit tests remain the guards of those three.
+
+The first attempt at the `expired` test passed: a subscriber that stays gets a late touch in time. The notice needs one that
+leaves at once and resumes near the end of the window.
