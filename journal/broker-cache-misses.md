@@ -43,3 +43,20 @@ A profile at 450,000 publishes/s on three brokers is flat: prefetch instructions
 hashing about 12%, copies 10%, the kernel's other work 17%, and nothing else above 3%. Three brokers saturate near
 500,000 publishes/s. Not tried: one log arena per broker instead of one buffer per shard, which would turn 5 of the 30
 lines into sequential writes but lets a stalled shard pin the arena.
+
+## Second pass
+
+A profile by source line, on real processes, showed misses that the look-ahead did not cover:
+
+| Miss | Share of a node | Fix |
+|---|---|---|
+| `&page.topics[i]` through a pointer to an array: the compiler's nil check reads the array's first line | 1.1% | Slices instead |
+| The producer's history of unresolved publishes | 1.3% | Two more stages, and a free list inside the histories |
+| A filter counter beyond the prefetched line of the shard | 0.8% | Field order; the state machine is embedded |
+| The tables' page lists | 0.8% | Loaded with the bucket |
+| Pending entries of results, and subscribers | 1.4% | Prefetchers in ingress and egress |
+
+Frames are now split once, and the tiers take turns stage by stage. The user share of the profile fell from 45 to 42%, less than
+the sum, since the prefetch instructions then wait longer. `BenchmarkPublish` was too noisy on the shared VM to separate the two
+builds (4,140, 3,986, 2,732 against 2,262, 2,825, 3,642 ns). A software pipeline, which prefetches three frames ahead of the one
+being handled, was tried in a C probe: twice as fast as batches over 8 MiB, but no faster over 256 MiB or 2 GiB.

@@ -22,6 +22,8 @@ feed bytes and the brokers' feed tables, which on a fleet with unbatched links m
 **One commit point.** It is the node's own broker if that is one, and otherwise chosen by a hash of the shard and the
 broker that all egress nodes share, so that one broker sends all copies of a message.
 
+Later the first commit point became the source for everyone: see [secondary-chains.md](secondary-chains.md).
+
 ## Moving a feed
 
 A feed moves at once if its source's link ends, if the source closes it, or if the leader drops the source from the

@@ -80,3 +80,18 @@ steal time vanished, presumably because they no longer shared the host's physica
 The loop flushes in every iteration. It spins for up to 1 ms if the process is pinned to one CPU and worked for at
 least 5% of the last 20 ms, so heartbeats alone do not keep a small cluster's cores busy. The price is that CPU use no
 longer shows the load: `hivelane_loop_busy_seconds_total` does. `--spin off` is for shared or metered cores.
+
+## Spinning at low load
+
+At 1,500 publishes/s each node saw a message every 1 to 4 ms, so it slept after most of them, and the 5% rule turned spinning on
+and off. `backend.toml` at 0.001, two runs each, in ms:
+
+| | p50 of the slowest group | p99 |
+|---|---|---|
+| Spin for 1 ms above 5% of load | 0.33, 0.35 | 1.5, 2.2 |
+| Spin for 10 ms, always | 0.25, 0.20 | 0.57, 0.58 |
+| The same without `sched_yield` | 0.24, 0.22 | 0.59, 7.9 |
+
+The loop now spins until 40 ms after the last message, which it learns from the tiers' counters, so heartbeats never start it.
+The longer deferral of acknowledgments that did not show above did show with a better method, and is back
+([node-time-budget.md](node-time-budget.md)).

@@ -1,0 +1,65 @@
+# Where a saturated node's time goes, and what limits the capacity
+
+## Method
+
+Two runs of one binary differ by more than most changes gain, because the host places the virtual CPUs anew. So variants
+alternated *within* a run: a throwaway build switched parameters on each second of the wall clock, the benchmark started on a
+whole second (`--start-at`), and its per-second p99 was grouped by variant. The same build summed the time between the loop's
+phases. `perf` was used only to find lines: at 10 kHz its exits to the hypervisor raised the user share from 30 to 45%.
+
+## The budget
+
+`backend.toml` at 0.3 (450,000 publishes/s), six nodes with all roles, one core each, on an idle VM:
+
+| Phase | Share | Per call |
+|---|---|---|
+| Writes to subscribers | 34 to 43% | 6 to 7 µs |
+| Reads from publishers | 15 to 18% | 5 to 7 µs, of which about half is the TCP ACK |
+| Writes to and reads from peers | 11 to 12% | 7 to 12 µs and 3 to 5 µs |
+| Acknowledgments | 2 to 4% | 7 to 10 µs |
+| Everything in Go: three replicas, ingress, egress, and the page faults | 24 to 33% | 3 to 4.4 µs per publish |
+
+Two thirds is the kernel's TCP stack, and its profile is flat. A dependent load beyond the core's 1 MiB cache takes 170 to 250 ns
+here, and independent ones about 10 ns each.
+
+The sockets' share is elastic: the loop is always busy, and an iteration T lasts as long as its fixed system calls divided by the
+time that the per-message work leaves. A message waits for one round of reads, three peer hops of up to T each, and one round of
+writes of 2 to 3 T. That predicts a median of 5 T and a p99 of 7 T. Measured: 5 T and 9 to 10 T, since the nodes differ by up to
+two times in speed and the slowest sets the tail. Core NATS has one peer hop at most, hence its median of 0.6 ms; its capacity
+ends in its tail instead.
+
+With N nodes each iteration writes to N - 1 peers, so at a fixed latency the load per node falls as N grows. That is the limit
+on 12 and 18 cores.
+
+## Each change
+
+| Change | Own gain | Kept |
+|---|---|---|
+| [Small pages](page-faults.md) | Removes stalls of 6 to 11 ms; costs 2.7% | Yes |
+| Acknowledgments wait up to 8 ms while deliveries are queued and the client keeps sending | 7.8 to 2.3% of the time; median p99 11.7 to 10.9 ms at 0.32 | Yes |
+| Connections that were not written for 10 ms take every other turn | p99 4.7 to 3.9 ms at 0.28. The surge subscribers had waited for a whole round without gaining a batch | Yes |
+| The same from 3 ms | 4.4 against 3.9 ms | No |
+| [Batches for the second follower](secondary-chains.md) | 2 to 2.6% | Yes |
+| [Prefetching in stages for all tiers](broker-cache-misses.md#second-pass) | About 3% by the profile | Yes |
+| Report slices of 16 KiB instead of 64 | 3.9 to 3.7 ms without the surge group; within the noise | Yes |
+| Reports every 40 ms instead of 20 | None | No |
+| Refreshing ingress's shard table in the cache each iteration | Saved 0.3%, cost 0.2% | No |
+| Reno instead of BBR on every socket | 6.8 against 6.9 µs per write | No |
+| Write slices of 120, 150, 200 and 500 µs; read slices of 60 to 150 µs | None better than 250 and 250 | No |
+| [Spinning while any message flows](flush-policy.md#spinning-at-low-load) | At 1,500 publishes/s, p99 1.5 and 2.2 to 0.6 ms | Yes |
+
+Dedicated brokers did not help on more cores either (p99 in ms, runs of 4 s):
+
+| Cores and load | All roles on each node | Brokers + gateways |
+|---|---|---|
+| 12, 750,000/s | 7.4, 6.5 | 4 + 8: 8.6, 13.8. 3 + 9: overloaded |
+| 18, 900,000/s | 7.8 | 6 + 12: 6.9. 5 + 13: 14.0 |
+
+## Rejected on paper
+
+- **A linger in the SDK.** With publishers that batched (an overloaded generator), reads took 3% instead of 15%. But at
+  2,800 publishes/s per connection, the linger must exceed 1 ms to halve the segments, which is more than it saves.
+- **Applying the leader's and the secondary's entries after the peer writes.** About 6% of the latency, for a second
+  entry point into the broker and a commit index that lags the known one.
+- **Several cores per node, sharing its links.** About a third less latency at the same load, and the only option that would
+  scale linearly. It needs queues between threads in tiers that are single-threaded today. This is the next step.

@@ -1,0 +1,37 @@
+# Page faults and garbage collection in the tail
+
+## Problem
+
+At 70 to 100% of capacity, some runs had a p99 of 4 ms and others of 20 to 45 ms, with no steal time. A trace of the longest
+step of each loop phase showed stalls of 6 to 11 ms on all six nodes in the same seconds, outside the loop.
+
+They were faults on huge pages. A broker's retention grows by 50 MB/s until the window is full, and another goroutine touched
+each new 2 MiB slab ahead of use, on the same core. That takes 0.1 ms if the hypervisor already backs the memory. If not, it took
+5.3 ms on average and 16 ms at most, and a fault cannot be interrupted. The benchmark did touch all memory before a run, but
+the guest reports free pages to the host every 2 s, which takes them back. An earlier entry had called this "a wrong lead".
+
+## Options
+
+`backend.toml` on 6 cores, on the development VM. The p99 is that of the worst group.
+
+| Option | Result |
+|---|---|
+| Touch the memory before the run | 0.27: p99 41 ms in a run of 7 s. |
+| The benchmark holds it, and frees it 200 ms ahead of the servers | 0.27: 4.7 and 5.0 ms in runs of 4 s, but 21 ms in one of 25 s at 0.28. Each report still takes what is free just then. |
+| One slab per offload instead of up to eight | Shortens the stalls during a repair; they remain 6 ms each. |
+| Messages on small pages, 32 KiB per fault call, on the loop | 0.28, one run of 14 s each on a busy host: the median second's p99 fell from 5.5 to 4.5 ms, and seconds above 10 ms from four to one. |
+| The same with 128 KiB per call | No difference. |
+
+Small pages cost 3.2% of a saturated node while its window grows, against 0.5%, and nothing once expiry frees what publishing
+needs. They are the default, because a stall is paid in the tail and on the machines that are easiest to rent. Choosing by the
+duration of the last fault would have picked small pages within seconds on every machine that was measured.
+
+The tables are read at random and grow slowly, so they stay on huge pages, now apart from the messages. The benchmark keeps its
+reserve: it serves every target alike, and cold small pages cost about 16 µs each.
+
+## Garbage collection
+
+The message path allocates nothing, but subscriptions and catalog reports make about 1 MB/s. With a heap of 40 MB a node
+collected every 16 s, for 35 ms, of which 10 ms on the loop's core. Six nodes together spent 1.3% of the time so, which is
+inside the p99. A higher `GOGC` would multiply a heap that retained messages can make large, so a broker has an untouched
+ballast of 64 MiB instead. Its own effect on the p99 was not separated from the noise.
