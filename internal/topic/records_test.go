@@ -164,12 +164,15 @@ func TestOneOwnerCannotLockOutTheOthers(t *testing.T) {
 			}
 			firstCount := fill("first")
 			checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+			checkEqual(t, "the share is free after a snapshot", write(f, "first", firstCount) == wire.StatusAcknowledged, false)
 			checkEqual(t, "a replacement", write(f, "first", 0), wire.StatusAcknowledged)
 			checkEqual(t, "writes after a snapshot", fill("first"), firstCount)
 			checkEqual(t, "the second owner gets a quarter", fill("second") > firstCount*49/100, true)
 			for index := range 200 {
 				checkEqual(t, fmt.Sprint("owner ", index, " has room"), fill(fmt.Sprint("owner-", index)) > 0, true)
 			}
+			// By name, the small owners precede the second, which is then above its share of what remains.
+			checkEqual(t, "Restore error of the full shard", f.Restore(f.AppendSnapshot(nil)), nil)
 		})
 	}
 }

@@ -117,8 +117,8 @@ func (s *Shard) readProducer(r *wire.Reader) error {
 
 func (s *Shard) readRecord(r *wire.Reader) error {
 	record := &keyedRecord{
-		key: r.ReadString(), value: cloneBytes(r.ReadBytes32()), willTopic: cloneBytes(r.ReadBytes16()), willFlags: wire.PublishFlags(r.ReadUint8()),
-		version: r.ReadUint64(), request: r.ReadUint64(), writtenAt: readTime(r), expiresAt: readTime(r),
+		key: r.ReadString(), owner: r.ReadString(), value: cloneBytes(r.ReadBytes32()), willTopic: cloneBytes(r.ReadBytes16()),
+		willFlags: wire.PublishFlags(r.ReadUint8()), version: r.ReadUint64(), request: r.ReadUint64(), writtenAt: readTime(r), expiresAt: readTime(r),
 	}
 	if isTruncated(r) || !isValidRecord([]byte(record.key), record.value, record.willTopic) || s.records.byKey[record.key] != nil {
 		return newSnapshotError("record %q is a duplicate or invalid", record.key)
@@ -129,7 +129,8 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 
 func (s *Shard) readRetained(r *wire.Reader) error {
 	message := r.ReadRetainedMessage()
-	if isTruncated(r) || !isValidName(message.Topic) || !hasPayload(message.Content) || !s.retained.hasQuota(message.Topic, message.Content) {
+	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
+	if _, used := getRetainedUsage(&message); isTruncated(r) || !isValidName(message.Topic) || !hasPayload(message.Content) || !s.retained.hasRoom(used, retainedLimit) {
 		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
 	}
 	s.retained.put(message)

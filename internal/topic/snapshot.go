@@ -8,7 +8,7 @@ import (
 )
 
 // snapshotFormat is the first byte of a snapshot. It changes with the encoding.
-const snapshotFormat = 2
+const snapshotFormat = 3
 
 // snapshotSection is a header and a list of entries. Each is small, so a snapshot is written and read
 // in slices. A read function has no effect on the state if its input is truncated.
@@ -116,7 +116,8 @@ func (s *Shard) appendProducer(buffer []byte, slot int) []byte {
 
 func (s *Shard) appendRecord(buffer []byte, index int) []byte {
 	record := s.records.queue[index]
-	buffer = wire.AppendBytes16(wire.AppendBytes32(wire.AppendBytes16(buffer, record.key), record.value), record.willTopic)
+	buffer = wire.AppendBytes16(wire.AppendBytes16(buffer, record.key), record.owner)
+	buffer = wire.AppendBytes16(wire.AppendBytes32(buffer, record.value), record.willTopic)
 	buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
 	return appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
 }
