@@ -51,9 +51,9 @@ to 2.9, 4.5 and 6.5 ms. A service's message now counts a quarter. Send lag p99 r
 - An idle Go scheduler sleeps in whole milliseconds, so the pacer uses a timerfd or `clock_nanosleep`.
 - One thread per process lets one mutex guard everything, and lets a library hand work to its writer without a wake-up.
 
-## Where the generator is the limit
+## Where the generator was the limit
 
-Quiet 32-core VM. `receive_lag_ms` and `arrival_latency_ms`, from kernel timestamps, were added because send lag looked fine
+This section predates the next three. Quiet 32-core VM. `receive_lag_ms` and `arrival_latency_ms`, from kernel timestamps, were added because send lag looked fine
 while the readers of hot topics were hundreds of milliseconds behind.
 
 | Load | Generator cores | Send lag p99 (ms) | Receive lag p99 (ms) |
@@ -74,6 +74,57 @@ uses the receipt, so it understates the servers there.
 
 The second change costs the small topics: their p99 went from 1.9 and 3.2 ms to 5.3 and 8.0 ms (one run each). Idle priority
 for the hot readers on cores of their own was a mistake: unrelated programs starved them.
+
+## Phones: an event loop instead of a goroutine each
+
+The figures of this section and the next two are from quiet 32-core VMs with 20 server cores, unless they say "shared VM". The
+VMs differ in speed, so compare only within a sentence or a table.
+
+A read of a phone is about 50 cache misses of 0.2 to 0.3 µs, nearly all in series: the socket, the goroutine and its stack, the
+`net.Conn`, the SDK's connection, the core, the subscription and the generator's log. A gateway needs 15 to 17 µs for the write, and
+there are 17 gateways for 4 to 9 reading cores. CPU time per read on one core with 36,000 sockets (shared VM, `perf`, one run each):
+
+| Client | Total (µs) | Kernel (µs) |
+|---|---|---|
+| The whole SDK, after the small changes below | 16.9 | 7.0 |
+| **The SDK's core on one epoll loop, with a prefetch per batch of 64 events** | 7.8 | 4.5 |
+
+I first kept the SDK, so that each product has its own library, and shortened the chain: a cached subscription instead of a map, the
+producer inside the core, a 2 KiB read buffer that holds a surge message. I did not time those alone, and the profile afterwards had the same shape. At
+`peak.toml` 0.02 the surge p99 was then 5.0 and 5.5 ms, 1.0 to 1.2 ms after the arrival in the kernel. With the loop it was 4.3, 4.6 and, with
+steal time, 5.7 ms; 0.1 ms after the arrival in the quiet runs. `--phone-sdk` keeps the other design. Core NATS keeps its library, which is
+not its limit: its receipt and arrival have about the same p99 (12 and 12 ms at 0.02, 34 and 34 ms at 0.05).
+
+Not built: a loop beneath `net.Conn` for all libraries. It would leave the goroutine and the library's misses, which are most of them.
+
+## Storms were the generator's own
+
+The p99 of 11 to 16 ms for connected subscribers in a reconnect storm, and the pauses of 1.7 s after a gateway's kill, had four causes,
+none in the server. All figures of this table are from the shared VM.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| Thousands of connects ran ahead of the pacer. The phones' publishes were 500 ms late, and their backlog then overloaded the gateways. | Two connects per batch of events | Dispatch p99 in that second: 213 ms | 4.2 ms |
+| Processes and servers were both assigned round-robin, so a dead gateway's phones were all in half of the processes. | The order of the servers shifts | 20,000 phones back in 2.6 s, at 260 µs of CPU each | 0.5 s and 95 µs, for both changes together |
+| `connect` over loopback takes 45 µs, after which the runtime hands the processor to another thread. | Raw system calls | (as above) | |
+| Every handshake took longer than the SDK's delay for a second dial. | A longer delay for phones; see `client.md` | 21,000 phones on 2 cores: 1.6 and 2.3 s | 1.2 and 1.2 s |
+
+Services also got processes of their own. That alone did not help: the first row's 213 ms was measured with it.
+
+## The number of processes
+
+| Workload | Foreground processes | Result |
+|---|---|---|
+| `backend.toml` 0.3, 6 server cores | 4 | Send lag of seconds |
+| | 6 | p99 56 and 5.1 ms |
+| | 7 | 6.7 and 4.1 ms |
+| | 12 | 9.2 and 4.4 ms |
+| `peak.toml` 0.1 | 1 for services, 6 for phones | The services' process saturates: dispatch p50 4 to 5.5 ms |
+| | 2 and 6, leaving 4 cores for hot topics | Dispatch p50 1.0 to 1.1 ms |
+| | 7 mixed, leaving 5 | 0.6 to 0.9 ms |
+
+I halved the services' weight on the guess that fewer processes are always quieter; the first row is the result. The default for that
+row is now 8. A saturated process also fell behind for good, because the pacer had 0.5 ms per turn while the readers took several. It now has 2 ms.
 
 ## Checking every answer across processes
 

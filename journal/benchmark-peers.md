@@ -24,6 +24,18 @@ every publish misses and takes the cache's write lock. More servers hid that by 
 `GOGC` on one server at scale 0.1: 100 gave 3.03, 400 gave 2.97 and 2000 gave 2.02. The default here is 1000, with a memory
 limit so that JetStream cannot exhaust the host. A topic is one subject token, so a lookup is one hash probe.
 
+### With phones
+
+`peak.toml` on 20 cores, one run of 10 s each, p99 in ms of the small topics and of surge:
+
+| Servers | Scale 0.02 | 0.035 | 0.05 |
+|---|---|---|---|
+| 7 | | 2.5; 23 | |
+| 10 | 1.1; 18 | 27; 27 | 12; 34 |
+| 20 | 1.7; 12 | 4.3; 17 | 94; 72, with lost messages |
+
+A server writes a topic's fan-out from one goroutine, so more servers shorten it, and that is the default with hot topics. Fewer servers suit the small topics. Try both.
+
 ## JetStream, 3 replicas in memory
 
 | Servers | Streams | Scale 0.005 | 0.015 | 0.03 |

@@ -60,3 +60,26 @@ A node takes a child only while its own feed is open, and a node with children o
 cycle and no tree protocol. The alternative, closing the whole subtree whenever a relay's feed moves, would rebuild the
 tree at each broker failover; I did not build it. The cost of the rule is that the inner nodes under a dead relay attach
 to the broker beyond its limit, until their topic closes or their next reopening finds them childless.
+
+## At 337,000 connections
+
+`peak.toml` at 0.1 on 20 server cores of quiet VMs. A gateway takes 18,800 clients under a limit of 20,000 files, so 17 gateways are too few.
+
+| Nodes | Small topics' p99 (ms) | Surge p99 to the client's kernel (ms) |
+|---|---|---|
+| 3 brokers; 20 gateways share 17 cores | 11 | 41 |
+| 3 brokers; 18 gateways share 17 cores (3% steal time) | 6.6 | 40 |
+| 17 gateways; 3 brokers that take as many clients as a gateway | 7.8 | 43 |
+| **17 gateways; 3 brokers that take 7,000 clients each** | 1.9 to 3.6, and 46 and 179 in two runs with stalls | 22 to 26, and 97 with steal time |
+
+The first and third rows had a saturated generator, which accounts for about 4 ms of their small topics' figure. The last row is the benchmark's default.
+
+With one topic of 200,000 subscribers, the p99 of the receipt was 186 ms against the floor's 184 ms (one run each).
+
+**Storms.** A third of the phones reconnect at once. At scale 0.06 (67,000 phones), the p99 of connected dispatch subscribers in the worst second was 2.5, 2.7 and 4.2 ms, and
+all had caught up after 1.5 to 2.3 s. At 0.1 (100,000 phones) it was 5.7, 5.9 and 15 ms, and catching up took 4.0 to 4.6 s. There the services share their generator processes with the
+reconnecting phones, and the brokers take clients. I guessed that admitting requests only below 10 pending writes, instead of 32, would help. It did not: 12 and 163 ms
+(with steal time) at 0.1, and 2.7 against 2.5 ms at 0.06.
+
+**Relays.** With `--relay-fan-out 2` on 7 gateways, killing two and then pausing two lost nothing in two runs, while topics became hot and then cold. The pause was 1.4 to 1.5 s. It
+also applies to the subscribers below a paused relay, which is the one case in which a stopped egress node delays the clients of others.
