@@ -121,7 +121,9 @@ func (p *planner) balanceSuccessors() {
 		totalCounts[successor] += delta
 		successorCounts.add(leader, successor, delta)
 	}
-	getCost := func(leader, successor int) int { return totalCounts[successor] + successorCounts.get(leader, successor) }
+	getCost := func(leader, successor int) int {
+		return totalCounts[successor] + successorCounts.get(leader, successor)
+	}
 	for _, group := range p.groups {
 		if len(group) > 1 {
 			addCount(group[0], group[1], 1)
