@@ -44,9 +44,6 @@ type Input struct {
 // Compute returns the next placement. It fails only for a new cluster. With a previous placement, a
 // group is shorter than ReplicaCount when too few machines remain to complete it.
 func Compute(input Input) (Placement, error) {
-	if groups := computeExperiment(input); groups != nil {
-		return groups, nil
-	}
 	p := newPlanner(input)
 	if input.Previous == nil && p.includedMachineCount < input.ReplicaCount {
 		return nil, fmt.Errorf("%w: %d replicas need %d distinct machines, but the brokers are on %d",

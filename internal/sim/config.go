@@ -18,8 +18,6 @@ type Config struct {
 	// CombinedCount of the brokers also have the ingress and egress roles.
 	BrokerCount, CombinedCount int
 	GatewayCount, EgressCount  int
-	// MachineCount, if not 0, spreads the nodes over that many machines in turn.
-	MachineCount int
 	// ZoneCount, if not 0, spreads the nodes over that many zones in turn.
 	ZoneCount  int
 	Retention  time.Duration

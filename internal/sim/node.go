@@ -34,9 +34,6 @@ func (s *Simulation) addNode(prefix string, roles wire.Roles) *node {
 	if s.config.ZoneCount > 0 {
 		n.info.Zone = fmt.Sprintf("zone-%d", len(s.nodes)%s.config.ZoneCount)
 	}
-	if s.config.MachineCount > 0 {
-		n.info.Machine = fmt.Sprintf("machine-%d", len(s.nodes)%s.config.MachineCount)
-	}
 	s.nodes = append(s.nodes, n)
 	return n
 }

@@ -74,7 +74,6 @@ func (g *Generator) addGroup(planned *workload.Group, owned share) {
 func (gr *group) addConnection(index int) {
 	g := gr.generator
 	connection := &subscriberConnection{group: gr, lastArrival: workload.Never, dialer: g.newDialer(g.config.Addresses.Subscribe, gr.owned, index, gr.ArePhones)}
-	connection.dialer.steer(g.config.Addresses.Subscribe, gr.Class, gr.GetInitialTopic(index))
 	if len(gr.connections)%receiveLagStride == 0 {
 		connection.dialer.recordReceiveLag = connection.recordReceiveLag
 	}

@@ -64,7 +64,6 @@ func (g *Generator) addPublishers(class *workload.Class, owned share) {
 			g.events.push(p.schedule.Time, p)
 		}
 		dialer := g.newDialer(g.config.Addresses.Publish, owned, index, class.ArePhones)
-		dialer.steer(g.config.Addresses.Publish, class, index/class.PublishersPerTopic)
 		g.scheduleStart(class.GetStartTime(index), func(scheduled time.Duration) {
 			g.connectingPublisherCount++
 			g.goroutines.Go(func() { g.connectPublishers(connection, dialer, scheduled) })

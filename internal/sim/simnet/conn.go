@@ -172,7 +172,6 @@ func (c *conn) flush() (hasWritten bool) {
 	if writtenBytes <= 0 || c.hasSentEnd {
 		return false
 	}
-	p.SentBytes += writtenBytes
 	w.addToTrace(c.queue[:writtenBytes])
 	c.peer.input = append(c.peer.input, c.queue[:writtenBytes]...)
 	if writtenBytes == len(c.queue) {
@@ -186,7 +185,7 @@ func (c *conn) flush() (hasWritten bool) {
 			byteCount = 1 + w.random.IntN(byteCount)
 		}
 		p.sendableAt = max(p.sendableAt, w.now)
-		if rate := max(w.Conditions.BytesPerSecond, p.BytesPerSecond); rate > 0 {
+		if rate := w.Conditions.BytesPerSecond; rate > 0 {
 			p.sendableAt += time.Duration(byteCount) * time.Second / time.Duration(rate)
 		}
 		delay := w.drawDelay()

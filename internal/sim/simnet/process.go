@@ -31,8 +31,6 @@ type Process struct {
 	AcceptPeer, AcceptClient stream.Acceptor
 	// MaxQueueingDelay adds up to that much to each segment from or to the process, as a saturated machine does.
 	MaxQueueingDelay time.Duration
-	// SentBytes counts what the process writes, and BytesPerSecond replaces that of the Conditions.
-	SentBytes, BytesPerSecond int
 
 	world     *World
 	startedAt time.Duration
