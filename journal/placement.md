@@ -16,10 +16,10 @@ test: equal traffic per shard, with the dead replica's share split between the t
 | Ring (three adjacent brokers) | 4 | 36 (68%) | 18 | 34.0% |
 | Cells of 3 | 2 | 52 (100%) | 9 | 50.0% |
 | Cells of 6 | 5 | 22 (42%) | 4 | 21.2% |
-| Cells of 12 | 11 | 10 (20%) | 2 | 9.8% |
+| Cells of 12 | 11 | 10 (20%) | 3 | 9.8% |
 | Cells of 20 | 19 | 6 (12%) | 2 | 5.9% |
 | Cells of 30 | 28 | 5 (9.8%) | 2 | 4.9% |
-| One cell (chosen) | 57 | 3 (5.9%) | 1 | 2.9% |
+| One cell (chosen) | 57 | 3 (5.9%) | 2 | 2.9% |
 
 A ring doubles one survivor's leaderships, so it must run below half load. The limit of 10% shared groups needs a width of about 30.
 
@@ -50,13 +50,45 @@ HIVELANE_EXPERIMENT_PLACEMENT=ring python3 journal/experiments/survivor_load.py 
 - Full width costs about 14% more socket calls than a ring here. Batching depends on the host's load, so this is rough.
 - CPU time could not be resolved. The host's load average was 30 to 86, and a broker's busy time moved by up to 48% between two
   windows without any crash. A third crash in the first two runs is left out, because its window ran past the end of the load.
-- **No cascade was shown.** That needs 60 brokers near saturation, which this host cannot hold. By bytes, a ring needs about 11%
-  of headroom for one crash and staggering about 2%.
+- No cascade was shown here. That needs 60 brokers near saturation, which this host cannot hold; see the next section.
 
 Ten brokers then joined a cluster of 60, 0.2 s apart, under `hivelane verify --server ADDRS --duration 30s` (`hivelane dev
 --brokers 60 --machines 20`, and `hivelane node --join` for each new one). The catalog's log shows one rebalance, of 432 replicas in
 388 shards; the minimum is 430. It finished 6.9 s after the first start, with 43 or 44 replicas and 14 or 15 leaderships on every
 broker. After two further crashes the checker passed, with 63,324 publishes acknowledged and none refused or unknown.
+
+## The cascade, in the simulator
+
+The production code ran as 60 brokers on 20 machines and 24 gateways. Each of the 1,024 shards had 5 messages/s of 2 KB and two
+subscribers, and repair was off. Load is the bytes that a broker sends. The only limit is each broker's outgoing bandwidth, set so
+that the busiest one uses 80% or 92% of it before one random broker crashes; CPU time is not modelled. Each cell has five seeds and
+covers the 19 s after the crash.
+
+```sh
+git checkout e19e391        # d6dc216 removes the experiment
+HIVELANE_EXPERIMENT_PLACEMENT=ring go test ./internal/sim -run TestCrashLoad -v -seed 1 -utilization 0.92    # or 6, 12, 30, or unset
+```
+
+| Placement | Load added to the worst survivor, no limit | At 80%: saturated brokers, longest pause | At 92% |
+|---|---|---|---|
+| Ring | 44 to 47% | 1; 1.7 to 2.7 s | 2 or 3; 6.5 to 8.1 s |
+| Cells of 6 | 7.8 to 14.3% | 0; 0.16 s | 1 in one seed; 0.31 s |
+| Cells of 12 | 3.9 to 12.3% | 0; 0.15 s | Not run |
+| Cells of 30 | 6.7 to 8.2% | 0; 0.16 s | Not run |
+| One cell (chosen) | 5.4 to 5.5% | 0; 0.16 s | 0; 0.17 s |
+
+In the ring the crash saturates one neighbour. At 92%, the leaders bypass it (8 to 19 times), and its deliveries saturate the next
+brokers. No saturated broker was taken for dead, since any received byte counts as a heartbeat. The ring's increase is larger
+than on real processes above, because one follower now delivers all of a group's messages.
+
+Narrow cells send fewer packets (`fleet.md`), but miss the limit of 10% in some seeds, so the width stays.
+
+This experiment found two faults, both from the change that made a group's second member its only delivering one:
+
+- The leader sorted the commit points in its route by node ID, so brokers with low IDs sent 2.7 times as much as others (463a93e).
+- The placement balanced second members only per leader. Over all leaders, a broker had 9 to 27 such groups; now it has 16 to 18. The
+  price is that a survivor can gain 2 leaderships instead of 1. The first version of this fix made the catalog alternate between
+  two orders while a leaderless shard's change was deferred, so a change of order alone now waits for those shards.
 
 ## Algorithm
 
