@@ -19,7 +19,7 @@ type chain struct {
 // leader. Every other streaming follower gets the broadcast directly.
 func (g *Group) planChains() {
 	l, latest := g.leadership, g.configurations.getLatest()
-	g.dissolveSecondaries()
+	g.resetSecondaries()
 	var candidates, others []*follower
 	for _, f := range l.followers {
 		switch {

@@ -45,8 +45,8 @@ func (g *Group) flushSecondaries(index uint64) {
 	}
 }
 
-// dissolveSecondaries sends the batch before the chains change, so that any of them can become the first.
-func (g *Group) dissolveSecondaries() {
+// resetSecondaries sends the batch before the chains change, so that any of them can become the first.
+func (g *Group) resetSecondaries() {
 	l := g.leadership
 	for index := range l.chains {
 		c := &l.chains[index]

@@ -10,40 +10,40 @@ func (u usage) add(other usage) usage { return usage{u.count + other.count, u.by
 
 func (u usage) negate() usage { return usage{-u.count, -u.bytes} }
 
-// ledger tracks a shard's usage by owner. The empty owner stands for a cluster without authentication.
-type ledger struct {
+// usageAccount tracks a shard's usage by owner. The empty owner stands for a cluster without authentication.
+type usageAccount struct {
 	total   usage
 	byOwner map[string]usage
 }
 
-func (l *ledger) charge(owner string, change usage) {
-	if l.total = l.total.add(change); owner == "" {
+func (a *usageAccount) charge(owner string, change usage) {
+	if a.total = a.total.add(change); owner == "" {
 		return
 	}
-	if l.byOwner == nil {
-		l.byOwner = make(map[string]usage)
+	if a.byOwner == nil {
+		a.byOwner = make(map[string]usage)
 	}
-	if l.byOwner[owner] = l.byOwner[owner].add(change); l.byOwner[owner].count == 0 {
-		delete(l.byOwner, owner)
+	if a.byOwner[owner] = a.byOwner[owner].add(change); a.byOwner[owner].count == 0 {
+		delete(a.byOwner, owner)
 	}
-	if len(l.byOwner) == 0 {
-		l.byOwner = nil
+	if len(a.byOwner) == 0 {
+		a.byOwner = nil
 	}
 }
 
-// hasRoom reports whether the total may change by growth.
-func (l *ledger) hasRoom(growth, limit usage) bool {
-	total := l.total.add(growth)
+// isWithinLimit reports whether the total may change by growth.
+func (a *usageAccount) isWithinLimit(growth, limit usage) bool {
+	total := a.total.add(growth)
 	return (growth.count <= 0 || total.count <= limit.count) && (growth.bytes <= 0 || total.bytes <= limit.bytes)
 }
 
-// hasShare reports whether the usage of owner may change by growth. One owner gets half of a limit, and
+// isWithinShare reports whether the usage of owner may change by growth. One owner gets half of a limit, and
 // the last quarter is for small owners, so that it takes hundreds of owners to lock out a new one.
-func (l *ledger) hasShare(owner string, growth, limit usage) bool {
-	isWithinShare := func(growth, owned, total, limit int64) bool {
+func (a *usageAccount) isWithinShare(owner string, growth, limit usage) bool {
+	isAllowed := func(growth, owned, total, limit int64) bool {
 		return growth <= 0 || owned+growth <= limit/smallShareDivisor || owned+growth <= limit/2 && total+growth <= limit/4*3
 	}
-	owned := l.byOwner[owner]
+	owned := a.byOwner[owner]
 	return owner == "" ||
-		isWithinShare(growth.count, owned.count, l.total.count, limit.count) && isWithinShare(growth.bytes, owned.bytes, l.total.bytes, limit.bytes)
+		isAllowed(growth.count, owned.count, a.total.count, limit.count) && isAllowed(growth.bytes, owned.bytes, a.total.bytes, limit.bytes)
 }

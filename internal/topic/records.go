@@ -70,7 +70,7 @@ type recordSet struct {
 	byKey       map[string]*keyedRecord
 	queue       expiryQueue
 	lastVersion uint64
-	ledger
+	usageAccount
 }
 
 func (s *recordSet) add(record *keyedRecord) {
@@ -192,10 +192,10 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		}
 		// A key names its owner, so a replacement keeps it.
 		growth := written.getUsage().add(record.getUsage().negate())
-		if !s.records.hasRoom(growth, recordLimit) {
+		if !s.records.isWithinLimit(growth, recordLimit) {
 			return wire.StatusMemoryLimit
 		}
-		if !s.records.hasShare(written.owner, growth, recordLimit) ||
+		if !s.records.isWithinShare(written.owner, growth, recordLimit) ||
 			record == nil && command.MaxOwnedCount > 0 && s.records.byOwner[written.owner].count >= int64(command.MaxOwnedCount) {
 			return wire.StatusSubjectQuota
 		}

@@ -130,7 +130,8 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 func (s *Shard) readRetained(r *wire.Reader) error {
 	message := r.ReadRetainedMessage()
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
-	if _, used := getRetainedUsage(&message); isTruncated(r) || !isValidName(message.Topic) || !hasPayload(message.Content) || !s.retained.hasRoom(used, retainedLimit) {
+	_, used := getRetainedUsage(&message)
+	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, retainedLimit) {
 		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
 	}
 	s.retained.put(message)

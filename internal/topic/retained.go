@@ -25,8 +25,8 @@ var retainedLimit = usage{maxRetainedSetBytes / entryOverheadBytes, maxRetainedS
 type retainedSet struct {
 	// messages is sorted by topic, so that a page or a snapshot needs no sort.
 	messages []*wire.RetainedMessage
-	// ledger charges each message to its publisher.
-	ledger
+	// usageAccount charges each message to its publisher.
+	usageAccount
 }
 
 func hasPayload(encodedContent []byte) bool {
@@ -59,7 +59,7 @@ func (s *retainedSet) hasQuota(name, content []byte) bool {
 	if publisher == previousPublisher {
 		added = growth
 	}
-	return s.hasRoom(growth, retainedLimit) && s.hasShare(publisher, added, retainedLimit)
+	return s.isWithinLimit(growth, retainedLimit) && s.isWithinShare(publisher, added, retainedLimit)
 }
 
 func (s *retainedSet) put(message wire.RetainedMessage) {
