@@ -80,3 +80,72 @@ that other programs also used, in single runs:
 
 So large payloads probably delay small topics: a link is one ordered stream, and a frame of 1 MiB is copied whole at each hop. The
 host was too noisy to separate that from page faults in the growing retention store. This is open.
+
+## Second review: the changes since 6ea1b29
+
+Another model that wrote none of the code read every changed line of the server and the SDK up to c13eaad, and the benchmark's
+phone loop. It did not read the changed tests or the rest of the generator.
+
+The path of a publish is the one in the table above, with two additions. A paced link copies each frame once more, into
+`link.pacedQueue`. A secondary chain gets its copy later, from `replica.Group.sendToSecondaries`.
+
+### Faults
+
+Both were in what the new subject quotas need from a snapshot.
+
+| Fault | Effect | Why no test saw it |
+|---|---|---|
+| A snapshot left out each record's owner | A repaired replica charged nobody, so it accepted writes that the others refused, and the replicas diverged | The test restored a snapshot and then wrote every record again, which set the owners again. Replicas are compared by their snapshots, which lacked the field on all of them |
+| Reading a snapshot checked each retained message against its publisher's share | A share depends on the order of the writes, and a snapshot is in the order of the names. A valid snapshot was rejected as malformed, so the shard could not be repaired | The test restored a snapshot with one publisher |
+
+Commit 45eb21d fixes both. `TestOneOwnerCannotLockOutTheOthers` failed on each before it.
+
+### Checks of the whole tree
+
+| Check | Result |
+|---|---|
+| New runs of 6 or more equal lines | Three, all in the imports or the setup of tests |
+| `deadcode -test` | Nothing, in either module. Without tests: the same five SDK options, and the test aids |
+| `golangci-lint` | One formatting error |
+| Size | No file above 450 lines |
+| New switches | None in the server. The benchmark has `--phone-sdk`, which checks its phone loop against the whole SDK |
+| Logic written twice | The benchmark had its own prefetch beside `internal/prefetch` |
+| Vocabulary | `ledger` is now `usageAccount`, and `dissolveSecondaries` is `resetSecondaries` |
+
+Left as it is:
+
+- Egress and the filter feeds each choose their source (`chooseSource`, `selectSource`). Both now prefer the first commit point,
+  a rule that had to be written twice and was at first missed in one ([secondary-chains.md](secondary-chains.md)).
+- The prefetch code knows the field order of other packages' structures (`HotBytes`, `subscriberPrefetchBytes`). A reordering
+  would cost speed and fail no test.
+- The capacity search repeats a run that failed on its tail but never one that passed, which favors a higher result. It treats
+  all targets alike, but its results are not comparable with those of the earlier search.
+
+### First use
+
+From a fresh clone, `go run ./cmd/hivelane demo` passed in 20 s on two cores, with the build, and the binary in 11 s on one. The README's
+other commands and `examples/dispatch` worked as written. `examples/rider` named its missing `npm ci`, and was not run further.
+Eleven of 12 rewritten forms of `pub`'s input gave the same messages; the empty file publishes nothing. Of 24 forms of a configuration
+file, 18 gave the same settings, and the 6 that are not TOML or lack a setting were rejected.
+
+Single runs against `hivelane dev`, on 14 cores of a VM with a load average near 35:
+
+| Lines | `pub` (s) | `sub --earliest` (s) | With `--json` (s) | Through a filter (s) |
+|---|---|---|---|---|
+| 1 of 32 B | 0.03 | 0.03 | 0.02 | 0.04 |
+| 1,000,000 of 32 B | 1.28 | 0.40 | 0.44 | 0.66 |
+| 100,000 of 1 KiB | 0.29 | 0.35 | 0.32 | 0.49 |
+| 10,000 of 16 KiB | 0.70 | 0.81 | 0.70 | 0.93 |
+| 200 of 1 MiB | 0.96 | 0.47 | 0.50 | 0.37 |
+
+| Other case | Time (s) |
+|---|---|
+| SDK, 1,000,000 publishes on 1, 1,000 and 1,000,000 topics | 1.2, 2.0, 1.8 |
+| Reading those through a filter | 0.6, 0.5, 1.3 |
+| `sub` with 50,000 topics of 10 messages | 1.0 |
+| `mosquitto_pub`, 50,000 of 32 B at QoS 0, 1 and 2 | 0.3, 2.1, 2.9 |
+| `mosquitto_pub`, 100 of 1 MiB at QoS 1 | 0.7 |
+
+The worst gap was MQTT at QoS 1, at 2.1 to 6.8 s. The wrong guess was the 2 ms deferral of acknowledgments: the gateway's loop was 30%
+busy on average, and defers only above 50%. The client keeps 20 publishes in flight, and each 20 cost a round trip through a majority. With
+`-M 1000` the same input took 0.9 and 1.1 s, so the server was not changed.

@@ -69,4 +69,5 @@ near 30, one run each). Peers take a broker for failed after 300 ms.
 
 The suspect had been the size in bytes, but 80 MiB of large values took only 127 ms at first: the cost is per entry. The page was
 the worse fault, because every replica runs it for every wildcard SUBSCRIBE. An incremental snapshot would remove the limit on
-records, and the advice on topics per shard, but needs copy-on-write tables; it was not built.
+records, and the advice on topics per shard, but needs copy-on-write tables. A later version needs none:
+the leader writes the snapshot in parts and applies nothing of that shard meanwhile, while the followers go on delivering.
