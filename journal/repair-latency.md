@@ -1,0 +1,55 @@
+# Latency during a repair
+
+## Problem
+
+After one of 6 combined nodes was killed under `backend.toml`, p99 over the rest of the run was under 5 ms in one of three runs.
+
+The timeline by second shows that the failover itself is over within a second. The damage comes 3 to 6 s after the kill, when the
+catalog marks the broker down and half of all shards get a new member at once. For a second or two, p99 is 10 to 70 ms.
+
+## What the survivors do then
+
+From `perf record` on all nodes, by time since the kill. The figures are CPU time per node.
+
+| Work | Cost | Change |
+|---|---|---|
+| Backfill at 256 MB/s faults in 2 MiB pages. On this virtual machine, a page that the hypervisor must back takes 6.5 ms, and one offload touched up to 8. | Stalls of 6.5 ms, back to back | One page per offload, later replaced by small pages. The benchmark also reserves memory for a repair. |
+| The copying itself | Proportional to its rate | Paced by the queueing delay of its requests, from 256 down to 16 MB/s |
+| One catalog change with 568 shards: the Raft entry, two gob decodings, the table, 100 learners, their snapshots and reconfigurations, and often a garbage collection | 60 to 130 ms within 0.7 s, in bursts of 3 to 8 ms | 64 shards per 100 ms |
+
+## Results
+
+`backend.toml` with a `kill` fault at 4 s, `--combined 6`, on an otherwise idle 32-core machine. Variants alternated, and every
+run was correct. *Steady* is p99 over the run without the 3 s after the kill, and *worst* the p99 of the worst second from then on,
+both in ms for the worst subscriber group.
+
+| At c13eaad, scale 0.18, 14 s; p99 before the kill 2.1 to 6.1 ms | Steady | Worst |
+|---|---|---|
+| Neither change | 9.1, 6.9, 8.0, 10.6 | 42, 30, 55, 67 |
+| Paced backfill | 8.6, 6.5, 3.1, 5.5 | 50, 74, 12, 19 |
+| Paced backfill and batches (kept) | 8.5, 6.0, 6.6, 4.4 | 21, 11, 15, 32 |
+
+Both together cut the worst second to about a third. The ranges of each step alone overlap, and the batches do not improve the steady
+figure. **The target is still missed**: one of four runs is under 5 ms, and P6 does not hold in the second in which a repair starts.
+In every run of the kept variant, p99 was at most 5.0 ms again by the end, 9 s after the kill.
+
+An earlier series, before the batches, compared the fixed rate with the paced backfill and one page per offload at scale 0.17. It showed no
+gain: steady 5.2, 5.9 and 4.4 against 4.9, 6.7 and 4.4, and worst 18, 16 and 18 against 26, 40 and 12. These runs retain only about
+10 s of messages, so they say little about a long backfill.
+
+The batches cost time. With 1 GB on each of five brokers (`journal/experiments/repair_time.py`, on a busy host), all groups had a new
+voter 1.2 s after the detection instead of 0.4 s. The copy was complete 4.9, 5.5 and 9.0 s after the kill, against 6.6 to 8.8 s before.
+
+## What remains
+
+At scale 0.08, the two seconds of a repair still cost each node 32 ms of backfill, mostly in writing to new pages, 24 ms of Raft
+and its disk writes, 18 ms of gob and 18 ms of building reports. Each catalog change costs a node about 3 ms in one piece, on the
+only core that it has. Not tried: a cheaper encoding, one decoding per change instead of two, reports of changed replicas only, and
+deletions in the same change as the next batch. With 60 brokers a failure moves 51 shards, which is one batch; that was not measured.
+
+## Wrong guesses
+
+- **The backfill's rate was the main cause.** It was the first change, and by itself it did not remove the spike.
+- **`fdatasync` holds the only processor until the runtime's monitor takes it back, for 10 to 20 ms.** In the two runs on
+  disk whose log of stalls covers the repair, no wait for other goroutines exceeded 5 ms. Runs on tmpfs had the spike too.
+- `GOMAXPROCS=2` on the same core showed no gain in that series, but it was spoiled by an imbalance between the brokers that was fixed later.
