@@ -143,7 +143,8 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
 		state.generation, state.generationSince = generation, i.clock.Now
 	}
-	if change.IsNewTerm || !state.hasLeader {
+	// A silent link can cause a timeout just before its session ends. That says nothing about the shard's speed.
+	if change.IsNewTerm || change.IsSessionEnd || !state.hasLeader {
 		state.timeoutCount = 0
 	}
 	// A shard that times out is too slow for the extra load of a retry. If its leader stays, the

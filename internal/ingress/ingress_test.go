@@ -235,6 +235,16 @@ func TestTimeoutOutgrowsASlowCommit(t *testing.T) {
 	f.expectResults(result{counter: 1, status: wire.StatusRetry}, result{counter: 2}, result{counter: 3})
 }
 
+func TestEndOfACommitPointsSessionInterruptsAfterATimeout(t *testing.T) {
+	f := newFixture(t)
+	f.publish(newPublish(1))
+	f.WaitUntil(2*resultTimeout, "a timeout", func() bool { return len(f.results) == 1 })
+	f.publish(newPublish(2))
+	f.Brokers[1].Kill()
+	f.RunFor(timeoutCheckInterval)
+	f.expectResults(result{counter: 1, status: wire.StatusRetry}, result{counter: 2, status: wire.StatusRetry})
+}
+
 func TestOvertakenProposalTimesOut(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newPublish(1), newPublish(2), newPublish(3))

@@ -22,6 +22,8 @@ type Change struct {
 	IsInterruption bool
 	// IsNewTerm is set if the term or the leader changed.
 	IsNewTerm bool
+	// IsSessionEnd is set if the interruption is the end of a session, which loses the frames in transit.
+	IsSessionEnd bool
 }
 
 // Observer is told after a shard's route, or the session with one of its nodes, has changed.
@@ -201,7 +203,8 @@ func (t *Table) refreshShardsOf(peer *link.Peer) {
 		route := &t.routes[shard]
 		isOnPath := t.removeOffer(wire.ShardID(shard), peer) || route.Leader == id || slices.Contains(route.CommitPoints, id)
 		if isOnPath || slices.Contains(route.Replicas, id) {
-			t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: isOnPath && peer.IsClosed()})
+			isSessionEnd := isOnPath && peer.IsClosed()
+			t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: isSessionEnd, IsSessionEnd: isSessionEnd})
 		}
 	}
 }
