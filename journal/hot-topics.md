@@ -76,8 +76,8 @@ The first and third rows had a saturated generator, which accounts for about 4 m
 
 With one topic of 200,000 subscribers, the p99 of the receipt was 186 ms against the floor's 184 ms (one run each).
 
-**Storms.** A third of the phones reconnect at once. At scale 0.06 (67,000 phones), the p99 of connected dispatch subscribers in the worst second was 2.5, 2.7 and 4.2 ms, and
-all had caught up after 1.5 to 2.3 s. At 0.1 (100,000 phones) it was 5.7, 5.9 and 15 ms, and catching up took 4.0 to 4.6 s. There the services share their generator processes with the
+**Storms.** A third of the phones reconnect at once. At scale 0.06 (67,000 phones), the p99 of connected dispatch subscribers in the worst second was 2.5 and 4.2 ms, and
+all had caught up after 1.9 and 2.3 s. At 0.1 (100,000 phones) it was 5.7, 5.9 and 15 ms, and catching up took 4.0 to 4.6 s. There the services share their generator processes with the
 reconnecting phones, and the brokers take clients. I guessed that admitting requests only below 10 pending writes, instead of 32, would help. It did not: 12 and 163 ms
 (with steal time) at 0.1, and 2.7 against 2.5 ms at 0.06.
 

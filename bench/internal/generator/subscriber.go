@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/prefetch"
 )
 
 // subscriber is one client of a group. The generator's mutex guards it, its subscription and its attachment.
@@ -254,8 +255,10 @@ func (s *subscription) advance(position target.Position) bool {
 // Prefetch implements target.Handler. It takes no lock: a stale pointer only loads memory in vain.
 //
 //go:norace
-func (a *attachment) Prefetch() byte {
-	return host.Prefetch(a.subscriber) + host.Prefetch(a.connection) + host.Prefetch(a.subscription)
+func (a *attachment) Prefetch() {
+	prefetch.Value(a.subscriber)
+	prefetch.Value(a.connection)
+	prefetch.Value(a.subscription)
 }
 
 // HandleMessage implements target.Handler.

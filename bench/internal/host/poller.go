@@ -109,19 +109,3 @@ func (t *transfer) finishWithoutWait(operation string) (int, error) {
 func (s PolledSocket) Close() {
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(s.Descriptor), 0, 0)
 }
-
-// Prefetch loads the cache lines of a value, so that the misses of several values overlap. The caller must use
-// the result, or the compiler removes the loads. It needs no lock, because the result means nothing.
-//
-//go:norace
-func Prefetch[T any](value *T) (sum byte) {
-	const cacheLineBytes = 64
-	if value == nil {
-		return 0
-	}
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
-	for offset := 0; offset < len(bytes); offset += cacheLineBytes {
-		sum += bytes[offset]
-	}
-	return sum + bytes[len(bytes)-1]
-}

@@ -10,6 +10,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/producer"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -21,7 +22,7 @@ type phone struct {
 	core *clientcore.Core
 	// deadline is the time of its earliest entry in phoneLoop.deadlines.
 	deadline time.Duration
-	// latest is the newest subscription, for prefetch.
+	// latest is the newest subscription, for prefetchState.
 	latest     *phoneSubscription
 	dial       DialPolledFunc
 	preference addressPreference
@@ -73,18 +74,18 @@ func (p *phone) callCore(call func(now time.Duration)) {
 	p.loop.pollPhone(now, p)
 }
 
-func (p *phone) prefetch() byte {
-	sum := host.Prefetch(p.core)
+func (p *phone) prefetchState() {
+	prefetch.Value(p.core)
 	if s := p.latest; s != nil {
-		sum += host.Prefetch(s.state) + s.handler.Prefetch()
+		prefetch.Value(s.state)
+		s.handler.Prefetch()
 	}
-	return sum
 }
 
 // Publish never blocks: a phone whose 16 MiB of unresolved publishes are full refuses the next.
 func (p *phone) Publish(_ context.Context, topic string, payload []byte, completion Completion) {
 	p.callCore(func(now time.Duration) {
-		p.loop.prefetchSum += p.prefetch()
+		p.prefetchState()
 		request := producer.Request{Topic: unsafe.Slice(unsafe.StringData(topic), len(topic)), Payload: payload, Context: completion}
 		if _, err := p.core.Publish(now, &request); err != nil {
 			completion.Complete(Refused, Position{})

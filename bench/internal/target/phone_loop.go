@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/prefetch"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/timer"
 )
@@ -31,7 +32,6 @@ type phoneLoop struct {
 	timerDeadline time.Duration
 	input         [64 << 10]byte
 	output        []byte
-	prefetchSum   byte
 }
 
 // getPhoneLoop starts the process's loop on its first call.
@@ -67,7 +67,9 @@ func (l *phoneLoop) run() {
 		l.mutex.Lock()
 		for _, event := range events {
 			if s := l.sockets[event.Fd]; s != nil {
-				l.prefetchSum += host.Prefetch(s.connection) + s.phone.prefetch()
+				prefetch.Value(s)
+				prefetch.Value(s.connection)
+				s.phone.prefetchState()
 			}
 		}
 		for _, event := range events {

@@ -66,8 +66,8 @@ type Handler interface {
 	HandleNotice(after, next Position)
 	// HandleFailure reports that the product ended the subscription.
 	HandleFailure(err error)
-	// Prefetch loads the memory that HandleMessage needs, as host.Prefetch does.
-	Prefetch() byte
+	// Prefetch starts to load the memory that HandleMessage needs.
+	Prefetch()
 }
 
 // Subscription is a confirmed subscription.
