@@ -89,6 +89,8 @@ there are 17 gateways for 4 to 9 reading cores. CPU time per read on one core wi
 | The whole SDK, after the small changes below | 16.9 | 7.0 |
 | **The SDK's core on one epoll loop, with a prefetch per batch of 64 events** | 7.8 | 4.5 |
 
+A prefetch instruction instead of loads then gave 5.7 µs against 6.6 µs, in one pair of runs.
+
 I first kept the SDK, so that each product has its own library, and shortened the chain: a cached subscription instead of a map, the
 producer inside the core, a 2 KiB read buffer that holds a surge message. I did not time those alone, and the profile afterwards had the same shape. At
 `peak.toml` 0.02 the surge p99 was then 5.0 and 5.5 ms, 1.0 to 1.2 ms after the arrival in the kernel. With the loop it was 4.3, 4.6 and, with
@@ -125,6 +127,18 @@ Services also got processes of their own. That alone did not help: the first row
 
 I halved the services' weight on the guess that fewer processes are always quieter; the first row is the result. The default for that
 row is now 8. A saturated process also fell behind for good, because the pacer had 0.5 ms per turn while the readers took several. It now has 2 ms.
+
+At `peak.toml` 0.1, the surge p99 was then 24 ms to the kernel in almost every run, and between 32 and 119 ms at the receipt. I suspected the release of the memory reserve; without its
+setup part the p99 was 32, 65 and 85 ms, and with it 57 and 96 ms. `perf` showed the readers' cores, the only ones that sleep, with few samples for hundreds of milliseconds, and they
+had up to 13% of steal time. So the likely cause is the hypervisor. Alternating runs:
+
+| The 15 or 12 reading processes | Surge p99 (ms) | Receive lag p99 (ms) |
+|---|---|---|
+| Each pinned to one of 5 cores | 119, 72 (under `perf`) | 101, 61 |
+| Each pinned to one of 6 cores | 104, 42 | 87, 39 |
+| **Free to move among 5 cores** | 26, 28 | 9, 7 |
+
+Not explained: about half of the runs at 0.1 report a pause of 100 to 500 ms that no measured latency shows, so it is in the first second of the warm-up or in the drain.
 
 ## Checking every answer across processes
 

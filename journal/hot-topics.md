@@ -70,7 +70,7 @@ to the broker beyond its limit, until their topic closes or their next reopening
 | 3 brokers; 20 gateways share 17 cores | 11 | 41 |
 | 3 brokers; 18 gateways share 17 cores (3% steal time) | 6.6 | 40 |
 | 17 gateways; 3 brokers that take as many clients as a gateway | 7.8 | 43 |
-| **17 gateways; 3 brokers that take 7,000 clients each** | 1.9 to 3.6, and 46 and 179 in two runs with stalls | 22 to 26, and 97 with steal time |
+| **17 gateways; 3 brokers that take 7,000 clients each** | 1.9 to 4.3, and 46 and 179 in two runs with stalls | 22 to 27, and 97 with steal time |
 
 The first and third rows had a saturated generator, which accounts for about 4 ms of their small topics' figure. The last row is the benchmark's default.
 

@@ -57,7 +57,7 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 		})
 	}
 	for index := range count {
-		scheduling := host.Scheduling{Cores: f.selectCore(index, options.GeneratorCores)}
+		scheduling := host.Scheduling{Cores: f.selectCores(index, options.GeneratorCores)}
 		// Idle priority would also yield to unrelated programs, so it is only for cores that the foreground uses too.
 		scheduling.IsBackground = index >= f.layout.ForegroundCount && !f.hasDedicatedCores
 		connection, process, err := worker.StartLocalGenerator(options.GeneratorCommand, scheduling)
@@ -72,10 +72,15 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 // minSpinningCoreCount keeps a small machine usable: with fewer generator cores, the processes block.
 const minSpinningCoreCount = 4
 
-// selectCore pins each process to one core, because some kernels pack unpinned tasks onto few virtual CPUs.
-func (f *fleet) selectCore(index int, cores []int) []int {
+// selectCores pins each process to one core, because some kernels pack unpinned tasks onto few virtual CPUs.
+// Background processes that outnumber their cores may use all of those: a hypervisor can take 100 ms to
+// run a virtual CPU that has slept, which would otherwise delay several processes.
+func (f *fleet) selectCores(index int, cores []int) []int {
 	if foregroundCount := f.layout.ForegroundCount; index >= foregroundCount && f.hasDedicatedCores {
 		cores, index = cores[foregroundCount:], index-foregroundCount
+		if f.layout.BackgroundCount > len(cores) {
+			return cores
+		}
 	}
 	return cores[index%len(cores):][:1]
 }
