@@ -3,8 +3,10 @@
 ## Problem
 
 Everything had run on one host. The question was what breaks at 30, 100, 300 and 1,000 separate VMs. `docs/capacity.md` has the
-resulting figures. This file has the bottlenecks in the order in which they appeared. Every figure is a single run, and the
-build changed between fleets: 47bb1e2 (30 and 100), 7c73df9 (300), 7ca05be (1,000). The runs cost about 600 core-hours.
+resulting figures. This file has the bottlenecks in the order in which they appeared. Every figure is a single run. Bottlenecks
+1 to 7 are from 47bb1e2 (30 and 100), 7c73df9 (300) and 7ca05be (1,000), which cost about 600 core-hours. The later ones are from a
+second series, on up to 300 machines and 154 core-hours: d23e432 (300), c13eaad (30, 100 and the six faults), 5163b82 (100 at
+0.07 and 0.08, and the zone at 0.02), e0318a6 (one zone at 0.03).
 
 Each node ran a fixed script that started it, and later signalled it, at an agreed Unix time. "Silent" is SIGSTOP, so the
 kernel still acknowledged packets; no machine lost power in these runs. Rates per node come from `/metrics` on up to 60
@@ -78,14 +80,92 @@ Two of these runs reported lost messages (1,106 and 19,600), both with an 8 s dr
 4 s instead of 10 and with a drain of up to 70 s, and nothing was lost. So the messages were most likely late, but the first
 two runs cannot prove it.
 
+The first series ended with two open faults: the loss of a zone paused `verify` for 7.7 s and its return for 6.7 s, and 117 refused
+and 930 unknown publishes followed one broker's restart.
+
+### 8. Writes that only add to a queue (100 machines)
+
+At 15,000 publishes/s the brokers' machines were already 80% busy, with Hivelane at 9% of the core. Heartbeats carry the sender's
+clock, so a receiver can measure the queue that the event loop cannot see. All rows are `peak.toml` at 0.04. Rows in one block ran
+on one fleet; the second fleet had 18 generators of four cores.
+
+| Variant | Writes per publish: brokers + gateways | Brokers' idle time | Dispatch p50 / p99, ms |
+|---|---|---|---|
+| No pacing | 1.57 + 2.61 | 7% | 66 / 177 |
+| All links flushed every 20 ms, deferred frames every 60 ms | 0.75 + 2.37 | 46% | 58 / 122 |
+| And each client connection at most every 20 ms | 0.75 + 2.13 | 47% | 65 / 126 |
+| One tick for all links, 4 times the mean delay above 1 ms | 1.07 + 2.42 | 23% | 62 / 271 |
+| | | | |
+| No pacing | 1.53 + 2.68 | 7% | 60 / 181 |
+| An interval per link, 16 times the median above 0.75 ms | 1.05 + 2.47 | 20% | 56 / 139 |
+| That, with cells of 6 and steering | 0.84 + 2.51 | 22% | 42 / 116 |
+| | | | |
+| Per link, 10 times the upper quartile above 1.5 ms (chosen; a third fleet) | 1.01 + 2.43 | 27% | 54 / 123 |
+
+- A fixed 20 ms is the best here, and would break the 5 ms target everywhere else. The adaptive interval settles at 12 ms, because
+  pacing removes the delay that it measures. An integrating controller could get closer; it was not tried.
+- The interval is per link, so that a quiet link writes at once. At scale 0.01 it saves 10% of the brokers' writes, at the same median.
+- The mean would let one pause turn pacing on for seconds. The median was 1 ms where the mean was 4: these machines are throttled in
+  bursts. The upper quartile of two consecutive windows avoids both.
+- Pacing client connections saved 10% of the gateways' writes and left their idle time as it was. It needs a second mechanism in
+  the transport, so it was dropped, and never committed. Deferring acknowledgments was not measured apart from the interval.
+- Batching for secondary followers (`secondary-chains.md`) changed nothing here: 1.12 broker writes per publish before it and 1.15
+  after at 0.04, and 3.76 and 3.81 at 0.01. With 18 brokers, each link between two of them has urgent frames of other shards anyway.
+
+Hivelane's CPU time per write was 26 µs at 0.04, 21 µs at 0.06 and 37 µs at 0.01. A do-nothing relay with 60 links on the same machines
+used 23 µs per message at 3,000 messages/s; its writes were not counted, and are at most one per message. That is 0.9 to 1.1 times the floor
+under load, and 1.6 times at 0.01, where a gateway makes only 1,200 writes/s.
+
+### 9. The generator, again (100 machines)
+
+The loss of a zone at 0.03 paused the benchmark's phones for 10.6 s, and still for 13 s with pacing. The generator's send lag reached
+3.3 s, and the phones of hot topics run at idle priority on cores that had no idle time. With generators of four cores, and with the
+SDK's later second dial, the same fault paused them for 2.0 s. The two changes were not separated.
+
+### 10. Timeouts shorter than a round trip (simulator)
+
+`failure-detection.md` has this one. It reproduces both pauses of several seconds and latencies near 30 s on fast topics.
+
+### 11. A filter that catches up more slowly than the cluster appends (100 machines)
+
+With all of that, `verify` still paused for 7.4 s after the loss of a zone, and for 2.6 s on its return, while the benchmark's services
+saw 1.7 s. Only `verify` has a filter. Its gateway's scan counter rose for 8 s. A subscription could have 512 KiB of scans outstanding,
+counted in the bytes of all topics, which is 8 MB/s at a round trip of 60 ms, and the cluster appended 11 MB/s. The limit now counts
+the expected matches, and the limits grow with the measured congestion. The next run paused for 1.4 s and 0.4 s. At 300 machines and
+scale 0.06 the pause fell from 10.2 s in the first series to 1.3 s. So bottleneck 4 was at most a part of that pause.
+
+### 12. Narrow groups and steering (300 machines)
+
+In e19e391, which d6dc216 removes, a trip's phones connect to the gateway of its range of shards, and that range lies in one cell of
+six brokers. Most of a gateway's trip traffic then uses six links, and both subscribers share one feed.
+
+| `peak.toml` at 0.15 | Writes per publish | Idle: brokers, gateways | Dispatch p50 / p99, ms | Longest pause |
+|---|---|---|---|---|
+| The first version | 1.14 + 2.45 | 2%, 4% | 181 / 549 | 3.3 s |
+| Paced (chosen) | 0.78 + 2.34 | 12%, 5% | 169 / 359 | 5.9 s |
+| Paced, cells of 6 and steering | 0.67 + 2.14 | 22%, 9% | 126 / 375 | 6.6 s |
+
+That saves 10% of the writes (d6dc216's message says 13%, wrongly) and a quarter of the median. The two were measured only together.
+Services use every link anyway, and the gateways' limit is their clients' packets. Steering would also need the SDK to know its topic
+before it connects, and cells of 6 let a crash add 14% to a survivor (`placement.md`), so neither was kept. With 480 gateways, whose
+links are sparser, the gain may be larger.
+
+### 13. The clients' packets (every fleet)
+
+Two writes per publish remain on the gateways, of which 1.5 go to phones and cannot be batched, each with its TCP acknowledgment.
+From 0.06 at 100 machines, gateways and generators have under 10% of idle time while brokers keep 30%.
+
+The first series' 63% compared 1,000 machines with scale 0.04 at 100, which was not that fleet's limit: the first version also
+acknowledges everything at 0.06. With a limit of 500 ms on the dispatch p99, this version holds 1,050 publishes/s per machine at 100
+and 750 at 300, which is 71%. The target of 80% is missed. A run at 0.18 on 300 machines (900 per machine) was ended by my script
+during its drain, so it has no result.
+
 ## Open
 
-- **The loss of a zone pauses delivery for 7.7 s** (15 s in the benchmark), and its return for 6.7 s. A third of the clients
-  reconnect, a third of the shards elect and all of them repair, on a network that was already saturated. The shares of these
-  were not separated. At 100 machines and scale 0.03, `verify` saw 2.1 s.
-- **A stall after a broker's restart.** At 1,000 machines, from 16 to 61 s after the silent broker was restarted, 2 to 50
-  publishes per second had an unknown outcome and 117 were refused, and one topic paused for 7.7 s. So few suggest one shard or
-  one link. The nodes' logs of that run were not kept, and the cause is unknown. It may be a fault in Hivelane.
-- Gateways connect to each other for relays and close the link a minute later: about 40 times per gateway in one run, each logged as a lost peer.
-- The benchmark's report for the faults at 100 machines is missing, because the driving script ended it after 150 s. `verify`
-  finished there: nothing lost, 94 pauses above 2 s. At 300 machines and scale 0.06 both finished with nothing lost.
+- **Phones pause for up to 2.4 s after the loss of a zone** when the remaining gateways have 15% of idle time. Each accepts about
+  1,200 connections, at roughly ten packets each.
+- **The refused and unknown publishes of the 1,000-machine run** have two likely causes, both fixed: a gateway without a link to the
+  leader, and "busy" on a slow network. Neither is confirmed there. On 30 machines, a restarted broker with 50 to 300 ms of delay
+  caused no failed publish in either version, and pauses of 1.4 s (first version) and 1.2 s.
+- A phone with a keepalive of 30 s does not leave a silent gateway sooner, even with an unanswered publish.
+- Gateways connect to each other for relays and close the link a minute later, each time logged as a lost peer.
