@@ -2,6 +2,7 @@ package transport
 
 import (
 	"os"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
@@ -14,6 +15,8 @@ const (
 	maxClientWriteBytes = 256 << 10
 	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
 	writeSlice = 250 * time.Microsecond
+	// sharedWriteCount takes the place of writeSlice while two threads are active.
+	sharedWriteCount = 20
 	// sparseInterval marks a connection that gains no larger batch by waiting for the others' round.
 	sparseInterval = 10 * time.Millisecond
 	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
@@ -36,6 +39,7 @@ type writer struct {
 	dueCount         int
 	deferredDeadline time.Duration
 
+	// vectors is scratch space for a codec.
 	vectors [maxVectorCount][]byte
 	// scratch is where a codec assembles a frame, and where writes to closed connections go.
 	scratch []byte
@@ -54,7 +58,7 @@ func (l *Loop) PendingWriteCount() int { return l.writer.countNormal() }
 func (w *writer) countNormal() int { return w.queues[stream.Normal].Len() + w.sparse.Len() }
 
 func (c *conn) scheduleWrite() {
-	if c.inWriteQueue[c.urgency] || c.blocked {
+	if c.inWriteQueue[c.urgency] || c.blocked || c.isWriting {
 		return
 	}
 	w := &c.loop.writer
@@ -73,55 +77,65 @@ func (c *conn) scheduleWrite() {
 	}
 }
 
-// writeConnections writes in order of urgency and returns the time by which it must run again.
-func (l *Loop) writeConnections() time.Duration {
-	w := &l.writer
-	immediate, deferred := &w.queues[stream.Immediate], &w.queues[stream.Deferred]
-	for remaining := immediate.Len(); remaining > 0; remaining-- {
-		immediate.Pop().writeInTurn(stream.Immediate)
+// writeConnections writes in order of urgency.
+func (t *thread) writeConnections() {
+	w := &t.writer
+	if w.countNormal() > sharedWriteCount {
+		t.requestHelp()
 	}
-	l.writeForSlice(w.countNormal(), w.serveNormal)
-	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
-		w.dueCount = deferred.Len()
+	if t.load.level < loadBusy || t.clock.Now >= w.deferredDeadline {
+		w.dueCount = w.queues[stream.Deferred].Len()
 	}
-	maxCount := w.dueCount
-	if l.load.level == loadBusy {
-		maxCount = (maxCount + deferredSpread - 1) / deferredSpread
+	deferredCount := w.dueCount
+	if t.load.level == loadBusy {
+		deferredCount = (deferredCount + deferredSpread - 1) / deferredSpread
 	}
-	l.writeForSlice(maxCount, w.serveDeferred)
+	t.planPeerWrites()
+	if t.isSharing() {
+		for range min(w.countNormal(), sharedWriteCount) {
+			t.planNormalWrite()
+		}
+		for range min(deferredCount, sharedWriteCount) {
+			t.planDeferredWrite()
+		}
+		t.runBatch()
+		return
+	}
+	t.runBatch()
+	t.runForSlice(writeSlice, w.countNormal(), t.planNormalWrite)
+	t.runForSlice(writeSlice, deferredCount, t.planDeferredWrite)
+}
+
+// getDeadline returns the time by which writeConnections must run again.
+func (w *writer) getDeadline() time.Duration {
 	switch {
-	case immediate.Len()+w.countNormal()+w.dueCount > 0:
+	case w.queues[stream.Immediate].Len()+w.countNormal()+w.dueCount > 0:
 		return 0
-	case deferred.Len() > 0:
+	case w.queues[stream.Deferred].Len() > 0:
 		return w.deferredDeadline
 	}
 	return stream.Never
 }
 
-// writeForSlice calls serve maxCount times, or until the slice ends.
-func (l *Loop) writeForSlice(maxCount int, serve func()) {
-	if maxCount == 0 {
-		return
-	}
-	sliceEnd := l.readTime() + writeSlice
-	for range maxCount {
-		if serve(); l.readTime() >= sliceEnd {
-			return
-		}
+func (t *thread) planPeerWrites() {
+	for queue := &t.writer.queues[stream.Immediate]; queue.Len() > 0; {
+		t.planWrite(queue.Pop(), stream.Immediate)
 	}
 }
 
-func (w *writer) serveNormal() {
+func (t *thread) planNormalWrite() {
+	w := &t.writer
 	queue := &w.queues[stream.Normal]
 	if w.isSparseTurn = w.sparse.Len() > 0 && (!w.isSparseTurn || queue.Len() == 0); w.isSparseTurn {
 		queue = &w.sparse
 	}
-	queue.Pop().writeInTurn(stream.Normal)
+	t.planWrite(queue.Pop(), stream.Normal)
 }
 
-// serveDeferred writes the first due connection, or defers it again. A client that still sends does not
+// planDeferredWrite takes the first due connection, or defers it again. A client that still sends does not
 // wait for its acknowledgments, and writing them every deferredDelay takes 5% of a saturated node's time.
-func (w *writer) serveDeferred() {
+func (t *thread) planDeferredWrite() {
+	w := &t.writer
 	c := w.queues[stream.Deferred].Pop()
 	w.dueCount--
 	isSaturated := w.countNormal() > 0
@@ -130,59 +144,95 @@ func (w *writer) serveDeferred() {
 		c.scheduleWrite()
 		return
 	}
-	c.writeInTurn(stream.Deferred)
+	t.planWrite(c, stream.Deferred)
 }
 
-// writeInTurn serves a connection that was taken from the queue of urgency.
-func (c *conn) writeInTurn(urgency stream.Urgency) {
+// planWrite serves a connection that was taken from the queue of urgency.
+func (t *thread) planWrite(c *conn, urgency stream.Urgency) {
 	c.inWriteQueue[urgency] = false
-	if c.closing || c.blocked {
+	if c.closing || c.blocked || c.isWriting {
 		return
 	}
-	c.write()
-	if c.QueuedBytes() > 0 {
-		c.urgency = max(c.urgency, stream.Normal) // The rest has waited already.
-		c.scheduleWrite()
-		return
-	}
-	c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
-	c.urgency, c.deferralCount = stream.Deferred, 0
-	if c.wantsDrain {
-		c.scheduleNotification()
-	}
+	t.vectors = slices.Grow(t.vectors, maxVectorCount)
+	call := c.prepareWrite(t.vectors[len(t.vectors):][:0:maxVectorCount])
+	t.vectors, t.writes = t.vectors[:len(t.vectors)+len(call.vectors)], append(t.writes, call)
+	// Bytes that are queued during the call start with their own urgency.
+	c.isWriting, c.urgency, c.deferralCount = true, stream.Deferred, 0
 }
 
-func (c *conn) writeUntilBlocked() {
-	for c.blocked = false; !c.blocked && c.QueuedBytes() > 0; {
-		c.write()
-	}
+// writeCall is one write of a batch. Its bytes stay queued, and so unchanged, until it is recorded.
+type writeCall struct {
+	conn    *conn
+	queue   *sendQueue
+	vectors [][]byte
+	// queuedBytes is all that the connection had, of which the vectors have byteCount.
+	queuedBytes, byteCount, writtenBytes int
+	urgency                              stream.Urgency
+	err                                  error
 }
 
-// write makes at most one system call.
-func (c *conn) write() {
-	w := &c.loop.writer
-	queue := &c.queue
+func (c *conn) prepareWrite(vectors [][]byte) writeCall {
+	call := writeCall{conn: c, queue: &c.queue, urgency: c.urgency}
 	if c.codec != nil {
-		c.codec.encode(queue, w)
-		queue = &c.codec.encoded
+		c.codec.encode(call.queue, &c.loop.writer)
+		call.queue = &c.codec.encoded
 	}
 	maxBytes := maxClientWriteBytes
 	if c.isPeer {
 		maxBytes = maxPeerWriteBytes
 	}
-	vectors, byteCount := queue.gather(w.vectors[:0], maxBytes)
-	if byteCount == 0 {
+	call.vectors, call.byteCount = call.queue.gather(vectors, maxBytes)
+	call.queuedBytes, c.becameWritable = c.QueuedBytes(), false
+	return call
+}
+
+func (w *writeCall) execute() {
+	if w.byteCount > 0 {
+		w.writtenBytes, w.err = writeSocket(w.conn.descriptor, w.vectors)
+	}
+}
+
+func (w *writeCall) record() {
+	c := w.conn
+	if w.byteCount == 0 {
 		return
 	}
-	queue.expectedBytes = min(byteCount, maxGrowthBytes)
-	writtenBytes, err := writeSocket(c.descriptor, vectors)
 	c.writtenAt = c.loop.clock.Now
 	c.loop.statistics.WriteCount++
-	c.loop.statistics.WrittenBytes += uint64(writtenBytes)
-	queue.discard(writtenBytes)
-	// After a short write the kernel reports when there is room again.
-	c.blocked = writtenBytes < byteCount
-	if err != nil && !isRetryable(err) {
-		c.closeWithError(os.NewSyscallError("write", err))
+	c.loop.statistics.WrittenBytes += uint64(w.writtenBytes)
+	w.queue.expectedBytes = min(w.byteCount, maxGrowthBytes)
+	w.queue.discard(w.writtenBytes)
+	// After a short write the kernel reports when there is room again, which the other thread may have seen.
+	c.blocked = w.writtenBytes < w.byteCount && !c.becameWritable
+	if w.err != nil && !isRetryable(w.err) {
+		c.closeWithError(os.NewSyscallError("write", w.err))
+	}
+}
+
+func (w *writeCall) finish() {
+	c := w.conn
+	c.isWriting = false
+	switch w.record(); {
+	case c.closing:
+		c.scheduleNotification()
+	case c.QueuedBytes() > 0:
+		if w.writtenBytes < w.queuedBytes {
+			c.urgency = max(c.urgency, w.urgency, stream.Normal) // The rest has waited already.
+		}
+		c.scheduleWrite()
+	default:
+		c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
+		if c.wantsDrain {
+			c.scheduleNotification()
+		}
+	}
+}
+
+// writeUntilBlocked writes at once, outside any batch.
+func (c *conn) writeUntilBlocked() {
+	for c.blocked = false; !c.blocked && c.QueuedBytes() > 0; {
+		call := c.prepareWrite(c.loop.writer.vectors[:0])
+		call.execute()
+		call.record()
 	}
 }
