@@ -29,12 +29,8 @@ type conn struct {
 
 	// readable is set while the socket may hold bytes, and blocked while it has no room for more.
 	readable, blocked bool
-	// isReading and isWriting are set while a batch has a call on the socket, which must then stay open.
-	isReading, isWriting bool
-	// becameWritable records an event during the latest write.
-	becameWritable bool
-	hungUp         bool
-	paused         bool
+	hungUp            bool
+	paused            bool
 	// closing is set from the decision to close on, and closed once the descriptor is released.
 	closing, closed bool
 	// wantsDrain and resumed are what the handler is owed, besides HandleClose.
@@ -118,11 +114,9 @@ func (c *conn) closeWithError(err error) {
 }
 
 func (c *conn) handleEvents(ready events) {
-	if ready&eventWritable != 0 {
-		if c.becameWritable = true; c.blocked {
-			c.blocked = false
-			c.scheduleWrite()
-		}
+	if ready&eventWritable != 0 && c.blocked {
+		c.blocked = false
+		c.scheduleWrite()
 	}
 	if ready&eventReadable != 0 {
 		c.readable = true
@@ -156,11 +150,8 @@ func (l *Loop) notifyHandlers() {
 func (c *conn) notifyHandler() {
 	c.inNotifyQueue = false
 	if c.closing {
-		// Otherwise the end of the call notifies again.
-		if !c.isReading && !c.isWriting {
-			c.release()
-			c.handler.HandleClose(c.closeErr)
-		}
+		c.release()
+		c.handler.HandleClose(c.closeErr)
 		return
 	}
 	if c.resumed {
@@ -188,7 +179,7 @@ func (c *conn) release() {
 		c.codec.encoded.clear()
 	}
 	if c.closeErr == nil {
-		discardInput(c.descriptor, c.loop.reader.plaintext[:])
+		discardInput(c.descriptor, c.loop.reader.buffer[:])
 	}
 	c.loop.closeDescriptor(c.descriptor)
 	c.queue.clear()

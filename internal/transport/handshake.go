@@ -159,7 +159,7 @@ func (h *handshake) finish(c *conn, err error) {
 func (h *handshake) fail(err error) {
 	h.loop.statistics.HandshakeFailureCount++
 	h.loop.logger.Debug("client handshake failed", "remote_address", h.remote, "error", err)
-	discardInput(h.descriptor, h.loop.reader.plaintext[:])
+	discardInput(h.descriptor, h.loop.reader.buffer[:])
 	h.shutDown()
 }
 

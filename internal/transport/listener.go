@@ -196,7 +196,7 @@ func (s *Listener) refuse(descriptor int, cause error) {
 	if len(s.config.Refusal) > 0 {
 		_, _ = writeSocket(descriptor, [][]byte{s.config.Refusal})
 	}
-	discardInput(descriptor, s.loop.reader.plaintext[:])
+	discardInput(descriptor, s.loop.reader.buffer[:])
 	closeSocket(descriptor)
 	s.loop.logRefusal(s, cause)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +34,6 @@ type Config struct {
 	IOModel IOModel
 	// Spin defaults to SpinAuto.
 	Spin SpinPolicy
-	// ThreadCount is 1 or 2. It defaults to 2 if the process has two processors. The second thread sleeps
-	// unless sockets wait for their turn.
-	ThreadCount int
 	// MaxClientConnections limits the connections of all client listeners together. It defaults to
 	// the process's file limit less a reserve for peers and files, and may not exceed that.
 	MaxClientConnections int
@@ -78,17 +74,8 @@ type watcher interface {
 	shutDown()
 }
 
-// Loop is an event loop that runs its machine on one thread at a time. It implements stream.Network.
+// Loop is a single-threaded event loop. It implements stream.Network.
 type Loop struct {
-	// turn guards the machine and every field up to lifetime while Run is running.
-	turn              sync.Mutex
-	activeThreadCount int
-	// activations passes the requests for help to the thread on standby.
-	activations        chan struct{}
-	isRunning, maySpin bool
-	// deadline is the result of the machine's latest Poll, on either thread.
-	deadline time.Duration
-
 	config     Config
 	logger     *slog.Logger
 	poller     poller
@@ -132,21 +119,13 @@ func NewLoop(config Config) (*Loop, error) {
 		return nil, fmt.Errorf("handshake timeout %s is negative", config.HandshakeTimeout)
 	}
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
-	if config.ThreadCount < 0 || config.ThreadCount > MaxThreadCount {
-		return nil, fmt.Errorf("thread count is %d, expected 1 to %d", config.ThreadCount, MaxThreadCount)
-	}
-	config.ThreadCount = cmp.Or(config.ThreadCount, min(runtime.GOMAXPROCS(0), MaxThreadCount))
-	config.Spin = cmp.Or(config.Spin, SpinAuto)
-	l := &Loop{
-		config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now(),
-		activations: make(chan struct{}, 1), maySpin: config.Spin.maySpin(),
-	}
+	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
 	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)
 	if err != nil {
 		return nil, err
 	}
 	l.statistics.MaxClientConnections = connectionLimit
-	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), config.Spin, l.dispatchEvents); err != nil {
+	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), cmp.Or(config.Spin, SpinAuto), l.dispatchEvents); err != nil {
 		return nil, err
 	}
 	l.spareDescriptor = openSpareDescriptor()
@@ -162,72 +141,44 @@ func (l *Loop) Clock() *stream.Clock { return &l.clock }
 // GetStatistics returns the current counters.
 func (l *Loop) GetStatistics() Statistics { return l.statistics }
 
-// Run drives machine until ctx ends, and then closes the loop.
+// Run drives machine on the calling goroutine until ctx ends, and then closes the loop.
 // It returns ErrLoopStopped if the loop was closed before, and nil otherwise.
 func (l *Loop) Run(ctx context.Context, machine Machine) error {
 	if l.lifetime.Err() != nil {
 		return ErrLoopStopped
 	}
-	defer context.AfterFunc(ctx, func() { l.Post(func() { l.isRunning = false }) })()
-	l.isRunning, l.activeThreadCount = true, 1
-	var others sync.WaitGroup
-	for range l.config.ThreadCount - 1 {
-		others.Go(func() {
-			<-l.activations
-			newThread(l).run(machine)
-		})
+	running := true
+	defer context.AfterFunc(ctx, func() { l.Post(func() { running = false }) })()
+	l.updateClock()
+	for running {
+		busySince := l.clock.Now
+		deadline := l.runIteration(machine)
+		l.poller.yield(l.clock.Now)
+		now := l.readTime()
+		l.statistics.BusyTime += now - busySince
+		l.load.recordIteration(now, now-busySince, machine.CountMessages())
+		if running {
+			l.waitUntil(now, deadline)
+		}
 	}
-	newThread(l).run(machine)
-	others.Wait()
 	l.Close()
 	return nil
 }
 
-func (t *thread) run(machine Machine) {
-	t.takeTurn()
-	defer t.turn.Unlock()
-	// The thread on standby must see the end too.
-	defer t.requestHelp()
-	for t.isRunning {
-		busySince := t.clock.Now
-		deadline := t.runIteration(machine)
-		if !t.isSharing() {
-			t.poller.yield(t.clock.Now)
-		}
-		now := t.readTime()
-		t.statistics.BusyTime += now - busySince
-		t.load.recordIteration(now, now-busySince, machine.CountMessages())
-		switch {
-		case !t.isRunning:
-		case !t.isSharing():
-			t.waitUntil(now, deadline)
-		default:
-			if t.waitUntil(now, now); deadline > now && !t.hasSocketWork() {
-				t.standBy()
-			}
-		}
-	}
-}
-
 // runIteration returns the time by which the next iteration must start.
-func (t *thread) runIteration(machine stream.Machine) time.Duration {
-	t.statistics.PollCount++
-	t.runTasks()
-	t.readConnections()
-	t.acceptConnections()
-	t.notifyHandlers()
-	t.updateClock()
-	t.deadline = machine.Poll()
-	t.writeConnections()
-	deadline := min(t.deadline, t.writer.getDeadline(), t.runHandshakes(), t.startOffloads())
-	if t.hasSocketWork() {
+func (l *Loop) runIteration(machine stream.Machine) time.Duration {
+	l.statistics.PollCount++
+	l.runTasks()
+	l.readConnections()
+	l.acceptConnections()
+	l.notifyHandlers()
+	l.updateClock()
+	deadline := machine.Poll()
+	deadline = min(deadline, l.writeConnections(), l.runHandshakes(), l.startOffloads())
+	if l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() {
 		return 0
 	}
 	return deadline
-}
-
-func (l *Loop) hasSocketWork() bool {
-	return l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() || l.writer.getDeadline() == 0
 }
 
 func (l *Loop) waitUntil(now, deadline time.Duration) {

@@ -148,12 +148,6 @@ func TestConnectionIsReadOncePerIteration(t *testing.T) {
 	waitUntil(t, loop, func() bool { return receivedBytes == totalBytes })
 }
 
-func runCall(loop *Loop, plan func(*thread)) {
-	worker := newThread(loop)
-	plan(worker)
-	worker.runBatch()
-}
-
 func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 	loop := startLoop(t, Config{})
 	accepted := make(chan stream.Conn, 1)
@@ -166,7 +160,7 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 		// The clock stands still within a task.
 		expectQueuedBytes := func(data string, urgency stream.Urgency, expected int) {
 			queueBytes(server, []byte(data), urgency)
-			if newThread(loop).writeConnections(); server.QueuedBytes() != expected {
+			if loop.writeConnections(); server.QueuedBytes() != expected {
 				t.Errorf("after %q with load level %d: QueuedBytes() = %d, expected %d", data, loop.load.level, server.QueuedBytes(), expected)
 			}
 		}
@@ -198,7 +192,7 @@ func TestSaturatedLoopDefersOnlyClientsThatKeepSending(t *testing.T) {
 			}
 			for queueBytes(server, []byte("a"), stream.Deferred); server.QueuedBytes() > 0; deferralCount++ {
 				server.hasNewInput, loop.writer.dueCount = test.isSending, 1
-				runCall(loop, (*thread).planDeferredWrite)
+				loop.writer.serveDeferred()
 			}
 		})
 		if expectBytes(t, client, "a"); deferralCount != test.expectedCount {
@@ -226,7 +220,7 @@ func TestSparseConnectionsTakeTurnsWithTheOthers(t *testing.T) {
 			queueBytes(server, []byte("a"), stream.Normal)
 		}
 		for _, expected := range []int{3, 0, 4, 1, 2} {
-			if runCall(loop, (*thread).planNormalWrite); servers[expected].QueuedBytes() != 0 {
+			if loop.writer.serveNormal(); servers[expected].QueuedBytes() != 0 {
 				t.Errorf("connection %d was not written in its turn", expected)
 			}
 		}

@@ -58,15 +58,13 @@ type poller interface {
 	close()
 }
 
-func (p SpinPolicy) maySpin() bool { return p == SpinOn || p == SpinAuto && runtime.NumCPU() == 1 }
-
 func newPoller(model IOModel, spin SpinPolicy, dispatch func(descriptor int, ready events)) (poller, error) {
 	if spin != SpinAuto && spin != SpinOn && spin != SpinOff {
 		return nil, fmt.Errorf("spin policy %q is not %q, %q or %q", spin, SpinAuto, SpinOn, SpinOff)
 	}
 	switch model {
 	case IOModelEpoll:
-		return newEpollPoller(dispatch, spin.maySpin())
+		return newEpollPoller(dispatch, spin == SpinOn || spin == SpinAuto && runtime.NumCPU() == 1)
 	case IOModelGoroutines:
 		return newGoroutinePoller(dispatch), nil
 	}

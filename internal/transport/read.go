@@ -15,23 +15,20 @@ const (
 	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.
 	readSlice   = 250 * time.Microsecond
 	notifySlice = 250 * time.Microsecond
-	// sharedReadCount takes the place of readSlice while two threads are active.
-	sharedReadCount = 12
-	// minReadBytes is the room below which a batch leaves its remaining reads for the next one.
-	minReadBytes = 16 << 10
 )
 
-// reader holds the connections that have bytes to read, and a buffer that they share.
+// reader holds the connections that have bytes to read, and the buffers that they share.
 type reader struct {
 	peers, clients fifo.Queue[*conn]
-	// plaintext receives what TLS decrypts, and the input that a close discards.
+	buffer         [maxPeerReadBytes]byte
+	// plaintext receives what TLS decrypts from buffer.
 	plaintext [maxPeerReadBytes]byte
 }
 
 func (r *reader) hasWork() bool { return r.peers.Len()+r.clients.Len() > 0 }
 
 func (c *conn) scheduleRead() {
-	if c.inReadQueue || c.isReading || !c.readable || c.paused || c.closing {
+	if c.inReadQueue || !c.readable || c.paused || c.closing {
 		return
 	}
 	c.inReadQueue = true
@@ -44,89 +41,44 @@ func (c *conn) scheduleRead() {
 
 // readConnections reads ready clients in turn for one slice, and then every ready peer once. Peers
 // come last so that what they send is forwarded and delivered without waiting for the slice.
-func (t *thread) readConnections() {
-	r := &t.reader
-	if r.clients.Len() > sharedReadCount {
-		t.requestHelp()
+func (l *Loop) readConnections() {
+	r := &l.reader
+	if r.clients.Len() > 0 {
+		sliceEnd := l.readTime() + readSlice
+		for remaining := r.clients.Len(); remaining > 0; remaining-- {
+			if r.clients.Pop().read(r.buffer[:maxClientReadBytes]); l.readTime() >= sliceEnd {
+				break
+			}
+		}
 	}
-	if t.isSharing() {
-		// The other thread has left these writes, since this one had their sockets.
-		t.planPeerWrites()
-		for range min(r.clients.Len(), sharedReadCount) {
-			t.planRead(r.clients.Pop())
-		}
-		for r.peers.Len() > 0 {
-			t.planRead(r.peers.Pop())
-		}
-		if len(t.reads)+len(t.writes) > 0 {
-			t.runBatch()
-		}
-		return
-	}
-	t.runForSlice(readSlice, r.clients.Len(), func() { t.planRead(r.clients.Pop()) })
-	for range r.peers.Len() {
-		t.planRead(r.peers.Pop())
-		t.runBatch()
+	for remaining := r.peers.Len(); remaining > 0; remaining-- {
+		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])
 	}
 }
 
-// readCall is one read of a batch.
-type readCall struct {
-	conn *conn
-	// data aliases the thread's buffer. It is nil if the batch had no room for the read.
-	data   []byte
-	isFull bool
-	err    error
-}
-
-func (t *thread) planRead(c *conn) {
+func (c *conn) read(buffer []byte) {
 	c.inReadQueue = false
 	// After a resume, the unconsumed bytes come first: the socket may hold only the end of the stream.
-	if !c.paused && !c.resumed && !c.closing {
-		// An event that arrives during the call sets readable again.
-		c.isReading, c.readable = true, false
-		t.reads = append(t.reads, readCall{conn: c})
+	if c.paused || c.resumed || c.closing {
+		return
 	}
-}
-
-// execute returns the part of buffer that it has not used.
-func (r *readCall) execute(buffer []byte) (rest []byte) {
-	if len(buffer) < minReadBytes {
-		return buffer
-	}
-	maxBytes := min(len(buffer), maxClientReadBytes)
-	if r.conn.isPeer {
-		maxBytes = min(len(buffer), maxPeerReadBytes)
-	}
-	byteCount, err := readSocket(r.conn.descriptor, buffer[:maxBytes])
-	r.data, r.isFull, r.err = buffer[:byteCount:byteCount], byteCount == maxBytes, err
-	return buffer[byteCount:]
-}
-
-func (r *readCall) finish() {
-	c := r.conn
-	c.isReading = false
-	if r.data != nil {
-		c.loop.statistics.ReadCount++
-		c.loop.statistics.ReadBytes += uint64(len(r.data))
-	}
+	byteCount, err := readSocket(c.descriptor, buffer)
+	c.loop.statistics.ReadCount++
+	c.loop.statistics.ReadBytes += uint64(byteCount)
 	switch {
-	case c.closing:
-		c.scheduleNotification()
-	case isRetryable(r.err):
-	case len(r.data) > 0:
-		// A short read emptied the socket, which saves the call that would confirm it.
-		c.readable, c.hasNewInput = c.readable || r.isFull || c.hungUp, true
-		c.receive(r.data)
-	case r.data == nil || c.paused || c.resumed:
-		// The end of the stream is read again once the handler has seen the bytes before it.
-		c.readable = true
-	case r.err != nil:
-		c.closeWithError(os.NewSyscallError("read", r.err))
-	default:
+	case isRetryable(err):
+		c.readable = false
+	case err != nil:
+		c.closeWithError(os.NewSyscallError("read", err))
+	case byteCount == 0:
 		c.closeWithError(io.EOF)
+	default:
+		// A short read emptied the socket, which saves the call that would confirm it.
+		c.readable = byteCount == len(buffer) || c.hungUp
+		c.hasNewInput = true
+		c.receive(buffer[:byteCount])
+		c.scheduleRead()
 	}
-	c.scheduleRead()
 }
 
 // receive passes bytes from the socket to the handler. It may overwrite data.

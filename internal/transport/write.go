@@ -2,7 +2,6 @@ package transport
 
 import (
 	"os"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
@@ -15,8 +14,6 @@ const (
 	maxClientWriteBytes = 256 << 10
 	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
 	writeSlice = 250 * time.Microsecond
-	// sharedWriteCount takes the place of writeSlice while two threads are active.
-	sharedWriteCount = 20
 	// sparseInterval marks a connection that gains no larger batch by waiting for the others' round.
 	sparseInterval = 10 * time.Millisecond
 	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
@@ -39,7 +36,6 @@ type writer struct {
 	dueCount         int
 	deferredDeadline time.Duration
 
-	// vectors is scratch space for a codec.
 	vectors [maxVectorCount][]byte
 	// scratch is where a codec assembles a frame, and where writes to closed connections go.
 	scratch []byte
@@ -58,7 +54,7 @@ func (l *Loop) PendingWriteCount() int { return l.writer.countNormal() }
 func (w *writer) countNormal() int { return w.queues[stream.Normal].Len() + w.sparse.Len() }
 
 func (c *conn) scheduleWrite() {
-	if c.inWriteQueue[c.urgency] || c.blocked || c.isWriting {
+	if c.inWriteQueue[c.urgency] || c.blocked {
 		return
 	}
 	w := &c.loop.writer
@@ -77,65 +73,55 @@ func (c *conn) scheduleWrite() {
 	}
 }
 
-// writeConnections writes in order of urgency.
-func (t *thread) writeConnections() {
-	w := &t.writer
-	if w.countNormal() > sharedWriteCount {
-		t.requestHelp()
+// writeConnections writes in order of urgency and returns the time by which it must run again.
+func (l *Loop) writeConnections() time.Duration {
+	w := &l.writer
+	immediate, deferred := &w.queues[stream.Immediate], &w.queues[stream.Deferred]
+	for remaining := immediate.Len(); remaining > 0; remaining-- {
+		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	if t.load.level < loadBusy || t.clock.Now >= w.deferredDeadline {
-		w.dueCount = w.queues[stream.Deferred].Len()
+	l.writeForSlice(w.countNormal(), w.serveNormal)
+	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
+		w.dueCount = deferred.Len()
 	}
-	deferredCount := w.dueCount
-	if t.load.level == loadBusy {
-		deferredCount = (deferredCount + deferredSpread - 1) / deferredSpread
+	maxCount := w.dueCount
+	if l.load.level == loadBusy {
+		maxCount = (maxCount + deferredSpread - 1) / deferredSpread
 	}
-	t.planPeerWrites()
-	if t.isSharing() {
-		for range min(w.countNormal(), sharedWriteCount) {
-			t.planNormalWrite()
-		}
-		for range min(deferredCount, sharedWriteCount) {
-			t.planDeferredWrite()
-		}
-		t.runBatch()
-		return
-	}
-	t.runBatch()
-	t.runForSlice(writeSlice, w.countNormal(), t.planNormalWrite)
-	t.runForSlice(writeSlice, deferredCount, t.planDeferredWrite)
-}
-
-// getDeadline returns the time by which writeConnections must run again.
-func (w *writer) getDeadline() time.Duration {
+	l.writeForSlice(maxCount, w.serveDeferred)
 	switch {
-	case w.queues[stream.Immediate].Len()+w.countNormal()+w.dueCount > 0:
+	case immediate.Len()+w.countNormal()+w.dueCount > 0:
 		return 0
-	case w.queues[stream.Deferred].Len() > 0:
+	case deferred.Len() > 0:
 		return w.deferredDeadline
 	}
 	return stream.Never
 }
 
-func (t *thread) planPeerWrites() {
-	for queue := &t.writer.queues[stream.Immediate]; queue.Len() > 0; {
-		t.planWrite(queue.Pop(), stream.Immediate)
+// writeForSlice calls serve maxCount times, or until the slice ends.
+func (l *Loop) writeForSlice(maxCount int, serve func()) {
+	if maxCount == 0 {
+		return
+	}
+	sliceEnd := l.readTime() + writeSlice
+	for range maxCount {
+		if serve(); l.readTime() >= sliceEnd {
+			return
+		}
 	}
 }
 
-func (t *thread) planNormalWrite() {
-	w := &t.writer
+func (w *writer) serveNormal() {
 	queue := &w.queues[stream.Normal]
 	if w.isSparseTurn = w.sparse.Len() > 0 && (!w.isSparseTurn || queue.Len() == 0); w.isSparseTurn {
 		queue = &w.sparse
 	}
-	t.planWrite(queue.Pop(), stream.Normal)
+	queue.Pop().writeInTurn(stream.Normal)
 }
 
-// planDeferredWrite takes the first due connection, or defers it again. A client that still sends does not
+// serveDeferred writes the first due connection, or defers it again. A client that still sends does not
 // wait for its acknowledgments, and writing them every deferredDelay takes 5% of a saturated node's time.
-func (t *thread) planDeferredWrite() {
-	w := &t.writer
+func (w *writer) serveDeferred() {
 	c := w.queues[stream.Deferred].Pop()
 	w.dueCount--
 	isSaturated := w.countNormal() > 0
@@ -144,95 +130,59 @@ func (t *thread) planDeferredWrite() {
 		c.scheduleWrite()
 		return
 	}
-	t.planWrite(c, stream.Deferred)
+	c.writeInTurn(stream.Deferred)
 }
 
-// planWrite serves a connection that was taken from the queue of urgency.
-func (t *thread) planWrite(c *conn, urgency stream.Urgency) {
+// writeInTurn serves a connection that was taken from the queue of urgency.
+func (c *conn) writeInTurn(urgency stream.Urgency) {
 	c.inWriteQueue[urgency] = false
-	if c.closing || c.blocked || c.isWriting {
+	if c.closing || c.blocked {
 		return
 	}
-	t.vectors = slices.Grow(t.vectors, maxVectorCount)
-	call := c.prepareWrite(t.vectors[len(t.vectors):][:0:maxVectorCount])
-	t.vectors, t.writes = t.vectors[:len(t.vectors)+len(call.vectors)], append(t.writes, call)
-	// Bytes that are queued during the call start with their own urgency.
-	c.isWriting, c.urgency, c.deferralCount = true, stream.Deferred, 0
+	c.write()
+	if c.QueuedBytes() > 0 {
+		c.urgency = max(c.urgency, stream.Normal) // The rest has waited already.
+		c.scheduleWrite()
+		return
+	}
+	c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
+	c.urgency, c.deferralCount = stream.Deferred, 0
+	if c.wantsDrain {
+		c.scheduleNotification()
+	}
 }
 
-// writeCall is one write of a batch. Its bytes stay queued, and so unchanged, until it is recorded.
-type writeCall struct {
-	conn    *conn
-	queue   *sendQueue
-	vectors [][]byte
-	// queuedBytes is all that the connection had, of which the vectors have byteCount.
-	queuedBytes, byteCount, writtenBytes int
-	urgency                              stream.Urgency
-	err                                  error
+func (c *conn) writeUntilBlocked() {
+	for c.blocked = false; !c.blocked && c.QueuedBytes() > 0; {
+		c.write()
+	}
 }
 
-func (c *conn) prepareWrite(vectors [][]byte) writeCall {
-	call := writeCall{conn: c, queue: &c.queue, urgency: c.urgency}
+// write makes at most one system call.
+func (c *conn) write() {
+	w := &c.loop.writer
+	queue := &c.queue
 	if c.codec != nil {
-		c.codec.encode(call.queue, &c.loop.writer)
-		call.queue = &c.codec.encoded
+		c.codec.encode(queue, w)
+		queue = &c.codec.encoded
 	}
 	maxBytes := maxClientWriteBytes
 	if c.isPeer {
 		maxBytes = maxPeerWriteBytes
 	}
-	call.vectors, call.byteCount = call.queue.gather(vectors, maxBytes)
-	call.queuedBytes, c.becameWritable = c.QueuedBytes(), false
-	return call
-}
-
-func (w *writeCall) execute() {
-	if w.byteCount > 0 {
-		w.writtenBytes, w.err = writeSocket(w.conn.descriptor, w.vectors)
-	}
-}
-
-func (w *writeCall) record() {
-	c := w.conn
-	if w.byteCount == 0 {
+	vectors, byteCount := queue.gather(w.vectors[:0], maxBytes)
+	if byteCount == 0 {
 		return
 	}
+	queue.expectedBytes = min(byteCount, maxGrowthBytes)
+	writtenBytes, err := writeSocket(c.descriptor, vectors)
 	c.writtenAt = c.loop.clock.Now
 	c.loop.statistics.WriteCount++
-	c.loop.statistics.WrittenBytes += uint64(w.writtenBytes)
-	w.queue.expectedBytes = min(w.byteCount, maxGrowthBytes)
-	w.queue.discard(w.writtenBytes)
-	// After a short write the kernel reports when there is room again, which the other thread may have seen.
-	c.blocked = w.writtenBytes < w.byteCount && !c.becameWritable
-	if w.err != nil && !isRetryable(w.err) {
-		c.closeWithError(os.NewSyscallError("write", w.err))
-	}
-}
-
-func (w *writeCall) finish() {
-	c := w.conn
-	c.isWriting = false
-	switch w.record(); {
-	case c.closing:
-		c.scheduleNotification()
-	case c.QueuedBytes() > 0:
-		if w.writtenBytes < w.queuedBytes {
-			c.urgency = max(c.urgency, w.urgency, stream.Normal) // The rest has waited already.
-		}
-		c.scheduleWrite()
-	default:
-		c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
-		if c.wantsDrain {
-			c.scheduleNotification()
-		}
-	}
-}
-
-// writeUntilBlocked writes at once, outside any batch.
-func (c *conn) writeUntilBlocked() {
-	for c.blocked = false; !c.blocked && c.QueuedBytes() > 0; {
-		call := c.prepareWrite(c.loop.writer.vectors[:0])
-		call.execute()
-		call.record()
+	c.loop.statistics.WrittenBytes += uint64(writtenBytes)
+	queue.discard(writtenBytes)
+	// After a short write the kernel reports when there is room again.
+	c.blocked = writtenBytes < byteCount
+	if err != nil && !isRetryable(err) {
+		c.closeWithError(os.NewSyscallError("write", err))
 	}
 }
