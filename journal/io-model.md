@@ -57,7 +57,7 @@ leaves the reads and writes to the loop. On one core, doing them in the goroutin
 | The same: p99 in ms | 10.6, 5.2, 5.7 | 13.7, 11.9, 11.1 |
 | Probe: heap and stack bytes per idle connection | 175 to 185 | 5,452 |
 
-Several loops in one process were not built: the tiers are single-threaded, and a machine runs one node per core.
+A second thread in one process lost as well ([threads.md](threads.md)), so a machine runs one node per core.
 
 ## Stalls during a connection storm
 

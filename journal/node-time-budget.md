@@ -61,5 +61,5 @@ Dedicated brokers did not help on more cores either (p99 in ms, runs of 4 s):
   2,800 publishes/s per connection, the linger must exceed 1 ms to halve the segments, which is more than it saves.
 - **Applying the leader's and the secondary's entries after the peer writes.** About 6% of the latency, for a second
   entry point into the broker and a commit index that lags the known one.
-- **Several cores per node, sharing its links.** About a third less latency at the same load, and the only option that would
-  scale linearly. It needs queues between threads in tiers that are single-threaded today. This is the next step.
+
+[Two threads per node](threads.md) looked best on paper, and lost when it was built.

@@ -30,7 +30,8 @@ every 20 ms or 32 KiB, while they are in the leader's cache anyway. The batch is
 | 0.32, idle host: both at once; batches | 29.0%; 27.0% | 3.5%; 2.9% | 773; 732 | 11.7; 10.9 |
 
 I expected 5% of a node and got 2 to 2.6%: the topic lookups and the copies, which no batch saves, are most of an append.
-The larger gain is in packets; see [fleet.md](fleet.md).
+I also expected fewer packets in a large fleet. On 18 brokers there were 1.12 writes per publish before and 1.15 after, with other
+commits in between: at that size every link is written in each iteration anyway. A larger fleet was not compared.
 
 ## What went wrong
 

@@ -8,7 +8,7 @@ import (
 
 // The first chain commits, acknowledges and delivers. The other chains that end in a commit point are
 // secondary: while nothing reads from them, they get the entries in batches, when the leader applies
-// them. That costs both ends about half as much per entry, and no packet (journal/secondary-chains.md).
+// them. That saves a frame per entry, and 2% of a saturated node's time (journal/secondary-chains.md).
 //
 // A batch that is lost costs only time, since its receiver rejects the next append and is probed.
 
