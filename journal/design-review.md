@@ -83,7 +83,7 @@ host was too noisy to separate that from page faults in the growing retention st
 
 ## Second review: the changes since 6ea1b29
 
-Another model that wrote none of the code read every changed line of the server and the SDK up to c13eaad, and the benchmark's
+Another model that wrote none of the code read every changed line of the server and the SDK up to 2b7df86, and the benchmark's
 phone loop. It did not read the changed tests or the rest of the generator.
 
 The path of a publish is the one in the table above, with two additions. A paced link copies each frame once more, into
@@ -109,7 +109,7 @@ Commit 45eb21d fixes both. `TestOneOwnerCannotLockOutTheOthers` failed on each b
 | `golangci-lint` | One formatting error |
 | Size | No file above 450 lines |
 | New switches | None in the server. The benchmark has `--phone-sdk`, which checks its phone loop against the whole SDK |
-| Logic written twice | The benchmark had its own prefetch beside `internal/prefetch` |
+| Logic written twice | The benchmark had its own prefetch beside `internal/prefetch`; 494658a removes it |
 | Vocabulary | `ledger` is now `usageAccount`, and `dissolveSecondaries` is `resetSecondaries` |
 
 Left as it is:
