@@ -42,10 +42,105 @@ dangerous moments last a millisecond. The first plan was to trigger on log recor
 | An isolated gateway whose timeouts had grown: 2,013 ms | 1 of 473 faults of a 30-minute run | A lower cap on the timeout, and no delay after one |
 | **Acknowledged messages lost after one crash.** The old leader held them only as unapplied entries, and a snapshot replaced its log | 3 seeds of the second large run; none of the first 100,000 | A member applies the entries that a snapshot covers before it installs it |
 | A shard refused publishes for good: a removed candidate's leaderless route had a higher term than the leader's | 1 seed of the second run | A leaderless route's term orders nothing |
+| A gateway with one link left to a group: 2,010 ms. The result timeout fired 3 ms before the link's, and ingress then took the shard for slow and ignored the session's end | Seeds 5 and 64 of a scenario that runs 3 by default | The end of a session always interrupts (5163b82) |
+| Two consecutive failovers in one pause: 2,090 and 2,988 ms | 2 of 939 faults of two 30-minute runs | **None**; see below |
 
 The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
 
-## Results
+## Results with peer protocol 2
+
+The final product code is 2b7df86. The checks were run by a tester who had written none of it, apart from the fix 5163b82. The
+one-host runs had 4 to 9 cores each of a 32-core VM with a load average of 10 to 40. Each had SDK, filter and MQTT clients, 2,000
+publishes/s and the 10-minute window, unless it says otherwise.
+
+| Code | Run (`--seed`) | Faults | Acknowledged | Refused | Unknown | Longest pause | Verdict |
+|---|---|---|---|---|---|---|---|
+| c13eaad | One host, f = 1, 5 min (101) | 84 | 699,630 | 0 | 26 | 1,559 ms | Pass |
+| c13eaad | One host, f = 2, 5 min, window of 1 min (102) | 70 | 686,334 | 0 | 18 | 1,588 ms | Pass |
+| 3be9dc2 | One host, f = 1, 3 min, 30,000/s, window of 30 s (103) | 38 | 5,479,374 | 0 | 15 | 1,558 ms | Pass |
+| 45eb21d | One host, f = 1, 2.5 min, single broken links | 29 | 353,976 | 0 | 4 | 1,243 ms | Pass |
+| 2b7df86 | One host, f = 1, 30 min (201) | 436 | 4,147,960 | 0 | 140 | **2,090 ms** | **Fail**: 99 violations, in one fault |
+| 2b7df86 | The same without kills (202) | 503 | 4,117,233 | 0 | 110 | **2,988 ms** | **Fail**: 7 violations, in one fault |
+| 2b7df86 | One host, f = 1, 5 min (203) | 75 | 694,822 | 0 | 24 | 1,481 ms | Pass |
+| 2b7df86 | One host, f = 2, 5 min (204) | 67 | 706,841 | 0 | 28 | 1,522 ms | Pass |
+| 2b7df86 | One host, f = 2, 4 min, single broken links | 45 | 560,521 | 0 | 0 | 1,453 ms | Pass |
+| 2b7df86 | One host, f = 1, three of 10 min, window of 2 min (401 to 403) | 0 | 4,208,598 | 0 | 0 | 42 ms | Pass |
+| 2b7df86 | Separate VMs, f = 1, 340 s (301) | See below | 770,532 | 0 | 2 | 1,533 ms | Pass |
+| 2b7df86 | Separate VMs, f = 2, 320 s (302) | See below | 718,668 | 0 | 2 | 1,532 ms | Pass |
+
+The runs with single broken links used a test that is not in the repository. It cut one link of a broker, in one or both directions,
+and sometimes killed another broker meanwhile.
+
+| Pause in ms on VMs (7 brokers and 3 gateways of 2 cores each) | f = 1 | f = 2 |
+|---|---|---|
+| Power loss of f brokers | 352 | 935 |
+| Isolation of f brokers: two-way; one-way | 351; 349 | 376; 443 |
+| SIGSTOP of a broker | 366 | 395 |
+| A destroyed and replaced machine (f = 2: and a power loss) | 409 | 369 |
+| 2% packet loss on every node | 722 | 660 |
+| Power loss of a gateway | 646 | 369 |
+| A gateway cut off from the brokers; f brokers from the gateways | 1,058; 1,183 | 1,070; 1,202 |
+| Isolation of f brokers and a gateway, then a power loss | 1,533 | 1,532 |
+
+| Pause in ms on one host at 2b7df86: median, maximum | Target | f = 1, 30 min | f = 2, 5 min |
+|---|---|---|---|
+| SIGKILL of brokers | 100 | 50, **241** | 40, **188** |
+| SIGKILL that includes a gateway | 100 | 16, 92 | 74, **333** |
+| Pause or partition of brokers | 500 | 453, **987** without the failure | **622**, **1,264** |
+| Pause or partition that includes a gateway | 2,000 | 487, 1,715 | 704, 1,522 |
+
+**The two failures** have one cause. `hivelane verify` can start a fault as soon as the last one is undone, while clients are still
+leaving a gateway. With seed 201, a gateway was paused for 1.39 s and a broker isolated at its resume, which took 0.6 s to detect.
+With seed 202, a gateway's clients moved after 1.54 s, and a broker that was paused 0.23 s later took 1.22 s. Earlier short faults had
+lengthened the timeouts. Each failover took under 2 s, and their sum did not. All 7 violations of the second run are pauses. So are
+the 20 that the first printed; its other 79 arose during the same fault, but no record was saved that would show their kind.
+
+The simulator reproduces it, also in the first version (longest of 40 seeds, in ms):
+
+| Timeouts | Code | Gateway | Broker | One after the other |
+|---|---|---|---|---|
+| At their minimum | 6ea1b29; 2b7df86 | 1,278; 1,303 | 343; 338 | 1,483; 1,503 |
+| Lengthened by short pauses | 6ea1b29; 2b7df86 | 1,626; 1,719 | 1,243; 1,251 | 2,738; 2,871 |
+
+It is not fixed. The two caps, 1.3 and 1.2 s, would have to add up to about 1.5 s, and the effect of that under congestion was not
+measured. The check is unchanged and was not rerun, and `docs/guarantees.md` states the limit.
+
+**One event is unexplained.** In a run at 2b7df86, 12 s after the last step of a rolling restart, a gateway received nothing from one
+broker for 1.02 s over loopback, closed the link and carried on. The pause was 1,023 ms, and nothing was lost. Reading the transport
+and the pacer found no cause, the kernel logged nothing, and the three runs without faults, made to repeat it, had no link timeout.
+
+**Memory** (resident MiB, seed 202, in which no node restarts). The brokers had 276 to 319 at minute 9, 314 to 370 at minute 15 and
+361 to 384 at minute 30. So the smaller ones were still rising to the level of the largest, which gained 14 in the second half. The
+gateways stayed at 77 to 90 from minute 12, and the checker at 620 to 631 from minute 21. With restarts, the samples taken every
+3 minutes were at most 371.
+
+**Direct tests** at 2b7df86, with `pub`, `sub` and a raw MQTT client. All passed, as they had at c13eaad or 3be9dc2.
+
+| Promise | Observed |
+|---|---|
+| More than f paused or killed, f = 1 and 2; then every broker | No acknowledgment, no refused message delivered, survivors serve, one `lost` notice per loss and none after a pause |
+| A window of 20 s | A resume at 18 s is complete. At 50 s, topics, cursors and checkpoints get a notice, and a new checkpoint one `no_checkpoint` |
+| `--memory-limit 256MiB` | The topic quota refuses first, then the limit. Exactly the acknowledged messages survive two crashes in turn, and room returns. The brokers had 339 to 406 MiB resident in the two runs |
+| Stopped SDK, filter and MQTT subscribers, 200 MB behind | Another subscriber is complete meanwhile, and they are afterwards |
+| Rolling restart, drain and undrain under load, f = 1 and 2 | No refusal or gap. Pauses were at most 44 ms, apart from the event above |
+| MQTT after a reset and after a gateway's death | DUP flags, packet identifiers, QoS 0 behind a full TCP window, QoS 2 once, wills once, retained messages |
+| The first version (6ea1b29) | Its `pub`, `sub`, `status` and `verify` work, and its data directories open. A node of the other version exits with both version ranges, in either direction. Its `sub` prints `no_checkpoint` as `reason_3` |
+
+| Simulator run | Seeds | Failed |
+|---|---|---|
+| c13eaad, `TestSeeds` | 15,000 | 0 |
+| 3be9dc2, each scenario; filters | 40; 1,500 | 1 scenario: the one link left, fixed since |
+| 2b7df86, `TestSeeds` | 60,000: 24.1 million acknowledged publishes, 2.6 million faults, 279 h of virtual time | 0 |
+| 2b7df86, each scenario; filters | 200; 4,000 | 1 scenario: seed 124 of `TestSecondReplicaDiesOnceTheRestartedOneIsReady` |
+
+That seed still fails, and the test is unchanged. It requires every voter to hold the final configuration when the broker is ready,
+while the catalog requires only that it is committed. Crashing each of the three members at that instant, with or without a reset,
+lost nothing and kept the 2 s limit, so the test appears to ask for more than is promised.
+
+A review of the changed tests found none weakened in what it asserts. `TestLeaderThatIsCutOffAcknowledgesNoRetry` cuts off one more
+broker, which would now be a proxy. `TestPoolReusesChunksAndReturnsSlabs` no longer calls `AllocatePage` or checks the prefault.
+
+## Results of the first version
 
 The one-host runs shared a 32-core VM with other work (load average 15 to 50), and their peer traffic went through the
 partitioning proxy.
