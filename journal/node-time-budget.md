@@ -48,6 +48,10 @@ on 12 and 18 cores.
 | Write slices of 120, 150, 200 and 500 µs; read slices of 60 to 150 µs | None better than 250 and 250 | No |
 | [Spinning while any message flows](flush-policy.md#spinning-at-low-load) | At 1,500 publishes/s, p99 1.5 and 2.2 to 0.6 ms | Yes |
 
+Together they gained less than their sum. Without the turns for rarely written connections, 0.3 had a p99 of 6.8 and 5.9 ms against 9.6 and 6.6 for
+the first version (6ea1b29). In the final series the tag `baseline`, whose tail the benchmark's memory reserve also helps, had
+4.8 and 5.5 ms at 0.26 against 3.5 and 5.3.
+
 Dedicated brokers did not help on more cores either (p99 in ms, runs of 4 s):
 
 | Cores and load | All roles on each node | Brokers + gateways |
