@@ -15,18 +15,21 @@ type timing struct {
 	// The timeout grows from minTimeout on a link with jitter. maxTimeout leaves time for an election,
 	// or for an isolated gateway's clients to move, within the 2 s that a failover may take.
 	minTimeout, maxTimeout time.Duration
+	// quietTimeout is the limit while the network does not queue. Earlier silences were then faults, and a
+	// gateway's and a broker's failover in a row must still fit in 2 s.
+	quietTimeout time.Duration
 }
 
 var (
 	// betweenBrokers is short because a silent leader stops its shards.
-	betweenBrokers = timing{heartbeatInterval: 25 * time.Millisecond, minTimeout: 300 * time.Millisecond, maxTimeout: 1200 * time.Millisecond}
+	betweenBrokers = timing{heartbeatInterval: 25 * time.Millisecond, minTimeout: 300 * time.Millisecond, quietTimeout: 450 * time.Millisecond, maxTimeout: 1200 * time.Millisecond}
 	// withGateway is longer because a broker has hundreds of these links, and because gateways learn
 	// of a silent broker earlier, from the routes that its peers announce.
-	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, maxTimeout: 1300 * time.Millisecond}
+	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, quietTimeout: time.Second, maxTimeout: 1300 * time.Millisecond}
 
 	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
-	betweenManyBrokers = timing{heartbeatInterval: 75 * time.Millisecond, minTimeout: 350 * time.Millisecond, maxTimeout: betweenBrokers.maxTimeout}
-	withManyGateways   = timing{heartbeatInterval: 475 * time.Millisecond, minTimeout: withGateway.maxTimeout, maxTimeout: withGateway.maxTimeout}
+	betweenManyBrokers = timing{heartbeatInterval: 75 * time.Millisecond, minTimeout: 350 * time.Millisecond, quietTimeout: 500 * time.Millisecond, maxTimeout: betweenBrokers.maxTimeout}
+	withManyGateways   = timing{heartbeatInterval: 475 * time.Millisecond, minTimeout: withGateway.maxTimeout, quietTimeout: withGateway.maxTimeout, maxTimeout: withGateway.maxTimeout}
 )
 
 const (
@@ -46,6 +49,8 @@ const (
 	// alarm extends every timeout by falseAlarmPenalty.
 	falseAlarmWindow  = 500 * time.Millisecond
 	falseAlarmPenalty = 150 * time.Millisecond
+	// marginGain times the round trip's congestion margin raises the limit of a timeout above quietTimeout.
+	marginGain = 10
 )
 
 // liveness is the detector's state for one session.
@@ -131,7 +136,8 @@ func (m *Manager) selectTiming(peer *Peer) timing {
 
 func (m *Manager) checkEstablishedSession(peer *Peer) {
 	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
-	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, budget.maxTimeout)
+	limit := min(budget.quietTimeout+marginGain*m.GetRoundTripMargin(), budget.maxTimeout)
+	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, limit)
 	switch {
 	case state.currentSilence >= timeout:
 		m.statistics.TimeoutCount++
