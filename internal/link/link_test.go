@@ -93,6 +93,20 @@ func TestPausedBrokerIsDetectedWithinItsBudget(t *testing.T) {
 	}
 }
 
+func TestShortFaultsOnAQuietNetworkBarelyDelayDetection(t *testing.T) {
+	f, first, second := startLinkedBrokers(t)
+	for _, duration := range []time.Duration{250, 400, 500, 600, 700} {
+		second.Pause()
+		f.run(duration * time.Millisecond)
+		second.Resume()
+		f.run(time.Second)
+	}
+	first.events = nil
+	second.Pause()
+	f.run(550 * time.Millisecond)
+	first.expectEvents(t, "down 2")
+}
+
 func TestLargeClusterStaysLinkedAndDetectsAPause(t *testing.T) {
 	f, directory := newFixture(), makeDirectory(largeClusterBrokerCount+1)
 	first, second := f.startNode(1, wire.RoleBroker, 1, directory), f.startNode(2, wire.RoleBroker, 1, directory)
