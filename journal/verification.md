@@ -43,13 +43,13 @@ dangerous moments last a millisecond. The first plan was to trigger on log recor
 | **Acknowledged messages lost after one crash.** The old leader held them only as unapplied entries, and a snapshot replaced its log | 3 seeds of the second large run; none of the first 100,000 | A member applies the entries that a snapshot covers before it installs it |
 | A shard refused publishes for good: a removed candidate's leaderless route had a higher term than the leader's | 1 seed of the second run | A leaderless route's term orders nothing |
 | A gateway with one link left to a group: 2,010 ms. The result timeout fired 3 ms before the link's, and ingress then took the shard for slow and ignored the session's end | Seeds 5 and 64 of a scenario that runs 3 by default | The end of a session always interrupts (5163b82) |
-| Two consecutive failovers in one pause: 2,090 and 2,988 ms | 2 of 939 faults of two 30-minute runs | **None**; see below |
+| Two consecutive failovers in one pause: 2,090 and 2,988 ms | 2 of 939 faults of two 30-minute runs | Lower limits for the timeouts while the network does not queue; see below |
 
 The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
 
 ## Results with peer protocol 2
 
-The final product code is 2b7df86. The checks were run by a tester who had written none of it, apart from the fix 5163b82. The
+The code under test is 2b7df86. The checks were run by a tester who had written none of it, apart from the fix 5163b82. The
 one-host runs had 4 to 9 cores each of a 32-core VM with a load average of 10 to 40. Each had SDK, filter and MQTT clients, 2,000
 publishes/s and the 10-minute window, unless it says otherwise.
 
@@ -102,8 +102,21 @@ The simulator reproduces it, also in the first version (longest of 40 seeds, in 
 | At their minimum | 6ea1b29; 2b7df86 | 1,278; 1,303 | 343; 338 | 1,483; 1,503 |
 | Lengthened by short pauses | 6ea1b29; 2b7df86 | 1,626; 1,719 | 1,243; 1,251 | 2,738; 2,871 |
 
-It is not fixed. The two caps, 1.3 and 1.2 s, would have to add up to about 1.5 s, and the effect of that under congestion was not
-measured. The check is unchanged and was not rerun, and `docs/guarantees.md` states the limit.
+**The fix.** The detector had learned short faults as jitter. Congestion is now measured separately, so the timeouts may grow to
+their caps only with it: on a quiet network they end at 450 ms between brokers and 1 s with a gateway. The author of the fix ran
+the unchanged check again, with the same seeds:
+
+| Run (`--seed`) | Acknowledged | Refused | Unknown | Longest pause | Verdict |
+|---|---|---|---|---|---|
+| One host, f = 1, 30 min (201) | 4,153,654 | 0 | 136 | 1,915 ms, at the same pair of faults | Pass |
+| The same without kills (202) | 4,143,994 | 0 | 115 | 1,520 ms | Pass |
+| One host, f = 2, 5 min (204) | 699,864 | 0 | 24 | 1,513 ms | Pass |
+| Separate VMs, f = 1, 185 s: power loss, partitions, 2% loss, 40 ms of jitter | 412,159 | 0 | 0 | 1,095 ms | Pass |
+| Separate VMs, f = 2, 170 s, likewise | 373,002 | 0 | 4 | 1,533 ms | Pass |
+
+12,000 simulator seeds pass. The price is false alarms under packet loss: 40 s of 2% loss caused three link timeouts at f = 1, with pauses
+of at most 0.9 s. The margin is thin, since 1.5 s for a gateway and 0.5 s for a broker can still add up to more than 2 s. The fleets of
+30 to 300 machines were not run again. Without restarts, the brokers had 358 to 388 MiB at minute 19 and 363 to 386 at minute 30.
 
 **One event is unexplained.** In a run at 2b7df86, 12 s after the last step of a rolling restart, a gateway received nothing from one
 broker for 1.02 s over loopback, closed the link and carried on. The pause was 1,023 ms, and nothing was lost. Reading the transport
