@@ -7,14 +7,19 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func TestBackfillAsksAgainAfterTheMembersChange(t *testing.T) {
-	f := newFixture(t, 1, Config{})
-	f.publish("trip", 10)
+// addMemberWithoutBackfill adds broker 4 to the shard, at its memory limit, where it starts no backfill.
+func (f *fixture) addMemberWithoutBackfill() *testNode {
 	added := f.addBroker()
-	// A broker at its memory limit does not backfill, so the test runs the task itself.
 	added.broker.config.MemoryLimitBytes = 1
 	f.table.Shards[0].Members = makeMembers(1, 2, 3, 4)
 	f.publishTable()
+	return added
+}
+
+func TestBackfillAsksAgainAfterTheMembersChange(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.publish("trip", 10)
+	added := f.addMemberWithoutBackfill()
 	task := &backfillTask{shard: added.broker.shards[0]}
 	added.Call(func() { added.broker.advanceTask(task) })
 	f.run(time.Second)

@@ -138,11 +138,7 @@ func TestNewMemberBackfillsRetainedMessages(t *testing.T) {
 func TestMessageThatAwaitsBackfillIsNotReportedLost(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	f.publish("trip", 10)
-	added := f.addBroker()
-	// A broker at its memory limit does not backfill.
-	added.broker.config.MemoryLimitBytes = 1
-	f.table.Shards[0].Members = makeMembers(1, 2, 3, 4)
-	f.publishTable()
+	f.addMemberWithoutBackfill()
 	f.send(f.gateway, 4, makeFetch(0, true))
 	f.expectEvents(fmt.Sprintf("fetched status=%d gap=none after=0 count=0", wire.FetchUnavailable))
 }

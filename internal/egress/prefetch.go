@@ -31,10 +31,10 @@ func (e *Egress) prefetchTopics(stage int, frames []wire.RawFrame) (hasNextStage
 		return len(e.upcoming) > 0
 	}
 	for _, t := range e.upcoming {
-		for index, s := range t.subscriptions[:min(len(t.subscriptions), maxPrefetchSubscriptionCount)] {
+		for _, s := range t.subscriptions[:min(len(t.subscriptions), maxPrefetchSubscriptionCount)] {
 			switch isInline := s == &t.inlineSubscriptions[0] || s == &t.inlineSubscriptions[1]; {
 			case stage == 1 && !isInline:
-				prefetch.Value(t.subscriptions[index])
+				prefetch.Value(s)
 			case stage == 2:
 				prefetch.Prefix(s.subscriber, subscriberPrefetchBytes)
 			}

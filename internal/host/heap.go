@@ -1,6 +1,6 @@
 package host
 
-// ballastBytes makes a broker's collections about five times as rare. Each delays deliveries by a few
+// ballastBytes adds that much garbage between a broker's collections. Each delays deliveries by a few
 // milliseconds for about 35 ms, which at the default rate was more than 1% of the time.
 const ballastBytes = 64 << 20
 
