@@ -77,7 +77,7 @@ func (a *Agent) runLeader(node *raftNode) {
 	l.ctx, l.cancel = context.WithCancel(node.streams.ctx)
 	defer l.cancel()
 	// After the barrier, the state machine has applied every entry of the earlier terms.
-	if err := await(l.ctx, node.raft.Barrier(raftCallTimeout)); err != nil {
+	if err := waitForFuture(l.ctx, node.raft.Barrier(raftCallTimeout)); err != nil {
 		a.logger.Warn("cannot take over the catalog", "term", l.term, "error", err)
 		return
 	}
@@ -181,7 +181,7 @@ func (l *leader) replicate(change *control.Change) error {
 		return err
 	}
 	future := l.node.raft.Apply(encoded, raftCallTimeout)
-	if err := await(l.ctx, future); err != nil {
+	if err := waitForFuture(l.ctx, future); err != nil {
 		return err
 	}
 	err, _ = future.Response().(error)
@@ -239,7 +239,7 @@ func (l *leader) changeVoters() bool {
 		l.transferLeadership()
 		return false
 	case change.IsRemoval:
-		err = await(l.ctx, l.node.raft.RemoveServer(raft.ServerID(voter), 0, raftCallTimeout))
+		err = waitForFuture(l.ctx, l.node.raft.RemoveServer(raft.ServerID(voter), 0, raftCallTimeout))
 	default:
 		err = l.addVoter(state.FindBrokerByDirectory(change.DirectoryID))
 	}
@@ -260,7 +260,7 @@ func (l *leader) addVoter(broker *control.Broker) error {
 		return fmt.Errorf("dial broker %q at its advertised address %s: %w", broker.Info.Name, broker.Info.Address, err)
 	}
 	conn.Close()
-	return await(l.ctx, l.node.raft.AddVoter(raft.ServerID(voter), raft.ServerAddress(voter), 0, raftCallTimeout))
+	return waitForFuture(l.ctx, l.node.raft.AddVoter(raft.ServerID(voter), raft.ServerAddress(voter), 0, raftCallTimeout))
 }
 
 // transferLeadership hands the catalog to a voter that has a session, to spare it an election timeout.
@@ -277,7 +277,7 @@ func (l *leader) transferLeadership() {
 	ctx, cancel := context.WithTimeout(l.agent.ctx, transferTimeout)
 	defer cancel()
 	voter := formatVoter(state.Brokers[index].DirectoryID)
-	if err := await(ctx, l.node.raft.LeadershipTransferToServer(raft.ServerID(voter), raft.ServerAddress(voter))); err != nil {
+	if err := waitForFuture(ctx, l.node.raft.LeadershipTransferToServer(raft.ServerID(voter), raft.ServerAddress(voter))); err != nil {
 		l.agent.logger.Debug("cannot transfer the catalog's leadership", "broker", state.Brokers[index].Info.Name, "error", err)
 	}
 }

@@ -20,7 +20,7 @@ import (
 
 // A connection starts with one request and one response, each a length and a JSON object. A session
 // then continues with gob messages, which cost a fraction of JSON, and a Raft connection with Raft's
-// trackConn protocol. Both encodings ignore unknown fields, so adjacent versions can add them.
+// own protocol. Both encodings ignore unknown fields, so adjacent versions can add them.
 const (
 	maxRequestBytes = 1 << 20
 	// maxMessageBytes limits responses and session messages, which can hold a whole state.

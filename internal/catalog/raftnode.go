@@ -173,7 +173,7 @@ func (n *raftNode) start(path string, logger hclog.Logger) error {
 		return err
 	}
 	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{Stream: n.streams, Logger: logger, MaxPool: 2, Timeout: raftCallTimeout})
-	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, snapshots, transport); err != nil {
+	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, snapshots, serialTransport{transport}); err != nil {
 		return errors.Join(err, transport.Close())
 	}
 	if voters := n.listVoters(); len(voters) == 1 {
@@ -184,6 +184,13 @@ func (n *raftNode) start(path string, logger hclog.Logger) error {
 	}
 	return nil
 }
+
+// serialTransport passes heartbeats to Raft's main goroutine, like every other RPC. The library would
+// handle them on each connection's goroutine, where they can lower the term and outlive the store.
+type serialTransport struct{ *raft.NetworkTransport }
+
+// SetHeartbeatHandler implements raft.Transport, which allows ignoring the handler.
+func (serialTransport) SetHeartbeatHandler(func(raft.RPC)) {}
 
 // closeRaft stops the Raft node, if there is one. The caller holds raftMutex.
 func (a *Agent) closeRaft() {
@@ -216,8 +223,8 @@ func (n *raftNode) listVoters() []uint64 {
 	return voters
 }
 
-// await waits for a Raft future. Some are never resolved after a shutdown, so ctx also ends the wait.
-func await(ctx context.Context, future raft.Future) error {
+// waitForFuture also returns when ctx ends, because some futures are never resolved after a shutdown.
+func waitForFuture(ctx context.Context, future raft.Future) error {
 	result := make(chan error, 1)
 	go func() { result <- future.Error() }()
 	select {
