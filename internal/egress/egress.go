@@ -45,12 +45,10 @@ type Statistics struct {
 	LaggingCount int
 	// RelayedTopicCount is the number of topics that this node relays or receives from a relay.
 	RelayedTopicCount int
-	CacheBytes        int
 	// DeliveredBytes counts encoded content.
 	DeliveredCount uint64
 	DeliveredBytes uint64
 	GapCount       uint64
-	FeedOpenCount  uint64
 	FetchCount     uint64
 	// DeliveryLatency has one in latencySampleInterval of the times from ingress to egress, by their wall clocks.
 	DeliveryLatency telemetry.Histogram
@@ -116,7 +114,6 @@ func (e *Egress) CountMessages() uint64 { return e.receivedCount }
 func (e *Egress) GetStatistics() Statistics {
 	statistics := e.statistics
 	statistics.TopicCount, statistics.RelayedTopicCount = len(e.topics.byName), len(e.relays.topics)
-	statistics.CacheBytes = e.cache.byteCount
 	return statistics
 }
 

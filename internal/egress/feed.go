@@ -21,7 +21,6 @@ func (e *Egress) openFeed(t *topic, source *link.Peer, after wire.Position) {
 	e.closeFeed(t)
 	e.topics.assignFeed(t)
 	t.source = source
-	e.statistics.FeedOpenCount++
 	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t)}
 	source.Commit(frame.Append(source.Buffer(len(t.name))), stream.Immediate)
 }

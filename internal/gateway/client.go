@@ -110,9 +110,6 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 	c.Release()
 }
 
-// GetIdentity returns nil if authentication is off.
-func (c *Client) GetIdentity() *auth.Identity { return c.identity }
-
 // GetPublisher returns the subject to store with the client's messages, which the caller must not modify.
 func (c *Client) GetPublisher() []byte { return c.publisher }
 

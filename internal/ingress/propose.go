@@ -21,8 +21,6 @@ type Publish struct {
 	Publisher []byte
 	Headers   wire.Headers
 	Payload   []byte
-	// IsInternal exempts Topic from validation, so that the server can use reserved names.
-	IsInternal bool
 }
 
 func (p *Publish) validate() error {
@@ -38,9 +36,6 @@ func (p *Publish) validate() error {
 		if err := p.Headers.Validate(); err != nil {
 			return err
 		}
-	}
-	if p.IsInternal {
-		return nil
 	}
 	return wire.ValidateTopic(p.Topic)
 }
