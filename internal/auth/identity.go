@@ -1,8 +1,8 @@
 package auth
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -73,7 +73,7 @@ func (i *Identity) CanSubscribe(topic []byte) bool { return i == nil || i.subscr
 func (i *Identity) CanFilter(requested []byte) bool { return i == nil || i.filter.covers(requested) }
 
 // patternSet holds validated patterns, with the subject substituted.
-type patternSet []string
+type patternSet [][]byte
 
 func compilePatterns(patterns []string, subject string) (patternSet, error) {
 	var set patternSet
@@ -86,7 +86,7 @@ func compilePatterns(patterns []string, subject string) (patternSet, error) {
 		if strings.Contains(pattern, subjectTemplate) && (strings.ContainsAny(subject, "/+#") || subject[0] == '$') {
 			return nil, fmt.Errorf(`pattern %q: subject %q must not contain "/", "+" or "#", or start with "$"`, pattern, subject)
 		}
-		set = append(set, strings.ReplaceAll(pattern, subjectTemplate, subject))
+		set = append(set, []byte(strings.ReplaceAll(pattern, subjectTemplate, subject)))
 	}
 	return set, nil
 }
@@ -99,35 +99,5 @@ func validatePattern(pattern string) error {
 }
 
 func (s patternSet) covers(name []byte) bool {
-	for _, pattern := range s {
-		if coversName(pattern, name) {
-			return true
-		}
-	}
-	return false
-}
-
-// coversName reports whether pattern matches every topic that name, a topic or a filter, matches.
-// As in MQTT, "a/#" matches "a", and a leading wildcard matches no name that starts with "$".
-func coversName(pattern string, name []byte) bool {
-	if len(name) > 0 && name[0] == '$' && (pattern[0] == '+' || pattern[0] == '#') {
-		return false
-	}
-	for {
-		patternLevel, patternRest, patternContinues := strings.Cut(pattern, "/")
-		if patternLevel == "#" {
-			return true
-		}
-		nameLevel, nameRest, nameContinues := bytes.Cut(name, []byte{'/'})
-		if string(nameLevel) == "#" || (patternLevel != "+" && patternLevel != string(nameLevel)) {
-			return false
-		}
-		if !nameContinues {
-			return !patternContinues || patternRest == "#"
-		}
-		if !patternContinues {
-			return false
-		}
-		pattern, name = patternRest, nameRest
-	}
+	return slices.ContainsFunc(s, func(pattern []byte) bool { return filter.Match(pattern, name) })
 }

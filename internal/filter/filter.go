@@ -42,7 +42,8 @@ func cutLevel(name []byte) (level, rest []byte, hasMore bool) {
 
 func isReserved(topic []byte) bool { return len(topic) > 0 && topic[0] == '$' }
 
-// Match reports whether a valid filter matches topic.
+// Match reports whether a valid filter matches topic. If topic is itself a filter, it reports whether
+// filter matches every name that topic does.
 func Match(filter, topic []byte) bool {
 	if isReserved(topic) {
 		return false
@@ -54,7 +55,7 @@ func Match(filter, topic []byte) bool {
 		}
 		topicLevel, topicRest, topicHasMore := cutLevel(topic)
 		switch {
-		case string(filterLevel) != "+" && !bytes.Equal(filterLevel, topicLevel):
+		case string(topicLevel) == "#", string(filterLevel) != "+" && !bytes.Equal(filterLevel, topicLevel):
 			return false
 		case !topicHasMore:
 			return !filterHasMore || string(filterRest) == "#"
