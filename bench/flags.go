@@ -18,6 +18,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/servers"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 const (
@@ -85,7 +86,7 @@ func (f *runFlags) registerCommon(command *cobra.Command) {
 
 // buildOptions validates the flags and the workload file at the given scale.
 func (f *runFlags) buildOptions(command *cobra.Command, path string, scale float64) (runner.Options, *workload.Plan, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return runner.Options{}, nil, err
 	}

@@ -9,12 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 // The defaults are the first gateway of a default `hivelane dev`.
@@ -48,7 +49,7 @@ func (f *tlsFlags) loadTLSConfig() (*tls.Config, error) {
 		}
 		return nil, nil
 	}
-	certificates, err := os.ReadFile(f.caFile)
+	certificates, err := textfile.Read(f.caFile)
 	if err != nil {
 		return nil, newUsageError("--tls-ca: %w", err)
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 const (
@@ -75,7 +77,7 @@ func applySettings(flags *pflag.FlagSet) error {
 }
 
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	data, err := readTextFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}

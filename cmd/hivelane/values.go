@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
+	"github.com/hivelane/hivelane/internal/textfile"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -46,7 +44,7 @@ func (byteSize[T]) Type() string { return "size" }
 type fileContent struct{ value *string }
 
 func (f fileContent) Set(path string) error {
-	data, err := readTextFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
@@ -61,16 +59,6 @@ func (f fileContent) Set(path string) error {
 func (fileContent) String() string { return "" }
 
 func (fileContent) Type() string { return "file" }
-
-// readTextFile returns the file as UTF-8 without a byte order mark.
-func readTextFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return data, err
-}
 
 // roleNames is in the order of the bits of wire.Roles.
 var roleNames = []string{"broker", "ingress", "egress"}

@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 // The files of a node's credentials directory.
@@ -65,7 +67,7 @@ type Credentials struct {
 func Load(ctx context.Context, config Config) (*Credentials, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	getPath := func(name string) string { return filepath.Join(config.Directory, name) }
-	if _, err := readTextFile(getPath(filepath.Join(NodeDirectory, peerCAFile))); err == nil {
+	if _, err := textfile.Read(getPath(filepath.Join(NodeDirectory, peerCAFile))); err == nil {
 		return nil, fmt.Errorf("credentials directory %q holds a whole generated set: give nodes only %q", config.Directory, getPath(NodeDirectory))
 	}
 	peer, err := loadReloadable(config.Logger, parsePeerTLS, getPath(peerCAFile), getPath(peerCertificateFile), getPath(peerKeyFile))

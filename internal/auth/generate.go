@@ -18,6 +18,8 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/google/renameio/v2"
+
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 // Paths within a generated credential set.
@@ -230,7 +232,7 @@ func (s credentialSet) readKeyPair(certificatePath, keyPath string) (*tls.Certif
 }
 
 func readPrivateKey(path string) (*ecdsa.PrivateKey, error) {
-	content, err := readTextFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

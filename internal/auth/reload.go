@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 // reloadInterval is how often, at most, credential files are read again.
@@ -59,7 +60,7 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	r.nextCheck = time.Now().Add(reloadInterval)
 	contents := make([][]byte, len(r.paths))
 	for index, path := range r.paths {
-		if contents[index], err = readTextFile(path); err != nil {
+		if contents[index], err = textfile.Read(path); err != nil {
 			return false, err
 		}
 	}
@@ -72,10 +73,4 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	}
 	r.value, r.contents = value, contents
 	return true, nil
-}
-
-// readTextFile drops a byte order mark, which would hide a PEM file's first block.
-func readTextFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	return bytes.TrimPrefix(content, []byte("\ufeff")), err
 }

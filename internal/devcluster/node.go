@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 const (
@@ -87,7 +88,7 @@ func (n *Node) useCredentials(directory string) error {
 	if err != nil {
 		return err
 	}
-	authority, err := os.ReadFile(filepath.Join(directory, auth.ClientCAPath))
+	authority, err := textfile.Read(filepath.Join(directory, auth.ClientCAPath))
 	if err != nil {
 		return fmt.Errorf("%s is not a directory from `hivelane credentials`: %w", directory, err)
 	}

@@ -28,7 +28,7 @@ var layers = []struct {
 	{"foundation", true, []string{"assignment", "bitset", "fifo", "filter", "invariant", "prefetch", "stream", "telemetry", "timer", "wire"}},
 	{"core", true, []string{"clientcore", "placement", "producer", "replica", "retention", "subscription", "topic", "catalog/control"}},
 	{"SDK", false, []string{"client"}},
-	{"authentication", false, []string{"auth"}},
+	{"credentials and files", false, []string{"auth", "textfile"}},
 	{"peer session", true, []string{"link", "route"}},
 	{"tier", true, []string{"broker", "egress", "filterfeed", "ingress"}},
 	{"client protocol", true, []string{"gateway", "mqtt"}},

@@ -8,8 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"strings"
+
+	"github.com/hivelane/hivelane/internal/textfile"
 )
 
 // The names of the targets.
@@ -44,13 +45,13 @@ type Config struct {
 // ReadCredentials sets CACertificate and Token from files. It skips an empty path.
 func (c *Config) ReadCredentials(caPath, tokenPath string) (err error) {
 	if caPath != "" {
-		if c.CACertificate, err = os.ReadFile(caPath); err != nil {
+		if c.CACertificate, err = textfile.Read(caPath); err != nil {
 			return err
 		}
 	}
 	if tokenPath != "" {
 		var token []byte
-		token, err = os.ReadFile(tokenPath)
+		token, err = textfile.Read(tokenPath)
 		c.Token = strings.TrimSpace(string(token))
 	}
 	return err
