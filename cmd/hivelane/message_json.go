@@ -7,14 +7,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // The lines that pub and sub print once per message are appended directly, because reflection in
 // encoding/json would cost more than receiving the message.
-
-func appendPosition(line []byte, position client.Position) []byte {
-	return strconv.AppendUint(append(strconv.AppendUint(line, position.Epoch, 10), ':'), position.Sequence, 10)
-}
 
 // appendJSONString appends text, which is valid UTF-8.
 func appendJSONString[Text string | []byte](line []byte, text Text) []byte {
@@ -33,7 +30,7 @@ func appendJSONString[Text string | []byte](line []byte, text Text) []byte {
 
 // appendJSONLocation appends the members topic, position and sequence, each after a comma.
 func appendJSONLocation(line []byte, topic string, position client.Position) []byte {
-	line = appendPosition(append(appendJSONString(append(line, `,"topic":`...), topic), `,"position":"`...), position)
+	line = wire.AppendPositionText(append(appendJSONString(append(line, `,"topic":`...), topic), `,"position":"`...), position)
 	return strconv.AppendUint(append(line, `","sequence":`...), position.Sequence, 10)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/placement"
 )
 
@@ -49,8 +50,8 @@ its brokers in order of leader preference.`,
 	flags.IntVar(&size.brokerCount, "brokers", 0, "`number` of brokers (required)")
 	flags.IntVar(&size.machineCount, "machines", 0, "`number` of machines (default one per broker)")
 	flags.IntVar(&size.zoneCount, "zones", 1, "`number` of zones")
-	flags.IntVar(&size.shardCount, "shards", 1024, "`number` of shards")
-	flags.IntVar(&size.replicaCount, "replicas", 3, "`number` of replicas of each shard")
+	flags.IntVar(&size.shardCount, "shards", node.DefaultShardCount, "`number` of shards")
+	flags.IntVar(&size.replicaCount, "replicas", node.DefaultReplicaCount, "`number` of replicas of each shard")
 	flags.IntVar(&size.previousBrokerCount, "from-brokers", 0, "start from the placement for this `number` of brokers and count the replicas that move")
 	asJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {

@@ -131,7 +131,7 @@ func (p *outcomePrinter) print(position client.Position, err error) {
 		line := appendJSONLocation(append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...), p.topic, position)
 		_, _ = p.output.Write(append(line, "}\n"...))
 	default:
-		_, _ = p.output.Write(append(appendPosition(p.output.AvailableBuffer(), position), '\n'))
+		_, _ = p.output.Write(append(wire.AppendPositionText(p.output.AvailableBuffer(), position), '\n'))
 	}
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,18 +106,18 @@ func (o *subOptions) buildSources(topics []string) ([]*messageSource, error) {
 		source, separatorIndex := sources[0], strings.LastIndexByte(after, '=')
 		if separatorIndex >= 0 {
 			if source = byTopic[after[:separatorIndex]]; source == nil {
-				return nil, newUsageError("--after %.200q names a topic that is not an argument", after)
+				return nil, fmt.Errorf("--after %.200q names a topic that is not an argument", after)
 			}
 		} else if len(sources) > 1 {
-			return nil, newUsageError("--after %.200q: a position belongs to one topic, so write TOPIC=POSITION", after)
+			return nil, fmt.Errorf("--after %.200q: a position belongs to one topic, so write TOPIC=POSITION", after)
 		}
 		if err := source.addStart(after[separatorIndex+1:]); err != nil {
-			return nil, newUsageError("--after: %w", err)
+			return nil, fmt.Errorf("--after: %w", err)
 		}
 	}
 	for _, source := range sources {
 		if err := client.ValidateSubscribeOptions(source.topic, source.options...); err != nil {
-			return nil, newUsageError("%.200q: %w", source.topic, err)
+			return nil, fmt.Errorf("%.200q: %w", source.topic, err)
 		}
 	}
 	return sources, nil
@@ -137,7 +138,7 @@ func (o *subOptions) buildSharedOptions() (options []client.SubscribeOption, err
 		index, indexErr := strconv.Atoi(indexText)
 		count, countErr := strconv.Atoi(countText)
 		if indexErr != nil || countErr != nil {
-			return nil, newUsageError("--partition is %q, expected INDEX/COUNT, such as 0/8", o.partition)
+			return nil, fmt.Errorf("--partition is %q, expected INDEX/COUNT, such as 0/8", o.partition)
 		}
 		options = append(options, client.WithPartition(index, count))
 	}

@@ -60,16 +60,13 @@ func (fileContent) String() string { return "" }
 
 func (fileContent) Type() string { return "file" }
 
-// roleNames is in the order of the bits of wire.Roles.
-var roleNames = []string{"broker", "ingress", "egress"}
-
 // roleSet is a flag value such as ingress,egress.
 type roleSet wire.Roles
 
 func (r *roleSet) Set(text string) error {
 	*r = 0
 	for name := range strings.SplitSeq(text, ",") {
-		bit := slices.Index(roleNames, strings.TrimSpace(name))
+		bit := slices.Index(wire.RoleNames, strings.TrimSpace(name))
 		if bit < 0 {
 			return fmt.Errorf("unknown role %q, expected broker, ingress or egress (a gateway is ingress,egress)", name)
 		}
@@ -78,15 +75,7 @@ func (r *roleSet) Set(text string) error {
 	return nil
 }
 
-func (r *roleSet) String() string {
-	var names []string
-	for bit, name := range roleNames {
-		if *r&(1<<bit) != 0 {
-			names = append(names, name)
-		}
-	}
-	return strings.Join(names, ",")
-}
+func (r *roleSet) String() string { return strings.Join(wire.Roles(*r).ListNames(), ",") }
 
 func (*roleSet) Type() string { return "roles" }
 

@@ -76,7 +76,7 @@ func (s *session) isOpeningRequest(frameType wire.Type) bool {
 
 func (s *session) splitFrame(data []byte) (frameType wire.Type, body []byte, frameBytes int, err error) {
 	if s.isActive {
-		return wire.SplitFrame(data, s.gateway.config.MaxPayloadBytes+wire.MaxClientBodyBytes-wire.MaxPayloadBytes)
+		return wire.SplitFrame(data, s.gateway.config.GetMaxRequestBytes())
 	}
 	if wire.Type(data[0]) != wire.TypeHello {
 		return 0, nil, 0, fmt.Errorf("the connection starts with %.16q, expected a hello frame of the Hivelane protocol", data)

@@ -140,7 +140,7 @@ func (v *headerVerdict) appendProperty(properties packet.Properties, id packet.P
 // appendPosition adds the user property "position", which is empty for the zero position.
 func (s *Server) appendPosition(properties packet.Properties, position wire.Position) packet.Properties {
 	if s.text = s.text[:0]; !position.IsZero() {
-		s.text = strconv.AppendUint(append(strconv.AppendUint(s.text, position.Epoch, 10), ':'), position.Sequence, 10)
+		s.text = wire.AppendPositionText(s.text, position)
 	}
 	return properties.AddUser([]byte(propertyPosition), s.text)
 }

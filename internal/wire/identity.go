@@ -40,6 +40,19 @@ const (
 // Has reports whether the set contains at least one of roles.
 func (r Roles) Has(roles Roles) bool { return r&roles != 0 }
 
+// RoleNames is in the order of the bits of Roles.
+var RoleNames = []string{"broker", "ingress", "egress"}
+
+// ListNames returns the names of the roles in the set.
+func (r Roles) ListNames() (names []string) {
+	for bit, name := range RoleNames {
+		if r.Has(1 << bit) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // Cluster holds the settings that are fixed when a cluster is created.
 type Cluster struct {
 	ID           uint64        `json:"id"`

@@ -32,8 +32,11 @@ func (p Position) Before(other Position) bool {
 }
 
 // String returns EPOCH:SEQUENCE.
-func (p Position) String() string {
-	return strconv.FormatUint(p.Epoch, 10) + ":" + strconv.FormatUint(p.Sequence, 10)
+func (p Position) String() string { return string(AppendPositionText(nil, p)) }
+
+// AppendPositionText appends the result of Position.String.
+func AppendPositionText(buffer []byte, position Position) []byte {
+	return strconv.AppendUint(append(strconv.AppendUint(buffer, position.Epoch, 10), ':'), position.Sequence, 10)
 }
 
 // ParsePosition parses the result of Position.String.

@@ -71,16 +71,10 @@ type NodeStatus struct {
 
 // NewNodeStatus returns the status of a running node without its counters.
 func NewNodeStatus(info wire.NodeInfo) NodeStatus {
-	status := NodeStatus{
+	return NodeStatus{
 		Name: info.Name, Machine: info.Machine, Zone: info.Zone, Address: info.Address, AdminAddress: info.AdminAddress,
-		State: NodeUp, Reachable: true,
+		Roles: info.Roles.ListNames(), State: NodeUp, Reachable: true,
 	}
-	for bit, name := range []string{"broker", "ingress", "egress"} {
-		if info.Roles.Has(wire.RoleBroker << bit) {
-			status.Roles = append(status.Roles, name)
-		}
-	}
-	return status
 }
 
 // BuildStatus is NewView followed by View.BuildStatus.
