@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -172,15 +173,7 @@ func (d *dataDirectory) writeFile(name string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", name, err)
 	}
-	path := filepath.Join(d.path, name)
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, append(content, '\n'), 0o600); err != nil {
-		return err
-	}
-	if err := syncPath(temporaryPath); err != nil {
-		return err
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
+	if err := renameio.WriteFile(filepath.Join(d.path, name), append(content, '\n'), 0o600, renameio.WithTempDir(d.path)); err != nil {
 		return err
 	}
 	return syncPath(d.path)
