@@ -1,0 +1,75 @@
+package main
+
+import (
+	"io"
+	"sync"
+)
+
+// maxBatchBytes bounds what a batchWriter queues during one write. Above it, Write waits.
+const maxBatchBytes = 256 << 10
+
+// batchWriter writes from its own goroutine: at once when it is idle, and otherwise, in one call, all
+// that was queued during the previous write.
+type batchWriter struct {
+	output io.Writer
+
+	// mutex guards the remaining fields, and changed signals the end of each write.
+	mutex         sync.Mutex
+	changed       sync.Cond
+	queued, spare []byte
+	isWriting     bool
+	// queuedBytes and writtenBytes are totals.
+	queuedBytes, writtenBytes int64
+	err                       error
+}
+
+func newBatchWriter(output io.Writer) *batchWriter {
+	w := &batchWriter{output: output}
+	w.changed.L = &w.mutex
+	return w
+}
+
+// Write returns the error of an earlier write, if any.
+func (w *batchWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.queued) >= maxBatchBytes {
+		w.changed.Wait()
+	}
+	if w.err != nil {
+		return 0, w.err
+	}
+	w.queued, w.queuedBytes = append(w.queued, data...), w.queuedBytes+int64(len(data))
+	if !w.isWriting {
+		w.isWriting = true
+		go w.writeQueued()
+	}
+	return len(data), nil
+}
+
+func (w *batchWriter) writeQueued() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.queued) > 0 {
+		batch, err := w.queued, w.err
+		w.queued, w.spare = w.spare[:0], batch
+		w.changed.Broadcast()
+		if w.mutex.Unlock(); err == nil {
+			_, err = w.output.Write(batch)
+		}
+		w.mutex.Lock()
+		w.err, w.writtenBytes = err, w.writtenBytes+int64(len(batch))
+	}
+	w.isWriting = false
+	w.changed.Broadcast()
+}
+
+// Flush waits until the bytes of all earlier Write calls are written.
+func (w *batchWriter) Flush() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for target := w.queuedBytes; w.writtenBytes < target; {
+		w.changed.Wait()
+	}
+	return w.err
+}
