@@ -32,9 +32,9 @@ latency, the delivery pause, and whether every subscriber received every message
 	}
 	isJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		d := &demo{narration: command.OutOrStdout(), startTime: time.Now()}
+		d := &demo{progressOutput: command.OutOrStdout(), startTime: time.Now()}
 		if *isJSON {
-			d.narration = command.ErrOrStderr()
+			d.progressOutput = command.ErrOrStderr()
 		}
 		options := devcluster.Options{Brokers: 5, Gateways: 2}
 		d.printStep("Starting %d brokers and %d gateways, one process each; every topic has %d replicas.", options.Brokers, options.Gateways, node.DefaultReplicaCount)
@@ -52,12 +52,12 @@ latency, the delivery pause, and whether every subscriber received every message
 }
 
 type demo struct {
-	narration io.Writer
-	startTime time.Time
+	progressOutput io.Writer
+	startTime      time.Time
 }
 
 func (d *demo) printStep(format string, arguments ...any) {
-	fmt.Fprintf(d.narration, "%5.1fs  %s\n", time.Since(d.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(d.progressOutput, "%5.1fs  %s\n", time.Since(d.startTime).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 func (d *demo) runSteps(ctx context.Context, cluster *devcluster.Cluster, run *verify.Run) error {

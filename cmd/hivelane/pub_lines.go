@@ -27,12 +27,12 @@ type pendingLine struct {
 type lineQueue struct {
 	// mutex guards the remaining fields and the pending lines.
 	mutex sync.Mutex
-	// hasOutcome wakes the printer, and hasRoom the reader.
-	hasOutcome, hasRoom sync.Cond
-	pending             fifo.Queue[*pendingLine]
-	free                []*pendingLine
-	hasEnded            bool
-	endErr              error
+	// hasOutcome wakes the printer, and hasCapacity the reader.
+	hasOutcome, hasCapacity sync.Cond
+	pending                 fifo.Queue[*pendingLine]
+	free                    []*pendingLine
+	hasEnded                bool
+	endErr                  error
 }
 
 // addLine returns nil after end.
@@ -40,7 +40,7 @@ func (q *lineQueue) addLine() (line *pendingLine) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.pending.Len() == maxPendingLineCount {
-		q.hasRoom.Wait()
+		q.hasCapacity.Wait()
 	}
 	if q.hasEnded {
 		return nil
@@ -83,7 +83,7 @@ func (q *lineQueue) takeResolved(batch []*pendingLine) []*pendingLine {
 			batch = append(batch, q.pending.Pop())
 		}
 		if len(batch) > 0 || q.hasEnded && q.pending.Len() == 0 {
-			q.hasRoom.Signal()
+			q.hasCapacity.Signal()
 			return batch
 		}
 	}
@@ -92,7 +92,7 @@ func (q *lineQueue) takeResolved(batch []*pendingLine) []*pendingLine {
 // publishLines prints the outcomes in input order, while later lines are being published.
 func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish func([]byte, func(client.Position, error)) error) error {
 	q := new(lineQueue)
-	q.hasOutcome.L, q.hasRoom.L = &q.mutex, &q.mutex
+	q.hasOutcome.L, q.hasCapacity.L = &q.mutex, &q.mutex
 	defer context.AfterFunc(ctx, func() { q.end(fmt.Errorf("the input was not read to its end: %w", context.Cause(ctx))) })()
 	// A read of stdin cannot be cancelled, so after an interrupt this goroutine ends with the process.
 	go func() {

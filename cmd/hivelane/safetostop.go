@@ -40,14 +40,14 @@ The answer reserves nothing: two callers can each be told that their node is saf
 			}
 			return "not safe to stop: " + strings.Join(verdict.Reasons, "; "), nil
 		}
-		obstacle, err := check(command.Context())
+		unmetCondition, err := check(command.Context())
 		switch {
 		case err != nil:
 			return err
-		case obstacle != "" && *shouldWait:
-			err = waitUntilClear(command, *timeout, check)
-		case obstacle != "":
-			err = errors.New(obstacle)
+		case unmetCondition != "" && *shouldWait:
+			err = waitUntilMet(command, *timeout, check)
+		case unmetCondition != "":
+			err = errors.New(unmetCondition)
 		}
 		if *asJSON {
 			return errors.Join(err, printJSON(command.OutOrStdout(), verdict))

@@ -67,55 +67,55 @@ func fetchStatus(ctx context.Context, admin *adminFlags) (*control.Status, error
 	return status, nil
 }
 
-// waitUntilClear calls check until it returns no obstacle or an error, and reports progress on stderr.
-func waitUntilClear(command *cobra.Command, timeout time.Duration, check func(context.Context) (obstacle string, err error)) error {
+// waitUntilMet calls check until it returns no unmet condition or an error, and reports progress on stderr.
+func waitUntilMet(command *cobra.Command, timeout time.Duration, check func(context.Context) (unmetCondition string, err error)) error {
 	if timeout <= 0 {
 		return newUsageError("--timeout must be positive, not %s", timeout)
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
-	lastObstacle, printedObstacle, printedAt := "the node has not answered", "", time.Now()
+	lastCondition, printedCondition, printedAt := "the node has not answered", "", time.Now()
 	for {
-		obstacle, err := check(ctx)
-		if err != nil || obstacle == "" {
+		unmetCondition, err := check(ctx)
+		if err != nil || unmetCondition == "" {
 			return err
 		}
 		if ctx.Err() == nil {
-			lastObstacle = obstacle
+			lastCondition = unmetCondition
 		}
-		if lastObstacle != printedObstacle && time.Since(printedAt) > time.Second {
-			fmt.Fprintln(command.ErrOrStderr(), "waiting:", lastObstacle)
-			printedObstacle, printedAt = lastObstacle, time.Now()
+		if lastCondition != printedCondition && time.Since(printedAt) > time.Second {
+			fmt.Fprintln(command.ErrOrStderr(), "waiting:", lastCondition)
+			printedCondition, printedAt = lastCondition, time.Now()
 		}
 		select {
 		case <-time.After(statusPollInterval):
 		case <-command.Context().Done():
-			return fmt.Errorf("interrupted: %s", lastObstacle)
+			return fmt.Errorf("interrupted: %s", lastCondition)
 		case <-ctx.Done():
-			return fmt.Errorf("timed out after %s: %s", timeout, lastObstacle)
+			return fmt.Errorf("timed out after %s: %s", timeout, lastCondition)
 		}
 	}
 }
 
-// describeCallError turns a failed admin call into an obstacle, since the node may be starting. A
+// describeCallError turns a failed admin call into an unmet condition, since the node may be starting. A
 // mistake in the flags stays an error.
-func describeCallError(err error) (obstacle string, _ error) {
+func describeCallError(err error) (unmetCondition string, _ error) {
 	if errors.As(err, new(usageError)) {
 		return "", err
 	}
 	return err.Error(), nil
 }
 
-// waitForStatus polls until findObstacle returns "". It returns the last status received, if any.
-func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Duration, findObstacle func(*control.Status) string) (*control.Status, error) {
+// waitForStatus polls until findUnmetCondition returns "". It returns the last status received, if any.
+func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Duration, findUnmetCondition func(*control.Status) string) (*control.Status, error) {
 	var lastStatus *control.Status
-	err := waitUntilClear(command, timeout, func(ctx context.Context) (string, error) {
+	err := waitUntilMet(command, timeout, func(ctx context.Context) (string, error) {
 		status, err := fetchStatus(ctx, admin)
 		if err != nil {
 			return describeCallError(err)
 		}
 		lastStatus = status
-		return findObstacle(status), nil
+		return findUnmetCondition(status), nil
 	})
 	return lastStatus, err
 }

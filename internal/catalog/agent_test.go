@@ -105,13 +105,13 @@ func TestFoundersMustAgreeOnTheSettings(t *testing.T) {
 
 func TestWrongClusterAndDuplicateNameAreFatal(t *testing.T) {
 	c := startTestCluster(t, 3)
-	stranger := c.newNode("stranger", wire.RoleBroker)
-	stranger.config.Bootstrap, stranger.config.Join = []string{"stranger:1"}, nil
-	_, _, err := stranger.start().WaitForCluster(t.Context())
+	foreign := c.newNode("foreign", wire.RoleBroker)
+	foreign.config.Bootstrap, foreign.config.Join = []string{"foreign:1"}, nil
+	_, _, err := foreign.start().WaitForCluster(t.Context())
 	checkNoError(t, err)
-	stranger.kill()
-	stranger.config.Bootstrap, stranger.config.Join = nil, c.founders
-	checkError(t, stranger.start().waitForFailure(), "belongs to cluster")
+	foreign.kill()
+	foreign.config.Bootstrap, foreign.config.Join = nil, c.founders
+	checkError(t, foreign.start().waitForFailure(), "belongs to cluster")
 
 	duplicate := c.newNode("broker-1", wire.RoleBroker)
 	duplicate.config.Self.Address = "elsewhere:1"

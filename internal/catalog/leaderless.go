@@ -60,17 +60,17 @@ func (a *Agent) promiseEpoch(epoch uint64) error {
 	return a.advanceEpoch(epoch)
 }
 
-// survey is what the brokers know without a leader.
-type survey struct {
+// clusterInspection is what the brokers know without a leader.
+type clusterInspection struct {
 	// state is the most recent. It is a summary only if no running process has had a state.
 	state     *control.State
 	isSummary bool
 	replies   []reply[inspection]
 }
 
-// surveyBrokers inspects every broker that this node or the most recent state knows of.
-func (a *Agent) surveyBrokers(ctx context.Context, promisedEpoch uint64) (*survey, error) {
-	result := &survey{state: a.getState()}
+// inspectBrokers inspects every broker that this node or the most recent state knows of.
+func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64) (*clusterInspection, error) {
+	result := &clusterInspection{state: a.getState()}
 	var asked []string
 	addresses := append(a.listPeerAddresses(), a.config.Self.Address)
 	if promisedEpoch == 0 {
@@ -99,7 +99,7 @@ func (a *Agent) surveyBrokers(ctx context.Context, promisedEpoch uint64) (*surve
 	return result, nil
 }
 
-func (s *survey) addReply(answer reply[inspection]) error {
+func (s *clusterInspection) addReply(answer reply[inspection]) error {
 	if answer.err != nil {
 		return nil //nolint:nilerr // A broker without an answer counts as unreachable.
 	}
@@ -117,8 +117,8 @@ func (s *survey) addReply(answer reply[inspection]) error {
 	return nil
 }
 
-// buildView joins the survey's reports with state.
-func (s *survey) buildView(state *control.State) (*control.View, error) {
+// buildView joins the inspections' reports with state.
+func (s *clusterInspection) buildView(state *control.State) (*control.View, error) {
 	controller := control.NewController(control.DefaultOptions(), 0, 0)
 	for _, answer := range s.replies {
 		var report assignment.Report
@@ -130,9 +130,9 @@ func (s *survey) buildView(state *control.State) (*control.View, error) {
 	return controller.NewView(0, state), nil
 }
 
-// answerWithoutLeader runs a query from a survey.
+// answerWithoutLeader runs a query from the brokers' inspections.
 func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
-	result, err := a.surveyBrokers(ctx, 0)
+	result, err := a.inspectBrokers(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 // rebuildCatalog starts a new catalog epoch, with this broker as its first voter, from the most recent
 // state that any broker holds. Every broker that is not declared lost must first promise to ignore the
 // old epoch, so no running broker has acted on a change that the new catalog does not know.
-func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *survey) (*RecoverResponse, error) {
+func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInspection) (*RecoverResponse, error) {
 	epoch := a.getIdentity().Epoch + 1
 	state, err := result.planRebuild(epoch, q.Names)
 	if err != nil {
@@ -168,7 +168,7 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *survey) (*R
 	if q.DryRun {
 		return answer, nil
 	}
-	if result, err = a.surveyBrokers(ctx, epoch); err == nil {
+	if result, err = a.inspectBrokers(ctx, epoch); err == nil {
 		state, err = result.planRebuild(epoch, q.Names)
 	}
 	if err != nil {
@@ -190,7 +190,7 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *survey) (*R
 }
 
 // planRebuild checks that each broker on record has answered, is provably gone or is named as lost.
-func (s *survey) planRebuild(epoch uint64, lostNames []string) (*control.State, error) {
+func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*control.State, error) {
 	if slices.ContainsFunc(s.replies, func(answer reply[inspection]) bool { return answer.body.HasLeader }) {
 		return nil, errors.New("the catalog has a leader and needs no rebuild; run the command without --catalog")
 	}

@@ -100,7 +100,7 @@ type Subscription struct {
 	start wire.Start
 
 	isConfirmed bool
-	// isAtReplicaHead is set once a fetch has found nothing after a cursor that the feed cannot vouch for.
+	// isAtReplicaHead is set once a fetch has found nothing after a cursor that the feed has not confirmed.
 	isAtReplicaHead bool
 
 	topicIndex, subscriberIndex int32

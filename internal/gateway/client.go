@@ -39,9 +39,9 @@ type Client struct {
 	// identity is nil without authentication. publisher is its subject.
 	identity  *auth.Identity
 	publisher []byte
-	// publishDebtUntil is the time at which the rate limit will have paid for every publish so far.
-	publishDebtUntil time.Duration
-	lastReceivedAt   time.Duration
+	// publishTokensFullAt is the time at which the rate limit's token bucket is full again.
+	publishTokensFullAt time.Duration
+	lastReceivedAt      time.Duration
 
 	pauseReasons pauseReason
 	isActive     bool
@@ -161,18 +161,18 @@ func (c *Client) BindProducer(producer uint64) uint64 {
 // CheckPublish counts a publish against the rate limit. It returns nil if the publish is allowed.
 func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
 	g := c.gateway
-	debtUntil := max(c.publishDebtUntil, g.Clock.Now) + g.publishInterval
+	tokensFullAt := max(c.publishTokensFullAt, g.Clock.Now) + g.publishInterval
 	switch {
 	case g.Ingress == nil:
 		return g.refuse(wire.StatusWrongRole, "node %q has no ingress role, so it accepts no publishes", g.Self.Name)
 	case payloadBytes > g.config.MaxPayloadBytes:
 		return g.refuse(wire.StatusInvalid, "payload has %d bytes, above the limit of %d bytes", payloadBytes, g.config.MaxPayloadBytes)
-	case debtUntil > g.Clock.Now+time.Second:
+	case tokensFullAt > g.Clock.Now+time.Second:
 		return g.refuse(wire.StatusRateLimit, "the connection is above its limit of %d publishes per second", g.config.MaxPublishRate)
 	case !c.identity.CanPublish(topic):
 		return g.refuse(wire.StatusForbidden, "the token of subject %q does not permit publishing to topic %.256q", c.identity.Subject, string(topic))
 	}
-	c.publishDebtUntil = debtUntil
+	c.publishTokensFullAt = tokensFullAt
 	if weight := g.ClientLoad.Sample(1); weight > 0 {
 		g.ClientLoad.Add(c.formatLabel(), weight, payloadBytes)
 	}

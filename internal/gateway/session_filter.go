@@ -142,18 +142,18 @@ type filterSink struct {
 	pattern      string
 }
 
-func (k *filterSink) checkRoom() bool {
+func (k *filterSink) checkCapacity() bool {
 	s := k.session
-	hasRoom := s.CanDeliver(s.subscriber.CountSubscriptions() + filterQueueShareCount)
-	if !hasRoom {
+	hasCapacity := s.CanDeliver(s.subscriber.CountSubscriptions() + filterQueueShareCount)
+	if !hasCapacity {
 		s.filters.blocked.Push(k)
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 // HandleFilterMessage implements filterfeed.Sink.
 func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
-	if !k.checkRoom() {
+	if !k.checkCapacity() {
 		return false
 	}
 	conn := k.session.Conn
@@ -164,7 +164,7 @@ func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
 
 // HandleFilterProgress implements filterfeed.Sink.
 func (k *filterSink) HandleFilterProgress(progress wire.FilterProgress) bool {
-	if progress.Kind != wire.ProgressConfirmation && !k.checkRoom() {
+	if progress.Kind != wire.ProgressConfirmation && !k.checkCapacity() {
 		return false
 	}
 	conn := k.session.Conn

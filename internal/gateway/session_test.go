@@ -45,10 +45,10 @@ func TestProtocolErrorEndsOnlyItsConnection(t *testing.T) {
 	} {
 		t.Run(test.expected, func(t *testing.T) {
 			f := newFixture(t, Config{})
-			bystander, offender := f.connect(newHello("")), f.dial()
-			offender.send(test.frames...)
-			offender.expectDisconnection(wire.StatusInvalid, test.expected)
-			bystander.subscribe(1, "a")
+			validClient, invalidClient := f.connect(newHello("")), f.dial()
+			invalidClient.send(test.frames...)
+			invalidClient.expectDisconnection(wire.StatusInvalid, test.expected)
+			validClient.subscribe(1, "a")
 		})
 	}
 }
@@ -313,10 +313,10 @@ func FuzzSession(fuzz *testing.F) {
 	fuzz.Add((&wire.SubscribeFilter{ID: 2, Partition: wire.AllShards, Filter: []byte("a/#")}).Append(nil))
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
 		f := newFixture(t, Config{})
-		bystander, c := f.connect(newHello("")), f.connect(newHello(""))
+		validClient, c := f.connect(newHello("")), f.connect(newHello(""))
 		c.send(rawFrame(data))
 		f.RunFor(10 * time.Millisecond)
-		bystander.send(f.newPublish(1, "a", 1))
-		bystander.expectResult(wire.StatusAcknowledged, "")
+		validClient.send(f.newPublish(1, "a", 1))
+		validClient.expectResult(wire.StatusAcknowledged, "")
 	})
 }

@@ -1,7 +1,7 @@
 // Package history records what clients send and receive, and checks that record against the
 // promises P1 to P5 of docs/guarantees.md.
 //
-// It sees only what a client can see, so the same Checker judges the simulator, a local cluster and a
+// It sees only what a client can see, so the same Checker checks the simulator, a local cluster and a
 // remote one. The caller records the start of an operation before it begins and every other event
 // after it happened, with times from one monotonic clock. Topics must be unused before the run.
 //

@@ -63,7 +63,7 @@ func (i *Ingress) ensureCongestedLink(peer *link.Peer) congestedLink {
 	return congested
 }
 
-func hasRoom(peer *link.Peer) bool {
+func hasCapacity(peer *link.Peer) bool {
 	return peer.IsClosed() || peer.QueuedBytes() <= maxLinkQueuedBytes
 }
 
@@ -78,7 +78,7 @@ func (i *Ingress) resumeWaiters() {
 	}
 	for index := range len(i.congestedLinks) {
 		congested := &i.congestedLinks[index]
-		if hasRoom(congested.peer) {
+		if hasCapacity(congested.peer) {
 			congested.fullSince = i.clock.Now
 		} else if i.clock.Now-congested.fullSince < stallTimeout {
 			continue
@@ -90,6 +90,6 @@ func (i *Ingress) resumeWaiters() {
 		}
 	}
 	i.congestedLinks = slices.DeleteFunc(i.congestedLinks, func(congested congestedLink) bool {
-		return congested.waiters.Len() == 0 && hasRoom(congested.peer)
+		return congested.waiters.Len() == 0 && hasCapacity(congested.peer)
 	})
 }

@@ -85,7 +85,7 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) 
 	isUnavailable := leader == nil && now >= state.leaderlessSince+holdTimeout
 	for ; state.held.proposals.Len() > 0; budget-- {
 		proposal := state.held.proposals.Get(0)
-		canForward := leader != nil && hasRoom(leader) && i.pending.count < maxPendingCount
+		canForward := leader != nil && hasCapacity(leader) && i.pending.count < maxPendingCount
 		switch {
 		case leader == nil && !isUnavailable && !isIsolated:
 			return state.leaderlessSince + holdTimeout

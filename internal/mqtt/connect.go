@@ -80,7 +80,7 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 	h.session.wasPersistent, h.isExpiryCapped = expirySeconds > 0, h.session.expiry < time.Duration(expirySeconds)*time.Second
 
 	positions, _ := properties.FindUser(propertyPositions)
-	h.wantsPositions, h.wantsDetails = string(positions) == "true", properties.GetInteger(packet.RequestProblemInformation, 1) == 1
+	h.sendsPositions, h.sendsDetails = string(positions) == "true", properties.GetInteger(packet.RequestProblemInformation, 1) == 1
 	h.outbox.receiveMaximum = uint16(min(properties.GetInteger(packet.ReceiveMaximum, maxInFlightCount), maxInFlightCount))
 	if name, found := properties.FindUser(propertyProducerID); found {
 		h.inbox.producerName = string(name)

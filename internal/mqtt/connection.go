@@ -30,8 +30,8 @@ type connection struct {
 	server     *Server
 	version    packet.Version
 	phase      phase
-	// wantsPositions is the client's user property "positions", and wantsDetails its Request Problem Information.
-	wantsPositions, wantsDetails bool
+	// sendsPositions is the client's user property "positions", and sendsDetails its Request Problem Information.
+	sendsPositions, sendsDetails bool
 	// maxPacketBytes is the client's Maximum Packet Size.
 	maxPacketBytes uint32
 	outbox         outbox
@@ -156,7 +156,7 @@ func (c *connection) handleDisconnect(body []byte) *packet.Error {
 // client's packet size are left out.
 func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency stream.Urgency) {
 	const maxDetailBytes = 2 << 10
-	if detail != "" && (c.wantsDetails || answer.Type == packet.TypeConnack || answer.Type == packet.TypeDisconnect) {
+	if detail != "" && (c.sendsDetails || answer.Type == packet.TypeConnack || answer.Type == packet.TypeDisconnect) {
 		answer.Properties = answer.Properties.AddBytes(packet.ReasonString, sanitizeString(detail[:min(len(detail), maxDetailBytes)]))
 	}
 	buffer := c.Conn.Buffer(len(answer.Properties) + len(answer.Reasons))

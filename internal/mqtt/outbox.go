@@ -166,7 +166,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if content.Flags&wire.PublishAtMostOnce == 0 {
 		message.QoS = min(options.GetQoS(), 1)
 	}
-	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasTransitRoom() || !c.CanDeliver(len(c.subscriptions.byID)) {
+	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasTransitCapacity() || !c.CanDeliver(len(c.subscriptions.byID)) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)
@@ -194,7 +194,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
 	s := c.server
 	properties := s.properties[:0]
-	if c.wantsPositions && !next.position.IsZero() {
+	if c.sendsPositions && !next.position.IsZero() {
 		if properties = s.appendPosition(properties, next.position); len(content.Publisher) > 0 {
 			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
 		}
@@ -203,7 +203,7 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
 	}
 	if len(content.Headers) > 0 {
-		properties, verdict = appendProperties(properties, content.Headers, s.clock.UnixMicro-content.UnixMicro, c.wantsPositions)
+		properties, verdict = appendProperties(properties, content.Headers, s.clock.UnixMicro-content.UnixMicro, c.sendsPositions)
 	}
 	s.properties, message.Properties = properties, properties
 	return verdict
@@ -212,7 +212,7 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 // replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
 // unless that is too large for it as well.
 func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
-	if !c.wantsPositions || dropped.kind != kindLive || dropped.position.IsZero() {
+	if !c.sendsPositions || dropped.kind != kindLive || dropped.position.IsZero() {
 		c.completeDelivery(&dropped.origin)
 		return true
 	}
@@ -239,7 +239,7 @@ func makeGapNotice(source origin, topic, reason string, position wire.Position) 
 // queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
 // that a session that outlives this connection meets the same gap.
 func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason, position wire.Position) bool {
-	if !c.wantsPositions || c.IsClosed() {
+	if !c.sendsPositions || c.IsClosed() {
 		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
 		return false
 	}

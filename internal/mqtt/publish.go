@@ -226,7 +226,7 @@ func (c *connection) sendDueAcks() {
 			return
 		case ack.refusal != nil:
 			answer.Reason, detail = ack.refusal.Reason, ack.refusal.Detail
-		case c.wantsPositions && !ack.position.IsZero():
+		case c.sendsPositions && !ack.position.IsZero():
 			s.properties = s.appendPosition(s.properties[:0], ack.position)
 			answer.Properties = s.properties
 		}

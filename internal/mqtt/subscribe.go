@@ -290,7 +290,7 @@ func (q *requestQueue) sendReasons(answered *request) {
 	}
 	for _, next := range answered.entries {
 		answer.Reasons = append(answer.Reasons, next.reason)
-		if q.wantsPositions && !next.isUnsubscribe {
+		if q.sendsPositions && !next.isUnsubscribe {
 			answer.Properties = q.server.appendPosition(answer.Properties, next.start)
 		}
 	}

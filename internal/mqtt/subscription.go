@@ -262,9 +262,9 @@ func (s *subscription) advanceCursor(span wire.Span) {
 	s.cursors[span.Shard] = wire.Position{Epoch: uint64(span.Generation), Sequence: span.EndOffset}
 }
 
-// checkRoom reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at
+// checkCapacity reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at
 // egress, so its messages wait in the backlog while the client's window is full.
-func (s *subscription) checkRoom() bool {
+func (s *subscription) checkCapacity() bool {
 	c := s.connection
 	if s.holdCount == 0 && !c.IsClosed() && c.outbox.getBacklogBytes() < maxBacklogBytes {
 		return true
@@ -275,7 +275,7 @@ func (s *subscription) checkRoom() bool {
 
 // HandleFilterMessage implements filterfeed.Sink.
 func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
-	if !s.checkRoom() {
+	if !s.checkCapacity() {
 		return false
 	}
 	c, span := s.connection, message.Span
@@ -292,7 +292,7 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 // HandleFilterProgress implements filterfeed.Sink.
 func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	c := s.connection
-	if progress.Kind == wire.ProgressGap && (!s.checkRoom() || !c.queueGapNotice(s, progress.Gap, wire.Position{})) {
+	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.queueGapNotice(s, progress.Gap, wire.Position{})) {
 		return false
 	}
 	for span := range progress.Spans.All() {

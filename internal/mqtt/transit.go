@@ -58,8 +58,8 @@ func (c *connection) confirmTransit() {
 	t.checkAtCount = max(2*t.deliveries.Len(), minTransitCheckCount)
 }
 
-// hasTransitRoom starts a timer that resumes the deliveries if it returns false.
-func (c *connection) hasTransitRoom() bool {
+// hasTransitCapacity starts a timer that resumes the deliveries if it returns false.
+func (c *connection) hasTransitCapacity() bool {
 	t := c.outbox.transit
 	if t == nil || t.deliveries.Len() < maxTransitCount {
 		return true

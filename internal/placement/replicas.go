@@ -52,7 +52,7 @@ func (p *planner) getSharingCost(shard, broker, replaced int) int {
 	return cost
 }
 
-// fillGroups gives each vacancy to the valid broker with the lowest cost.
+// fillGroups gives each unassigned replica to the valid broker with the lowest cost.
 func (p *planner) fillGroups() {
 	for shard := range p.groups {
 		for len(p.groups[shard]) < p.ReplicaCount {

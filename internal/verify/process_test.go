@@ -174,8 +174,8 @@ func TestLossOfAMajorityAndThenOfTheWholeCluster(t *testing.T) {
 	f.check(err)
 	f.PermitLoss()
 	brokers := f.cluster.FindNodes(devcluster.RoleBroker)
-	for round, victims := range [][]*devcluster.Node{brokers[:2], brokers} {
-		for _, broker := range victims {
+	for round, killed := range [][]*devcluster.Node{brokers[:2], brokers} {
+		for _, broker := range killed {
 			f.check(broker.Kill())
 		}
 		// A publish that was sent before the gateway noticed the crashes ends as unknown.
@@ -183,9 +183,9 @@ func TestLossOfAMajorityAndThenOfTheWholeCluster(t *testing.T) {
 			_, err = f.publisher.PublishAndWait(f.ctx, topic, 0)
 		}
 		if !errors.Is(err, client.ErrRefused) {
-			t.Fatalf("a publish with %d of 3 brokers killed ended with %v, expected a refusal", len(victims), err)
+			t.Fatalf("a publish with %d of 3 brokers killed ended with %v, expected a refusal", len(killed), err)
 		}
-		for _, broker := range victims {
+		for _, broker := range killed {
 			f.check(broker.Start())
 		}
 		f.check(WaitUntilRepaired(f.ctx, f.cluster))

@@ -16,7 +16,7 @@ type ClassResult struct {
 	AcknowledgedCount int64 `json:"acknowledged_count"`
 	RefusedCount      int64 `json:"refused_count"`
 	UnknownCount      int64 `json:"unknown_count"`
-	// SteadyFailureCount counts the refused and unknown publishes that no start or end of a fault excuses.
+	// SteadyFailureCount counts the refused and unknown publishes in steady time.
 	SteadyFailureCount int64 `json:"steady_failure_count"`
 	// ConflictCount counts the acknowledgments whose position another publish has too.
 	ConflictCount int64 `json:"-"`

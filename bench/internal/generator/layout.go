@@ -25,7 +25,7 @@ const (
 //
 // One message to a hot topic makes thousands of sockets readable at once, and a reconnect storm starts
 // thousands of dials. A process that held those beside other clients would delay them by tens of
-// milliseconds, and the servers would get the blame. So the phones of hot topics have processes of their
+// milliseconds, and that would count as server latency. So the phones of hot topics have processes of their
 // own, the background, and so have the services if there are enough cores.
 type Layout struct {
 	ForegroundCount int
