@@ -41,6 +41,17 @@ func TestMatch(t *testing.T) {
 	}
 }
 
+func TestMatchOfAFilterRequiresAllOfItsTopics(t *testing.T) {
+	for _, test := range []struct {
+		filter, narrower string
+		expected         bool
+	}{{"a/#", "a/#", true}, {"a/#", "a/+/b", true}, {"a/+", "a/+", true}, {"a/+", "a/#", false}, {"a/b", "a/+", false}, {"a/+/#", "a/#", false}} {
+		if isMatch := Match([]byte(test.filter), []byte(test.narrower)); isMatch != test.expected {
+			t.Errorf("Match(%q, %q) = %t, expected %t", test.filter, test.narrower, isMatch, test.expected)
+		}
+	}
+}
+
 func TestTrieAgreesWithMatch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	generateName := func(choices ...string) string {

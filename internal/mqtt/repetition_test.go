@@ -54,32 +54,42 @@ func TestNoPublishOvertakesOneThatVersion311Repeats(t *testing.T) {
 }
 
 func TestRepeatedDeliveryHasTheDuplicateFlag(t *testing.T) {
+	runWithEachInterruption(t, func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
+		driver.publish("trip/42", "unacknowledged")
+		checkEqual(t, "DUP of the first attempt", expect[*packets.Publish](rider).Duplicate, false)
+		interrupt(c, rider)
+		rider = c.resume(1, "rider", withSession(30))
+		checkEqual(t, "DUP of the second attempt", expect[*packets.Publish](rider).Duplicate, true)
+		rider.closeSocket()
+		c.run(2 * time.Second)
+		driver.publish("trip/42", "offline")
+		messages := c.resume(1, "rider", withSession(30)).expectPayloads("unacknowledged", "offline")
+		checkEqual(t, "DUP of the third attempt", messages[0].Duplicate, true)
+		checkEqual(t, "DUP of a message that was never sent", messages[1].Duplicate, false)
+	})
+}
+
+// interruption ends the connection of rider, which is on gateway 0.
+type interruption func(c *cluster, rider *client)
+
+var interruptions = map[string]interruption{
+	"socket closes":    func(_ *cluster, rider *client) { rider.closeSocket() },
+	"client is silent": func(_ *cluster, rider *client) { rider.process.PowerOff() },
+	"gateway dies":     func(c *cluster, _ *client) { c.gateways[0].Kill() },
+}
+
+// runWithEachInterruption runs test with a persistent session that subscribes to trip/42, by name and by a wildcard.
+func runWithEachInterruption(t *testing.T, test func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption)) {
 	for _, filter := range []string{"trip/42", "trip/#"} {
 		for name, interrupt := range interruptions {
 			t.Run(filter+"/"+name, func(t *testing.T) {
 				c := newCluster(t, 1, gateway.Config{})
 				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
 				rider.subscribe(filter)
-				driver.publish("trip/42", "unacknowledged")
-				checkEqual(t, "DUP of the first attempt", expect[*packets.Publish](rider).Duplicate, false)
-				interrupt(c, rider)
-				rider = c.resume(1, "rider", withSession(30))
-				checkEqual(t, "DUP of the second attempt", expect[*packets.Publish](rider).Duplicate, true)
-				rider.closeSocket()
-				c.run(2 * time.Second)
-				driver.publish("trip/42", "offline")
-				messages := c.resume(1, "rider", withSession(30)).expectPayloads("unacknowledged", "offline")
-				checkEqual(t, "DUP of the third attempt", messages[0].Duplicate, true)
-				checkEqual(t, "DUP of a message that was never sent", messages[1].Duplicate, false)
+				test(t, c, rider, driver, interrupt)
 			})
 		}
 	}
-}
-
-var interruptions = map[string]func(c *cluster, rider *client){
-	"socket closes":    func(_ *cluster, rider *client) { rider.closeSocket() },
-	"client is silent": func(_ *cluster, rider *client) { rider.process.PowerOff() },
-	"gateway dies":     func(c *cluster, _ *client) { c.gateways[0].Kill() },
 }
 
 // receivePacketIDs returns the packet identifiers of the next messages by payload, and acknowledges none.
@@ -136,25 +146,18 @@ func TestRepeatedDeliveryKeepsItsPacketID(t *testing.T) {
 
 // MQTT.js and others send the PUBACKs that they owed the previous connection after the reconnect.
 func TestLatePubackAcknowledgesNoOtherMessage(t *testing.T) {
-	for _, filter := range []string{"trip/42", "trip/#"} {
-		for name, interrupt := range interruptions {
-			t.Run(filter+"/"+name, func(t *testing.T) {
-				c := newCluster(t, 1, gateway.Config{})
-				rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
-				rider.subscribe(filter)
-				driver.publish("trip/42", "old")
-				late := expect[*packets.Publish](rider)
-				interrupt(c, rider)
-				rider = c.resume(1, "rider", withSession(30))
-				rider.expectPayloads("old")
-				driver.publish("trip/42", "new")
-				expect[*packets.Publish](rider)
-				rider.send(&packets.Puback{PacketID: late.PacketID})
-				rider.closeSocket()
-				c.resume(1, "rider", withSession(30)).expectPayloads("new")
-			})
-		}
-	}
+	runWithEachInterruption(t, func(_ *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
+		driver.publish("trip/42", "old")
+		late := expect[*packets.Publish](rider)
+		interrupt(c, rider)
+		rider = c.resume(1, "rider", withSession(30))
+		rider.expectPayloads("old")
+		driver.publish("trip/42", "new")
+		expect[*packets.Publish](rider)
+		rider.send(&packets.Puback{PacketID: late.PacketID})
+		rider.closeSocket()
+		c.resume(1, "rider", withSession(30)).expectPayloads("new")
+	})
 }
 
 func TestRetainedMessageIsRepeatedAfterTheGatewayDies(t *testing.T) {

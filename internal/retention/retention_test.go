@@ -11,29 +11,46 @@ import (
 // The tests of package topic cover reading, expiry and snapshots against a model.
 
 func TestPoolReusesChunksAndReturnsSlabs(t *testing.T) {
-	pool := NewPool(true)
-	defer pool.Close()
-	pool.SetOffload(func(work, _ func()) { work() })
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 2 {
-		ids := make([]ChunkID, 40*hugePageBytes/ChunkBytes)
-		for index := range ids {
-			ids[index] = pool.streams.allocate()
-			wire.AppendUint32(pool.streams.getChunk(ids[index])[:0], uint32(ids[index]))
-		}
-		if expected := int64(40 * hugePageBytes); pool.MappedBytes() != expected {
-			t.Errorf("MappedBytes() = %d with 40 slabs in use, expected %d", pool.MappedBytes(), expected)
-		}
-		random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-		for _, id := range ids {
-			if r := wire.NewReader(pool.streams.getChunk(id)); r.ReadUint32() != uint32(id) {
-				t.Fatalf("chunk %d was overwritten", id)
+	const usedSlabCount = 40
+	for _, test := range []struct {
+		name              string
+		allocate          func(pool *Pool) (ChunkID, *Chunk)
+		free              func(pool *Pool, id ChunkID)
+		expectedUsedBytes int64
+	}{
+		{"table pages", (*Pool).AllocatePage, (*Pool).FreePage, 0},
+		{"stream chunks", func(pool *Pool) (ChunkID, *Chunk) {
+			id := pool.streams.allocate()
+			return id, (*Chunk)(pool.streams.getChunk(id))
+		}, func(pool *Pool, id ChunkID) { pool.streams.free(id) }, usedSlabCount * hugePageBytes},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			pool := NewPool(true)
+			defer pool.Close()
+			pool.SetOffload(func(work, _ func()) { work() })
+			random := rand.New(rand.NewPCG(1, 1))
+			for range 2 {
+				ids := make([]ChunkID, usedSlabCount*hugePageBytes/ChunkBytes)
+				chunks := make([]*Chunk, len(ids))
+				for index := range ids {
+					ids[index], chunks[index] = test.allocate(pool)
+					wire.AppendUint32(chunks[index][:0], uint32(index))
+				}
+				if expected := int64(usedSlabCount * hugePageBytes); pool.MappedBytes() != expected || pool.UsedBytes() != test.expectedUsedBytes {
+					t.Errorf("MappedBytes() = %d and UsedBytes() = %d with %d slabs in use, expected %d and %d",
+						pool.MappedBytes(), pool.UsedBytes(), usedSlabCount, expected, test.expectedUsedBytes)
+				}
+				for _, index := range random.Perm(len(ids)) {
+					if r := wire.NewReader(chunks[index][:]); r.ReadUint32() != uint32(index) {
+						t.Fatalf("chunk %d was overwritten", ids[index])
+					}
+					test.free(pool, ids[index])
+				}
+				if expected := int64(minSpareSlabCount * hugePageBytes); pool.MappedBytes() != expected {
+					t.Errorf("MappedBytes() = %d with nothing in use, expected %d", pool.MappedBytes(), expected)
+				}
 			}
-			pool.streams.free(id)
-		}
-		if expected := int64(minSpareSlabCount * hugePageBytes); pool.MappedBytes() != expected {
-			t.Errorf("MappedBytes() = %d with nothing in use, expected %d", pool.MappedBytes(), expected)
-		}
+		})
 	}
 }
 
