@@ -48,13 +48,11 @@ type Dependencies struct {
 // Statistics are a broker's counters.
 type Statistics struct {
 	replica.Statistics
-	ReplicaCount, TopicCount, FeedCount        int
-	MemoryBytes, MemoryLimitBytes              int64
-	RetainedBytes, MissingBytes                int64
-	MessageCount, FeedMessageCount, FetchCount uint64
-	BackfilledBytes                            uint64
-	// The proposals that this broker refused as a leader, by reason.
-	NotLeaderCount, BusyCount, MemoryRefusalCount uint64
+	ReplicaCount, TopicCount, FeedCount int
+	MemoryBytes, MemoryLimitBytes       int64
+	RetainedBytes, MissingBytes         int64
+	MessageCount, FetchCount            uint64
+	BackfilledBytes                     uint64
 }
 
 // Broker is one node's broker tier.

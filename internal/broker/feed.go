@@ -28,7 +28,6 @@ func (s *shard) HandleMessage(message topic.Message) {
 		f.send(message.Position.Sequence, message.Content)
 		hasSlowFeed = hasSlowFeed || f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes
 	}
-	b.statistics.FeedMessageCount += uint64(len(feeds))
 	if hasSlowFeed {
 		s.closeFeeds(message.Tag, func(f feed) bool { return f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes })
 	}

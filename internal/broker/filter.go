@@ -99,7 +99,6 @@ func (s *shard) sendToFilters(message *topic.Message) {
 			ID: f.id, Span: f.shards[index].takeSpan(message.EndOffset), Position: message.Position, Topic: message.Topic, Content: message.Content,
 		}
 		f.peer.Commit(frame.Append(f.peer.Buffer(len(message.Topic)+len(message.Content))), stream.Immediate)
-		b.statistics.FeedMessageCount++
 		if f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes {
 			s.closeFilterFeed(f)
 		}

@@ -25,11 +25,7 @@ func (b *Broker) handlePropose(peer *link.Peer, body []byte) error {
 	if status == wire.StatusNotLeader && kind != wire.CommandTouch {
 		status = b.forwardProposal(peer, &propose)
 	}
-	if status == wire.StatusAcknowledged {
-		return nil
-	}
-	b.countRefusal(status)
-	if propose.Cookie != 0 && kind != wire.CommandTouch {
+	if status != wire.StatusAcknowledged && propose.Cookie != 0 && kind != wire.CommandTouch {
 		sendResult(peer, &wire.Result{Cookie: propose.Cookie, Status: status})
 	}
 	return nil
@@ -44,17 +40,6 @@ func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
 		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
 	}
 	return kind, nil
-}
-
-func (b *Broker) countRefusal(status wire.Status) {
-	switch status {
-	case wire.StatusNotLeader:
-		b.statistics.NotLeaderCount++
-	case wire.StatusMemoryLimit:
-		b.statistics.MemoryRefusalCount++
-	default:
-		b.statistics.BusyCount++
-	}
 }
 
 func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind wire.CommandKind) wire.Status {

@@ -78,7 +78,6 @@ func (b *Broker) handleProxiedPropose(proxy *link.Peer, body []byte) error {
 		status = b.appendProposal(proxied.Origin, &proxied.Propose, kind)
 	}
 	if status != wire.StatusAcknowledged {
-		b.countRefusal(status)
 		proxy.Send(&wire.RelayedResult{Origin: proxied.Origin, Result: wire.Result{Cookie: proxied.Propose.Cookie, Status: status}})
 	}
 	return nil

@@ -25,7 +25,7 @@ type election struct {
 	votedFor wire.MemberID
 	grants   []wire.MemberID
 	timeout  time.Duration
-	// Until defendsUntil, a pre-candidate refuses rivals with an equal log and a higher member ID. If
+	// Until defendsUntil, a pre-candidate refuses other candidates with an equal log and a higher member ID. If
 	// two granted each other's pre-votes, the vote would split. The limit keeps one that cannot win
 	// from blocking the other.
 	defendsUntil time.Duration
@@ -206,7 +206,7 @@ func (g *Group) answerBallot(request *ballot) {
 	isLogCurrent := request.LastTerm > g.log.lastTerm || request.LastTerm == g.log.lastTerm && request.LastIndex >= g.log.lastIndex
 	isFree := g.election.votedFor == request.candidate.ID || g.election.votedFor == 0 && g.leader.ID == 0
 	if request.IsPreVote {
-		isFree = !g.outranksRival(request)
+		isFree = !g.hasPriorityOver(request)
 	}
 	reply := wire.VoteReply{IsPreVote: request.IsPreVote, IsGranted: request.term == g.term && isLogCurrent && isFree}
 	if link := g.set.links[request.candidate.Node]; link != nil {
@@ -227,9 +227,9 @@ func (g *Group) answerBallot(request *ballot) {
 	}
 }
 
-func (g *Group) outranksRival(rival *ballot) bool {
+func (g *Group) hasPriorityOver(other *ballot) bool {
 	return g.role == rolePreCandidate && g.set.clock.Now < g.election.defendsUntil &&
-		rival.LastTerm == g.log.lastTerm && rival.LastIndex == g.log.lastIndex && g.self.ID < rival.candidate.ID
+		other.LastTerm == g.log.lastTerm && other.LastIndex == g.log.lastIndex && g.self.ID < other.candidate.ID
 }
 
 func (g *Group) handleVoteReply(voter wire.Member, term uint64, r *wire.Reader) error {

@@ -97,7 +97,6 @@ func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
 	entry := wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
-	g.set.statistics.AppendedEntryCount++
 	g.requestBroadcast()
 }
 

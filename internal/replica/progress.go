@@ -9,7 +9,7 @@ import (
 )
 
 // A leader supervises its followers while one of them is behind. Delays are counted in supervisions
-// rather than in time, so that the leader's own pause is not blamed on them.
+// rather than in time, so that the leader's own pause is not attributed to them.
 const (
 	supervisionInterval = 100 * time.Millisecond
 	// maxLagCount supervisions without the awaited progress make the leader route around a follower.

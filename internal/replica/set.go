@@ -33,7 +33,6 @@ var FrameTypes = []wire.Type{
 
 // Statistics are a Set's counters.
 type Statistics struct {
-	AppendedEntryCount  uint64
 	CommittedEntryCount uint64
 	ElectionCount       uint64
 	SnapshotCount       uint64

@@ -33,8 +33,8 @@ type conn struct {
 	paused            bool
 	// closing is set from the decision to close on, and closed once the descriptor is released.
 	closing, closed bool
-	// wantsDrain and resumed are what the handler is owed, besides HandleClose.
-	wantsDrain, resumed bool
+	// isDrainRequested and resumed are what the handler is owed, besides HandleClose.
+	isDrainRequested, resumed bool
 
 	// The connection is in each of the loop's queues at most once.
 	inReadQueue, inNotifyQueue bool
@@ -86,7 +86,7 @@ func (c *conn) UnacknowledgedBytes() int {
 }
 
 func (c *conn) NotifyWhenDrained() {
-	c.wantsDrain = true
+	c.isDrainRequested = true
 	if c.QueuedBytes() == 0 {
 		c.scheduleNotification()
 	}
@@ -160,8 +160,8 @@ func (c *conn) notifyHandler() {
 		c.closeIfInputEnded()
 		c.scheduleRead()
 	}
-	if c.wantsDrain && !c.closing && c.QueuedBytes() == 0 {
-		c.wantsDrain = false
+	if c.isDrainRequested && !c.closing && c.QueuedBytes() == 0 {
+		c.isDrainRequested = false
 		c.handler.HandleDrain()
 	}
 }
@@ -187,9 +187,7 @@ func (c *conn) release() {
 		releaseChunk(c.unconsumed)
 		c.unconsumed = nil
 	}
-	if c.isPeer {
-		c.loop.statistics.PeerConnectionCount--
-	} else {
+	if !c.isPeer {
 		c.loop.statistics.ClientConnectionCount--
 	}
 }

@@ -41,7 +41,7 @@ type Config struct {
 	HandshakeTimeout time.Duration
 }
 
-// Statistics holds a Loop's counters. All but the connection counts only grow.
+// Statistics holds a Loop's counters. All but ClientConnectionCount only grow.
 type Statistics struct {
 	PollCount    uint64 // Loop iterations.
 	ReadCount    uint64 // Read system calls.
@@ -55,7 +55,6 @@ type Statistics struct {
 	HandshakeFailureCount uint64 // Client handshakes that failed or timed out.
 
 	ClientConnectionCount int // Includes those in a handshake.
-	PeerConnectionCount   int
 	MaxClientConnections  int
 }
 

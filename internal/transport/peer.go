@@ -134,7 +134,6 @@ func (l *Loop) adoptPeer(p *peerConn, accept stream.Acceptor, fail func(err erro
 			fail(err)
 			return
 		}
-		l.statistics.PeerConnectionCount++
 		l.startConnection(c, accept)
 	}) {
 		closeSocket(c.descriptor)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// One read takes at most this much, so that a connection cannot hog an iteration.
+	// One read takes at most this much, so that a connection cannot monopolize an iteration.
 	maxPeerReadBytes   = 256 << 10
 	maxClientReadBytes = 64 << 10
 	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.

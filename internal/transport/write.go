@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// One write takes at most this much, so that a connection cannot hog an iteration.
+	// One write takes at most this much, so that a connection cannot monopolize an iteration.
 	maxPeerWriteBytes   = 1 << 20
 	maxClientWriteBytes = 256 << 10
 	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
@@ -147,7 +147,7 @@ func (c *conn) writeInTurn(urgency stream.Urgency) {
 	}
 	c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
 	c.urgency, c.deferralCount = stream.Deferred, 0
-	if c.wantsDrain {
+	if c.isDrainRequested {
 		c.scheduleNotification()
 	}
 }

@@ -2,7 +2,7 @@
 // package replica relies on: commit at the followers, elections, and joint reconfiguration.
 //
 // Members 0, 1 and 2 found the group, and member 3 may replace member 0 at any time. The abstraction
-// allows more behaviour than the implementation does:
+// allows more behavior than the implementation does:
 //   - Any prefix that a leader ever had may reach any member at any later time, which covers every
 //     chain, delay, loss and duplication of appends.
 //   - An entry commits as soon as any set of holders would let a follower or the leader commit it.
