@@ -111,7 +111,7 @@ func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {
 }
 
 func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
-	flags.Var(newByteSize(&config.Broker.MemoryLimitBytes), "memory-limit", "a broker's memory for messages; publishes are refused above it (default 60% of the cgroup or host)")
+	flags.Var(newByteSize(&config.Broker.MemoryLimitBytes), "memory-limit", "a broker's memory for messages; publishes are refused from 80% of it (default 60% of the cgroup or host)")
 	flags.Var(newByteSize(&config.Broker.TopicQuotaBytes), "topic-quota", "retained bytes of one topic (default a quarter of --memory-limit)")
 	flags.IntVar(&config.Broker.RelayFanOut, "relay-fan-out", 0, "egress nodes that a broker feeds with one topic before they relay to each other (default 16)")
 	flags.IntVar(&config.Loop.MaxClientConnections, "max-connections", 0, "client connections of a gateway (default the file limit less a reserve)")

@@ -69,15 +69,20 @@ client.on("close", () => {
   getElement("status").textContent = isOffline ? "Offline" : "Reconnecting";
 });
 
+/** @param {string} position @param {number} receivedCount 1 for a message, 0 for a gap notice */
+function advancePosition(position, receivedCount) {
+  if (lastPosition) addToCounter("missed", Math.max(getSequence(position) - getSequence(lastPosition) - receivedCount, 0));
+  lastPosition = position;
+}
+
 client.on("message", (topic, payload, packet) => {
   const body = JSON.parse(payload.toString());
   if (topic === GAP_TOPIC) {
     getElement("notice").textContent = `Part of the route is missing: ${body.reason}.`;
+    advancePosition(body.position, 0);
     return;
   }
-  const position = String(packet.properties?.userProperties?.position);
-  if (lastPosition) addToCounter("missed", Math.max(getSequence(position) - getSequence(lastPosition) - 1, 0));
-  lastPosition = position;
+  advancePosition(String(packet.properties?.userProperties?.position), 1);
   const isRecovered = body.unixMillis < resumedAt;
   addToCounter("received", 1);
   addToCounter("recovered", Number(isRecovered));
