@@ -64,7 +64,7 @@ its record and without the socket.
 One test changed its fault. `TestPublishWithoutAMajorityIsNeverAcknowledged` powered off two of three brokers, until
 gateways learned to send their clients away in that case, which ends the connection before any outcome. It now separates
 the brokers from each other and keeps its assertions. The original fault is in
-`TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment`. A reviewer who did not write the change compared the
+`TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment`. A model that did not write the change compared the
 assertions, and found that both tests fail when a single replica is allowed to commit.
 
 ## Found in review
