@@ -133,6 +133,18 @@ func TestReadinessAndSafeToStopFollowTheBackfill(t *testing.T) {
 	checkEqual(t, "ready", c.getView().CheckReady(c.brokers[0].Info.ID), nil)
 }
 
+// The leader commits the final configuration on a majority, which need not include the restarted member.
+func TestReadinessNeedsTheFinalConfigurationOnEveryMember(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	follower := c.state.Shards[0].Target[2].Node
+	report := c.world.BuildReport(follower)
+	report.Replicas[0].OldVoters = report.Replicas[0].Voters
+	c.controller.HandleReport(c.now, report)
+	checkError(t, c.getView().CheckReady(follower), "1 of this broker's groups are changing their members")
+	c.step()
+	checkEqual(t, "ready", c.getView().CheckReady(follower), nil)
+}
+
 func TestReadinessNeedsACatalogThatCanLoseAVoter(t *testing.T) {
 	c := newTestCluster(t, 3, 3)
 	var voters []uint64

@@ -98,6 +98,16 @@ func isConverged(shard *assignment.Shard, leader *assignment.ReplicaReport) bool
 	return leader.Converged && leader.TargetVersion == shard.TargetVersion
 }
 
+// countSettledMembers counts the target's members that report the final configuration and all retained messages.
+// A report from before that configuration can precede a snapshot, which leaves messages missing.
+func (v *View) countSettledMembers(id wire.ShardID) int {
+	shard := &v.state.Shards[id]
+	return countMatches(shard.Target, func(member wire.Member) bool {
+		replica := v.findLiveReplica(id, member)
+		return v.hasFullWindow(id, member) && replica.TargetVersion == shard.TargetVersion && len(replica.OldVoters) == 0
+	})
+}
+
 // listNeededMembers returns the members that must stay on record.
 func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
 	shard := &v.state.Shards[id]
@@ -105,11 +115,7 @@ func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
 	if leader == nil {
 		return shard.Members
 	}
-	// A report from before the final configuration can precede a snapshot, which leaves messages missing.
-	fullCount := countMatches(shard.Target, func(member wire.Member) bool {
-		replica := v.findLiveReplica(id, member)
-		return v.hasFullWindow(id, member) && replica.TargetVersion == shard.TargetVersion && len(replica.OldVoters) == 0
-	})
+	fullCount := v.countSettledMembers(id)
 	return slices.DeleteFunc(slices.Clone(shard.Members), func(member wire.Member) bool {
 		broker := v.getBrokerOf(member)
 		switch {

@@ -26,7 +26,8 @@ func (v *View) CheckReady(id wire.NodeID) error {
 	for index := range v.state.Shards {
 		shard := &v.state.Shards[index]
 		if slices.ContainsFunc(shard.Target, func(member wire.Member) bool { return member.Node == id }) {
-			pendingCount += countIf(!isConverged(shard, v.getShardHealth(wire.ShardID(index)).leader))
+			health := v.getShardHealth(wire.ShardID(index))
+			pendingCount += countIf(!isConverged(shard, health.leader) || health.view.countSettledMembers(wire.ShardID(index)) < len(shard.Target))
 		}
 	}
 	if pendingCount > 0 {
