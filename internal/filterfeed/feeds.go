@@ -61,7 +61,9 @@ type Feeds struct {
 	changedFeeds    fifo.Queue[*feed]
 	hasRouteChanged bool
 	scanQueues      map[*link.Peer]*scanQueue
-	timers          timer.Queue[func()]
+	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
+	interruptedShards map[wire.ShardID]bool
+	timers            timer.Queue[func()]
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
 	message wire.FilterMessage
@@ -77,6 +79,7 @@ func New(config Config) *Feeds {
 		clock: config.Clock, links: config.Links, routes: config.Routes, ingress: config.Ingress,
 		shardCount: config.Routes.GetCluster().ShardCount,
 		feedsByKey: make(map[feedKey]*feed), feedsByID: make(map[uint32]*feed), scanQueues: make(map[*link.Peer]*scanQueue),
+		interruptedShards: make(map[wire.ShardID]bool),
 	}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
@@ -94,7 +97,12 @@ func (t *Feeds) GetStatistics() Statistics {
 }
 
 // HandleRouteChange implements route.Observer.
-func (t *Feeds) HandleRouteChange(route.Change) { t.hasRouteChanged = true }
+func (t *Feeds) HandleRouteChange(change route.Change) {
+	t.hasRouteChanged = true
+	if change.IsInterruption {
+		t.interruptedShards[change.Shard] = true
+	}
+}
 
 // HandlePeerUp implements link.Observer.
 func (t *Feeds) HandlePeerUp(*link.Peer) {}
@@ -119,9 +127,12 @@ func (t *Feeds) Poll() time.Duration {
 		if isDue {
 			task()
 		}
-		if t.changedFeeds.Len() > 0 {
+		switch {
+		case t.changedFeeds.Len() > 0:
 			t.changedFeeds.Pop().reconcile()
-		} else if !isDue {
+		case len(t.interruptedShards) > 0:
+			t.moveInterruptedScans()
+		case !isDue:
 			return t.timers.GetDeadline()
 		}
 	}

@@ -3,6 +3,8 @@ package filterfeed
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
@@ -56,8 +58,32 @@ type scan struct {
 
 // scanQueue holds the scans for one broker, which answers in order.
 type scanQueue struct {
-	waiting, sent fifo.Queue[*scan]
-	sentBytes     int
+	waiting   fifo.Queue[*scan]
+	sent      fifo.Queue[sentScan]
+	sentBytes int
+}
+
+// sentScan is an outstanding request. scan is nil if it has moved to another broker.
+type sentScan struct {
+	scan      *scan
+	costBytes int
+}
+
+// takeScans removes and returns the scans that satisfy predicate. The results of the sent ones will be discarded.
+func (q *scanQueue) takeScans(predicate func(*scan) bool) (taken []*scan) {
+	for index := range q.sent.Len() {
+		if sent := q.sent.GetPointer(index); sent.scan != nil && predicate(sent.scan) {
+			taken, sent.scan = append(taken, sent.scan), nil
+		}
+	}
+	for range q.waiting.Len() {
+		if c := q.waiting.Pop(); predicate(c) {
+			taken = append(taken, c)
+		} else {
+			q.waiting.Push(c)
+		}
+	}
+	return taken
 }
 
 // selectivity is the share of the recently scanned bytes that matched a filter.
@@ -165,7 +191,7 @@ func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
 		c.requested = s.cursors[c.shardIndex].get()
 		request := wire.Scan{Shard: s.feed.partition.GetShard(c.shardIndex), Cursor: c.requested, AcceptLoss: c.acceptLoss, Filter: []byte(s.feed.filter)}
 		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
-		queue.sent.Push(c)
+		queue.sent.Push(sentScan{scan: c, costBytes: c.costBytes})
 		queue.sentBytes += c.costBytes
 		t.statistics.ScanCount++
 	}
@@ -177,12 +203,31 @@ func (t *Feeds) abortScans(peer *link.Peer) {
 		return
 	}
 	delete(t.scanQueues, peer)
-	for _, scans := range [...]*fifo.Queue[*scan]{&queue.sent, &queue.waiting} {
-		for scans.Len() > 0 {
-			c := scans.Pop()
-			c.isInconclusive = true
-			c.requeue()
-		}
+	restartScans(queue.takeScans(func(*scan) bool { return true }))
+}
+
+// moveInterruptedScans stops waiting for the brokers that the new routes bypass. The route of a silent
+// broker's shard changes within 500 ms, while its link to this node lasts for a second or more.
+func (t *Feeds) moveInterruptedScans() {
+	var interrupted []*scan
+	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b *link.Peer) int { return cmp.Compare(a.Info.ID, b.Info.ID) }) {
+		interrupted = append(interrupted, t.scanQueues[peer].takeScans(func(c *scan) bool {
+			if c.subscription.isClosed {
+				return false
+			}
+			shard := c.subscription.feed.partition.GetShard(c.shardIndex)
+			return t.interruptedShards[shard] && t.routes.IsBypassed(shard, peer.Info.ID)
+		})...)
+	}
+	clear(t.interruptedShards)
+	restartScans(interrupted)
+}
+
+// restartScans asks the feed's source again. A round with a missing answer cannot establish a loss.
+func restartScans(scans []*scan) {
+	for _, c := range scans {
+		c.askedCount, c.isInconclusive = 0, true
+		c.requeue()
 	}
 }
 
@@ -204,10 +249,13 @@ func (t *Feeds) handleScanResult(peer *link.Peer, body []byte) error {
 	if queue == nil || queue.sent.Len() == 0 {
 		return fmt.Errorf("%w scan result: no scan is outstanding", wire.ErrMalformed)
 	}
-	c := queue.sent.Pop()
-	queue.sentBytes -= c.costBytes
-	err := c.applyResult(&result)
-	c.requeue()
+	sent := queue.sent.Pop()
+	queue.sentBytes -= sent.costBytes
+	var err error
+	if sent.scan != nil {
+		err = sent.scan.applyResult(&result)
+		sent.scan.requeue()
+	}
 	t.sendScans(peer, queue)
 	return err
 }

@@ -87,6 +87,12 @@ func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shar
 // that is a proxy for it. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
 
+// IsBypassed reports whether a broker may be silent: the shard has a reachable leader that does not rely on it.
+func (t *Table) IsBypassed(shard wire.ShardID, id wire.NodeID) bool {
+	route := &t.routes[shard]
+	return t.leaders[shard] != nil && id != route.Leader && !slices.Contains(route.CommitPoints, id)
+}
+
 // GetStatistics returns the current counters.
 func (t *Table) GetStatistics() Statistics {
 	return Statistics{LeaderlessShardCount: t.leaderlessCount, UpdateCount: t.updateCount}
