@@ -223,13 +223,16 @@ func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire
 	}
 }
 
-// HandleDisconnect declares that no attempt taken so far will be answered. All are taken again.
+// HandleDisconnect declares that no attempt taken so far will be answered. All are taken again,
+// without their backoff: an isolated gateway answers StatusBusy just before it sends its clients away.
 func (p *Producer) HandleDisconnect() {
+	p.delayed = timer.Queue[uint64]{}
 	for link := p.unresolved.head; link != nil; link = link.next {
 		entry := link.owner
 		entry.isAmbiguous, entry.unansweredCount = entry.mayHaveEffect(), 0
 		if topic := entry.topic; entry.inTopic.previous == nil {
 			topic.rewind(entry)
+			topic.isDelayed, topic.failureCount = false, 0
 			p.updateTopic(topic)
 		}
 	}

@@ -133,6 +133,19 @@ func TestUnsentPublishIsRefusedAtItsTimeout(t *testing.T) {
 	}
 }
 
+func TestDisconnectEndsTheBackoff(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.addPublishes(t, "a")
+	h.answerAttempt(h.takeAttempts()[0], wire.StatusBusy)
+	if count := len(h.takeAttempts()); count != 0 {
+		t.Fatalf("attempt count during the backoff = %d, expected 0", count)
+	}
+	h.HandleDisconnect()
+	if count := len(h.takeAttempts()); count != 1 {
+		t.Errorf("attempt count after the disconnect = %d, expected 1", count)
+	}
+}
+
 func TestHeaderIsRecomputedOnEachSend(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.addPublishes(t, "a", "b", "a")
