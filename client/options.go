@@ -35,8 +35,9 @@ type transportOptions struct {
 	tlsConfig *tls.Config
 }
 
-// WithKeepalive sets the idle time after which the client pings. It leaves a server that is silent
-// for three times as long. The default of 500 ms suits services; phones should use 30 s or more.
+// WithKeepalive sets the idle time after which the client pings. It leaves a server that sends nothing
+// for two intervals after a ping. The default of 500 ms suits services; phones should use 30 s or more.
+// With several servers and at most the default, the client pings after at most 200 ms without input.
 func WithKeepalive(interval time.Duration) Option {
 	return func(s *connSettings) { s.core.Keepalive = interval }
 }

@@ -13,6 +13,9 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// maxPingInterval keeps the clock estimate of a busy connection from drifting.
 	maxPingInterval = time.Minute
+	// failoverPingDelay is the silence after which a client that can fail over sends a ping. The time until
+	// the ping only adds to the pause; the two keepalive intervals after it are what tolerates packet loss.
+	failoverPingDelay = 200 * time.Millisecond
 	// maxSilentProbeCount is the number of timer expirations without input that end a connection.
 	// Expirations are counted, not time, so that a pause of the client itself counts only once.
 	maxSilentProbeCount = 3
@@ -177,7 +180,16 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 }
 
 func (c *Connection) resetSilence(now time.Duration) {
-	c.silentProbeCount, c.nextProbeAt = 0, now+c.core.config.Keepalive
+	c.silentProbeCount, c.nextProbeAt = 0, now+c.core.pingDelay
+}
+
+// selectPingDelay returns the time without input after which a connection pings. A client with one server
+// has no other to move to, and one with a long keepalive has asked for few pings.
+func selectPingDelay(keepalive time.Duration, serverCount int) time.Duration {
+	if serverCount == 1 || keepalive > DefaultKeepalive {
+		return keepalive
+	}
+	return min(keepalive, failoverPingDelay)
 }
 
 func (c *Connection) getPingDeadline() time.Duration {
@@ -191,7 +203,8 @@ func (c *Connection) getDeadline() time.Duration {
 	return min(c.nextProbeAt, c.getPingDeadline())
 }
 
-// poll pings after one keepalive interval without input or output, and gives up two intervals later.
+// poll pings after pingDelay without input or one keepalive interval without output, and closes the
+// connection if nothing arrives in the next two intervals.
 func (c *Connection) poll(now time.Duration) {
 	if now < c.getDeadline() {
 		return

@@ -21,7 +21,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// DefaultKeepalive makes a client leave a silent server after 1.5 s.
+// DefaultKeepalive makes a client leave a silent server after 1.2 s, or 1.5 s if it lists no other.
 const DefaultKeepalive = 500 * time.Millisecond
 
 // Driver opens and closes the byte streams of a Core.
@@ -100,6 +100,7 @@ type Core struct {
 	producerID uint64
 	producer   producer.Producer
 	selector   serverSelector
+	pingDelay  time.Duration
 	// connections are those that are not closed; ingress and egress are the ones in use, or nil.
 	connections     []*Connection
 	ingress, egress *Connection
@@ -132,6 +133,7 @@ func New(config Config) *Core {
 		config.Logger = discardLogger
 	}
 	c := &Core{config: config, producerID: config.Random.Uint64() | 1, selector: newServerSelector(config.Servers, config.Random)}
+	c.pingDelay = selectPingDelay(config.Keepalive, len(config.Servers))
 	c.config.Random, c.config.Servers = nil, nil
 	c.producer = *producer.New(producer.Config{
 		Timeout: config.PublishTimeout, MaxBufferedBytes: config.MaxBufferedBytes, HandleOutcome: c.handleOutcome,

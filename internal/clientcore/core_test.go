@@ -18,15 +18,19 @@ func (nullDriver) Dial(*Connection)              {}
 func (nullDriver) Close(*Connection)             {}
 func (nullDriver) IsReadPaused(*Connection) bool { return false }
 
-// connectCore completes the handshake at time 0, with the server's clock at 1,000 ms.
 func connectCore(handleEvent func(Event)) (*Core, *Connection) {
 	core := New(Config{Servers: []string{"a"}, Driver: nullDriver{}, HandleEvent: handleEvent, Random: rand.New(rand.NewPCG(1, 2))})
+	return core, completeHandshake(core)
+}
+
+// completeHandshake does so at time 0, with the server's clock at 1,000 ms.
+func completeHandshake(core *Core) *Connection {
 	core.Poll(0)
 	connection := core.GetConnections()[0]
 	connection.HandleOpen()
 	connection.AppendOutput(0, nil)
 	connection.HandleData(0, (&wire.Welcome{ClockMillis: 1000, Roles: wire.RoleIngress | wire.RoleEgress, ShardCount: 4}).Append(nil))
-	return core, connection
+	return connection
 }
 
 func TestPauseOfTheClientIsNotATimeout(t *testing.T) {
@@ -112,6 +116,29 @@ func TestSecondDialWaitsLongerWithALongKeepalive(t *testing.T) {
 		deadline := core.Poll(0)
 		if core.Poll(deadline); deadline != expected || len(core.GetConnections()) != 2 {
 			t.Errorf("keepalive %v: %d dials at %v, expected 2 at %v", keepalive, len(core.GetConnections()), deadline, expected)
+		}
+	}
+}
+
+func TestSilentServerIsLeftTwoKeepalivesAfterThePing(t *testing.T) {
+	for _, test := range []struct {
+		servers                     []string
+		keepalive, expectedPingTime time.Duration
+	}{
+		{[]string{"a", "b"}, DefaultKeepalive, failoverPingDelay},
+		{[]string{"a"}, DefaultKeepalive, DefaultKeepalive},
+		{[]string{"a", "b"}, 100 * time.Millisecond, 100 * time.Millisecond},
+		{[]string{"a", "b"}, 30 * time.Second, 30 * time.Second},
+	} {
+		core := New(Config{Servers: test.servers, Keepalive: test.keepalive, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+		connection := completeHandshake(core)
+		pingTime := core.Poll(0)
+		now := pingTime
+		for deadline := core.Poll(now); connection.state == stateEstablished; deadline = core.Poll(now) {
+			now = deadline
+		}
+		if expected := test.expectedPingTime + 2*test.keepalive; pingTime != test.expectedPingTime || now != expected {
+			t.Errorf("%+v: ping at %v and close at %v, expected the close at %v", test, pingTime, now, expected)
 		}
 	}
 }
