@@ -26,6 +26,9 @@ var (
 	// withGateway is longer because a broker has hundreds of these links, and because gateways learn
 	// of a silent broker earlier, from the routes that its peers announce.
 	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, quietTimeout: time.Second, maxTimeout: 1300 * time.Millisecond}
+	// betweenGateways is for a relay and its child. No route reports a silent relay, and a false alarm only
+	// moves the child's feeds. minTimeout exceeds the longest heartbeat interval of any version.
+	betweenGateways = timing{heartbeatInterval: 175 * time.Millisecond, minTimeout: 600 * time.Millisecond, quietTimeout: withGateway.quietTimeout, maxTimeout: withGateway.maxTimeout}
 
 	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
 	betweenManyBrokers = timing{heartbeatInterval: 75 * time.Millisecond, minTimeout: 350 * time.Millisecond, quietTimeout: 500 * time.Millisecond, maxTimeout: betweenBrokers.maxTimeout}
@@ -128,6 +131,8 @@ func (m *Manager) selectTiming(peer *Peer) timing {
 		return betweenManyBrokers
 	case isBetweenBrokers:
 		return betweenBrokers
+	case !(m.config.Self.Roles | peer.Info.Roles).Has(wire.RoleBroker):
+		return betweenGateways
 	case isLarge:
 		return withManyGateways
 	}
