@@ -58,6 +58,10 @@ func (g *Group) planChains() {
 
 	// The follower that was to acknowledge the entries in flight may be gone. A second Result is harmless.
 	g.acknowledgeIndex = g.log.lastIndex
+	// The entries may also have been lost on an old chain. A follower that lacks them rejects the next append.
+	if g.commitIndex < l.sentIndex {
+		g.requestBroadcast()
+	}
 	g.requestSupervision()
 	g.machine.HandleGroupChange()
 }

@@ -50,6 +50,27 @@ func TestPauseAfterConsecutiveFaults(t *testing.T) {
 	}
 }
 
+// In some groups the two brokers head both chains, so that no other follower has the entries in flight.
+func TestPauseAfterTwoBrokersFallSilentTogether(t *testing.T) {
+	configure := func(config *Config) {
+		config.ReplicaCount, config.BrokerCount, config.ShardCount, config.TopicCount = 5, 6, 24, 48
+		config.MaxPause = 500 * time.Millisecond
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		s.startSteadyWorkload()
+		s.publishOnAllTopics(50 * time.Millisecond)
+		target := s.catalog.state.Shards[0].Target
+		chainHeads := []*node{s.findLiveNode(target[1].Node), s.findLiveNode(target[3].Node)}
+		for _, n := range chainHeads {
+			n.process.Pause()
+		}
+		s.runFor(time.Second)
+		for _, n := range chainHeads {
+			n.process.Resume()
+		}
+	})
+}
+
 func TestPauseBelowAPausedRelay(t *testing.T) {
 	configure := func(config *Config) {
 		config.Broker.RelayFanOut, config.GatewayCount, config.ClientCount, config.TopicCount = 1, 3, 0, 1
