@@ -57,7 +57,7 @@ func (c *Controller) planFirstPlacement(now time.Duration, unixSeconds int64, st
 	}
 	change := state.newChange()
 	for id, group := range computePlacement(state.buildPlacementInput()) {
-		change.Shards = append(change.Shards, ShardChange{ID: wire.ShardID(id), Shard: foundShard(state, wire.Generation(unixSeconds), group, change)})
+		change.Shards = append(change.Shards, ShardChange{ID: wire.ShardID(id), Shard: buildNewShard(state, wire.Generation(unixSeconds), group, change)})
 	}
 	return change
 }
@@ -71,7 +71,7 @@ func computePlacement(input placement.Input) placement.Placement {
 	return groups
 }
 
-func foundShard(state *State, generation wire.Generation, group []int, change *Change) assignment.Shard {
+func buildNewShard(state *State, generation wire.Generation, group []int, change *Change) assignment.Shard {
 	founders := make([]wire.Member, len(group))
 	for index, brokerIndex := range group {
 		founders[index] = change.addMember(state.Brokers[brokerIndex].Info.ID)
@@ -235,7 +235,7 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 	if upCount := countMatches(group, func(index int) bool { return !v.state.Brokers[index].Down }); !isMajority(upCount, len(group)) {
 		return
 	}
-	shard := foundShard(v.state, generation, group, change)
+	shard := buildNewShard(v.state, generation, group, change)
 	shard.Recreated = true
 	for _, member := range v.state.Shards[id].Members {
 		if !v.nodes[member.Node].isGone {
