@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -109,8 +110,8 @@ func (c *Connection) HandleData(now time.Duration, data []byte) (consumedBytes i
 	c.resetSilence(now)
 	for c.state != stateClosed {
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], wire.MaxClientBodyBytes)
-		if err == nil && c.state != stateEstablished && len(data) > 0 {
-			err = checkFirstFrameType(wire.Type(data[0]))
+		if c.state != stateEstablished && len(data) > 0 {
+			err = cmp.Or(checkFirstFrameType(wire.Type(data[0])), err)
 		}
 		if err == nil {
 			if frameBytes == 0 {

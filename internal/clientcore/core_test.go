@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,6 +140,20 @@ func TestSilentServerIsLeftTwoKeepalivesAfterThePing(t *testing.T) {
 		}
 		if expected := test.expectedPingTime + 2*test.keepalive; pingTime != test.expectedPingTime || now != expected {
 			t.Errorf("%+v: ping at %v and close at %v, expected the close at %v", test, pingTime, now, expected)
+		}
+	}
+}
+
+func TestReplyOfAnotherProtocolIsNamedInTheFailure(t *testing.T) {
+	const httpResponse, tlsAlert = "HTTP/1.1 400 Bad Request\r\n", "\x15\x03\x01\x00\x02\x02\x16"
+	for _, reply := range []string{httpResponse, tlsAlert} {
+		core := New(Config{Servers: []string{"a"}, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+		core.Poll(0)
+		connection := core.GetConnections()[0]
+		connection.HandleOpen()
+		connection.HandleData(0, []byte(reply))
+		if err := core.GetLastFailure(); err == nil || !strings.Contains(err.Error(), "not a Hivelane client port") {
+			t.Errorf("failure after the reply %q = %v, expected it to name the wrong port", reply, err)
 		}
 	}
 }
