@@ -55,7 +55,6 @@ type Statistics struct {
 	ResultCounts [256]uint64
 	PendingCount int
 	HeldBytes    int
-	TimeoutCount uint64
 	// BackpressureCount is the number of times that a proposer was told to wait.
 	BackpressureCount uint64
 	// AcknowledgmentLatency has one in latencySampleInterval of the times from forwarding to acknowledgment.

@@ -144,10 +144,8 @@ func (i *Ingress) checkTimeouts() {
 		switch {
 		case oldest == nil || now-oldest.forwardedAt < timeout || state.isAbandoning:
 		case oldest.cookie < state.acknowledgedCookie:
-			i.statistics.TimeoutCount++
 			i.abandonProposals(shard, state.acknowledgedCookie)
 		case now-state.acknowledgedAt >= timeout:
-			i.statistics.TimeoutCount++
 			i.logger.Debug("proposals timed out", "shard", shard, "timeout", timeout)
 			state.timeoutCount = min(state.timeoutCount+1, maxTimeoutDoublings)
 			i.abandonProposals(shard, i.pending.lastCookie)

@@ -156,10 +156,10 @@ func TestFrameOlderThanMaxLinkAgeIsDropped(t *testing.T) {
 
 func TestNodeOfAnotherClusterIsRejected(t *testing.T) {
 	f, first, _ := startLinkedBrokers(t)
-	stranger := f.startNode(9, wire.RoleIngress, 2, wire.Directory{})
+	foreignNode := f.startNode(9, wire.RoleIngress, 2, wire.Directory{})
 	f.run(time.Second)
 	first.expectEvents(t)
-	if count := stranger.manager.GetStatistics().RejectionCount; count == 0 {
+	if count := foreignNode.manager.GetStatistics().RejectionCount; count == 0 {
 		t.Fatal("RejectionCount = 0, expected at least 1")
 	}
 }

@@ -109,17 +109,6 @@ func (m *Manager) Observe(observer Observer) { m.observers = append(m.observers,
 // GetPeer returns the session with a node, or nil.
 func (m *Manager) GetPeer(id wire.NodeID) *Peer { return m.peers[id] }
 
-// ListPeers returns a description of every linked node except this one.
-func (m *Manager) ListPeers() []wire.NodeInfo {
-	var nodes []wire.NodeInfo
-	for _, peer := range m.sessions {
-		if peer.state == sessionEstablished {
-			nodes = append(nodes, peer.Info)
-		}
-	}
-	return nodes
-}
-
 // GetStatistics returns the current counters.
 func (m *Manager) GetStatistics() Statistics {
 	statistics := m.statistics

@@ -35,8 +35,6 @@ type Observer interface {
 type Statistics struct {
 	// LeaderlessShardCount is the number of shards without a reachable leader.
 	LeaderlessShardCount int
-	// UpdateCount is the number of routes that were adopted.
-	UpdateCount uint64
 }
 
 // Table holds the latest route of every shard.
@@ -50,7 +48,6 @@ type Table struct {
 	observers []Observer
 	// spare lends its lists to the decoder.
 	spare           wire.Route
-	updateCount     uint64
 	leaderlessCount int
 	// timeoutCount is the links' count when the latest session ended.
 	timeoutCount uint64
@@ -95,7 +92,7 @@ func (t *Table) IsBypassed(shard wire.ShardID, id wire.NodeID) bool {
 
 // GetStatistics returns the current counters.
 func (t *Table) GetStatistics() Statistics {
-	return Statistics{LeaderlessShardCount: t.leaderlessCount, UpdateCount: t.updateCount}
+	return Statistics{LeaderlessShardCount: t.leaderlessCount}
 }
 
 // IsIsolated reports whether most shards have no reachable leader and at most half of the brokers are
@@ -139,7 +136,6 @@ func (t *Table) decodeRoute(body []byte) error {
 func (t *Table) adoptRoute() Change {
 	shard := t.spare.Shard
 	t.routes[shard], t.spare = t.spare, t.routes[shard]
-	t.updateCount++
 	change := describeChange(&t.routes[shard], &t.spare)
 	if change.IsNewTerm {
 		t.proxies.offers[shard] = nil

@@ -244,17 +244,17 @@ func TestCrashLoopDoesNotGrowTheRecord(t *testing.T) {
 
 func TestRestartOfAMajorityRecreatesOnlyItsShards(t *testing.T) {
 	c := newTestCluster(t, 6, 3)
-	victims, before := c.brokers[:2], c.state
-	lostCount, deadIDs := c.countShardsOn(2, victims...), []wire.NodeID{victims[0].Info.ID, victims[1].Info.ID}
-	c.kill(victims...)
+	killed, before := c.brokers[:2], c.state
+	lostCount, deadIDs := c.countShardsOn(2, killed...), []wire.NodeID{killed[0].Info.ID, killed[1].Info.ID}
+	c.kill(killed...)
 	c.run(time.Minute)
 	checkEqual(t, "unavailable shards", c.getStatus().UnavailableShardCount, lostCount)
 	checkEqual(t, "re-created shards without proof", c.countRecreatedShards(), 0)
 
-	c.start(victims[0])
+	c.start(killed[0])
 	c.run(time.Minute)
 	checkEqual(t, "re-created shards with proof for one of two", c.countRecreatedShards(), 0)
-	c.start(victims[1])
+	c.start(killed[1])
 	c.step()
 	c.step()
 	c.step()
