@@ -101,6 +101,12 @@ func (s *shard) CanLead(node wire.NodeID) bool {
 	return peer != nil && !peer.IsCongested() && int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
 }
 
+// IsUnstable implements replica.StateMachine.
+func (s *shard) IsUnstable(node wire.NodeID) bool {
+	peer := s.broker.links.GetPeer(node)
+	return peer != nil && peer.IsUnstable()
+}
+
 // isLive reports whether the replica can expect to see every commit.
 func (s *shard) isLive() bool {
 	hasLeader := s.group.GetLeader().ID != 0

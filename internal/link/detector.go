@@ -52,6 +52,8 @@ const (
 	// alarm extends every timeout by falseAlarmPenalty.
 	falseAlarmWindow  = 500 * time.Millisecond
 	falseAlarmPenalty = 150 * time.Millisecond
+	// A link counts as unstable for instabilityDuration after a silence of half its lowest timeout.
+	instabilityDuration = time.Second
 	// marginGain times the round trip's congestion margin raises the limit of a timeout above quietTimeout.
 	marginGain = 10
 )
@@ -63,6 +65,7 @@ type liveness struct {
 	// longestSilence is a decaying maximum of the silences that ended without a timeout.
 	longestSilence time.Duration
 	currentSilence time.Duration
+	unstableUntil  time.Duration
 	// peerClock is the peer's latest clock, to be echoed.
 	peerClock time.Duration
 	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
@@ -143,6 +146,9 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
 	limit := min(budget.quietTimeout+marginGain*m.GetRoundTripMargin(), budget.maxTimeout)
 	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, limit)
+	if state.currentSilence >= budget.minTimeout/2+m.GetRoundTripMargin() {
+		state.unstableUntil = now + instabilityDuration
+	}
 	switch {
 	case state.currentSilence >= timeout:
 		m.statistics.TimeoutCount++
@@ -154,6 +160,9 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 		m.sendHeartbeat(peer)
 	}
 }
+
+// IsUnstable reports whether the link has just been silent for longer than heartbeats and congestion explain.
+func (p *Peer) IsUnstable() bool { return p.clock.Now < p.liveness.unstableUntil }
 
 func (m *Manager) sendHeartbeat(peer *Peer) {
 	peer.liveness.lastHeartbeatAt = m.clock.Now

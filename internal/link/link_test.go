@@ -107,6 +107,34 @@ func TestShortFaultsOnAQuietNetworkBarelyDelayDetection(t *testing.T) {
 	first.expectEvents(t, "down 2")
 }
 
+func TestShortFaultsDoNotDelayDetectionOfAGateway(t *testing.T) {
+	f, first, _ := startLinkedBrokers(t)
+	gateway := f.startNode(9, wire.RoleIngress, 1, wire.Directory{})
+	f.run(time.Second)
+	gateway.Pause()
+	f.run(600 * time.Millisecond)
+	gateway.Resume()
+	f.run(100 * time.Millisecond)
+	first.expectEvents(t, "up 9")
+	gateway.Pause()
+	f.run(1050 * time.Millisecond)
+	first.expectEvents(t, "down 9")
+}
+
+func TestQueueingRaisesTheLimitOfTheTimeout(t *testing.T) {
+	f, first, second := startLinkedBrokers(t)
+	f.Conditions.Jitter = 60 * time.Millisecond
+	f.run(time.Minute)
+	// The first pause teaches a timeout that exceeds the second, which exceeds the limit on a quiet network.
+	for _, duration := range []time.Duration{220, 550} {
+		second.Pause()
+		f.run(duration * time.Millisecond)
+		second.Resume()
+		f.run(time.Second)
+	}
+	first.expectEvents(t)
+}
+
 func TestLargeClusterStaysLinkedAndDetectsAPause(t *testing.T) {
 	f, directory := newFixture(), makeDirectory(largeClusterBrokerCount+1)
 	first, second := f.startNode(1, wire.RoleBroker, 1, directory), f.startNode(2, wire.RoleBroker, 1, directory)

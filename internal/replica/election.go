@@ -188,6 +188,10 @@ func (g *Group) handleVoteRequest(candidate wire.Member, term uint64, r *wire.Re
 		g.answerBallot(&request)
 	case g.role != roleLeader:
 		g.election.deferred = request
+		// A slow leader's links time out in turn, so a majority may never lack it at one instant.
+		if g.machine.IsUnstable(g.leader.Node) {
+			g.loseLeader()
+		}
 	default:
 		// The candidate has lost contact with this leader.
 		if f := g.leadership.findFollower(candidate.ID); f != nil && f.state == followerStreaming {

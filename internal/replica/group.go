@@ -24,6 +24,8 @@ type StateMachine interface {
 	// CanLead reports whether node would serve the group as well as this one. It only delays the
 	// transfers that balance the leaderships.
 	CanLead(node wire.NodeID) bool
+	// IsUnstable reports whether the link to a broker has just come close to its timeout.
+	IsUnstable(node wire.NodeID) bool
 }
 
 type role uint8

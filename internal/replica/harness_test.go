@@ -91,6 +91,8 @@ func (n *testNode) HandleGroupChange() {}
 
 func (n *testNode) CanLead(wire.NodeID) bool { return true }
 
+func (n *testNode) IsUnstable(wire.NodeID) bool { return false }
+
 type committedEntry struct {
 	term    uint64
 	command string

@@ -71,6 +71,34 @@ func TestPauseAfterTwoBrokersFallSilentTogether(t *testing.T) {
 	})
 }
 
+// One follower's link to the leader times out. The other follower's link stays up, with or without stalls.
+func TestLeaderIsReplacedIfItsLastLinkIsUnstable(t *testing.T) {
+	for _, isStalled := range []bool{false, true} {
+		t.Run(fmt.Sprint("stalled=", isStalled), func(t *testing.T) {
+			testScenario(t, enforcePauseLimit, func(s *Simulation) {
+				s.startSteadyWorkload()
+				members := s.listMembers()
+				stallLastLink := func() {
+					if isStalled {
+						s.world.Schedule(200*time.Millisecond, s.blockTraffic(listAddresses(members[0]), listAddresses(members[2]), true))
+					}
+					s.runFor(300 * time.Millisecond)
+				}
+				stallLastLink()
+				heal := s.blockTraffic(listAddresses(members[0]), listAddresses(members[1]), false)
+				s.runFor(200 * time.Millisecond)
+				// This stall keeps the leader from answering the campaign.
+				stallLastLink()
+				isReplaced, timeoutCount := s.findLeader(0) != members[0], members[2].engine.Links.GetStatistics().TimeoutCount
+				if isReplaced != isStalled || timeoutCount > 0 {
+					s.abortf("the leader was replaced: %t, after %d timeouts of its last link, expected %t and 0", isReplaced, timeoutCount, isStalled)
+				}
+				heal()
+			})
+		})
+	}
+}
+
 func TestPauseBelowAPausedRelay(t *testing.T) {
 	configure := func(config *Config) {
 		config.Broker.RelayFanOut, config.GatewayCount, config.ClientCount, config.TopicCount = 1, 3, 0, 1
