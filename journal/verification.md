@@ -49,7 +49,7 @@ The counts of 100,000 are by symptom; only some seeds of each were traced to the
 
 ## Results with peer protocol 2
 
-The code under test is 2b7df86. The checks were run by a tester who had written none of it, apart from the fix 5163b82. The
+The code under test is 2b7df86. The checks were run by a model that had written none of it, apart from the fix 5163b82. The
 one-host runs had 4 to 9 cores each of a 32-core VM with a load average of 10 to 40. Each had SDK, filter and MQTT clients, 2,000
 publishes/s and the 10-minute window, unless it says otherwise.
 

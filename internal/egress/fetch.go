@@ -75,7 +75,7 @@ func newFetchTable() fetchTable {
 }
 
 func (table *fetchTable) canSend() bool {
-	return table.ready.Len() > 0 && table.window.hasRoom()
+	return table.ready.Len() > 0 && table.window.hasCapacity()
 }
 
 // noteUnreachable returns how long the node has been unreachable.
@@ -235,7 +235,7 @@ func (e *Egress) handleFetchResult(_ *link.Peer, body []byte) error {
 	}
 	f := e.fetches.takeOutstanding(index)
 	e.fetches.window.recordRoundTrip(f.peer.Info.ID, f.sentAt, e.clock.Now)
-	if e.judgeAnswer(f, result.Status, answer) {
+	if e.recordAnswer(f, result.Status, answer) {
 		e.finishFetch(f, answer)
 	} else {
 		e.askNextReplica(f)
@@ -243,8 +243,8 @@ func (e *Egress) handleFetchResult(_ *link.Peer, body []byte) error {
 	return nil
 }
 
-// judgeAnswer reports whether one replica's answer settles the fetch, and otherwise records it.
-func (e *Egress) judgeAnswer(f *fetch, status wire.FetchStatus, answer *page) (isFinal bool) {
+// recordAnswer reports whether one replica's answer is final for the fetch, and otherwise records it.
+func (e *Egress) recordAnswer(f *fetch, status wire.FetchStatus, answer *page) (isFinal bool) {
 	switch {
 	case status == wire.FetchNotHere:
 	case status == wire.FetchBeyondHead && !f.isBehind:

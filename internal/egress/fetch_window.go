@@ -31,7 +31,7 @@ type fetchWindow struct {
 	roundTrips map[wire.NodeID]roundTrip
 }
 
-func (w *fetchWindow) hasRoom() bool { return w.usedBytes < windowBytes }
+func (w *fetchWindow) hasCapacity() bool { return w.usedBytes < windowBytes }
 
 // reserve returns the bytes that a fetch from broker uses.
 func (w *fetchWindow) reserve(broker wire.NodeID, estimatedBytes int) int {

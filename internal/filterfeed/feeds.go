@@ -40,7 +40,7 @@ type Config struct {
 
 // Statistics are the counters of a Feeds.
 type Statistics struct {
-	FeedCount, SubscriptionCount       int
+	SubscriptionCount                  int
 	DeliveryCount, ScanCount, GapCount uint64
 }
 
@@ -90,11 +90,7 @@ func New(config Config) *Feeds {
 }
 
 // GetStatistics returns the current counters.
-func (t *Feeds) GetStatistics() Statistics {
-	statistics := t.statistics
-	statistics.FeedCount = len(t.feeds)
-	return statistics
-}
+func (t *Feeds) GetStatistics() Statistics { return t.statistics }
 
 // HandleRouteChange implements route.Observer.
 func (t *Feeds) HandleRouteChange(change route.Change) {
