@@ -128,7 +128,11 @@ func (g *Group) createFollower(member wire.Member) *follower {
 		if len(g.log.getBytes(g.log.baseIndex, l.sentIndex)) <= maxBatchBytes {
 			afterIndex = g.log.baseIndex
 		}
-		g.sendEntries(f.link, f.ID, afterIndex, l.sentIndex, 0, nil)
+		// On a slow link, the follower would campaign again before a frame with entries is complete.
+		g.sendEntries(f.link, f.ID, afterIndex, afterIndex, 0, nil)
+		if afterIndex < l.sentIndex {
+			g.sendEntries(f.link, f.ID, afterIndex, l.sentIndex, 0, nil)
+		}
 	default:
 		g.sendProbe(f)
 	}

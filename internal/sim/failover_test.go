@@ -99,6 +99,25 @@ func TestLeaderIsReplacedIfItsLastLinkIsUnstable(t *testing.T) {
 	}
 }
 
+// The new leader's log takes longer to reach a follower than a campaign's timeout.
+func TestElectionWithALargeLogOnSlowLinksEnds(t *testing.T) {
+	const payloadBytes, maxElectionCount = 150_000, 6
+	configure := func(config *Config) {
+		config.ReplicaCount = 3 + 2*int(config.Seed%2)
+		config.BrokerCount, config.Network.WindowBytes, config.Network.Jitter = config.ReplicaCount, 2<<10, 15*time.Millisecond
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		members := s.listMembers()
+		s.clients[0].publish(s.topics[0], payloadBytes, nil)
+		s.runUntil(time.Minute, func() bool { return members[1].engine.Broker.GetStatistics().MemoryBytes > payloadBytes })
+		members[0].process.ResetConnections(1)
+		s.runFor(20 * time.Second)
+		if count := s.countElections(); count > maxElectionCount {
+			s.abortf("%d elections took place, expected at most %d", count, maxElectionCount)
+		}
+	})
+}
+
 func TestPauseBelowAPausedRelay(t *testing.T) {
 	configure := func(config *Config) {
 		config.Broker.RelayFanOut, config.GatewayCount, config.ClientCount, config.TopicCount = 1, 3, 0, 1
