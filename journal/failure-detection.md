@@ -64,3 +64,58 @@ Wrong guesses:
 - Every heartbeat was a sample at first. An idle link has twenty times as many as a busy one, so one slow peer set the whole node's delay.
 - I expected the adaptive detection timeouts, or votes waiting behind bulk data, to explain the pauses. In the runs on 100 machines,
   silent brokers were detected in about 0.36 s and the elections were over within the next 2 s sample.
+
+## Consecutive faults
+
+A 30-minute run had a pause of 1,915 ms, when a broker was isolated just as a gateway's clients had moved. A simulator sweep drew
+two faults of five kinds, their order and their offset, with f = 1 and 2, and with or without timeouts lengthened by short pauses.
+`TestPauseAfterConsecutiveFaults` is its reduced form. Each row is the longest pause of the sweep or scenario that showed the cause.
+
+| Cause | Change | Before, ms | After, ms |
+|---|---|---|---|
+| The SDK waited 500 ms before its ping, and then 1 s for the answer | It pings after 200 ms, and still waits 1 s (6830f73) | 1,986 | 1,694 |
+| A filter's scan on a silent broker waited for the gateway's link timeout. Seen only once the sweep had filter clients | Scans move with the route, as fetches did (90b5cf0) | 2,251 | 1,752 |
+| An isolated gateway answers "busy", and the producer kept that backoff on the next gateway | A disconnect ends it (ba0ab8c) | 1,886 | Under 1,800 in 400 seeds |
+| f = 2, both chain heads silent: their successors learned of the lost entries from the stall broadcast, one per 300 ms | An append follows each change of the chains (e80bf6a) | 1,002 | 499 |
+| A paused relay was detected like a broker, although no route reports it | 600 ms between gateways (c5d6436) | 1,084 | Under 750 |
+
+With all of them, 1,500 seeds of the sweep had at most 1,679 ms, against 2,321 ms at c27f2c6. With 17 brokers, 500 seeds had at
+most 1,812 ms; the timeouts there add up to 2.1 s, which no seed reached. An idle client with the default keepalive now sends 2.5
+times as many pings, and a stall in the middle of a stream ends its connection after 1.2 s instead of 1.5 s.
+
+Not done:
+
+- Closing a gateway's link when the routes drop a broker. The broker may only have handed over, and one whose inbound traffic is
+  dropped still sends heartbeats, so silence cannot confirm the suspicion.
+- Dialing a second gateway while the ping is outstanding, and taking the first to answer. Two lost packets would move a client.
+- A fetch that its source cannot answer yet asks the other replicas in turn, and waits for the link timeout if one is silent. That took
+  961 ms in 1 of 900 seeds, with a killed leader, a silent follower and 4 ms of jitter. Skipping the replica trades that wait for the fetch's backoff.
+
+## A slow broker
+
+One broker of seven with 100 to 500 ms of delay paused delivery for 2.9 s on VMs. Its links timed out in turn and returned at once,
+so one follower always had it as leader and deferred the other's pre-vote. A follower now grants the pre-vote if its own link has had
+half a timeout of silence in the last second (34d63f7). In the simulator, with 64 shards and 42 seeds per delay:
+
+| Random delay up to, ms | Longest pause before: median, maximum | Runs over 2 s | After | Runs over 2 s |
+|---|---|---|---|---|
+| 200 | 523, 693 | 0 | 523, 693 | 0 |
+| 300 | 1,262, 2,052 | 1 | 1,029, 1,847 | 0 |
+| 400 | 2,219, 3,441 | 26 | 1,082, 2,722 | 4 |
+| 500 | 2,245, 3,653 | 28 | 893, 2,947 | 6 |
+| 700 | 998, 8,077 | 17 | 680, 2,964 | 1 |
+| 1,000 | 685, 8,734 | 2 | 458, 1,420 | 0 |
+| 1,500 | 654, 1,112 | 0 | 357, 1,118 | 0 |
+
+In the three remaining runs that I traced, a busy link had a steady delay and no silence. Granting the pre-vote on a high measured delay as well
+changed little (9 runs over 2 s instead of 11, and a higher maximum), so it was not kept.
+
+The price is elections under packet loss. With 2% of all segments stalled for up to 400 ms, 12 runs of 40 s had 186 elections
+instead of 6 at c27f2c6, with 82 link timeouts instead of 86, no closed client connection, and a longest pause of 1,280 instead of 1,357 ms.
+With stalls of up to 250 ms, neither version had a timeout or an election.
+
+## Elections on slow links
+
+One of 30,000 seeds had 800 terms without a working leader. A new leader's first append carried up to 256 KiB of log, which took
+longer than the campaign timeout to arrive, so its followers never learned of it. An empty append now goes first (18d9dbb). One
+shard's large append can still delay the next shard's empty one on the same link; that case has no test.

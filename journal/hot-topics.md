@@ -83,3 +83,4 @@ reconnecting phones, and the brokers take clients. I guessed that admitting requ
 
 **Relays.** With `--relay-fan-out 2` on 7 gateways, killing two and then pausing two lost nothing in two runs, while topics became hot and then cold. The pause was 1.4 to 1.5 s. It
 also applies to the subscribers below a paused relay, which is the one case in which a stopped egress node delays the clients of others.
+Links between gateways now time out after 600 ms (`failure-detection.md`).

@@ -115,7 +115,8 @@ the unchanged check again, with the same seeds:
 | Separate VMs, f = 2, 170 s, likewise | 373,002 | 0 | 4 | 1,533 ms | Pass |
 
 12,000 simulator seeds pass. The price is false alarms under packet loss: 40 s of 2% loss caused three link timeouts at f = 1, with pauses
-of at most 0.9 s. The margin is thin, since 1.5 s for a gateway and 0.5 s for a broker can still add up to more than 2 s. The fleets of
+of at most 0.9 s. The margin is thin, since 1.5 s for a gateway and 0.5 s for a broker can still add up to more than 2 s
+(since reduced: "Consecutive faults" in `failure-detection.md`). The fleets of
 30 to 300 machines were not run again. Without restarts, the brokers had 358 to 388 MiB at minute 19 and 363 to 386 at minute 30.
 
 **One event is unexplained.** In a run at 2b7df86, 12 s after the last step of a rolling restart, a gateway received nothing from one
@@ -148,7 +149,8 @@ gateways stayed at 77 to 90 from minute 12, and the checker at 620 to 631 from m
 
 That seed still fails, and the test is unchanged. It requires every voter to hold the final configuration when the broker is ready,
 while the catalog requires only that it is committed. Crashing each of the three members at that instant, with or without a reset,
-lost nothing and kept the 2 s limit, so the test appears to ask for more than is promised.
+lost nothing and kept the 2 s limit, so the test appears to ask for more than is promised. It was resolved in the system:
+since c821d0e, readiness needs the evidence that deleting an outgoing member already needed, and the unchanged test passes.
 
 A review of the changed tests found none weakened in what it asserts. `TestLeaderThatIsCutOffAcknowledgesNoRetry` cuts off one more
 broker, which would now be a proxy. `TestPoolReusesChunksAndReturnsSlabs` no longer calls `AllocatePage` or checks the prefault.
@@ -284,7 +286,8 @@ That would have left one replica incomplete while it reported no missing bytes. 
 Seeds with the remainder 1 aim faults at snapshots of several parts and at slow backfills; none of 2,400 failed. They are less
 sensitive than hoped: 1,000 of them missed the removal of the rule that applies entries before a snapshot. Two of the catalog's
 guards, fresh reports after a deletion and the final configuration before one, also survived 1,000 of the new seeds. Scenarios and
-unit tests remain the guards of those three.
+unit tests remain the guards of those three. Removing each again fails a direct unit test:
+`TestSnapshotKeepsTheEntriesThatCountedTowardACommit` for the first, and `TestOutgoingMemberIsDeletedOnlyOnCurrentEvidence` for the other two.
 
 The first attempt at the `expired` test passed: a subscriber that stays gets a late touch in time. The notice needs one that
 leaves at once and resumes near the end of the window.
