@@ -172,10 +172,12 @@ func (n *raftNode) start(path string, logger hclog.Logger) error {
 	if err != nil {
 		return err
 	}
-	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{Stream: n.streams, Logger: logger, MaxPool: 2, Timeout: raftCallTimeout})
-	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, snapshots, serialTransport{transport}); err != nil {
+	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{Stream: n.streams, Logger: logger, MaxPool: 2, Timeout: raftCallTimeout})
+	transport := newSerialTransport(n.streams.ctx, network)
+	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, snapshots, transport); err != nil {
 		return errors.Join(err, transport.Close())
 	}
+	transport.answerHeartbeats(n.raft.CurrentTerm)
 	if voters := n.listVoters(); len(voters) == 1 {
 		// A shorter heartbeat timeout expires the timer, so the only voter elects itself at once.
 		reloaded := n.raft.ReloadableConfig()
@@ -184,13 +186,6 @@ func (n *raftNode) start(path string, logger hclog.Logger) error {
 	}
 	return nil
 }
-
-// serialTransport passes heartbeats to Raft's main goroutine, like every other RPC. The library would
-// handle them on each connection's goroutine, where they can lower the term and outlive the store.
-type serialTransport struct{ *raft.NetworkTransport }
-
-// SetHeartbeatHandler implements raft.Transport, which allows ignoring the handler.
-func (serialTransport) SetHeartbeatHandler(func(raft.RPC)) {}
 
 // closeRaft stops the Raft node, if there is one. The caller holds raftMutex.
 func (a *Agent) closeRaft() {

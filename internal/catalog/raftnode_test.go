@@ -31,6 +31,47 @@ func newTestStreams(t *testing.T) *raftStreams {
 	return streams
 }
 
+func newHeartbeat(term uint64) *raft.AppendEntriesRequest {
+	return &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, Addr: []byte("leader")}, Term: term}
+}
+
+// Nothing reads the transport's Consumer at first, as during a slow log write.
+func TestOnlyHeartbeatsOfTheCurrentTermBypassTheMainGoroutine(t *testing.T) {
+	const currentTerm = 5
+	streams, logger := newTestStreams(t), hclog.NewNullLogger()
+	follower := newSerialTransport(streams.ctx, raft.NewNetworkTransportWithLogger(streams, 1, testTimeout, logger))
+	defer follower.Close()
+	follower.answerHeartbeats(func() uint64 { return currentTerm })
+	leader := raft.NewNetworkTransportWithLogger(pipeStreams{newTestStreams(t), streams}, 1, testTimeout, logger)
+	defer leader.Close()
+	checkAnswer := func(term uint64, expectedSuccess bool) {
+		t.Helper()
+		var response raft.AppendEntriesResponse
+		if err := leader.AppendEntries("node", "node", newHeartbeat(term), &response); err != nil || response.Success != expectedSuccess {
+			t.Fatalf("heartbeat of term %d: Success = %t with error %v, expected %t", term, response.Success, err, expectedSuccess)
+		}
+	}
+
+	for range 3 {
+		checkAnswer(currentTerm, true)
+	}
+	select {
+	case <-follower.Consumer():
+	case <-time.After(testTimeout):
+		t.Fatal("the main goroutine received no heartbeat, expected one to reset its election timer")
+	}
+	for _, term := range []uint64{currentTerm - 1, currentTerm + 1} {
+		go func() {
+			for rpc := range follower.Consumer() {
+				if rpc.Respond(&raft.AppendEntriesResponse{}, nil); rpc.Command.(*raft.AppendEntriesRequest).Term == term {
+					return
+				}
+			}
+		}()
+		checkAnswer(term, false)
+	}
+}
+
 // Each heartbeat has a new term, which the node must store. The library panics if it cannot.
 func TestConcurrentHeartbeatsKeepTheTermAndEndBeforeTheStoreCloses(t *testing.T) {
 	const senderCount, heartbeatCountBeforeClose = 16, 64
@@ -51,13 +92,11 @@ func TestConcurrentHeartbeatsKeepTheTermAndEndBeforeTheStoreCloses(t *testing.T)
 	for range senderCount {
 		senders.Go(func() {
 			for {
-				heartbeat := raft.AppendEntriesRequest{
-					RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, Addr: []byte("leader")}, Term: lastTerm.Add(1),
-				}
+				heartbeat := newHeartbeat(lastTerm.Add(1))
 				if heartbeat.Term > heartbeatCountBeforeClose {
 					closeNode()
 				}
-				if leader.AppendEntries("node", "node", &heartbeat, new(raft.AppendEntriesResponse)) != nil {
+				if leader.AppendEntries("node", "node", heartbeat, new(raft.AppendEntriesResponse)) != nil {
 					return
 				}
 				if term := node.raft.CurrentTerm(); term < heartbeat.Term {
