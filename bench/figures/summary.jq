@@ -1,0 +1,35 @@
+# Filters that reduce a report of hivelane-bench to a line. Latencies are in milliseconds.
+
+def shorten: if . < 1 then (. * 1000 | round) / 1000 elif . < 10 then (. * 10 | round) / 10 else round end;
+def get_worst(value): [.subscriber_groups[] | value] | max | shorten;
+def get_small_groups: .subscriber_groups | del(.surge_phones, .large_services);
+def get_verdict: if .valid | not then "INVALID" elif .correct | not then "INCORRECT" elif .passed then "passed" else "correct" end;
+
+# The p50 is that of the group with the most deliveries, and each p99 that of the worst group.
+def summarize:
+  [ get_verdict,
+    "\(.publishes_per_s / 1000 | shorten)k/s",
+    "p50 \([.subscriber_groups[]] | max_by(.delivered_count).latency_ms.p50 | shorten)",
+    ([get_small_groups[].steady_latency_ms.p99] | max | values | "p99 \(shorten)"),
+    (.subscriber_groups.surge_phones | values | "surge \(.steady_latency_ms.p99 | shorten)"),
+    (.subscriber_groups.large_services | values | "large \(.steady_latency_ms.p99 | shorten)"),
+    "pause \(get_worst(.max_pause_ms))",
+    "steal \(.servers.steal_percent | round)%"
+  ] | join(" ");
+
+def get_scale: "scale \(.scale)";
+def get_p999: "p99.9 \(get_worst(.steady_latency_ms.p999))";
+def get_arrival_p99: "arrival \(get_worst(.arrival_latency_ms.p99))";
+def get_resume_time: "resumed \(get_worst(.resume_latency_ms.max))";
+def get_worst_second($group): "\($group) worst second \([.timeline[].p99_ms[$group]] | max | shorten)";
+def list_seconds: "by second " + ([.timeline[] | [.p99_ms[]] | max // 0 | shorten] | join(" "));
+def get_broker_cpu_time: "broker CPU \([.servers.nodes[] | select(.roles == ["broker"]).cpu_s] | add | shorten) s";
+def get_gateway_memory: "gateway \(.servers.nodes[-1].peak_rss_bytes / 1048576 | shorten) MiB";
+
+def count_failures:
+  "failed \(([.topic_classes[] | .refused_count + .unknown_count] | add) + ([.subscriber_groups[].subscribe_failure_count] | add))";
+
+def get_bytes_per_copy($replica_count):
+  (.timeline[-1].rss_bytes - .timeline[0].rss_bytes) as $growth_bytes
+  | (.timeline[-1].t_s - .timeline[0].t_s) as $duration_s
+  | "\($growth_bytes / $duration_s / .publishes_per_s / $replica_count | round) B per copy";
