@@ -149,3 +149,60 @@ Single runs against `hivelane dev`, on 14 cores of a VM with a load average near
 The worst gap was MQTT at QoS 1, at 2.1 to 6.8 s. The wrong guess was the 2 ms deferral of acknowledgments: the gateway's loop was 30%
 busy on average, and defers only above 50%. The client keeps 20 publishes in flight, and each 20 cost a round trip through a majority. With
 `-M 1000` the same input took 0.9 and 1.1 s, so the server was not changed.
+
+## Third review: the whole tree at c27f2c6
+
+A third model that wrote none of the code read the server, the SDK and the examples line by line. It did not read the benchmark,
+the simulator, most of `internal/wire`, or most tests.
+
+### Faults
+
+| Found by | Fault | Fix |
+|---|---|---|
+| `.ci/run` on two cores | hashicorp/raft handles heartbeats on each connection's goroutine. One that arrived during a shutdown wrote to the closed store and panicked, and two at once could lower the term | 8a04106 passes them to Raft's main goroutine. A lock around the store would have fixed only the panic |
+| A delay injected into the catalog's log writes | After that fix, heartbeats waited behind a follower's write. Writes of 0.6 s did no harm, but with 1.2 s the lease ended in every term, and no cluster formed | 5118c0e answers a heartbeat of the current term at once, which changes no state. With 1.2 s, a test cluster forms in 14 s, as it did before 8a04106 |
+| Reading | Six places read a text file, each in its own way. `--tls-ca` rejected a file with a byte order mark | `internal/textfile` |
+| Reading | After a gap notice, the page of `examples/rider` kept its old position | It takes the notice's position |
+| `hivelane pub` at an admin port | The error was about a frame of 5,264,468 bytes | It names the wrong port |
+
+One margin is narrow. By calculation, the largest result of a filter scan is about 3.9 MB: topics of 1 KiB with empty payloads,
+and then a message of 1 MiB. The limit of a peer frame is 4 MiB.
+
+### Checks of the whole tree
+
+| Check | Result |
+|---|---|
+| `deadcode -test` | Nothing, in either module. It misses fields and the methods of live types; a count of identifiers found more than ten that nothing read, mostly counters. They are removed |
+| Runs of equal lines | Of the 50 longest of 111, one was logic: the setup of two MQTT tests |
+| Logic written twice, found by reading | Filter matching in `auth`, the text of a position, role names, placement defaults, and an atomic file write that `renameio` already does |
+| Files with two jobs | The command's batch writer is now apart from its line reader |
+| Switches | None removed |
+| Vocabulary | Renames such as `debt`, `obstacle`, `survey`, `bystander`, `hog` and `hasRoom` |
+| Coverage | `retention.AllocatePage` has a test again |
+
+Left as it is:
+
+- `gateway.Refusal` and `filterfeed.RequestError` have the same shape.
+- The benchmark parses TOML with another library than the server does.
+- No client sends `wire.RecordDelete`. Removing it would change the numbers of replicated operations.
+
+### CI on two cores
+
+`.ci/run` passed at 37f607f in 788 s, from a fresh clone with empty build and lint caches: 476 s for the tests, 99 s for lint, and
+207 s for the installation check, which compiles four platforms. The slowest packages were `bench` (75 s), `client` (52 s, or 20 s
+in a later run), `verify` (49 s), `mqtt` (42 s) and `topic` (35 s).
+
+None was shortened. In `client`, `mqtt` and `topic` no test takes 10 s. `bench` and `verify` run real clusters, and more of those
+at once on two cores would risk timeouts.
+
+### First use
+
+On two cores, these worked as written: the demo (13 s with a warm build cache), the quick start, the commands in the pages on MQTT,
+security, operations and workloads, and both examples. `examples/rider` ran in Chromium: after 1 s offline it recovered 10 messages
+and missed none, and after a longer time than the retention it showed the gap.
+
+| Input | Rewritten forms | Same result | The others |
+|---|---|---|---|
+| `pub`'s standard input | 12 | 11 | The empty file publishes nothing |
+| Configuration file | 26 | 13 | Rejected, with the cause |
+| Workload file | 29 | 12 | Rejected, with the cause |
