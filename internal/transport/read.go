@@ -20,6 +20,8 @@ const (
 // reader holds the connections that have bytes to read, and the buffers that they share.
 type reader struct {
 	peers, clients fifo.Queue[*conn]
+	// clientDuration is how long this iteration's client reads took.
+	clientDuration time.Duration
 	buffer         [maxPeerReadBytes]byte
 	// plaintext receives what TLS decrypts from buffer.
 	plaintext [maxPeerReadBytes]byte
@@ -43,13 +45,15 @@ func (c *conn) scheduleRead() {
 // come last so that what they send is forwarded and delivered without waiting for the slice.
 func (l *Loop) readConnections() {
 	r := &l.reader
+	r.clientDuration = 0
 	if r.clients.Len() > 0 {
-		sliceEnd := l.readTime() + readSlice
-		for remaining := r.clients.Len(); remaining > 0; remaining-- {
-			if r.clients.Pop().read(r.buffer[:maxClientReadBytes]); l.readTime() >= sliceEnd {
-				break
-			}
+		startedAt := l.readTime()
+		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
+			r.clients.Pop().read(r.buffer[:maxClientReadBytes])
+			r.clientDuration = l.readTime() - startedAt
 		}
+		// A peer that became readable during the slice would otherwise wait for a whole iteration.
+		l.poller.wait(0, l.load.level)
 	}
 	for remaining := r.peers.Len(); remaining > 0; remaining-- {
 		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])

@@ -12,8 +12,11 @@ const (
 	// One write takes at most this much, so that a connection cannot monopolize an iteration.
 	maxPeerWriteBytes   = 1 << 20
 	maxClientWriteBytes = 256 << 10
-	// writeSlice limits the Normal writes of one iteration, and separately its Deferred writes.
-	writeSlice = 250 * time.Microsecond
+	// A slice limits the Normal writes of one iteration, and separately its Deferred writes. A short one
+	// shortens each peer hop but repeats the peer writes more often, so it grows by their duration
+	// (journal/node-time-budget.md).
+	minWriteSlice = 100 * time.Microsecond
+	maxWriteSlice = 250 * time.Microsecond
 	// sparseInterval marks a connection that gains no larger batch by waiting for the others' round.
 	sparseInterval = 10 * time.Millisecond
 	// deferredDelay is how long a busy loop lets Deferred bytes wait for others.
@@ -77,10 +80,13 @@ func (c *conn) scheduleWrite() {
 func (l *Loop) writeConnections() time.Duration {
 	w := &l.writer
 	immediate, deferred := &w.queues[stream.Immediate], &w.queues[stream.Deferred]
+	startedAt := l.readTime()
 	for remaining := immediate.Len(); remaining > 0; remaining-- {
 		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	l.writeForSlice(w.countNormal(), w.serveNormal)
+	// Under overload, publishers must not get more of the loop than subscribers.
+	slice := min(max(minWriteSlice+l.readTime()-startedAt, l.reader.clientDuration), maxWriteSlice)
+	l.writeForSlice(slice, w.countNormal(), w.serveNormal)
 	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
 		w.dueCount = deferred.Len()
 	}
@@ -88,7 +94,7 @@ func (l *Loop) writeConnections() time.Duration {
 	if l.load.level == loadBusy {
 		maxCount = (maxCount + deferredSpread - 1) / deferredSpread
 	}
-	l.writeForSlice(maxCount, w.serveDeferred)
+	l.writeForSlice(slice, maxCount, w.serveDeferred)
 	switch {
 	case immediate.Len()+w.countNormal()+w.dueCount > 0:
 		return 0
@@ -98,12 +104,12 @@ func (l *Loop) writeConnections() time.Duration {
 	return stream.Never
 }
 
-// writeForSlice calls serve maxCount times, or until the slice ends.
-func (l *Loop) writeForSlice(maxCount int, serve func()) {
+// writeForSlice calls serve maxCount times, or until slice has passed.
+func (l *Loop) writeForSlice(slice time.Duration, maxCount int, serve func()) {
 	if maxCount == 0 {
 		return
 	}
-	sliceEnd := l.readTime() + writeSlice
+	sliceEnd := l.readTime() + slice
 	for range maxCount {
 		if serve(); l.readTime() >= sliceEnd {
 			return
