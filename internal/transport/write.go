@@ -12,9 +12,7 @@ const (
 	// One write takes at most this much, so that a connection cannot monopolize an iteration.
 	maxPeerWriteBytes   = 1 << 20
 	maxClientWriteBytes = 256 << 10
-	// A slice limits the Normal writes of one iteration, and separately its Deferred writes. A short one
-	// shortens each peer hop but repeats the peer writes more often, so it grows by their duration
-	// (journal/node-time-budget.md).
+	// A slice limits the Normal writes of one iteration, and separately its Deferred writes.
 	minWriteSlice = 100 * time.Microsecond
 	maxWriteSlice = 250 * time.Microsecond
 	// sparseInterval marks a connection that gains no larger batch by waiting for the others' round.
@@ -84,8 +82,7 @@ func (l *Loop) writeConnections() time.Duration {
 	for remaining := immediate.Len(); remaining > 0; remaining-- {
 		immediate.Pop().writeInTurn(stream.Immediate)
 	}
-	// Under overload, publishers must not get more of the loop than subscribers.
-	slice := min(max(minWriteSlice+l.readTime()-startedAt, l.reader.clientDuration), maxWriteSlice)
+	slice := l.selectWriteSlice(l.readTime() - startedAt)
 	l.writeForSlice(slice, w.countNormal(), w.serveNormal)
 	if l.load.level < loadBusy || l.clock.Now >= w.deferredDeadline {
 		w.dueCount = deferred.Len()
@@ -102,6 +99,16 @@ func (l *Loop) writeConnections() time.Duration {
 		return w.deferredDeadline
 	}
 	return stream.Never
+}
+
+// selectWriteSlice weighs the wait of each peer hop, which a short slice reduces, against the peer writes,
+// which it repeats more often (journal/node-time-budget.md).
+func (l *Loop) selectWriteSlice(peerWriteDuration time.Duration) time.Duration {
+	if l.writer.sparse.Len() > 0 {
+		return maxWriteSlice // A fan-out's queue grows with shorter slices, and delays small topics.
+	}
+	// Under overload, publishers must not get more of the loop than subscribers.
+	return min(max(minWriteSlice+peerWriteDuration, l.reader.clientDuration), maxWriteSlice)
 }
 
 // writeForSlice calls serve maxCount times, or until slice has passed.
