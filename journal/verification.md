@@ -47,6 +47,109 @@ dangerous moments last a millisecond. The first plan was to trigger on log recor
 
 The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
 
+## The release check
+
+The code under test is 539938e. The checks were run by a model that had written none of it; it proposed the change in 18d9dbb. The
+one-host runs shared 18 cores of a 32-core VM. No run lost or reordered an acknowledged message, or paused for more than 1.6 s with
+at most f replicas failed.
+
+`hivelane verify --seed N --record FILE`, with 2,000 publishes/s and the 10-minute window. Every run passed with no refusal and no
+gap notice.
+
+| Run (`--seed`) | Faults | Acknowledged | Unknown | Longest pause |
+|---|---|---|---|---|
+| One host, f = 1, `--duration 30m` (9201) | 453 | 4,153,406 | 144 | 1,322 ms |
+| The same with `--faults pause,partition,drop-inbound,drop-outbound` (9202) | 507 | 4,132,315 | 128 | 1,322 ms |
+| One host, f = 2, `--duration 30m --brokers 7 --replicas 5` (9203) | 374 | 4,128,013 | 123 | 1,342 ms |
+| Separate VMs, f = 1, 350 s (9211) | See below | 791,860 | 3 | 1,239 ms |
+| Separate VMs, f = 2, 290 s (9214) | See below | 649,995 | 6 | 1,238 ms |
+| Separate VMs, f = 1, 95 s (9212) | 10% loss on one broker; 100 to 500 ms of delay on another | 210,329 | 0 | 710 ms; 1,553 ms |
+| 30 VMs in three zones, f = 1, 215 s (9221) | A zone killed; its brokers paused and its gateways killed; isolated; without power | 470,205 | 3 | 297; 451; 1,351; 498 ms |
+
+The zone run had 9 brokers of 2 cores and 15 gateways of 1. During its first two faults, `peak.toml` at scale 0.005 added 7,500
+publishes/s and 16,900 connections. The benchmark lost nothing and paused for at most 539 ms.
+
+| Pause in ms on VMs (7 brokers and 3 gateways of 2 cores each) | f = 1 | f = 2 |
+|---|---|---|
+| Power loss of f brokers; of a gateway | 358; 658 | 380; 656 |
+| Isolation of f brokers: two-way; one-way; with a gateway | 349; 347; 1,239 | 401; 384; 1,238 |
+| f brokers paused | 397 | 472 |
+| 2% packet loss on every node | 639 | 795 |
+| A gateway cut off from the brokers; f brokers from the gateways | 1,128; 1,172 | 1,177; 1,184 |
+| A destroyed and replaced machine (f = 2: and a power loss) | 348 | 375 |
+| A broker's wall clock stepped by an hour; every broker's disk at 10 operations/s | Under 150 | Not run |
+
+| Pause in ms on one host: median, maximum | Target | f = 1 (9201) | f = 2 (9203) |
+|---|---|---|---|
+| SIGKILL of brokers, including their restart and repair | 100 | 61, **278** | **106**, **299** |
+| SIGKILL that includes a gateway | 100 | 23, 88 | 25, **158** |
+| Pause or partition of brokers | 500 | 444, **529** | 482, **765** |
+| Pause or partition that includes a gateway | 2,000 | 455, 1,322 | 961, 1,342 |
+
+**Memory** (resident MiB, seed 9202, in which no node restarts). The brokers had 303 to 334 at minute 10, 332 to 378 at minute 15,
+335 to 380 at minute 20 and 347 to 385 at minute 30. The largest sample was 391, and the smaller brokers still gained up to 24 in the
+last 10 minutes. The gateways stayed at 86 to 96 in those samples. With restarts, the largest sample was 382 at f = 1 and 533 at f = 2.
+
+**The simulator** passed `-run TestSeeds -first-seed 9200001 -seeds 50000` (20.2 million acknowledged publishes, 2.1 million faults,
+238 h of virtual time), and every scenario with `-scenario-seeds 30 -filter-seeds 1000`.
+
+**A second checker** shares no code with `internal/history` and is not in the repository. Its clients are SDK subscribers that stay or
+resume, filters that change their partition count with cursors and checkpoints, publishers that time out and call `RetryPublish`, and
+Paho Go over TCP and WebSocket. It detected each of nine corruptions of a record, such as a dropped, swapped or late delivery. It passed six
+one-host runs (random signals at f = 1 and 2, TLS, a lost catalog, a stalling broker, and separate ingress and egress nodes with
+relays and zones) and two of the four VM runs.
+
+It **failed** beside seeds 9211 and 9221: in each, one QoS 2 publish of Paho Go 1.5.2 was stored twice. That client does not store its
+PUBREL, so it repeats the PUBLISH after one, which MQTT forbids. Those runs have no packet trace, so two raw clients were compared
+under 21 gateway faults. The conforming one had no duplicate in 125,894 publishes, 207 of them interrupted. The one that imitates Paho
+had 40, all interrupted after the PUBREL.
+
+**Direct tests.** All 178 assertions passed. They repeat the table of the next section, and add these:
+
+| Document | Checked |
+|---|---|
+| `cluster.md` | `recover`, with notices on exactly the groups beyond f; `recover --catalog`; a gateway's start and publishing without a catalog; `safe-to-stop`; `remove`; duplicate names; a locked directory |
+| `sdk.md` | The line and encoding rules of `pub`; filter matching; a cursor beyond the head; checkpoints with `--count` and a blocked stdout |
+| `mqtt.md` | Positions; `producer_id` across failovers; takeover; `too_large` and `expired` notices; will delays; session expiry; retained messages beyond the window |
+| `security.md` | Permissions; token expiry; the admin token; origins; the handshake timeout; renewal and key rotation under load; an invalid file |
+
+`maintenance.toml` at scale 0.01, `subscribe-failover.toml` at 0.05 and `reconnect-storm.toml` at 0.003 were correct. They missed the 5 ms
+limit on these shared cores. In `maintenance.toml`, phones with a slow keepalive waited up to 5.1 s for a paused gateway, as documented.
+
+**Not checked:** P6 and the capacity figures; the README's demo; systemd, Docker, Kubernetes and the alert rules; JWKS, peer CA rotation and
+the PROXY protocol; most numeric limits and the quotas per subject; the seven-day expiry of checkpoints; the placement figures; more
+than 16 brokers, which have other timeouts; a saturated network.
+
+**Two doubts remain.**
+
+- A broker can log the error "retained messages are lost" with at most f failed: 10 times in the three 30-minute runs. All came
+  after minute 14, and their offsets and lengths roughly fit a shard's oldest 30 s. So the range probably expired on every source just
+  before it did on the replica that was copying it. That is inferred, not reproduced. No client got a notice.
+- A single link between healthy nodes timed out twice more on VMs without a fault: at c27f2c6, with a pause of 1,024 ms, and with seed
+  9214, with 509 ms. The VMs' tunnels could explain these, but not the event over loopback in the next section. Twelve minutes of restarts
+  on one host, with the sockets' state sampled, had no timeout. BBR's pacing was a wrong guess there: no link was paced below 4 GB/s.
+
+### Before the freeze
+
+| Code | Run | Result |
+|---|---|---|
+| c27f2c6 | One host, f = 1, 30 min, all faults (9101); without kills (9102) | Pass: 1,584 ms; 1,591 ms |
+| c27f2c6 | Separate VMs, f = 1, 265 s (9111) | **Fail**: 2,879 ms when one broker had 100 to 500 ms of delay |
+| c27f2c6 | 30,000 simulator seeds from 9000001 | **Fail**: seed 9027146, an election livelock |
+| 9602784 | The zone run (9121) | Pass: 1,420 ms. Phones with a keepalive of 30 s took up to 29.8 s to leave gateways without power |
+| 9e95256 | One host, f = 2 (9131) and f = 1 (9132), stopped at the freeze after 15 min | No violation: 1,312 ms; 1,348 ms |
+| 9e95256 | 25,000 simulator seeds from 9100001 | Pass |
+
+The slow broker was first attributed to the lower timeout limits of 42dc0eb. That was wrong: in the simulator, the same 28 of 60 runs failed
+with the earlier detector. 34d63f7 shortens these pauses but does not bound them, and `docs/guarantees.md` states the limit.
+
+In the livelock, a new leader's first append carried up to 256 KiB of log. On slow links the followers campaigned before it had arrived,
+for 800 terms. The seed passed on later commits only because their schedule differed, while a scenario failed for 21 of 40 seeds.
+18d9dbb sends an empty append first.
+
+A review of 42dc0eb and 8c44dda found no bug, but two mutants that the link tests and the scenarios missed: a limit that does not
+rise with queueing, and a higher limit for gateways. Tests for both were added.
+
 ## Results with peer protocol 2
 
 The code under test is 2b7df86. The checks were run by a model that had written none of it, apart from the fix 5163b82. The
