@@ -50,8 +50,8 @@ The counts of 100,000 are by symptom; only some seeds of each were traced to the
 ## The release check
 
 The code under test is 539938e. The checks were run by a model that had written none of it; it proposed the change in 18d9dbb. The
-one-host runs shared 18 cores of a 32-core VM. No run lost or reordered an acknowledged message, or paused for more than 1.6 s with
-at most f replicas failed.
+one-host runs shared 18 cores of a 32-core VM. With at most f replicas failed, no run lost or reordered an acknowledged message,
+or paused a client with the default keepalive for more than 1.6 s.
 
 `hivelane verify --seed N --record FILE`, with 2,000 publishes/s and the 10-minute window. Every run passed with no refusal and no
 gap notice.
@@ -67,7 +67,8 @@ gap notice.
 | 30 VMs in three zones, f = 1, 215 s (9221) | A zone killed; its brokers paused and its gateways killed; isolated; without power | 470,205 | 3 | 297; 451; 1,351; 498 ms |
 
 The zone run had 9 brokers of 2 cores and 15 gateways of 1. During its first two faults, `peak.toml` at scale 0.005 added 7,500
-publishes/s and 16,900 connections. The benchmark lost nothing and paused for at most 539 ms.
+publishes/s and 16,900 connections. The benchmark lost nothing and paused for at most 539 ms. The two faults with silent gateways came
+after it, since its phones then wait for their keepalive, as they did with seed 9121 below.
 
 | Pause in ms on VMs (7 brokers and 3 gateways of 2 cores each) | f = 1 | f = 2 |
 |---|---|---|
@@ -136,7 +137,7 @@ than 16 brokers, which have other timeouts; a saturated network.
 | c27f2c6 | One host, f = 1, 30 min, all faults (9101); without kills (9102) | Pass: 1,584 ms; 1,591 ms |
 | c27f2c6 | Separate VMs, f = 1, 265 s (9111) | **Fail**: 2,879 ms when one broker had 100 to 500 ms of delay |
 | c27f2c6 | 30,000 simulator seeds from 9000001 | **Fail**: seed 9027146, an election livelock |
-| 9602784 | The zone run (9121) | Pass: 1,420 ms. Phones with a keepalive of 30 s took up to 29.8 s to leave gateways without power |
+| 9602784 | A zone run with the power loss during the benchmark (9121) | Pass: 1,420 ms. Phones with a keepalive of 30 s took up to 29.8 s to leave gateways without power |
 | 9e95256 | One host, f = 2 (9131) and f = 1 (9132), stopped at the freeze after 15 min | No violation: 1,312 ms; 1,348 ms |
 | 9e95256 | 25,000 simulator seeds from 9100001 | Pass |
 
