@@ -123,7 +123,9 @@ func (b *Broker) handleBackfillRequest(peer *link.Peer, body []byte) error {
 	reply := wire.BackfillReply{RetentionRange: request.RetentionRange, IsLagging: true}
 	s, heldBytes := b.findShard(request.Shard, request.Generation), int64(0)
 	if s != nil {
-		reply.IsLagging = s.state.EndOffset() < request.Offset+uint64(request.Length) && !s.group.GetRecord().Fenced
+		// An expired range is not lost: the requester has yet to apply the entry that expired it.
+		isApplyPending := request.Offset < s.state.StartOffset() || s.state.EndOffset() < request.Offset+uint64(request.Length)
+		reply.IsLagging = isApplyPending && !s.group.GetRecord().Fenced
 		reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), backfillRequestBytes))
 	}
 	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))

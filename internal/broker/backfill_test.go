@@ -34,6 +34,26 @@ func TestBackfillAsksAgainAfterTheMembersChange(t *testing.T) {
 	}
 }
 
+func TestBackfillWaitsForItsOwnExpiryOfARangeThatExpiredOnTheSources(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.publish("trip", 10)
+	added := f.addMemberWithoutBackfill()
+	applyExpiry := func(n *testNode) {
+		n.Call(func() { n.broker.shards[0].state.Apply(2*f.cluster.Retention, []byte{byte(wire.CommandTick)}) })
+	}
+	for _, source := range f.brokers[:3] {
+		applyExpiry(source)
+	}
+	added.broker.config.MemoryLimitBytes = f.brokers[0].broker.config.MemoryLimitBytes
+	if f.run(time.Second); added.broker.GetStatistics().MissingBytes == 0 {
+		t.Fatal("the range was abandoned as lost, expected a wait")
+	}
+	applyExpiry(added)
+	if f.run(time.Second); added.broker.shards[0].isBackfilling {
+		t.Fatal("the backfill continues after the range has expired")
+	}
+}
+
 func TestBackfillSlowsDownWithQueueingDelayButNotWithDistance(t *testing.T) {
 	for _, test := range []struct {
 		name                      string

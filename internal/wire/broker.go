@@ -88,7 +88,8 @@ func (f *BackfillRequest) Decode(body []byte) error {
 type BackfillReply struct {
 	// RetentionRange repeats the request.
 	RetentionRange
-	// IsLagging means that the replica has not applied the whole range yet, and may hold it later.
+	// IsLagging means that absent bytes need not be lost: the replica has yet to apply their messages, or the
+	// requester their expiry.
 	IsLagging bool
 	// DataOffset is the offset of Data, which is empty if the replica holds none of the range.
 	DataOffset uint64
