@@ -59,8 +59,48 @@ Dedicated brokers did not help on more cores either (p99 in ms, runs of 4 s):
 | 12, 750,000/s | 7.4, 6.5 | 4 + 8: 8.6, 13.8. 3 + 9: overloaded |
 | 18, 900,000/s | 7.8 | 6 + 12: 6.9. 5 + 13: 14.0 |
 
+## Shorter peer hops
+
+A message waits for a peer read three times, so two changes aimed at that wait (58b7c47, 539938e):
+
+- **A second poll.** The loop read only the peers that had been readable before its slice of client reads. It now polls again after that slice.
+- **A write slice of 100 µs plus the time of the peer writes**, instead of 250 µs. Minimizing the sum of the waits gives each kind of
+  socket a share of the loop in proportion to the square root of its cost times its waits, which suggested about 100 µs for six nodes.
+
+Variants alternated each second, on a machine whose other cores were busy. Each cell is the median p99 of 12 to 18 seconds, in ms:
+
+| Scale | Neither | Second poll | Slice of 150 µs | Both |
+|---|---|---|---|---|
+| 0.24 | 3.23 | 3.23 | 3.01 | 2.97 |
+| 0.25 | 3.39 | 3.29 | 3.13 | 3.10 |
+| 0.27 | 3.42 | 3.26 | 2.93 | 2.90 |
+| 0.28 | 5.41 | 5.21 | 5.60 | 4.92 |
+| 0.29 | 3.85 | 3.62 | 3.46 | 3.26 |
+
+The poll gains 0 to 6%, the slice up to 14%, and both 8 to 15%. The committed code gained 11% in one such run (7.41 to 6.62 ms, on a
+slow host). The earlier test of the slices, in the table above, had found nothing; why is not known.
+
+| Also tried, at 0.28 and 0.31 | Median p99 |
+|---|---|
+| Neither change | 3.90, 5.34 |
+| Both, with the slice as committed | 3.00, 4.98 |
+| 60 µs instead of 100 | 3.08, 5.05 |
+| That, and publishers read at most every 400 µs | 3.18, 5.41 |
+| Both, and the connection whose message has the oldest ingress timestamp is written first | 3.21, 4.75 |
+
+I expected 15% from the last, since it trades the waits of fast messages for those of slow ones. It showed nothing, and would have made the
+write order depend on other machines' clocks. An earlier prototype starved its own queue at each switch of variants, which spoiled
+three series.
+
+The short slice hurt phones. On `peak.toml` at 0.022, the upper quartile of the small topics' p99 was 1.6 to 2.1 ms against 1.1 to 1.4 in three
+runs. The likely cause is that a fan-out adds 16 writes whenever the queue has stayed long for 250 µs, which short slices make more
+frequent. The slice therefore stays long while a rarely written connection waits; the quartiles were then 1.5 against 1.3 ms, in one run.
+
 ## Rejected on paper
 
+- **Fewer TCP ACKs for publishers**, by leaving a byte unread. ACKs are about half of a read's cost, but a sender of small messages would fill its
+  congestion window between them.
+- **Unix sockets between the nodes of one host.** They would speed up the benchmark, whose replicas stand for separate machines, and little else.
 - **A linger in the SDK.** With publishers that batched (an overloaded generator), reads took 3% instead of 15%. But at
   2,800 publishes/s per connection, the linger must exceed 1 ms to halve the segments, which is more than it saves.
 - **Applying the leader's and the secondary's entries after the peer writes.** About 6% of the latency, for a second

@@ -47,6 +47,22 @@ and its disk writes, 18 ms of gob and 18 ms of building reports. Each catalog ch
 only core that it has. Not tried: a cheaper encoding, one decoding per change instead of two, reports of changed replicas only, and
 deletions in the same change as the next batch. With 60 brokers a failure moves 51 shards, which is one batch; that was not measured.
 
+## Spreading the repair further
+
+A log of every loop iteration above 1.5 ms, at scale 0.12, had 50 to 80 stalls on the five survivors during a repair. Nearly all were turns
+of the catalog's goroutines, of up to 4.2 ms. About three quarters of the gob time is the compilation of types by each new decoder.
+At 0.17, the loop's own reads stall as often. Slower schedules, p99 of the repair's worst second in two runs on a busy machine:
+
+| Shards per batch; interval; interval between deletions | Worst second (ms) |
+|---|---|
+| 64; 100 ms; 200 ms (kept) | 34, 14 |
+| 64; 100 ms; 1 s | 17, 18 |
+| 64; 250 ms; 1 s | 45, 17 |
+| 32; 125 ms; 1 s | 72 with steal time, 7.7 |
+
+None stays under 5 ms, and the slower ones delay redundancy by a second or more. Five survivors of a cluster at 70% of its capacity are at
+84%, where a p99 of 3 to 5 ms leaves no time for a stall of 2 ms.
+
 ## Wrong guesses
 
 - **The backfill's rate was the main cause.** It was the first change, and by itself it did not remove the spike.
