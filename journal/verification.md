@@ -49,8 +49,8 @@ The counts of 100,000 are by symptom; only some seeds of each were traced to the
 
 ## The release check
 
-The code under test is 539938e. The checks were run by a model that had written none of it; it proposed the change in 18d9dbb. The
-one-host runs shared 18 cores of a 32-core VM. With at most f replicas failed, no run lost or reordered an acknowledged message,
+The code under test is 539938e, and then [dae4ebb](#repeated-on-the-final-code). The checks were run by a model that had written none
+of it; it proposed the change in 18d9dbb. The one-host runs shared 18 cores of a 32-core VM. With at most f replicas failed, no run lost or reordered an acknowledged message,
 or paused a client with the default keepalive for more than 1.6 s.
 
 `hivelane verify --seed N --record FILE`, with 2,000 publishes/s and the 10-minute window. Every run passed with no refusal and no
@@ -121,7 +121,7 @@ limit on these shared cores. In `maintenance.toml`, phones with a slow keepalive
 the PROXY protocol; most numeric limits and the quotas per subject; the seven-day expiry of checkpoints; the placement figures; more
 than 16 brokers, which have other timeouts; a saturated network.
 
-**Two doubts remain.**
+**Two doubts remained.**
 
 - A broker can log the error "retained messages are lost" with at most f failed: 10 times in the three 30-minute runs. All came
   after minute 14, and their offsets and lengths roughly fit a shard's oldest 30 s. So the range probably expired on every source just
@@ -129,6 +129,45 @@ than 16 brokers, which have other timeouts; a saturated network.
 - A single link between healthy nodes timed out twice more on VMs without a fault: at c27f2c6, with a pause of 1,024 ms, and with seed
   9214, with 509 ms. The VMs' tunnels could explain these, but not the event over loopback in the next section. Twelve minutes of restarts
   on one host, with the sockets' state sampled, had no timeout. BBR's pacing was a wrong guess there: no link was paced below 4 GB/s.
+
+### Repeated on the final code
+
+The first doubt was a false alarm, which dae4ebb fixes. The check was repeated on that commit with new seeds and the same faults, each
+one-host run on a VM of 8 cores. `hivelane verify` passed every run with no refusal and no gap notice, and no node of the 30-minute
+runs logged an error. The zone run and the slow broker were not repeated.
+
+| Run (`--seed`) | Faults | Acknowledged | Unknown | Longest pause | Largest broker; gateway, MiB |
+|---|---|---|---|---|---|
+| One host, f = 1, 30 min (9301) | 452 | 4,149,244 | 145 | 1,471 ms | 394; 100 |
+| The same without kills (9302) | 520 | 4,127,691 | 145 | 1,408 ms | 376; 99 |
+| One host, f = 2, 30 min (9303) | 393 | 4,127,450 | 114 | 1,329 ms | 492; 102 |
+| Separate VMs, f = 1, 350 s (9311) | As above | 788,148 | 2 | 1,232 ms | |
+| Separate VMs, f = 2, 290 s (9314) | As above | 652,243 | 5 | 1,251 ms | |
+| Separate VMs, f = 2, 300 s (9316) | 8 kills of a broker | 670,410 | 0 | 157 ms | |
+| Separate VMs, f = 2, 320 s (9317) | 12 power losses of a broker | 720,599 | 0 | 379 ms | |
+
+| Pause in ms on one host: median, maximum | Target | f = 1 (9301) | f = 2 (9303) |
+|---|---|---|---|
+| SIGKILL of brokers, including their restart and repair | 100 | 44, **308** | 62, **360** |
+| SIGKILL that includes a gateway | 100 | 13, 68 | 32, **115** |
+| Pause or partition of brokers | 500 | 457, **518** | 464, **1,066** |
+| Pause or partition that includes a gateway | 2,000 | 458, 1,444 | 479, 1,310 |
+
+Without restarts, the brokers had 342 to 375 MiB at minute 15 and 362 to 376 at minute 29. The simulator passed 50,000 seeds from
+9300001 and the scenarios as above. The 178 direct assertions passed, and the three workloads were correct.
+
+The second checker passed its six one-host runs and the run beside seed 9316. It **failed** the other three on VMs:
+
+- Beside 9311 and 9314, Paho's QoS 2 publishes were stored twice again, three in all. So 50 Paho clients were traced under 17 gateway
+  faults. Of 104,490 deliveries, 32 were duplicates, and the client had repeated each of them after its PUBREL.
+- Beside 9317, it rejected two `no_checkpoint` notices for a new checkpoint on a cluster older than the window. Those are documented,
+  so that is the checker's error.
+
+**The link stall is a known fault with an unknown cause.** Seven more times, a gateway received nothing from one healthy broker for a second
+and closed the link, while the broker noticed nothing before that close. Three were on VMs, 8 to 20 s after a broker had returned. Four
+were on one host, during faults of other nodes, so the VMs' tunnels are not the cause. Six paused delivery for 1.0 to 1.1 s, among them
+the 1,066 ms above, and none lost anything. A stall next to a failover could exceed 2 s. The runs 9316 and 9317 sampled the sockets' state
+to catch one, and none occurred. The next step is to log `TCP_INFO` and the connection's `blocked` flag at both ends when a link ends.
 
 ### Before the freeze
 
