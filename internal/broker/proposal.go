@@ -53,7 +53,7 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 		kind == wire.CommandRecord && b.isReserveExhausted() && isRecordWrite(propose.Command):
 		return wire.StatusMemoryLimit
 	}
-	return s.group.Propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
+	return s.propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
 }
 
 func sendResult(origin *link.Peer, result *wire.Result) {

@@ -43,6 +43,8 @@ type shard struct {
 	accountedBytes int64
 	isBackfilling  bool
 	timeBound      logTimeBound
+	// upgradeTerm is the term in which this replica last appended a CommandUpgrade.
+	upgradeTerm uint64
 }
 
 // Apply implements replica.StateMachine.
@@ -128,6 +130,7 @@ func (s *shard) reconcile() {
 		s.closeAllFeeds()
 		s.failConfirmations(stream.Never)
 	}
+	s.proposeUpgrade()
 	s.updateMemoryState()
 	s.updateRoute()
 	s.updateOffer()
@@ -138,7 +141,7 @@ func (s *shard) reconcile() {
 // dropped if there is none.
 func (s *shard) proposeControl(cookie uint64, command []byte) {
 	if s.group.IsLeader() {
-		s.group.Propose(s.broker.self, cookie, command, true)
+		s.propose(s.broker.self, cookie, command, true)
 	} else if leader := s.broker.links.GetPeer(s.group.GetLeader().Node); leader != nil {
 		propose := wire.Propose{Shard: s.id, Generation: s.generation, Cookie: cookie, Command: command}
 		leader.Commit(propose.Append(leader.Buffer(len(command))), stream.Immediate)

@@ -54,6 +54,7 @@ func (s *shard) maintain() {
 		return
 	}
 	s.failConfirmations(b.clock.Now - confirmationTimeout - 2*b.links.GetRoundTripMargin())
+	s.proposeUpgrade()
 	s.calibrateLogTime()
 	s.maintainFeeds()
 	s.updateMemoryState()

@@ -29,6 +29,8 @@ type Config struct {
 	Self      wire.NodeInfo
 	Cluster   wire.Cluster
 	Directory wire.Directory
+	// IsUpgrading means that the cluster is not known to be finalized.
+	IsUpgrading bool
 	// Seeds are broker addresses, dialed while no broker of the directory is reachable.
 	Seeds   []string
 	Clock   *stream.Clock
@@ -59,7 +61,7 @@ type Engine struct {
 func New(config Config) *Engine {
 	clock, roles, logger := config.Clock, config.Self.Roles, config.Logger
 	e := &Engine{clock: clock, Links: link.New(link.Config{
-		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, Seeds: config.Seeds,
+		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, IsUpgrading: config.IsUpgrading, Seeds: config.Seeds,
 		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
 	})}
 	if roles.Has(wire.RoleBroker) {

@@ -22,6 +22,8 @@ type Config struct {
 	Self      wire.NodeInfo
 	ClusterID uint64
 	Directory wire.Directory
+	// IsUpgrading means that the cluster is not known to be finalized.
+	IsUpgrading bool
 	// Seeds are broker addresses that a gateway dials while no broker is linked.
 	Seeds   []string
 	Clock   *stream.Clock
@@ -57,6 +59,8 @@ type Manager struct {
 	observers []Observer
 	prefetch  prefetchState
 
+	isFinalized bool
+
 	// sessions includes those in their handshake; peers has the established ones.
 	sessions []*Peer
 	peers    map[wire.NodeID]*Peer
@@ -75,12 +79,13 @@ type Manager struct {
 
 // New returns a Manager that starts to dial in its first Poll.
 func New(config Config) *Manager {
-	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer)}
+	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer), isFinalized: !config.IsUpgrading}
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
 	m.detector.nextTickAt = m.clock.Now
 	m.Handle(wire.TypeHeartbeat, m.handleHeartbeat)
 	m.Handle(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
 	m.Handle(wire.TypeDirectory, m.handleDirectory)
+	m.Handle(wire.TypeFinalized, m.handleFinalized)
 	// A broker gets its directory from the catalog, and would only cross its peers' dials.
 	if !config.Self.Roles.Has(wire.RoleBroker) {
 		for _, address := range config.Seeds {

@@ -46,6 +46,8 @@ type Peer struct {
 
 	// Info describes the node.
 	Info wire.NodeInfo
+	// version is the negotiated peer protocol version.
+	version int
 
 	manager *Manager
 	conn    stream.Conn
@@ -88,7 +90,7 @@ func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
 	peer.paced.peer = peer
 	m.sessions = append(m.sessions, peer)
 	peer.Send(&wire.Handshake{
-		MinVersion: wire.MinPeerProtocolVersion, MaxVersion: wire.PeerProtocolVersion,
+		MinVersion: uint16(m.getMinVersion()), MaxVersion: wire.PeerProtocolVersion,
 		ClusterID: m.config.ClusterID, Node: m.config.Self,
 	})
 	return peer
@@ -150,15 +152,16 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		return err
 	}
 	p.Info = handshake.Node
+	version, err := wire.NegotiateVersion(m.getMinVersion(), int(handshake.MinVersion), int(handshake.MaxVersion))
 	switch {
-	case handshake.MinVersion > wire.PeerProtocolVersion || handshake.MaxVersion < wire.MinPeerProtocolVersion:
-		return fmt.Errorf("the node speaks protocol versions %d to %d, and this node speaks %d to %d",
-			handshake.MinVersion, handshake.MaxVersion, wire.MinPeerProtocolVersion, wire.PeerProtocolVersion)
+	case err != nil:
+		return err
 	case handshake.ClusterID != m.config.ClusterID:
 		return fmt.Errorf("the node belongs to cluster %016x, and this node to cluster %016x", handshake.ClusterID, m.config.ClusterID)
 	case p.Info.ID == 0:
 		return errors.New("the node's ID is 0")
 	}
+	p.version = version
 	if p.target != nil {
 		p.target.node = p.Info.ID
 	}
@@ -172,6 +175,9 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 	m.config.Logger.Debug("peer linked", "peer", p.Info.Name, "peer_id", p.Info.ID)
 	m.detector.notePeerReturn(p.Info.ID, m.clock.Now)
 	m.sendHeartbeat(p)
+	if m.isFinalized {
+		p.sendFinalized()
+	}
 	m.addPeer(p)
 	return nil
 }

@@ -25,7 +25,7 @@ func (s *Shard) NewSnapshotReader() *SnapshotReader {
 }
 
 func (sr *SnapshotReader) isComplete() bool {
-	return sr.nextSection == len(snapshotSections) && sr.remainingCount == 0
+	return sr.nextSection == len(sr.restored.getSnapshotSections()) && sr.remainingCount == 0
 }
 
 // ReadPart reads the next bytes, which may end anywhere. After an error, the caller calls Discard.
@@ -40,9 +40,9 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 		start, nextSection, remainingCount := *r, sr.nextSection, sr.remainingCount-1
 		var err error
 		if sr.remainingCount > 0 {
-			err = snapshotSections[nextSection-1].readEntry(sr.restored, r)
+			err = sr.restored.getSnapshotSections()[nextSection-1].readEntry(sr.restored, r)
 		} else {
-			remainingCount, err = snapshotSections[nextSection].readHeader(sr.restored, r)
+			remainingCount, err = sr.restored.getSnapshotSections()[nextSection].readHeader(sr.restored, r)
 			nextSection++
 		}
 		if isTruncated(r) {
@@ -65,7 +65,7 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 func (sr *SnapshotReader) Install() error {
 	if !sr.isComplete() {
 		sr.Discard()
-		return newSnapshotError("it ends before section %d of %d", sr.nextSection+1, len(snapshotSections))
+		return newSnapshotError("it ends before section %d of %d", sr.nextSection+1, len(sr.restored.getSnapshotSections()))
 	}
 	s := sr.shard
 	sr.restored.store.TakeMessages(&s.store)
@@ -83,9 +83,14 @@ func isTruncated(r *wire.Reader) bool { return r.Finish("snapshot") != nil }
 func readEntryCount(_ *Shard, r *wire.Reader) (uint64, error) { return uint64(r.ReadUint32()), nil }
 
 func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
-	if format, generation := r.ReadUint8(), wire.Generation(r.ReadUint32()); format != snapshotFormat || generation != s.config.Generation {
-		return 0, newSnapshotError("format is %d and generation is %d, expected %d and %d", format, generation, snapshotFormat, s.config.Generation)
+	format, generation := r.ReadUint8(), wire.Generation(r.ReadUint32())
+	if format != previousSnapshotFormat && format != upgradedSnapshotFormat {
+		return 0, newSnapshotError("format is %d, expected %d or %d", format, previousSnapshotFormat, upgradedSnapshotFormat)
 	}
+	if generation != s.config.Generation {
+		return 0, newSnapshotError("generation is %d, expected %d", generation, s.config.Generation)
+	}
+	s.isUpgraded = format == upgradedSnapshotFormat
 	s.now, s.creationCount, s.records.lastVersion = readTime(r), r.ReadUint32(), r.ReadUint64()
 	s.topics.sweep, s.producers.sweep = readSweep(r), readSweep(r)
 	return s.store.ReadSnapshotHeader(r)

@@ -56,6 +56,7 @@ type Shard struct {
 	// deadline is never later than the earliest deadline of the parts below.
 	deadline      time.Duration
 	topicLifetime time.Duration
+	isUpgraded    bool
 	config        Config
 	topics        topicTable
 	producers     producerTable
@@ -67,7 +68,7 @@ type Shard struct {
 	retained      retainedSet
 }
 
-// New returns an empty shard.
+// New returns an empty shard that is not upgraded.
 func New(config Config) *Shard {
 	return &Shard{
 		deadline:      stream.Never,
@@ -127,6 +128,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		return s.applyRecord(command)
 	case wire.CommandSetQuota:
 		status = s.applySetQuota(command[1:])
+	case wire.CommandUpgrade:
+		status = s.applyUpgrade()
 	case wire.CommandTick, wire.CommandConfiguration:
 		status = wire.StatusAcknowledged
 	default:

@@ -7,8 +7,11 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// snapshotFormat is the first byte of a snapshot. It changes with the encoding.
-const snapshotFormat = 3
+// The first byte of a snapshot names its encoding, and with it whether the shard is upgraded.
+const (
+	previousSnapshotFormat = 3
+	upgradedSnapshotFormat = 4
+)
 
 // snapshotSection is a header and a list of entries. Each is small, so a snapshot is written and read
 // in slices. A read function has no effect on the state if its input is truncated.
@@ -21,7 +24,11 @@ type snapshotSection struct {
 	readEntry   func(s *Shard, r *wire.Reader) error
 }
 
-var snapshotSections = [...]snapshotSection{{
+// upgradedSnapshotSections adds the state that only an upgraded shard has.
+var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{})
+
+// previousSnapshotSections is the previous release's format, which a shard writes until it is upgraded.
+var previousSnapshotSections = []snapshotSection{{
 	appendHeader: (*Shard).appendHeader, readHeader: (*Shard).readHeader,
 	findEntry:   func(s *Shard, index int) int { return findBelow(index, s.store.IndexEntryCount()) },
 	appendEntry: func(s *Shard, buffer []byte, index int) []byte { return s.store.AppendIndexEntry(buffer, index) },
@@ -54,6 +61,13 @@ var snapshotSections = [...]snapshotSection{{
 	readHeader:  readEntryCount, readEntry: (*Shard).readRetained,
 }}
 
+func (s *Shard) getSnapshotSections() []snapshotSection {
+	if s.isUpgraded {
+		return upgradedSnapshotSections
+	}
+	return previousSnapshotSections
+}
+
 func findBelow(index, count int) int {
 	if index >= count {
 		return -1
@@ -76,8 +90,9 @@ func (w *SnapshotWriter) AppendPart(buffer []byte, limitBytes int) (extended []b
 	s := w.shard
 	// The tables are at least as large as their encoding, and the last entry is usually small.
 	buffer = slices.Grow(buffer, min(int(s.MemoryBytes()+s.store.IndexBytes()), limitBytes+limitBytes/16))
-	for ; w.section < len(snapshotSections); w.section, w.entryIndex, w.hasHeader = w.section+1, 0, false {
-		section := &snapshotSections[w.section]
+	sections := s.getSnapshotSections()
+	for ; w.section < len(sections); w.section, w.entryIndex, w.hasHeader = w.section+1, 0, false {
+		section := &sections[w.section]
 		if !w.hasHeader {
 			buffer, w.hasHeader = section.appendHeader(s, buffer), true
 		}
@@ -92,7 +107,11 @@ func (w *SnapshotWriter) AppendPart(buffer []byte, limitBytes int) (extended []b
 }
 
 func (s *Shard) appendHeader(buffer []byte) []byte {
-	buffer = wire.AppendUint32(append(buffer, snapshotFormat), uint32(s.config.Generation))
+	format := byte(previousSnapshotFormat)
+	if s.isUpgraded {
+		format = upgradedSnapshotFormat
+	}
+	buffer = wire.AppendUint32(append(buffer, format), uint32(s.config.Generation))
 	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
 	return s.store.AppendSnapshotHeader(s.producers.sweep.append(s.topics.sweep.append(buffer)))
 }

@@ -33,6 +33,8 @@ const (
 	CommandSetQuota
 	// CommandRecord operates on a keyed record, such as a session or a checkpoint.
 	CommandRecord
+	// CommandUpgrade has no body. It switches the shard from the previous release's behavior to this one's.
+	CommandUpgrade
 )
 
 // PublishFlags modify a publish.
@@ -114,6 +116,9 @@ func (c *PublishCommand) Decode(command []byte) error {
 
 // TickCommand is an encoded CommandTick. It must not be modified.
 var TickCommand = []byte{byte(CommandTick)}
+
+// UpgradeCommand is an encoded CommandUpgrade. It must not be modified.
+var UpgradeCommand = []byte{byte(CommandUpgrade)}
 
 // AppendTouchCommand appends a CommandTouch.
 func AppendTouchCommand(buffer, topic []byte) []byte {

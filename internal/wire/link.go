@@ -2,12 +2,6 @@ package wire
 
 import "time"
 
-// The range of peer protocol versions that this build speaks. Two nodes link if their ranges overlap.
-const (
-	MinPeerProtocolVersion = 2
-	PeerProtocolVersion    = 2
-)
-
 // Frames of the link itself use types 64 to 79.
 const (
 	TypeHandshake Type = 64 + iota
@@ -15,6 +9,8 @@ const (
 	// TypeDirectoryRequest has no body. The peer answers with its Directory.
 	TypeDirectoryRequest
 	TypeDirectory
+	// TypeFinalized has no body. It says that the cluster is finalized at PeerProtocolVersion.
+	TypeFinalized
 )
 
 // Handshake is the first frame in each direction of a link.

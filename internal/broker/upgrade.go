@@ -1,0 +1,21 @@
+package broker
+
+import "github.com/hivelane/hivelane/internal/wire"
+
+// propose is the only way in which a broker appends a command, so that whatever a node proposes after
+// it has learned that the cluster is finalized is applied by an upgraded shard.
+func (s *shard) propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
+	s.proposeUpgrade()
+	return s.group.Propose(origin, cookie, command, isControl)
+}
+
+// proposeUpgrade appends a CommandUpgrade if the cluster is finalized, the shard is not upgraded and
+// this replica leads. Once per term is enough, because a leader never drops its own entries.
+func (s *shard) proposeUpgrade() {
+	if s.state.IsUpgraded() || !s.broker.links.IsFinalized() || s.upgradeTerm == s.group.GetTerm() {
+		return
+	}
+	if s.group.Propose(s.broker.self, 0, wire.UpgradeCommand, true) == wire.StatusAcknowledged {
+		s.upgradeTerm = s.group.GetTerm()
+	}
+}
