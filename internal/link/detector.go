@@ -178,7 +178,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		return err
 	}
 	peer.liveness.peerClock = heartbeat.Clock
-	m.queueing.addSample(&peer.liveness.delay, m.clock.Now, heartbeat.Clock)
+	m.queueing.addSample(&peer.liveness.delay, m.clock.Now, &heartbeat)
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
 	return nil

@@ -3,6 +3,9 @@ package link
 import (
 	"slices"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -19,17 +22,48 @@ const (
 	// A link's lowest clock offset rises by 1/clockDriftDivisor of the elapsed time, which is faster than
 	// two clocks drift apart.
 	clockDriftDivisor = 2000
+	// recentDelayMemory is the time constant with which linkDelay.recent falls.
+	recentDelayMemory = 2 * time.Second
 )
 
-// linkDelay measures the queueing on one link, in the direction of this node.
+// linkDelay measures the queueing on one link, in the direction of this node. A heartbeat's offset is the
+// difference between this node's clock at its arrival and the peer's clock in it.
 type linkDelay struct {
-	// minOffset is the lowest recent difference between a heartbeat's arrival and the peer's clock in it.
-	// A heartbeat with a higher difference has waited that much longer in queues.
-	minOffset, measuredAt time.Duration
-	hasOffset             bool
-	// recent follows those waits quickly upwards and slowly downwards.
+	// minOffset is the offset of a heartbeat that does not queue. One with a higher offset has waited that much.
+	minOffset time.Duration
+	// lastOffset and measuredAt are the offset and the arrival time of the previous heartbeat.
+	lastOffset, measuredAt time.Duration
+	hasOffset              bool
+	// recent follows the waits quickly upwards and slowly downwards.
 	recent       time.Duration
 	nextSampleAt time.Duration
+}
+
+// addHeartbeat updates the estimates and returns the time that the heartbeat has waited.
+func (l *linkDelay) addHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) time.Duration {
+	offset, elapsed := now-heartbeat.Clock, now-l.measuredAt
+	if !l.hasOffset {
+		l.minOffset, elapsed = stream.Never/2, 0
+	}
+	l.minOffset += elapsed / clockDriftDivisor
+	if elapsed > 0 {
+		// minOffset rises slowly, so an offset lowers it only if the previous read confirms it.
+		l.minOffset = min(l.minOffset, max(offset, l.lastOffset))
+	}
+	// The peer sent the heartbeat after it had received this node's clock heartbeat.Echo, which bounds the wait.
+	// This corrects minOffset after one of the two clocks has stood still, as in a suspended virtual machine.
+	l.minOffset = max(l.minOffset, heartbeat.Echo-heartbeat.Clock)
+	l.lastOffset, l.measuredAt, l.hasOffset = offset, now, true
+
+	delay := max(offset-l.minOffset, 0)
+	change := min(delay, maxQueueingDelay) - l.recent
+	if change > 0 {
+		l.recent += change / 2
+	} else {
+		// The decay follows time, because a busy link has one heartbeat in clockEchoInterval and an idle one up to 20.
+		l.recent += time.Duration(float64(change) * float64(elapsed) / float64(elapsed+recentDelayMemory))
+	}
+	return delay
 }
 
 // queueingMeter measures how long the frames from other nodes wait in queues. It sees a saturated
@@ -42,18 +76,13 @@ type queueingMeter struct {
 	samples         []time.Duration
 }
 
-func (q *queueingMeter) addSample(link *linkDelay, now, peerClock time.Duration) {
-	minOffset := now - peerClock
-	if link.hasOffset {
-		minOffset = min(minOffset, link.minOffset+(now-link.measuredAt)/clockDriftDivisor)
-		delay := now - peerClock - minOffset
-		change := min(delay, maxQueueingDelay) - link.recent
-		link.recent += max(change/2, change/16)
-		if now >= link.nextSampleAt {
-			q.samples, link.nextSampleAt = append(q.samples, delay), now+minSampleInterval
-		}
+func (q *queueingMeter) addSample(link *linkDelay, now time.Duration, heartbeat *wire.Heartbeat) {
+	isFirst := !link.hasOffset
+	delay := link.addHeartbeat(now, heartbeat)
+	if !isFirst && now >= link.nextSampleAt {
+		q.samples = append(q.samples, delay)
+		link.nextSampleAt = now + minSampleInterval
 	}
-	link.minOffset, link.measuredAt, link.hasOffset = minOffset, now, true
 }
 
 // finishWindow reports whether it has updated delay.

@@ -80,6 +80,11 @@ func (c *conn) read(buffer []byte) {
 		// A short read emptied the socket, which saves the call that would confirm it.
 		c.readable = byteCount == len(buffer) || c.hungUp
 		c.hasNewInput = true
+		if c.isPeer {
+			// A link derives the age and the queueing delay of frames from the clock. After a pause of
+			// this process, an earlier reading would precede the time at which they were sent.
+			c.loop.updateClock()
+		}
 		c.receive(buffer[:byteCount])
 		c.scheduleRead()
 	}

@@ -1,0 +1,65 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// heartbeatSource feeds a linkDelay with the heartbeats of a busy link.
+type heartbeatSource struct {
+	delay linkDelay
+	// now is the receiver's clock, and peerOffset what the sender's clock is behind it.
+	now, peerOffset time.Duration
+}
+
+// echoAge is the time for which the sender of a heartbeat has held the clock that it echoes.
+const echoAge = 5 * time.Millisecond
+
+// receive passes a heartbeat that has waited for queueing.
+func (s *heartbeatSource) receive(queueing time.Duration) time.Duration {
+	sentAt := s.now - queueing
+	return s.delay.addHeartbeat(s.now, &wire.Heartbeat{Clock: sentAt - s.peerOffset, Echo: sentAt - echoAge})
+}
+
+// run passes one heartbeat per clockEchoInterval, and returns the delay of the last.
+func (s *heartbeatSource) run(duration, queueing time.Duration) (delay time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		s.now += clockEchoInterval
+		delay = s.receive(queueing)
+	}
+	return delay
+}
+
+func TestOneDisturbanceLeavesNoQueueingDelay(t *testing.T) {
+	const pause = 700 * time.Millisecond
+	for name, disturb := range map[string]func(s *heartbeatSource){
+		"one read with a stale clock": func(s *heartbeatSource) {
+			for staleness := time.Duration(0); staleness <= pause; staleness += 50 * time.Millisecond {
+				s.delay.addHeartbeat(s.now, &wire.Heartbeat{Clock: s.now + staleness - s.peerOffset})
+			}
+			s.now += pause
+		},
+		"one late heartbeat":      func(s *heartbeatSource) { s.receive(pause) },
+		"the peer's clock stops":  func(s *heartbeatSource) { s.peerOffset += pause },
+		"this node's clock stops": func(s *heartbeatSource) { s.peerOffset -= pause },
+	} {
+		s := heartbeatSource{now: time.Hour, peerOffset: time.Minute}
+		s.run(time.Minute, 0)
+		s.now += clockEchoInterval
+		disturb(&s)
+		if delay := s.run(5*time.Second, 0); delay > echoAge || s.delay.recent > congestionThreshold {
+			t.Errorf("%s: delay = %s and recent = %s after 5s, expected at most %s and %s", name, delay, s.delay.recent, echoAge, congestionThreshold)
+		}
+	}
+}
+
+func TestStandingQueueStaysVisible(t *testing.T) {
+	const queueing = 800 * time.Millisecond
+	s := heartbeatSource{now: time.Hour, peerOffset: time.Minute}
+	s.run(time.Minute, 0)
+	if delay := s.run(time.Minute, queueing); delay < queueing*9/10 {
+		t.Errorf("delay after a minute = %s, expected about %s", delay, queueing)
+	}
+}
