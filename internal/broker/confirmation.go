@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -12,7 +13,7 @@ const (
 	// maxConfirmationCount bounds the waiting requests. Further ones are refused, and egress repeats them.
 	maxConfirmationCount = 1 << 18
 	// confirmationTimeout covers a touch that was lost without a change of leader.
-	confirmationTimeout = 500 * time.Millisecond
+	confirmationTimeout = failover.ConfirmationTimeout
 )
 
 // confirmation is a request that waits until a touch of its topic, proposed after the request

@@ -3,15 +3,12 @@ package broker
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/replica"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
-
-// maxLeaderlessDuration is how long a replica keeps its feeds through an election. After it, another
-// part of the group may be committing messages that this replica does not see.
-const maxLeaderlessDuration = time.Second
 
 // shard joins one group's replica to its state machine. The fields that each message uses come first.
 type shard struct {
@@ -112,7 +109,7 @@ func (s *shard) IsUnstable(node wire.NodeID) bool {
 // isLive reports whether the replica can expect to see every commit.
 func (s *shard) isLive() bool {
 	hasLeader := s.group.GetLeader().ID != 0
-	isElecting := s.leader.ID != 0 || s.broker.clock.Now-s.leaderlessSince < maxLeaderlessDuration
+	isElecting := s.leader.ID != 0 || s.broker.clock.Now-s.leaderlessSince < failover.LeaderlessDelay
 	return s.group.HasState() && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/route"
@@ -25,8 +26,6 @@ const (
 	maxFeedBackoff = 250 * time.Millisecond
 	// maxLeaderlessBackoff is longer because the next leader announces itself.
 	maxLeaderlessBackoff = 4 * time.Second
-	// orphanDelay outlasts a normal election. Subscriptions then ask the survivors for what they hold.
-	orphanDelay = time.Second
 )
 
 // sourceRank orders the brokers that can serve a shard's feeds.
@@ -172,7 +171,7 @@ func (e *Egress) HandleRouteChange(change route.Change) {
 	if e.routes.GetLeader(change.Shard) != nil {
 		state.isOrphaned, state.orphanAt = false, stream.Never
 	} else if !state.isOrphaned {
-		state.orphanAt = min(state.orphanAt, now+orphanDelay)
+		state.orphanAt = min(state.orphanAt, now+failover.LeaderlessDelay)
 	}
 	e.sources.armTimer(change.Shard)
 	if change.IsInterruption {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -13,7 +14,7 @@ const (
 	goAwayTimeout = 2 * time.Second
 	// isolationDelay outlasts the redials after a reset or this node's own pause. Links that timed out
 	// have been silent for a second already, and the wait is only for ingress to answer what it holds.
-	isolationDelay         = 200 * time.Millisecond
+	isolationDelay         = failover.IsolationDelay
 	timedOutIsolationDelay = 10 * time.Millisecond
 	// An isolated gateway rejects a client for searchDuration. A client that still comes back has
 	// found no better gateway, and is admitted so that it gets its refusals and what survivors hold.

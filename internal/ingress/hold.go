@@ -4,15 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// holdTimeout outlasts a failover, which takes at most 2 s. A shard that has had no leader for
-	// longer has lost its majority, and its proposals are refused.
-	holdTimeout = 3 * time.Second
 	// On overflow of either limit, a proposal is answered StatusBusy.
 	maxHeldBytes      = 128 << 20
 	maxShardHeldBytes = 16 << 20
@@ -39,7 +37,7 @@ type holdQueue struct {
 func (i *Ingress) holdProposal(shard wire.ShardID, proposal heldProposal) {
 	state, byteCount := &i.shards[shard], proposal.countBytes()
 	switch {
-	case !state.hasLeader && i.clock.Now-state.leaderlessSince >= holdTimeout:
+	case !state.hasLeader && i.clock.Now-state.leaderlessSince >= failover.HoldTimeout:
 		i.answer(proposal.sink, proposal.tag, wire.StatusUnavailable, wire.Position{}, nil)
 		return
 	case i.statistics.HeldBytes+byteCount > maxHeldBytes, state.held != nil && state.held.byteCount+byteCount > maxShardHeldBytes:
@@ -82,14 +80,14 @@ func (i *Ingress) releaseHeldProposals() time.Duration {
 
 func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) (deadline time.Duration) {
 	state, leader, now := &i.shards[shard], i.routes.GetLeader(shard), i.clock.Now
-	isUnavailable := leader == nil && now >= state.leaderlessSince+holdTimeout
+	isUnavailable := leader == nil && now >= state.leaderlessSince+failover.HoldTimeout
 	for ; state.held.proposals.Len() > 0; budget-- {
 		proposal := state.held.proposals.Get(0)
 		canForward := leader != nil && hasCapacity(leader) && i.pending.count < maxPendingCount
 		switch {
 		case leader == nil && !isUnavailable && !isIsolated:
-			return state.leaderlessSince + holdTimeout
-		case leader != nil && !canForward && now < proposal.heldAt+holdTimeout:
+			return state.leaderlessSince + failover.HoldTimeout
+		case leader != nil && !canForward && now < proposal.heldAt+failover.HoldTimeout:
 			return now + congestionCheckInterval
 		case budget == 0:
 			return now

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/route/routetest"
 	"github.com/hivelane/hivelane/internal/stream"
@@ -209,22 +210,22 @@ func TestTimeoutSparesASlowShard(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newPublish(1), newPublish(2), newPublish(3), newPublish(4))
 	for index := range 3 {
-		f.RunFor(resultTimeout * 3 / 4)
+		f.RunFor(failover.ResultTimeout * 3 / 4)
 		f.acknowledge(index)
 	}
 	f.expectResults(result{counter: 1}, result{counter: 2}, result{counter: 3})
-	f.RunFor(resultTimeout + 2*timeoutCheckInterval)
+	f.RunFor(failover.ResultTimeout + 2*timeoutCheckInterval)
 	f.expectResults(result{counter: 1}, result{counter: 2}, result{counter: 3}, result{counter: 4, status: wire.StatusRetry})
 }
 
 func TestTimeoutOutgrowsASlowCommit(t *testing.T) {
 	f, version := newFixture(t), uint32(1)
 	f.publish(newPublish(1))
-	f.WaitUntil(2*resultTimeout, "a timeout", func() bool { return len(f.results) == 1 })
+	f.WaitUntil(2*failover.ResultTimeout, "a timeout", func() bool { return len(f.results) == 1 })
 	for counter := uint64(2); counter <= 3; counter++ {
 		f.publish(newPublish(counter))
 		for _, commitPoint := range []wire.NodeID{2, 3, 2} {
-			f.RunFor(resultTimeout / 2)
+			f.RunFor(failover.ResultTimeout / 2)
 			version++
 			f.SendFrames(f.Brokers[0], &wire.Route{
 				Shard: f.ingress.FindShard([]byte("trip/1")), Generation: routetest.Generation, Term: 1, Version: version, Leader: 1, CommitPoints: []wire.NodeID{commitPoint},
@@ -238,7 +239,7 @@ func TestTimeoutOutgrowsASlowCommit(t *testing.T) {
 func TestEndOfACommitPointsSessionInterruptsAfterATimeout(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newPublish(1))
-	f.WaitUntil(2*resultTimeout, "a timeout", func() bool { return len(f.results) == 1 })
+	f.WaitUntil(2*failover.ResultTimeout, "a timeout", func() bool { return len(f.results) == 1 })
 	f.publish(newPublish(2))
 	f.Brokers[1].Kill()
 	f.RunFor(timeoutCheckInterval)
@@ -248,9 +249,9 @@ func TestEndOfACommitPointsSessionInterruptsAfterATimeout(t *testing.T) {
 func TestOvertakenProposalTimesOut(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newPublish(1), newPublish(2), newPublish(3))
-	f.RunFor(resultTimeout * 3 / 4)
+	f.RunFor(failover.ResultTimeout * 3 / 4)
 	f.acknowledge(1)
-	f.RunFor(resultTimeout / 2)
+	f.RunFor(failover.ResultTimeout / 2)
 	f.expectResults(result{counter: 2}, result{counter: 1, status: wire.StatusRetry})
 }
 

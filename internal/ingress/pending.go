@@ -3,6 +3,7 @@ package ingress
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -15,9 +16,7 @@ const (
 	// maxPendingCount limits the forwarded proposals to 16 MiB of entries. On overflow, proposers wait.
 	maxPendingCount = slotMask
 
-	// resultTimeout covers a result that is lost without a route change. It doubles with each
-	// consecutive timeout, up to maxTimeoutDoublings times.
-	resultTimeout        = time.Second
+	// failover.ResultTimeout doubles with each consecutive timeout, up to maxTimeoutDoublings times.
 	maxTimeoutDoublings  = 5
 	timeoutCheckInterval = 100 * time.Millisecond
 
@@ -130,7 +129,7 @@ func (i *Ingress) handleResult(_ *link.Peer, body []byte) error {
 
 // getResultTimeout covers three hops: to the leader, to a commit point, and back.
 func (i *Ingress) getResultTimeout() time.Duration {
-	return resultTimeout + 3*i.links.GetRoundTripMargin()/2
+	return failover.ResultTimeout + 3*i.links.GetRoundTripMargin()/2
 }
 
 // checkTimeouts spares a shard that is only slow, since a retry would add to its load. Results

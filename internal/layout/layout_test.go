@@ -25,7 +25,7 @@ var layers = []struct {
 	isSansIO bool
 	packages []string
 }{
-	{"foundation", true, []string{"assignment", "bitset", "fifo", "filter", "invariant", "prefetch", "stream", "telemetry", "timer", "wire"}},
+	{"foundation", true, []string{"assignment", "bitset", "failover", "fifo", "filter", "invariant", "prefetch", "stream", "telemetry", "timer", "wire"}},
 	{"core", true, []string{"clientcore", "placement", "producer", "replica", "retention", "subscription", "topic", "catalog/control"}},
 	{"SDK", false, []string{"client"}},
 	{"credentials and files", false, []string{"auth", "textfile"}},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -21,18 +22,29 @@ type timing struct {
 }
 
 var (
-	// betweenBrokers is short because a silent leader stops its shards.
-	betweenBrokers = timing{heartbeatInterval: 25 * time.Millisecond, minTimeout: 300 * time.Millisecond, quietTimeout: 450 * time.Millisecond, maxTimeout: 1200 * time.Millisecond}
-	// withGateway is longer because a broker has hundreds of these links, and because gateways learn
-	// of a silent broker earlier, from the routes that its peers announce.
-	withGateway = timing{heartbeatInterval: 275 * time.Millisecond, minTimeout: time.Second, quietTimeout: time.Second, maxTimeout: 1300 * time.Millisecond}
-	// betweenGateways is for a relay and its child. No route reports a silent relay, and a false alarm only
-	// moves the child's feeds. minTimeout exceeds the longest heartbeat interval of any version.
-	betweenGateways = timing{heartbeatInterval: 175 * time.Millisecond, minTimeout: 600 * time.Millisecond, quietTimeout: withGateway.quietTimeout, maxTimeout: withGateway.maxTimeout}
+	betweenBrokers = timing{
+		heartbeatInterval: 25 * time.Millisecond, minTimeout: failover.BrokerLinkTimeout,
+		quietTimeout: failover.BrokerLinkTimeout + failover.JitterAllowance, maxTimeout: failover.MaxBrokerLinkTimeout,
+	}
+	withGateway = timing{
+		heartbeatInterval: 275 * time.Millisecond, minTimeout: failover.GatewayLinkTimeout,
+		quietTimeout: failover.GatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
+	}
+	// betweenGateways is for a relay and its child. minTimeout exceeds the longest heartbeat interval of any version.
+	betweenGateways = timing{
+		heartbeatInterval: 175 * time.Millisecond, minTimeout: failover.RelayLinkTimeout,
+		quietTimeout: failover.GatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
+	}
 
 	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
-	betweenManyBrokers = timing{heartbeatInterval: 75 * time.Millisecond, minTimeout: 350 * time.Millisecond, quietTimeout: 500 * time.Millisecond, maxTimeout: betweenBrokers.maxTimeout}
-	withManyGateways   = timing{heartbeatInterval: 475 * time.Millisecond, minTimeout: withGateway.maxTimeout, quietTimeout: withGateway.maxTimeout, maxTimeout: withGateway.maxTimeout}
+	betweenManyBrokers = timing{
+		heartbeatInterval: 75 * time.Millisecond, minTimeout: betweenBrokers.minTimeout + failover.LargeClusterAllowance,
+		quietTimeout: betweenBrokers.quietTimeout + failover.LargeClusterAllowance, maxTimeout: failover.MaxBrokerLinkTimeout,
+	}
+	withManyGateways = timing{
+		heartbeatInterval: 475 * time.Millisecond, minTimeout: failover.MaxGatewayLinkTimeout,
+		quietTimeout: failover.MaxGatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
+	}
 )
 
 const (

@@ -4,21 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// rankDelay staggers campaigns in order of preference, so that votes rarely split.
-	rankDelay = 40 * time.Millisecond
-	// foundingRankDelay is longer, because founders learn of a generation at different times.
-	foundingRankDelay = 500 * time.Millisecond
-	// A campaign's timeout doubles from minCampaignTimeout, to outlast the round trip of any network.
-	minCampaignTimeout = 50 * time.Millisecond
-	maxCampaignTimeout = 400 * time.Millisecond
-	// deferredPreVoteLifetime covers the spread between two members' detections of one failure.
-	deferredPreVoteLifetime = time.Second
-)
+// foundingRankDelay exceeds failover.RankDelay, because founders learn of a generation at different times.
+const foundingRankDelay = 500 * time.Millisecond
 
 // election is a member's state as a voter and as a candidate.
 type election struct {
@@ -83,7 +75,7 @@ func (g *Group) loseLeader() {
 	g.becomeFollower(g.term)
 	deferred := g.election.deferred
 	g.election.deferred = ballot{}
-	if deferred.candidate.ID != 0 && g.set.clock.Now-deferred.receivedAt < deferredPreVoteLifetime {
+	if deferred.candidate.ID != 0 && g.set.clock.Now-deferred.receivedAt < failover.DeferredPreVoteLifetime {
 		g.answerBallot(&deferred)
 	}
 }
@@ -114,7 +106,7 @@ func (g *Group) scheduleCampaign() {
 	if g.election.lostLeader == g.self.ID {
 		rank++
 	}
-	delay := time.Duration(rank) * (rankDelay + g.set.roundTripMargin/2)
+	delay := time.Duration(rank) * (failover.RankDelay + g.set.roundTripMargin/2)
 	if g.log.lastIndex == foundingIndex {
 		delay = time.Duration(slices.Index(g.record.Founders, g.self)) * foundingRankDelay
 	}
@@ -144,7 +136,7 @@ func (g *Group) startCampaign(candidacy role) {
 		g.election.votedFor = g.self.ID
 		g.setLeader(wire.Member{}, nil)
 	} else {
-		g.election.timeout = min(2*g.election.timeout, maxCampaignTimeout)
+		g.election.timeout = min(2*g.election.timeout, failover.MaxCampaignTimeout)
 	}
 	g.role = candidacy
 	g.awaitElection()
@@ -162,7 +154,7 @@ func (g *Group) startCampaign(candidacy role) {
 
 // awaitElection gives a campaign, this member's or another's, time to finish.
 func (g *Group) awaitElection() {
-	timeout := max(g.election.timeout, minCampaignTimeout)
+	timeout := max(g.election.timeout, failover.MinCampaignTimeout)
 	g.election.timeout = timeout
 	g.set.reschedule(g, g.set.clock.Now+g.set.roundTripMargin+timeout+time.Duration(g.set.random.Int64N(int64(timeout))))
 }

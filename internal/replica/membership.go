@@ -4,12 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// handOverTimeout ends a transfer that the successor did not complete; proposals wait meanwhile.
-	handOverTimeout = 200 * time.Millisecond
 	// handOverInterval spaces a broker's transfers, and leavingHandOverInterval those of one that stops.
 	handOverInterval        = 5 * time.Millisecond
 	leavingHandOverInterval = time.Millisecond
@@ -120,7 +119,7 @@ func (g *Group) balanceLeadership() bool {
 		g.set.schedule(g, l.handOver.turnAt)
 		return false
 	}
-	l.handOver = handOver{successor: successor, deadline: now + handOverTimeout + 2*g.set.roundTripMargin}
+	l.handOver = handOver{successor: successor, deadline: now + failover.HandOverTimeout + 2*g.set.roundTripMargin}
 	g.requestBroadcast()
 	return false
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 const (
 	supervisionInterval = 100 * time.Millisecond
 	// maxLagCount supervisions without the awaited progress make the leader route around a follower.
-	maxLagCount = 5
+	maxLagCount = int(failover.BypassDelay / supervisionInterval)
 	// maxStallCount supervisions without the awaited commit make the leader answer StatusBusy. On a
 	// slow link, retries would otherwise be appended faster than the log commits.
 	maxStallCount = 3

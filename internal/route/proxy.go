@@ -4,13 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
-
-// linkCheckInterval spaces the searches for missing links. A broker is announced as unlinked if two in a
-// row find it so, which is after the elections that follow its crash.
-const linkCheckInterval = 100 * time.Millisecond
 
 // proxyTable finds followers that forward proposals to the leaders that this node has no link to.
 type proxyTable struct {
@@ -22,13 +19,14 @@ type proxyTable struct {
 	nextCheckAt         time.Duration
 }
 
-// Poll announces changes of the missing links. It needs no wake-up besides the link's ticks.
+// Poll announces changes of the missing links. A broker is announced as unlinked if two searches in a row
+// find it so, which is after the elections that follow its crash. Poll needs no wake-up besides the link's ticks.
 func (t *Table) Poll(now time.Duration) {
 	p := &t.proxies
 	if now < p.nextCheckAt {
 		return
 	}
-	p.nextCheckAt = now + linkCheckInterval
+	p.nextCheckAt = now + failover.LinkCheckInterval
 	brokers := t.links.GetDirectory().Brokers
 	var unlinked, confirmed []wire.NodeID
 	for index := range brokers {
