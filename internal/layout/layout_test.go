@@ -59,7 +59,7 @@ func parsePackages(t *testing.T, positions *token.FileSet) map[string][]*ast.Fil
 		if err != nil {
 			return err
 		}
-		if slices.Contains([]string{".git", "bench", "node_modules", "testdata"}, entry.Name()) {
+		if entry.IsDir() && slices.Contains([]string{".git", "bench", "node_modules", "testdata"}, entry.Name()) {
 			return filepath.SkipDir
 		}
 		if !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
