@@ -33,6 +33,8 @@ type State struct {
 	// Version increases by one with each Change.
 	Version uint64
 	Cluster wire.Cluster
+	// FinalizedVersion is the peer protocol version that every node speaks. The previous release left it 0.
+	FinalizedVersion int
 	// FounderCount is the number of brokers that the first placement waits for.
 	FounderCount int
 	// Brokers is sorted by name.
@@ -92,6 +94,8 @@ type Change struct {
 	Brokers        []Broker
 	Predecessors   []Predecessor
 	RemovedBrokers []string
+	// FinalizedVersion raises State.FinalizedVersion unless it is 0.
+	FinalizedVersion int
 	// HasLoss advances State.LossVersion.
 	HasLoss      bool
 	NextMemberID wire.MemberID
@@ -104,9 +108,9 @@ type ShardChange struct {
 	Shard assignment.Shard
 }
 
-// NewState returns the state of a new cluster.
+// NewState returns the state of a new cluster, which is finalized.
 func NewState(cluster wire.Cluster, founderCount int) *State {
-	return &State{Version: 1, Cluster: cluster, FounderCount: founderCount, NextMemberID: 1}
+	return &State{Version: 1, Cluster: cluster, FinalizedVersion: wire.PeerProtocolVersion, FounderCount: founderCount, NextMemberID: 1}
 }
 
 // GetEpoch returns the number of the catalog lifetime that issued version. It starts at 0.
@@ -128,6 +132,7 @@ func (s *State) Apply(change *Change) (*State, error) {
 	}
 	next := *s
 	next.Version, next.NextMemberID = change.Version, change.NextMemberID
+	next.FinalizedVersion = max(s.FinalizedVersion, change.FinalizedVersion)
 	if change.HasLoss {
 		next.LossVersion = change.Version
 	}
