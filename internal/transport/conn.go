@@ -23,9 +23,11 @@ type conn struct {
 	remote     netip.AddrPort
 	descriptor int
 	writtenAt  time.Duration
-	// abandonedBytes is the value of UnacknowledgedBytes at the close.
-	abandonedBytes int32
+	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
+	abandonedBytes int
 	isPeer         bool
+	// isReset is set once a write has found that the client is gone. Later writes discard their bytes.
+	isReset bool
 
 	// readable is set while the socket may hold bytes, and blocked while it has no room for more.
 	readable, blocked bool
@@ -80,9 +82,9 @@ func (c *conn) QueuedBytes() int {
 
 func (c *conn) UnacknowledgedBytes() int {
 	if c.closed {
-		return int(c.abandonedBytes)
+		return c.abandonedBytes
 	}
-	return c.QueuedBytes() + countKernelSendBytes(c.descriptor)
+	return c.abandonedBytes + c.QueuedBytes() + countKernelSendBytes(c.descriptor)
 }
 
 func (c *conn) NotifyWhenDrained() {
@@ -168,7 +170,7 @@ func (c *conn) notifyHandler() {
 
 // release writes what the kernel accepts, closes the socket and returns the buffers to their pools.
 func (c *conn) release() {
-	c.abandonedBytes = int32(c.UnacknowledgedBytes())
+	c.abandonedBytes = c.UnacknowledgedBytes()
 	c.closed = true
 	c.writeUntilBlocked()
 	if c.codec != nil {

@@ -40,7 +40,12 @@ func acceptSocket(listener int) (int, netip.AddrPort, error) {
 		return -1, netip.AddrPort{}, err
 	}
 	unix.CloseOnExec(descriptor)
-	if errors.Join(unix.SetNonblock(descriptor, true), unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)) != nil {
+	err = errors.Join(
+		unix.SetNonblock(descriptor, true),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		enableKeepAlive(descriptor, unix.TCP_KEEPALIVE),
+	)
+	if err != nil {
 		closeSocket(descriptor)
 		return -1, netip.AddrPort{}, unix.ECONNABORTED // Options fail on a socket that the client has reset.
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net/netip"
 	"unsafe"
 
@@ -59,8 +60,9 @@ func acceptSocket(listener int) (int, netip.AddrPort, error) {
 
 // configureClientListener sets the options that accepted sockets inherit.
 func configureClientListener(descriptor int) error {
-	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1); err != nil {
-		return err
-	}
-	return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes),
+		enableKeepAlive(descriptor, unix.TCP_KEEPIDLE),
+	)
 }

@@ -25,7 +25,7 @@ var errTextFrame = errors.New("WebSocket text frame: MQTT needs binary frames")
 // WebSocketConfig configures a listener for MQTT over WebSocket.
 type WebSocketConfig struct {
 	// AllowedOrigins lists the web pages that may connect, as "https://example.com[:port]", or "*".
-	// Pages served from loopback may always connect, and so may programs, which send no Origin.
+	// Pages served from loopback may always connect, and so may programs.
 	AllowedOrigins []string
 }
 
@@ -39,9 +39,22 @@ func (c *WebSocketConfig) validate() error {
 	return nil
 }
 
-func (c *WebSocketConfig) isOriginAllowed(origin string) bool {
-	if parsed, err := url.Parse(origin); err == nil && IsLoopbackHost(parsed.Host) {
-		return true
+// upgradeRequest has the headers that tell a web page from a program.
+type upgradeRequest struct {
+	host         string
+	origins      []string
+	hasUserAgent bool
+}
+
+// isOriginAllowed also accepts the request's own host as origin, which Paho Python sends. A page that uses
+// DNS rebinding sends that too, but it cannot remove the browser's User-Agent, and it cannot have an https
+// origin, because such a page may only use TLS and the server has no certificate for its name.
+func (c *WebSocketConfig) isOriginAllowed(origin string, request *upgradeRequest) bool {
+	if parsed, err := url.Parse(origin); err == nil {
+		isOwnHost := parsed.Host != "" && strings.EqualFold(parsed.Host, request.host)
+		if IsLoopbackHost(parsed.Host) || isOwnHost && (parsed.Scheme == "https" || !request.hasUserAgent) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(c.AllowedOrigins, func(allowed string) bool {
 		return allowed == "*" || strings.EqualFold(allowed, origin)
@@ -52,6 +65,7 @@ func (c *WebSocketConfig) isOriginAllowed(origin string) bool {
 // loopback host names, which defeats DNS rebinding; with origins, it may be behind a local proxy.
 func (c *WebSocketConfig) upgrade(conn io.ReadWriter, isLoopbackListener bool) error {
 	hasSubprotocol := false
+	var request upgradeRequest
 	_, err := ws.Upgrader{
 		Protocol: func(name []byte) bool {
 			hasSubprotocol = string(name) == websocketSubprotocol
@@ -64,18 +78,27 @@ func (c *WebSocketConfig) upgrade(conn io.ReadWriter, isLoopbackListener bool) e
 			return nil
 		},
 		OnHost: func(host []byte) error {
-			if isLoopbackListener && len(c.AllowedOrigins) == 0 && !IsLoopbackHost(string(host)) {
+			request.host = string(host)
+			if isLoopbackListener && len(c.AllowedOrigins) == 0 && !IsLoopbackHost(request.host) {
 				return rejectUpgrade(http.StatusForbidden, "host %.100q is not a loopback host", host)
 			}
 			return nil
 		},
 		OnHeader: func(key, value []byte) error {
-			if strings.EqualFold(string(key), "Origin") && !c.isOriginAllowed(string(value)) {
-				return rejectUpgrade(http.StatusForbidden, "origin %.100q is not among the allowed origins", value)
+			switch http.CanonicalHeaderKey(string(key)) {
+			case "Origin":
+				request.origins = append(request.origins, string(value))
+			case "User-Agent":
+				request.hasUserAgent = true
 			}
 			return nil
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
+			for _, origin := range request.origins {
+				if !c.isOriginAllowed(origin, &request) {
+					return nil, rejectUpgrade(http.StatusForbidden, "origin %.100q is not among the allowed origins", origin)
+				}
+			}
 			if !hasSubprotocol {
 				return nil, rejectUpgrade(http.StatusBadRequest, "subprotocol %q was not offered", websocketSubprotocol)
 			}
@@ -113,7 +136,7 @@ func (w *sliceWriter) Write(data []byte) (int, error) {
 }
 
 // decode unmasks the payload bytes in data, moves them to its start and returns them. It answers
-// pings through k. The error is io.EOF after a close frame.
+// pings through k. The error is io.EOF after a valid close frame.
 func (d *websocketDecoder) decode(data []byte, k *codec) ([]byte, error) {
 	payload := data[:0]
 	for len(data) > 0 {
@@ -136,7 +159,7 @@ func (d *websocketDecoder) decode(data []byte, k *codec) ([]byte, error) {
 			continue
 		}
 		if d.header.OpCode == ws.OpClose {
-			return payload, io.EOF
+			return payload, checkClosePayload(d.partial)
 		}
 		if d.header.OpCode == ws.OpPing {
 			d.writeControlFrame(k, ws.OpPong, d.partial)
@@ -144,6 +167,16 @@ func (d *websocketDecoder) decode(data []byte, k *codec) ([]byte, error) {
 		d.partial = d.partial[:0]
 	}
 	return payload, nil
+}
+
+// checkClosePayload returns io.EOF if payload is empty, or a valid status code and reason (RFC 6455, 5.5.1).
+func checkClosePayload(payload []byte) error {
+	if len(payload) > 0 {
+		if err := ws.CheckCloseFrameData(ws.ParseCloseFrameData(payload)); err != nil {
+			return fmt.Errorf("WebSocket close frame: %w", err)
+		}
+	}
+	return io.EOF
 }
 
 // readHeader consumes header bytes from data and reports whether they completed a valid header.
@@ -194,6 +227,8 @@ func getCloseStatus(inputErr error) ws.StatusCode {
 		return ws.StatusNormalClosure
 	case errors.Is(inputErr, errTextFrame):
 		return ws.StatusUnsupportedData
+	case errors.Is(inputErr, ws.ErrProtocolInvalidUTF8):
+		return ws.StatusInvalidFramePayloadData
 	}
 	return ws.StatusProtocolError
 }

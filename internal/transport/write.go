@@ -173,6 +173,10 @@ func (c *conn) writeUntilBlocked() {
 
 // write makes at most one system call.
 func (c *conn) write() {
+	if c.isReset {
+		c.discardOutput()
+		return
+	}
 	w := &c.loop.writer
 	queue := &c.queue
 	if c.codec != nil {
@@ -195,7 +199,11 @@ func (c *conn) write() {
 	queue.discard(writtenBytes)
 	// After a short write the kernel reports when there is room again.
 	c.blocked = writtenBytes < byteCount
-	if err != nil && !isRetryable(err) {
+	switch {
+	case err == nil || isRetryable(err):
+	case !c.isPeer && isConnectionReset(err) && c.hasPendingInput():
+		c.handleReset()
+	default:
 		c.closeWithError(os.NewSyscallError("write", err))
 	}
 }
