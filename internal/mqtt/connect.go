@@ -25,8 +25,8 @@ type handshake struct {
 	// isExpiryCapped means that the CONNACK must state the session expiry.
 	isExpiryCapped   bool
 	isSessionPresent bool
-	// willMessage is nil without a will.
-	willMessage *willMessage
+	// willContent is nil without a will.
+	willContent *wire.Content
 
 	// noticedOwner is the last connection that was asked to release the session by handoverDeadline.
 	noticedOwner     uint64
@@ -89,14 +89,14 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 		return nil
 	}
 	var err *packet.Error
-	h.willMessage, err = h.parseWill(&request.Will, h.keepAlive)
+	h.willContent, err = h.parseWill(&request.Will, h.keepAlive)
 	return err
 }
 
 func (h *handshake) begin() {
 	s := h.server
-	if message := h.willMessage; message != nil {
-		if err := translateRefusal(h.CheckPublish(message.topic, len(message.content.Payload))); err != nil {
+	if h.willContent != nil {
+		if err := translateRefusal(h.CheckPublish(h.will.topic, len(h.willContent.Payload))); err != nil {
 			h.disconnect(err)
 			return
 		}
@@ -112,7 +112,7 @@ func (h *handshake) begin() {
 // abort ends the handshake after a failed proposal, or after the connection has closed.
 func (h *handshake) abort(operation string, status wire.Status) {
 	reason := packet.ReasonServerUnavailable
-	if translateStatus(status) == packet.ReasonQuotaExceeded && h.version == packet.Version5 {
+	if status == wire.StatusSubjectQuota {
 		reason = packet.ReasonQuotaExceeded
 	}
 	h.disconnect(packet.NewError(reason, "%s of client %q: %s", operation, h.clientID, status))

@@ -5,7 +5,6 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // maxConnectBytes admits the largest will and a token, and keeps a connection that has not
@@ -146,7 +145,9 @@ func (c *connection) handleDisconnect(body []byte) *packet.Error {
 		}
 		c.setSessionExpiry(expiry.Integer)
 	}
-	c.will.isDiscarded = reason == packet.ReasonSuccess
+	if reason == packet.ReasonSuccess {
+		c.discardWill()
+	}
 	c.Conn.Close()
 	c.Release()
 	return nil
@@ -167,67 +168,6 @@ func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency st
 	}
 	c.outbox.writtenBytes += uint64(len(extended) - len(buffer))
 	c.Conn.Commit(extended, urgency)
-}
-
-// disconnect closes the connection, and tells the client why if its version allows it.
-func (c *connection) disconnect(err *packet.Error) {
-	status := wire.StatusInvalid
-	if err.Reason == packet.ReasonSessionTakenOver || err.Reason == packet.ReasonServerUnavailable ||
-		err.Reason == packet.ReasonUseAnotherServer || err.Reason == packet.ReasonUnspecified {
-		status = wire.StatusRetry // These do not count as the client's fault.
-	}
-	c.closeReason = err.Reason
-	c.Disconnect(status, err.Detail)
-}
-
-// translateStatus returns the reason code of a refused request.
-func translateStatus(status wire.Status) packet.Reason {
-	switch status {
-	case wire.StatusForbidden:
-		return packet.ReasonNotAuthorized
-	case wire.StatusMemoryLimit, wire.StatusTopicQuota, wire.StatusSubjectQuota, wire.StatusRateLimit:
-		return packet.ReasonQuotaExceeded
-	case wire.StatusInvalid:
-		return packet.ReasonImplementationError
-	default:
-		return packet.ReasonUnspecified
-	}
-}
-
-func translateRefusal(refusal *gateway.Refusal) *packet.Error {
-	if refusal == nil {
-		return nil
-	}
-	return &packet.Error{Reason: translateStatus(refusal.Status), Detail: refusal.Detail}
-}
-
-// SendFailure implements gateway.Protocol.
-func (c *connection) SendFailure(status wire.Status, detail string) {
-	answer := packet.Answer{Type: packet.TypeDisconnect, Reason: c.closeReason}
-	switch {
-	case c.phase == phaseNew:
-		return
-	case answer.Reason != packet.ReasonSuccess:
-	case status == wire.StatusBusy:
-		answer.Reason, c.isMoving = packet.ReasonUseAnotherServer, true
-	case status == wire.StatusTooOld:
-		answer.Reason = packet.ReasonKeepAliveTimeout
-	default:
-		answer.Reason = translateStatus(status)
-	}
-	// Each packet type has its own set of reason codes.
-	switch reason := answer.Reason; {
-	case c.phase != phaseConnected:
-		if answer.Type = packet.TypeConnack; reason == packet.ReasonUseAnotherServer || reason == packet.ReasonKeepAliveTimeout ||
-			reason == packet.ReasonSessionTakenOver {
-			answer.Reason = packet.ReasonServerUnavailable
-		}
-	case reason == packet.ReasonServerUnavailable:
-		answer.Reason = packet.ReasonUnspecified
-	case reason == packet.ReasonBadPassword:
-		answer.Reason = packet.ReasonNotAuthorized
-	}
-	c.sendAnswer(&answer, detail, stream.Normal)
 }
 
 // SendGoAway implements gateway.Protocol. MQTT has no such packet, so the connection closes as soon as
@@ -265,7 +205,7 @@ func (c *connection) HandleClose(error) {
 // continueClosing settles the will and releases the session, once the handshake and all accepted
 // publishes have ended. The will therefore follows the client's last message.
 func (c *connection) continueClosing() {
-	if !c.isClosing || c.phase == phaseConnecting || c.inbox.hasUnresolved() {
+	if !c.isClosing || c.phase == phaseConnecting || c.inbox.hasUnresolved() || c.will.isCancelling {
 		return
 	}
 	c.isClosing = false

@@ -58,12 +58,38 @@ func sanitizeString(text string) []byte {
 	return bytes.ReplaceAll(bytes.ToValidUTF8([]byte(text), nil), []byte{0}, nil)
 }
 
+// needsEscape reports whether name is that of a reserved header, with any number of further "$" before it.
+// A user property with such a name is stored with one more "$", so that it stays a user property.
+func needsEscape(name []byte) bool {
+	prefixBytes := len(name) - len(bytes.TrimLeft(name, "$"))
+	if prefixBytes == 0 {
+		return false
+	}
+	unescaped := name[prefixBytes-1:]
+	return string(unescaped) == headerOrigin || findPropertyHeader(unescaped) < len(propertyHeaders)
+}
+
+// findPropertyHeader returns an index of propertyHeaders, or their count if name is not among them.
+func findPropertyHeader(name []byte) (index int) {
+	for index < len(propertyHeaders) && propertyHeaders[index].name != string(name) {
+		index++
+	}
+	return index
+}
+
+func appendUserHeaderName(headers wire.Headers, name []byte) wire.Headers {
+	if !needsEscape(name) {
+		return wire.AppendBytes16(headers, name)
+	}
+	return append(append(wire.AppendUint16(headers, uint16(len(name)+1)), '$'), name...)
+}
+
 // appendHeaders converts the properties of a publish. It leaves room for headerOrigin.
 func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Headers, *packet.Error) {
 	const limitBytes = wire.MaxHeadersBytes - 32
 	for property := range properties.All() {
 		if property.ID == packet.UserProperty {
-			headers = wire.AppendBytes16(wire.AppendBytes16(headers, property.Name), property.Value)
+			headers = wire.AppendBytes16(appendUserHeaderName(headers, property.Name), property.Value)
 			continue
 		}
 		var digits [10]byte
@@ -96,15 +122,14 @@ func appendProperties(properties packet.Properties, headers wire.Headers, ageMic
 	var verdict headerVerdict
 	var seen [len(propertyHeaders)]bool
 	for name, value := range headers.All() {
-		index := 0
-		for index < len(propertyHeaders) && propertyHeaders[index].name != string(name) {
-			index++
-		}
-		switch {
+		switch index := findPropertyHeader(name); {
 		case string(name) == headerOrigin:
 			verdict.origin = value
 		case hasPositions && (string(name) == propertyPosition || string(name) == propertyPublisher):
 		case index == len(propertyHeaders):
+			if needsEscape(name) {
+				name = name[1:]
+			}
 			if packet.IsValidString(name) && packet.IsValidString(value) {
 				properties = properties.AddUser(name, value)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/ingress"
+	"github.com/hivelane/hivelane/internal/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/timer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -14,6 +15,9 @@ const (
 	proposalTimeout = 5 * time.Second
 	minRetryDelay   = 2 * time.Millisecond
 	maxRetryDelay   = 200 * time.Millisecond
+	// outageTimeout is how long a request of an open connection waits for an unavailable shard. The
+	// connection may not be read meanwhile, so without a limit, that of a vanished client would stay.
+	outageTimeout = 2 * time.Minute
 )
 
 // result is the answer to a proposal. A status that is neither an acknowledgment nor a conflict
@@ -25,6 +29,11 @@ type result struct {
 }
 
 func (r result) isAcknowledged() bool { return r.status == wire.StatusAcknowledged }
+
+// isTransient reports whether the same command can succeed later without any change by the client.
+func (r result) isTransient() bool {
+	return r.status == wire.StatusRetry || r.status.IsTransient() || r.status == wire.StatusUnavailable || r.status == wire.StatusMemoryLimit
+}
 
 // proposal repeats an idempotent command until it has a final answer or times out.
 type proposal struct {
@@ -44,6 +53,26 @@ func (s *Server) propose(shard wire.ShardID, command []byte, done func(answer re
 func (s *Server) proposeRecord(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
 	command.Request = s.drawID()
 	s.propose(shard, command.Append(nil), done)
+}
+
+// proposeUntilAnswered is proposeRecord for a request that must not fail because of an outage. If the shard
+// stays unavailable, it closes the connection before it calls done.
+func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+	s := c.server
+	deadline := s.clock.Now + outageTimeout
+	var handleAnswer func(answer result)
+	handleAnswer = func(answer result) {
+		switch {
+		case !answer.isTransient() || c.IsClosed():
+			done(answer)
+		case s.clock.Now < deadline:
+			s.schedule(maxRetryDelay, func() { s.proposeRecord(shard, command, handleAnswer) })
+		default:
+			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "shard %d did not answer for %s: %s", shard, outageTimeout, answer.status))
+			done(answer)
+		}
+	}
+	s.proposeRecord(shard, command, handleAnswer)
 }
 
 func (p *proposal) send() {

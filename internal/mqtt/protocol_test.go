@@ -18,7 +18,7 @@ func TestMessageKeepsItsPropertiesAndTheLowerQoS(t *testing.T) {
 		c := newCluster(t, 1, gateway.Config{})
 		rider, driver := c.connect(0, "rider"), c.connect(1, "driver")
 		rider.trySubscribe(&packets.Properties{SubscriptionIdentifier: new(300)}, packets.SubOptions{Topic: filter, QoS: 2})
-		properties := makeUser("a", "1", "b", "2", "a", "3")
+		properties := makeUser("a", "1", "b", "2", "a", "3", "$content_type", "4", "$$content_type", "5", "$origin", "6", "$message_expiry", "0", "$other", "7", "$", "8")
 		properties.ContentType, properties.ResponseTopic, properties.CorrelationData = "text/plain", "reply", []byte{0, 0xff}
 		properties.PayloadFormat, properties.MessageExpiry = new(byte(1)), new(uint32(30))
 		driver.tryPublish(packets.Publish{Topic: "trip/42", Payload: []byte("first"), Properties: properties})
@@ -201,7 +201,7 @@ func TestClientCountersMakeRetriesIdempotent(t *testing.T) {
 		}
 		// Counter 3 may be a late copy of a publish that was given up.
 		driver.send(&packets.Publish{Topic: "trip", QoS: 1, PacketID: 99, Properties: makeUser("counter", "3")})
-		driver.expectDisconnect(packets.DisconnectUnspecifiedError)
+		driver.expectDisconnect(packets.DisconnectImplementationSpecificError)
 	}
 	checkEqual(t, "positions of the retries", fmt.Sprint(positions[3:]), fmt.Sprint(positions[:3]))
 	rider.expectPayloads("1", "5")
@@ -242,7 +242,7 @@ func TestSilentClientIsClosedAfterOneAndAHalfKeepalives(t *testing.T) {
 		expect[*packets.Pingresp](phone)
 	}
 	c.run(15 * time.Second)
-	phone.expectDisconnect(packets.DisconnectKeepAliveTimeout)
+	phone.expectPlainClose()
 }
 
 // The packets are in hexadecimal, from the specifications. "MQTT" is 4d515454.
@@ -272,6 +272,7 @@ func TestRawConversations(t *testing.T) {
 		{"topic alias", connect5 + "3007 000161 03230001", connack5 + "e0..94", true},
 		{"repeated property", connect5 + "3008 000161 04 0101 0101", connack5 + "e0..82", true},
 		{"wildcard in a topic", connect5 + "3004 00012b 00", connack5 + "e0..90", true},
+		{"wildcard in a response topic", connect5 + "3008 000161 04 08000123", connack5 + "e0..82", true},
 		{"oversized packet", connect5 + "30ffff7f", connack5 + "e0..95", true},
 		{"five length bytes", connect5 + "30ffffffff01", connack5 + "e0..81", true},
 		{"SUBSCRIBE flags", connect5 + "8007 0001 00 000161 00", connack5 + "e0..81", true},

@@ -49,6 +49,8 @@ type pendingAck struct {
 	packetID uint16
 	qos      uint8
 	isDue    bool
+	// isNamed means that the client chose the publish's counter.
+	isNamed  bool
 	position wire.Position
 	refusal  *packet.Error
 	receipt  *receipt
@@ -151,7 +153,7 @@ func (c *connection) addPublish(target *publisher, message *producer.Request, ac
 		message.Counter = c.inbox.lastCounter
 	}
 	if ack != nil {
-		message.Context = ack
+		message.Context, ack.isNamed = ack, target == c.inbox.named
 	}
 	isExactlyOnce := ack != nil && ack.qos == 2
 	if isExactlyOnce && target == c.inbox.own {
@@ -180,7 +182,7 @@ func (s *Server) takeAck(request *packet.Publish) (ack *pendingAck) {
 	return ack
 }
 
-// handleOutcome never answers an Unknown outcome: the client would not repeat a publish after a negative
+// handleOutcome answers only a final refusal: the client would not repeat a publish after a negative
 // PUBACK, and does after a reconnect.
 func (c *connection) handleOutcome(outcome producer.Outcome) {
 	ack, _ := outcome.Request.Context.(*pendingAck)
@@ -204,7 +206,10 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 	failure := &packet.Error{Reason: translateStatus(outcome.Status), Detail: cause}
 	if outcome.Kind == producer.Unknown {
 		failure = packet.NewError(packet.ReasonUnspecified, "the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause)
-	} else if c.version == packet.Version5 {
+		if ack.isNamed && outcome.Status == wire.StatusUnknown {
+			failure.Reason = packet.ReasonImplementationError // A repetition with the same counter would fail again.
+		}
+	} else if c.version == packet.Version5 && !isTransientReason(failure.Reason) {
 		ack.isDue, ack.refusal = true, failure
 		return
 	}
@@ -236,7 +241,7 @@ func (c *connection) sendDueAcks() {
 		}
 	}
 	if c.isMoving && acks.Len() == 0 {
-		c.disconnect(packet.NewError(packet.ReasonUseAnotherServer, "the gateway is shutting down or cannot reach the brokers"))
+		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the gateway is shutting down or cannot reach the brokers"))
 	}
 }
 
@@ -248,10 +253,17 @@ func (c *connection) refreshToken(request *packet.Publish) {
 			c.disconnect(&packet.Error{Reason: packet.ReasonNotAuthorized, Detail: err.Error()})
 			return
 		}
-		// MQTT cannot end a single subscription.
-		if refusal := c.checkPermissions(c.subscriptions.byID); refusal != nil {
+		willRefusal := c.checkWillPermission()
+		if willRefusal != nil {
+			c.discardWill()
+		}
+		// MQTT cannot end a single subscription, or tell a client that it has no will any more.
+		switch refusal := c.checkPermissions(c.subscriptions.byID); {
+		case refusal != nil:
 			c.loseSession(refusal)
-		} else if ack != nil {
+		case willRefusal != nil:
+			c.disconnect(willRefusal)
+		case ack != nil:
 			ack.isDue = true
 			c.inbox.acks.Push(ack)
 			c.sendDueAcks()

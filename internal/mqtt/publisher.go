@@ -95,6 +95,10 @@ func (p *publisher) handleTimer() {
 // HandleResult implements ingress.Sink.
 func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
 	c := p.connection
+	// A client that awaits an acknowledgment can wait out an outage, and the producer repeats a busy attempt.
+	if status == wire.StatusUnavailable && c.inbox.acks.Len() > 0 && !c.IsClosed() {
+		status = wire.StatusBusy
+	}
 	p.producer.HandleResult(c.server.clock.Now, &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
 	if status != wire.StatusAcknowledged {
 		c.checkSessionLease()

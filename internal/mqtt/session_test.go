@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/mqtt"
+	"github.com/hivelane/hivelane/internal/producer"
 )
 
 func TestSessionResumesOnAnotherGateway(t *testing.T) {
@@ -22,7 +23,7 @@ func TestSessionResumesOnAnotherGateway(t *testing.T) {
 			},
 			"gateway drains": func(c *cluster, rider *client) {
 				c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
-				rider.expectDisconnect(packets.DisconnectUseAnotherServer)
+				rider.expectPlainClose()
 			},
 		} {
 			t.Run(filter+"/"+name, func(t *testing.T) {
@@ -88,7 +89,7 @@ func TestGapEndsTheSessionOrRepeatsItsNotice(t *testing.T) {
 		c.run(testRetention * 11 / 10)
 		driver.publish("trip", "retained")
 
-		c.resume(1, "stock", withSession(60)).expectDisconnect(packets.DisconnectUnspecifiedError)
+		c.resume(1, "stock", withSession(60)).expectPlainClose()
 		c.connect(1, "stock", withSession(60)).expectPayloads()
 
 		notice := map[string]string{
@@ -167,19 +168,20 @@ func TestLatePublishOfAReplacedConnectionIsDropped(t *testing.T) {
 func TestPublishWithoutAMajorityIsNeverAcknowledged(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	first, second := c.connect(0, "first"), c.connect(1, "second")
-	for _, from := range c.brokers {
-		for _, to := range c.brokers {
-			c.world.Block(from.Address, to.Address)
-		}
-	}
+	c.setBrokerLinks(c.world.Block)
 	// A leader that has yet to notice takes some of these into its log, so their outcome is unknown.
 	for index := range 10 {
 		first.send(&packets.Publish{Topic: fmt.Sprint(index), QoS: 1, PacketID: 1})
 	}
-	first.expectDisconnect(packets.DisconnectUnspecifiedError)
-	checkEqual(t, "reason of a refusal", second.tryPublish(packets.Publish{Topic: "a"}).ReasonCode, packets.PubackUnspecifiedError)
-	_, answer := c.tryConnect(0, "third")
-	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackServerUnavailable)
+	c.run(5 * time.Second)
+	// No attempt of this one has an effect.
+	second.send(&packets.Publish{Topic: "a", QoS: 1, PacketID: 1})
+	c.run(producer.DefaultTimeout)
+	first.expectPlainClose()
+	second.expectPlainClose()
+	third := c.dial(0)
+	third.send(makeConnect("third"))
+	third.expectPlainClose()
 }
 
 func TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment(t *testing.T) {
@@ -190,9 +192,10 @@ func TestIsolatedGatewaySendsItsClientsAwayWithoutAnAcknowledgment(t *testing.T)
 	for index := range 10 {
 		driver.send(&packets.Publish{Topic: fmt.Sprint(index), QoS: 1, PacketID: 1})
 	}
-	driver.expectDisconnect(packets.DisconnectUseAnotherServer)
-	_, answer := c.tryConnect(0, "driver")
-	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackServerUnavailable)
+	driver.expectPlainClose()
+	driver = c.dial(0)
+	driver.send(makeConnect("driver"))
+	driver.expectPlainClose()
 }
 
 func TestUnacknowledgedRetainedMessageIsRepeated(t *testing.T) {

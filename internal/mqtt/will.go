@@ -19,26 +19,24 @@ const (
 )
 
 // will is a connection's hold on its will record. The shard publishes it when its lease ends, so the
-// gateway keeps no copy of the message.
+// gateway keeps only the topic, to check it against a refreshed token.
 type will struct {
+	topic []byte
 	shard wire.ShardID
 	// isPending is set while the record may exist and be published.
 	isPending bool
-	// isDiscarded is set by a normal DISCONNECT, and isDelayed once the will only waits for its delay.
-	isDiscarded, isDelayed bool
-	version                wire.Position
-	delay                  time.Duration
-	renewalInterval        time.Duration
-}
-
-type willMessage struct {
-	topic   []byte
-	content wire.Content
+	// isDiscarded is set once the will must not be published, and isCancelling until the shard knows that.
+	isDiscarded, isCancelling bool
+	// isDelayed is set once the will only waits for its delay.
+	isDelayed       bool
+	version         wire.Position
+	delay           time.Duration
+	renewalInterval time.Duration
 }
 
 func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
 
-func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*willMessage, *packet.Error) {
+func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*wire.Content, *packet.Error) {
 	if err := validateTopic(request.Topic); err != nil {
 		return nil, err
 	}
@@ -47,14 +45,21 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 		return nil, err
 	}
 	c.will = will{
-		shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true, renewalInterval: maxWillRenewalInterval,
+		topic: bytes.Clone(request.Topic), shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true, renewalInterval: maxWillRenewalInterval,
 		delay: time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second,
 	}
 	if keepAlive > 0 {
 		c.will.renewalInterval = min(max(keepAlive/2, minWillRenewalInterval), maxWillRenewalInterval)
 	}
-	content := wire.Content{Flags: getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}
-	return &willMessage{topic: bytes.Clone(request.Topic), content: content}, nil
+	return &wire.Content{Flags: getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
+}
+
+// checkWillPermission returns nil unless the connection has a will that its current token does not permit.
+func (c *connection) checkWillPermission() *packet.Error {
+	if !c.will.isPending || c.CanPublish(c.will.topic) {
+		return nil
+	}
+	return packet.NewError(packet.ReasonNotAuthorized, "the token does not permit the will on topic %.256q", c.will.topic)
 }
 
 // getWillDelay returns the time from the end of the connection to the will, which is due when the session ends.
@@ -67,15 +72,15 @@ func (c *connection) getWillLease() time.Duration {
 // storeWill follows the claim of the session, so a later connection always finds the will. If that one
 // has cancelled it already, the creation conflicts.
 func (h *handshake) storeWill() {
-	message := h.willMessage
-	if message == nil {
+	content := h.willContent
+	if content == nil {
 		h.accept()
 		return
 	}
-	message.content.UnixMicro, message.content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
+	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
 	h.server.proposeRecord(h.will.shard, wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
-		WillTopic: message.topic, WillFlags: message.content.Flags, Value: message.content.Append(nil),
+		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}, func(answer result) {
 		if h.will.version = answer.position; answer.isAcknowledged() {
 			h.accept()
@@ -153,10 +158,10 @@ func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done 
 // settleWill ends or schedules the will of a closed connection.
 func (c *connection) settleWill(done func()) {
 	switch {
-	case !c.will.isPending || !c.session.isOwned:
+	case !c.will.isPending || !c.session.isOwned || c.will.isDiscarded:
 		done()
-	case c.will.isDiscarded || c.phase == phaseRefused:
-		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
+	case c.phase == phaseRefused:
+		c.cancelWill(c.server.clock.Now+outageTimeout, done)
 	case c.isTakenOver || c.isMoving:
 		// The client's next connection cancels the will, unless the lease ends first.
 		done()
@@ -170,10 +175,23 @@ func (c *connection) settleWill(done func()) {
 	}
 }
 
+// discardWill cancels the will at once. The connection's last publishes can take longer than the will's lease.
+func (c *connection) discardWill() {
+	if !c.will.isPending {
+		return
+	}
+	c.will.isDiscarded, c.will.isCancelling = true, true
+	c.cancelWill(c.server.clock.Now+outageTimeout, func() {
+		c.will.isCancelling = false
+		c.continueClosing()
+	})
+}
+
 func (c *connection) cancelWill(deadline time.Duration, done func()) {
 	s := c.server
 	c.endWill(c.will.shard, c.session.token, false, func(status wire.Status) {
-		if c.will.isPending = status != wire.StatusAcknowledged; c.will.isPending && s.clock.Now < deadline {
+		c.will.isPending = status != wire.StatusAcknowledged
+		if c.will.isPending && s.clock.Now < deadline {
 			s.schedule(maxRetryDelay, func() { c.cancelWill(deadline, done) })
 		} else {
 			done()

@@ -17,7 +17,7 @@ type Answer struct {
 
 // connectReturnCodes are the refusals of MQTT 3.1.1, which closes without a CONNACK for any other.
 var connectReturnCodes = map[Reason]byte{
-	ReasonSuccess: 0, ReasonUnsupportedVersion: 1, ReasonInvalidClientID: 2, ReasonServerUnavailable: 3,
+	ReasonSuccess: 0, ReasonUnsupportedVersion: 1, ReasonInvalidClientID: 2, ReasonQuotaExceeded: 3,
 	ReasonBadPassword: 4, ReasonNotAuthorized: 5,
 }
 

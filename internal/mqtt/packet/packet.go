@@ -59,7 +59,6 @@ const (
 	ReasonNotAuthorized         Reason = 0x87
 	ReasonServerUnavailable     Reason = 0x88
 	ReasonBadAuthentication     Reason = 0x8c
-	ReasonKeepAliveTimeout      Reason = 0x8d
 	ReasonSessionTakenOver      Reason = 0x8e
 	ReasonInvalidFilter         Reason = 0x8f
 	ReasonInvalidTopic          Reason = 0x90
@@ -68,7 +67,6 @@ const (
 	ReasonInvalidTopicAlias     Reason = 0x94
 	ReasonPacketTooLarge        Reason = 0x95
 	ReasonQuotaExceeded         Reason = 0x97
-	ReasonUseAnotherServer      Reason = 0x9c
 	ReasonSharedNotSupported    Reason = 0x9e
 )
 

@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 )
@@ -101,11 +102,14 @@ func (r *reader) readProperties(version Version, allowed uint64) Properties {
 		if !id.isIn(allowed) {
 			list.fail(ReasonMalformed, "property %#x is not allowed here", id)
 		}
-		switch value := list.readProperty().Integer; {
+		property := list.readProperty()
+		switch value := property.Integer; {
 		case id != UserProperty && id.isIn(seen):
 			list.fail(ReasonProtocolError, "property %#x is repeated", id)
 		case id.isIn(booleanProperties) && value > 1 || id.isIn(nonZeroProperties) && value == 0:
 			list.fail(ReasonProtocolError, "property %#x has the invalid value %d", id, value)
+		case id == ResponseTopic && bytes.ContainsAny(property.Value, "+#"):
+			list.fail(ReasonProtocolError, "response topic %.64q contains a wildcard", string(property.Value))
 		}
 		seen |= 1 << id
 	}
