@@ -48,6 +48,8 @@ type Report struct {
 	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
+	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
+	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
 }

@@ -109,6 +109,7 @@ func (b *Broker) BuildReport() assignment.Report {
 			report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.ID)
 		}
 	}
+	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
 	for _, s := range b.shards {
 		if s != nil {
 			replica := s.group.BuildReport()

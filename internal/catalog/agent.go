@@ -91,6 +91,7 @@ type Agent struct {
 	// peerAddresses maps a data directory to the address at which its broker has been seen. It is needed
 	// when brokers restart on new addresses while there is no leader to record them.
 	peerAddresses map[uint64]string
+	routes        routeTable
 	// arrivals has the time of each broker's latest request before the first placement, by name.
 	arrivals map[string]time.Time
 	raftNode *raftNode
@@ -123,6 +124,7 @@ func Start(config Config) (*Agent, error) {
 		reportSignal:  newSignal(),
 		saveSignal:    newSignal(),
 		peerAddresses: map[uint64]string{},
+		routes:        routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
 		arrivals:      map[string]time.Time{},
 		connectError:  errors.New("the node is starting"),
 	}

@@ -212,5 +212,12 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 	if len(missingNames) > 0 {
 		return nil, fmt.Errorf("the brokers %s are unreachable or have new data directories; restore them, or name them as lost too", strings.Join(missingNames, ", "))
 	}
+	view, err := s.buildView(s.state)
+	if err != nil {
+		return nil, err
+	}
+	if err := view.CheckUnheard(lostNames...); err != nil {
+		return nil, err
+	}
 	return s.state.Rebuild(epoch, lostNames)
 }

@@ -44,6 +44,8 @@ const (
 	// kindInspect returns an inspection.
 	kindInspect requestKind = "inspect"
 	kindRaft    requestKind = "raft"
+	// kindRelay connects the sender to another broker, whose own request and response follow.
+	kindRelay requestKind = "relay"
 )
 
 // header identifies the sender of a request or a response.
@@ -72,6 +74,8 @@ type request struct {
 	PromisedEpoch uint64 `json:"promised_epoch,omitempty"`
 	// VoterID is the data directory that a kindRaft must reach.
 	VoterID uint64 `json:"voter_id,omitempty"`
+	// Relay is set for kindRelay.
+	Relay relayTarget `json:"relay,omitzero"`
 }
 
 type response struct {
@@ -183,12 +187,18 @@ func (a *Agent) observePeer(peer header, isRaftGoroutine bool) error {
 }
 
 // openConnection sends a request, decodes the response into body (unless nil) and returns the
-// connection. ctx limits only this exchange.
+// connection. It takes the current route to address. ctx limits only this exchange.
 func (a *Agent) openConnection(ctx context.Context, dial DialFunc, address string, message request, body any) (net.Conn, header, error) {
-	conn, err := dial(ctx, address)
-	if err != nil {
-		return nil, header{}, err
+	conn, sender, err := a.openOnRoute(ctx, dial, address, a.getRelay(address), message, body)
+	if sender.Node.Address != address && !errors.Is(err, context.Canceled) {
+		a.handleRouteFailure(address)
 	}
+	return conn, sender, err
+}
+
+// exchangeRequest sends a request on conn and decodes the response into body (unless nil). It returns
+// the header of any response, and closes conn on an error.
+func (a *Agent) exchangeRequest(ctx context.Context, conn net.Conn, address string, message request, body any) (_ header, err error) {
 	stopWatching := context.AfterFunc(ctx, func() { conn.Close() })
 	message.Sender = a.buildHeader()
 	var answer response
@@ -200,16 +210,15 @@ func (a *Agent) openConnection(ctx context.Context, dial DialFunc, address strin
 	}
 	if err != nil {
 		err = fmt.Errorf("send a %s request to the broker at %s: %w", message.Kind, address, err)
-	} else if err = a.observePeer(answer.Sender, message.Kind == kindRaft); err == nil && answer.Error != nil {
+	} else if err = a.observePeer(answer.Sender, message.Kind == kindRaft || message.Relay.IsRaft); err == nil && answer.Error != nil {
 		err = answer.Error
 	} else if err == nil && body != nil {
 		err = json.Unmarshal(answer.Body, body)
 	}
 	if err != nil {
 		conn.Close()
-		return nil, header{}, err
 	}
-	return conn, answer.Sender, nil
+	return answer.Sender, err
 }
 
 // call is openConnection for a request that nothing follows.
@@ -217,10 +226,11 @@ func (a *Agent) call(ctx context.Context, timeout time.Duration, address string,
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn, sender, err := a.openConnection(ctx, a.config.DialRPC, address, message, body)
-	if err == nil {
-		conn.Close()
+	if err != nil {
+		return header{}, err
 	}
-	return sender, err
+	conn.Close()
+	return sender, nil
 }
 
 // update is a Raft log entry, a snapshot or an element of a leaderMessage. One field is set.
@@ -270,6 +280,8 @@ type nodeMessage struct {
 	// Report.Replicas has only the new and changed replicas.
 	Report        assignment.Report
 	RemovedShards []wire.ShardID
+	// HasSameHeardBrokers stands for the previous Report.HeardBrokers.
+	HasSameHeardBrokers bool
 }
 
 // messageStream carries a session's messages. One goroutine may send while another receives.

@@ -11,6 +11,9 @@ import (
 func diffReports(previous, current assignment.Report) nodeMessage {
 	message := nodeMessage{Report: current}
 	message.Report.Replicas = nil
+	if len(current.HeardBrokers) > 0 && slices.Equal(previous.HeardBrokers, current.HeardBrokers) {
+		message.Report.HeardBrokers, message.HasSameHeardBrokers = nil, true
+	}
 	remaining := previous.Replicas
 	for _, replica := range current.Replicas {
 		for len(remaining) > 0 && remaining[0].Shard < replica.Shard {
@@ -38,6 +41,9 @@ func (m *nodeMessage) hasReplicaChanges() bool {
 // mergeReport is the inverse of diffReports. It does not modify previous.
 func mergeReport(previous assignment.Report, message *nodeMessage) assignment.Report {
 	merged := message.Report
+	if message.HasSameHeardBrokers {
+		merged.HeardBrokers = previous.HeardBrokers
+	}
 	if !message.hasReplicaChanges() {
 		merged.Replicas = previous.Replicas
 		return merged

@@ -79,6 +79,9 @@ func (a *Agent) serveRequest(conn net.Conn, message *request) {
 		body = a.buildDescription(message)
 	case kind == kindAnnounce:
 		a.handleAnnouncement(message.Sender.Node.Address, message.Term)
+	case kind == kindRelay:
+		a.serveRelay(conn, message.Relay)
+		return
 	case kind == kindInspect:
 		body, err = a.buildInspection(message)
 	case kind == kindFallbackQuery:

@@ -34,6 +34,7 @@ const (
 // session is a node's connection to the leader.
 type session struct {
 	leaderAddress string
+	relay         string
 	term          uint64
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -136,9 +137,12 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 		message.StateVersion = state.Version
 	}
 
+	// The route is verified first, since a broken one would hold the session's request for registrationTimeout.
+	a.searchRoute(current.ctx, address, sessionRelayCount)
+	current.relay = a.getRelay(address)
 	ctx, cancel := context.WithTimeout(current.ctx, registrationTimeout)
 	var term uint64
-	conn, _, err := a.openConnection(ctx, a.config.DialRPC, address, message, &term)
+	conn, _, err := a.openOnRoute(ctx, a.config.DialRPC, address, current.relay, message, &term)
 	cancel()
 	a.mutex.Lock()
 	a.pendingSession = nil
@@ -201,6 +205,7 @@ func (a *Agent) sendReports(current *session, stream *messageStream) error {
 		if err != nil {
 			return fmt.Errorf("build the broker's report: %w", err)
 		}
+		a.handleUnlinkedBrokers(current, report.UnlinkedBrokers)
 		message := diffReports(previous, report)
 		message.PollNumber = pollNumber
 		if node := a.getRaftNode(); node != nil {

@@ -102,7 +102,9 @@ func TestSnapshotKeepsTheLastCopyInAFollowersLog(t *testing.T) {
 // A candidate can be removed without the others ever learning of its term, which then stays above the leader's.
 func TestRouteOfARemovedCandidateDoesNotHideTheLeader(t *testing.T) {
 	hasKeptTerm := false
-	testScenario(t, nil, func(s *Simulation) {
+	// A repair during the isolation would move the leadership, and so raise the term.
+	delayRepair := func(config *Config) { config.Controller.RepairDelay = time.Minute }
+	testScenario(t, delayRepair, func(s *Simulation) {
 		members := s.listMembers()
 		leader, term := members[0], members[0].replicas[0].Term
 		findCandidate := func() int { return slices.IndexFunc(members, func(n *node) bool { return n.replicas[0].Term > term }) }

@@ -26,10 +26,10 @@ const (
 // Options are the controller's delays.
 type Options struct {
 	// RepairDelay is how long a broker must be unreachable before its replicas are rebuilt elsewhere.
+	// Half of it is how long a link between two reporting brokers may be broken.
 	RepairDelay time.Duration
 	// MassFailureDelay replaces a shorter RepairDelay while half of the brokers or more are
 	// unreachable: a network fault is then more likely, and the rest may not have room for their data.
-	// It is also how long a reporting broker may lack links to its peers.
 	MassFailureDelay time.Duration
 	// RebalanceDelay is how long no broker must have joined before a rebalance, so that a batch of new
 	// brokers causes only one. MaxRebalanceDelay bounds the total wait.

@@ -11,7 +11,7 @@ import (
 type shardHealth struct {
 	// view is the one that was measured.
 	view *View
-	// leader is nil if no live broker reports that it leads.
+	// leader is nil if no live broker reports that it leads, and no quorum follows another broker.
 	leader                                   *assignment.ReplicaReport
 	isAvailable, isFullyReplicated, isMoving bool
 }
@@ -29,7 +29,8 @@ func (v *View) isComplete(id wire.ShardID, leader *assignment.ReplicaReport, mem
 func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
 	shard, leader := &v.state.Shards[id], v.findLeader(id)
 	if leader == nil {
-		return shardHealth{view: v}
+		leader = v.inferLeader(id)
+		return shardHealth{view: v, leader: leader, isAvailable: leader != nil}
 	}
 	health := shardHealth{view: v, leader: leader}
 	health.isAvailable = hasQuorum(shard, leader, func(member wire.Member) bool { return v.isInSync(id, leader, member) })

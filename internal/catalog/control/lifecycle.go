@@ -159,8 +159,12 @@ func (c *Controller) RemoveBrokers(now time.Duration, state *State, names []stri
 }
 
 // DeclareLost declares that the named brokers' unreachable incarnations will never return. A running
-// broker keeps its replicas: only those of its predecessors are declared lost.
+// broker keeps its replicas: only those of its predecessors are declared lost. It fails if another node
+// has a link to one of those incarnations.
 func (c *Controller) DeclareLost(now time.Duration, state *State, names []string) (*Change, error) {
+	if err := c.NewView(now, state).CheckUnheard(names...); err != nil {
+		return nil, err
+	}
 	change := state.newChange()
 	for _, name := range names {
 		broker, err := state.getBroker(name)

@@ -79,6 +79,9 @@ func TestLifecycleCommandsRefuseUnsafeRequests(t *testing.T) {
 	c.kill(c.brokers[3])
 	_, err = c.controller.RemoveBrokers(c.now, c.state, names)
 	checkError(t, err, "still has replicas")
+	_, err = c.controller.DeclareLost(c.now, c.state, names)
+	checkError(t, err, "have links to it") // The followers' reports are from before the kill.
+	c.step()
 	c.commit(c.controller.DeclareLost(c.now, c.state, names))
 	_, err = c.controller.Register(c.now, c.state, c.brokers[3].Registration)
 	checkError(t, err, "declared lost")

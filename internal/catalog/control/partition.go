@@ -7,18 +7,28 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// getPartitionDelay returns how long a link between two reporting brokers may be broken. A group that has
+// both ends stops at the next crash, so the delay is short; unlike RepairDelay, it need not outlast a restart.
+func (c *Controller) getPartitionDelay(state *State) time.Duration {
+	if len(state.Shards) == 0 {
+		return c.options.MassFailureDelay // The brokers of a new cluster are still dialing each other.
+	}
+	return c.options.RepairDelay / 2
+}
+
 // findPartitionedBrokers returns the brokers that report to the catalog but have lacked links to their
-// peers for MassFailureDelay. Such a broker's replicas cannot stay in sync, and its learners would block
+// peers for getPartitionDelay. Such a broker's replicas cannot stay in sync, and its learners would block
 // every change of their groups.
 func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (partitioned []Broker) {
 	previous := c.partitionedSince
 	c.partitionedSince = map[wire.NodeID]time.Duration{}
-	for _, broker := range c.coverMissingLinks(now, state) {
+	for _, broker := range c.coverBrokenLinks(now, state) {
 		since, found := previous[broker.Info.ID]
 		if !found {
 			since = c.uptime
 		}
-		if c.partitionedSince[broker.Info.ID] = since; c.uptime-since >= c.options.MassFailureDelay {
+		c.partitionedSince[broker.Info.ID] = since
+		if c.uptime-since >= c.getPartitionDelay(state) {
 			broker.Down = true
 			partitioned = append(partitioned, broker)
 		}
@@ -26,27 +36,39 @@ func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (pa
 	return partitioned
 }
 
-// coverMissingLinks returns brokers without which all live ones are linked, taking the one that lacks the
-// most links first. It returns none if that takes half of them: no side of the fault is then the better one.
-func (c *Controller) coverMissingLinks(now time.Duration, state *State) (cover []Broker) {
-	remaining := slices.DeleteFunc(slices.Clone(state.Brokers), func(broker Broker) bool { return broker.Down || !c.isLive(now, broker.Info.ID) })
-	missingCounts := make(map[wire.NodeID]int, len(remaining))
-	for _, broker := range remaining {
-		missingCounts[broker.Info.ID] = 0
+// listBrokenLinks returns, for each of the live brokers, the others to which its link is broken. Both
+// ends must report that: one end alone also misses a peer that has just been paused or is starting.
+func (c *Controller) listBrokenLinks(brokers []Broker) map[wire.NodeID][]wire.NodeID {
+	isUnlinked := map[[2]wire.NodeID]bool{}
+	brokenLinks := map[wire.NodeID][]wire.NodeID{}
+	for _, broker := range brokers {
+		id := broker.Info.ID
+		for _, peer := range c.observations[id].report.UnlinkedBrokers {
+			isUnlinked[[2]wire.NodeID{id, peer}] = true
+			if isUnlinked[[2]wire.NodeID{peer, id}] {
+				brokenLinks[id], brokenLinks[peer] = append(brokenLinks[id], peer), append(brokenLinks[peer], id)
+			}
+		}
 	}
-	for _, broker := range remaining {
-		missingCounts[broker.Info.ID] = countMatches(c.observations[broker.Info.ID].report.UnlinkedBrokers, func(peer wire.NodeID) bool {
-			_, isCandidate := missingCounts[peer]
-			return isCandidate
-		})
+	return brokenLinks
+}
+
+// coverBrokenLinks returns brokers without which all live ones are linked, taking the one that lacks the
+// most links first. It returns none if that takes half of them: no side of the fault is then the better one.
+func (c *Controller) coverBrokenLinks(now time.Duration, state *State) (cover []Broker) {
+	remaining := slices.DeleteFunc(slices.Clone(state.Brokers), func(broker Broker) bool { return broker.Down || !c.isLive(now, broker.Info.ID) })
+	brokenLinks := c.listBrokenLinks(remaining)
+	// Of two brokers that lack equally many links, the catalog's leader stays, or its handover would delay the repair.
+	getRank := func(broker Broker) int {
+		return 2*len(brokenLinks[broker.Info.ID]) - countIf(broker.DirectoryID == c.leader)
 	}
 	for len(cover) < len(remaining) {
-		worst := slices.MaxFunc(remaining, func(a, b Broker) int { return missingCounts[a.Info.ID] - missingCounts[b.Info.ID] })
-		if missingCounts[worst.Info.ID] <= 0 {
+		worst := slices.MaxFunc(remaining, func(a, b Broker) int { return getRank(a) - getRank(b) })
+		if len(brokenLinks[worst.Info.ID]) == 0 {
 			return cover
 		}
-		for _, peer := range c.observations[worst.Info.ID].report.UnlinkedBrokers {
-			missingCounts[peer]--
+		for _, peer := range brokenLinks[worst.Info.ID] {
+			brokenLinks[peer] = slices.DeleteFunc(brokenLinks[peer], func(id wire.NodeID) bool { return id == worst.Info.ID })
 		}
 		cover = append(cover, worst)
 		remaining = slices.DeleteFunc(remaining, func(broker Broker) bool { return broker.Info.ID == worst.Info.ID })

@@ -115,12 +115,20 @@ func (v *View) BuildStatus() *Status {
 			}
 		}
 	}
+	var heardNames []string
 	for index := range state.Brokers {
 		v.fillBrokerStatus(&state.Brokers[index], &status.Nodes[index])
+		if name := state.Brokers[index].Info.Name; v.CheckUnheard(name) != nil {
+			heardNames, isBlocking[index] = append(heardNames, name), false
+		}
 	}
 	status.Healthy = status.UnderReplicatedShardCount == 0
 	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.hasPendingTargets
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
+	if len(heardNames) > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("other nodes have links to %s, from which the catalog has no report; "+
+			"check the log and the peer port's network there", strings.Join(heardNames, ", ")))
+	}
 	if !v.HasCatalogQuorum() {
 		status.MarkCatalogUnavailable()
 	}
