@@ -34,7 +34,7 @@ import (
 // Conn is a client of one cluster.
 type Conn struct {
 	transport transportOptions
-	tokens    *tokenCache
+	tokens    *tokenRefresher
 	// goroutines counts the dialers, readers, writers and dispatchers, for Close.
 	goroutines sync.WaitGroup
 	// spareWaiter is reused by blocking publishes. A pool shared by all connections would carry channels
@@ -65,8 +65,8 @@ type Conn struct {
 }
 
 // Connect connects to one of servers, each a HOST:PORT, tried in random order. It fails when ctx ends
-// or every server has failed once. Afterwards the Conn reconnects by itself until Close, unless
-// every server refuses its token.
+// or every server has failed once. Each address of a host name counts as a server. Afterwards the Conn
+// reconnects by itself until Close, unless every server refuses its token and it has no TokenSource.
 func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, error) {
 	settings, err := resolveOptions(servers, options)
 	if err != nil {
@@ -77,12 +77,16 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
+	if settings.tokenSource != nil {
+		c.tokens = newTokenRefresher(settings.tokenSource, c.RefreshToken)
+		config.RenewToken = c.tokens.requestRefresh
+	}
 	c.core = clientcore.New(config)
 	c.timer = time.AfterFunc(stream.Never, c.handleTimer)
 
 	c.mutex.Lock()
-	if settings.tokenSource != nil {
-		c.startTokenRefresh(settings.tokenSource)
+	if c.tokens != nil {
+		c.goroutines.Go(c.tokens.run)
 	}
 	c.pollAndUnlock()
 	select {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/hostaddress"
 	"github.com/hivelane/hivelane/internal/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -31,13 +32,16 @@ type connSettings struct {
 }
 
 type transportOptions struct {
-	dialer    func(ctx context.Context, address string) (net.Conn, error)
+	dialer func(ctx context.Context, address string) (net.Conn, error)
+	// resolve is nil with a custom dialer, which may reach names that this host cannot resolve.
+	resolve   func(ctx context.Context, address string) ([]string, error)
 	tlsConfig *tls.Config
 }
 
 // WithKeepalive sets the idle time after which the client pings. It leaves a server that sends nothing
 // for two intervals after a ping. The default of 500 ms suits services; phones should use 30 s or more.
 // With several servers and at most the default, the client pings after at most 200 ms without input.
+// Whatever the interval, a request to a silent server makes the client dial another after about 1.1 s.
 func WithKeepalive(interval time.Duration) Option {
 	return func(s *connSettings) { s.core.Keepalive = interval }
 }
@@ -54,9 +58,10 @@ func WithPublishBuffer(sizeBytes int) Option {
 	return func(s *connSettings) { s.core.MaxBufferedBytes = sizeBytes }
 }
 
-// WithDialer replaces the default TCP dialer. WithTLS applies on top of it.
+// WithDialer replaces the default TCP dialer. It gets the addresses as they are listed, so it resolves
+// host names itself. WithTLS applies on top of it.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
-	return func(s *connSettings) { s.transport.dialer = dial }
+	return func(s *connSettings) { s.transport.dialer, s.transport.resolve = dial, nil }
 }
 
 // WithTLS encrypts the connection unless config is nil. ServerName defaults to the dialed host.
@@ -68,7 +73,8 @@ func WithTLS(config *tls.Config) Option {
 func WithToken(token string) Option { return func(s *connSettings) { s.core.Token = token } }
 
 // WithTokenSource authenticates with the JWTs of source, and refreshes each on the open connection
-// after two thirds of its remaining lifetime.
+// after two thirds of its remaining lifetime, or when a server refuses it. Once connected, the Conn keeps
+// trying with new tokens until Close.
 func WithTokenSource(source TokenSource) Option {
 	return func(s *connSettings) { s.tokenSource = source }
 }
@@ -80,13 +86,8 @@ func WithName(name string) Option { return func(s *connSettings) { s.core.Name =
 // the Conn.
 func WithLogger(logger *slog.Logger) Option { return func(s *connSettings) { s.core.Logger = logger } }
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	// The protocol's own keepalive makes TCP's redundant.
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
-}
-
 func resolveOptions(servers []string, options []Option) (*connSettings, error) {
-	s := &connSettings{transport: transportOptions{dialer: dialTCP}, core: clientcore.Config{
+	s := &connSettings{transport: transportOptions{dialer: dialTCP, resolve: hostaddress.Resolve}, core: clientcore.Config{
 		Keepalive: clientcore.DefaultKeepalive, PublishTimeout: producer.DefaultTimeout, MaxBufferedBytes: producer.DefaultMaxBufferedBytes,
 	}}
 	for _, option := range options {

@@ -42,7 +42,11 @@ type mockSession struct {
 	cursors map[uint32]uint64
 }
 
-const mockEpoch = 7
+const (
+	mockEpoch = 7
+	// expiredToken is the only token that the servers refuse.
+	expiredToken = "expired"
+)
 
 func newMockCluster(addresses ...string) *mockCluster {
 	m := &mockCluster{servers: make(map[string]*mockServer), sequences: make(map[uint64]uint64)}
@@ -150,13 +154,17 @@ func (m *mockCluster) handleFrame(server *mockServer, session *mockSession, fram
 		mustDecode(&hello, body)
 		if m.tokens = append(m.tokens, hello.Token); server.helloFailure != 0 {
 			session.send(&wire.Failure{Status: server.helloFailure})
+		} else if hello.Token == expiredToken {
+			session.send(&wire.Failure{Status: wire.StatusForbidden})
 		} else {
 			session.send(&wire.Welcome{Roles: server.roles, ClusterID: server.clusterID, ShardCount: 8})
 		}
 	case wire.TypeRefreshToken:
 		var refresh wire.RefreshToken
 		mustDecode(&refresh, body)
-		m.tokens = append(m.tokens, refresh.Token)
+		if m.tokens = append(m.tokens, refresh.Token); refresh.Token == expiredToken {
+			session.send(&wire.Failure{Status: wire.StatusForbidden})
+		}
 	case wire.TypePing:
 		session.send(&wire.Pong{})
 	case wire.TypePublish:

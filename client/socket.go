@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -70,11 +69,7 @@ func (d *socketDriver) IsReadPaused(connection *clientcore.Connection) bool {
 
 func (s *socket) open(ctx context.Context) {
 	c := s.conn
-	var stream net.Conn
-	_, err := c.refreshTokenIfDue(ctx)
-	if err == nil {
-		stream, err = c.transport.dial(ctx, s.connection.Address)
-	}
+	stream, err := s.dial(ctx)
 	c.mutex.Lock()
 	defer c.pollAndUnlock()
 	s.cancelDial()
@@ -89,24 +84,6 @@ func (s *socket) open(ctx context.Context) {
 		// The reader is a new goroutine, since the dial has grown this one's stack.
 		c.goroutines.Go(s.readAll)
 	}
-}
-
-func (o *transportOptions) dial(ctx context.Context, address string) (net.Conn, error) {
-	stream, err := o.dialer(ctx, address)
-	if err != nil || o.tlsConfig == nil {
-		return stream, err
-	}
-	config := o.tlsConfig
-	if config.ServerName == "" {
-		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address) // resolveOptions has checked the address.
-	}
-	encrypted := tls.Client(stream, config)
-	if err := encrypted.HandshakeContext(ctx); err != nil {
-		stream.Close()
-		return nil, err
-	}
-	return encrypted, nil
 }
 
 func (s *socket) fail(err error) {

@@ -3,14 +3,24 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 )
 
-// minTokenRefreshDelay paces the calls to a source that fails or returns expiring tokens.
-const minTokenRefreshDelay = time.Second
+const (
+	// The delay between calls to a source doubles from minTokenRefreshDelay to maxTokenRetryDelay while they
+	// fail or return expired tokens.
+	minTokenRefreshDelay = time.Second
+	maxTokenRetryDelay   = 4 * time.Second
+	// A call's timeout doubles from minTokenTimeout to maxTokenTimeout while calls time out.
+	minTokenTimeout = 5 * time.Second
+	maxTokenTimeout = time.Minute
+	// maxTokenCallCount bounds the calls that have not returned. At the bound, a further call waits.
+	maxTokenCallCount = 16
+)
 
-// TokenSource returns a JWT and its expiry. Calls are not concurrent, and all tokens must have the
-// same subject.
+// TokenSource returns a JWT and its expiry. All tokens must have the same subject. ctx ends after 5 s,
+// or later if the previous call timed out. Calls overlap only if one has not returned a second after that.
 type TokenSource func(ctx context.Context) (token string, expiresAt time.Time, err error)
 
 // RefreshToken replaces the token, on the open connection and for later ones. The new token must
@@ -25,60 +35,146 @@ func (c *Conn) RefreshToken(token string) error {
 	return nil
 }
 
-type tokenCache struct {
-	source TokenSource
-	cancel context.CancelFunc
-	// lock guards the times. It is a channel so that waiting for it can be cancelled.
-	lock chan struct{}
+// tokenRefresher calls a TokenSource in the background, so that a dial waits for it only without a valid token.
+type tokenRefresher struct {
+	source   TokenSource
+	setToken func(token string) error
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// requests holds a request for a refresh before its time.
+	requests chan struct{}
+	// calls has an element for each call that has not returned.
+	calls chan struct{}
+
+	// mutex guards the remaining fields. It is locked before Conn.mutex.
+	mutex sync.Mutex
 	// The times have no monotonic reading, because a token also expires while the host is suspended.
 	refreshAt, expiresAt time.Time
+	nextResult           *tokenResult
 }
 
-func (t *tokenCache) stop() {
+// tokenResult has err once done is closed.
+type tokenResult struct {
+	done chan struct{}
+	err  error
+}
+
+func newTokenRefresher(source TokenSource, setToken func(token string) error) *tokenRefresher {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &tokenRefresher{
+		source: source, setToken: setToken, ctx: ctx, cancel: cancel, requests: make(chan struct{}, 1),
+		calls: make(chan struct{}, maxTokenCallCount), nextResult: &tokenResult{done: make(chan struct{})},
+	}
+}
+
+func (t *tokenRefresher) stop() {
 	if t != nil {
 		t.cancel()
 	}
 }
 
-func (c *Conn) startTokenRefresh(source TokenSource) {
-	ctx, cancel := context.WithCancel(context.Background())
-	c.tokens = &tokenCache{source: source, cancel: cancel, lock: make(chan struct{}, 1)}
-	c.goroutines.Go(func() {
-		// A failure is reported by the next dial, once the token has expired.
-		for delay := minTokenRefreshDelay; ; delay, _ = c.refreshTokenIfDue(ctx) {
-			select {
-			case <-time.After(max(delay, minTokenRefreshDelay)):
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
+func (t *tokenRefresher) requestRefresh() {
+	select {
+	case t.requests <- struct{}{}:
+	default:
+	}
 }
 
-// refreshTokenIfDue returns the time until the next refresh, and an error if there is no valid token.
-func (c *Conn) refreshTokenIfDue(ctx context.Context) (delay time.Duration, err error) {
-	t := c.tokens
+// waitForToken returns at once while the token is valid, and otherwise after the next call of the source.
+func (t *tokenRefresher) waitForToken(ctx context.Context) error {
 	if t == nil {
-		return 0, nil
+		return nil
+	}
+	t.mutex.Lock()
+	now, result := time.Now(), t.nextResult
+	isValid := now.Before(t.expiresAt)
+	if !now.Before(t.refreshAt) {
+		t.requestRefresh()
+	}
+	t.mutex.Unlock()
+	if isValid {
+		return nil
 	}
 	select {
-	case t.lock <- struct{}{}:
-		defer func() { <-t.lock }()
+	case <-result.done:
+		return result.err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return ctx.Err()
 	}
-	if delay = time.Until(t.refreshAt); delay > 0 {
-		return delay, nil
+}
+
+// run refreshes the token until stop.
+func (t *tokenRefresher) run() {
+	timeout, retryDelay := minTokenTimeout, minTokenRefreshDelay
+	for {
+		if t.callSource(timeout) {
+			timeout = minTokenTimeout
+		} else {
+			timeout = min(2*timeout, maxTokenTimeout)
+		}
+		t.mutex.Lock()
+		refreshDelay := time.Until(t.refreshAt)
+		t.mutex.Unlock()
+		if refreshDelay > 0 {
+			retryDelay = minTokenRefreshDelay
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-t.ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(refreshDelay - retryDelay):
+		case <-t.requests:
+		case <-t.ctx.Done():
+			return
+		}
+		retryDelay = min(2*retryDelay, maxTokenRetryDelay)
 	}
-	token, expiresAt, err := t.source(ctx)
-	if err == nil {
-		err = c.RefreshToken(token)
+}
+
+// callSource reports whether the source returned within timeout. Nothing waits for a call beyond that, not
+// even Close, because a source may ignore its context. A token that arrives late is still used.
+func (t *tokenRefresher) callSource(timeout time.Duration) (hasReturned bool) {
+	select {
+	case t.calls <- struct{}{}:
+	case <-t.ctx.Done():
+		return false
 	}
-	if err == nil {
-		delay = time.Until(expiresAt) / 3 * 2
-		t.refreshAt, t.expiresAt = time.Now().Add(delay).Round(0), expiresAt.Round(0)
-	} else if time.Now().After(t.expiresAt) {
-		return 0, fmt.Errorf("get a token: %w", err)
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		token, expiresAt, err := t.source(ctx)
+		<-t.calls
+		t.adoptToken(token, expiresAt, err)
+	}()
+	select {
+	case <-returned:
+	case <-ctx.Done():
 	}
-	return delay, nil
+	return ctx.Err() == nil
+}
+
+func (t *tokenRefresher) adoptToken(token string, expiresAt time.Time, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	// An expired token never replaces a valid one. Otherwise the server decides, since this host's clock may be wrong.
+	if err == nil && (now.Before(expiresAt) || !now.Before(t.expiresAt)) {
+		if err = t.setToken(token); err == nil {
+			t.refreshAt, t.expiresAt = now.Add(expiresAt.Sub(now)/3*2).Round(0), expiresAt.Round(0)
+		}
+	}
+	if err != nil {
+		t.nextResult.err = fmt.Errorf("get a token: %w", err)
+	}
+	close(t.nextResult.done)
+	t.nextResult = &tokenResult{done: make(chan struct{})}
+	// This call has served the requests so far.
+	select {
+	case <-t.requests:
+	default:
+	}
 }

@@ -37,6 +37,7 @@ const (
 
 // Connection is the protocol state of one byte stream.
 type Connection struct {
+	// Address is the server as Config.Servers lists it.
 	Address string
 	// DriverState belongs to the Driver.
 	DriverState any
@@ -57,6 +58,7 @@ type Connection struct {
 	lastSentAt       time.Duration
 	lastPingAt       time.Duration
 	nextProbeAt      time.Duration
+	probe            probe
 }
 
 // HandleOpen reports that the dial succeeded.
@@ -78,7 +80,9 @@ func (c *Connection) HandleClose(now time.Duration, cause error) {
 	if c.state == stateClosed {
 		return
 	}
-	if cause == nil {
+	if cause == nil && c.state == stateHandshaking {
+		cause = errors.New("the server closed the connection without a welcome: it may not be a Hivelane client port, or it may be overloaded")
+	} else if cause == nil {
 		cause = errors.New("the server closed the connection")
 	}
 	wasEstablished := c.state == stateEstablished
@@ -91,7 +95,7 @@ func (c *Connection) HandleClose(now time.Duration, cause error) {
 // release closes the stream and takes its roles away.
 func (c *Connection) release() {
 	core := c.core
-	c.state, c.control, c.isPingDue, c.server.hasConnection = stateClosed, nil, false, false
+	c.state, c.control, c.isPingDue = stateClosed, nil, false
 	core.connections = slices.DeleteFunc(core.connections, func(other *Connection) bool { return other == c })
 	if core.ingress == c {
 		core.ingress = nil
@@ -108,6 +112,7 @@ func (c *Connection) release() {
 func (c *Connection) HandleData(now time.Duration, data []byte) (consumedBytes int) {
 	c.core.now = now
 	c.resetSilence(now)
+	c.endProbe(now)
 	for c.state != stateClosed {
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], wire.MaxClientBodyBytes)
 		if c.state != stateEstablished && len(data) > 0 {
@@ -157,6 +162,10 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		}
 		// After the handshake, a new connection shows whether the cause persists.
 		c.server.isRefusing = c.state != stateEstablished && !failure.Status.IsTransient()
+		if renewToken := c.core.config.RenewToken; renewToken != nil && failure.Status == wire.StatusForbidden {
+			c.server.isRefusing = false
+			renewToken()
+		}
 		return &StatusError{Status: failure.Status, Detail: failure.Detail}
 	case wire.TypeCheckpointResult:
 		return c.core.handleCheckpointResult(body)
@@ -176,6 +185,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 	if c.state != stateHandshaking || welcome.ShardCount == 0 || welcome.ShardCount > 1<<16 {
 		return fmt.Errorf("unexpected welcome frame with %d shards", welcome.ShardCount)
 	}
+	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now
 	return c.core.adoptConnection(now, c, &welcome)
 }
@@ -198,16 +208,28 @@ func (c *Connection) getPingDeadline() time.Duration {
 }
 
 func (c *Connection) getDeadline() time.Duration {
+	if deadline, found := c.probe.getDeadline(); found {
+		return min(deadline, c.getKeepaliveDeadline())
+	}
+	return c.getKeepaliveDeadline()
+}
+
+func (c *Connection) getKeepaliveDeadline() time.Duration {
 	if c.state != stateEstablished {
 		return c.startedAt + handshakeTimeout
 	}
 	return min(c.nextProbeAt, c.getPingDeadline())
 }
 
-// poll pings after pingDelay without input or one keepalive interval without output, and closes the
-// connection if nothing arrives in the next two intervals.
 func (c *Connection) poll(now time.Duration) {
-	if now < c.getDeadline() {
+	c.pollKeepalive(now)
+	c.pollProbe(now)
+}
+
+// pollKeepalive pings after pingDelay without input or one keepalive interval without output, and closes the
+// connection if nothing arrives in the next two intervals.
+func (c *Connection) pollKeepalive(now time.Duration) {
+	if now < c.getKeepaliveDeadline() {
 		return
 	}
 	keepalive := c.core.config.Keepalive

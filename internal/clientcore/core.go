@@ -45,6 +45,9 @@ type Config struct {
 	Logger *slog.Logger
 	Name   string
 	Token  string
+	// RenewToken, if set, is called when a server refuses the token, and the Core keeps dialing instead of
+	// closing. It must not call back into the Core.
+	RenewToken func()
 	// Keepalive, PublishTimeout and MaxBufferedBytes have defaults.
 	Keepalive        time.Duration
 	PublishTimeout   time.Duration
@@ -117,6 +120,8 @@ type Core struct {
 	// delayedIDs and unsentIDs may name subscriptions that have since been closed or renumbered.
 	delayedIDs timer.Queue[uint32]
 	unsentIDs  []uint32
+	// unansweredSubscribeCount counts the subscriptions with isUnanswered.
+	unansweredSubscribeCount int
 	// checkpointSaves are the unanswered requests on the egress connection.
 	checkpointSaves       []checkpointSave
 	lastCheckpointRequest uint32

@@ -3,7 +3,6 @@ package clientcore
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,84 +28,18 @@ const (
 	maxHedgeDelay          = 400 * time.Millisecond
 )
 
-type server struct {
-	address      string
-	retryAt      time.Duration
-	failureCount int
-	// err is the latest failure since the last handshake.
-	err error
-	// roles and clusterID are from the last handshake, or zero.
-	roles     wire.Roles
-	clusterID uint64
-	// isRefusing is set while the latest handshake was refused permanently.
-	isRefusing    bool
-	hasConnection bool
-}
-
-// serverSelector takes the servers in a cycle, in an order that is random per client.
-type serverSelector struct {
-	servers    []server
-	nextIndex  int
-	hedgeDelay time.Duration
-	hedgeAt    time.Duration
-	lastErr    error
-}
-
-func newServerSelector(addresses []string, random *rand.Rand) serverSelector {
-	servers := make([]server, len(addresses))
-	for index, shuffledIndex := range random.Perm(len(addresses)) {
-		servers[index].address = addresses[shuffledIndex]
-	}
-	return serverSelector{servers: servers, hedgeDelay: initialHedgeDelay}
-}
-
-// takeServer returns the next server that can be dialed now, or else the time when there will be one.
-func (s *serverSelector) takeServer(now time.Duration, missingRoles wire.Roles) (selected *server, retryAt time.Duration) {
-	retryAt = stream.Never
-	for offset := range s.servers {
-		index := (s.nextIndex + offset) % len(s.servers)
-		candidate := &s.servers[index]
-		if candidate.hasConnection {
-			continue
-		}
-		dueAt := candidate.retryAt
-		if candidate.roles != 0 && !candidate.roles.Has(missingRoles) {
-			// It helps only if it was restarted with other roles.
-			dueAt += maxRedialDelay
-		}
-		if dueAt <= now {
-			s.nextIndex = index + 1
-			return candidate, now
-		}
-		retryAt = min(retryAt, dueAt)
-	}
-	return nil, retryAt
-}
-
-func (s *serverSelector) matchAll(predicate func(candidate server) bool) bool {
-	return !slices.ContainsFunc(s.servers, func(candidate server) bool { return !predicate(candidate) })
-}
-
-func (s *serverSelector) joinErrors() error {
-	failures := make([]error, len(s.servers))
-	for index := range s.servers {
-		failures[index] = s.servers[index].err
-	}
-	return errors.Join(failures...)
-}
-
 // GetLastFailure returns the latest failure of a connection since the last handshake, or nil.
 func (c *Core) GetLastFailure() error { return c.selector.lastErr }
 
 // findMissingRoles returns the roles of which a new connection must have one to be useful.
 func (c *Core) findMissingRoles() (missing wire.Roles) {
-	if c.ingress == nil {
+	if !c.ingress.isUsable() {
 		missing |= wire.RoleIngress
 	}
-	if c.egress == nil {
+	if !c.egress.isUsable() {
 		missing |= wire.RoleEgress
 	}
-	if c.ingress == nil && c.egress == nil && c.neededRoles == 0 {
+	if missing == wire.RoleIngress|wire.RoleEgress && c.neededRoles == 0 {
 		return missing
 	}
 	return missing & c.neededRoles
@@ -129,12 +62,11 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	if pendingCount > 0 && now < c.selector.hedgeAt {
 		return c.selector.hedgeAt
 	}
-	selected, retryAt := c.selector.takeServer(now, c.findMissingRoles())
+	selected, retryAt := c.selector.takeServer(now, c.findMissingRoles(), c.connections)
 	if selected == nil {
 		return retryAt
 	}
-	selected.hasConnection = true
-	connection := &Connection{Address: selected.address, core: c, server: selected, startedAt: now}
+	connection := &Connection{Address: selected.listedAddress, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
 	c.selector.hedgeAt = now + max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))<<min(pendingCount, 8)
 	c.config.Driver.Dial(connection)
@@ -145,7 +77,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 func (c *Core) failUnavailableRoles(now time.Duration) {
 	isAbsent := func(role wire.Roles) bool {
 		return c.neededRoles.Has(role) &&
-			c.selector.matchAll(func(candidate server) bool { return candidate.roles != 0 && !candidate.roles.Has(role) })
+			c.selector.matchAll(func(candidate *server) bool { return candidate.roles != 0 && !candidate.roles.Has(role) })
 	}
 	if isAbsent(wire.RoleIngress) {
 		c.neededRoles &^= wire.RoleIngress
@@ -164,26 +96,34 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	if c.clusterID != 0 && welcome.ClusterID != c.clusterID && selected.clusterID != c.clusterID {
 		return fmt.Errorf("it belongs to cluster %016x, expected cluster %016x", welcome.ClusterID, c.clusterID)
 	}
-	selected.roles, selected.clusterID = welcome.Roles, welcome.ClusterID
+	selected.roles = welcome.Roles
+	c.selector.setClusterID(selected.listedAddress, welcome.ClusterID)
 	if !welcome.Roles.Has(c.findMissingRoles()) {
 		return &StatusError{Status: wire.StatusWrongRole}
 	}
-	selected.err, selected.isRefusing = nil, false
-	c.selector.lastErr = nil
+	selected.isRefusing = false
+	c.closeReplacedConnections(now, connection)
+	selected.err, c.selector.lastErr = nil, nil
 	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
 	connection.state, connection.startedAt = stateEstablished, now
 	c.assignRoles()
-	if c.findMissingRoles() == 0 {
-		for _, other := range slices.Clone(c.connections) {
-			if other.state != stateEstablished {
-				other.release()
-			}
-		}
-	}
-	c.config.Logger.Info("connected", "server", connection.Address, "node", welcome.NodeName)
+	c.cancelSurplusDials()
+	c.config.Logger.Info("connected", "server", selected.String(), "node", welcome.NodeName)
 	c.config.HandleEvent(Event{Kind: EventConnected})
 	return nil
+}
+
+// cancelSurplusDials closes the connections that are not established, unless a role still needs one.
+func (c *Core) cancelSurplusDials() {
+	if c.findMissingRoles() != 0 {
+		return
+	}
+	for _, connection := range slices.Clone(c.connections) {
+		if connection.state != stateEstablished {
+			connection.release()
+		}
+	}
 }
 
 // assignRoles gives each role without a connection to an established one that has it.
@@ -205,12 +145,12 @@ func (c *Core) assignRoles() {
 // recordFailure schedules the next dial of a server, and closes the Core if no dial can succeed.
 func (c *Core) recordFailure(now time.Duration, connection *Connection, wasEstablished bool, cause error) {
 	failed := connection.server
-	failed.err = fmt.Errorf("server %s: %w", failed.address, cause)
+	failed.err = fmt.Errorf("server %s: %w", failed, cause)
 	c.selector.lastErr = failed.err
 	if wasEstablished {
-		c.config.Logger.Warn("connection lost", "server", failed.address, "error", cause)
+		c.config.Logger.Warn("connection lost", "server", failed.String(), "error", cause)
 	} else {
-		c.config.Logger.Debug("connection attempt failed", "server", failed.address, "error", cause)
+		c.config.Logger.Debug("connection attempt failed", "server", failed.String(), "error", cause)
 	}
 	if wasEstablished && now-connection.startedAt >= stableConnectionAge {
 		failed.failureCount, failed.retryAt = 0, now
@@ -219,11 +159,11 @@ func (c *Core) recordFailure(now time.Duration, connection *Connection, wasEstab
 		failed.failureCount++
 	}
 
-	isUnreachable := func(candidate server) bool {
+	isUnreachable := func(candidate *server) bool {
 		statusErr, isStatus := errors.AsType[*StatusError](candidate.err)
 		return candidate.err != nil && (!isStatus || !statusErr.Status.IsTransient())
 	}
-	if c.selector.matchAll(func(candidate server) bool { return candidate.isRefusing }) ||
+	if c.selector.matchAll(func(candidate *server) bool { return candidate.isRefusing }) ||
 		c.config.FailIfUnreachable && c.shardCount == 0 && c.selector.matchAll(isUnreachable) {
 		c.Close(now, c.selector.joinErrors())
 	}

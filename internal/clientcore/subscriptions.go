@@ -28,9 +28,11 @@ type Subscription struct {
 	id           uint32
 	failureCount uint16
 	// isSent is true while the egress connection has the subscription under id.
-	isSent      bool
-	isConfirmed bool
-	isPaused    bool
+	isSent bool
+	// isUnanswered is true from the subscribe frame until the first frame for it.
+	isUnanswered bool
+	isConfirmed  bool
+	isPaused     bool
 }
 
 // Subscribe opens a subscription to a topic. after is used with wire.StartAfter.
@@ -56,6 +58,7 @@ func (c *Core) Unsubscribe(s *Subscription) {
 	if s.isSent {
 		c.egress.control = (&wire.Unsubscribe{ID: s.id}).Append(c.egress.control)
 	}
+	c.markAnswered(s)
 	delete(c.subscriptions, s.id)
 	s.id, s.isSent, c.recentSubscription = 0, false, nil
 }
@@ -95,8 +98,16 @@ func (c *Core) resetSubscriptions() {
 	c.unsentIDs = nil
 	for _, s := range c.subscriptions {
 		s.isSent = false
+		c.markAnswered(s)
 	}
 	c.failCheckpointSaves()
+}
+
+func (c *Core) markAnswered(s *Subscription) {
+	if s.isUnanswered {
+		s.isUnanswered = false
+		c.unansweredSubscribeCount--
+	}
 }
 
 func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
@@ -105,7 +116,8 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 		if s == nil || s.isSent || s.isPaused {
 			continue
 		}
-		s.isSent = true
+		s.isSent, s.isUnanswered = true, true
+		c.unansweredSubscribeCount++
 		if s.filter != nil {
 			buffer = s.filter.appendSubscribe(buffer, s)
 			continue
@@ -151,6 +163,7 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 	if s == nil || !s.isSent {
 		return nil
 	}
+	c.markAnswered(s)
 	if frameType == wire.TypeSubscribeFailure {
 		return c.handleSubscribeFailure(now, s, body)
 	}

@@ -28,13 +28,8 @@ func Validate(filter string) error {
 			return fmt.Errorf(`%w %.200q: "+" must be a whole level, and "#" the whole last level`, wire.ErrInvalidTopic, filter)
 		}
 	}
-	if err := wire.ValidateTopic([]byte(wildcardReplacer.Replace(filter))); err != nil {
-		return fmt.Errorf("filter %.200q: %w", filter, err)
-	}
-	return nil
+	return wire.ValidateFilterText([]byte(filter))
 }
-
-var wildcardReplacer = strings.NewReplacer("+", "*", "#", "*")
 
 func cutLevel(name []byte) (level, rest []byte, hasMore bool) {
 	return bytes.Cut(name, []byte{'/'})

@@ -88,3 +88,10 @@ func TestTrieAgreesWithMatch(t *testing.T) {
 		t.Error("the trie keeps nodes after every filter was removed")
 	}
 }
+
+func TestErrorQuotesTheFilterAsItWasSent(t *testing.T) {
+	const expected = `invalid topic name "$SYS/#": names that start with $ are reserved`
+	if err := Validate("$SYS/#"); err == nil || err.Error() != expected {
+		t.Errorf("error = %v, expected %s", err, expected)
+	}
+}

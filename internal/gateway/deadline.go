@@ -14,6 +14,9 @@ const (
 	deadlineGranularity = 50 * time.Millisecond
 	// A check that is later than maxLateness means that this node was paused or overloaded.
 	maxLateness = time.Second
+	// maxHeartbeatInterval is below the 1.1 s after which an SDK client with an unanswered request suspects
+	// a silent gateway, whatever its keepalive.
+	maxHeartbeatInterval = 500 * time.Millisecond
 )
 
 // deadlineHeap orders the clients by their next check. Receiving data does not touch it: the check
@@ -74,7 +77,7 @@ func (c *Client) needsHeartbeat() bool {
 func (c *Client) computeCheckTime() time.Duration {
 	checkAt := min(c.closeAt, c.expiresAt, c.getIdleDeadline())
 	if c.needsHeartbeat() {
-		checkAt = min(checkAt, c.gateway.Clock.Now+c.heartbeatInterval)
+		checkAt = min(checkAt, c.gateway.Clock.Now+min(c.heartbeatInterval, maxHeartbeatInterval))
 	}
 	return roundDeadline(checkAt)
 }

@@ -40,7 +40,7 @@ func (s *session) HandleData(data []byte) (consumedBytes int) {
 		case err != nil:
 		case frameBytes == 0:
 			// The client's ping may be queued behind a large frame on a slow network.
-			if s.isActive && s.gateway.Clock.Now-s.lastPongAt >= s.heartbeatInterval {
+			if s.isActive && s.gateway.Clock.Now-s.lastPongAt >= min(s.heartbeatInterval, maxHeartbeatInterval) {
 				s.SendHeartbeat()
 			}
 			return consumedBytes

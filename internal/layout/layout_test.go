@@ -27,7 +27,7 @@ var layers = []struct {
 }{
 	{"foundation", true, []string{"assignment", "bitset", "failover", "fifo", "filter", "invariant", "prefetch", "stream", "telemetry", "timer", "wire"}},
 	{"core", true, []string{"clientcore", "placement", "producer", "replica", "retention", "subscription", "topic", "catalog/control"}},
-	{"SDK", false, []string{"client"}},
+	{"SDK", false, []string{"client", "hostaddress"}},
 	{"credentials and files", false, []string{"auth", "textfile"}},
 	{"peer session", true, []string{"link", "route"}},
 	{"tier", true, []string{"broker", "egress", "filterfeed", "ingress"}},

@@ -29,7 +29,12 @@ var isPlainTopicByte = func() (table [256]bool) {
 }()
 
 // ValidateTopic checks a name that a client publishes or subscribes to. It does not retain topic.
-func ValidateTopic(topic []byte) error {
+func ValidateTopic(topic []byte) error { return validateName(topic, false) }
+
+// ValidateFilterText is ValidateTopic, except that it permits wildcards anywhere.
+func ValidateFilterText(filter []byte) error { return validateName(filter, true) }
+
+func validateName(topic []byte, permitsWildcards bool) error {
 	if len(topic) == 0 || len(topic) > MaxTopicBytes {
 		return fmt.Errorf("%w: length is %d bytes, expected 1 to %d", ErrInvalidTopic, len(topic), MaxTopicBytes)
 	}
@@ -38,17 +43,17 @@ func ValidateTopic(topic []byte) error {
 	}
 	for _, character := range topic {
 		if !isPlainTopicByte[character] {
-			return validateUnusualTopic(topic)
+			return validateUnusualTopic(topic, permitsWildcards)
 		}
 	}
 	return nil
 }
 
-func validateUnusualTopic(topic []byte) error {
+func validateUnusualTopic(topic []byte, permitsWildcards bool) error {
 	switch {
 	case !utf8.Valid(topic):
 		return newTopicError(topic, "it is not UTF-8")
-	case bytes.ContainsAny(topic, "+#"):
+	case !permitsWildcards && bytes.ContainsAny(topic, "+#"):
 		return newTopicError(topic, "the wildcards + and # are only allowed in a filter")
 	case bytes.ContainsFunc(topic, func(character rune) bool { return character < ' ' || character == 0x7f }):
 		return newTopicError(topic, "it contains a control character")

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"time"
+)
+
+// knownAddressLookupTimeout limits a lookup for a server that has an address already, so that an outage of
+// the name service does not prevent a failover.
+const knownAddressLookupTimeout = 300 * time.Millisecond
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	// The protocol's own keepalive makes TCP's redundant.
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
+// dial returns a stream to the socket's server, once there is a token to send on it.
+func (s *socket) dial(ctx context.Context) (net.Conn, error) {
+	transport := &s.conn.transport
+	if err := s.conn.tokens.waitForToken(ctx); err != nil {
+		return nil, err
+	}
+	address, err := s.resolveAddress(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := transport.dialer(ctx, address)
+	if err != nil || transport.tlsConfig == nil {
+		return stream, err
+	}
+	config := transport.tlsConfig
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(s.connection.Address) // resolveOptions has checked the address.
+	}
+	encrypted := tls.Client(stream, config)
+	if err := encrypted.HandshakeContext(ctx); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return encrypted, nil
+}
+
+// resolveAddress looks up the server's name for each dial, since its records change when servers move.
+func (s *socket) resolveAddress(ctx context.Context) (string, error) {
+	c := s.conn
+	if c.transport.resolve == nil {
+		return s.connection.Address, nil
+	}
+	c.mutex.Lock()
+	knownAddress, hasDialFailed := s.connection.GetResolvedAddress(), s.connection.HasPreviousDialFailed()
+	c.mutex.Unlock()
+	// If the known address has failed as well, the lookup gets as long as it needs.
+	if knownAddress != "" && !hasDialFailed {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, knownAddressLookupTimeout)
+		defer cancel()
+	}
+	addresses, err := c.transport.resolve(ctx, s.connection.Address)
+	if err != nil && knownAddress != "" {
+		return knownAddress, nil
+	} else if err != nil {
+		return "", err
+	}
+	c.mutex.Lock()
+	defer c.pollAndUnlock()
+	return s.connection.HandleResolution(addresses), nil
+}

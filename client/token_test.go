@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const tokenLifetime = time.Minute
+
+// withFaultySource returns valid tokens, except that fault answers the calls from the second to lastFaultyCall.
+func withFaultySource(lastFaultyCall int32, fault client.TokenSource) client.Option {
+	var callCount atomic.Int32
+	return client.WithTokenSource(func(ctx context.Context) (string, time.Time, error) {
+		if call := callCount.Add(1); call > 1 && call <= lastFaultyCall {
+			return fault(ctx)
+		}
+		return "valid", time.Now().Add(tokenLifetime), nil
+	})
+}
+
+func (m *mockCluster) closeSessions() {
+	m.update(func() {
+		for _, server := range m.listActiveServers() {
+			server.kill()
+			server.isDown = false
+		}
+	})
+}
+
+func TestConnectionOutlastsAFaultyTokenSource(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		lastFaultyCall int32
+		fault          func(ctx context.Context, testEnd <-chan struct{}) (string, time.Time, error)
+	}{
+		{"expired token", 10, func(context.Context, <-chan struct{}) (string, time.Time, error) {
+			return expiredToken, time.Now().Add(-time.Second), nil
+		}},
+		{"expired token with a wrong expiry", 3, func(context.Context, <-chan struct{}) (string, time.Time, error) {
+			return expiredToken, time.Now().Add(time.Hour), nil
+		}},
+		{"error", 10, func(context.Context, <-chan struct{}) (string, time.Time, error) {
+			return "", time.Time{}, errors.New("the issuer is down")
+		}},
+		{"blocks until its context ends", 2, func(ctx context.Context, _ <-chan struct{}) (string, time.Time, error) {
+			<-ctx.Done()
+			return "", time.Time{}, ctx.Err()
+		}},
+		{"blocks and ignores its context", 2, func(_ context.Context, testEnd <-chan struct{}) (string, time.Time, error) {
+			<-testEnd
+			return "", time.Time{}, errors.New("the test has ended")
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster, testEnd := newMockCluster("a:1", "b:1"), make(chan struct{})
+				t.Cleanup(func() { close(testEnd) })
+				conn := cluster.connect(t, withFaultySource(test.lastFaultyCall, func(ctx context.Context) (string, time.Time, error) {
+					return test.fault(ctx, testEnd)
+				}))
+				subscription := mustSubscribe(t, conn, "a")
+				time.Sleep(tokenLifetime)
+				cluster.closeSessions()
+				publishNumbers(t, conn, 1, 3)
+				expectNumbers(t, subscription, 3)
+			})
+		})
+	}
+}
+
+func TestSlowRefreshDoesNotDelayAFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1", "b:1")
+		conn := cluster.connect(t, withFaultySource(100, func(ctx context.Context) (string, time.Time, error) {
+			<-ctx.Done()
+			return "", time.Time{}, ctx.Err()
+		}))
+		time.Sleep(tokenLifetime*2/3 + time.Second)
+		cluster.closeSessions()
+		expectDuration(t, 0, func() { publishNumbers(t, conn, 1, 1) })
+	})
+}
+
+func TestTokenIsUsedThoughTheLocalClockIsAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := newMockCluster("a:1").connect(t, client.WithTokenSource(func(context.Context) (string, time.Time, error) {
+			return "valid", time.Now().Add(-time.Hour), nil
+		}))
+		publishNumbers(t, conn, 1, 1)
+	})
+}
+
+func TestRefusedTokenIsRenewedAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		var callCount atomic.Int32
+		cluster.connect(t, client.WithTokenSource(func(context.Context) (string, time.Time, error) {
+			callCount.Add(1)
+			return "valid", time.Now().Add(time.Hour), nil
+		}))
+		cluster.update(func() { cluster.servers["a:1"].helloFailure = wire.StatusForbidden })
+		cluster.closeSessions()
+		time.Sleep(time.Minute)
+		if count := callCount.Load(); count < 10 || count > 61 {
+			t.Errorf("%d calls in a minute of refusals, expected 10 to 61", count)
+		}
+	})
+}
