@@ -176,6 +176,8 @@ func fetchActivity(client *http.Client, node *NodeOverview, activity *Activity) 
 		return fmt.Errorf("no answer: %w", err)
 	}
 	if activity.Name != node.Name {
+		// A kept connection would go on reaching that node after the host name is up to date.
+		client.CloseIdleConnections()
 		return fmt.Errorf("address %s now belongs to node %q", node.Address, activity.Name)
 	}
 	return nil

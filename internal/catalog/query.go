@@ -174,7 +174,8 @@ func (a *Agent) findReachableBroker(ctx context.Context) (string, error) {
 	for _, addresses := range [][]string{sampleValues(known, probeCount), known} {
 		replies := a.describePeers(ctx, addresses, a.isOtherMember)
 		if last := &replies[len(replies)-1]; a.isOtherMember(last) {
-			return last.address, nil
+			// A seed's name can stand for several brokers, of which the next dial could reach a paused one.
+			return last.sender.Node.Address, nil
 		}
 	}
 	return "", fmt.Errorf("%w, and none of the %d known brokers answers node %q", errNoLeader, len(known), a.config.Self.Name)

@@ -77,6 +77,8 @@ type PeerDialer struct {
 	TLS PeerTLS
 	// SourceIP, if set, is the local address of the connections.
 	SourceIP net.IP
+	// LookupHost, if set, replaces the system's resolver.
+	LookupHost LookupFunc
 }
 
 // DialService connects to a service of the peer port at address.
@@ -91,6 +93,14 @@ func (d PeerDialer) DialService(ctx context.Context, address string, service Ser
 func (d PeerDialer) dial(ctx context.Context, address string, service Service) (*peerConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
 	defer cancel()
+	records, err := d.listRecords(ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	return dialFirst(ctx, records, func(ctx context.Context, record string) (*peerConn, error) { return d.dialRecord(ctx, record, service) })
+}
+
+func (d PeerDialer) dialRecord(ctx context.Context, address string, service Service) (*peerConn, error) {
 	var dialer net.Dialer
 	if d.SourceIP != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
