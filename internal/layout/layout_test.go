@@ -33,7 +33,7 @@ var layers = []struct {
 	{"tier", true, []string{"broker", "egress", "filterfeed", "ingress"}},
 	{"client protocol", true, []string{"gateway", "mqtt"}},
 	{"engine", true, []string{"engine"}},
-	{"I/O", false, []string{"admin", "catalog", "host", "transport"}},
+	{"I/O", false, []string{"admin", "catalog", "host", "tcpstate", "transport"}},
 	{"node", false, []string{"node"}},
 	{"tool", false, []string{"browsertest", "catalog/fakegroups", "devcluster", "history", "layout", "route/routetest", "sim", "verify"}},
 	{"program", false, []string{"cmd", "examples"}},

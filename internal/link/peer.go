@@ -205,6 +205,9 @@ func (p *Peer) close(cause error) {
 		return
 	}
 	p.state = sessionClosed
+	if previousState == sessionEstablished {
+		cause = p.addSocketState(cause)
+	}
 	p.conn.Close()
 	if p.target != nil {
 		p.manager.endDial(p.target, previousState == sessionEstablished)
@@ -213,4 +216,17 @@ func (p *Peer) close(cause error) {
 		p.manager.config.Logger.Info("peer lost", "peer", p.Info.Name, "peer_id", p.Info.ID, "cause", cause)
 		p.manager.removePeer(p)
 	}
+}
+
+// addSocketState appends what shows where the bytes of a silent link were. If the other end has closed the
+// socket, the driver has done so already.
+func (p *Peer) addSocketState(cause error) error {
+	describer, hasSocket := p.conn.(stream.SocketDescriber)
+	if !hasSocket {
+		return cause
+	}
+	if description := describer.DescribeSocket(); description != "" {
+		cause = fmt.Errorf("%w [%s]", cause, description)
+	}
+	return fmt.Errorf("%w [paced_bytes=%d]", cause, len(p.paced.held))
 }

@@ -58,6 +58,13 @@ type Conn interface {
 	RemoteAddress() string
 }
 
+// SocketDescriber is a Conn that has an operating system's socket.
+type SocketDescriber interface {
+	// DescribeSocket returns the byte counts, queues and TCP state as key=value pairs, for logs. It costs
+	// system calls, and returns "" in HandleClose.
+	DescribeSocket() string
+}
+
 // Handler receives the events of one Conn.
 type Handler interface {
 	// HandleData receives all unconsumed bytes and returns how many it consumed; the rest is offered

@@ -73,9 +73,9 @@ func (c *conn) read(buffer []byte) {
 	case isRetryable(err):
 		c.readable = false
 	case err != nil:
-		c.closeWithError(os.NewSyscallError("read", err))
+		c.closeAfterReadError(os.NewSyscallError("read", err))
 	case byteCount == 0:
-		c.closeWithError(io.EOF)
+		c.closeAfterReadError(io.EOF)
 	default:
 		// A short read emptied the socket, which saves the call that would confirm it.
 		c.readable = byteCount == len(buffer) || c.hungUp
@@ -129,6 +129,6 @@ func (c *conn) offerUnconsumed() {
 // has paused and so has yet to see the bytes before the end.
 func (c *conn) closeIfInputEnded() {
 	if c.codec != nil && c.codec.inputErr != nil && !c.paused && !c.resumed {
-		c.closeWithError(c.codec.inputErr)
+		c.closeAfterReadError(c.codec.inputErr)
 	}
 }
