@@ -78,7 +78,7 @@ nodes yourself, and restore them before --duration ends. The exit code is 1 if a
 	flags.IntVar(&f.cluster.Gateways, "gateways", 3, "local gateway nodes")
 	flags.IntVar(&f.cluster.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each local shard, 2f+1")
 	flags.IntVar(&f.cluster.Shards, "shards", node.DefaultShardCount, "local shards")
-	flags.StringSliceVar(&f.faultNames, "faults", listSupportedFaults(), "`kinds` of local faults; empty for none")
+	flags.StringSliceVar(&f.faultNames, "faults", listDefaultFaults(), "`kinds` of local faults, also delay, cap-inbound and cap-outbound; empty for none")
 	flags.StringVar(&f.cluster.Directory, "data-dir", "", "`directory` that keeps the local nodes' data and logs (default a temporary one)")
 	for _, name := range []string{"brokers", "gateways", "replicas", "shards", "faults", "data-dir", "check"} {
 		command.MarkFlagsMutuallyExclusive("server", name)
@@ -94,6 +94,10 @@ func listSupportedFaults() (names []string) {
 		}
 	}
 	return names
+}
+
+func listDefaultFaults() []string {
+	return slices.DeleteFunc(listSupportedFaults(), func(name string) bool { return devcluster.FaultKind(name).IsSlowdown() })
 }
 
 func (f *verifyFlags) validate(isLocal bool) error {
@@ -151,9 +155,9 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 func (f *verifyFlags) verifyLocalCluster(command *cobra.Command, config verify.Config) error {
 	schedule := verify.FaultSchedule{ToleratedCount: f.cluster.Replicas / 2, Seed: f.workload.Seed, Duration: f.duration}
 	for _, name := range f.faultNames {
-		schedule.Kinds = append(schedule.Kinds, verify.FaultKind(name))
+		schedule.Kinds = append(schedule.Kinds, devcluster.FaultKind(name))
 	}
-	f.cluster.PeerProxy = slices.ContainsFunc(schedule.Kinds, verify.FaultKind.NeedsProxy)
+	f.cluster.PeerProxy = slices.ContainsFunc(schedule.Kinds, devcluster.FaultKind.NeedsProxy)
 	return runWithLocalCluster(command.Context(), f.cluster, func(ctx context.Context, cluster *devcluster.Cluster) error {
 		config.SetServers(cluster)
 		return f.runCheck(ctx, command, config, func(ctx context.Context, run *verify.Run) error {

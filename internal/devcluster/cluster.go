@@ -98,7 +98,11 @@ func (c *Cluster) prepareNodes(options *Options) error {
 		return err
 	}
 	if options.PeerProxy {
-		c.proxy = newPeerProxy()
+		proxy, err := newPeerProxy(c.Directory)
+		if err != nil {
+			return err
+		}
+		c.proxy = proxy
 	}
 	if options.BrokerMemoryBytes == 0 {
 		limit, err := host.GetDefaultMemoryLimit()

@@ -69,6 +69,8 @@ type Node struct {
 	// adminTLS is nil if the admin port speaks plain HTTP.
 	adminTLS         *tls.Config
 	onUnexpectedExit func(node *Node, err error)
+	// proxy is nil without Options.PeerProxy.
+	proxy *peerProxy
 
 	startMutex sync.Mutex // Serializes Start.
 	process    atomic.Pointer[process]

@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -16,24 +15,11 @@ import (
 	"github.com/hivelane/hivelane/internal/devcluster"
 )
 
-// FaultKind is a way to disturb the nodes of a local cluster.
-type FaultKind string
-
-// The fault kinds. The partitions need devcluster.Options.PeerProxy.
-const (
-	FaultKill      FaultKind = "kill"
-	FaultPause     FaultKind = "pause"
-	FaultPartition FaultKind = "partition"
-	// FaultDropInbound and FaultDropOutbound are one-way partitions.
-	FaultDropInbound  FaultKind = "drop-inbound"
-	FaultDropOutbound FaultKind = "drop-outbound"
-)
-
-// FaultKinds lists every FaultKind.
-var FaultKinds = []FaultKind{FaultKill, FaultPause, FaultPartition, FaultDropInbound, FaultDropOutbound}
-
-// NeedsProxy reports whether the fault is a partition.
-func (k FaultKind) NeedsProxy() bool { return k != FaultKill && k != FaultPause }
+// FaultKinds lists the faults that a FaultSchedule can draw.
+var FaultKinds = []devcluster.FaultKind{
+	devcluster.FaultKill, devcluster.FaultPause, devcluster.FaultPartition, devcluster.FaultDropInbound, devcluster.FaultDropOutbound,
+	devcluster.FaultDelay, devcluster.FaultCapInbound, devcluster.FaultCapOutbound,
+}
 
 const (
 	// maxFaultDuration exceeds the pause limit, so that a failover that waits for the node's return fails.
@@ -41,8 +27,13 @@ const (
 	maxFaultInterval = 2 * time.Second
 	repairTimeout    = 2 * time.Minute
 	statusInterval   = 100 * time.Millisecond
+	// A slowdown lasts minSlowdownDuration longer than other faults, in which a delay rises and queues fill.
+	minSlowdownDuration = 4 * time.Second
+	minDelay, maxDelay  = 600 * time.Millisecond, 3 * time.Second
+	// A cap is drawn in whole Mbit/s.
+	minCapMegabits, maxCapMegabits = 1, 4
 	// MaxOutage is the longest fault with the recovery from it.
-	MaxOutage = maxFaultDuration + 2*time.Second
+	MaxOutage = minSlowdownDuration + maxFaultDuration + 2*time.Second
 )
 
 // SetServers directs the clients at a local cluster.
@@ -57,7 +48,7 @@ func (c *Config) SetServers(cluster *devcluster.Cluster) {
 
 // Fault is one disturbance of some nodes at the same time.
 type Fault struct {
-	Kind     FaultKind
+	devcluster.Fault
 	Nodes    []*devcluster.Node
 	Duration time.Duration
 }
@@ -67,25 +58,34 @@ func (f *Fault) String() string {
 	for index, node := range f.Nodes {
 		names[index] = node.Name
 	}
-	return fmt.Sprintf("%s %s for %s", f.Kind, strings.Join(names, ", "), f.Duration)
+	return fmt.Sprintf("%s %s for %s", f.Fault, strings.Join(names, ", "), f.Duration)
 }
 
 // InjectFault applies fault, undoes it after its duration, and waits until the cluster has all its
 // replicas again, so that the next fault again leaves at most f of a group failed.
 func (r *Run) InjectFault(ctx context.Context, cluster *devcluster.Cluster, fault Fault) error {
+	return r.holdFault(ctx, cluster, fault, func() error { return Sleep(ctx, fault.Duration) })
+}
+
+// holdFault is InjectFault for a fault that lasts until waitForEnd returns.
+func (r *Run) holdFault(ctx context.Context, cluster *devcluster.Cluster, fault Fault, waitForEnd func() error) error {
 	r.MarkFault(fault.String())
-	var err error
+	var ends []func() error
+	// Each node fails by itself, so a partition also separates the nodes from each other.
 	for _, node := range fault.Nodes {
-		err = errors.Join(err, startFault(cluster, fault.Kind, node))
+		end, err := fault.Start(ctx, node)
+		if err != nil {
+			return err
+		}
+		ends = append(ends, end)
 	}
-	if err = errors.Join(err, Sleep(ctx, fault.Duration)); err != nil {
+	if err := waitForEnd(); err != nil {
 		return err
 	}
-	for _, node := range fault.Nodes {
-		err = errors.Join(err, endFault(cluster, fault.Kind, node))
-	}
-	if err != nil {
-		return err
+	for _, end := range ends {
+		if err := end(); err != nil {
+			return err
+		}
 	}
 	return WaitUntilRepaired(ctx, cluster)
 }
@@ -120,40 +120,10 @@ func callAdmin(ctx context.Context, node *devcluster.Node, path string, answer a
 	return json.NewDecoder(response.Body).Decode(answer)
 }
 
-func startFault(cluster *devcluster.Cluster, kind FaultKind, node *devcluster.Node) error {
-	switch kind {
-	case FaultKill:
-		return node.Kill()
-	case FaultPause:
-		return node.Pause()
-	case FaultPartition, FaultDropInbound, FaultDropOutbound:
-		for _, other := range cluster.Nodes {
-			if other != node && kind != FaultDropInbound {
-				cluster.BlockTraffic(node, other)
-			}
-			if other != node && kind != FaultDropOutbound {
-				cluster.BlockTraffic(other, node)
-			}
-		}
-	}
-	return nil
-}
-
-func endFault(cluster *devcluster.Cluster, kind FaultKind, node *devcluster.Node) error {
-	switch kind {
-	case FaultKill:
-		return node.Start()
-	case FaultPause:
-		return node.Resume()
-	case FaultPartition, FaultDropInbound, FaultDropOutbound:
-		cluster.Heal()
-	}
-	return nil
-}
-
-// FaultSchedule draws faults that the promises cover: up to ToleratedCount brokers and one gateway at a time.
+// FaultSchedule draws faults that the promises cover: up to ToleratedCount brokers and one gateway at a time,
+// or one slow broker.
 type FaultSchedule struct {
-	Kinds []FaultKind
+	Kinds []devcluster.FaultKind
 	// ToleratedCount is f.
 	ToleratedCount int
 	Seed           uint64
@@ -172,7 +142,7 @@ func (r *Run) InjectRandomFaults(ctx context.Context, cluster *devcluster.Cluste
 			return err
 		}
 		fault := Fault{
-			Kind:     schedule.Kinds[random.IntN(len(schedule.Kinds))],
+			Fault:    devcluster.Fault{Kind: schedule.Kinds[random.IntN(len(schedule.Kinds))]},
 			Duration: time.Duration(random.Int64N(int64(maxFaultDuration))).Round(10 * time.Millisecond),
 		}
 		// Of 6 faults, 4 hit only brokers, 1 only a gateway and 1 both.
@@ -188,6 +158,12 @@ func (r *Run) InjectRandomFaults(ctx context.Context, cluster *devcluster.Cluste
 		if len(fault.Nodes) == 0 {
 			continue
 		}
+		if fault.Kind.IsSlowdown() {
+			if !fault.Nodes[0].HasRole(devcluster.RoleBroker) {
+				continue
+			}
+			fault.drawSlowdown(random)
+		}
 		if err := r.InjectFault(ctx, cluster, fault); err != nil {
 			return fmt.Errorf("%s: %w", &fault, err)
 		}
@@ -195,4 +171,12 @@ func (r *Run) InjectRandomFaults(ctx context.Context, cluster *devcluster.Cluste
 			schedule.OnFault(fault)
 		}
 	}
+}
+
+// drawSlowdown keeps the first node and draws how slow it is.
+func (f *Fault) drawSlowdown(random *rand.Rand) {
+	f.Nodes = f.Nodes[:1]
+	f.Duration += minSlowdownDuration
+	f.Delay = (minDelay + time.Duration(random.Int64N(int64(maxDelay-minDelay)))).Round(100 * time.Millisecond)
+	f.BitsPerSecond = (minCapMegabits + random.IntN(maxCapMegabits-minCapMegabits+1)) * 1e6
 }

@@ -90,17 +90,9 @@ func (f *fixture) waitForService() {
 }
 
 // surviveFault requires service while the fault lasts, and a repair after it.
-func (f *fixture) surviveFault(kind FaultKind, nodes ...*devcluster.Node) {
+func (f *fixture) surviveFault(fault devcluster.Fault, nodes ...*devcluster.Node) {
 	f.t.Helper()
-	f.MarkFault((&Fault{Kind: kind, Nodes: nodes}).String())
-	for _, node := range nodes {
-		f.check(startFault(f.cluster, kind, node))
-	}
-	f.waitForService()
-	for _, node := range nodes {
-		f.check(endFault(f.cluster, kind, node))
-	}
-	f.check(WaitUntilRepaired(f.ctx, f.cluster))
+	f.check(f.holdFault(f.ctx, f.cluster, Fault{Fault: fault, Nodes: nodes}, func() error { f.waitForService(); return nil }))
 }
 
 // findReplicas returns the brokers of a topic, the leader first.
@@ -125,8 +117,8 @@ func (f *fixture) findReplicas(topic string) []*devcluster.Node {
 func TestLeaderAndGatewayFailTogetherUnderLoad(t *testing.T) {
 	f := startFixture(t, devcluster.Options{Brokers: 4, Gateways: 2, PeerProxy: runtime.GOOS == "linux"})
 	for index, kind := range FaultKinds {
-		if !kind.NeedsProxy() || runtime.GOOS == "linux" {
-			f.surviveFault(kind, f.findReplicas(f.FormatTopic("trip", index))[0], f.cluster.FindNodes(devcluster.RoleEgress)[index%2])
+		if !kind.IsSlowdown() && (!kind.NeedsProxy() || runtime.GOOS == "linux") {
+			f.surviveFault(devcluster.Fault{Kind: kind}, f.findReplicas(f.FormatTopic("trip", index))[0], f.cluster.FindNodes(devcluster.RoleEgress)[index%2])
 		}
 	}
 	if report := f.finish(); report.GapCount > 0 {
@@ -136,8 +128,8 @@ func TestLeaderAndGatewayFailTogetherUnderLoad(t *testing.T) {
 
 func TestTwoOfFiveReplicasFailUnderLoad(t *testing.T) {
 	f := startFixture(t, devcluster.Options{Brokers: 5, Replicas: 5, Gateways: 1})
-	for _, kind := range []FaultKind{FaultKill, FaultPause} {
-		f.surviveFault(kind, f.findReplicas(f.FormatTopic("trip", 0))[:2]...)
+	for _, kind := range []devcluster.FaultKind{devcluster.FaultKill, devcluster.FaultPause} {
+		f.surviveFault(devcluster.Fault{Kind: kind}, f.findReplicas(f.FormatTopic("trip", 0))[:2]...)
 	}
 	f.finish()
 }

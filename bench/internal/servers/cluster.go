@@ -65,8 +65,8 @@ type Cluster struct {
 	closers     []func()
 	// findReplicas returns the names of the nodes that hold a topic, leader first. It may be nil.
 	findReplicas func(ctx context.Context, topic string) ([]string, error)
-	// isolator is nil unless the traffic between the nodes can be blocked.
-	isolator *devcluster.Cluster
+	// hasPeerProxy is set if the traffic between the nodes can be blocked.
+	hasPeerProxy bool
 }
 
 // node is a server and its resource usage over all its starts.

@@ -16,11 +16,16 @@ import (
 )
 
 const (
-	terminateTimeout = 10 * time.Second
 	// lookupLeadTime lets the replicas of replica_of be known by the time the fault starts.
 	lookupLeadTime = 200 * time.Millisecond
 	lookupTimeout  = 3 * time.Second
 )
+
+// faultKinds maps the actions of a workload's server faults.
+var faultKinds = map[string]devcluster.FaultKind{
+	workload.ActionKill: devcluster.FaultKill, workload.ActionRestart: devcluster.FaultRestart,
+	workload.ActionPause: devcluster.FaultPause, workload.ActionIsolate: devcluster.FaultPartition,
+}
 
 // ApplyFaults applies the server faults of the plan and returns after the last has ended. origin is
 // the host's clock at t = 0. It calls announce as each fault starts, and returns the faults that failed.
@@ -50,7 +55,7 @@ func (c *Cluster) ApplyFaults(ctx context.Context, plan *workload.Plan, origin t
 					return err
 				}
 				announce(fmt.Sprintf("%s at t=%s for %s", description, fault.Start, fault.Ends[i]-fault.Start))
-				if err := c.applyFault(ctx, fault.Action, unit, origin+fault.Ends[i]); err != nil {
+				if err := applyFault(ctx, faultKinds[fault.Action], unit, origin+fault.Ends[i]); err != nil {
 					return fmt.Errorf("fault %d (%s): %w", fault.Index, description, err)
 				}
 				return nil
@@ -70,7 +75,7 @@ func (n *node) isFreeOfFaults() bool {
 
 // selectUnits returns the nodes of each faulted node or machine.
 func (c *Cluster) selectUnits(ctx context.Context, plan *workload.Plan, fault *workload.PlannedFault) ([][]*node, error) {
-	if fault.Action == workload.ActionIsolate && c.isolator == nil {
+	if fault.Action == workload.ActionIsolate && !c.hasPeerProxy {
 		return nil, errors.New("the servers of this target cannot be isolated")
 	}
 	candidates, err := c.listCandidates(ctx, plan, fault)
@@ -132,51 +137,30 @@ func (c *Cluster) listCandidates(ctx context.Context, plan *workload.Plan, fault
 }
 
 // applyFault holds the fault on the nodes of one unit until the host's clock reaches end.
-func (c *Cluster) applyFault(ctx context.Context, action string, unit []*node, end time.Duration) error {
+func applyFault(ctx context.Context, kind devcluster.FaultKind, unit []*node, end time.Duration) error {
 	var processes []*devcluster.Node
 	for _, n := range unit {
 		n.faultMutex.Lock()
 		defer n.faultMutex.Unlock()
 		processes = append(processes, n.Node)
-	}
-	if action == workload.ActionIsolate {
-		c.isolator.Isolate(processes...)
-		defer c.isolator.Rejoin(processes...)
-		return host.SleepUntil(ctx, end)
-	}
-	var group errgroup.Group
-	for _, n := range unit {
-		group.Go(func() error { return n.applyFault(ctx, action, end) })
-	}
-	return group.Wait()
-}
-
-func (n *node) applyFault(ctx context.Context, action string, end time.Duration) error {
-	if !n.IsRunning() {
-		return fmt.Errorf("node %s is not running", n.Name)
-	}
-	if action == workload.ActionPause {
-		if err := n.Pause(); err != nil {
-			return err
+		if kind.StopsProcess() && n.IsRunning() {
+			n.readUsage() // The counters of the process end with it.
+			n.isStopped.Store(true)
 		}
-		return errors.Join(host.SleepUntil(ctx, end), n.Resume())
 	}
-	n.readUsage() // The counters of the process end with it.
-	n.isStopped.Store(true)
-	if action == workload.ActionRestart {
-		terminateContext, cancel := context.WithTimeout(ctx, terminateTimeout)
-		_ = n.Terminate(terminateContext) // The fault is the same whatever the exit code.
-		cancel()
-	}
-	if err := n.Kill(); err != nil {
+	endFault, err := devcluster.Fault{Kind: kind}.Start(ctx, processes...)
+	if err != nil {
 		return err
 	}
-	if err := host.SleepUntil(ctx, end); err != nil {
+	err = host.SleepUntil(ctx, end)
+	if err != nil && kind.StopsProcess() {
+		return err // The run has ended, so the nodes are not started again.
+	}
+	if err := errors.Join(err, endFault()); err != nil {
 		return err
 	}
-	if err := n.Start(); err != nil {
-		return err
+	for _, n := range unit {
+		n.isStopped.Store(false)
 	}
-	n.isStopped.Store(false)
 	return nil
 }

@@ -29,9 +29,7 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 		return err
 	}
 	c.addCloser(cluster)
-	if clusterOptions.PeerProxy {
-		c.isolator = cluster
-	}
+	c.hasPeerProxy = clusterOptions.PeerProxy
 	c.findReplicas = func(ctx context.Context, topic string) ([]string, error) {
 		return c.findHivelaneReplicas(ctx, options.HivelaneBinary, topic)
 	}
