@@ -50,6 +50,8 @@ type Report struct {
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
+	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.
+	DiskError string `json:"disk_error,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
 }

@@ -16,10 +16,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -63,11 +65,17 @@ type Agent struct {
 	// connectSignal ends the backoff between sessions, reportSignal requests a report, and saveSignal
 	// requests a write of the state summary.
 	connectSignal, reportSignal, saveSignal signal
+	// diskSignal reports a new diskError to superviseDisk.
+	diskSignal signal
 
-	// raftMutex serializes opening and closing the Raft node and guards the data directory's identity
-	// file. It is acquired before mutex.
+	// raftMutex serializes opening and closing the Raft node and guards store and the data directory's
+	// identity file. It is acquired before mutex.
 	raftMutex     sync.Mutex
 	dataDirectory *dataDirectory
+	// store is the Raft storage of identity, or nil until it has been read.
+	store *raftstore.Store
+	// hasEnteredCluster is set once a broker has settled its voter ID and tried to start its Raft node.
+	hasEnteredCluster atomic.Bool
 
 	// brokerMutex guards the callbacks and orders their calls. It is acquired before mutex.
 	brokerMutex    sync.Mutex
@@ -108,6 +116,8 @@ type Agent struct {
 	readinessRefusedAt time.Time
 	// connectError explains why there is no session.
 	connectError error
+	// diskError explains why a broker has no Raft node.
+	diskError error
 }
 
 // Start opens the data directory of a broker and starts to look for the cluster.
@@ -123,6 +133,7 @@ func Start(config Config) (*Agent, error) {
 		connectSignal: newSignal(),
 		reportSignal:  newSignal(),
 		saveSignal:    newSignal(),
+		diskSignal:    newSignal(),
 		peerAddresses: map[uint64]string{},
 		routes:        routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
 		arrivals:      map[string]time.Time{},
@@ -138,6 +149,7 @@ func Start(config Config) (*Agent, error) {
 		a.goroutines.Go(func() { a.acceptConnections(config.RPCListener, a.serveRequest) })
 		a.goroutines.Go(func() { a.acceptConnections(config.RaftListener, a.serveRaft) })
 		a.goroutines.Go(a.saveStates)
+		a.goroutines.Go(a.superviseDisk)
 	}
 	a.goroutines.Go(a.runSessions)
 	return a, nil
@@ -200,7 +212,11 @@ func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
 		a.appliedVersion = state.Version
 		a.applyTable(state.BuildTable())
 	}
-	return a.buildReport(ctx)
+	report, err := a.buildReport(ctx)
+	if diskError := a.GetDiskError(); diskError != nil {
+		report.DiskError = diskError.Error()
+	}
+	return report, err
 }
 
 // Failed delivers the error that has stopped the agent for good, such as a duplicate name, a wrong
@@ -300,8 +316,10 @@ func (a *Agent) saveStates() {
 		case <-a.ctx.Done():
 			return
 		}
-		if err := a.dataDirectory.saveState(a.getState()); err != nil {
-			a.logger.Warn("cannot save the cluster state", "error", err)
+		if state := a.getState(); state != nil {
+			if err := a.dataDirectory.saveState(state); err != nil {
+				a.recordDiskFailure(err)
+			}
 		}
 		waitForSignal(a.ctx, saveInterval, nil)
 	}

@@ -314,13 +314,6 @@ func TestVoterLearnsOfALaterEpochFromItsRaftDial(t *testing.T) {
 	})
 }
 
-func TestMissingRaftLogIsFatal(t *testing.T) {
-	broker := startTestCluster(t, 3).brokers[1]
-	broker.kill()
-	checkNoError(t, os.Remove(filepath.Join(broker.dataDirectory.getRaftPath(broker.getIdentity()), raftFileName)))
-	checkError(t, broker.start().waitForFailure(), "start with an empty data directory")
-}
-
 func TestDataDirectoryChecks(t *testing.T) {
 	path := t.TempDir()
 	directory, first, err := openDataDirectory(path, "broker-0")

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -31,6 +32,7 @@ const (
 	lockFileName        = "lock"
 	identityFileName    = "identity.json"
 	stateFileName       = "cluster.json"
+	probeFileName       = ".hivelane-probe"
 	raftDirectoryPrefix = "raft-"
 )
 
@@ -40,6 +42,8 @@ type identity struct {
 	Name          string `json:"name"`
 	DirectoryID   uint64 `json:"directory_id"`
 	StartCount    uint64 `json:"start_count"`
+	// FormerDirectoryID is the DirectoryID that the directory had until its Raft storage was damaged, or 0.
+	FormerDirectoryID uint64 `json:"former_directory_id,omitempty"`
 	// Cluster.ID is zero until the node has found or created its cluster.
 	Cluster wire.Cluster `json:"cluster"`
 	// Epoch counts the rebuilds of the catalog. Each epoch is a separate Raft group.
@@ -50,12 +54,15 @@ type identity struct {
 type dataDirectory struct {
 	path string
 	lock *flock.Flock
+	// disk runs every write.
+	disk *raftstore.Disk
 }
 
 // newID returns a random ID that is not zero.
 func newID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
-// openDataDirectory locks the directory and durably counts this process start.
+// openDataDirectory locks the directory and counts this process start. A member of a cluster starts even
+// if it cannot save the count: it does not vote until saveVoter has done so.
 func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	if path == "" {
 		return nil, identity{}, errors.New("a broker needs --data-dir")
@@ -63,7 +70,7 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, identity{}, fmt.Errorf("create the data directory: %w", err)
 	}
-	directory := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, lockFileName))}
+	directory := &dataDirectory{path: path, lock: flock.New(filepath.Join(path, lockFileName)), disk: raftstore.NewDisk(diskTimeout)}
 	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
 	if _, err := directory.lock.TryLockContext(ctx, minRetryDelay); errors.Is(err, context.DeadlineExceeded) {
@@ -74,7 +81,9 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	loaded, err := directory.loadIdentity(name)
 	if err == nil {
 		loaded.StartCount++
-		err = directory.saveIdentity(loaded)
+		if saveError := directory.saveIdentity(loaded); loaded.Cluster.ID == 0 {
+			err = saveError
+		}
 	}
 	if err != nil {
 		directory.close()
@@ -83,7 +92,31 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	return directory, loaded, nil
 }
 
-func (d *dataDirectory) close() { d.lock.Close() }
+// close keeps the lock while a write is hung, since that write may yet take effect.
+func (d *dataDirectory) close() { _ = d.disk.Run(d.lock.Close) }
+
+// runWrite runs a write unless the directory is no longer the locked one, as after its volume was unmounted.
+func (d *dataDirectory) runWrite(write func() error) error {
+	return d.disk.Run(func() error {
+		locked, err := d.lock.Stat()
+		if err != nil {
+			return err
+		}
+		if current, err := os.Stat(d.lock.Path()); err != nil || !os.SameFile(locked, current) {
+			return fmt.Errorf("%s is no longer the file that this process has locked; restart the broker", d.lock.Path())
+		}
+		return write()
+	})
+}
+
+// probe checks that the directory has room for a file of size bytes.
+func (d *dataDirectory) probe(size int) error {
+	path := filepath.Join(d.path, probeFileName)
+	return d.runWrite(func() error {
+		defer os.Remove(path)
+		return os.WriteFile(path, make([]byte, size), 0o600)
+	})
+}
 
 func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 	var loaded identity
@@ -142,17 +175,19 @@ func (d *dataDirectory) loadState() (*control.State, error) {
 
 // removeRaftExcept deletes the Raft storage of earlier epochs and voters.
 func (d *dataDirectory) removeRaftExcept(current identity) error {
-	entries, err := os.ReadDir(d.path)
-	for _, entry := range entries {
-		path := filepath.Join(d.path, entry.Name())
-		var directoryID, epoch uint64
-		_, parseError := fmt.Sscanf(entry.Name(), raftDirectoryPrefix+"%16x-%d", &directoryID, &epoch)
-		// The exact comparison spares a user's own files, such as a backup with a suffix.
-		if parseError == nil && path == d.getRaftPath(identity{DirectoryID: directoryID, Epoch: epoch}) && path != d.getRaftPath(current) {
-			err = errors.Join(err, os.RemoveAll(path))
+	return d.runWrite(func() error {
+		entries, err := os.ReadDir(d.path)
+		for _, entry := range entries {
+			path := filepath.Join(d.path, entry.Name())
+			var directoryID, epoch uint64
+			_, parseError := fmt.Sscanf(entry.Name(), raftDirectoryPrefix+"%16x-%d", &directoryID, &epoch)
+			// The exact comparison spares a user's own files, such as a backup with a suffix.
+			if parseError == nil && path == d.getRaftPath(identity{DirectoryID: directoryID, Epoch: epoch}) && path != d.getRaftPath(current) {
+				err = errors.Join(err, os.RemoveAll(path))
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
 func (d *dataDirectory) readFile(name string, value any) error {
@@ -173,17 +208,10 @@ func (d *dataDirectory) writeFile(name string, value any) error {
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", name, err)
 	}
-	if err := renameio.WriteFile(filepath.Join(d.path, name), append(content, '\n'), 0o600, renameio.WithTempDir(d.path)); err != nil {
-		return err
-	}
-	return syncPath(d.path)
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
+	return d.runWrite(func() error {
+		if err := renameio.WriteFile(filepath.Join(d.path, name), append(content, '\n'), 0o600, renameio.WithTempDir(d.path)); err != nil {
+			return err
+		}
+		return raftstore.SyncPath(d.path)
+	})
 }

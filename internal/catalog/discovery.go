@@ -154,7 +154,7 @@ func (a *Agent) discoverLeader() (string, error) {
 	if isFounder {
 		addresses = removeDuplicates(append(addresses, a.seeds[0]))
 	}
-	needsAnyMember := isNew || a.isBroker && a.getRaftNode() == nil
+	needsAnyMember := isNew || a.isBroker && !a.hasEnteredCluster.Load()
 	replies := a.describePeers(a.ctx, addresses, func(result *reply[description]) bool {
 		return result.body.LeaderAddress != "" || needsAnyMember && a.isOtherMember(result)
 	})
@@ -270,20 +270,18 @@ func (a *Agent) enterCluster(members []description) error {
 	next := current
 	for _, member := range members {
 		next.Cluster = cmp.Or(next.Cluster, member.Cluster)
-		if a.isBroker && a.getRaftNode() == nil && member.RecordedStartCount >= current.StartCount {
+		if a.isBroker && !a.hasEnteredCluster.Load() && member.RecordedStartCount >= current.StartCount {
 			// The directory may have forgotten Raft votes and entries, so it becomes a new voter.
 			a.logger.Warn("the data directory is an old copy; discarding its catalog data", "start_count", current.StartCount, "recorded_start_count", member.RecordedStartCount)
-			next.DirectoryID = newID()
+			next.DirectoryID, next.FormerDirectoryID = newID(), 0
 		}
 	}
-	var err error
 	if next != current {
-		err = a.replaceIdentity(next, nil)
-	} else if a.isBroker && a.getRaftNode() == nil {
-		err = a.openRaft()
-	}
-	if err != nil {
-		return err
+		if err := a.replaceIdentity(next, nil); err != nil {
+			return err
+		}
+	} else if a.isBroker && !a.hasEnteredCluster.Load() {
+		a.startVoter()
 	}
 
 	a.mutex.Lock()

@@ -155,6 +155,9 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 // state that any broker holds. Every broker that is not declared lost must first promise to ignore the
 // old epoch, so no running broker has acted on a change that the new catalog does not know.
 func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInspection) (*RecoverResponse, error) {
+	if err := a.GetDiskError(); err != nil {
+		return nil, fmt.Errorf("broker %q cannot store a new catalog; repair its disk, or use the admin address of another broker: %w", a.config.Self.Name, err)
+	}
 	epoch := a.getIdentity().Epoch + 1
 	state, err := result.planRebuild(epoch, q.Names)
 	if err != nil {
@@ -181,7 +184,6 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 		return nil, fmt.Errorf("another recovery has started catalog epoch %d", own.Epoch)
 	}
 	if err := a.replaceIdentity(own, state); err != nil {
-		a.fail(err)
 		return nil, err
 	}
 	a.logger.Warn("rebuilt the catalog", "epoch", epoch, "lost_brokers", q.Names)

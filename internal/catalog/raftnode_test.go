@@ -2,8 +2,8 @@ package catalog
 
 import (
 	"context"
+	"log/slog"
 	"net"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +11,8 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 )
 
 // pipeStreams is the raft.StreamLayer of a leader that dials only one node.
@@ -72,15 +74,15 @@ func TestOnlyHeartbeatsOfTheCurrentTermBypassTheMainGoroutine(t *testing.T) {
 	}
 }
 
-// Each heartbeat has a new term, which the node must store. The library panics if it cannot.
+// Each heartbeat has a new term, which the node must store.
 func TestConcurrentHeartbeatsKeepTheTermAndEndBeforeTheStoreCloses(t *testing.T) {
 	const senderCount, heartbeatCountBeforeClose = 16, 64
-	path, logger := filepath.Join(t.TempDir(), "raft"), hclog.NewNullLogger()
-	if err := createRaftStorage(path, 1, nil); err != nil {
+	store, logger := raftstore.New(), hclog.NewNullLogger()
+	if err := store.Attach(raftstore.NewDisk(testTimeout), t.TempDir(), func(err error) { t.Error(err) }); err != nil {
 		t.Fatal(err)
 	}
-	node := &raftNode{identity: identity{DirectoryID: 1}, fsm: &stateMachine{}, streams: newTestStreams(t)}
-	if err := node.start(path, logger); err != nil {
+	node := &raftNode{identity: identity{DirectoryID: 1}, store: store, fsm: &stateMachine{}, streams: newTestStreams(t)}
+	if err := node.start(slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
 	leader := raft.NewNetworkTransportWithLogger(pipeStreams{newTestStreams(t), node.streams}, senderCount, testTimeout, logger)

@@ -91,7 +91,7 @@ func (a *Agent) findLeaderAddress() (string, error) {
 	a.mutex.Lock()
 	hint := a.leaderHint
 	a.leaderHint = ""
-	canUseHint := hint != "" && a.raftNode != nil
+	canUseHint := hint != "" && a.hasEnteredCluster.Load()
 	a.mutex.Unlock()
 	if canUseHint {
 		return hint, nil
@@ -126,6 +126,7 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	a.mutex.Lock()
 	message.Registration = control.Registration{
 		Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
+		FormerDirectoryID: a.identity.FormerDirectoryID,
 	}
 	if !retryingSince.IsZero() {
 		message.Registration.RetryDuration = time.Since(retryingSince)

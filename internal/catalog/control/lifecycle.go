@@ -22,10 +22,18 @@ type Registration struct {
 	Info        wire.NodeInfo
 	DirectoryID uint64
 	StartCount  uint64
+	// FormerDirectoryID is the ID that the same directory had until its Raft storage was damaged, or 0.
+	FormerDirectoryID uint64
 	// WasRegistered is set if the catalog has accepted this process before.
 	WasRegistered bool
 	// RetryDuration is how long this request has been answered with ErrRetry.
 	RetryDuration time.Duration
+}
+
+// isSuccessorOf is Incarnation.IsSuccessorOf under either ID of the process's directory.
+func (r *Registration) isSuccessorOf(other Incarnation) bool {
+	return Incarnation{r.DirectoryID, r.StartCount}.IsSuccessorOf(other) ||
+		r.FormerDirectoryID != 0 && Incarnation{r.FormerDirectoryID, r.StartCount}.IsSuccessorOf(other)
 }
 
 // Register admits a broker process. The change is nil if the process is already on record. Any error
@@ -59,7 +67,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 		if predecessor.Name != info.Name {
 			continue
 		}
-		if !predecessor.Gone && incarnation.IsSuccessorOf(predecessor.Incarnation) {
+		if !predecessor.Gone && registration.isSuccessorOf(predecessor.Incarnation) {
 			predecessor.Gone, change.HasLoss = true, true
 		}
 		change.Predecessors = append(change.Predecessors, predecessor)
@@ -84,7 +92,7 @@ func (c *Controller) checkConflicts(now time.Duration, state *State, registratio
 			}
 			return fmt.Errorf("the address %s is in use by the running broker %q; check --advertise", info.Address, broker.Info.Name)
 		}
-		isSuccessor := Incarnation{DirectoryID: registration.DirectoryID, StartCount: registration.StartCount}.IsSuccessorOf(broker.Incarnation)
+		isSuccessor := registration.isSuccessorOf(broker.Incarnation)
 		if isLive || !hasSameAddress && !isSuccessor && c.getSilence(broker.Info.ID) < c.options.RepairDelay {
 			return fmt.Errorf("broker %q at %s may still be running: %w", broker.Info.Name, broker.Info.Address, ErrRetry)
 		}

@@ -82,6 +82,7 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 	}
 	if liveCount := v.countLiveVoters(isStopped); len(v.voters) > 0 && !isMajority(liveCount, len(v.voters)) {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the catalog would have %d of its %d voters running", liveCount, len(v.voters)))
+		verdict.Reasons = append(verdict.Reasons, v.describeFailedDisks()...)
 	}
 	verdict.Safe = len(verdict.Reasons) == 0
 	return verdict

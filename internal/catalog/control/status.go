@@ -67,6 +67,8 @@ type NodeStatus struct {
 	MemoryLimitBytes int64 `json:"memory_limit_bytes"`
 	// MissingBytes is the retained data that the broker has yet to copy.
 	MissingBytes int64 `json:"missing_bytes"`
+	// DiskError is the reason why the broker cannot use its data directory. It then has no catalog vote.
+	DiskError string `json:"disk_error,omitempty"`
 }
 
 // NewNodeStatus returns the status of a running node without its counters.
@@ -129,6 +131,7 @@ func (v *View) BuildStatus() *Status {
 		status.Problems = append(status.Problems, fmt.Sprintf("other nodes have links to %s, from which the catalog has no report; "+
 			"check the log and the peer port's network there", strings.Join(heardNames, ", ")))
 	}
+	status.Problems = append(status.Problems, v.describeFailedDisks()...)
 	if !v.HasCatalogQuorum() {
 		status.MarkCatalogUnavailable()
 	}
@@ -138,8 +141,11 @@ func (v *View) BuildStatus() *Status {
 // MarkCatalogUnavailable records that the catalog has no leader that can commit.
 func (s *Status) MarkCatalogUnavailable() {
 	s.Healthy, s.Settled, s.Catalog = false, false, CatalogStatus{}
-	s.Problems = slices.Insert(s.Problems, 0, "the catalog has no reachable leader, so repairs and rebalancing wait; "+
-		"if most of its voters have lost their data directories, use `hivelane recover --catalog`")
+	advice := "if most of its voters have lost their data directories, use `hivelane recover --catalog`"
+	if slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.DiskError != "" }) {
+		advice = "repair the failed disks or make room on them, and their brokers vote again without a restart"
+	}
+	s.Problems = slices.Insert(s.Problems, 0, "the catalog has no reachable leader, so repairs and rebalancing wait; "+advice)
 }
 
 func (s *State) listBrokerNames(isSelected []bool) (names []string) {
@@ -192,6 +198,7 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 		status.State = NodeDrained
 	}
 	if node.isLive {
+		status.DiskError = node.report.DiskError
 		status.MemoryBytes, status.MemoryLimitBytes = node.report.MemoryBytes, node.report.MemoryLimitBytes
 		for index := range node.report.Replicas {
 			status.MissingBytes += node.report.Replicas[index].MissingBytes

@@ -41,8 +41,8 @@ func (c *Controller) HandleVoterDigest(node wire.NodeID, digest uint64) {
 }
 
 // PlanVoterChange returns the next step toward voters that are live and on distinct machines, spread
-// over the zones. A dead voter is removed before its replacement is added, so that no step depends on
-// the new voter for its quorum. Directories in unusable are not added.
+// over the zones. A voter that is dead or has a failed disk is removed before its replacement is added, so
+// that no step depends on the new voter for its quorum. Directories in unusable are not added.
 func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable []uint64) (VoterChange, bool) {
 	var kept []*Broker
 	var dead, surplus []uint64
@@ -53,7 +53,7 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 		switch {
 		case voter == c.leader && (broker == nil || broker.Down && !c.isLive(now, broker.Info.ID)):
 			return VoterChange{}, false // The leader's own registration comes first.
-		case broker == nil || broker.Down && voter != c.leader:
+		case broker == nil || voter != c.leader && (broker.Down || c.hasFailedDisk(now, broker.Info.ID)):
 			dead = append(dead, voter)
 			continue
 		// A partitioned leader goes on replacing dead voters, and then hands over to a voter that removes it.
@@ -71,7 +71,8 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	candidateCount := 0
 	for index := range state.Brokers {
 		broker := &state.Brokers[index]
-		if broker.isExcluded() || machines[broker.Info.Machine] || !c.isLive(now, broker.Info.ID) || slices.Contains(unusable, broker.DirectoryID) {
+		isUsable := c.isLive(now, broker.Info.ID) && !c.hasFailedDisk(now, broker.Info.ID) && !slices.Contains(unusable, broker.DirectoryID)
+		if broker.isExcluded() || machines[broker.Info.Machine] || !isUsable {
 			continue
 		}
 		machines[broker.Info.Machine] = true
@@ -111,11 +112,10 @@ func (s *State) FindBrokerByDirectory(directoryID uint64) *Broker {
 	return nil
 }
 
-// HasCatalogQuorum reports whether most voters are live. A Raft leader outlasts its majority by a lease.
+// HasCatalogQuorum reports whether most voters can vote. A Raft leader outlasts its majority by a lease.
 func (v *View) HasCatalogQuorum() bool {
 	return len(v.voters) == 0 || isMajority(countMatches(v.voters, func(voter uint64) bool {
-		broker := v.state.FindBrokerByDirectory(voter)
-		return voter == v.leader || broker != nil && v.nodes[broker.Info.ID].isLive
+		return voter == v.leader || v.canVote(v.state.FindBrokerByDirectory(voter))
 	}), len(v.voters))
 }
 
@@ -125,6 +125,6 @@ func (v *View) countLiveVoters(isStopped func(*Broker) bool) int {
 	digest := DigestVoters(v.voters)
 	return countMatches(v.voters, func(voter uint64) bool {
 		broker := v.state.FindBrokerByDirectory(voter)
-		return broker != nil && v.nodes[broker.Info.ID].isLive && v.nodes[broker.Info.ID].voterDigest == digest && !isStopped(broker)
+		return v.canVote(broker) && v.nodes[broker.Info.ID].voterDigest == digest && !isStopped(broker)
 	})
 }

@@ -1,0 +1,126 @@
+package catalog
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
+)
+
+func (n *testNode) getLogPath() string {
+	return filepath.Join(n.dataDirectory.getRaftPath(n.getIdentity()), raftstore.FileName)
+}
+
+// breakDisk makes the node's writes fail until the returned function is called: a file replaces the
+// directory of its Raft storage.
+func (n *testNode) breakDisk() (repairDisk func()) {
+	t, path := n.cluster.t, filepath.Dir(n.getLogPath())
+	n.raftMutex.Lock()
+	checkNoError(t, os.Rename(path, path+".broken"))
+	checkNoError(t, os.WriteFile(path, nil, 0o600))
+	n.raftMutex.Unlock()
+	n.diskSignal.notify()
+	return func() {
+		checkNoError(t, os.Remove(path))
+		n.diskSignal.notify()
+	}
+}
+
+func listFailedDisks(status *control.Status) (names []string) {
+	for _, node := range status.Nodes {
+		if node.DiskError != "" {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func TestVoterWithAFailedDiskIsReplacedAndVotesAgainAfterTheRepair(t *testing.T) {
+	c := startTestCluster(t, 4)
+	status := c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(status.Catalog.Voters) == 3 })
+	leader := c.brokers[slices.IndexFunc(c.brokers, func(n *testNode) bool { return n.config.Self.Name == status.Catalog.Leader })]
+	others := slices.DeleteFunc(slices.Clone(c.brokers), func(n *testNode) bool { return n == leader })
+	directoryID := leader.getIdentity().DirectoryID
+
+	repairDisk := leader.breakDisk()
+	others[0].waitForVoters(others[0].config.Self.Name, others[1].config.Self.Name, others[2].config.Self.Name)
+	status = leader.waitForStatus(func(status *control.Status) bool { return status.Settled })
+	if len(status.Problems) != 1 || !strings.Contains(status.Problems[0], leader.config.DataDirectory) || len(listFailedDisks(status)) != 1 {
+		t.Errorf("status = %+v, expected one problem that names the data directory", status)
+	}
+
+	repairDisk()
+	others[0].kill()
+	leader.waitForVoters(leader.config.Self.Name, others[1].config.Self.Name, others[2].config.Self.Name)
+	if actual := leader.getIdentity().DirectoryID; actual != directoryID {
+		t.Errorf("DirectoryID = %x after the repair, expected %x", actual, directoryID)
+	}
+}
+
+func TestCatalogSurvivesTheFailureOfEveryDisk(t *testing.T) {
+	c := startTestCluster(t, 3)
+	repairs := []func(){c.brokers[2].breakDisk()}
+	c.brokers[0].waitForStatus(func(status *control.Status) bool { return status.Settled && len(listFailedDisks(status)) == 1 })
+	for name, expectedSafe := range map[string]bool{"broker-1": false, "broker-2": true} {
+		var verdict control.StopVerdict
+		checkNoError(t, c.brokers[0].queryLeaderWithRetry(t.Context(), query{Operation: operationSafeToStop, Names: []string{name}}, &verdict))
+		if namesDisk := strings.Contains(strings.Join(verdict.Reasons, ";"), "disk of broker-2"); verdict.Safe != expectedSafe || namesDisk == expectedSafe {
+			t.Errorf("verdict for %s = %+v, expected Safe = %t", name, verdict, expectedSafe)
+		}
+	}
+
+	repairs = append(repairs, c.brokers[0].breakDisk(), c.brokers[1].breakDisk())
+	status := c.brokers[0].waitForStatus(func(status *control.Status) bool {
+		return len(listFailedDisks(status)) == 3 && !status.Catalog.Available
+	})
+	if status.UnavailableShardCount != 0 || strings.Contains(strings.Join(status.Problems, ";"), "recover") {
+		t.Errorf("status = %+v, expected available shards and no advice to recover", status)
+	}
+	checkError(t, c.brokers[0].rebuildCatalog(t.Context()), "cannot store a new catalog")
+	for _, repairDisk := range repairs {
+		repairDisk()
+	}
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2")
+}
+
+// Opening a FIFO for writing blocks until it has a reader.
+func TestHungDiskStopsOnlyTheVote(t *testing.T) {
+	c := startTestCluster(t, 3)
+	broker := c.brokers[1]
+	path := filepath.Join(broker.config.DataDirectory, probeFileName)
+	waitUntil(t, func() error { return syscall.Mkfifo(path, 0o600) })
+	broker.diskSignal.notify()
+	broker.waitForStatus(func(status *control.Status) bool {
+		return status.Settled && strings.Contains(status.Nodes[1].DiskError, "does not respond")
+	})
+	_, err := os.ReadFile(path)
+	checkNoError(t, err)
+	broker.waitForStatus(func(status *control.Status) bool { return status.Settled && len(status.Problems) == 0 })
+}
+
+func TestDamagedStorageMakesANewVoterThatStillProvesItsPredecessorGone(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"missing":   os.Remove,
+		"empty":     func(path string) error { return os.Truncate(path, 0) },
+		"truncated": func(path string) error { return os.Truncate(path, 2*int64(os.Getpagesize())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 3)
+			damaged, directoryID := c.brokers[1], c.brokers[1].getIdentity().DirectoryID
+			// Every shard loses two replicas, so it is re-created only if both processes are proved gone.
+			damaged.kill()
+			c.brokers[2].kill()
+			checkNoError(t, damage(damaged.getLogPath()))
+			c.startAll(c.brokers[1:])
+			damaged.waitForVoters("broker-0", "broker-1", "broker-2")
+			if damaged.getIdentity().DirectoryID == directoryID {
+				t.Error("the damaged voter kept its ID")
+			}
+		})
+	}
+}
