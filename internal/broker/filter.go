@@ -296,5 +296,8 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 	}
 	b.filters.frames = frames
 	span.StartOffset, span.EndOffset = first.Offset, endOffset
+	if first.Gap == wire.GapExpired && !state.MayHaveExpiredMatch(request.Filter, cursor.Offset) {
+		span.StartOffset, first.Gap = cursor.Offset, wire.GapNone
+	}
 	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Range: span, Messages: frames}
 }

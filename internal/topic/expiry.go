@@ -48,12 +48,15 @@ func (s *Shard) expire() {
 		func(slot int) { s.producers.delete(s.config.Pool, slot) }) {
 		s.producers.releaseSpareHistories()
 	}
+	s.retained.expire(s.now)
+	s.filterPins.expire(s.now)
 	s.expireRecords()
 	s.updateDeadline()
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.records.getDeadline())
+	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.records.getDeadline(),
+		s.retained.deadline, s.filterPins.deadline)
 }
 
 func (s *Shard) sweepTable(progress *sweep, used *bitset.Set, lifetime time.Duration,

@@ -70,10 +70,14 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	if offset == s.store.StartOffset() {
 		s.deadline = min(s.deadline, s.store.NextDeadline())
 	}
-	record.expiresAt = s.now + s.topicLifetime
+	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
 	position := s.getHead(record)
 	if publish.Flags&wire.PublishRetain != 0 {
-		s.retained.put(wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content})
+		s.retained.put(wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content}, s.computeRetainedExpiry(publish.Content))
+		s.deadline = min(s.deadline, s.retained.deadline)
+	}
+	if len(s.filterPins.pins) > 0 {
+		s.recordPinMatches(publish.Topic, offset)
 	}
 	if s.config.Observer != nil {
 		s.config.Observer.HandleMessage(Message{

@@ -111,15 +111,26 @@ func (s *recordSet) getDeadline() time.Duration {
 
 func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte) {
 	var command wire.RecordCommand
-	if command.Decode(encoded) != nil || !isValidRecordCommand(&command) {
+	if command.Decode(encoded) != nil || !s.isValidRecordCommand(&command) {
 		return wire.StatusInvalid, wire.Position{}, nil
 	}
 	switch command.Operation {
 	case wire.RecordGetRetained:
 		status, head := s.applyTouch(command.Key)
+		if s.isUpgraded && command.TimeToLiveMillis > 0 {
+			// A subscription without its pin only has less exact gaps.
+			s.applyPin(command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond)
+		}
 		return status, head, s.retained.encodeOne(command.Key)
 	case wire.RecordListRetained:
-		return wire.StatusAcknowledged, wire.Position{}, s.retained.encodeMatches(command.Key, command.Value)
+		return wire.StatusAcknowledged, wire.Position{}, s.retained.listMatches(command.Key, command.Value).Append(nil)
+	case wire.RecordListRetainedBefore:
+		return s.listRetainedBefore(&command)
+	case wire.RecordFindPastEnd:
+		// The broker replaces the offset, since it has the clock.
+		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
+	case wire.RecordPin:
+		return s.applyPin(command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond), wire.Position{}, nil
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
@@ -143,8 +154,12 @@ func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
 	return wire.StatusAcknowledged, start, nil
 }
 
-func isValidRecordCommand(command *wire.RecordCommand) bool {
-	return command.Operation <= wire.RecordGetOrStart && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
+func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
+	lastOperation := wire.RecordGetOrStart
+	if s.isUpgraded {
+		lastOperation = wire.RecordPin
+	}
+	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
 }
 

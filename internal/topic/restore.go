@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/hivelane/hivelane/internal/retention"
+	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -133,13 +134,16 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 }
 
 func (s *Shard) readRetained(r *wire.Reader) error {
-	message := r.ReadRetainedMessage()
+	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: stream.Never}
+	if s.isUpgraded {
+		message.expiresAt = readTime(r)
+	}
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
 	_, used := getRetainedUsage(&message)
 	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, retainedLimit) {
 		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
 	}
-	s.retained.put(message)
+	s.retained.put(message.RetainedMessage, message.expiresAt)
 	return nil
 }
 

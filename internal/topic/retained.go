@@ -3,28 +3,30 @@ package topic
 import (
 	"bytes"
 	"slices"
+	"time"
 
-	"github.com/hivelane/hivelane/internal/filter"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// maxRetainedSetBytes limits a shard's retained messages, which never expire and which each snapshot
-	// contains. A publish with wire.PublishRetain that would exceed it is refused.
-	maxRetainedSetBytes = 16 << 20
-	// A page of retained messages ends at retainedPageBytes, or after retainedPageVisitCount topics
-	// whether or not they match. That keeps one command from delaying a broker's other work.
-	retainedPageBytes      = 64 << 10
-	retainedPageVisitCount = 1024
-)
+// maxRetainedSetBytes limits a shard's retained messages, which outlast the retention window and which
+// each snapshot contains. A publish with wire.PublishRetain that would exceed it is refused.
+const maxRetainedSetBytes = 16 << 20
 
 var retainedLimit = usage{maxRetainedSetBytes / entryOverheadBytes, maxRetainedSetBytes}
+
+type retainedEntry struct {
+	wire.RetainedMessage
+	// expiresAt is in log time, or stream.Never.
+	expiresAt time.Duration
+}
 
 // retainedSet holds each topic's latest message with wire.PublishRetain. As in MQTT, such a message
 // with an empty payload removes it.
 type retainedSet struct {
 	// messages is sorted by topic, so that a page or a snapshot needs no sort.
-	messages []*wire.RetainedMessage
+	messages []*retainedEntry
+	// deadline is never later than the earliest expiresAt.
+	deadline time.Duration
 	// usageAccount charges each message to its publisher.
 	usageAccount
 }
@@ -34,7 +36,7 @@ func hasPayload(encodedContent []byte) bool {
 	return content.Decode(encodedContent) == nil && len(content.Payload) > 0
 }
 
-func getRetainedUsage(message *wire.RetainedMessage) (publisher string, used usage) {
+func getRetainedUsage(message *retainedEntry) (publisher string, used usage) {
 	var content wire.Content
 	if message == nil || content.Decode(message.Content) != nil || len(content.Payload) == 0 {
 		return "", usage{}
@@ -43,8 +45,8 @@ func getRetainedUsage(message *wire.RetainedMessage) (publisher string, used usa
 }
 
 // find returns the topic's message or nil, and the index that it has or would have.
-func (s *retainedSet) find(name []byte) (index int, message *wire.RetainedMessage) {
-	index, found := slices.BinarySearchFunc(s.messages, name, func(stored *wire.RetainedMessage, name []byte) int { return bytes.Compare(stored.Topic, name) })
+func (s *retainedSet) find(name []byte) (index int, message *retainedEntry) {
+	index, found := slices.BinarySearchFunc(s.messages, name, func(stored *retainedEntry, name []byte) int { return bytes.Compare(stored.Topic, name) })
 	if !found {
 		return index, nil
 	}
@@ -54,7 +56,7 @@ func (s *retainedSet) find(name []byte) (index int, message *wire.RetainedMessag
 func (s *retainedSet) hasQuota(name, content []byte) bool {
 	_, stored := s.find(name)
 	previousPublisher, previous := getRetainedUsage(stored)
-	publisher, added := getRetainedUsage(&wire.RetainedMessage{Topic: name, Content: content})
+	publisher, added := getRetainedUsage(&retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: name, Content: content}})
 	growth := added.add(previous.negate())
 	if publisher == previousPublisher {
 		added = growth
@@ -62,7 +64,7 @@ func (s *retainedSet) hasQuota(name, content []byte) bool {
 	return s.isWithinLimit(growth, retainedLimit) && s.isWithinShare(publisher, added, retainedLimit)
 }
 
-func (s *retainedSet) put(message wire.RetainedMessage) {
+func (s *retainedSet) put(message wire.RetainedMessage, expiresAt time.Duration) {
 	index, stored := s.find(message.Topic)
 	publisher, previous := getRetainedUsage(stored)
 	s.charge(publisher, previous.negate())
@@ -70,20 +72,26 @@ func (s *retainedSet) put(message wire.RetainedMessage) {
 		if stored != nil {
 			s.messages = slices.Delete(s.messages, index, index+1)
 		}
-		if len(s.messages) == 0 {
-			s.messages = nil
-		}
+		s.releaseSpareCapacity()
 		return
 	}
 	if stored == nil {
-		stored = &wire.RetainedMessage{Topic: cloneBytes(message.Topic)}
+		stored = &retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: cloneBytes(message.Topic)}}
 		s.messages = slices.Insert(s.messages, index, stored)
 	}
 	if cap(stored.Content) > 2*len(message.Content) {
 		stored.Content = nil
 	}
 	stored.Position, stored.Content = message.Position, append(stored.Content[:0], message.Content...)
+	stored.expiresAt = expiresAt
+	s.deadline = min(s.deadline, expiresAt)
 	s.charge(getRetainedUsage(stored))
+}
+
+func (s *retainedSet) releaseSpareCapacity() {
+	if len(s.messages) <= cap(s.messages)/4 {
+		s.messages = append([]*retainedEntry(nil), s.messages...)
+	}
 }
 
 // RemovesRetainedMessage reports whether a publish command would remove an existing retained message.
@@ -101,35 +109,5 @@ func (s *retainedSet) encodeOne(name []byte) []byte {
 	if message == nil {
 		return nil
 	}
-	return (&wire.RetainedList{Messages: []wire.RetainedMessage{*message}}).Append(nil)
-}
-
-// encodeMatches returns the page of the messages that match pattern and whose topic follows afterName.
-func (s *retainedSet) encodeMatches(pattern, afterName []byte) []byte {
-	// The separator before a wildcard is not part of the prefix, because "a/#" also matches "a".
-	prefix := pattern
-	if wildcardIndex := bytes.IndexAny(pattern, "+#"); wildcardIndex >= 0 {
-		prefix = pattern[:max(wildcardIndex-1, 0)]
-	}
-	prefixIndex, _ := s.find(prefix)
-	afterIndex, previous := s.find(afterName)
-	if previous != nil {
-		afterIndex++
-	}
-	var list wire.RetainedList
-	candidates, pageBytes := s.messages[max(prefixIndex, afterIndex):], 0
-	for index, message := range candidates {
-		if !bytes.HasPrefix(message.Topic, prefix) {
-			break
-		}
-		if index == retainedPageVisitCount || pageBytes >= retainedPageBytes {
-			list.ContinueAfter = candidates[index-1].Topic
-			break
-		}
-		if filter.Match(pattern, message.Topic) {
-			list.Messages = append(list.Messages, *message)
-			pageBytes += len(message.Topic) + len(message.Content)
-		}
-	}
-	return list.Append(nil)
+	return (&wire.RetainedList{Messages: []wire.RetainedMessage{message.RetainedMessage}}).Append(nil)
 }

@@ -2,8 +2,8 @@
 // positions, removes duplicate publishes, enforces quotas, keeps keyed records and expires all of it.
 //
 // Results and snapshots depend only on the commands and their log times, so they are equal on all
-// replicas. Two things are local to a replica and never affect a result: the tags of topics, and which
-// ranges of the message stream are missing.
+// replicas. Two things are local to a replica and never affect the state: the tags of topics, and which
+// ranges of the message stream are missing. The latter can make a read answer "busy".
 //
 // A Shard belongs to the goroutine of its retention.Pool. It retains no argument. Returned byte slices
 // are valid until the next call on any shard of the pool.
@@ -58,6 +58,7 @@ type Shard struct {
 	topicLifetime time.Duration
 	isUpgraded    bool
 	config        Config
+	filterPins    filterPinSet
 	topics        topicTable
 	producers     producerTable
 	store         retention.Store
@@ -77,6 +78,8 @@ func New(config Config) *Shard {
 		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
 		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
 		store:         retention.NewStore(config.Pool, config.Retention),
+		retained:      retainedSet{deadline: stream.Never},
+		filterPins:    filterPinSet{deadline: stream.Never},
 	}
 }
 
@@ -97,7 +100,7 @@ func (s *Shard) Release() {
 // MemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
 func (s *Shard) MemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
-		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes
+		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.usedBytes
 }
 
 // RetainedBytes returns the size of the unexpired message stream, including its missing ranges.
@@ -146,7 +149,7 @@ func (s *Shard) applyTouch(name []byte) (wire.Status, wire.Position) {
 	if record == nil {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
-	record.expiresAt = s.now + s.topicLifetime
+	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
 	return wire.StatusAcknowledged, s.getHead(record)
 }
 

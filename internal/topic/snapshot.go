@@ -25,7 +25,7 @@ type snapshotSection struct {
 }
 
 // upgradedSnapshotSections adds the state that only an upgraded shard has.
-var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{})
+var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{filterPinSnapshotSection})
 
 // previousSnapshotSections is the previous release's format, which a shard writes until it is upgraded.
 var previousSnapshotSections = []snapshotSection{{
@@ -57,7 +57,7 @@ var previousSnapshotSections = []snapshotSection{{
 		return wire.AppendUint32(buffer, uint32(len(s.retained.messages)))
 	},
 	findEntry:   func(s *Shard, index int) int { return findBelow(index, len(s.retained.messages)) },
-	appendEntry: func(s *Shard, buffer []byte, index int) []byte { return s.retained.messages[index].Append(buffer) },
+	appendEntry: (*Shard).appendRetained,
 	readHeader:  readEntryCount, readEntry: (*Shard).readRetained,
 }}
 
@@ -139,6 +139,14 @@ func (s *Shard) appendRecord(buffer []byte, index int) []byte {
 	buffer = wire.AppendBytes16(wire.AppendBytes32(buffer, record.value), record.willTopic)
 	buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
 	return appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
+}
+
+func (s *Shard) appendRetained(buffer []byte, index int) []byte {
+	entry := s.retained.messages[index]
+	if !s.isUpgraded {
+		return entry.Append(buffer)
+	}
+	return appendTime(entry.Append(buffer), entry.expiresAt)
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

@@ -12,5 +12,6 @@ func (s *Shard) applyUpgrade() wire.Status {
 		return wire.StatusAcknowledged
 	}
 	s.isUpgraded = true
+	s.startRetainedExpiry()
 	return wire.StatusAcknowledged
 }

@@ -36,6 +36,16 @@ func (c ShardCursor) Compare(other ShardCursor) int {
 	return cmp.Or(cmp.Compare(c.Generation, other.Generation), cmp.Compare(c.Offset, other.Offset))
 }
 
+// ConvertToPosition returns the cursor in the form that records and their commands have.
+func (c ShardCursor) ConvertToPosition() Position {
+	return Position{Epoch: uint64(c.Generation), Sequence: c.Offset}
+}
+
+// ConvertToShardCursor is the inverse of ShardCursor.ConvertToPosition.
+func ConvertToShardCursor(position Position) ShardCursor {
+	return ShardCursor{Generation: Generation(position.Epoch), Offset: position.Sequence}
+}
+
 // Span is a range of a shard's stream in which no message matches the filter, except the one that the
 // span is sent with. That holds whoever sends it and whenever it arrives, so a receiver advances its
 // cursor over a span that contains the cursor, and otherwise has missed something.
@@ -128,6 +138,7 @@ func (p Partition) Validate(shardCount int) error {
 type SubscribeFilter struct {
 	ID uint32
 	// Start, StartNext or StartEarliest, applies to the shards that have neither a cursor nor a checkpoint.
+	// StartRetained is StartNext preceded by the retained messages, or with Cursors, StartEarliest preceded by them.
 	Start     Start
 	Partition Partition
 	Filter    []byte
@@ -162,6 +173,10 @@ type FilterMessage struct {
 	Content []byte
 }
 
+// IsRetained reports whether the message is a retained one from before the cursor. Its Span is empty.
+// A shard's retained messages precede its other messages, and are in order of topic name.
+func (f *FilterMessage) IsRetained() bool { return f.Span.StartOffset == f.Span.EndOffset }
+
 // Append appends the frame.
 func (f *FilterMessage) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeFilterMessage)
@@ -190,6 +205,9 @@ const (
 	// ProgressClosure is from a broker that refuses or cancels the feed of these shards. Each span is
 	// empty, and is the replica's head or has no generation.
 	ProgressClosure
+	// ProgressRetainedEnd has no spans. For each topic that has had a retained message throughout a
+	// StartRetained so far, that message or a later one precedes it.
+	ProgressRetainedEnd
 )
 
 // FilterProgress moves cursors without a message.

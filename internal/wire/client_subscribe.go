@@ -13,6 +13,8 @@ const (
 	StartEarliest
 	// StartLatest begins with the newest retained message, if there is one.
 	StartLatest
+	// StartRetained begins a filter with the messages that were published with PublishRetain.
+	StartRetained
 )
 
 // Subscribe opens a subscription. The client chooses ID and does not reuse it on the connection.

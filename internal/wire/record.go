@@ -30,7 +30,8 @@ const (
 	// RecordDelete removes the record without publishing its will, if Expected is zero or its version.
 	RecordDelete
 	// RecordGetRetained is a CommandTouch of the topic Key that also returns its retained message, as a
-	// RetainedList. Together with the head in Position, that starts a subscription atomically.
+	// RetainedList. Together with the head in Position, that starts a subscription atomically. On an
+	// upgraded shard, a TimeToLiveMillis above 0 adds a RecordPin.
 	RecordGetRetained
 	// RecordListRetained returns the retained messages that match the filter Key, as a RetainedList in
 	// order of topic name, starting after the name in Value.
@@ -39,6 +40,19 @@ const (
 	// Position: the generation as the epoch, and the offset as the sequence. The status is then
 	// StatusUnknown if messages may precede that start, in this generation or an earlier one.
 	RecordGetOrStart
+
+	// The remaining operations need an upgraded shard. A cursor in Expected or Position is a ShardCursor.
+
+	// RecordListRetainedBefore is a RecordListRetained that omits the messages that a reader of the stream
+	// gets from the cursor Expected, or from the stream's end if that is earlier. The Result's Position is
+	// that cursor, raised past the offsets of the omitted messages.
+	RecordListRetainedBefore
+	// RecordFindPastEnd returns a cursor that the end of the stream had reached TimeToLiveMillis ago, by
+	// the clock of the replica that answers.
+	RecordFindPastEnd
+	// RecordPin makes the gaps of the topic or filter Key exact for TimeToLiveMillis: a cursor from before
+	// the retention window then has a gap only if a message of Key has expired after it.
+	RecordPin
 )
 
 // RecordCommand operates on a keyed record of the shard to which it is proposed. Keys are independent

@@ -1,0 +1,9 @@
+package retention
+
+// GetHeadOffset returns the offset of the topic's latest message, even if that has expired. The chain
+// must have a message.
+func (c *Chain) GetHeadOffset() uint64 { return c.headOffset }
+
+// GetNewestMarkOffset returns the offset from which the messages expire together with the latest one.
+// The store must have a message.
+func (s *Store) GetNewestMarkOffset() uint64 { return s.marks[len(s.marks)-1].messageOffset }
