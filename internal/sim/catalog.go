@@ -73,7 +73,7 @@ func (c *catalog) runTick() {
 		return
 	}
 	for _, n := range c.sim.nodes {
-		if session := n.session; session != nil && session.process.IsRunning() && !c.sim.world.IsBlocked(n.info.Address, catalogAddress) {
+		if session := n.session; session != nil && session.process.IsRunning() && c.canReport(n) {
 			c.register(session)
 			session.process.Call(func() { c.sendReport(session) })
 		}
@@ -99,7 +99,7 @@ func (c *catalog) register(session *catalogSession) {
 // unrefreshed for a while let the controller combine states from different moments.
 func (c *catalog) sendReport(session *catalogSession) {
 	controller, world := c.controller, c.sim.world
-	if controller == nil || !session.isRegistered || world.Now() <= session.nextReportAt || world.IsBlocked(session.info.Address, catalogAddress) {
+	if controller == nil || !session.isRegistered || world.Now() <= session.nextReportAt || !c.canReport(session.node) {
 		return
 	}
 	report, delay := session.node.engine.Broker.BuildReport(), world.DrawDuration(world.DrawDuration(c.maxDelay))
@@ -152,7 +152,7 @@ func (c *catalog) sendTables() {
 	world := c.sim.world
 	for _, n := range c.sim.nodes {
 		session := n.session
-		if session == nil || !session.isRegistered || session.sentVersion == c.state.Version || world.IsBlocked(catalogAddress, n.info.Address) {
+		if session == nil || !session.isRegistered || session.sentVersion == c.state.Version || !c.canSend(n, catalogAddress, n.info.Address) {
 			continue
 		}
 		session.sentVersion = c.state.Version

@@ -23,6 +23,8 @@ type node struct {
 	// engine is nil while the node is dead.
 	engine  *engine.Engine
 	session *catalogSession
+	// lostCatalogRouteCount counts the active faults of cutCatalogRoutes.
+	lostCatalogRouteCount int
 	// replicas is the broker's state after its latest iteration.
 	replicas []assignment.ReplicaReport
 }
