@@ -76,5 +76,10 @@ func (a *Agent) dialRelayTarget(target relayTarget) (net.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
 	defer cancel()
-	return a.dialRoute(ctx, dial, a.getRelay(target.Address), target)
+	conn, err := a.dialRoute(ctx, dial, a.getRelay(target.Address), target)
+	if err != nil {
+		// The origin's next search then finds a route through two relays.
+		a.handleRouteFailure(target.Address)
+	}
+	return conn, err
 }

@@ -90,16 +90,18 @@ func (a *Agent) startRouteSearch(address string, minInterval time.Duration) {
 		}
 	}
 	a.routes.searchedAt[address] = time.Now()
-	a.goroutines.Go(func() { a.searchRoute(a.ctx, address, backgroundRelayCount) })
+	a.goroutines.Go(func() { _, _ = a.searchRoute(a.ctx, address, backgroundRelayCount) }) // The next failed request searches again.
 }
 
 // searchRoute adopts the first route on which the broker that advertises address answers. If there is
-// none, the route becomes direct. A session to that broker on another route is reopened.
-func (a *Agent) searchRoute(ctx context.Context, address string, relayCount int) {
-	relay, isFound := a.probeRoutes(ctx, address, a.listRouteStages(address, relayCount))
+// none, the route becomes direct and the error says why that one failed. A session to that broker on another
+// route is reopened.
+func (a *Agent) searchRoute(ctx context.Context, address string, relayCount int) (relay string, err error) {
+	relay, err = a.probeRoutes(ctx, address, a.listRouteStages(address, relayCount))
 	if ctx.Err() != nil {
-		return
+		return directRoute, ctx.Err()
 	}
+	isFound := err == nil
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if isFound && relay != a.routes.relays[address] {
@@ -114,6 +116,7 @@ func (a *Agent) searchRoute(ctx context.Context, address string, relayCount int)
 	if isFound && a.session != nil && a.session.leaderAddress == address && a.session.relay != relay {
 		a.session.cancel()
 	}
+	return relay, err
 }
 
 // listRouteStages returns the routes to try, in groups of descending preference.
@@ -144,7 +147,7 @@ func (a *Agent) listRouteStages(address string, relayCount int) [][]string {
 }
 
 // probeRoutes starts each stage after routeStageDelay, or as soon as all earlier probes have failed.
-func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]string) (relay string, isFound bool) {
+func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]string) (relay string, directError error) {
 	type probeResult struct {
 		relay string
 		err   error
@@ -167,7 +170,10 @@ func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]stri
 			select {
 			case result := <-results:
 				if result.err == nil {
-					return result.relay, true
+					return result.relay, nil
+				}
+				if result.relay == directRoute {
+					directError = result.err
 				}
 				pendingCount--
 			case <-nextStage:
@@ -175,7 +181,7 @@ func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]stri
 			}
 		}
 	}
-	return directRoute, false
+	return directRoute, directError
 }
 
 // probeRoute returns nil if the broker that advertises address answers through relay. While a name

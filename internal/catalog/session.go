@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -138,13 +139,7 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 		message.StateVersion = state.Version
 	}
 
-	// The route is verified first, since a broken one would hold the session's request for registrationTimeout.
-	a.searchRoute(current.ctx, address, sessionRelayCount)
-	current.relay = a.getRelay(address)
-	ctx, cancel := context.WithTimeout(current.ctx, registrationTimeout)
-	var term uint64
-	conn, _, err := a.openOnRoute(ctx, a.config.DialRPC, address, current.relay, message, &term)
-	cancel()
+	conn, term, err := a.dialSession(current, message)
 	a.mutex.Lock()
 	a.pendingSession = nil
 	if err == nil {
@@ -171,6 +166,18 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	a.session = nil
 	a.mutex.Unlock()
 	return true, fmt.Errorf("%w: the session with %s has ended: %w", errNoLeader, address, errors.Join(err, <-sendResult))
+}
+
+// dialSession verifies the route first, since a broken one would hold the request for registrationTimeout.
+func (a *Agent) dialSession(current *session, message request) (conn net.Conn, term uint64, err error) {
+	current.relay, err = a.searchRoute(current.ctx, current.leaderAddress, sessionRelayCount)
+	if err != nil {
+		return nil, 0, err
+	}
+	ctx, cancel := context.WithTimeout(current.ctx, registrationTimeout)
+	defer cancel()
+	conn, _, err = a.openOnRoute(ctx, a.config.DialRPC, current.leaderAddress, current.relay, message, &term)
+	return conn, term, err
 }
 
 // receiveUpdates applies the leader's updates to state, which the session started from.
