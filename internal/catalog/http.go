@@ -145,7 +145,7 @@ func (a *Agent) recoverBrokers(ctx context.Context, body RecoverRequest) (*Recov
 	q := query{Operation: operationRecover, Names: body.Nodes, DryRun: body.DryRun}
 	if body.Catalog {
 		q.Operation = operationRebuild
-		return result, a.queryWithoutLeader(ctx, q, result)
+		return result, retryQuery(ctx, func() error { return a.queryWithoutLeader(ctx, q, result) }, control.ErrRetry)
 	}
 	err := a.queryLeaderWithRetry(ctx, q, result)
 	if errors.Is(err, errNoLeader) {

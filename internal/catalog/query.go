@@ -138,9 +138,15 @@ func (a *Agent) queryLeader(ctx context.Context, q query, body any) error {
 
 // queryLeaderWithRetry repeats an idempotent query through a catalog election.
 func (a *Agent) queryLeaderWithRetry(ctx context.Context, q query, body any) error {
+	return retryQuery(ctx, func() error { return a.queryLeader(ctx, q, body) }, errNoLeader, control.ErrRetry)
+}
+
+// retryQuery repeats send, for up to electionWait, while it fails with one of transientErrors.
+func retryQuery(ctx context.Context, send func() error, transientErrors ...error) error {
 	for deadline := time.Now().Add(electionWait); ; {
-		err := a.queryLeader(ctx, q, body)
-		if !errors.Is(err, errNoLeader) && !errors.Is(err, control.ErrRetry) || time.Now().After(deadline) || !waitForSignal(ctx, 2*pollInterval, nil) {
+		err := send()
+		isTransient := slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) })
+		if !isTransient || time.Now().After(deadline) || !waitForSignal(ctx, 2*pollInterval, nil) {
 			return err
 		}
 	}
