@@ -45,6 +45,8 @@ type shardCursor struct {
 	offset     uint64
 	generation wire.Generation
 	state      cursorState
+	// isHeld stops the cursor while the shard's startup lasts.
+	isHeld bool
 }
 
 func (c *shardCursor) get() wire.ShardCursor {
@@ -57,7 +59,7 @@ func (c *shardCursor) set(cursor wire.ShardCursor) {
 
 // canAdvance reports whether the cursor is in span and before its end.
 func (c *shardCursor) canAdvance(span wire.Span) bool {
-	return c.generation == span.Generation && span.StartOffset <= c.offset && c.offset < span.EndOffset
+	return !c.isHeld && c.generation == span.Generation && span.StartOffset <= c.offset && c.offset < span.EndOffset
 }
 
 // Subscription is one subscriber of a filter.
@@ -71,6 +73,8 @@ type Subscription struct {
 	openedAt time.Duration
 	// checkpoint is nil unless one is being loaded.
 	checkpoint *checkpointLoad
+	// startup is nil once no shard is held.
+	startup *startup
 	// waitingScans are ready. awaitedResultBytes is the estimate for those that a broker has or will get.
 	waitingScans       fifo.Queue[*scan]
 	awaitedResultBytes int
@@ -104,6 +108,13 @@ func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilt
 	if len(request.Checkpoint) > 0 {
 		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey(subject, request.Filter, request.Checkpoint)}
 	}
+	if request.Start == wire.StartRetained {
+		s.start = wire.StartNext
+		if len(request.Cursors) > 0 {
+			s.start = wire.StartEarliest
+		}
+		s.startRetained()
+	}
 	if s.start == wire.StartNext {
 		t.schedule(maxStartDelay, s.confirm)
 	} else {
@@ -113,8 +124,9 @@ func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilt
 }
 
 func (t *Feeds) validateSubscribe(request *wire.SubscribeFilter) error {
-	if request.Start != wire.StartEarliest && (request.Start != wire.StartNext || len(request.Checkpoint) > 0) {
-		return fmt.Errorf("start is %d, expected %d (earliest), or %d (next) without a checkpoint", request.Start, wire.StartEarliest, wire.StartNext)
+	if request.Start != wire.StartEarliest && (request.Start != wire.StartNext && request.Start != wire.StartRetained || len(request.Checkpoint) > 0) {
+		return fmt.Errorf("start is %d, expected %d (earliest), or %d (next) or %d (retained) without a checkpoint",
+			request.Start, wire.StartEarliest, wire.StartNext, wire.StartRetained)
 	}
 	if err := request.Partition.Validate(t.shardCount); err != nil {
 		return err
@@ -157,6 +169,9 @@ func (s *Subscription) Resume() {
 		if s.checkpoint != nil {
 			s.checkpoint.startAbsentShards()
 		}
+		if s.startup != nil {
+			s.startup.scheduleAdvance()
+		}
 		s.startScans()
 	}
 }
@@ -169,9 +184,9 @@ func (s *Subscription) fail(err *RequestError) {
 
 func (s *Subscription) canDeliver() bool { return s.isConfirmed && !s.isBlocked }
 
-// confirm sets the missing cursors. A feed's head is committed, so every later message follows it.
+// confirm sets the missing cursors.
 func (s *Subscription) confirm() {
-	if s.isConfirmed || s.isClosed {
+	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() {
 		return
 	}
 	f, t := s.feed, s.feed.tier
@@ -183,10 +198,7 @@ func (s *Subscription) confirm() {
 		}
 		var start wire.ShardCursor
 		if s.start == wire.StartNext {
-			// Without a head, only the start of the generation is certain not to skip a message.
-			if start = f.shards[index].getHead(); start.Generation == 0 {
-				start.Generation = t.routes.GetRoute(shard).Generation
-			}
+			start = s.chooseNextStart(index)
 		}
 		if cursor.set(start); start.Generation != 0 {
 			t.spans = t.spans.Add(wire.MakeEmptySpan(shard, start))
@@ -199,7 +211,27 @@ func (s *Subscription) confirm() {
 	if s.checkpoint != nil {
 		s.checkpoint.start()
 	}
+	if s.startup != nil {
+		s.startup.scheduleAdvance()
+	}
 	t.schedule(cursorCheckInterval, func() { s.checkCursors(wire.Span{}) })
+}
+
+// chooseNextStart returns a committed cursor, which every later message therefore follows.
+func (s *Subscription) chooseNextStart(index int) wire.ShardCursor {
+	if start := s.startup.getChosenStart(index); start.Generation != 0 {
+		return start
+	}
+	shard := &s.feed.shards[index]
+	if !shard.isOpen {
+		s.findPastEnd(index)
+	}
+	start := shard.getHead()
+	if start.Generation == 0 {
+		// Without a head, only the start of the generation is certain not to skip a message.
+		start.Generation = s.feed.tier.routes.GetRoute(s.feed.partition.GetShard(index)).Generation
+	}
+	return start
 }
 
 // checkCursors ends a subscription with a cursor that stays beyond the head of an open feed, such as
@@ -280,7 +312,7 @@ func (s *Subscription) deliverWatermarks(spans wire.Spans) {
 }
 
 func (s *Subscription) isBehind(index int) bool {
-	return s.cursors[index].get().Compare(s.feed.shards[index].getHead()) < 0
+	return !s.cursors[index].isHeld && s.cursors[index].get().Compare(s.feed.shards[index].getHead()) < 0
 }
 
 // catchUp starts a scan of a shard whose cursor is behind the feed, unless it has one.

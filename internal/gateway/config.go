@@ -18,6 +18,13 @@ const (
 	DefaultHandshakeTimeout     = 10 * time.Second
 )
 
+// DefaultMaxSessionExpiry outlasts a phone's time without a network. A longer limit costs the brokers memory
+// for each abandoned session, and for each topic that a session has subscribed to within the limit.
+const DefaultMaxSessionExpiry = 2 * time.Hour
+
+// maxSessionExpiryLimit keeps the time to live of a session's records within what a shard accepts.
+const maxSessionExpiryLimit = 10 * 365 * 24 * time.Hour
+
 // Config holds the limits of each client connection. A zero field has its default.
 type Config struct {
 	// Verifier authenticates clients. Without one, every client may do everything.
@@ -29,6 +36,8 @@ type Config struct {
 	MaxPublishRate int
 	// HandshakeTimeout limits the time from the connection to its accepted hello.
 	HandshakeTimeout time.Duration
+	// MaxSessionExpiry limits the time for which an MQTT session outlives its connection.
+	MaxSessionExpiry time.Duration
 }
 
 // Validate checks that each limit is in its range.
@@ -42,6 +51,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("publish rate limit is %d per second, expected a positive number", c.MaxPublishRate)
 	case c.HandshakeTimeout < 0:
 		return fmt.Errorf("handshake timeout is %s, expected a positive duration", c.HandshakeTimeout)
+	case c.MaxSessionExpiry != 0 && (c.MaxSessionExpiry < time.Second || c.MaxSessionExpiry > maxSessionExpiryLimit):
+		return fmt.Errorf("session expiry limit is %s, expected 1s to %s", c.MaxSessionExpiry, maxSessionExpiryLimit)
 	}
 	return nil
 }
@@ -56,5 +67,6 @@ func (c Config) applyDefaults() Config {
 	c.MaxSubscriptionCount = cmp.Or(c.MaxSubscriptionCount, DefaultMaxSubscriptionCount)
 	c.MaxPublishRate = cmp.Or(c.MaxPublishRate, DefaultMaxPublishRate)
 	c.HandshakeTimeout = cmp.Or(c.HandshakeTimeout, DefaultHandshakeTimeout)
+	c.MaxSessionExpiry = cmp.Or(c.MaxSessionExpiry, DefaultMaxSessionExpiry)
 	return c
 }

@@ -52,11 +52,16 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, seed uint64, config gateway.Config) *cluster {
+	return newClusterWithBrokers(t, seed, config, 3)
+}
+
+// newClusterWithBrokers puts shard N on the brokers N to N+2.
+func newClusterWithBrokers(t testing.TB, seed uint64, config gateway.Config, brokerCount int) *cluster {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c := &cluster{t: t, world: simnet.NewWorld(random), random: random, config: config, table: assignment.Table{Version: 1}}
 	c.world.Conditions.SplitProbability = 0.2
 	directory := &c.table.Directory
-	for index := range 3 {
+	for index := range brokerCount {
 		name := fmt.Sprint("broker-", index)
 		directory.Brokers = append(directory.Brokers, wire.NodeInfo{ID: wire.NodeID(index + 1), Name: name, Address: name, Roles: wire.RoleBroker})
 	}
@@ -64,7 +69,7 @@ func newCluster(t testing.TB, seed uint64, config gateway.Config) *cluster {
 	for shard := range testShardCount {
 		var members []wire.Member
 		for index := range 3 {
-			members = append(members, wire.Member{ID: wire.MemberID(3*shard + index + 1), Node: wire.NodeID((shard+index)%3 + 1)})
+			members = append(members, wire.Member{ID: wire.MemberID(3*shard + index + 1), Node: wire.NodeID((shard+index)%brokerCount + 1)})
 		}
 		c.table.Shards = append(c.table.Shards, assignment.Shard{Generation: 1, Founders: members, Members: members, Target: members})
 	}
@@ -90,7 +95,7 @@ func (c *cluster) startNode(info wire.NodeInfo) *node {
 }
 
 func (c *cluster) startGateway(name string) *node {
-	started := c.startNode(wire.NodeInfo{ID: wire.NodeID(c.random.Uint64() | 4), Name: name, Address: name, Roles: wire.RoleIngress | wire.RoleEgress})
+	started := c.startNode(wire.NodeInfo{ID: wire.NodeID(c.random.Uint64() | 8), Name: name, Address: name, Roles: wire.RoleIngress | wire.RoleEgress})
 	started.AcceptClient = started.engine.MQTT.Accept
 	return started
 }

@@ -42,9 +42,14 @@ type session struct {
 	writtenAt time.Duration
 	// waiters are called after the next write, which starts once no other is in flight.
 	waiters []func(isSaved bool)
+	// loss is set once a gap has ended the session, and pins while pins are being written.
+	loss *sessionLoss
+	pins *pinQueue
+	// pinnedAt precedes the pin of each subscription that has isPinned.
+	pinnedAt time.Duration
 
 	shard                          wire.ShardID
-	wasPersistent                  bool
+	wasPersistent, isLost          bool
 	isOwned, isWriting, isReleased bool
 }
 
@@ -58,9 +63,12 @@ func (c *connection) getRecordOwner() []byte {
 	return append([]byte("mqtt/"), c.GetPublisher()...)
 }
 
-// setSessionExpiry caps the expiry at the retention window, beyond which the session would have a gap.
+// setSessionExpiry caps the expiry at the gateway's limit.
 func (c *connection) setSessionExpiry(seconds uint32) {
-	c.session.expiry = min(time.Duration(seconds)*time.Second, c.server.gateway.Cluster.Retention)
+	if !c.session.isLost {
+		c.session.expiry = min(time.Duration(seconds)*time.Second, c.server.gateway.GetConfig().MaxSessionExpiry)
+		c.resetPins()
+	}
 }
 
 func (s *Server) getSaveInterval() time.Duration {
@@ -92,6 +100,7 @@ func (c *connection) scheduleSessionSave() {
 		if c.session.changeCount > 0 && c.isPersistent() || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
 			c.saveSessionLazily()
 		}
+		c.renewPins()
 		c.scheduleSessionSave()
 	})
 }
@@ -198,14 +207,8 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 // releaseSession saves the final state. If that fails, the record keeps its earlier one until its lease ends.
 func (c *connection) releaseSession(done func()) {
 	c.session.isReleased = true
-	c.saveSession(func(bool) { done() })
-}
-
-// loseSession tells a client without gap notices that it has missed messages.
-func (c *connection) loseSession(err *packet.Error) {
-	if !c.IsClosed() {
-		c.server.statistics.LostSessionCount++
-		c.session.expiry = 0
-		c.disconnect(err)
+	if c.phase == phaseConnected && !c.isTakenOver {
+		c.renewPins()
 	}
+	c.saveSession(func(bool) { done() })
 }

@@ -46,12 +46,13 @@ func TestSessionResumesOnAnotherGateway(t *testing.T) {
 }
 
 func TestSessionEnds(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
+	const limit = 3 * testRetention
+	c := newCluster(t, 1, gateway.Config{MaxSessionExpiry: limit})
 	rider, answer := c.tryConnect(0, "rider", withSession(3600))
-	checkEqual(t, "capped session expiry", *answer.Properties.SessionExpiryInterval, uint32(testRetention/time.Second))
+	checkEqual(t, "capped session expiry", *answer.Properties.SessionExpiryInterval, uint32(limit/time.Second))
 	c.run(10 * testRetention)
 	rider.closeSocket()
-	c.run(testRetention - time.Second)
+	c.run(limit - time.Second)
 	c.resume(1, "rider", withSession(5)).closeSocket()
 	c.run(5 * time.Second)
 	c.connect(0, "rider", withSession(5)).closeSocket()
@@ -89,7 +90,9 @@ func TestGapEndsTheSessionOrRepeatsItsNotice(t *testing.T) {
 		c.run(testRetention * 11 / 10)
 		driver.publish("trip", "retained")
 
-		c.resume(1, "stock", withSession(60)).expectPlainClose()
+		stock := c.resume(1, "stock", withSession(60))
+		stock.expectPayloads("retained")
+		stock.expectPlainClose()
 		c.connect(1, "stock", withSession(60)).expectPayloads()
 
 		notice := map[string]string{

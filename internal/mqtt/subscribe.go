@@ -37,6 +37,7 @@ type entry struct {
 	// head and retained are the answer of a topic's lookup. retained is nil if it was not kept.
 	head     wire.Position
 	retained *wire.RetainedList
+	isPinned bool
 
 	reason packet.Reason
 	detail string
@@ -166,7 +167,9 @@ func (q *requestQueue) continueLookups() {
 	for ; len(q.lookups) > 0 && q.pendingCount < maxLookupCount; q.lookups = q.lookups[1:] {
 		next, name := q.lookups[0], []byte(q.lookups[0].Text)
 		q.pendingCount++
-		q.server.proposeRecord(q.server.gateway.Ingress.FindShard(name), wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name}, func(answer result) {
+		command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name, TimeToLiveMillis: q.getPinMillis()}
+		next.isPinned = command.TimeToLiveMillis > 0
+		q.proposeUntilAnswered(q.server.gateway.Ingress.FindShard(name), command, func(answer result) {
 			q.pendingCount--
 			q.completeLookup(next, answer)
 			q.continueLookups()
@@ -222,6 +225,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	}
 	existing.options, existing.identifier = granted.Options, granted.identifier
 	existing.holdCount++
+	existing.isPinned = existing.isPinned || granted.isPinned
 	// The save precedes the retained message, which a gateway's death must not lose.
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained = true
@@ -238,6 +242,7 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	created := &subscription{filter: granted.Text}
 	if hasWildcard {
 		created.cursors = make([]wire.Position, q.server.gateway.Cluster.ShardCount)
+		created.hasRetainedScan = granted.needsRetained()
 	} else {
 		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(granted.after, granted.head)), q.drawIDBase()
 	}
@@ -300,17 +305,18 @@ func (q *requestQueue) sendReasons(answered *request) {
 func (q *requestQueue) activateEntry(granted *entry) {
 	target := granted.target
 	switch {
-	case !granted.needsRetained():
+	case !granted.needsRetained(), granted.isNew && target.feed != nil:
 	case granted.retained != nil && !granted.head.Before(granted.start):
 		q.queueRetained(target, granted.retained)
 	default:
-		// A filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
+		// A repeated filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
 		q.addRetainedScan(target)
 	}
 	if target.holdCount--; target.lacksRetained {
 		target.lacksRetained = false
 		q.countCursorChange()
 	}
+	q.pinSubscription(target)
 	if granted.isNew && target.feed == nil {
 		q.startSubscription(target)
 	}

@@ -20,6 +20,8 @@ const maxUnindexedCount = 8
 type subscription struct {
 	options                    packet.Options
 	isRemoved, hasRetainedScan bool
+	// isPinned is set from the start of a pin's writes until one fails, and isPinQueued until the last is proposed.
+	isPinned, isPinQueued bool
 	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
 	lacksRetained bool
 	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
@@ -173,10 +175,13 @@ func (c *connection) startSubscription(started *subscription) {
 
 // openFilter applies start to the shards without a cursor.
 func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.Error {
+	if opened.hasRetainedScan {
+		start = wire.StartRetained
+	}
 	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter)}
 	for shard, cursor := range opened.cursors {
 		if !cursor.IsZero() {
-			request.Cursors = request.Cursors.Add(wire.MakeEmptySpan(wire.ShardID(shard), wire.ShardCursor{Generation: wire.Generation(cursor.Epoch), Offset: cursor.Sequence}))
+			request.Cursors = request.Cursors.Add(wire.MakeEmptySpan(wire.ShardID(shard), wire.ConvertToShardCursor(cursor)))
 		}
 	}
 	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.GetPublisher()), &request)
@@ -242,13 +247,14 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 		return false
 	}
 	target.cursors[0] = next.position
+	c.session.loss.recordDelivery(content)
 	c.countCursorChange()
 	return true
 }
 
 // ReportGap implements egress.Sink.
 func (c *connection) ReportGap(source *egress.Subscription, reason wire.GapReason) {
-	if target := c.subscriptions.byID[source.GetID()]; c.queueGapNotice(target, reason, source.GetCursor()) {
+	if target := c.subscriptions.byID[source.GetID()]; c.reportGap(target, reason, source.GetCursor()) {
 		target.cursors[0] = source.GetCursor()
 	}
 }
@@ -259,7 +265,7 @@ func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status
 }
 
 func (s *subscription) advanceCursor(span wire.Span) {
-	s.cursors[span.Shard] = wire.Position{Epoch: uint64(span.Generation), Sequence: span.EndOffset}
+	s.cursors[span.Shard] = span.GetEnd().ConvertToPosition()
 }
 
 // checkCapacity reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at
@@ -279,12 +285,16 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		return false
 	}
 	c, span := s.connection, message.Span
-	before := wire.Position{Epoch: uint64(span.Generation), Sequence: span.StartOffset}
+	before := span.GetStart().ConvertToPosition()
 	next := delivery{origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, message.Topic, message.Position, message.Content}
+	if message.IsRetained() {
+		next.kind = kindRetained
+	}
 	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.queueDelivery(next)
 	}
 	s.advanceCursor(span)
+	c.session.loss.recordDelivery(message.Content)
 	c.countCursorChange()
 	return true
 }
@@ -292,8 +302,11 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 // HandleFilterProgress implements filterfeed.Sink.
 func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	c := s.connection
-	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.queueGapNotice(s, progress.Gap, wire.Position{})) {
+	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.reportGap(s, progress.Gap, wire.Position{})) {
 		return false
+	}
+	if progress.Kind == wire.ProgressRetainedEnd {
+		s.hasRetainedScan = false
 	}
 	for span := range progress.Spans.All() {
 		s.advanceCursor(span)

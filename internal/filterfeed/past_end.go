@@ -1,0 +1,65 @@
+package filterfeed
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// minPastEndMargin exceeds a usual round trip.
+const minPastEndMargin = 20 * time.Millisecond
+
+// pastEndSearch finds where a shard's stream ended when a subscription was confirmed. Without an open
+// feed, the confirmation has only an earlier cursor, from which old messages would arrive as new ones.
+//
+// The replica counts back from the time at which it answers, which is up to a round trip after the
+// request. So the request asks for a margin more, and an answer that took longer is not used.
+type pastEndSearch struct {
+	isPending bool
+	// margin is 0 until the first request.
+	margin time.Duration
+	cursor wire.ShardCursor
+}
+
+// findPastEnd runs during the confirmation. A cluster that is being upgraded cannot answer, so the earlier cursor stays.
+func (s *Subscription) findPastEnd(index int) {
+	t := s.feed.tier
+	if !t.links.IsFinalized() {
+		return
+	}
+	if s.startup == nil {
+		s.startup = newStartup(s, false)
+	}
+	s.startup.confirmedAt = t.clock.Now
+	s.startup.holdShard(index).pastEnd.isPending = true
+}
+
+func (p *shardStartup) preparePastEndCommand() *wire.RecordCommand {
+	u, s := p.startup, p.startup.subscription
+	p.pastEnd.margin = max(p.pastEnd.margin, minPastEndMargin+s.feed.tier.links.GetRoundTripMargin())
+	age := p.sentAt - u.confirmedAt + p.pastEnd.margin
+	return &wire.RecordCommand{Operation: wire.RecordFindPastEnd, Key: []byte(s.feed.filter), TimeToLiveMillis: uint64(age.Milliseconds() + 1)}
+}
+
+func (p *shardStartup) acceptPastEnd(cursor wire.ShardCursor) bool {
+	// A margin of 0 means that the answer is to a page that was requested before the confirmation.
+	if roundTrip := p.startup.subscription.feed.tier.clock.Now - p.sentAt; p.pastEnd.margin == 0 || roundTrip > p.pastEnd.margin {
+		p.pastEnd.margin *= 2
+		return false
+	}
+	p.pastEnd.cursor = cursor
+	return true
+}
+
+// deliverPastEnd leaves the cursor of an earlier generation, whose scan reports the loss.
+func (p *shardStartup) deliverPastEnd() bool {
+	s, end := p.startup.subscription, p.pastEnd.cursor
+	if cursor := s.cursors[p.shardIndex]; cursor.generation == end.Generation && cursor.offset < end.Offset {
+		span := wire.Span{Shard: p.getShard(), Generation: end.Generation, StartOffset: cursor.offset, EndOffset: end.Offset}
+		if !s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(span)}) {
+			return false
+		}
+	}
+	p.pastEnd.isPending = false
+	return true
+}

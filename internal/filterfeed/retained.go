@@ -1,0 +1,125 @@
+package filterfeed
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxFirstPageDelay is how long the confirmation waits for first pages.
+	maxFirstPageDelay = 500 * time.Millisecond
+	// retainedEndPollInterval paces the wait for the live messages that pages have omitted.
+	retainedEndPollInterval = 5 * time.Millisecond
+)
+
+// streamEnd is clamped to the end of any shard's stream.
+var streamEnd = wire.ShardCursor{Generation: math.MaxUint32, Offset: math.MaxUint64}
+
+// retainedRead pages through the retained messages that precede a shard's cursor. One that follows the
+// cursor is omitted and arrives as a live message, so none is repeated or out of order.
+//
+// A first page that is read before the confirmation chooses the cursor, and so omits nothing.
+type retainedRead struct {
+	// isFirstPage is set while the read is to choose the cursor, and start once it has.
+	isFirstPage bool
+	start       wire.ShardCursor
+	// end is the cursor from which the omitted messages have been delivered.
+	end        wire.ShardCursor
+	afterTopic []byte
+	// page has the messages that the sink has yet to take, out of pageBytes.
+	page      []wire.RetainedMessage
+	pageBytes int
+}
+
+// startRetained holds every shard. It reads the first pages at once if they may choose the cursors.
+func (s *Subscription) startRetained() {
+	s.startup = newStartup(s, true)
+	for index := range s.cursors {
+		s.startup.holdShard(index)
+	}
+	s.feed.tier.schedule(maxFirstPageDelay, s.startup.scheduleAdvance)
+}
+
+// isReadingFirstPages reports whether the confirmation should wait. It accepts a nil receiver.
+func (u *startup) isReadingFirstPages() bool {
+	return u != nil && u.subscription.start == wire.StartNext && u.slotCount+u.waiting.Len() > 0 && u.answeredBytes < startupWindowBytes &&
+		u.subscription.feed.tier.clock.Now-u.subscription.openedAt < maxFirstPageDelay
+}
+
+// getChosenStart returns the cursor that a first page has chosen, or zero. It accepts a nil receiver.
+func (u *startup) getChosenStart(index int) wire.ShardCursor {
+	if u == nil {
+		return wire.ShardCursor{}
+	}
+	return u.shards[index].retained.start
+}
+
+// canReadPage reports whether the cursor is known or the page can choose it.
+func (p *shardStartup) canReadPage() bool {
+	s := p.startup.subscription
+	return s.isConfirmed || s.start == wire.StartNext && s.feed.tier.links.IsFinalized()
+}
+
+func (p *shardStartup) preparePageCommand() *wire.RecordCommand {
+	s := p.startup.subscription
+	command := &wire.RecordCommand{Operation: wire.RecordListRetainedBefore, Key: []byte(s.feed.filter), Value: p.retained.afterTopic}
+	switch p.retained.isFirstPage = !s.isConfirmed; {
+	case p.retained.isFirstPage:
+		command.Expected = streamEnd.ConvertToPosition()
+	case s.feed.tier.links.IsFinalized():
+		command.Expected = s.cursors[p.shardIndex].get().ConvertToPosition()
+	default:
+		command.Operation = wire.RecordListRetained
+	}
+	return command
+}
+
+func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
+	u, read := p.startup, &p.retained
+	u.pageBytes = max(u.pageBytes+(len(value)-u.pageBytes)/8, minPageBytes)
+	var list wire.RetainedList
+	if read.isFirstPage && u.subscription.isConfirmed || u.answeredBytes >= 2*startupWindowBytes || list.Decode(bytes.Clone(value)) != nil {
+		return false
+	}
+	if read.isFirstPage {
+		read.start = cursor
+	} else if cursor.Compare(read.end) > 0 {
+		read.end = cursor
+	}
+	read.afterTopic, read.page, read.pageBytes = bytes.Clone(list.ContinueAfter), list.Messages, len(value)
+	u.answeredBytes += len(value)
+	return true
+}
+
+func (p *shardStartup) deliverPage() bool {
+	s, read := p.startup.subscription, &p.retained
+	statistics, span := &s.feed.tier.statistics, wire.MakeEmptySpan(p.getShard(), s.cursors[p.shardIndex].get())
+	for ; len(read.page) > 0; read.page = read.page[1:] {
+		message := &read.page[0]
+		isAccepted := s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
+		if !isAccepted || s.isClosed {
+			s.isBlocked = !s.isClosed
+			return false
+		}
+		statistics.DeliveryCount++
+	}
+	read.page = nil
+	p.startup.answeredBytes -= read.pageBytes
+	return true
+}
+
+// deliverRetainedEnd follows the last page, and reports whether the sink took the end marker.
+func (u *startup) deliverRetainedEnd() bool {
+	s := u.subscription
+	for index := range u.shards {
+		if s.canDeliver() && s.cursors[index].get().Compare(u.shards[index].retained.end) < 0 {
+			u.isScheduled = true
+			s.feed.tier.schedule(retainedEndPollInterval, u.advance)
+			return false
+		}
+	}
+	return s.deliverProgress(wire.FilterProgress{Kind: wire.ProgressRetainedEnd})
+}

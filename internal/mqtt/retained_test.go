@@ -1,0 +1,198 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// recordMessages acknowledges the client's deliveries from now on, and returns them by topic.
+func (c *client) recordMessages() map[string][]*packets.Publish {
+	messages := make(map[string][]*packets.Publish)
+	c.handlePacket = func(received packets.Packet) {
+		message, isPublish := received.(*packets.Publish)
+		if !isPublish {
+			c.received = append(c.received, received)
+			return
+		}
+		messages[message.Topic] = append(messages[message.Topic], message)
+		c.unsent = append(c.unsent, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+		c.flush()
+	}
+	return messages
+}
+
+// formatPayloads marks a delivery with the RETAIN flag by a star.
+func formatPayloads(messages []*packets.Publish) string {
+	var texts []string
+	for _, message := range messages {
+		text := strings.TrimSpace(string(message.Payload))
+		if message.Retain {
+			text += "*"
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, " ")
+}
+
+// findTopic returns a topic of a shard under prefix.
+func findTopic(prefix string, shard wire.ShardID) string {
+	for index := 0; ; index++ {
+		if name := fmt.Sprint(prefix, index); wire.FindShard([]byte(name), testShardCount) == shard {
+			return name
+		}
+	}
+}
+
+func (c *client) retain(topic, payload string) {
+	c.t.Helper()
+	checkEqual(c.t, "PUBACK reason", c.tryPublish(packets.Publish{Topic: topic, Payload: []byte(payload), Retain: true}).ReasonCode, 0)
+}
+
+func TestRetainedMessagesContinueLiveWithoutGapOrRepetition(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		topicCount, payloadBytes int
+		isExact                  bool
+	}{
+		{name: "one page", topicCount: 8, payloadBytes: 8},
+		{name: "more pages than the window holds", topicCount: 100, payloadBytes: 30_000},
+		{name: "more topics than the backlog holds", topicCount: 100, payloadBytes: 30_000, isExact: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			pricing, rider := c.connect(1, "pricing"), c.connect(0, "rider")
+			pricing.handlePacket = func(packets.Packet) {}
+			counters, filters := make(map[string]int), []packets.SubOptions{{Topic: "price/+", QoS: 1}}
+			update := func(index, payloadBytes int) {
+				topic := fmt.Sprint("price/", index%test.topicCount)
+				counters[topic]++
+				pricing.send(&packets.Publish{Topic: topic, Payload: fmt.Appendf(nil, "%*d", payloadBytes, counters[topic]), Retain: true, QoS: 1, PacketID: pricing.takePacketID()})
+				c.run(100 * time.Microsecond)
+			}
+			for index := range test.topicCount {
+				update(index, test.payloadBytes)
+				if test.isExact {
+					filters = append(filters[:index], packets.SubOptions{Topic: fmt.Sprint("price/", index), QoS: 1})
+				}
+			}
+			c.run(time.Second)
+			messages := rider.recordMessages()
+			for index := range 300 {
+				if index == 10 {
+					rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: filters})
+				}
+				update(c.random.IntN(test.topicCount), test.payloadBytes)
+			}
+			c.run(2 * time.Second)
+			for topic, last := range counters {
+				checkEqual(t, topic+" has a delivery", len(messages[topic]) > 0, true)
+				first, _ := strconv.Atoi(strings.TrimSpace(string(messages[topic][0].Payload)))
+				expected := []string{strconv.Itoa(first)}
+				// Only a first page is certain to precede every update.
+				if messages[topic][0].Retain || test.name == "one page" {
+					expected[0] += "*"
+				}
+				for value := first + 1; value <= last; value++ {
+					expected = append(expected, strconv.Itoa(value))
+				}
+				checkEqual(t, topic, formatPayloads(messages[topic]), strings.Join(expected, " "))
+			}
+		})
+	}
+}
+
+func TestRetainedMessageOfALaggingSubscriptionStaysInOrder(t *testing.T) {
+	for _, filter := range []string{"price", "+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		pricing, rider := c.connect(0, "pricing"), c.connect(0, "rider", withSession(60))
+		pricing.retain("price", "1")
+		rider.subscribe(filter)
+		expect[*packets.Publish](rider)
+		rider.closeSocket()
+		pricing.retain("price", "2")
+		pricing.retain("price", "3")
+		rider = c.resume(1, "rider", withSession(60))
+		rider.expectPayloads("2", "3")
+		rider.subscribe(filter)
+		checkEqual(t, "after a repeated SUBSCRIBE", formatPayloads(rider.expectPayloads("3")), "3*")
+	}
+}
+
+func TestSessionOutlastsTheWindowWithIdleTopics(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/+"} {
+		for name, interrupt := range map[string]func(c *cluster, rider *client){
+			"socket closes": func(_ *cluster, rider *client) { rider.closeSocket() },
+			"gateway dies":  func(c *cluster, _ *client) { c.run(testRetention / 10); c.gateways[0].Kill() },
+			"pins are renewed": func(c *cluster, rider *client) {
+				c.run(15 * testRetention)
+				rider.closeSocket()
+			},
+		} {
+			t.Run(filter+"/"+name, func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+				rider.subscribe(filter)
+				driver.publish("trip/42", "received")
+				rider.expectPayloads("received")
+				interrupt(c, rider)
+				for shard := range wire.ShardID(testShardCount) {
+					driver.publish(findTopic("other/", shard), "unrelated")
+				}
+				c.run(4 * testRetention)
+				driver.publish("trip/42", "offline")
+				rider = c.resume(1, "rider", withSession(300))
+				rider.expectPayloads("offline")
+				c.run(10 * time.Second)
+				checkEqual(t, "connection is closed", rider.isClosed, false)
+			})
+		}
+	}
+}
+
+func TestGapEndsTheSessionAfterItsRemainingMessages(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+		rider.subscribe(filter)
+		rider.subscribe("chat")
+		rider.closeSocket()
+		driver.publish("trip/42", "missed")
+		c.run(2 * testRetention)
+		driver.publish("trip/42", "kept")
+		chat := slices.Repeat([]string{"hello"}, 5)
+		driver.publish("chat", chat...)
+
+		// The client takes one message at a time, and longer for each than the gateway waits for an idle one.
+		rider = c.resume(0, "rider", withSession(600), func(request *packets.Connect) { request.Properties.ReceiveMaximum = new(uint16(1)) })
+		var payloads []string
+		for range len(chat) + 1 {
+			message := expect[*packets.Publish](rider)
+			payloads = append(payloads, string(message.Payload))
+			c.run(3 * time.Second)
+			rider.send(&packets.Puback{PacketID: message.PacketID})
+		}
+		slices.Sort(payloads)
+		checkEqual(t, "payloads", fmt.Sprint(payloads), fmt.Sprint(append(chat, "kept")))
+		rider.expectPlainClose()
+		c.connect(1, "rider", withSession(600)).expectPayloads()
+	}
+}
+
+func TestWillDelayOutlastsTheWindow(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch := c.connect(1, "dispatch")
+	dispatch.subscribe("status")
+	c.connect(0, "driver", withSession(600), withWill("status", 180)).closeSocket()
+	c.run(179 * time.Second)
+	checkEqual(t, "early messages", len(dispatch.received), 0)
+	dispatch.expectPayloads("offline")
+}
