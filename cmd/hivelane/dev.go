@@ -16,8 +16,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/devcluster"
 	"github.com/hivelane/hivelane/internal/node"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -73,6 +75,12 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	if err := errors.Join(node.ValidateClusterSettings(options.Shards, options.Replicas, options.Retention), options.Validate()); err != nil {
 		return usageError{err}
 	}
+	// The nodes get only the explicit settings, so that the others are those of an existing cluster.
+	explicit := selectExplicitSettings(command.Flags(), wire.Cluster{ShardCount: options.Shards, ReplicaCount: options.Replicas, Retention: options.Retention})
+	options.Shards, options.Replicas, options.Retention = explicit.ShardCount, explicit.ReplicaCount, explicit.Retention
+	if err := checkDevDirectory(options.Directory, explicit); err != nil {
+		return usageError{err}
+	}
 	if _, err := os.Stat(filepath.Dir(stateFile)); err != nil {
 		return newUsageError("--state-file %s: %w", stateFile, err)
 	}
@@ -111,6 +119,17 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	}
 	printDevCluster(command.OutOrStdout(), cluster, options.Credentials)
 	<-command.Context().Done()
+	return nil
+}
+
+// checkDevDirectory refuses settings that differ from those of the cluster in directory, if there is one.
+func checkDevDirectory(directory string, explicit wire.Cluster) error {
+	entries, _ := os.ReadDir(directory) // A directory that is absent holds no cluster.
+	for _, entry := range entries {
+		if err := catalog.CheckSavedSettings(explicit, filepath.Join(directory, entry.Name())); err != nil {
+			return fmt.Errorf("%w, or use an empty --data-dir", err)
+		}
+	}
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/host"
@@ -63,12 +64,30 @@ before you stop the next node: the replicas are in memory.`,
 		if err := f.config.Resolve(); err != nil {
 			return usageError{err}
 		}
+		f.config.ExplicitSettings = selectExplicitSettings(flags, f.config.Cluster)
 		if *checkOnly {
+			if err := catalog.CheckSavedSettings(f.config.ExplicitSettings, f.config.DataDirectory); err != nil {
+				return usageError{err}
+			}
 			return printSettings(command.OutOrStdout(), flags)
 		}
 		return f.runNode(command.Context(), command.ErrOrStderr())
 	}
 	return command
+}
+
+// selectExplicitSettings returns the settings that a flag, a variable or the configuration file has set, and zero for the others.
+func selectExplicitSettings(flags *pflag.FlagSet, settings wire.Cluster) (explicit wire.Cluster) {
+	if flags.Changed("shards") {
+		explicit.ShardCount = settings.ShardCount
+	}
+	if flags.Changed("replicas") {
+		explicit.ReplicaCount = settings.ReplicaCount
+	}
+	if flags.Changed("retention") {
+		explicit.Retention = settings.Retention
+	}
+	return explicit
 }
 
 func addMembershipFlags(flags *pflag.FlagSet, config *node.Config) {
@@ -77,8 +96,9 @@ func addMembershipFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for a broker's identity and catalog; messages are never on disk")
 	flags.StringSliceVar(&config.Bootstrap, "bootstrap", nil, "peer `addresses` of all founding brokers; creates the cluster if none of them has one")
 	flags.StringSliceVar(&config.Join, "join", nil, "peer `addresses` of some brokers; never creates a cluster")
-	flags.StringVar(&config.Machine, "machine", "", "`name` of the physical machine (default the host name; required in a container)")
+	flags.StringVar(&config.Machine, "machine", "", "`name` of the physical machine (default the host name; required for a broker in a container)")
 	flags.StringVar(&config.Zone, "zone", "", "`name` of the rack or zone; replicas are spread over zones")
+	flags.BoolVar(&config.RequireZone, "require-zone", false, "refuse to start with an empty --zone, for deployments that fill it in from a label")
 	flags.IntVar(&config.Cluster.ReplicaCount, "replicas", node.DefaultReplicaCount, "for a new cluster: replicas of each shard, 2f+1 to survive f crashes")
 	flags.IntVar(&config.Cluster.ShardCount, "shards", node.DefaultShardCount, "for a new cluster: shards that the topics are hashed to")
 	flags.DurationVar(&config.Cluster.Retention, "retention", node.DefaultRetention, "for a new cluster: how long a subscriber can be away and resume without a gap")
@@ -122,7 +142,8 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.Gateway.MaxSessionExpiry, "max-session-expiry", gateway.DefaultMaxSessionExpiry, "longest time for which an MQTT session outlives its connection")
 	flags.DurationVar(&config.Gateway.HandshakeTimeout, "handshake-timeout", gateway.DefaultHandshakeTimeout, "time for a client's transport handshakes, and again for its first packet")
 	flags.IntVar(&config.DrainRate, "drain-rate", node.DefaultDrainRate, "clients per second that a stopping gateway moves away, or more to meet --shutdown-timeout")
-	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", node.DefaultShutdownTimeout, "longest time from SIGTERM to exit")
+	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", node.DefaultShutdownTimeout, "longest time from SIGTERM to exit, after --safe-stop-timeout")
+	flags.DurationVar(&config.SafeStopTimeout, "safe-stop-timeout", 0, "how long a broker keeps serving after SIGTERM while another one is stopping or under-replicated")
 }
 
 func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,17 +31,23 @@ func newStatusCommand() *cobra.Command {
 
 The cluster is healthy when every shard has all its replicas, complete and in sync, and the catalog has
 a leader. Without --wait, the exit code is 0 whatever the health.`,
-		Example: "  hivelane status\n  hivelane status --wait --timeout 2m",
+		Example: "  hivelane status\n  hivelane status --wait --timeout 2m\n  hivelane status --wait --node broker-5",
 		Args:    cobra.NoArgs,
 	}
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	shouldWait := command.Flags().Bool("wait", false, "wait until the cluster is healthy and nothing is left to move; exit 1 on timeout")
+	names := command.Flags().StringSlice("node", nil, "with --wait, also wait until the nodes with these `names` have joined and are running")
 	timeout := addWaitTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if len(*names) > 0 && !*shouldWait {
+			return newUsageError("--node needs --wait")
+		}
 		var status *control.Status
 		var err error
 		if *shouldWait {
-			status, err = waitForStatus(command, admin, *timeout, describeUnsettled)
+			status, err = waitForStatus(command, admin, *timeout, func(status *control.Status) string {
+				return cmp.Or(describeAbsentNode(status, *names), describeUnsettled(status))
+			})
 		} else {
 			status, err = fetchStatus(command.Context(), admin)
 		}
@@ -120,6 +127,20 @@ func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Durat
 	return lastStatus, err
 }
 
+// describeAbsentNode returns "" if all the named nodes are running and linked.
+func describeAbsentNode(status *control.Status, names []string) string {
+	for _, name := range names {
+		index := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == name })
+		if index < 0 {
+			return fmt.Sprintf("node %q has not joined", name)
+		}
+		if node := status.Nodes[index]; !node.Reachable || node.State == control.NodePartitioned {
+			return fmt.Sprintf("node %q is %s", name, node.State)
+		}
+	}
+	return ""
+}
+
 func describeUnsettled(status *control.Status) string {
 	switch {
 	case status.Settled:
@@ -144,6 +165,7 @@ func printStatus(output io.Writer, status *control.Status) error {
 	fmt.Fprintf(output, "Cluster %s is %s.\n", status.ClusterID, health)
 	fmt.Fprintf(output, "Shards:  %d with %d replicas each; %d unavailable, %d under-replicated, %d moving\n", status.ShardCount, status.ReplicaCount,
 		status.UnavailableShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)
+	fmt.Fprintf(output, "Retention: %s\n", cmp.Or(status.Retention, "not reported by this version"))
 	fmt.Fprintf(output, "Catalog: %s\n", catalogState)
 	for _, problem := range status.Problems {
 		fmt.Fprintf(output, "Problem: %s\n", problem)

@@ -18,7 +18,8 @@ metadata:
 spec:
   serviceName: hivelane-brokers
   replicas: 5
-  # The founders must start together. An update still replaces one pod at a time and waits for /readyz.
+  # The founders must start together. An update replaces one pod at a time and waits for its /readyz, but
+  # ignores failures of the pods that it has yet to replace. --safe-stop-timeout covers those.
   podManagementPolicy: Parallel
   selector:
     matchLabels: &labels {app.kubernetes.io/name: hivelane, app.kubernetes.io/component: broker}
@@ -26,6 +27,8 @@ spec:
     metadata:
       labels: *labels
     spec:
+      # A deleted pod keeps serving while its stop is not safe. This is --safe-stop-timeout and a minute.
+      terminationGracePeriodSeconds: 2592060
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
@@ -51,10 +54,13 @@ spec:
             - --bootstrap=hivelane-broker-0.hivelane-brokers,hivelane-broker-1.hivelane-brokers,hivelane-broker-2.hivelane-brokers
             - --data-dir=/var/lib/hivelane/broker
             - --credentials=/etc/hivelane/credentials
+            - --safe-stop-timeout=720h
+            - --require-zone
           env:
             - {name: HIVELANE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HIVELANE_MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-            # Empty unless the cluster copies topology labels from nodes to pods.
+            # Kubernetes copies this label from the node since 1.35. Without it the broker refuses to start. If all
+            # nodes are in one zone, use {name: HIVELANE_ZONE, value: main}.
             - {name: HIVELANE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports:
             - {name: admin, containerPort: 7401}
@@ -69,6 +75,8 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 6
             failureThreshold: 6
+            # A hung broker serves nothing, and cannot exit by itself.
+            terminationGracePeriodSeconds: 30
           # No CPU limit: throttling pauses the event loop for tens of milliseconds.
           resources:
             requests: {cpu: "1", memory: 16Gi}

@@ -38,6 +38,8 @@ type Config struct {
 	Bootstrap, Join []string
 	// Cluster holds the settings for a new cluster. Its ID is ignored.
 	Cluster wire.Cluster
+	// ExplicitSettings has those fields of Cluster that the operator has set; the others are zero.
+	ExplicitSettings wire.Cluster
 	// RepairDelay overrides control.Options.RepairDelay unless it is zero.
 	RepairDelay time.Duration
 	// RPCListener and RaftListener are required on a broker. The Agent closes them.

@@ -42,12 +42,13 @@ type leader struct {
 	// commitMutex is held from the planning of a change until it has been applied. It is acquired before mutex.
 	commitMutex sync.Mutex
 	// mutex guards the fields below and those of the sessions, and is never held during I/O.
-	mutex        sync.Mutex
-	controller   *control.Controller
-	sessions     map[wire.NodeID]*leaderSession
-	pollNumber   uint64
-	recentView   *control.View
-	recentViewAt time.Time
+	mutex           sync.Mutex
+	controller      *control.Controller
+	sessions        map[wire.NodeID]*leaderSession
+	pollNumber      uint64
+	recentView      *control.View
+	recentViewAt    time.Time
+	stopReservation stopReservation
 }
 
 // runLeaders runs a leader whenever the Raft node leads, until the node is closed.

@@ -20,6 +20,8 @@ type leaderSession struct {
 	cancel     context.CancelFunc
 	// answeredPoll is the highest poll number in the broker's reports.
 	answeredPoll uint64
+	// settingsError is the result of CheckSettings for the node.
+	settingsError error
 }
 
 // serveSession registers a broker, or lists a gateway, and runs the session until it fails.
@@ -27,6 +29,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	current := &leaderSession{info: message.Sender.Node, isBroker: message.Sender.Node.Roles.Has(wire.RoleBroker), sendSignal: newSignal(), cancel: cancel}
+	current.settingsError = CheckSettings(message.ExplicitSettings, l.node.identity.Cluster)
 	var err error
 	if current.isBroker {
 		err = l.registerBroker(message.Registration)

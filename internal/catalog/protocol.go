@@ -67,9 +67,10 @@ type request struct {
 	Term uint64 `json:"term,omitempty"`
 	// StateVersion is that of the sender's state, for kindDescribe, kindSession and kindInspect.
 	StateVersion uint64 `json:"state_version,omitempty"`
-	// Registration is set for kindSession.
-	Registration control.Registration `json:"registration,omitzero"`
-	Query        query                `json:"query,omitzero"`
+	// Registration and ExplicitSettings are set for kindSession.
+	Registration     control.Registration `json:"registration,omitzero"`
+	ExplicitSettings wire.Cluster         `json:"explicit_settings,omitzero"`
+	Query            query                `json:"query,omitzero"`
 	// PromisedEpoch makes a kindInspect also abandon every earlier epoch in favor of the sender's rebuild.
 	PromisedEpoch uint64 `json:"promised_epoch,omitempty"`
 	// VoterID is the data directory that a kindRaft must reach.

@@ -220,6 +220,9 @@ func (l *leader) answerQuery(q query) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		if q.Node != 0 && len(names) == 1 {
+			return l.reserveStop(view, q.Node, names[0]), nil
+		}
 		return view.CheckStop(names), nil
 	case operationRecover:
 		return l.declareLost(q, result.unresponsive)
@@ -230,14 +233,18 @@ func (l *leader) answerQuery(q query) (any, error) {
 // buildStatus adds the gateways, which only the sessions know, after the brokers.
 func (l *leader) buildStatus(view *control.View) *control.Status {
 	status := view.BuildStatus()
-	brokerCount := len(status.Nodes)
+	brokerCount, problemCount := len(status.Nodes), len(status.Problems)
 	l.mutex.Lock()
 	for _, current := range l.sessions {
 		if !current.isBroker {
 			status.Nodes = append(status.Nodes, control.NewNodeStatus(current.info))
 		}
+		if current.settingsError != nil {
+			status.Problems = append(status.Problems, fmt.Sprintf("node %s: %v", current.info.Name, current.settingsError))
+		}
 	}
 	l.mutex.Unlock()
+	slices.Sort(status.Problems[problemCount:])
 	slices.SortFunc(status.Nodes[brokerCount:], func(a, b control.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
 	return status
 }
@@ -263,6 +270,9 @@ func selectNodes(nodes []control.NodeStatus, q query) ([]string, error) {
 
 // changeBrokers drains, undrains or removes the named brokers, all or none.
 func (l *leader) changeBrokers(q query) error {
+	if err := l.checkNotGateways(q); err != nil {
+		return err
+	}
 	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
 		if q.Operation == operationRemove {
 			return l.controller.RemoveBrokers(now, state, q.Names)
@@ -272,7 +282,24 @@ func (l *leader) changeBrokers(q query) error {
 	return err
 }
 
+// checkNotGateways refuses an operation on brokers that names a gateway.
+func (l *leader) checkNotGateways(q query) error {
+	state := l.node.fsm.getState()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, current := range l.sessions {
+		name := current.info.Name
+		if _, isBroker := state.FindBroker(name); !isBroker && slices.Contains(q.Names, name) {
+			return fmt.Errorf("%s applies to brokers, and %q is a gateway, which holds no replicas; to move its clients away and unlist it, stop it with SIGTERM", q.Operation, name)
+		}
+	}
+	return nil
+}
+
 func (l *leader) declareLost(q query, unresponsive []wire.NodeID) (*RecoverResponse, error) {
+	if err := l.checkNotGateways(q); err != nil {
+		return nil, err
+	}
 	result := &RecoverResponse{Nodes: q.Names, Applied: !q.DryRun}
 	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
 		change, err := l.controller.DeclareLost(now, state, q.Names)

@@ -120,7 +120,7 @@ func (a *Agent) handleAnnouncement(address string, term uint64) {
 // runSession opens a session and runs it until it fails. retryingSince is the time of the first of the
 // consecutive answers ErrRetry before this attempt, if any.
 func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen bool, err error) {
-	message := request{Kind: kindSession}
+	message := request{Kind: kindSession, ExplicitSettings: a.config.ExplicitSettings}
 	current := &session{leaderAddress: address}
 	current.ctx, current.cancel = context.WithCancel(a.ctx)
 	defer current.cancel()

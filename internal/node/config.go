@@ -45,8 +45,11 @@ type Config struct {
 	DataDirectory       string
 	Bootstrap, Join     []string
 	// Cluster takes effect only when this node is a founder of a new cluster.
-	Cluster     wire.Cluster
-	RepairDelay time.Duration
+	Cluster wire.Cluster
+	// ExplicitSettings has those fields of Cluster that the operator has set; the others are zero.
+	ExplicitSettings wire.Cluster
+	RepairDelay      time.Duration
+	RequireZone      bool
 
 	PeerListen, Advertise                                  string
 	ClientListen, AdminListen, MQTTListen, WebSocketListen string
@@ -65,6 +68,8 @@ type Config struct {
 	// DrainRate is the number of clients per second that a stopping gateway moves away.
 	DrainRate       int
 	ShutdownTimeout time.Duration
+	// SafeStopTimeout is how long a broker defers its shutdown while that is not safe.
+	SafeStopTimeout time.Duration
 
 	Version string
 	Logger  *slog.Logger
@@ -95,9 +100,17 @@ func (c *Config) resolveIdentity() error {
 	}
 	if c.Machine == "" {
 		var err error
-		if c.Machine, err = host.GetMachineName(); err != nil {
+		c.Machine, err = host.GetMachineName()
+		switch {
+		case err == nil:
+		case c.isBroker():
 			errs = append(errs, fmt.Errorf("--machine is required, so that a group's replicas are on distinct machines: %w", err))
+		default:
+			c.Machine = c.Name // The node holds no replica, so it can count as a machine of its own.
 		}
+	}
+	if c.RequireZone && c.Zone == "" {
+		errs = append(errs, errors.New("--require-zone is set, but --zone is empty: name this node's zone, or any one name on all nodes if there is only one zone"))
 	}
 	for _, setting := range [][2]string{{"--name", c.Name}, {"--machine", c.Machine}, {"--zone", c.Zone}} {
 		if flag, value := setting[0], setting[1]; value != "" && !namePattern.MatchString(value) {
@@ -155,6 +168,8 @@ func (c *Config) resolveLimits() (err error) {
 			c.Broker.RelayFanOut, c.Loop.MaxClientConnections, c.RepairDelay)
 	case c.DrainRate <= 0:
 		return fmt.Errorf("--drain-rate=%d, expected a positive number", c.DrainRate)
+	case c.SafeStopTimeout < 0:
+		return fmt.Errorf("--safe-stop-timeout=%s, expected 0 or a positive duration", c.SafeStopTimeout)
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout=%s, expected a positive duration", c.ShutdownTimeout)
 	}

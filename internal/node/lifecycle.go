@@ -47,6 +47,10 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case n.settingsError != nil && !n.config.servesClients():
+		// The broker holds its replicas as usual, and a rolling restart stops here. A node that serves
+		// clients stays ready, or it would leave its load balancer.
+		return n.settingsError
 	case !hasRoutes:
 		return errors.New("the node reaches no shard's leader")
 	case n.config.servesClients() && !n.hasInitialRoutes.Load():

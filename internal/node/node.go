@@ -41,6 +41,8 @@ type node struct {
 	clientListeners []clientListener
 	adminListener   net.Listener
 	agent           *catalog.Agent
+	// settingsError is the result of catalog.CheckSettings. It is set before engine.
+	settingsError error
 	// engine is nil until the node has joined.
 	engine atomic.Pointer[engine.Engine]
 
@@ -84,6 +86,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	// Exiting would let one edited file keep every broker down after a power failure.
+	n.settingsError = catalog.CheckSettings(config.ExplicitSettings, cluster)
+	if n.settingsError != nil {
+		n.logger.Error("running with the cluster's settings instead of this node's", "error", n.settingsError)
+	}
 	n.startEngine(lifetime, cluster, directory)
 	n.goroutines.Go(func() { n.announceReadiness(lifetime) })
 
@@ -91,6 +98,9 @@ func Run(ctx context.Context, config Config) error {
 	case err := <-n.agent.Failed():
 		return err
 	case <-ctx.Done():
+		if err := n.waitForSafeStop(lifetime); err != nil {
+			return err
+		}
 		n.handOverWork(lifetime)
 		return nil
 	}
@@ -131,7 +141,7 @@ func (n *node) startAgent() (err error) {
 	agentConfig := catalog.Config{
 		Self: n.self, Bootstrap: config.Bootstrap, Join: config.Join, Cluster: config.Cluster, RepairDelay: config.RepairDelay,
 		DialRPC: n.newServiceDialer(transport.ServiceCatalogRPC), DialRaft: n.newServiceDialer(transport.ServiceCatalogRaft),
-		Logger: n.logger,
+		ExplicitSettings: config.ExplicitSettings, Logger: n.logger,
 	}
 	if config.isBroker() {
 		agentConfig.DataDirectory = config.DataDirectory

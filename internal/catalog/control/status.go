@@ -19,6 +19,8 @@ type Status struct {
 	Version      uint64 `json:"version"`
 	ShardCount   int    `json:"shard_count"`
 	ReplicaCount int    `json:"replica_count"`
+	// Retention is the retention window in the format of --retention.
+	Retention string `json:"retention"`
 	// UnderReplicatedShardCount counts the shards with fewer complete, in-sync voters than
 	// ReplicaCount, which includes the unavailable ones.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
@@ -89,7 +91,7 @@ func (v *View) BuildStatus() *Status {
 	state := v.state
 	status := &Status{
 		ClusterID: fmt.Sprintf("%016x", state.Cluster.ID), Version: state.Version,
-		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount,
+		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount, Retention: state.Cluster.Retention.String(),
 		Catalog: v.buildCatalogStatus(), Problems: []string{}, Nodes: make([]NodeStatus, len(state.Brokers)),
 	}
 	for index, broker := range state.Brokers {
@@ -132,6 +134,7 @@ func (v *View) BuildStatus() *Status {
 			"check the log and the peer port's network there", strings.Join(heardNames, ", ")))
 	}
 	status.Problems = append(status.Problems, v.describeFailedDisks()...)
+	status.Problems = append(status.Problems, state.listZoneProblems()...)
 	if !v.HasCatalogQuorum() {
 		status.MarkCatalogUnavailable()
 	}

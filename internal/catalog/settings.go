@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// CheckSettings returns an error if a field of explicit that is not zero differs from the cluster's.
+func CheckSettings(explicit, cluster wire.Cluster) error {
+	var conflicts []string
+	if explicit.ShardCount != 0 && explicit.ShardCount != cluster.ShardCount {
+		conflicts = append(conflicts, fmt.Sprintf("--shards=%d differs from the cluster's %d", explicit.ShardCount, cluster.ShardCount))
+	}
+	if explicit.ReplicaCount != 0 && explicit.ReplicaCount != cluster.ReplicaCount {
+		conflicts = append(conflicts, fmt.Sprintf("--replicas=%d differs from the cluster's %d", explicit.ReplicaCount, cluster.ReplicaCount))
+	}
+	if explicit.Retention != 0 && explicit.Retention != cluster.Retention {
+		conflicts = append(conflicts, fmt.Sprintf("--retention=%s differs from the cluster's %s", explicit.Retention, cluster.Retention))
+	}
+	if len(conflicts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s; these settings are fixed when a cluster is created, so restore or remove the value", strings.Join(conflicts, ", and "))
+}
+
+// CheckSavedSettings is CheckSettings for the cluster of a data directory, which may be in use or absent.
+func CheckSavedSettings(explicit wire.Cluster, path string) error {
+	var saved identity
+	if err := (&dataDirectory{path: path}).readFile(identityFileName, &saved); err != nil || saved.Cluster.ID == 0 {
+		return nil //nolint:nilerr // Only a broker that opens the directory can judge a missing or damaged identity.
+	}
+	if err := CheckSettings(explicit, saved.Cluster); err != nil {
+		return fmt.Errorf("the data directory %s belongs to an existing cluster: %w", path, err)
+	}
+	return nil
+}
