@@ -133,6 +133,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	b.registerFilterHandlers()
 	links.Observe(b)
+	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
 	b.registerPrefetcher()
 	return b
 }

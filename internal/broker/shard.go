@@ -93,17 +93,9 @@ func (s *shard) HandleGroupChange() {
 }
 
 // CanLead implements replica.StateMachine. A gateway without a link to the leader needs a slower path
-// through a proxy, and a congested network can delay a restarted broker's links by many seconds. A
-// congested broker would slow every publish of the shard, and the transfer to it would time out.
+// through a proxy, and a congested network can delay a restarted broker's links by many seconds.
 func (s *shard) CanLead(node wire.NodeID) bool {
-	peer := s.broker.links.GetPeer(node)
-	return peer != nil && !peer.IsCongested() && int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
-}
-
-// IsUnstable implements replica.StateMachine.
-func (s *shard) IsUnstable(node wire.NodeID) bool {
-	peer := s.broker.links.GetPeer(node)
-	return peer != nil && peer.IsUnstable()
+	return int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
 }
 
 // isLive reports whether the replica can expect to see every commit.

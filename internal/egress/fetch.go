@@ -138,9 +138,13 @@ func (e *Egress) startFetch(f *fetch) {
 	if shard.source != nil {
 		f.replicas = append(f.replicas, shard.source.Info.ID)
 	}
-	for _, id := range e.routes.GetRoute(t.shard).Replicas {
-		if !slices.Contains(f.replicas, id) {
-			f.replicas = append(f.replicas, id)
+	// The leader and the commit points come before the other replicas, which may be silent or slow.
+	shardRoute := e.routes.GetRoute(t.shard)
+	for _, ids := range [...][]wire.NodeID{shardRoute.CommitPoints, {shardRoute.Leader}, shardRoute.Replicas} {
+		for _, id := range ids {
+			if id != 0 && !slices.Contains(f.replicas, id) {
+				f.replicas = append(f.replicas, id)
+			}
 		}
 	}
 	e.askNextReplica(f)
@@ -165,6 +169,11 @@ func (e *Egress) askNextReplica(f *fetch) {
 				timeout = earlierGenerationTimeout
 			}
 			f.isInconclusive = table.noteUnreachable(id, e.clock.Now) < timeout || f.isInconclusive
+			continue
+		}
+		// Just after a route change, a healthy replica will have the messages before a slow one answers.
+		if shard := &e.sources.shards[f.topic.shard]; f.peer.IsSuspected() && f.peer != shard.source && shard.settleAt != stream.Never {
+			f.isInconclusive = true
 			continue
 		}
 		table.lastRequest++

@@ -129,13 +129,17 @@ func (table *sourceTable) armTimer(shard wire.ShardID) {
 	}
 }
 
-// chooseSource returns the best reachable broker, or nil. That is the first commit point, which
+// chooseSource returns the best reachable broker, or nil. That is the first commit point that is not quarantined, which
 // lets the others take their entries in batches. Among equals it prefers this node, and then a hash of
 // the shard and the broker, which every egress node computes alike, so that one broker sends all copies.
 func (e *Egress) chooseSource(shard wire.ShardID) (best *link.Peer) {
 	shardRoute, bestScore := e.routes.GetRoute(shard), uint64(0)
 	for _, ids := range [...][]wire.NodeID{shardRoute.CommitPoints, {shardRoute.Leader}, shardRoute.Replicas} {
 		for _, id := range ids {
+			peer := e.links.GetPeer(id)
+			if peer == nil {
+				continue
+			}
 			score := uint64(rankSource(shardRoute, id))<<33 | hashSource(shard, id)
 			if id == e.links.Self().ID {
 				score |= 1 << 32
@@ -143,10 +147,13 @@ func (e *Egress) chooseSource(shard wire.ShardID) (best *link.Peer) {
 			if slices.Index(shardRoute.CommitPoints, id) == 0 {
 				score |= 1 << 39
 			}
-			if !slices.Contains(e.sources.shards[shard].refusers, id) {
+			if !peer.IsQuarantined() {
 				score |= 1 << 40
 			}
-			if peer := e.links.GetPeer(id); peer != nil && score > bestScore {
+			if !slices.Contains(e.sources.shards[shard].refusers, id) {
+				score |= 1 << 41
+			}
+			if score > bestScore {
 				best, bestScore = peer, score
 			}
 		}
@@ -179,10 +186,16 @@ func (e *Egress) HandleRouteChange(change route.Change) {
 	}
 }
 
-// isBypassed reports whether a broker may be silent: the leader no longer relies on it.
+// isBypassed reports whether a broker may be silent or slow, and the shard's source is not.
 func (e *Egress) isBypassed(shard wire.ShardID, peer *link.Peer) bool {
 	shardRoute, source := e.routes.GetRoute(shard), e.sources.shards[shard].source
-	return source != nil && rankSource(shardRoute, peer.Info.ID) < rankLeader && rankSource(shardRoute, source.Info.ID) >= rankLeader
+	if source == nil {
+		return false
+	}
+	if peer.IsQuarantined() != source.IsQuarantined() {
+		return peer.IsQuarantined()
+	}
+	return rankSource(shardRoute, peer.Info.ID) < rankLeader && rankSource(shardRoute, source.Info.ID) >= rankLeader
 }
 
 // noteRefusal schedules the reopening of a shard's closed feeds. A broker closes them all at once, so

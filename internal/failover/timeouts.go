@@ -29,12 +29,10 @@ const (
 )
 
 // Slow hosts. A host is suspected while its round trip is far longer than those of the other hosts.
+// It is quarantined once it has been slow for longer than its link's timeout, which no single pause can cause.
 const (
 	// SlowRoundTrip is the shortest round trip that makes a host suspected.
 	SlowRoundTrip = MaxPause / 20
-	// SlowConfirmationDelay is the time for which a host must be slow before it is quarantined. A single
-	// pause of that length ends the host's sessions instead.
-	SlowConfirmationDelay = MaxPause / 4
 	// SuspicionDuration is how long a host stays suspected after its last slow round trip.
 	SuspicionDuration = MaxPause / 2
 	// ChallengeInterval spaces a follower's attempts to replace a quarantined leader.

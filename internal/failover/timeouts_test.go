@@ -17,7 +17,7 @@ const (
 	brokerFailoverTime  = brokerDetectionTime + electionTime
 	clientFailoverTime  = ClientPingDelay + 2*ClientKeepalive + resumeTime
 	// slowDetectionTime starts when the delay does. A heartbeat and its echo each wait for a tick.
-	slowDetectionTime = 2*tickInterval + SlowRoundTrip + SlowConfirmationDelay
+	slowDetectionTime = 2*tickInterval + SlowRoundTrip + brokerDetectionTime + LargeClusterAllowance + tickInterval
 )
 
 func TestFailoversEndWithinMaxPause(t *testing.T) {
@@ -50,8 +50,7 @@ func TestTimeoutsOutlastWhatTheyCover(t *testing.T) {
 		{"new routes arrive before a gateway's link times out", GatewayLinkTimeout, brokerFailoverTime + LargeClusterAllowance},
 		{"new routes arrive before a result times out", ResultTimeout, brokerFailoverTime + LargeClusterAllowance},
 		{"a deferred pre-vote outlasts the spread of the detections", DeferredPreVoteLifetime, MaxBrokerLinkTimeout - BrokerLinkTimeout},
-		{"one pause that ends no session causes no quarantine", SlowConfirmationDelay, brokerDetectionTime + LargeClusterAllowance - SlowRoundTrip},
-		{"a voter still suspects the leader when the challenge arrives", SuspicionDuration, SlowConfirmationDelay + ChallengeInterval},
+		{"a voter still suspects the leader when the challenge arrives", SuspicionDuration, 2*ChallengeInterval + RankDelay},
 		{"a transfer completes unless the successor is suspected", HandOverTimeout, SlowRoundTrip},
 	} {
 		if test.longer <= test.shorter {

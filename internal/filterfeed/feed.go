@@ -130,14 +130,20 @@ func (f *feed) reconcile() {
 // if no replica is reachable; a route change follows when one is.
 func (f *feed) selectSource(id wire.ShardID, shard *feedShard) *link.Peer {
 	route := f.tier.routes.GetRoute(id)
+	// A quarantined broker is the last choice, until every replica has had the chance to refuse.
+	var quarantined *link.Peer
 	for _, nodes := range [...][]wire.NodeID{route.CommitPoints, route.Replicas} {
 		for offset := range nodes {
-			if peer := f.tier.links.GetPeer(nodes[(offset+int(shard.refusalCount))%len(nodes)]); peer != nil {
+			switch peer := f.tier.links.GetPeer(nodes[(offset+int(shard.refusalCount))%len(nodes)]); {
+			case peer == nil:
+			case peer.IsQuarantined() && int(shard.refusalCount) < len(route.Replicas):
+				quarantined = peer
+			default:
 				return peer
 			}
 		}
 	}
-	return nil
+	return quarantined
 }
 
 func (f *feed) confirmSubscriptions() {

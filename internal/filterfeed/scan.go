@@ -29,6 +29,9 @@ const (
 	// roundTripUnit. Otherwise a cluster can append faster than a subscription scans.
 	roundTripUnit     = 8 * time.Millisecond
 	maxWindowMultiple = 8
+	// The first fastRoundCount rounds, about a second, skip a slow replica. After a failover, a healthy one will
+	// have the messages before the slow one answers.
+	fastRoundCount = 10
 	// An unreachable replica may hold what the others lack, so a loss is reported only after this time.
 	// After a generation reset, that replica is most likely dead.
 	lossDelay                  = time.Minute
@@ -147,10 +150,14 @@ func (c *scan) selectReplica() *link.Peer {
 	}
 	for replicas := f.tier.routes.GetRoute(f.partition.GetShard(c.shardIndex)).Replicas; c.askedCount <= len(replicas); {
 		c.askedCount++
-		if peer := f.tier.links.GetPeer(replicas[c.askedCount-2]); peer != nil {
+		switch peer := f.tier.links.GetPeer(replicas[c.askedCount-2]); {
+		case peer == nil:
+			c.hasUnreachableReplica = true
+		case peer.IsSuspected() && c.roundCount < fastRoundCount:
+			c.isInconclusive = true
+		default:
 			return peer
 		}
-		c.hasUnreachableReplica = true
 	}
 	return nil
 }

@@ -11,8 +11,8 @@ import (
 
 // timing is the failure detection budget of one kind of link.
 type timing struct {
-	// heartbeatInterval is the silence after which the next tick sends a heartbeat.
-	heartbeatInterval time.Duration
+	// heartbeatPeriod is a multiple of the tick interval. A busy link has heartbeats too: they measure its round trip.
+	heartbeatPeriod time.Duration
 	// The timeout grows from minTimeout on a link with jitter. maxTimeout leaves time for an election,
 	// or for an isolated gateway's clients to move, within the 2 s that a failover may take.
 	minTimeout, maxTimeout time.Duration
@@ -23,26 +23,26 @@ type timing struct {
 
 var (
 	betweenBrokers = timing{
-		heartbeatInterval: 25 * time.Millisecond, minTimeout: failover.BrokerLinkTimeout,
+		heartbeatPeriod: 50 * time.Millisecond, minTimeout: failover.BrokerLinkTimeout,
 		quietTimeout: failover.BrokerLinkTimeout + failover.JitterAllowance, maxTimeout: failover.MaxBrokerLinkTimeout,
 	}
 	withGateway = timing{
-		heartbeatInterval: 275 * time.Millisecond, minTimeout: failover.GatewayLinkTimeout,
+		heartbeatPeriod: 300 * time.Millisecond, minTimeout: failover.GatewayLinkTimeout,
 		quietTimeout: failover.GatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
 	}
 	// betweenGateways is for a relay and its child. minTimeout exceeds the longest heartbeat interval of any version.
 	betweenGateways = timing{
-		heartbeatInterval: 175 * time.Millisecond, minTimeout: failover.RelayLinkTimeout,
+		heartbeatPeriod: 200 * time.Millisecond, minTimeout: failover.RelayLinkTimeout,
 		quietTimeout: failover.GatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
 	}
 
 	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
 	betweenManyBrokers = timing{
-		heartbeatInterval: 75 * time.Millisecond, minTimeout: betweenBrokers.minTimeout + failover.LargeClusterAllowance,
+		heartbeatPeriod: 100 * time.Millisecond, minTimeout: betweenBrokers.minTimeout + failover.LargeClusterAllowance,
 		quietTimeout: betweenBrokers.quietTimeout + failover.LargeClusterAllowance, maxTimeout: failover.MaxBrokerLinkTimeout,
 	}
 	withManyGateways = timing{
-		heartbeatInterval: 475 * time.Millisecond, minTimeout: failover.MaxGatewayLinkTimeout,
+		heartbeatPeriod: 500 * time.Millisecond, minTimeout: failover.MaxGatewayLinkTimeout,
 		quietTimeout: failover.MaxGatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
 	}
 )
@@ -51,8 +51,8 @@ const (
 	// Sessions share a tick, so that a node wakes once for all its heartbeats.
 	brokerTickInterval  = 50 * time.Millisecond
 	gatewayTickInterval = 100 * time.Millisecond
-	// clockEchoInterval spaces heartbeats on a busy link, where they only bound the age of frames.
-	clockEchoInterval = time.Second
+	// tickTolerance keeps a tick that follows a late one from skipping its heartbeats.
+	tickTolerance = brokerTickInterval / 2
 	// largeClusterBrokerCount is the number of brokers above which heartbeats are less frequent.
 	largeClusterBrokerCount = 16
 	handshakeTimeout        = 3 * time.Second
@@ -64,8 +64,6 @@ const (
 	// alarm extends every timeout by falseAlarmPenalty.
 	falseAlarmWindow  = 500 * time.Millisecond
 	falseAlarmPenalty = 150 * time.Millisecond
-	// A link counts as unstable for instabilityDuration after a silence of half its lowest timeout.
-	instabilityDuration = time.Second
 	// marginGain times the round trip's congestion margin raises the limit of a timeout above quietTimeout.
 	marginGain = 10
 )
@@ -77,12 +75,14 @@ type liveness struct {
 	// longestSilence is a decaying maximum of the silences that ended without a timeout.
 	longestSilence time.Duration
 	currentSilence time.Duration
-	unstableUntil  time.Duration
-	// peerClock is the peer's latest clock, to be echoed.
-	peerClock time.Duration
+	// peerClock is the peer's latest clock, to be echoed. It arrived at peerClockAt.
+	peerClock, peerClockAt time.Duration
 	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
-	echoedAt time.Duration
-	delay    linkDelay
+	echoedAt  time.Duration
+	delay     linkDelay
+	roundTrip roundTripMeter
+	// host is set if the peer is a broker that is compared with others.
+	host *host
 }
 
 type detector struct {
@@ -126,6 +126,9 @@ func (m *Manager) checkSessions() {
 			state.longestSilence = max(state.longestSilence, state.currentSilence)
 		}
 		state.currentSilence = silence
+		if lateness > tickInterval {
+			state.roundTrip.startedAt = now
+		}
 
 		switch peer.state {
 		case sessionHandshaking:
@@ -137,6 +140,7 @@ func (m *Manager) checkSessions() {
 		case sessionClosed:
 		}
 	}
+	m.compareHosts(tickInterval)
 }
 
 func (m *Manager) selectTiming(peer *Peer) timing {
@@ -158,9 +162,6 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
 	limit := min(budget.quietTimeout+marginGain*m.GetRoundTripMargin(), budget.maxTimeout)
 	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, limit)
-	if state.currentSilence >= budget.minTimeout/2+m.GetRoundTripMargin() {
-		state.unstableUntil = now + instabilityDuration
-	}
 	switch {
 	case state.currentSilence >= timeout:
 		m.statistics.TimeoutCount++
@@ -168,17 +169,17 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 		peer.close(fmt.Errorf("nothing received for %s", state.currentSilence))
 	case peer.QueuedBytes() > maxQueuedBytes:
 		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.QueuedBytes(), maxQueuedBytes))
-	case now-peer.lastSentAt >= budget.heartbeatInterval || now-state.lastHeartbeatAt >= clockEchoInterval:
+	case now-state.lastHeartbeatAt >= budget.heartbeatPeriod-tickTolerance:
 		m.sendHeartbeat(peer)
 	}
 }
 
-// IsUnstable reports whether the link has just been silent for longer than heartbeats and congestion explain.
-func (p *Peer) IsUnstable() bool { return p.clock.Now < p.liveness.unstableUntil }
-
 func (m *Manager) sendHeartbeat(peer *Peer) {
 	peer.liveness.lastHeartbeatAt = m.clock.Now
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
+	if peer.version >= wire.PeerProtocolVersion {
+		heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
+	}
 	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
 	// The receiver would take a wait in this node for queueing in the network.
 	peer.paced.flush()
@@ -189,8 +190,12 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	if err := heartbeat.Decode(body); err != nil {
 		return err
 	}
-	peer.liveness.peerClock = heartbeat.Clock
-	m.queueing.addSample(&peer.liveness.delay, m.clock.Now, &heartbeat)
+	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
+	peer.liveness.roundTrip.addEcho(m.clock.Now, &heartbeat)
+	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
+	if !peer.IsSuspected() && !peer.IsQuarantined() {
+		m.queueing.addSample(&peer.liveness.delay, m.clock.Now, &heartbeat)
+	}
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
 	return nil

@@ -22,9 +22,9 @@ func (m *Manager) SetDirectory(directory wire.Directory) {
 	if !m.config.Self.Roles.Has(wire.RoleBroker) {
 		return
 	}
-	// A busy link would otherwise carry the new version only after clockEchoInterval.
+	// The next tick announces the new version on every link.
 	for _, peer := range m.sessions {
-		peer.liveness.lastHeartbeatAt = m.clock.Now - clockEchoInterval
+		peer.liveness.lastHeartbeatAt = m.clock.Now - m.selectTiming(peer).heartbeatPeriod
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package link keeps one session with each peer node: it dials, checks the cluster and the protocol
-// version, detects failures, spreads the broker directory, and dispatches frames to the tiers.
+// version, detects failures and slow hosts, spreads the broker directory, and dispatches frames to the tiers.
 //
 // A session delivers frames in order and without loss until it ends, and both ends notice its end.
 // No frame is dispatched later than wire.MaxLinkAge after it was sent. The package is sans-I/O and
@@ -46,6 +46,9 @@ type Statistics struct {
 	PeerCount      int
 	TimeoutCount   uint64
 	RejectionCount uint64
+	// QuarantineCount is the number of quarantines so far. QuarantinedMachine names the host in quarantine, if any.
+	QuarantineCount    uint64
+	QuarantinedMachine string
 	// QueueingDelay is the upper quartile of the time that frames from other nodes wait in queues, and FlushInterval the
 	// resulting shortest time between two writes of a link.
 	QueueingDelay, FlushInterval time.Duration
@@ -72,6 +75,7 @@ type Manager struct {
 	directoryRequestedAt time.Duration
 
 	detector   detector
+	hostTable  hostTable
 	queueing   queueingMeter
 	pacer      pacer
 	statistics Statistics
@@ -119,6 +123,9 @@ func (m *Manager) GetStatistics() Statistics {
 	statistics := m.statistics
 	statistics.PeerCount = len(m.peers)
 	statistics.QueueingDelay, statistics.FlushInterval = m.queueing.delay, m.pacer.interval
+	if h := m.hostTable.quarantined; h != nil {
+		statistics.QuarantinedMachine = h.machine
+	}
 	return statistics
 }
 
@@ -145,6 +152,8 @@ func (m *Manager) addPeer(peer *Peer) {
 	peer.state = sessionEstablished
 	// A handshake may have waited out a whole fault, which is not jitter.
 	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
+	peer.liveness.roundTrip.startedAt = m.clock.Now
+	peer.liveness.host = m.findHost(peer)
 	m.peers[peer.Info.ID] = peer
 	for _, observer := range m.observers {
 		observer.HandlePeerUp(peer)

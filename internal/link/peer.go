@@ -39,10 +39,11 @@ type Frame interface {
 
 // Peer is one session with a node. Once it is closed, writes are discarded.
 type Peer struct {
-	queue      sendQueue
-	clock      *stream.Clock
-	lastSentAt time.Duration
-	state      sessionState
+	queue sendQueue
+	clock *stream.Clock
+	// trafficBytes were sent or received since the last tick. bufferedBytes is the length of the last Buffer.
+	trafficBytes, bufferedBytes int
+	state                       sessionState
 
 	// Info describes the node.
 	Info wire.NodeInfo
@@ -58,11 +59,15 @@ type Peer struct {
 }
 
 // Buffer returns the tail of the send queue, as stream.Conn.Buffer does.
-func (p *Peer) Buffer(sizeHint int) []byte { return p.queue.Buffer(sizeHint) }
+func (p *Peer) Buffer(sizeHint int) []byte {
+	buffer := p.queue.Buffer(sizeHint)
+	p.bufferedBytes = len(buffer)
+	return buffer
+}
 
 // Commit queues whole frames, as stream.Conn.Commit does.
 func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
-	p.lastSentAt = p.clock.Now
+	p.trafficBytes += len(buffer) - p.bufferedBytes
 	p.queue.Commit(buffer, urgency)
 }
 
@@ -122,6 +127,7 @@ func (p *Peer) HandleData(data []byte) int {
 			p.reject(err)
 		}
 		consumedBytes += frameBytes
+		p.trafficBytes += frameBytes
 	}
 	return len(data)
 }

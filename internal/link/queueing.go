@@ -13,17 +13,13 @@ const (
 	// one pause of this node or of a peer does not move the result.
 	minDelayWindow      = 500 * time.Millisecond
 	minDelaySampleCount = 12
-	// minSampleInterval gives an idle link, which has more heartbeats, about the weight of a busy one.
-	minSampleInterval = clockEchoInterval * 9 / 10
+	// minSampleInterval gives the links equal weights, whatever their heartbeat periods.
+	minSampleInterval = 900 * time.Millisecond
 	// maxQueueingDelay keeps timeouts from following a queue that grows without bound.
 	maxQueueingDelay = 200 * time.Millisecond
-	// congestionThreshold is above the jitter of a busy machine that keeps up.
-	congestionThreshold = 20 * time.Millisecond
 	// A link's lowest clock offset rises by 1/clockDriftDivisor of the elapsed time, which is faster than
 	// two clocks drift apart.
 	clockDriftDivisor = 2000
-	// recentDelayMemory is the time constant with which linkDelay.recent falls.
-	recentDelayMemory = 2 * time.Second
 )
 
 // linkDelay measures the queueing on one link, in the direction of this node. A heartbeat's offset is the
@@ -34,9 +30,7 @@ type linkDelay struct {
 	// lastOffset and measuredAt are the offset and the arrival time of the previous heartbeat.
 	lastOffset, measuredAt time.Duration
 	hasOffset              bool
-	// recent follows the waits quickly upwards and slowly downwards.
-	recent       time.Duration
-	nextSampleAt time.Duration
+	nextSampleAt           time.Duration
 }
 
 // addHeartbeat updates the estimates and returns the time that the heartbeat has waited.
@@ -55,15 +49,7 @@ func (l *linkDelay) addHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) t
 	l.minOffset = max(l.minOffset, heartbeat.Echo-heartbeat.Clock)
 	l.lastOffset, l.measuredAt, l.hasOffset = offset, now, true
 
-	delay := max(offset-l.minOffset, 0)
-	change := min(delay, maxQueueingDelay) - l.recent
-	if change > 0 {
-		l.recent += change / 2
-	} else {
-		// The decay follows time, because a busy link has one heartbeat in clockEchoInterval and an idle one up to 20.
-		l.recent += time.Duration(float64(change) * float64(elapsed) / float64(elapsed+recentDelayMemory))
-	}
-	return delay
+	return max(offset-l.minOffset, 0)
 }
 
 // queueingMeter measures how long the frames from other nodes wait in queues. It sees a saturated
@@ -101,8 +87,3 @@ func (q *queueingMeter) finishWindow(now time.Duration) bool {
 // A timeout adds it for each round trip that it covers: one that expired only because of
 // congestion would cause a retry, and so more congestion.
 func (m *Manager) GetRoundTripMargin() time.Duration { return 3*m.queueing.delay + 2*m.pacer.interval }
-
-// IsCongested reports whether frames from the node wait much longer than those from the other nodes.
-func (p *Peer) IsCongested() bool {
-	return p.liveness.delay.recent > 2*p.manager.queueing.delay+congestionThreshold
-}

@@ -23,10 +23,10 @@ func (s *heartbeatSource) receive(queueing time.Duration) time.Duration {
 	return s.delay.addHeartbeat(s.now, &wire.Heartbeat{Clock: sentAt - s.peerOffset, Echo: sentAt - echoAge})
 }
 
-// run passes one heartbeat per clockEchoInterval, and returns the delay of the last.
+// run passes one heartbeat per second, and returns the delay of the last.
 func (s *heartbeatSource) run(duration, queueing time.Duration) (delay time.Duration) {
 	for end := s.now + duration; s.now < end; {
-		s.now += clockEchoInterval
+		s.now += time.Second
 		delay = s.receive(queueing)
 	}
 	return delay
@@ -47,10 +47,10 @@ func TestOneDisturbanceLeavesNoQueueingDelay(t *testing.T) {
 	} {
 		s := heartbeatSource{now: time.Hour, peerOffset: time.Minute}
 		s.run(time.Minute, 0)
-		s.now += clockEchoInterval
+		s.now += time.Second
 		disturb(&s)
-		if delay := s.run(5*time.Second, 0); delay > echoAge || s.delay.recent > congestionThreshold {
-			t.Errorf("%s: delay = %s and recent = %s after 5s, expected at most %s and %s", name, delay, s.delay.recent, echoAge, congestionThreshold)
+		if delay := s.run(5*time.Second, 0); delay > echoAge {
+			t.Errorf("%s: delay = %s after 5s, expected at most %s", name, delay, echoAge)
 		}
 	}
 }

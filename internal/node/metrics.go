@@ -133,6 +133,7 @@ func (w metricWriter) writeProcessMetrics(s *statistics) {
 	w.writeGauge("link_queueing_delay_seconds", "Upper quartile of the time that frames from other nodes wait in queues.", s.links.QueueingDelay.Seconds())
 	w.writeGauge("link_flush_interval_seconds", "Shortest time between two writes of a link; 0 without congestion.", s.links.FlushInterval.Seconds())
 	w.writeCounter("link_timeouts_total", "Links closed because the peer was silent.", float64(s.links.TimeoutCount))
+	w.writeCounter("quarantines_total", "Times that this node found a host far slower than the others and routed around it.", float64(s.links.QuarantineCount))
 	w.writeCounter("link_rejections_total", "Links refused for a wrong cluster or protocol version.", float64(s.links.RejectionCount))
 }
 

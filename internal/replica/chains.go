@@ -24,7 +24,7 @@ func (g *Group) planChains() {
 	for _, f := range l.followers {
 		switch {
 		case f.state != followerStreaming:
-		case latest.isVoter(f.ID) && f.matchIndex >= f.sentIndex && f.bypassedUntil <= g.set.clock.Now && !f.isLeaving:
+		case latest.isVoter(f.ID) && f.matchIndex >= f.sentIndex && f.bypassedUntil <= g.set.clock.Now && !f.isLeaving && !f.link.IsQuarantined():
 			candidates = append(candidates, f)
 		default:
 			others = append(others, f)

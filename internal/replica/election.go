@@ -67,6 +67,9 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.getRunningTime()
 	g.leader = leader
 	g.following.leaderLink, g.following.hasRejected = link, false
+	if g.hasQuarantinedLeader() {
+		g.scheduleChallenge()
+	}
 	g.discardSnapshot()
 	g.machine.HandleGroupChange()
 }
@@ -99,7 +102,8 @@ func (g *Group) scheduleCampaign() {
 		if member.ID == g.self.ID && isEager {
 			break
 		}
-		if member.ID != g.election.lostLeader && latest.isVoter(member.ID) && g.set.links[member.Node] != nil {
+		link := g.set.links[member.Node]
+		if member.ID != g.election.lostLeader && latest.isVoter(member.ID) && link != nil && !link.IsQuarantined() {
 			rank++
 		}
 	}
@@ -141,9 +145,13 @@ func (g *Group) startCampaign(candidacy role) {
 	g.role = candidacy
 	g.awaitElection()
 	g.election.defendsUntil = g.set.clock.Now + (g.election.timeout+g.set.roundTripMargin)/2
-	request := wire.VoteRequest{IsPreVote: candidacy == rolePreCandidate, LastIndex: g.log.lastIndex, LastTerm: g.log.lastTerm}
+	g.requestVotes(wire.VoteRequest{IsPreVote: candidacy == rolePreCandidate, LastIndex: g.log.lastIndex, LastTerm: g.log.lastTerm})
+}
+
+// requestVotes skips a leader that is being challenged, which would take a pre-vote for a loss of contact.
+func (g *Group) requestVotes(request wire.VoteRequest) {
 	for _, voter := range g.configurations.getLatest().listVoters() {
-		if link := g.set.links[voter.Node]; link != nil && voter.ID != g.self.ID {
+		if link := g.set.links[voter.Node]; link != nil && voter.ID != g.self.ID && voter != g.leader {
 			header := g.makeHeader(voter.ID)
 			link.Commit(request.Append(link.Buffer(0), &header), stream.Immediate)
 		}
@@ -178,17 +186,17 @@ func (g *Group) handleVoteRequest(candidate wire.Member, term uint64, r *wire.Re
 	switch {
 	case !request.IsPreVote || g.leader.ID == 0:
 		g.answerBallot(&request)
-	case g.role != roleLeader:
-		g.election.deferred = request
-		// A slow leader's links time out in turn, so a majority may never lack it at one instant.
-		if g.machine.IsUnstable(g.leader.Node) {
-			g.loseLeader()
-		}
-	default:
+	case g.role == roleLeader:
 		// The candidate has lost contact with this leader.
 		if f := g.leadership.findFollower(candidate.ID); f != nil && f.state == followerStreaming {
 			g.probe(f)
 		}
+	case g.supportsReplacement(&request):
+		g.role = roleFollower
+		g.scheduleChallenge()
+		g.sendVoteReply(candidate, wire.VoteReply{IsPreVote: true, IsGranted: true})
+	case request.VoteRequest != challenge:
+		g.election.deferred = request
 	}
 	return nil
 }
@@ -205,10 +213,7 @@ func (g *Group) answerBallot(request *ballot) {
 		isFree = !g.hasPriorityOver(request)
 	}
 	reply := wire.VoteReply{IsPreVote: request.IsPreVote, IsGranted: request.term == g.term && isLogCurrent && isFree}
-	if link := g.set.links[request.candidate.Node]; link != nil {
-		header := g.makeHeader(request.candidate.ID)
-		link.Commit(reply.Append(link.Buffer(0), &header), stream.Immediate)
-	}
+	g.sendVoteReply(request.candidate, reply)
 	switch {
 	case g.leader.ID != 0:
 	case reply.IsGranted:
@@ -220,6 +225,13 @@ func (g *Group) answerBallot(request *ballot) {
 	case !isLogCurrent && g.role == roleFollower && isFirstCampaign:
 		// The preferred successor cannot win, and no other campaign is known to be in progress.
 		g.startPreVote()
+	}
+}
+
+func (g *Group) sendVoteReply(candidate wire.Member, reply wire.VoteReply) {
+	if link := g.set.links[candidate.Node]; link != nil {
+		header := g.makeHeader(candidate.ID)
+		link.Commit(reply.Append(link.Buffer(0), &header), stream.Immediate)
 	}
 }
 

@@ -25,7 +25,7 @@ type following struct {
 // contact, because only then does the same link report the leader's failure or resignation.
 func (g *Group) acceptLeader(leader wire.Member, term uint64, isDirect bool) (bool, error) {
 	switch {
-	case term == g.term && g.role == roleFollower && (!isDirect || g.leader == leader):
+	case term == g.term && (g.leader == leader || g.role == roleFollower && !isDirect):
 		return true, nil
 	case term < g.term:
 		if link := g.set.links[leader.Node]; link != nil && isDirect {

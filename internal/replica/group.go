@@ -24,8 +24,6 @@ type StateMachine interface {
 	// CanLead reports whether node would serve the group as well as this one. It only delays the
 	// transfers that balance the leaderships.
 	CanLead(node wire.NodeID) bool
-	// IsUnstable reports whether the link to a broker has just come close to its timeout.
-	IsUnstable(node wire.NodeID) bool
 }
 
 type role uint8
@@ -210,8 +208,11 @@ func (g *Group) handleTimer() {
 	switch {
 	case g.role == roleLeader:
 		g.superviseFollowers()
-	case g.role != roleFenced && g.leader.ID == 0:
+	case g.role == roleFenced:
+	case g.leader.ID == 0:
 		g.startPreVote()
+	default:
+		g.challengeLeader()
 	}
 }
 

@@ -18,11 +18,15 @@ type testLink struct {
 	queue []byte
 	// isStalled holds the frames without ending the session.
 	isStalled bool
+	// isSlow is the sender's opinion of the receiver.
+	isSlow bool
 }
 
 func (l *testLink) Buffer(int) []byte                      { return l.queue }
 func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) QueuedBytes() int                       { return len(l.queue) }
+func (l *testLink) IsSuspected() bool                      { return l.isSlow }
+func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
 
 // testNode is a broker with one replica, whose state is the list of applied commands.
 type testNode struct {
@@ -90,8 +94,6 @@ func (s *testSnapshot) Discard() {}
 func (n *testNode) HandleGroupChange() {}
 
 func (n *testNode) CanLead(wire.NodeID) bool { return true }
-
-func (n *testNode) IsUnstable(wire.NodeID) bool { return false }
 
 type committedEntry struct {
 	term    uint64

@@ -70,19 +70,28 @@ func (g *Group) appendConfiguration(next wire.Configuration) {
 func (g *Group) findSuccessor() *follower {
 	latest := g.configurations.getLatest()
 	mustYield := g.set.isLeaving || !containsMember(latest.Voters, g.self.ID)
-	isReady := func(f *follower) bool {
-		return f.isCaughtUp() && containsMember(latest.Voters, f.ID) && !f.isLeaving &&
-			(mustYield || f.bypassedUntil == 0 && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node))
+	isReady := func(f *follower) bool { return f.isCaughtUp() && containsMember(latest.Voters, f.ID) && !f.isLeaving }
+	isHealthy := func(f *follower) bool {
+		return isReady(f) && !f.link.IsSuspected() && !f.link.IsQuarantined() && (mustYield || g.hasSettled(f))
 	}
 	// The followers are in order of preference, starting with the target's members.
 	candidates := g.leadership.followers
 	if !mustYield {
 		candidates = candidates[:g.countPreferredMembers()]
 	}
-	if index := slices.IndexFunc(candidates, isReady); index >= 0 {
-		return candidates[index]
+	index := slices.IndexFunc(candidates, isHealthy)
+	if index < 0 && mustYield {
+		index = slices.IndexFunc(candidates, isReady)
 	}
-	return nil
+	if index < 0 {
+		return nil
+	}
+	return candidates[index]
+}
+
+// hasSettled reports whether a follower has been back for long enough to take a leadership for balance.
+func (g *Group) hasSettled(f *follower) bool {
+	return f.bypassedUntil == 0 && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node)
 }
 
 // countPreferredMembers returns the number of the target's members that come before this one.

@@ -18,11 +18,15 @@ const (
 	maxPollInterval = 500 * time.Millisecond
 )
 
-// Link is the send queue of a session with another broker; see stream.Conn.
+// Link is a session with another broker. stream.Conn describes its send queue.
 type Link interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
 	QueuedBytes() int
+	// IsSuspected reports whether the broker has just been far slower than the others.
+	IsSuspected() bool
+	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
+	IsQuarantined() bool
 }
 
 // FrameTypes lists the frames that Set.HandleFrame takes.

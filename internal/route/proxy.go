@@ -90,6 +90,17 @@ func (t *Table) removeOffer(shard wire.ShardID, follower *link.Peer) (wasProxy b
 	return wasProxy
 }
 
+// replaceQuarantinedProxy reports whether it has made another follower the shard's proxy.
+func (t *Table) replaceQuarantinedProxy(shard wire.ShardID) bool {
+	offers := t.proxies.offers[shard]
+	index := slices.IndexFunc(offers, func(peer *link.Peer) bool { return !peer.IsQuarantined() })
+	if index <= 0 {
+		return false
+	}
+	offers[0], offers[index] = offers[index], offers[0]
+	return true
+}
+
 // resolveLeader returns the session with the route's leader, or else with a proxy, or nil.
 func (t *Table) resolveLeader(shard wire.ShardID) *link.Peer {
 	leader := t.links.GetPeer(t.routes[shard].Leader)

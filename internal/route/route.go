@@ -18,7 +18,7 @@ import (
 type Change struct {
 	Shard wire.ShardID
 	// IsInterruption is set if an outstanding request may never be answered: the term or the leader
-	// changed, a commit point left the route, or the session with one of them ended.
+	// changed, a commit point left the route, or the session with one of them ended, or a replica was quarantined.
 	IsInterruption bool
 	// IsNewTerm is set if the term or the leader changed.
 	IsNewTerm bool
@@ -64,6 +64,7 @@ func New(links *link.Manager, cluster wire.Cluster) *Table {
 	links.Handle(wire.TypeProxyRoute, t.handleProxyRoute)
 	links.Handle(wire.TypeRoute, t.handleRoute)
 	links.Observe(t)
+	links.ObserveQuarantine(t.handleQuarantineChange)
 	return t
 }
 
@@ -84,10 +85,24 @@ func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shar
 // that is a proxy for it. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
 
-// IsBypassed reports whether a broker may be silent: the shard has a reachable leader that does not rely on it.
+// IsBypassed reports whether a broker may be silent or slow: the shard has a reachable leader, and either that
+// leader does not rely on the broker or this node has quarantined it.
 func (t *Table) IsBypassed(shard wire.ShardID, id wire.NodeID) bool {
 	route := &t.routes[shard]
-	return t.leaders[shard] != nil && id != route.Leader && !slices.Contains(route.CommitPoints, id)
+	isReliedOn := id == route.Leader || slices.Contains(route.CommitPoints, id)
+	return t.leaders[shard] != nil && (!isReliedOn || t.isQuarantined(id))
+}
+
+func (t *Table) isQuarantined(id wire.NodeID) bool {
+	peer := t.links.GetPeer(id)
+	return peer != nil && peer.IsQuarantined()
+}
+
+// handleQuarantineChange makes the observers choose their brokers again.
+func (t *Table) handleQuarantineChange() {
+	for shard := range t.routes {
+		t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: slices.ContainsFunc(t.routes[shard].Replicas, t.isQuarantined)})
+	}
 }
 
 // GetStatistics returns the current counters.
@@ -212,6 +227,9 @@ func (t *Table) refreshShardsOf(peer *link.Peer) {
 }
 
 func (t *Table) publishChange(change Change) {
+	if t.replaceQuarantinedProxy(change.Shard) {
+		change.IsInterruption = true
+	}
 	if t.leaders[change.Shard] == nil {
 		t.leaderlessCount--
 	}

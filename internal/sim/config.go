@@ -95,7 +95,7 @@ func DrawConfig(seed uint64) Config {
 	}
 	if random.IntN(6) == 0 {
 		c.MaxPause, c.MaxFaultDuration, c.CombinedCount = 2*time.Second, 5*time.Second, 0
-		c.FaultKinds = []FaultKind{FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultClockStep, FaultDrain}
+		c.FaultKinds = []FaultKind{FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultClockStep, FaultDrain, FaultDelay, FaultCap}
 		c.MaxPayloadBytes = min(c.MaxPayloadBytes, 3000)
 		return c
 	}
@@ -151,7 +151,7 @@ func drawElectionConfig(random *rand.Rand, c *Config) {
 	c.BrokerCount, c.Retention = c.ReplicaCount+chooseOne(random, 0, 1, 2, 3), 10*time.Minute
 	c.MaxPayloadBytes, c.ActionInterval = chooseOne(random, 32, 32, 32, 32, 32, 200_000), 30*time.Millisecond
 	c.FaultKinds = []FaultKind{FaultResetConnections, FaultResetAndIsolate, FaultCutLink}
-	for _, kind := range []FaultKind{FaultResetAndIsolate, FaultCutLink, FaultSplit, FaultPause, FaultDrain, FaultDrain, FaultKill, FaultCatalogDelay} {
+	for _, kind := range []FaultKind{FaultResetAndIsolate, FaultCutLink, FaultSplit, FaultPause, FaultDrain, FaultDrain, FaultKill, FaultCatalogDelay, FaultDelay} {
 		c.FaultKinds = append(c.FaultKinds, slices.Repeat([]FaultKind{kind}, random.IntN(3))...)
 	}
 	c.FaultPhase, c.FaultInterval = 4*time.Second, chooseOne(random, 40*time.Millisecond, 100*time.Millisecond, 250*time.Millisecond)

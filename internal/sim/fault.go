@@ -34,11 +34,15 @@ const (
 	FaultGracefulStop FaultKind = "graceful-stop"
 	FaultSlowClient   FaultKind = "slow-client"
 	FaultCutClient    FaultKind = "cut-client"
+	// FaultDelay delays a node's output or input, in one step or gradually, and FaultCap limits its bandwidth.
+	FaultDelay FaultKind = "delay"
+	FaultCap   FaultKind = "cap"
 )
 
 var allFaultKinds = []FaultKind{
 	FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultSplit, FaultCutLink, FaultResetConnections, FaultResetAndIsolate,
 	FaultCongestion, FaultClockStep, FaultCatalogOutage, FaultCatalogDelay, FaultScaleOut, FaultDrain, FaultGracefulStop, FaultSlowClient, FaultCutClient,
+	FaultDelay, FaultCap,
 }
 
 const (
@@ -139,6 +143,10 @@ func (s *Simulation) injectFault(kind FaultKind, n *node, onEnd func()) {
 	if s.random.IntN(2) == 0 && s.config.MaxPause == 0 {
 		duration = s.world.DrawDuration(s.world.DrawDuration(duration)) + time.Microsecond
 	}
+	// The pause limit covers slow brokers, and no slow gateways.
+	if (kind == FaultDelay || kind == FaultCap) && s.config.MaxPause > 0 {
+		n = chooseOne(s.random, s.selectNodes(wire.RoleBroker)...)
+	}
 	s.record(history.Event{Kind: history.Fault, Detail: fmt.Sprintf("%s %s for %s", kind, n.info.Name, duration)})
 	undo := s.startFault(kind, n, duration)
 	s.faults.activeCount++
@@ -174,6 +182,8 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 	case FaultCongestion:
 		s.world.Conditions.StallProbability, s.world.Conditions.MaxStall = 0.1, chooseOne(s.random, 50*time.Millisecond, 700*time.Millisecond)
 		return func() { s.world.Conditions = s.config.Network }
+	case FaultDelay, FaultCap:
+		return s.startRandomBottleneck(kind, n)
 	case FaultCatalogOutage:
 		s.catalog.startOutage()
 		return s.catalog.endOutage

@@ -57,19 +57,29 @@ type Heartbeat struct {
 	// Echo is the latest Clock that the sender has received on this session, or 0.
 	Echo             time.Duration
 	DirectoryVersion uint64
+	// EchoDelay is the time from the receipt of Echo to Clock. It is not encoded if it is 0, as in peer protocol 2.
+	EchoDelay time.Duration
 }
 
 // Append appends the frame.
 func (f *Heartbeat) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeHeartbeat)
 	buffer = AppendUint64(AppendUint64(buffer, uint64(f.Clock)), uint64(f.Echo))
-	return EndFrame(AppendUint64(buffer, f.DirectoryVersion), start)
+	buffer = AppendUint64(buffer, f.DirectoryVersion)
+	if f.EchoDelay != 0 {
+		buffer = AppendUint64(buffer, uint64(f.EchoDelay))
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *Heartbeat) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Clock, f.Echo, f.DirectoryVersion = time.Duration(r.ReadUint64()), time.Duration(r.ReadUint64()), r.ReadUint64()
+	f.EchoDelay = 0
+	if r.HasMore() {
+		f.EchoDelay = time.Duration(r.ReadUint64())
+	}
 	return r.Finish("heartbeat frame")
 }
 

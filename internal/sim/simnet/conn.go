@@ -192,7 +192,7 @@ func (c *conn) flush() (hasWritten bool) {
 		if maxDelay := p.MaxQueueingDelay + c.peer.process.MaxQueueingDelay; maxDelay > 0 {
 			delay += w.DrawDuration(maxDelay)
 		}
-		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: p.sendableAt + delay})
+		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: c.passBottlenecks(p.sendableAt, byteCount) + delay})
 		remainingBytes -= byteCount
 	}
 	return true

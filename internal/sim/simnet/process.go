@@ -31,6 +31,8 @@ type Process struct {
 	AcceptPeer, AcceptClient stream.Acceptor
 	// MaxQueueingDelay adds up to that much to each segment from or to the process, as a saturated machine does.
 	MaxQueueingDelay time.Duration
+	// Output and Input slow the traffic between the process and other servers.
+	Output, Input Bottleneck
 
 	world     *World
 	startedAt time.Duration
