@@ -25,6 +25,9 @@ type Message struct {
 	Timestamp time.Time
 	// Publisher is the subject of the publisher's token, or empty without authentication.
 	Publisher string
+	// IsRetained means that the message was published as its topic's retained message, which it
+	// replaces, or removes if Payload is empty.
+	IsRetained bool
 	// Headers and Payload belong to the caller of ReceiveMessages. In a handler they are valid only
 	// during the call.
 	Headers Headers
@@ -62,5 +65,6 @@ func (m *Message) setContent(encoded []byte, names *nameCache) {
 	var content wire.Content
 	_ = content.Decode(encoded)
 	m.Timestamp, m.Publisher = time.UnixMicro(content.UnixMicro), names.getString(content.Publisher)
+	m.IsRetained = content.Flags&wire.PublishRetain != 0
 	m.Headers, m.Payload = Headers{content.Headers}, content.Payload
 }

@@ -29,8 +29,8 @@ func (d *delivery) getSize() int {
 	return len(d.message.Payload) + len(d.message.Headers.encoded) + len(d.spans) + deliveryOverheadBytes
 }
 
-// ReceiveMessages iterates over the subscription's messages. A *GapError is followed by further
-// messages. Any other error is the last item: ctx ended, the Conn was closed or the server ended the
+// ReceiveMessages iterates over the subscription's messages. A *GapError or ErrEndOfRetained is followed
+// by further messages. Any other error is the last item: ctx ended, the Conn was closed or the server ended the
 // subscription. After Subscription.Close the iteration ends without an error.
 //
 // After a break or the end of ctx, another call continues with the next message. Only one loop may

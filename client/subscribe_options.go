@@ -24,6 +24,7 @@ type subscribeSettings struct {
 	after              Position
 	handler            func(Message, error)
 	receiveBufferBytes int
+	reportsClose       bool
 
 	// isFilter is set by the options that only a filter has.
 	isFilter           bool
@@ -56,8 +57,8 @@ func WithLatest() SubscribeOption {
 }
 
 // WithHandler delivers to handler, without a copy or an allocation, instead of to ReceiveMessages.
-// The error is nil for a message, a *GapError, or the cause that ended the subscription; neither
-// Subscription.Close nor Conn.Close is reported. handler can run before Subscribe returns. While it
+// The error is nil for a message, a *GapError, ErrEndOfRetained, or the cause that ended the subscription;
+// neither Subscription.Close nor Conn.Close is reported. handler can run before Subscribe returns. While it
 // runs, the Conn reads nothing: see the package's notes on concurrency.
 func WithHandler(handler func(Message, error)) SubscribeOption {
 	return func(s *subscribeSettings) { s.handler = handler }

@@ -20,6 +20,8 @@ type Subscription struct {
 	handler  func(Message, error)
 	queue    *receiveQueue
 	isClosed atomic.Bool
+	// reportsClose passes the ErrClosed of Conn.Close to handler.
+	reportsClose bool
 	// progress is nil unless topic is a filter.
 	progress *filterProgress
 
@@ -49,7 +51,7 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 		return nil, err
 	}
 	confirmed := make(chan error, 1)
-	s := &Subscription{conn: c, topic: topic, handler: settings.handler, confirmed: confirmed}
+	s := &Subscription{conn: c, topic: topic, handler: settings.handler, reportsClose: settings.reportsClose, confirmed: confirmed}
 	if s.handler == nil {
 		s.queue = newReceiveQueue(settings.receiveBufferBytes)
 	}
@@ -132,6 +134,8 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		item.message.setContent(content, names)
 	case clientcore.EventProgress:
 		item.isSilent, item.spans = true, bytes.Clone(event.Content)
+	case clientcore.EventRetainedEnd:
+		item.err = ErrEndOfRetained
 	case clientcore.EventGap:
 		item.spans = bytes.Clone(event.Content)
 		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
@@ -145,7 +149,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 			s.queue.end(item.err)
 			return
 		}
-		if errors.Is(event.Err, ErrClosed) {
+		if errors.Is(event.Err, ErrClosed) && !s.reportsClose {
 			return
 		}
 	}

@@ -22,6 +22,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 	addCommandGroup(root, "Publish and subscribe:", []*cobra.Command{
 		newPubCommand(),
 		newSubCommand(),
+		newRetainedCommand(),
 	})
 	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
 		newStatusCommand(),

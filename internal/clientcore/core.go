@@ -78,6 +78,8 @@ const (
 	EventProgress
 	// EventCheckpointSaved answers SaveCheckpoint, with Err if some cursor may not be stored.
 	EventCheckpointSaved
+	// EventRetainedEnd is the end marker of wire.StartRetained.
+	EventRetainedEnd
 )
 
 // Event is an output of the Core. Its byte slices alias the data passed to HandleData.

@@ -18,6 +18,8 @@ type filterState struct {
 	cursor     *subscription.FilterCursor
 	start      wire.Start
 	checkpoint string
+	// retained is set from a wire.StartRetained to its end marker.
+	retained subscription.RetainedCursor
 }
 
 // SubscribeFilter opens a subscription to a filter, and takes ownership of cursor. The other
@@ -26,7 +28,11 @@ func (c *Core) SubscribeFilter(pattern string, start wire.Start, checkpoint stri
 	if err := cmp.Or(c.closeErr, filter.Validate(pattern)); err != nil {
 		return nil, err
 	}
-	return c.addSubscription(&Subscription{context: context, topic: pattern, filter: &filterState{cursor, start, checkpoint}}), nil
+	state := &filterState{cursor: cursor, start: start, checkpoint: checkpoint}
+	if start == wire.StartRetained {
+		state.retained = make(subscription.RetainedCursor)
+	}
+	return c.addSubscription(&Subscription{context: context, topic: pattern, filter: state}), nil
 }
 
 func (f *filterState) appendSubscribe(buffer []byte, s *Subscription) []byte {
@@ -34,7 +40,9 @@ func (f *filterState) appendSubscribe(buffer []byte, s *Subscription) []byte {
 		ID: s.id, Start: f.start, Partition: f.cursor.GetPartition(),
 		Filter: []byte(s.topic), Checkpoint: []byte(f.checkpoint), Cursors: f.cursor.ListCursors(nil),
 	}
-	if s.isConfirmed {
+	if f.retained != nil {
+		frame.Retained = f.retained.EncodeProgress()
+	} else if s.isConfirmed {
 		// A shard that the confirmation gave no cursor must not skip what it has accepted since.
 		frame.Start = wire.StartEarliest
 	}
@@ -51,9 +59,9 @@ func (c *Core) handleFilterFrame(now time.Duration, s *Subscription, frameType w
 		if err := new(wire.Content).Decode(frame.Content); err != nil {
 			return err
 		}
-		verdict := s.filter.cursor.Check(frame.Span, false)
-		if verdict == subscription.Accepted && s.isConfirmed {
-			s.filter.cursor.Advance(frame.Span)
+		verdict := subscription.Jump
+		if s.isConfirmed {
+			verdict = s.filter.advanceToMessage(&frame)
 		}
 		c.applyVerdict(now, s, verdict, &Event{
 			Kind: EventMessage, Context: s.context, Position: frame.Position, Content: frame.Content, Topic: frame.Topic, Span: frame.Span,
@@ -68,6 +76,18 @@ func (c *Core) handleFilterFrame(now time.Duration, s *Subscription, frameType w
 	return nil
 }
 
+func (f *filterState) advanceToMessage(frame *wire.FilterMessage) subscription.Verdict {
+	if f.retained != nil && frame.IsRetained() {
+		return f.retained.AdvanceToRetained(frame.Span.Shard, frame.Topic)
+	}
+	verdict := f.cursor.Check(frame.Span, false)
+	if verdict == subscription.Accepted {
+		f.cursor.Advance(frame.Span)
+		f.retained.AdvanceToLive(frame.Span.Shard)
+	}
+	return verdict
+}
+
 func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *wire.FilterProgress) {
 	event := Event{Kind: EventProgress, Context: s.context, Content: frame.Spans}
 	switch {
@@ -75,6 +95,8 @@ func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *w
 		event.Kind, event.Reason = EventGap, frame.Gap
 	case frame.Kind == wire.ProgressConfirmation && !s.isConfirmed:
 		event.Kind = EventSubscribed
+	case frame.Kind == wire.ProgressRetainedEnd && s.isConfirmed:
+		event.Kind, s.filter.retained = EventRetainedEnd, nil
 	}
 	verdict := subscription.Accepted
 	for span := range frame.Spans.All() {

@@ -27,18 +27,25 @@ type retainedRead struct {
 	isFirstPage bool
 	start       wire.ShardCursor
 	// end is the cursor from which the omitted messages have been delivered.
-	end        wire.ShardCursor
-	afterTopic []byte
+	end wire.ShardCursor
+	// needsStreamEnd is set in a resumed read, whose earlier pages may have omitted any message so far.
+	needsStreamEnd bool
+	afterTopic     []byte
 	// page has the messages that the sink has yet to take, out of pageBytes.
 	page      []wire.RetainedMessage
 	pageBytes int
 }
 
 // startRetained holds every shard. It reads the first pages at once if they may choose the cursors.
-func (s *Subscription) startRetained() {
+func (s *Subscription) startRetained(progress wire.RetainedProgress) {
 	s.startup = newStartup(s, true)
 	for index := range s.cursors {
 		s.startup.holdShard(index)
+	}
+	for shard, lastTopic := range progress.All() {
+		if s.start != wire.StartNext && int(shard) < s.feed.tier.shardCount && s.feed.partition.Contains(shard) {
+			s.startup.shards[s.feed.partition.GetShardIndex(shard)].retained = retainedRead{afterTopic: bytes.Clone(lastTopic), needsStreamEnd: true}
+		}
 	}
 	s.feed.tier.schedule(maxFirstPageDelay, s.startup.scheduleAdvance)
 }
@@ -66,19 +73,30 @@ func (p *shardStartup) canReadPage() bool {
 func (p *shardStartup) preparePageCommand() *wire.RecordCommand {
 	s := p.startup.subscription
 	command := &wire.RecordCommand{Operation: wire.RecordListRetainedBefore, Key: []byte(s.feed.filter), Value: p.retained.afterTopic}
-	switch p.retained.isFirstPage = !s.isConfirmed; {
+	p.retained.isFirstPage = !s.isConfirmed
+	switch {
+	case !s.feed.tier.links.IsFinalized():
+		// The previous release has only this operation, which omits nothing.
+		command.Operation, p.retained.needsStreamEnd = wire.RecordListRetained, false
 	case p.retained.isFirstPage:
 		command.Expected = streamEnd.ConvertToPosition()
-	case s.feed.tier.links.IsFinalized():
-		command.Expected = s.cursors[p.shardIndex].get().ConvertToPosition()
+	case p.retained.needsStreamEnd:
+		command.Expected, command.Value = streamEnd.ConvertToPosition(), []byte(wire.AfterAllTopics)
 	default:
-		command.Operation = wire.RecordListRetained
+		command.Expected = s.cursors[p.shardIndex].get().ConvertToPosition()
 	}
 	return command
 }
 
+// acceptPage returns false if the shard needs another read first.
 func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	u, read := p.startup, &p.retained
+	if read.needsStreamEnd {
+		read.end, read.needsStreamEnd = cursor, false
+		// With this head, a scan reaches end without waiting for a watermark. The shard is in the partition.
+		_, _ = u.subscription.feed.recordSpan(wire.MakeEmptySpan(p.getShard(), cursor))
+		return false
+	}
 	u.pageBytes = max(u.pageBytes+(len(value)-u.pageBytes)/8, minPageBytes)
 	var list wire.RetainedList
 	if read.isFirstPage && u.subscription.isConfirmed || u.answeredBytes >= 2*startupWindowBytes || list.Decode(bytes.Clone(value)) != nil {

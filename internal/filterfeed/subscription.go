@@ -113,7 +113,7 @@ func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilt
 		if len(request.Cursors) > 0 {
 			s.start = wire.StartEarliest
 		}
-		s.startRetained()
+		s.startRetained(request.Retained)
 	}
 	if s.start == wire.StartNext {
 		t.schedule(maxStartDelay, s.confirm)

@@ -144,6 +144,8 @@ type SubscribeFilter struct {
 	Filter    []byte
 	// Checkpoint, if not empty, names the stored cursors for the shards that Cursors lacks.
 	Checkpoint []byte
+	// Retained is encoded only with StartRetained, which it resumes.
+	Retained RetainedProgress
 	// Cursors are empty spans. Those of other partitions are ignored.
 	Cursors Spans
 }
@@ -152,14 +154,22 @@ type SubscribeFilter struct {
 func (f *SubscribeFilter) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeSubscribeFilter)
 	buffer = AppendUint32(AppendUint32(append(AppendUint32(buffer, f.ID), byte(f.Start)), f.Partition.Index), f.Partition.Count)
-	return EndFrame(append(AppendBytes16(AppendBytes16(buffer, f.Filter), f.Checkpoint), f.Cursors...), start)
+	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Checkpoint)
+	if f.Start == StartRetained {
+		buffer = AppendBytes32(buffer, []byte(f.Retained))
+	}
+	return EndFrame(append(buffer, f.Cursors...), start)
 }
 
 // Decode parses the frame's body.
 func (f *SubscribeFilter) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Start, f.Partition = r.ReadUint32(), Start(r.ReadUint8()), Partition{r.ReadUint32(), r.ReadUint32()}
-	f.Filter, f.Checkpoint, f.Cursors = r.ReadBytes16(), r.ReadBytes16(), r.readSpans()
+	f.Filter, f.Checkpoint, f.Retained = r.ReadBytes16(), r.ReadBytes16(), nil
+	if f.Start == StartRetained {
+		f.Retained = r.ReadBytes32()
+	}
+	f.Cursors = r.readSpans()
 	return r.Finish("subscribe filter frame")
 }
 

@@ -75,6 +75,11 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 				}
 			}
 			reflect.ValueOf(value).Elem().Set(fields)
+			if request, isSubscribe := value.(*SubscribeFilter); isSubscribe && request.Start != StartRetained {
+				// Only this start has the field Retained.
+				checkRoundTrip(t, &SubscribeFilter{request.ID, StartRetained, request.Partition, request.Filter, request.Checkpoint, request.Retained, request.Cursors}, isFrame)
+				request.Retained = nil
+			}
 			checkRoundTrip(t, value, isFrame)
 		}
 	})

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// ErrEndOfRetained is the end marker of WithRetained, and no failure: the subscription continues. The
+// messages before it hold the complete state of the filter's topics.
+var ErrEndOfRetained = errors.New("end of the retained messages")
+
+// WithRetained starts with each topic's retained message (see WithRetain), and continues with the
+// messages that follow it, with no gap, repetition or reordering, also across reconnects.
+//
+// ErrEndOfRetained follows once, when every shard has answered. Live messages do not wait for it, and an
+// unavailable shard delays only the marker and its own topics. A retained message that is replaced while
+// they are read can be skipped; its replacement then precedes the marker. A Cursor from before the marker
+// does not resume the retained messages. A topic without wildcards is treated as a filter.
+func WithRetained() SubscribeOption {
+	return func(s *subscribeSettings) { s.setStart(wire.StartRetained); s.isFilter = true }
+}
+
+// ReadRetained returns the current retained messages of a topic or filter, in order of topic name. It
+// waits for an unavailable shard until ctx ends, and never returns a part.
+func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, error) {
+	collector := retainedCollector{byTopic: make(map[string]Message), result: make(chan error, 1)}
+	reportClose := func(s *subscribeSettings) { s.reportsClose = true }
+	subscription, err := c.openSubscription(ctx, filter, []SubscribeOption{WithRetained(), WithHandler(collector.handleMessage), reportClose})
+	if err == nil {
+		defer subscription.Close()
+		select {
+		case err = <-collector.result:
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	if !errors.Is(err, ErrEndOfRetained) {
+		return nil, fmt.Errorf("read the retained messages of %.200q: %w", filter, err)
+	}
+	return slices.SortedFunc(maps.Values(collector.byTopic), func(a, b Message) int { return strings.Compare(a.Topic, b.Topic) }), nil
+}
+
+// retainedCollector belongs to the handler until it sends the result.
+type retainedCollector struct {
+	byTopic  map[string]Message
+	result   chan error
+	hasEnded bool
+}
+
+func (r *retainedCollector) handleMessage(message Message, err error) {
+	switch {
+	case r.hasEnded:
+	case err != nil:
+		r.hasEnded = true
+		r.result <- err
+	case !message.IsRetained:
+	case len(message.Payload) == 0:
+		delete(r.byTopic, message.Topic)
+	default:
+		message.Payload, message.Headers.encoded = bytes.Clone(message.Payload), bytes.Clone(message.Headers.encoded)
+		r.byTopic[message.Topic] = message
+	}
+}

@@ -1,0 +1,38 @@
+package subscription
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// RetainedCursor tracks a filter's retained messages until their end marker. It holds each shard's last
+// topic, or wire.AfterAllTopics once the shard's live messages have begun.
+type RetainedCursor map[wire.ShardID]string
+
+// AdvanceToRetained processes a retained message.
+func (c RetainedCursor) AdvanceToRetained(shard wire.ShardID, topic []byte) Verdict {
+	if string(topic) <= c[shard] {
+		return Duplicate
+	}
+	c[shard] = string(topic)
+	return Accepted
+}
+
+// AdvanceToLive processes a live message, which follows all of its shard's retained messages.
+// It accepts a nil receiver.
+func (c RetainedCursor) AdvanceToLive(shard wire.ShardID) {
+	if c != nil {
+		c[shard] = wire.AfterAllTopics
+	}
+}
+
+// EncodeProgress cuts the names to fit a frame. A cut name precedes the whole one, so it only causes duplicates.
+func (c RetainedCursor) EncodeProgress() (progress wire.RetainedProgress) {
+	for _, shard := range slices.Sorted(maps.Keys(c)) {
+		maxTopicBytes := max(wire.MaxRetainedProgressBytes/len(c)-wire.RetainedProgressOverheadBytes, 0)
+		progress = progress.Add(shard, c[shard][:min(len(c[shard]), maxTopicBytes)])
+	}
+	return progress
+}
