@@ -95,6 +95,8 @@ func TestUsageErrorsNameTheValue(t *testing.T) {
 		{broker + "--jwks-url https://localhost/keys", "need --credentials"},
 		{broker + "--memory-limit 512", "512 bytes"},
 		{broker + "--memory-limit 1,5GiB", `"1,5GiB"`},
+		{broker + "--max-connections 2147483647", "--max-connections: connection limit"},
+		{"verify --check record --permit-loss", "[check permit-loss]"},
 		{broker + "--replicas 2", "--replicas=2"},
 		{broker + "--retention 600", `"600"`},
 		{broker + "--log-format xml", "text or json"},

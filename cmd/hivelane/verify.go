@@ -73,7 +73,7 @@ nodes yourself, and restore them before --duration ends. The exit code is 1 if a
 	flags.DurationVar(&f.maxPause, "max-pause", promisedPause, "longest permitted delivery pause; 0 only measures it")
 	flags.BoolVar(&f.permitLoss, "permit-loss", false, "accept reported loss and long pauses, for faults of more than f replicas")
 	flags.StringVar(&f.recordPath, "record", "", "save the record to this `file`, as gzip-compressed JSON lines")
-	flags.StringVar(&f.checkPath, "check", "", "only check the record in this `file`")
+	flags.StringVar(&f.checkPath, "check", "", "only check the record in this `file`, against its own limits unless --max-pause or --retention is given")
 	flags.IntVar(&f.cluster.Brokers, "brokers", 5, "local broker nodes")
 	flags.IntVar(&f.cluster.Gateways, "gateways", 3, "local gateway nodes")
 	flags.IntVar(&f.cluster.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each local shard, 2f+1")
@@ -83,7 +83,12 @@ nodes yourself, and restore them before --duration ends. The exit code is 1 if a
 	for _, name := range []string{"brokers", "gateways", "replicas", "shards", "faults", "data-dir", "check"} {
 		command.MarkFlagsMutuallyExclusive("server", name)
 	}
-	command.MarkFlagsMutuallyExclusive("record", "check")
+	for _, name := range []string{
+		"record", "mqtt-server", "duration", "rate", "topics", "payload-bytes", "joiners", "seed", "permit-loss",
+		"brokers", "gateways", "replicas", "shards", "faults", "data-dir",
+	} {
+		command.MarkFlagsMutuallyExclusive("check", name)
+	}
 	return command
 }
 
@@ -117,7 +122,7 @@ func (f *verifyFlags) validate(isLocal bool) error {
 
 func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 	if f.checkPath != "" {
-		return f.checkRecord(command.OutOrStdout())
+		return f.checkRecord(command)
 	}
 	isLocal := !command.Flags().Changed("server")
 	if err := f.validate(isLocal); err != nil {
@@ -200,15 +205,25 @@ func (f *verifyFlags) watchProgress(ctx context.Context, output io.Writer, run *
 	return nil
 }
 
-func (f *verifyFlags) checkRecord(output io.Writer) error {
+func (f *verifyFlags) checkRecord(command *cobra.Command) error {
+	if err := f.validate(true); err != nil {
+		return usageError{err}
+	}
 	file, err := os.Open(f.checkPath)
 	if err != nil {
 		return newUsageError("--check: %w", err)
 	}
 	defer file.Close()
-	report, err := history.CheckSavedRecord(file)
+	report, err := history.CheckSavedRecord(file, func(limits *history.Limits) {
+		if command.Flags().Changed("max-pause") {
+			limits.MaxPause = f.maxPause
+		}
+		if command.Flags().Changed("retention") {
+			limits.Retention = f.cluster.Retention
+		}
+	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.checkPath, err)
 	}
-	return printVerdict(output, *f.isJSON, &report, nil)
+	return printVerdict(command.OutOrStdout(), *f.isJSON, &report, nil)
 }

@@ -183,11 +183,11 @@ func TestSavedRecordGivesTheSameReport(t *testing.T) {
 	if err := writer.Close(); err != nil {
 		t.Fatal(err)
 	}
-	report, err := CheckSavedRecord(bytes.NewReader(file.Bytes()))
+	report, err := CheckSavedRecord(bytes.NewReader(file.Bytes()), func(*Limits) {})
 	if expected := checkEvents(events); err != nil || !reflect.DeepEqual(report, expected) {
 		t.Errorf("CheckSavedRecord() = %+v, %v, expected %+v", report, err, expected)
 	}
-	if _, err := CheckSavedRecord(bytes.NewReader(file.Bytes()[:file.Len()-9])); err == nil {
+	if _, err := CheckSavedRecord(bytes.NewReader(file.Bytes()[:file.Len()-9]), func(*Limits) {}); err == nil {
 		t.Error("CheckSavedRecord() accepted a truncated record")
 	}
 }

@@ -44,8 +44,8 @@ func (w *Writer) Close() error {
 	return w.compressor.Close()
 }
 
-// CheckSavedRecord checks a record that a Writer produced.
-func CheckSavedRecord(input io.Reader) (Report, error) {
+// CheckSavedRecord checks a record that a Writer produced. adjustLimits may change the saved limits.
+func CheckSavedRecord(input io.Reader, adjustLimits func(*Limits)) (Report, error) {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
 		return Report{}, fmt.Errorf("read record: %w", err)
@@ -56,6 +56,7 @@ func CheckSavedRecord(input io.Reader) (Report, error) {
 	if err := decoder.Decode(&limits); err != nil {
 		return Report{}, fmt.Errorf("read record line 1: %w", err)
 	}
+	adjustLimits(&limits)
 	checker := NewChecker(limits)
 	for lineNumber := 2; ; lineNumber++ {
 		var event Event

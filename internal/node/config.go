@@ -173,6 +173,9 @@ func (c *Config) resolveLimits() (err error) {
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout=%s, expected a positive duration", c.ShutdownTimeout)
 	}
+	if err := transport.CheckConnectionLimit(c.Loop.MaxClientConnections); err != nil {
+		return fmt.Errorf("--max-connections: %w", err)
+	}
 	return nil
 }
 

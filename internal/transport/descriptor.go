@@ -23,6 +23,12 @@ func openSpareDescriptor() int {
 	return descriptor
 }
 
+// CheckConnectionLimit returns an error if the file limit does not allow Config.MaxClientConnections.
+func CheckConnectionLimit(maxClientConnections int) error {
+	_, _, err := divideFileLimit(maxClientConnections)
+	return err
+}
+
 // divideFileLimit returns the limit of client connections, which is requested or for 0 the highest
 // possible, and the number of descriptors that are kept from clients.
 func divideFileLimit(requested int) (connectionLimit, reserved int, err error) {
