@@ -110,6 +110,8 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 
 // writeClusterMetrics runs only on brokers, so that scraping hundreds of gateways does not load the catalog.
 func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter) {
+	w.writeFlag("catalog_disk_failed", "Whether this broker cannot use its data directory, and so has no catalog vote.", c.agent.GetDiskError() != nil,
+		"data_directory", c.config.DataDirectory)
 	status, err := c.agent.GetCachedStatus(ctx)
 	w.writeFlag("catalog_available", "Whether this broker reaches a catalog leader.", err == nil && status.Catalog.Available)
 	if err != nil {
@@ -238,12 +240,12 @@ func (w metricWriter) writeGauge(name, help string, value float64, labelPairs ..
 	w <- prometheus.MustNewConstMetric(describeMetric(name, help, labelPairs), prometheus.GaugeValue, value)
 }
 
-func (w metricWriter) writeFlag(name, help string, isTrue bool) {
+func (w metricWriter) writeFlag(name, help string, isTrue bool, labels ...string) {
 	value := 0.0
 	if isTrue {
 		value = 1
 	}
-	w.writeGauge(name, help, value)
+	w.writeGauge(name, help, value, labels...)
 }
 
 func (w metricWriter) writeLatency(stage string, histogram *telemetry.Histogram) {
