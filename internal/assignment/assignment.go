@@ -37,6 +37,9 @@ type Shard struct {
 	// Survivors are the brokers that were fenced in the previous generation. They serve its messages
 	// until the retention window has passed.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
+	// Inherits means that the generation starts with the retained messages and the records of its most
+	// advanced survivor. Only a finalized cluster sets it.
+	Inherits bool `json:"inherits,omitempty"`
 }
 
 // Report is one broker's state.

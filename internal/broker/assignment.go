@@ -10,11 +10,14 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// archive is the state of an earlier generation, kept for subscribers that have not read all of it.
+// archive is the state of an earlier generation, kept for subscribers that have not read all of it and for
+// the inheritance of a later generation.
 type archive struct {
 	generation wire.Generation
-	state      *topic.Shard
-	expiresAt  time.Duration
+	// commitIndex is 0 if the replica was a learner without state.
+	commitIndex uint64
+	state       *topic.Shard
+	expiresAt   time.Duration
 }
 
 // ApplyTable creates and destroys replicas to match the catalog. The broker retains table.
@@ -37,7 +40,17 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	}
 	s := b.shards[id]
 	if s != nil && (s.generation != record.Generation || s.member != member.ID) {
-		b.destroyShard(s, s.generation != record.Generation)
+		lifetime := b.cluster.Retention
+		if record.Inherits && member.ID == 0 {
+			// Without a replica, this broker does not learn when the inheritance is complete.
+			lifetime = max(lifetime, minUnreplicatedArchiveLifetime)
+		}
+		b.destroyShard(s)
+		if s.generation != record.Generation {
+			b.archives[id] = append(b.archives[id], s.buildArchive(b.clock.Now+lifetime))
+		} else {
+			s.state.Release()
+		}
 		s = nil
 	}
 	if member.ID == 0 {
@@ -54,7 +67,8 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assignment.Shard) *shard {
 	s := &shard{broker: b, id: id, generation: record.Generation, member: member.ID, leaderlessSince: b.clock.Now}
 	s.state = *topic.New(topic.Config{
-		Generation: record.Generation, Recreated: record.Recreated, Retention: b.cluster.Retention, Pool: b.pool, Observer: s,
+		Generation: record.Generation, Recreated: record.Recreated, Inherits: record.Inherits,
+		Retention: b.cluster.Retention, Pool: b.pool, Observer: s,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
 	b.shards[id] = s
@@ -63,7 +77,8 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 	return s
 }
 
-func (b *Broker) destroyShard(s *shard, isArchived bool) {
+// destroyShard leaves the release of the state to its caller.
+func (b *Broker) destroyShard(s *shard) {
 	b.groups.RemoveGroup(s.group)
 	s.updateOffer()
 	s.closeAllFeeds()
@@ -71,14 +86,16 @@ func (b *Broker) destroyShard(s *shard, isArchived bool) {
 	b.shards[s.id] = nil
 	b.statistics.ReplicaCount--
 	b.memory.tableBytes -= s.accountedBytes
-	if isArchived {
-		b.archives[s.id] = append(b.archives[s.id], &archive{generation: s.generation, state: &s.state, expiresAt: b.clock.Now + b.cluster.Retention})
-	} else {
-		s.state.Release()
-	}
+}
+
+func (s *shard) buildArchive(expiresAt time.Duration) *archive {
+	return &archive{generation: s.generation, commitIndex: s.group.GetCommitIndex(), state: &s.state, expiresAt: expiresAt}
 }
 
 func (b *Broker) expireArchives(id int) {
+	if s := b.shards[id]; s != nil && s.state.IsInheriting() {
+		return
+	}
 	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now {
 		b.archives[id][0].state.Release()
 		b.archives[id] = slices.Delete(b.archives[id], 0, 1)

@@ -87,6 +87,7 @@ type Broker struct {
 	memory        memoryAccount
 	backlog       backlogAccount
 	backfill      backfill
+	inheritances  inheritances
 	sweep         sweep
 	// contents is scratch space for reads.
 	contents [][]byte
@@ -131,6 +132,8 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeCredit, b.handleCredit)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
+	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
+	links.Handle(wire.TypeInheritanceReply, b.handleInheritanceReply)
 	b.registerFilterHandlers()
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
@@ -172,6 +175,7 @@ func (b *Broker) Poll() time.Duration {
 	b.groups.SetRoundTripMargin(b.links.GetRoundTripMargin())
 	b.updateCredit()
 	b.continueSweep()
+	b.continueInheritances()
 	deadline := min(b.sendWatermarks(), b.continueBackfill(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline

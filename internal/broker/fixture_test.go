@@ -26,8 +26,12 @@ type testNode struct {
 func (n *testNode) Poll() time.Duration {
 	defer n.measureSince(time.Now())
 	deadline := n.links.Poll()
+	n.links.DeliverLocalFrames()
 	if n.broker != nil {
 		deadline = min(deadline, n.broker.Poll())
+	}
+	if n.links.HasLocalFrames() {
+		return n.Clock.Now
 	}
 	return deadline
 }

@@ -47,6 +47,8 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	switch {
 	case s == nil || !s.group.IsLeader():
 		return wire.StatusNotLeader
+	case s.state.IsInheriting() && kind != wire.CommandTouch:
+		return wire.StatusBusy
 	// Retained messages never expire, so refusing their removal could make the refusals permanent.
 	case kind == wire.CommandPublish && s.isOutOfMemory && !s.state.RemovesRetainedMessage(propose.Command),
 		// Sessions and checkpoints may use the reserve, so that subscribers can still resume.

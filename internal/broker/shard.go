@@ -42,6 +42,8 @@ type shard struct {
 	timeBound      logTimeBound
 	// upgradeTerm is the term in which this replica last appended a CommandUpgrade.
 	upgradeTerm uint64
+	// inheritanceTerm is the term in which this replica last started an inheritance.
+	inheritanceTerm uint64
 }
 
 // Apply implements replica.StateMachine.
@@ -120,6 +122,7 @@ func (s *shard) reconcile() {
 		s.failConfirmations(stream.Never)
 	}
 	s.proposeUpgrade()
+	s.startInheritance()
 	s.updateMemoryState()
 	s.updateRoute()
 	s.updateOffer()

@@ -84,6 +84,12 @@ func (g *Group) IsLeader() bool { return g.role == roleLeader }
 // HasState reports whether the member is a founder or has received a snapshot.
 func (g *Group) HasState() bool { return g.commitIndex >= foundingIndex }
 
+// GetCommitIndex returns the index of the last applied entry.
+func (g *Group) GetCommitIndex() uint64 { return g.commitIndex }
+
+// GetLastIndex returns the index of the last entry in the log.
+func (g *Group) GetLastIndex() uint64 { return g.log.lastIndex }
+
 // GetTerm returns the current term.
 func (g *Group) GetTerm() uint64 { return g.term }
 

@@ -55,7 +55,7 @@ func (s *Shard) expire() {
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.records.getDeadline(),
+	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
 		s.retained.deadline, s.filterPins.deadline)
 }
 

@@ -102,11 +102,12 @@ func (s *recordSet) replace(previous, next *keyedRecord) {
 	s.add(next)
 }
 
-func (s *recordSet) getDeadline() time.Duration {
-	if len(s.queue) == 0 || s.queue[0].expiresAt == stream.Never {
+func (s *Shard) getRecordDeadline() time.Duration {
+	queue := s.records.queue
+	if s.isInheriting || len(queue) == 0 || queue[0].expiresAt == stream.Never {
 		return stream.Never
 	}
-	return (s.queue[0].expiresAt + recordTickInterval - 1).Truncate(recordTickInterval)
+	return (queue[0].expiresAt + recordTickInterval - 1).Truncate(recordTickInterval)
 }
 
 func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte) {
@@ -225,6 +226,9 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 func cloneBytes(data []byte) []byte { return append([]byte(nil), data...) }
 
 func (s *Shard) expireRecords() {
+	if s.isInheriting {
+		return
+	}
 	for count := 0; count < sweepBatchCount && len(s.records.queue) > 0 && s.records.queue[0].expiresAt <= s.now; count++ {
 		s.expireRecord(s.records.queue[0])
 	}

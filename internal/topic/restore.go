@@ -121,12 +121,17 @@ func (s *Shard) readProducer(r *wire.Reader) error {
 	return nil
 }
 
-func (s *Shard) readRecord(r *wire.Reader) error {
-	record := &keyedRecord{
+func readKeyedRecord(r *wire.Reader) (record *keyedRecord, isValid bool) {
+	record = &keyedRecord{
 		key: r.ReadString(), owner: r.ReadString(), value: cloneBytes(r.ReadBytes32()), willTopic: cloneBytes(r.ReadBytes16()),
 		willFlags: wire.PublishFlags(r.ReadUint8()), version: r.ReadUint64(), request: r.ReadUint64(), writtenAt: readTime(r), expiresAt: readTime(r),
 	}
-	if isTruncated(r) || !isValidRecord([]byte(record.key), record.value, record.willTopic) || s.records.byKey[record.key] != nil {
+	return record, !isTruncated(r) && isValidRecord([]byte(record.key), record.value, record.willTopic)
+}
+
+func (s *Shard) readRecord(r *wire.Reader) error {
+	record, isValid := readKeyedRecord(r)
+	if !isValid || s.records.byKey[record.key] != nil {
 		return newSnapshotError("record %q is a duplicate or invalid", record.key)
 	}
 	s.records.add(record)

@@ -24,6 +24,8 @@ type Config struct {
 	Generation wire.Generation
 	// Recreated means that an earlier generation may have accepted publishes.
 	Recreated bool
+	// Inherits means that the generation starts with CommandInherit entries.
+	Inherits  bool
 	Retention time.Duration
 	Pool      *retention.Pool
 	// Observer may be nil.
@@ -57,6 +59,7 @@ type Shard struct {
 	deadline      time.Duration
 	topicLifetime time.Duration
 	isUpgraded    bool
+	isInheriting  bool
 	config        Config
 	filterPins    filterPinSet
 	topics        topicTable
@@ -75,6 +78,7 @@ func New(config Config) *Shard {
 		deadline:      stream.Never,
 		topicLifetime: config.Retention + 2*GetRefreshInterval(config.Retention),
 		config:        config,
+		isInheriting:  config.Inherits,
 		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
 		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
 		store:         retention.NewStore(config.Pool, config.Retention),
@@ -131,6 +135,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		return s.applyRecord(command)
 	case wire.CommandSetQuota:
 		status = s.applySetQuota(command[1:])
+	case wire.CommandInherit:
+		status = s.applyInherit(command)
 	case wire.CommandUpgrade:
 		status = s.applyUpgrade()
 	case wire.CommandTick, wire.CommandConfiguration:

@@ -25,7 +25,7 @@ type snapshotSection struct {
 }
 
 // upgradedSnapshotSections adds the state that only an upgraded shard has.
-var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{filterPinSnapshotSection})
+var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{filterPinSnapshotSection, inheritanceSnapshotSection})
 
 // previousSnapshotSections is the previous release's format, which a shard writes until it is upgraded.
 var previousSnapshotSections = []snapshotSection{{
@@ -134,11 +134,14 @@ func (s *Shard) appendProducer(buffer []byte, slot int) []byte {
 }
 
 func (s *Shard) appendRecord(buffer []byte, index int) []byte {
-	record := s.records.queue[index]
-	buffer = wire.AppendBytes16(wire.AppendBytes16(buffer, record.key), record.owner)
-	buffer = wire.AppendBytes16(wire.AppendBytes32(buffer, record.value), record.willTopic)
-	buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(record.willFlags)), record.version), record.request)
-	return appendTime(appendTime(buffer, record.writtenAt), record.expiresAt)
+	return s.records.queue[index].append(buffer)
+}
+
+func (r *keyedRecord) append(buffer []byte) []byte {
+	buffer = wire.AppendBytes16(wire.AppendBytes16(buffer, r.key), r.owner)
+	buffer = wire.AppendBytes16(wire.AppendBytes32(buffer, r.value), r.willTopic)
+	buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(r.willFlags)), r.version), r.request)
+	return appendTime(appendTime(buffer, r.writtenAt), r.expiresAt)
 }
 
 func (s *Shard) appendRetained(buffer []byte, index int) []byte {

@@ -242,5 +242,6 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 			shard.Survivors = append(shard.Survivors, member.Node)
 		}
 	}
+	shard.Inherits = len(shard.Survivors) > 0 && v.state.IsFinalized()
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 }

@@ -1,0 +1,199 @@
+package broker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// inheritancePartBytes take well under a millisecond to encode or to apply.
+	inheritancePartBytes = 64 << 10
+	// maxPendingInheritanceBytes bounds the parts that one leader has requested and not yet applied, so
+	// that they do not delay the other shards on its links. A part counts as minPendingPartBytes at least.
+	maxPendingInheritanceBytes = 2 << 20
+	minPendingPartBytes        = 1 << 10
+	// survivorTimeout is how long a shard stays unavailable for a survivor that its leader cannot reach.
+	survivorTimeout = 30 * time.Second
+	// minUnreplicatedArchiveLifetime covers an election and survivorTimeout, however short the retention.
+	minUnreplicatedArchiveLifetime = 2 * survivorTimeout
+)
+
+// inheritance is a leader's attempt to copy the retained messages and the records of an earlier generation
+// into its log. It asks every survivor what it holds, and then the most advanced one for its state, one part
+// at a time. An attempt that fails starts over.
+type inheritance struct {
+	shard *shard
+	term  uint64
+	// unasked are the survivors that have yet to answer, which the attempt waits for until timeoutAt.
+	unasked   []wire.NodeID
+	timeoutAt time.Duration
+	// source is the most advanced survivor so far, and offer its last answer without the entries.
+	source wire.NodeID
+	offer  wire.InheritanceReply
+
+	// peer is set while the request with requestID awaits its reply.
+	peer      *link.Peer
+	requestID uint64
+	// pendingBytes is the size of the part that is requested, or appended at pendingIndex.
+	pendingBytes int
+	pendingIndex uint64
+}
+
+type inheritances struct {
+	attempts      []*inheritance
+	lastRequestID uint64
+}
+
+// startInheritance starts an attempt if this replica leads a shard that needs one.
+func (s *shard) startInheritance() {
+	if s.state.IsInheriting() && s.group.IsLeader() && s.inheritanceTerm != s.group.GetTerm() {
+		s.inheritanceTerm = s.group.GetTerm()
+		attempt := &inheritance{shard: s, term: s.inheritanceTerm, timeoutAt: s.broker.clock.Now + survivorTimeout}
+		attempt.restart()
+		s.broker.inheritances.attempts = append(s.broker.inheritances.attempts, attempt)
+	}
+}
+
+func (a *inheritance) restart() {
+	*a = inheritance{shard: a.shard, term: a.term, timeoutAt: a.timeoutAt, unasked: slices.Clone(a.shard.group.GetRecord().Survivors)}
+}
+
+func (a *inheritance) isObsolete() bool {
+	s := a.shard
+	return !s.state.IsInheriting() || !s.group.IsLeader() || s.group.GetTerm() != a.term
+}
+
+// continueInheritances asks for no wake-up: the replies, the commits and the link's ticks run Poll.
+func (b *Broker) continueInheritances() {
+	if len(b.inheritances.attempts) == 0 {
+		return
+	}
+	b.inheritances.attempts = slices.DeleteFunc(b.inheritances.attempts, (*inheritance).isObsolete)
+	pendingBytes := 0
+	for _, attempt := range b.inheritances.attempts {
+		if attempt.peer != nil && attempt.peer.IsClosed() {
+			attempt.restart()
+		}
+		if attempt.peer == nil && attempt.shard.group.GetCommitIndex() >= attempt.pendingIndex {
+			attempt.pendingBytes = 0
+		}
+		pendingBytes += attempt.pendingBytes
+	}
+	for _, attempt := range b.inheritances.attempts {
+		if attempt.pendingBytes == 0 && pendingBytes < maxPendingInheritanceBytes && attempt.shard.state.IsUpgraded() {
+			attempt.advance()
+			pendingBytes += attempt.pendingBytes
+		}
+	}
+}
+
+// advance takes the next step of an attempt that has no pending part.
+func (a *inheritance) advance() {
+	s, b := a.shard, a.shard.broker
+	for _, survivor := range a.unasked {
+		if peer := b.links.GetPeer(survivor); peer != nil {
+			a.sendRequest(peer, 0, 0)
+			return
+		}
+	}
+	// A process that is no longer in the directory has been replaced.
+	canReturn := slices.ContainsFunc(b.links.GetDirectory().Brokers, func(broker wire.NodeInfo) bool { return slices.Contains(a.unasked, broker.ID) })
+	if canReturn && b.clock.Now < a.timeoutAt {
+		return
+	}
+	if len(a.unasked) > 0 {
+		b.logger.Warn("giving up the retained messages, sessions and checkpoints of unreachable survivors", "shard", s.id, "node_ids", a.unasked)
+		a.unasked = nil
+	}
+	switch peer := b.links.GetPeer(a.source); {
+	case a.source == 0:
+		a.proposePart(&wire.InheritCommand{IsLast: true})
+	case peer == nil:
+		a.restart()
+	default:
+		a.sendRequest(peer, a.offer.NextEntry, inheritancePartBytes)
+	}
+}
+
+func (a *inheritance) sendRequest(peer *link.Peer, firstEntry, maxBytes uint32) {
+	s := a.shard
+	s.broker.inheritances.lastRequestID++
+	a.peer, a.requestID, a.pendingBytes = peer, s.broker.inheritances.lastRequestID, max(int(maxBytes), minPendingPartBytes)
+	peer.Send(&wire.InheritanceRequest{ID: a.requestID, Shard: s.id, Generation: s.generation, FirstEntry: firstEntry, MaxBytes: maxBytes})
+}
+
+func (a *inheritance) proposePart(part *wire.InheritCommand) {
+	s := a.shard
+	if s.propose(s.broker.self, 0, part.Append(nil), true) != wire.StatusAcknowledged {
+		a.restart()
+		return
+	}
+	a.pendingBytes, a.pendingIndex = max(len(part.Entries), minPendingPartBytes), s.group.GetLastIndex()
+}
+
+func compareOffers(a, b *wire.InheritanceReply) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.CommitIndex, b.CommitIndex))
+}
+
+func (b *Broker) handleInheritanceReply(peer *link.Peer, body []byte) error {
+	var reply wire.InheritanceReply
+	if err := reply.Decode(body); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(b.inheritances.attempts, func(a *inheritance) bool { return a.peer == peer && a.requestID == reply.ID })
+	if index < 0 || b.inheritances.attempts[index].isObsolete() {
+		return nil
+	}
+	a, part := b.inheritances.attempts[index], reply.Part
+	a.peer, reply.Part.Entries = nil, nil
+	switch order := compareOffers(&reply, &a.offer); {
+	case len(a.unasked) > 0:
+		a.unasked = slices.DeleteFunc(a.unasked, func(survivor wire.NodeID) bool { return survivor == peer.Info.ID })
+		if order > 0 {
+			a.source, a.offer = peer.Info.ID, reply
+		}
+	case order != 0:
+		// The source's archive has expired.
+		a.restart()
+	default:
+		a.offer = reply
+		a.proposePart(&part)
+	}
+	return nil
+}
+
+func (b *Broker) handleInheritanceRequest(peer *link.Peer, body []byte) error {
+	var request wire.InheritanceRequest
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	reply := wire.InheritanceReply{ID: request.ID}
+	if source := b.findInheritanceSource(request.Shard, request.Generation); source != nil {
+		part, nextEntry := source.state.BuildInheritance(int(request.FirstEntry), min(int(request.MaxBytes), inheritancePartBytes))
+		reply.Generation, reply.CommitIndex, reply.NextEntry, reply.Part = source.generation, source.commitIndex, uint32(nextEntry), part
+	}
+	peer.Send(&reply)
+	return nil
+}
+
+// findInheritanceSource returns the latest complete state from before generation, or nil.
+func (b *Broker) findInheritanceSource(id wire.ShardID, generation wire.Generation) *archive {
+	if int(id) >= len(b.shards) {
+		return nil
+	}
+	candidates := b.archives[id]
+	// The broker may have yet to apply the table that archives its fenced replica.
+	if s := b.shards[id]; s != nil && s.group.GetRecord().Fenced {
+		candidates = append(slices.Clip(candidates), s.buildArchive(0))
+	}
+	for _, candidate := range slices.Backward(candidates) {
+		if candidate.generation < generation && candidate.commitIndex > 0 && !candidate.state.IsInheriting() {
+			return candidate
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package broker
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (f *fixture) putRecord(key string, valueBytes int) wire.Status {
+	f.lastCounter++
+	command := wire.RecordCommand{Operation: wire.RecordPut, Key: []byte(key), Value: make([]byte, valueBytes)}
+	// Broker 1 is the preferred leader.
+	f.send(f.gateway, 1, &wire.Propose{Generation: f.table.Shards[0].Generation, Cookie: f.lastCounter, Command: command.Append(nil)})
+	return f.results[f.lastCounter]
+}
+
+// recreateShard fences the only shard, and prepares a table with its next generation on nodes.
+func (f *fixture) recreateShard(survivors []wire.NodeID, nodes ...int) {
+	f.table.Shards[0].Fenced = true
+	f.publishTable()
+	members := makeMembers(nodes...)
+	f.table.Shards[0] = assignment.Shard{
+		Generation: f.table.Shards[0].Generation + 1, Recreated: true, Inherits: true, Survivors: survivors, Founders: members, Members: members, Target: members,
+	}
+}
+
+func (f *fixture) checkInheritedCount(expected int, nodes ...int) {
+	f.t.Helper()
+	var first []byte
+	for _, node := range nodes {
+		state := &f.brokers[node-1].broker.shards[0].state
+		part, entryCount := state.BuildInheritance(0, math.MaxInt)
+		if first == nil {
+			first = part.Entries
+		}
+		if state.IsInheriting() || entryCount != expected || !bytes.Equal(part.Entries, first) {
+			f.t.Fatalf("broker %d has %d entries and IsInheriting() = %t, expected %d equal entries on %v", node, entryCount, state.IsInheriting(), expected, nodes)
+		}
+	}
+}
+
+// newLaggingFixture returns brokers 1 and 2 with three records, and broker 3 with the first only.
+func newLaggingFixture(t *testing.T) *fixture {
+	f := newFixture(t, 1, Config{})
+	f.addBroker()
+	f.putRecord("0", 1)
+	f.run(time.Second)
+	f.brokers[2].Call(func() {
+		record := f.table.Shards[0]
+		record.Fenced = true
+		f.brokers[2].broker.applyRecord(0, &record)
+	})
+	f.run(time.Second)
+	f.putRecord("1", 1)
+	f.putRecord("2", 1)
+	return f
+}
+
+func TestMostAdvancedSurvivorIsInheritedEvenWithoutAReplica(t *testing.T) {
+	f := newLaggingFixture(t)
+	f.addBroker()
+	f.recreateShard([]wire.NodeID{3, 2}, 3, 4, 5)
+	f.publishTable()
+	f.checkInheritedCount(3, 3, 4, 5)
+}
+
+func TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut(t *testing.T) {
+	f := newLaggingFixture(t)
+	f.recreateShard([]wire.NodeID{2, 3}, 1, 3, 4)
+	f.brokers[1].Kill()
+	f.publishTable()
+	if statuses := []wire.Status{f.putRecord("new", 1), f.publish("trip", 1)}; !slices.Equal(statuses, []wire.Status{wire.StatusBusy, wire.StatusBusy}) {
+		t.Fatalf("statuses = %v during the inheritance, expected busy", statuses)
+	}
+	f.run(survivorTimeout)
+	f.checkInheritedCount(1, 1, 3, 4)
+}
+
+func TestGenerationThatEndsBeforeItHasInheritedIsSkipped(t *testing.T) {
+	f := newLaggingFixture(t)
+	f.recreateShard([]wire.NodeID{2, 3}, 1, 3, 4)
+	f.brokers[1].Kill()
+	f.publishTable()
+	f.recreateShard([]wire.NodeID{4, 3}, 4, 3, 1)
+	f.publishTable()
+	f.checkInheritedCount(1, 1, 3, 4)
+}
+
+func TestInheritanceSurvivesTheDeathOfItsLeader(t *testing.T) {
+	const recordCount = 100
+	f := newFixture(t, 1, Config{})
+	f.addBroker()
+	for index := range recordCount {
+		f.putRecord(fmt.Sprint(index), inheritancePartBytes/2)
+	}
+	f.recreateShard([]wire.NodeID{2}, 4, 2, 3)
+	leader := f.brokers[3]
+	var killMidway func()
+	killMidway = func() {
+		if s := leader.broker.shards[0]; s == nil || s.state.MemoryBytes() < 10*inheritancePartBytes {
+			f.world.Schedule(100*time.Microsecond, killMidway)
+		} else if leader.Kill(); !s.group.IsLeader() || !s.state.IsInheriting() {
+			t.Error("broker 4 was not leading an inheritance when it was killed")
+		}
+	}
+	killMidway()
+	f.publishTable()
+	f.checkInheritedCount(recordCount, 2, 3)
+}

@@ -1,0 +1,69 @@
+package mqtt_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// changeShards gives the brokers a table in which change has been applied to the shards.
+func (c *cluster) changeShards(brokers []*node, change func(shard *assignment.Shard), shards ...wire.ShardID) {
+	table := c.table
+	table.Version++
+	table.Shards = slices.Clone(table.Shards)
+	for _, id := range shards {
+		change(&table.Shards[id])
+	}
+	c.table = table
+	for _, n := range brokers {
+		n.Call(func() { n.engine.Broker.ApplyTable(&table) })
+	}
+	c.run(time.Second)
+}
+
+func fenceShard(shard *assignment.Shard) { shard.Fenced = true }
+
+// recreateShards starts a generation that inherits from the first broker only.
+func (c *cluster) recreateShards(shards ...wire.ShardID) {
+	c.changeShards(c.brokers, fenceShard, shards...)
+	c.changeShards(c.brokers, func(shard *assignment.Shard) {
+		shard.Generation++
+		shard.Fenced, shard.Recreated, shard.Inherits, shard.Survivors = false, true, true, []wire.NodeID{1}
+	}, shards...)
+}
+
+func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	sleeper := c.connect(0, "sleeper", withSession(60), withPositions)
+	sleeper.subscribe("trip")
+	sleeper.send(&packets.Disconnect{})
+	driver := c.connect(0, "driver", withSession(60), withWill("status", 0))
+	driver.publish("trip", "survived")
+	driver.tryPublish(packets.Publish{Topic: "state", Payload: []byte("retained"), Retain: true, QoS: 1})
+	c.run(time.Second)
+	c.recreateShards(0, 1, 2, 3)
+
+	sleeper = c.resume(1, "sleeper", withSession(60), withPositions)
+	checkEqual(t, "first payload", string(expect[*packets.Publish](sleeper).Payload), "survived")
+	if notice := expect[*packets.Publish](sleeper); notice.Topic != "$hivelane/gap" || !strings.Contains(string(notice.Payload), "lost") {
+		t.Fatalf("received %s on %q, expected a gap notice", notice.Payload, notice.Topic)
+	}
+	observer := c.connect(1, "observer")
+	observer.subscribe("state")
+	observer.expectPayloads("retained")
+	observer.subscribe("status")
+	c.run(30 * time.Second)
+	driver.publish("trip", "next")
+	sleeper.expectPayloads("next")
+	observer.expectPayloads()
+	c.gateways[0].Kill()
+	c.run(20 * time.Second)
+	observer.expectPayloads("offline")
+}
