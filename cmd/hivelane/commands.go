@@ -34,6 +34,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newUndrainCommand(),
 		newRemoveCommand(),
 		newRecoverCommand(),
+		newUpgradeCommand(),
 	})
 	addCommandGroup(root, "Secure a cluster:", []*cobra.Command{
 		newCredentialsCommand(),

@@ -1,6 +1,9 @@
 package broker
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // propose is the only way in which a broker appends a command, so that whatever a node proposes after
 // it has learned that the cluster is finalized is applied by an upgraded shard.
@@ -18,4 +21,19 @@ func (s *shard) proposeUpgrade() {
 	if s.group.Propose(s.broker.self, 0, wire.UpgradeCommand, true) == wire.StatusAcknowledged {
 		s.upgradeTerm = s.group.GetTerm()
 	}
+}
+
+// BuildUpgradeReport lists the versions of the linked gateways and counts the replicas that are not upgraded.
+func (b *Broker) BuildUpgradeReport() (report assignment.UpgradeReport) {
+	for _, peer := range b.gateways {
+		if !peer.Info.Roles.Has(wire.RoleBroker) {
+			report.Gateways = append(report.Gateways, assignment.LinkedGateway{Info: peer.Info, Version: peer.GetVersion()})
+		}
+	}
+	for _, s := range b.shards {
+		if s != nil && !s.state.IsUpgraded() {
+			report.PendingReplicaCount++
+		}
+	}
+	return report
 }

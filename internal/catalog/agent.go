@@ -70,6 +70,9 @@ type Agent struct {
 	// diskSignal reports a new diskError to superviseDisk.
 	diskSignal signal
 
+	isFinalized        atomic.Bool
+	buildUpgradeReport atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
+
 	// raftMutex serializes opening and closing the Raft node and guards store and the data directory's
 	// identity file. It is acquired before mutex.
 	raftMutex     sync.Mutex
@@ -167,6 +170,7 @@ func (a *Agent) open() (err error) {
 	if a.dataDirectory, a.identity, err = openDataDirectory(a.config.DataDirectory, a.config.Self.Name); err != nil {
 		return err
 	}
+	a.isFinalized.Store(a.identity.FormatVersion == finalizedFormatVersion)
 	if a.savedState, err = a.dataDirectory.loadState(); err != nil {
 		// The summary only helps to find peers and to rebuild the catalog.
 		a.logger.Warn("ignoring the saved cluster state", "error", err)
@@ -299,6 +303,9 @@ func (a *Agent) acceptState(state *control.State) error {
 		return nil
 	}
 	a.state = state
+	if state.IsFinalized() {
+		a.markFinalized()
+	}
 	if previous == nil || previous.DirectoryVersion != state.DirectoryVersion || len(previous.Shards) != len(state.Shards) {
 		a.directory = state.BuildDirectory()
 		clear(a.peerAddresses)

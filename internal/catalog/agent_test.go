@@ -329,9 +329,9 @@ func TestDataDirectoryChecks(t *testing.T) {
 	if second.DirectoryID != first.DirectoryID || second.StartCount != first.StartCount+1 {
 		t.Errorf("identity %+v follows %+v", second, first)
 	}
-	second.FormatVersion++
+	second.FormatVersion = finalizedFormatVersion + 1
 	checkNoError(t, directory.saveIdentity(second))
 	directory.close()
 	_, _, err = openDataDirectory(path, "broker-0")
-	checkError(t, err, "format version 2")
+	checkError(t, err, "format version 3")
 }

@@ -22,8 +22,12 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// formatVersion is the layout of the data directory that this build reads and writes.
-const formatVersion = 1
+// The layouts of the data directory that this build reads and writes. They differ only in their number:
+// the previous release opens formatVersion and refuses finalizedFormatVersion.
+const (
+	formatVersion          = 1
+	finalizedFormatVersion = 2
+)
 
 // lockTimeout lets a process that was killed just before this one started finish exiting.
 const lockTimeout = time.Second
@@ -125,8 +129,9 @@ func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 		return identity{FormatVersion: formatVersion, Name: name, DirectoryID: newID()}, nil
 	case err != nil:
 		return identity{}, fmt.Errorf("%w; to join as a new broker, start with an empty data directory", err)
-	case loaded.FormatVersion != formatVersion:
-		return identity{}, fmt.Errorf("the data directory %s has format version %d, but this build supports version %d", d.path, loaded.FormatVersion, formatVersion)
+	case loaded.FormatVersion != formatVersion && loaded.FormatVersion != finalizedFormatVersion:
+		return identity{}, fmt.Errorf("the data directory %s has format version %d, but this build supports versions %d and %d",
+			d.path, loaded.FormatVersion, formatVersion, finalizedFormatVersion)
 	case loaded.Name != name:
 		return identity{}, fmt.Errorf("the data directory %s belongs to node %q, not to %q", d.path, loaded.Name, name)
 	}

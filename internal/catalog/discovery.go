@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hivelane/hivelane/internal/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -31,6 +32,9 @@ type description struct {
 	PeerAddresses map[uint64]string `json:"peer_addresses,omitempty"`
 	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
 	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
+	IsFinalized        bool   `json:"is_finalized,omitempty"`
+	// Upgrade is set if the request has NeedsUpgradeReport.
+	Upgrade assignment.UpgradeReport `json:"upgrade,omitzero"`
 }
 
 func (a *Agent) buildDescription(message *request) description {
@@ -44,7 +48,7 @@ func (a *Agent) buildDescription(message *request) description {
 		}
 		return answer
 	}
-	answer := description{Cluster: a.identity.Cluster}
+	answer := description{Cluster: a.identity.Cluster, IsFinalized: a.IsFinalized()}
 	switch {
 	case a.leader != nil:
 		answer.LeaderAddress = a.config.Self.Address
@@ -255,7 +259,11 @@ func (a *Agent) createCluster(replies []reply[description]) error {
 	defer a.raftMutex.Unlock()
 	next := a.getIdentity()
 	next.Cluster = settings
-	if err := a.replaceIdentity(next, control.NewState(settings, len(founders))); err != nil {
+	state := control.NewState(settings, len(founders))
+	if slices.ContainsFunc(replies, func(result reply[description]) bool { return result.sender.MaxVersion < wire.PeerProtocolVersion }) {
+		state.FinalizedVersion = 0
+	}
+	if err := a.replaceIdentity(next, state); err != nil {
 		return fatalError{err}
 	}
 	a.logger.Info("created the cluster", "cluster_id", fmt.Sprintf("%016x", settings.ID), "founder_count", len(founders))
@@ -287,6 +295,9 @@ func (a *Agent) enterCluster(members []description) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, member := range members {
+		if member.IsFinalized && member.Cluster.ID == next.Cluster.ID {
+			a.markFinalized()
+		}
 		if member.Directory != nil && member.Directory.Version > a.directory.Version {
 			a.directory = *member.Directory
 		}

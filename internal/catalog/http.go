@@ -27,6 +27,10 @@ const (
 	RemovePath  = PathPrefix + "remove"
 	// RecoverPath answers a POST of RecoverRequest with a RecoverResponse.
 	RecoverPath = PathPrefix + "recover"
+	// UpgradePath answers GET with an UpgradeStatus.
+	UpgradePath = PathPrefix + "upgrade"
+	// FinalizePath takes a POST and ignores its body.
+	FinalizePath = UpgradePath + "/finalize"
 )
 
 // NodesRequest names brokers.
@@ -59,6 +63,8 @@ func (a *Agent) NewHandler() http.Handler {
 	mux.Handle("GET "+TopicPath, serveJSON(a.serveTopic))
 	mux.Handle("GET "+SafeToStopPath, serveJSON(a.serveSafeToStop))
 	mux.Handle("POST "+RecoverPath, serveJSON(a.serveRecover))
+	mux.Handle("GET "+UpgradePath, serveJSON(func(r *http.Request) (any, error) { return a.GetUpgradeStatus(r.Context()) }))
+	mux.Handle("POST "+FinalizePath, serveJSON(func(r *http.Request) (any, error) { return struct{}{}, a.Finalize(r.Context()) }))
 	for path, kind := range map[string]operation{DrainPath: operationDrain, UndrainPath: operationUndrain, RemovePath: operationRemove} {
 		mux.Handle("POST "+path, serveJSON(func(r *http.Request) (any, error) {
 			var body NodesRequest

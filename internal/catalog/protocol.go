@@ -63,6 +63,8 @@ type request struct {
 	Kind   requestKind `json:"kind"`
 	// DirectoryVersion is the sender's, for kindDescribe.
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
+	// NeedsUpgradeReport makes a kindDescribe also return the broker's assignment.UpgradeReport.
+	NeedsUpgradeReport bool `json:"needs_upgrade_report,omitempty"`
 	// Term is the sender's Raft term, for kindAnnounce.
 	Term uint64 `json:"term,omitempty"`
 	// StateVersion is that of the sender's state, for kindDescribe, kindSession and kindInspect.
@@ -152,7 +154,7 @@ func readFrame(conn io.Reader, maxBytes uint32, value any) error {
 func (a *Agent) buildHeader() header {
 	own := a.getIdentity()
 	return header{
-		MinVersion: wire.MinPeerProtocolVersion, MaxVersion: wire.PeerProtocolVersion,
+		MinVersion: a.getMinVersion(), MaxVersion: wire.PeerProtocolVersion,
 		ClusterID: own.Cluster.ID, Epoch: own.Epoch, DirectoryID: own.DirectoryID, Node: a.config.Self,
 	}
 }
@@ -160,9 +162,9 @@ func (a *Agent) buildHeader() header {
 // observePeer checks that a peer is compatible, and learns its address and any later catalog epoch.
 func (a *Agent) observePeer(peer header, isRaftGoroutine bool) error {
 	own := a.buildHeader()
-	switch {
-	case peer.MinVersion > own.MaxVersion || peer.MaxVersion < own.MinVersion:
-		return fmt.Errorf("%w: %q speaks protocol versions %d to %d, and %q speaks %d to %d", errIncompatible,
+	switch _, err := wire.NegotiateVersion(own.MinVersion, peer.MinVersion, peer.MaxVersion); {
+	case err != nil:
+		return fmt.Errorf("%w: %q speaks protocol versions %d to %d, and %q speaks %d to %d; upgrade the older one", errIncompatible,
 			peer.Node.Name, peer.MinVersion, peer.MaxVersion, own.Node.Name, own.MinVersion, own.MaxVersion)
 	case peer.ClusterID == 0 || own.ClusterID == 0:
 		return nil

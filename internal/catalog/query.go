@@ -36,6 +36,7 @@ const (
 	operationRemove       operation = "remove"
 	operationRecover      operation = "recover"
 	operationRebuild      operation = "rebuild"
+	operationFinalize     operation = "finalize"
 )
 
 // query is an operator's request. Each operation reads only its own fields.
@@ -82,6 +83,8 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 	if err := a.queryAnyBroker(ctx, query{Operation: kind}, status); err != nil {
 		return nil, err
 	}
+	// A leader of the previous release reports no version.
+	status.FinalizedVersion = max(status.FinalizedVersion, a.getMinVersion())
 	if !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == a.config.Self.Name }) {
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(a.config.Self))
 	}
@@ -192,6 +195,8 @@ func (l *leader) answerQuery(q query) (any, error) {
 	switch q.Operation {
 	case operationDrain, operationUndrain, operationRemove:
 		return nil, l.changeBrokers(q)
+	case operationFinalize:
+		return nil, l.finalize()
 	case operationCachedStatus:
 		if view := l.getRecentView(); !view.IsInconclusive() {
 			return l.buildStatus(view), nil

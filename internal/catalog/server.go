@@ -75,6 +75,9 @@ func (a *Agent) serveRequest(conn net.Conn, message *request) {
 	var body any
 	var err error
 	switch kind := message.Kind; {
+	case kind == kindDescribe && message.NeedsUpgradeReport:
+		answer := a.buildDescription(message)
+		body, err = &answer, a.addUpgradeReport(&answer)
 	case kind == kindDescribe:
 		body = a.buildDescription(message)
 	case kind == kindAnnounce:

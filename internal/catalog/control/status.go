@@ -29,6 +29,9 @@ type Status struct {
 	// MovingShardCount counts the shards whose members or leader differ from the placement.
 	MovingShardCount int           `json:"moving_shard_count"`
 	Catalog          CatalogStatus `json:"catalog"`
+	// FinalizedVersion is the peer protocol version whose formats the cluster uses. It is 0 if the
+	// answering node runs a release without `hivelane upgrade`.
+	FinalizedVersion int `json:"finalized_version"`
 	// Problems explains, for an operator, what is wrong.
 	Problems []string     `json:"problems"`
 	Nodes    []NodeStatus `json:"nodes"`
@@ -90,7 +93,7 @@ func (c *Controller) BuildStatus(now time.Duration, state *State) *Status {
 func (v *View) BuildStatus() *Status {
 	state := v.state
 	status := &Status{
-		ClusterID: fmt.Sprintf("%016x", state.Cluster.ID), Version: state.Version,
+		ClusterID: fmt.Sprintf("%016x", state.Cluster.ID), Version: state.Version, FinalizedVersion: state.GetFinalizedVersion(),
 		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount, Retention: state.Cluster.Retention.String(),
 		Catalog: v.buildCatalogStatus(), Problems: []string{}, Nodes: make([]NodeStatus, len(state.Brokers)),
 	}
