@@ -9,6 +9,8 @@ import "github.com/hivelane/hivelane/internal/wire"
 type Table struct {
 	Version   uint64         `json:"version"`
 	Directory wire.Directory `json:"directory"`
+	// IsFinalized means that every node speaks wire.PeerProtocolVersion.
+	IsFinalized bool `json:"is_finalized,omitempty"`
 	// Shards is indexed by shard ID. It is empty until enough machines have joined.
 	Shards []Shard `json:"shards"`
 }
@@ -49,6 +51,8 @@ type Report struct {
 	TableVersion     uint64 `json:"table_version"`
 	MemoryBytes      int64  `json:"memory_bytes"`
 	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
+	// IsFinalized means that the broker knows that the cluster is finalized.
+	IsFinalized bool `json:"is_finalized,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.

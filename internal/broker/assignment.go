@@ -27,6 +27,9 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 		return
 	}
 	b.tableVersion = table.Version
+	if table.IsFinalized {
+		b.links.Finalize()
+	}
 	b.links.SetDirectory(table.Directory)
 	for id := range min(len(table.Shards), len(b.shards)) {
 		b.applyRecord(wire.ShardID(id), &table.Shards[id])
@@ -119,7 +122,7 @@ func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.S
 func (b *Broker) BuildReport() assignment.Report {
 	report := assignment.Report{
 		Node: b.self, TableVersion: b.tableVersion, MemoryBytes: b.getMemoryBytes(), MemoryLimitBytes: b.config.MemoryLimitBytes,
-		Replicas: make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
+		Replicas: make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount), IsFinalized: b.links.IsFinalized(),
 	}
 	for _, peer := range b.links.GetDirectory().Brokers {
 		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {

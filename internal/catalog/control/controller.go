@@ -166,6 +166,9 @@ func (c *Controller) getSilence(node wire.NodeID) time.Duration {
 func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *Change {
 	c.advanceUptime(now)
 	c.observeState(now, state)
+	if change := c.planFinalization(state); change != nil {
+		return change
+	}
 	if change := c.planLiveness(now, state); change != nil {
 		return change
 	}

@@ -21,3 +21,17 @@ func (s *State) Finalize() *Change {
 	change.FinalizedVersion = wire.PeerProtocolVersion
 	return change
 }
+
+// planFinalization repeats a finalization that a broker remembers and the state lacks. A catalog that
+// is rebuilt from an old state can forget one, but the shards cannot return to the previous formats.
+func (c *Controller) planFinalization(state *State) *Change {
+	if state.IsFinalized() {
+		return nil
+	}
+	for _, broker := range state.Brokers {
+		if o := c.observations[broker.Info.ID]; o != nil && o.report.IsFinalized {
+			return state.Finalize()
+		}
+	}
+	return nil
+}
