@@ -50,6 +50,8 @@ type Config struct {
 	TriggerProbability float64
 	// FaultsDuringStart begins the faults before the first placement.
 	FaultsDuringStart bool
+	// IsUpgrading starts the cluster with the previous release's formats, and finalizes it during FaultPhase.
+	IsUpgrading bool
 	// PermitLoss lets more than f replicas of a group crash.
 	PermitLoss bool
 	// MaxPause, if not 0, is enforced. Each fault then waits for the repair of the one before.
@@ -84,6 +86,8 @@ func DrawConfig(seed uint64) Config {
 	c.FaultPhase = chooseOne(random, 2*time.Second, 5*time.Second, 10*time.Second)
 	c.FaultInterval = chooseOne(random, 100*time.Millisecond, 400*time.Millisecond, 1500*time.Millisecond)
 	c.MaxFaultDuration = chooseOne(random, 600*time.Millisecond, 2*time.Second, 6*time.Second)
+
+	c.IsUpgrading = seed%3 == 0
 
 	switch seed % 16 {
 	case 0:

@@ -63,9 +63,13 @@ func Run(config Config, logOutput io.Writer) (Result, error) {
 		if !config.FaultsDuringStart {
 			s.waitUntilRepaired()
 		}
+		if config.IsUpgrading {
+			s.scheduleFinalization(s.world.DrawDuration(config.FaultPhase))
+		}
 		s.startWorkload()
 		s.runFaults()
 		s.checkLiveness()
+		s.waitUntilUpgraded()
 	})
 }
 
@@ -93,6 +97,9 @@ func runScenario(config Config, logOutput io.Writer, scenario func(s *Simulation
 
 func (s *Simulation) startCluster() {
 	s.catalog = newCatalog(s)
+	if s.config.IsUpgrading {
+		s.catalog.state.FinalizedVersion = 0
+	}
 	for index := range s.config.BrokerCount {
 		roles := wire.RoleBroker
 		if index < s.config.CombinedCount {
