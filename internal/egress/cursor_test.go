@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/route/routetest"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -84,7 +85,7 @@ func TestDeadReplicaIsNotAwaitedForever(t *testing.T) {
 	f.heads["a"], f.brokers[0].missingCount, f.brokers[1].missingCount = 100, 40, 60
 	f.brokers[2].Kill()
 	sink := f.subscribe(f.nodes[0], wire.StartAfter, 5)
-	f.waitUntilCaughtUp(replicaTimeout+5*time.Second, sink)
+	f.waitUntilCaughtUp(reader.UnreachableTimeout+5*time.Second, sink)
 	sink.expectEvents("confirmed 5", "lost until 40")
 }
 

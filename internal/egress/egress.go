@@ -17,6 +17,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/route"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/telemetry"
@@ -64,6 +65,7 @@ type Egress struct {
 	clock   *stream.Clock
 	links   *link.Manager
 	routes  *route.Table
+	reader  *reader.Reader
 	network stream.Network
 	random  *rand.Rand
 	logger  *slog.Logger
@@ -88,7 +90,7 @@ type Egress struct {
 func New(config Config) *Egress {
 	cluster := config.Routes.GetCluster()
 	e := &Egress{
-		clock: config.Clock, links: config.Links, routes: config.Routes,
+		clock: config.Clock, links: config.Links, routes: config.Routes, reader: reader.New(config.Clock, config.Links, config.Routes),
 		network: config.Network, random: config.Random, logger: config.Logger,
 		topics: newTopicTable(), cache: newCache(cluster.Retention),
 		sources: newSourceTable(cluster.ShardCount), fetches: newFetchTable(),
@@ -118,16 +120,11 @@ func (e *Egress) GetStatistics() Statistics {
 }
 
 // HandlePeerUp implements link.Observer.
-func (e *Egress) HandlePeerUp(peer *link.Peer) {
-	delete(e.fetches.unreachableSince, peer.Info.ID)
-	e.relays.checkAt = e.clock.Now
-}
+func (e *Egress) HandlePeerUp(*link.Peer) { e.relays.checkAt = e.clock.Now }
 
 // HandlePeerDown implements link.Observer. The loss of a broker also arrives as route changes.
 func (e *Egress) HandlePeerDown(peer *link.Peer) {
-	delete(e.fetches.window.roundTrips, peer.Info.ID)
-	e.fetches.noteUnreachable(peer.Info.ID, e.clock.Now)
-	e.abandonFetches(func(f *fetch) bool { return f.peer == peer })
+	e.abandonFetches(func(f *fetch) bool { return f.round.Peer == peer })
 	e.relays.checkAt = e.clock.Now
 }
 
@@ -136,6 +133,9 @@ func (e *Egress) Poll() time.Duration {
 	e.removeSubscriptions()
 	e.checkRelays()
 	e.maintainFeeds()
+	if e.reader.IsStallCheckDue() {
+		e.abandonFetches(func(f *fetch) bool { return f.round.IsStalled() })
+	}
 	e.runBulkWork()
 	e.sendFetches()
 	e.cache.expire(e.clock.Now)

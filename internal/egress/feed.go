@@ -12,7 +12,7 @@ const latencySampleInterval = 16
 
 // openFeedAtBroker leaves the feed closed if the shard has no source; a route change then opens it.
 func (e *Egress) openFeedAtBroker(t *topic, after wire.Position) {
-	if source := e.sources.shards[t.shard].source; source != nil {
+	if source := e.reader.GetSource(t.shard); source != nil {
 		e.openFeed(t, source, after)
 	}
 }

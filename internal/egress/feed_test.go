@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -44,10 +45,10 @@ func TestFeedsMoveToTheFirstCommitPointAndEnd(t *testing.T) {
 		f.addSubscription(sink, id, fmt.Sprint("topic/", id), wire.StartNext, 0)
 	}
 	f.AnnounceRoutes(1, 3, 2)
-	if f.RunFor(settleDelay / 2); f.brokers[1].countFeeds() != 600 {
+	if f.RunFor(reader.SettleDelay / 2); f.brokers[1].countFeeds() != 600 {
 		t.Fatalf("%d feeds stayed on their working source, expected 600", f.brokers[1].countFeeds())
 	}
-	f.RunFor(settleDelay)
+	f.RunFor(reader.SettleDelay)
 	if second, third := f.brokers[1].countFeeds(), f.brokers[2].countFeeds(); second != 0 || third != 600 {
 		t.Fatalf("brokers 2 and 3 have %d and %d feeds, expected 0 and 600", second, third)
 	}

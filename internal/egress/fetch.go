@@ -1,12 +1,12 @@
 package egress
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/timer"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -19,11 +19,10 @@ const (
 	minFetchBackoff = 2 * time.Millisecond
 	maxFetchBackoff = time.Second
 
-	// A replica that is unreachable may hold the messages that the others lack, so no loss is reported
-	// until it has been unreachable this long. After a generation reset it is most likely dead.
-	replicaTimeout            = time.Minute
-	earlierGenerationTimeout  = 5 * time.Second
-	unreachableRecordDuration = time.Hour
+	// fetchWindowBytes limits the cost of the outstanding results. On overflow, fetches wait in order.
+	fetchWindowBytes      = 512 << 10
+	estimatedMessageBytes = 512
+	minFetchCostBytes     = 4 << 10
 )
 
 type fetchKey struct {
@@ -40,18 +39,13 @@ type fetch struct {
 	page *page
 
 	request   uint64
-	peer      *link.Peer
 	costBytes int
 	sentAt    time.Duration
 
-	replicas  []wire.NodeID
-	nextIndex int
-	// changeCount is the shard's count when replicas was copied.
-	changeCount uint64
+	round reader.Round
 	// isBehind means that a message after the cursor is known to have been committed.
-	isBehind       bool
-	acceptsLoss    bool
-	isInconclusive bool
+	isBehind    bool
+	acceptsLoss bool
 	// fallback is the outcome unless a replica has more: an empty page, or the smallest loss.
 	fallback *page
 }
@@ -60,38 +54,30 @@ type fetchTable struct {
 	byKey    map[fetchKey]*fetch
 	deferred timer.Queue[*fetch]
 	ready    fifo.Queue[*fetch]
-	// outstanding has at most maxDivisor*windowBytes/minFetchCostBytes fetches, oldest first.
-	outstanding      []*fetch
-	window           fetchWindow
-	lastRequest      uint64
-	unreachableSince map[wire.NodeID]time.Duration
+	// outstanding is oldest first, and usedBytes the sum of its costs.
+	outstanding []*fetch
+	usedBytes   int
+	lastRequest uint64
 }
 
-func newFetchTable() fetchTable {
-	return fetchTable{
-		byKey: make(map[fetchKey]*fetch), unreachableSince: make(map[wire.NodeID]time.Duration),
-		window: fetchWindow{roundTrips: make(map[wire.NodeID]roundTrip)},
-	}
-}
+func newFetchTable() fetchTable { return fetchTable{byKey: make(map[fetchKey]*fetch)} }
 
 func (table *fetchTable) canSend() bool {
-	return table.ready.Len() > 0 && table.window.hasCapacity()
+	return table.ready.Len() > 0 && table.usedBytes < fetchWindowBytes
 }
 
-// noteUnreachable returns how long the node has been unreachable.
-func (table *fetchTable) noteUnreachable(id wire.NodeID, now time.Duration) time.Duration {
-	since, found := table.unreachableSince[id]
-	if !found {
-		maps.DeleteFunc(table.unreachableSince, func(_ wire.NodeID, since time.Duration) bool { return now-since > unreachableRecordDuration })
-		since, table.unreachableSince[id] = now, now
+// estimateFetchBytes guesses the size of the page after cursor.
+func estimateFetchBytes(t *topic, cursor wire.Position) int {
+	if cursor.Epoch != t.head.Epoch || !cursor.Before(t.head) {
+		return minFetchCostBytes
 	}
-	return now - since
+	return max(int(min(t.head.Sequence-cursor.Sequence, maxPageBytes/estimatedMessageBytes))*estimatedMessageBytes, minFetchCostBytes)
 }
 
 func (table *fetchTable) takeOutstanding(index int) *fetch {
 	f := table.outstanding[index]
 	table.outstanding = slices.Delete(table.outstanding, index, index+1)
-	table.window.usedBytes -= f.costBytes
+	table.usedBytes -= f.costBytes
 	return f
 }
 
@@ -132,71 +118,40 @@ func (e *Egress) sendFetches() {
 }
 
 func (e *Egress) startFetch(f *fetch) {
-	t := f.topic
-	shard := &e.sources.shards[t.shard]
-	f.changeCount, f.isBehind = shard.changeCount, !f.after.IsZero() && f.after.Before(t.head)
-	if shard.source != nil {
-		f.replicas = append(f.replicas, shard.source.Info.ID)
-	}
-	// The leader and the commit points come before the other replicas, which may be silent or slow.
-	shardRoute := e.routes.GetRoute(t.shard)
-	for _, ids := range [...][]wire.NodeID{shardRoute.CommitPoints, {shardRoute.Leader}, shardRoute.Replicas} {
-		for _, id := range ids {
-			if id != 0 && !slices.Contains(f.replicas, id) {
-				f.replicas = append(f.replicas, id)
-			}
-		}
-	}
+	f.isBehind = !f.after.IsZero() && f.after.Before(f.topic.head)
+	e.reader.StartRound(&f.round, f.topic.shard, wire.GetGeneration(f.after))
 	e.askNextReplica(f)
 }
 
-func (e *Egress) isOfEarlierGeneration(f *fetch) bool {
-	return wire.GetGeneration(f.after) < e.routes.GetRoute(f.topic.shard).Generation
-}
-
 func (e *Egress) askNextReplica(f *fetch) {
-	table := &e.fetches
 	if f.waiters.first == nil {
 		e.finishFetch(f, nil)
 		return
 	}
-	for f.nextIndex < len(f.replicas) {
-		id := f.replicas[f.nextIndex]
-		f.nextIndex++
-		if f.peer = e.links.GetPeer(id); f.peer == nil {
-			timeout := replicaTimeout
-			if e.isOfEarlierGeneration(f) {
-				timeout = earlierGenerationTimeout
-			}
-			f.isInconclusive = table.noteUnreachable(id, e.clock.Now) < timeout || f.isInconclusive
-			continue
-		}
-		// Just after a route change, a healthy replica will have the messages before a slow one answers.
-		if shard := &e.sources.shards[f.topic.shard]; f.peer.IsSuspected() && f.peer != shard.source && shard.settleAt != stream.Never {
-			f.isInconclusive = true
-			continue
-		}
-		table.lastRequest++
-		f.request, f.sentAt = table.lastRequest, e.clock.Now
-		table.outstanding = append(table.outstanding, f)
-		f.costBytes = table.window.reserve(id, estimateFetchBytes(f.topic, f.after))
-		e.statistics.FetchCount++
-		frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: maxPageBytes, AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
-		f.peer.Commit(frame.Append(f.peer.Buffer(len(frame.Topic))), stream.Immediate)
+	if !e.reader.SelectNextReplica(&f.round) {
+		e.finishRound(f)
 		return
 	}
-	e.finishRound(f)
+	table, peer := &e.fetches, f.round.Peer
+	table.lastRequest++
+	f.request, f.sentAt = table.lastRequest, e.clock.Now
+	f.costBytes = e.reader.ScaleCost(peer, estimateFetchBytes(f.topic, f.after))
+	table.outstanding = append(table.outstanding, f)
+	table.usedBytes += f.costBytes
+	e.statistics.FetchCount++
+	frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: maxPageBytes, AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
+	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
 }
 
 func (e *Egress) finishRound(f *fetch) {
 	switch {
 	case f.fallback != nil && f.fallback.isEmpty():
 		e.finishFetch(f, f.fallback)
-	case f.isInconclusive || !f.isBehind || !f.topic.isOpen || f.changeCount != e.sources.shards[f.topic.shard].changeCount:
-		// A loss is reported only by a working shard, all of whose current replicas have answered.
+	case !f.isBehind || !e.reader.ProvesLoss(&f.round, f.topic.isOpen):
 		e.finishFetch(f, nil)
 	case !f.acceptsLoss:
-		f.acceptsLoss, f.nextIndex = true, 0
+		f.acceptsLoss = true
+		f.round.Repeat()
 		e.askNextReplica(f)
 	default:
 		e.finishFetch(f, f.fallback)
@@ -235,15 +190,15 @@ func (e *Egress) handleFetchResult(_ *link.Peer, body []byte) error {
 	}
 	answer := &page{after: e.fetches.outstanding[index].after, gapReason: max(result.Gap, wire.GapExpired), fetchedAt: e.clock.Now}
 	answer.start = result.Cursor
-	reader := wire.NewReader(result.Messages)
-	for reader.HasMore() {
-		answer.addresses.Push(e.cache.store(reader.ReadBytes32(), e.clock.Now))
+	messages := wire.NewReader(result.Messages)
+	for messages.HasMore() {
+		answer.addresses.Push(e.cache.store(messages.ReadBytes32(), e.clock.Now))
 	}
-	if err := reader.Finish("fetch result frame"); err != nil {
+	if err := messages.Finish("fetch result frame"); err != nil {
 		return err
 	}
 	f := e.fetches.takeOutstanding(index)
-	e.fetches.window.recordRoundTrip(f.peer.Info.ID, f.sentAt, e.clock.Now)
+	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
 	if e.recordAnswer(f, result.Status, answer) {
 		e.finishFetch(f, answer)
 	} else {
@@ -260,10 +215,10 @@ func (e *Egress) recordAnswer(f *fetch, status wire.FetchStatus, answer *page) (
 		answer.isBeyondHead = true
 		return true
 	case status != wire.FetchServed || answer.start.Before(f.after) || answer.start.IsZero():
-		f.isInconclusive = true
+		f.round.IsInconclusive = true
 	case answer.isEmpty() && f.isBehind:
 		// The replica lags, unless the cursor is at the end of what it has of an earlier generation.
-		f.isInconclusive = f.isInconclusive || !e.isOfEarlierGeneration(f)
+		f.round.IsInconclusive = f.round.IsInconclusive || !f.round.IsEarlierGeneration
 	case answer.isEmpty():
 		// Without a feed, another survivor may know of more.
 		f.fallback = answer

@@ -7,6 +7,7 @@ import (
 	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/route"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/timer"
@@ -16,50 +17,15 @@ import (
 const (
 	// repairsPerPoll bounds one slice of reopening to about 100 µs.
 	repairsPerPoll = 512
-	// Feeds that work move to a better source only after settleDelay without a change, so that a
-	// flapping follower does not move them each time, and then at 32,000 feeds/s.
-	settleDelay       = time.Second
+	// Feeds that work move to a better source at 32,000 feeds/s, from reader.SettleDelay after the last change.
 	rebalanceInterval = time.Millisecond
 	rebalanceBatch    = 32
-
-	minFeedBackoff = time.Millisecond
-	maxFeedBackoff = 250 * time.Millisecond
-	// maxLeaderlessBackoff is longer because the next leader announces itself.
-	maxLeaderlessBackoff = 4 * time.Second
 )
 
-// sourceRank orders the brokers that can serve a shard's feeds.
-type sourceRank uint8
-
-const (
-	rankUnlisted sourceRank = iota
-	// A mere replica learns of commits late, or is the silent follower that the leader has bypassed.
-	rankReplica
-	rankLeader
-	rankCommitPoint
-)
-
-func rankSource(shardRoute *wire.Route, id wire.NodeID) sourceRank {
-	switch {
-	case slices.Contains(shardRoute.CommitPoints, id):
-		return rankCommitPoint
-	case id == shardRoute.Leader:
-		return rankLeader
-	case slices.Contains(shardRoute.Replicas, id):
-		return rankReplica
-	}
-	return rankUnlisted
-}
-
-// shardFeeds is one shard's topics and the broker on which they open their feeds.
+// shardFeeds is one shard's topics, and when their feeds are reopened.
 type shardFeeds struct {
-	topics []*topic
-	source *link.Peer
-	// refusers have closed a feed since the last route change, and are tried last.
-	refusers     []wire.NodeID
-	failureCount int
-	changeCount  uint64
-	isOrphaned   bool
+	topics     []*topic
+	isOrphaned bool
 	// Each time is stream.Never unless it is scheduled. timerAt is the valid entry in sourceTable.timers.
 	repairAt, settleAt, orphanAt, timerAt time.Duration
 }
@@ -129,52 +95,10 @@ func (table *sourceTable) armTimer(shard wire.ShardID) {
 	}
 }
 
-// chooseSource returns the best reachable broker, or nil. That is the first commit point that is not quarantined, which
-// lets the others take their entries in batches. Among equals it prefers this node, and then a hash of
-// the shard and the broker, which every egress node computes alike, so that one broker sends all copies.
-func (e *Egress) chooseSource(shard wire.ShardID) (best *link.Peer) {
-	shardRoute, bestScore := e.routes.GetRoute(shard), uint64(0)
-	for _, ids := range [...][]wire.NodeID{shardRoute.CommitPoints, {shardRoute.Leader}, shardRoute.Replicas} {
-		for _, id := range ids {
-			peer := e.links.GetPeer(id)
-			if peer == nil {
-				continue
-			}
-			score := uint64(rankSource(shardRoute, id))<<33 | hashSource(shard, id)
-			if id == e.links.Self().ID {
-				score |= 1 << 32
-			}
-			if slices.Index(shardRoute.CommitPoints, id) == 0 {
-				score |= 1 << 39
-			}
-			if !peer.IsQuarantined() {
-				score |= 1 << 40
-			}
-			if !slices.Contains(e.sources.shards[shard].refusers, id) {
-				score |= 1 << 41
-			}
-			if score > bestScore {
-				best, bestScore = peer, score
-			}
-		}
-	}
-	return best
-}
-
-// hashSource returns 32 bits.
-func hashSource(shard wire.ShardID, id wire.NodeID) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15
-	hash := (uint64(id) ^ uint64(shard)*multiplier) * multiplier
-	return (hash ^ hash>>32) * multiplier >> 32
-}
-
 // HandleRouteChange implements route.Observer.
 func (e *Egress) HandleRouteChange(change route.Change) {
 	state, now := &e.sources.shards[change.Shard], e.clock.Now
-	state.changeCount++
-	state.refusers, state.failureCount = state.refusers[:0], 0
-	state.source = e.chooseSource(change.Shard)
-	state.repairAt, state.settleAt = now, now+settleDelay
+	state.repairAt, state.settleAt = now, now+reader.SettleDelay
 	if e.routes.GetLeader(change.Shard) != nil {
 		state.isOrphaned, state.orphanAt = false, stream.Never
 	} else if !state.isOrphaned {
@@ -182,20 +106,10 @@ func (e *Egress) HandleRouteChange(change route.Change) {
 	}
 	e.sources.armTimer(change.Shard)
 	if change.IsInterruption {
-		e.abandonFetches(func(f *fetch) bool { return f.topic.shard == change.Shard && e.isBypassed(change.Shard, f.peer) })
+		e.abandonFetches(func(f *fetch) bool {
+			return f.topic.shard == change.Shard && e.reader.IsBypassed(change.Shard, f.round.Peer)
+		})
 	}
-}
-
-// isBypassed reports whether a broker may be silent or slow, and the shard's source is not.
-func (e *Egress) isBypassed(shard wire.ShardID, peer *link.Peer) bool {
-	shardRoute, source := e.routes.GetRoute(shard), e.sources.shards[shard].source
-	if source == nil {
-		return false
-	}
-	if peer.IsQuarantined() != source.IsQuarantined() {
-		return peer.IsQuarantined()
-	}
-	return rankSource(shardRoute, peer.Info.ID) < rankLeader && rankSource(shardRoute, source.Info.ID) >= rankLeader
 }
 
 // noteRefusal schedules the reopening of a shard's closed feeds. A broker closes them all at once, so
@@ -205,21 +119,8 @@ func (e *Egress) noteRefusal(shard wire.ShardID, refuser *link.Peer) {
 	if state.repairAt != stream.Never {
 		return
 	}
-	state.repairAt = now
-	if refuser == state.source {
-		if slices.Contains(state.refusers, refuser.Info.ID) {
-			state.refusers = state.refusers[:0]
-		}
-		state.refusers = append(state.refusers, refuser.Info.ID)
-		state.source = e.chooseSource(shard)
-		maxBackoff := maxFeedBackoff
-		if state.isOrphaned {
-			maxBackoff = maxLeaderlessBackoff
-		}
-		state.repairAt += timer.ComputeBackoff(minFeedBackoff, maxBackoff, state.failureCount, e.random.Uint64())
-		state.settleAt = state.repairAt + settleDelay
-		state.failureCount++
-	}
+	state.repairAt = now + e.reader.NoteRefusal(shard, refuser, state.isOrphaned)
+	state.settleAt = state.repairAt + reader.SettleDelay
 	e.sources.armTimer(shard)
 }
 
@@ -255,8 +156,8 @@ func (e *Egress) runShardTimers(shard wire.ShardID) {
 		state.isOrphaned, state.orphanAt, state.repairAt = true, stream.Never, now
 	}
 	if now >= state.settleAt {
-		state.refusers, state.failureCount, state.settleAt = state.refusers[:0], 0, stream.Never
-		state.source = e.chooseSource(shard)
+		state.settleAt = stream.Never
+		e.reader.Settle(shard)
 		table.rebalances.schedule(shard, len(state.topics))
 	}
 	if now >= state.repairAt {
@@ -271,7 +172,7 @@ func (e *Egress) repairFeed(t *topic) {
 	if t.hasParent() {
 		return
 	}
-	if t.source == nil || t.source.IsClosed() || e.isBypassed(t.shard, t.source) {
+	if t.source == nil || t.source.IsClosed() || e.reader.IsBypassed(t.shard, t.source) {
 		e.closeFeed(t)
 		e.openFeedAtBroker(t, t.head)
 	}
@@ -288,10 +189,10 @@ func (e *Egress) rebalanceFeeds() {
 		if t == nil {
 			return
 		}
-		state := &table.shards[t.shard]
-		isSettled := state.settleAt == stream.Never && state.source != nil && e.routes.GetLeader(t.shard) != nil
-		if isSettled && t.source != state.source && !t.hasParent() {
-			e.openFeed(t, state.source, t.head)
+		source := e.reader.GetSource(t.shard)
+		isSettled := table.shards[t.shard].settleAt == stream.Never && source != nil && e.routes.GetLeader(t.shard) != nil
+		if isSettled && t.source != source && !t.hasParent() {
+			e.openFeed(t, source, t.head)
 			moveCount++
 		}
 	}

@@ -6,14 +6,9 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/timer"
 	"github.com/hivelane/hivelane/internal/wire"
-)
-
-const (
-	initialRetryDelay = 4 * time.Millisecond
-	maxRetryDelay     = 250 * time.Millisecond
 )
 
 type feedKey struct {
@@ -28,9 +23,7 @@ type feedShard struct {
 	// offset and generation are the furthest cursor that any source has reported.
 	offset     uint64
 	generation wire.Generation
-	// refusalCount, since the shard was last open, selects the next source.
-	refusalCount uint8
-	isOpen       bool
+	isOpen     bool
 }
 
 func (s *feedShard) getHead() wire.ShardCursor {
@@ -48,10 +41,9 @@ type feed struct {
 	unknownHeadCount int
 	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
 	subscriptions []*Subscription
-	retryCount    int
-	lastRetryAt   time.Duration
-	isChanged     bool
-	hasRetryTimer bool
+	// retryAt is the time of the latest timer that reopens closed shards.
+	retryAt   time.Duration
+	isChanged bool
 }
 
 func (t *Feeds) findOrCreateFeed(key feedKey) *feed {
@@ -101,7 +93,7 @@ func (f *feed) reconcile() {
 		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
 		var source *link.Peer
 		if len(f.subscriptions) > 0 {
-			source = f.selectSource(span.Shard, shard)
+			source = f.tier.reader.GetSource(span.Shard)
 		}
 		if source == shard.source {
 			continue
@@ -123,27 +115,6 @@ func (f *feed) reconcile() {
 		f.tier.removeFeed(f)
 	}
 	f.confirmSubscriptions()
-}
-
-// selectSource prefers the first commit point. It acknowledges the publishes, so a new subscription
-// starts after them, and the other replicas can take their entries in batches. selectSource returns nil
-// if no replica is reachable; a route change follows when one is.
-func (f *feed) selectSource(id wire.ShardID, shard *feedShard) *link.Peer {
-	route := f.tier.routes.GetRoute(id)
-	// A quarantined broker is the last choice, until every replica has had the chance to refuse.
-	var quarantined *link.Peer
-	for _, nodes := range [...][]wire.NodeID{route.CommitPoints, route.Replicas} {
-		for offset := range nodes {
-			switch peer := f.tier.links.GetPeer(nodes[(offset+int(shard.refusalCount))%len(nodes)]); {
-			case peer == nil:
-			case peer.IsQuarantined() && int(shard.refusalCount) < len(route.Replicas):
-				quarantined = peer
-			default:
-				return peer
-			}
-		}
-	}
-	return quarantined
 }
 
 func (f *feed) confirmSubscriptions() {
@@ -205,9 +176,8 @@ func (t *Feeds) handleProgress(peer *link.Peer, body []byte) error {
 			return err
 		}
 		if shard := &f.shards[index]; shard.source == peer {
-			if shard.isOpen = progress.Kind != wire.ProgressClosure; shard.isOpen {
-				shard.refusalCount = 0
-			} else {
+			shard.isOpen = progress.Kind != wire.ProgressClosure
+			if !shard.isOpen {
 				f.handleClosure(span.Shard, shard)
 			}
 		}
@@ -222,19 +192,34 @@ func (t *Feeds) handleProgress(peer *link.Peer, body []byte) error {
 func (f *feed) handleClosure(id wire.ShardID, shard *feedShard) {
 	// The closure may be older than a later request to the same broker, which must not stay open.
 	shard.source.Send(&wire.UpdateFilterFeed{ID: f.id, Removed: wire.Spans(nil).Add(wire.Span{Shard: id})})
+	t := f.tier
+	delay := t.reader.NoteRefusal(id, shard.source, t.routes.GetLeader(id) == nil)
 	shard.source = nil
-	shard.refusalCount++
-	if f.hasRetryTimer {
+	t.scheduleSettling(id, delay+reader.SettleDelay)
+	// One timer serves the feed's shards, so it is at the earliest of their delays.
+	if retryAt := t.clock.Now + delay; f.retryAt <= t.clock.Now || retryAt < f.retryAt {
+		f.retryAt = retryAt
+		t.schedule(delay, f.markChanged)
+	}
+}
+
+// scheduleSettling returns a shard's feeds to its best broker, unless another closure comes within delay.
+func (t *Feeds) scheduleSettling(id wire.ShardID, delay time.Duration) {
+	_, hasTimer := t.settleAt[id]
+	t.settleAt[id] = t.clock.Now + delay
+	if !hasTimer {
+		t.schedule(delay, func() { t.settleShard(id) })
+	}
+}
+
+func (t *Feeds) settleShard(id wire.ShardID) {
+	if remaining := t.settleAt[id] - t.clock.Now; remaining > 0 {
+		t.schedule(remaining, func() { t.settleShard(id) })
 		return
 	}
-	now := f.tier.clock.Now
-	if now-f.lastRetryAt > 2*maxRetryDelay {
-		f.retryCount = 0
+	delete(t.settleAt, id)
+	if t.routes.GetLeader(id) != nil {
+		t.reader.Settle(id)
+		t.hasRouteChanged = true
 	}
-	f.hasRetryTimer, f.lastRetryAt = true, now
-	f.tier.schedule(timer.ComputeBackoff(initialRetryDelay, maxRetryDelay, f.retryCount, uint64(f.id)), func() {
-		f.hasRetryTimer = false
-		f.markChanged()
-	})
-	f.retryCount++
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/route"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/timer"
@@ -49,6 +50,7 @@ type Feeds struct {
 	clock      *stream.Clock
 	links      *link.Manager
 	routes     *route.Table
+	reader     *reader.Reader
 	ingress    *ingress.Ingress
 	shardCount int
 
@@ -63,7 +65,9 @@ type Feeds struct {
 	scanQueues      map[*link.Peer]*scanQueue
 	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
 	interruptedShards map[wire.ShardID]bool
-	timers            timer.Queue[func()]
+	// settleAt has the time for reader.Settle of each shard whose source has closed a feed.
+	settleAt map[wire.ShardID]time.Duration
+	timers   timer.Queue[func()]
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
 	message wire.FilterMessage
@@ -77,9 +81,10 @@ type Feeds struct {
 func New(config Config) *Feeds {
 	t := &Feeds{
 		clock: config.Clock, links: config.Links, routes: config.Routes, ingress: config.Ingress,
+		reader:     reader.New(config.Clock, config.Links, config.Routes),
 		shardCount: config.Routes.GetCluster().ShardCount,
 		feedsByKey: make(map[feedKey]*feed), feedsByID: make(map[uint32]*feed), scanQueues: make(map[*link.Peer]*scanQueue),
-		interruptedShards: make(map[wire.ShardID]bool),
+		interruptedShards: make(map[wire.ShardID]bool), settleAt: make(map[wire.ShardID]time.Duration),
 	}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
@@ -118,6 +123,9 @@ func (t *Feeds) Poll() time.Duration {
 			f.markChanged()
 		}
 	}
+	if t.reader.IsStallCheckDue() {
+		t.restartStalledScans()
+	}
 	for range tasksPerPoll {
 		task, isDue := t.timers.TakeExpired(t.clock.Now)
 		if isDue {
@@ -129,6 +137,9 @@ func (t *Feeds) Poll() time.Duration {
 		case len(t.interruptedShards) > 0:
 			t.moveInterruptedScans()
 		case !isDue:
+			if t.hasRouteChanged {
+				return t.clock.Now
+			}
 			return t.timers.GetDeadline()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/fifo"
 	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/reader"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/timer"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -25,17 +26,9 @@ const (
 	minResultBytes = 256
 	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.
 	maxBrokerScanBytes = 4 * maxScanCostBytes
-	// Congestion lengthens the round trip in which those limits are used once, so they grow by their size per
-	// roundTripUnit. Otherwise a cluster can append faster than a subscription scans.
-	roundTripUnit     = 8 * time.Millisecond
-	maxWindowMultiple = 8
-	// The first fastRoundCount rounds, about a second, skip a slow replica. After a failover, a healthy one will
-	// have the messages before the slow one answers.
-	fastRoundCount = 10
-	// An unreachable replica may hold what the others lack, so a loss is reported only after this time.
-	// After a generation reset, that replica is most likely dead.
-	lossDelay                  = time.Minute
-	earlierGenerationLossDelay = 5 * time.Second
+
+	minRoundBackoff = 4 * time.Millisecond
+	maxRoundBackoff = 250 * time.Millisecond
 )
 
 // scan reads one shard for a subscription until its cursor has reached the feed's head.
@@ -47,13 +40,10 @@ type scan struct {
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
 
-	// The remaining fields describe the failures since the last progress. A round asks every replica.
-	askedCount, roundCount int
-	// isInconclusive and hasUnreachableReplica describe the current round.
-	isInconclusive, hasUnreachableReplica bool
-	// missingSince is the end of the first of the consecutive rounds in which no replica had the message.
-	missingSince time.Duration
-	acceptLoss   bool
+	// The remaining fields describe the failures since the last progress.
+	round      reader.Round
+	roundCount int
+	acceptLoss bool
 	// smallestLoss is the earliest cursor at which a replica of this round offered to continue after a
 	// loss. The next round takes the first offer that is as good, up to lossLimit.
 	smallestLoss, lossLimit wire.ShardCursor
@@ -70,6 +60,7 @@ type scanQueue struct {
 type sentScan struct {
 	scan      *scan
 	costBytes int
+	sentAt    time.Duration
 }
 
 // takeScans removes and returns the scans that satisfy predicate. The results of the sent ones will be discarded.
@@ -101,12 +92,8 @@ func (s *selectivity) estimateResultBytes(costBytes int) int {
 	return max(costBytes*(s.matchedBytes+1)/(s.scannedBytes+1), minResultBytes)
 }
 
-func (t *Feeds) scaleWindow(limitBytes int) int {
-	return limitBytes * min(1+int(t.links.GetRoundTripMargin()/roundTripUnit), maxWindowMultiple)
-}
-
 func (s *Subscription) startScans() {
-	for s.canDeliver() && s.awaitedResultBytes < s.feed.tier.scaleWindow(maxSubscriptionResultBytes) && s.waitingScans.Len() > 0 {
+	for s.canDeliver() && s.awaitedResultBytes < maxSubscriptionResultBytes && s.waitingScans.Len() > 0 {
 		c, t := s.waitingScans.Pop(), s.feed.tier
 		if !s.isBehind(c.shardIndex) {
 			s.cursors[c.shardIndex].state = cursorLive
@@ -122,8 +109,9 @@ func (s *Subscription) startScans() {
 			queue = new(scanQueue)
 			t.scanQueues[peer] = queue
 		}
-		c.costBytes = c.estimateCost()
-		c.resultBytes = s.selectivity.estimateResultBytes(c.costBytes)
+		scannedBytes := c.estimateCost()
+		c.costBytes = t.reader.ScaleCost(peer, scannedBytes)
+		c.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
 		s.awaitedResultBytes += c.resultBytes
 		queue.waiting.Push(c)
 		t.sendScans(peer, queue)
@@ -138,48 +126,25 @@ func (c *scan) estimateCost() int {
 	return int(min(max(head.offset-cursor.offset, minScanCostBytes), maxScanCostBytes))
 }
 
-// selectReplica returns nil at the end of a round. The feed's source comes first: its answer is
-// ordered with the feed, so a scan that reaches its head has caught up.
+// selectReplica returns nil at the end of a round.
 func (c *scan) selectReplica() *link.Peer {
-	f := c.subscription.feed
-	if c.askedCount == 0 {
-		c.askedCount++
-		if source := f.shards[c.shardIndex].source; source != nil && !source.IsClosed() {
-			return source
-		}
+	s, t := c.subscription, c.subscription.feed.tier
+	if !c.round.IsStarted() {
+		t.reader.StartRound(&c.round, s.feed.partition.GetShard(c.shardIndex), s.cursors[c.shardIndex].generation)
 	}
-	for replicas := f.tier.routes.GetRoute(f.partition.GetShard(c.shardIndex)).Replicas; c.askedCount <= len(replicas); {
-		c.askedCount++
-		switch peer := f.tier.links.GetPeer(replicas[c.askedCount-2]); {
-		case peer == nil:
-			c.hasUnreachableReplica = true
-		case peer.IsSuspected() && c.roundCount < fastRoundCount:
-			c.isInconclusive = true
-		default:
-			return peer
-		}
+	if !t.reader.SelectNextReplica(&c.round) {
+		return nil
 	}
-	return nil
+	return c.round.Peer
 }
 
 // finishRound schedules the next round. Meanwhile the scan leaves its slot to other shards.
 func (c *scan) finishRound() {
 	s, t := c.subscription, c.subscription.feed.tier
-	shard, delay := &s.feed.shards[c.shardIndex], lossDelay
-	if s.cursors[c.shardIndex].generation < shard.generation {
-		delay = earlierGenerationLossDelay
-	}
-	// Only a working shard has a complete list of replicas.
-	c.isInconclusive = c.isInconclusive || !shard.isOpen
+	c.acceptLoss = t.reader.ProvesLoss(&c.round, s.feed.shards[c.shardIndex].isOpen)
 	c.lossLimit, c.smallestLoss = c.smallestLoss, wire.ShardCursor{}
-	if c.isInconclusive {
-		c.missingSince = 0
-	} else if c.missingSince == 0 {
-		c.missingSince = t.clock.Now
-	}
-	c.acceptLoss = !c.isInconclusive && (!c.hasUnreachableReplica || t.clock.Now-c.missingSince >= delay)
-	c.askedCount, c.isInconclusive, c.hasUnreachableReplica = 0, false, false
-	t.schedule(timer.ComputeBackoff(initialRetryDelay, maxRetryDelay, c.roundCount, uint64(c.shardIndex)), func() {
+	c.round.Reset()
+	t.schedule(timer.ComputeBackoff(minRoundBackoff, maxRoundBackoff, c.roundCount, uint64(c.shardIndex)), func() {
 		if !s.isClosed {
 			s.waitingScans.Push(c)
 			s.startScans()
@@ -189,7 +154,7 @@ func (c *scan) finishRound() {
 }
 
 func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
-	for queue.sentBytes < t.scaleWindow(maxBrokerScanBytes) && queue.waiting.Len() > 0 {
+	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
 		c := queue.waiting.Pop()
 		s := c.subscription
 		if s.isClosed {
@@ -198,7 +163,7 @@ func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
 		c.requested = s.cursors[c.shardIndex].get()
 		request := wire.Scan{Shard: s.feed.partition.GetShard(c.shardIndex), Cursor: c.requested, AcceptLoss: c.acceptLoss, Filter: []byte(s.feed.filter)}
 		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
-		queue.sent.Push(sentScan{scan: c, costBytes: c.costBytes})
+		queue.sent.Push(sentScan{scan: c, costBytes: c.costBytes, sentAt: t.clock.Now})
 		queue.sentBytes += c.costBytes
 		t.statistics.ScanCount++
 	}
@@ -216,24 +181,35 @@ func (t *Feeds) abortScans(peer *link.Peer) {
 // moveInterruptedScans stops waiting for the brokers that the new routes bypass. The route of a silent
 // broker's shard changes within 500 ms, while its link to this node lasts for a second or more.
 func (t *Feeds) moveInterruptedScans() {
-	var interrupted []*scan
-	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b *link.Peer) int { return cmp.Compare(a.Info.ID, b.Info.ID) }) {
-		interrupted = append(interrupted, t.scanQueues[peer].takeScans(func(c *scan) bool {
-			if c.subscription.isClosed {
-				return false
-			}
-			shard := c.subscription.feed.partition.GetShard(c.shardIndex)
-			return t.interruptedShards[shard] && t.routes.IsBypassed(shard, peer.Info.ID)
-		})...)
-	}
+	t.restartScansIf(func(c *scan) bool {
+		shard := c.subscription.feed.partition.GetShard(c.shardIndex)
+		return t.interruptedShards[shard] && t.reader.IsBypassed(shard, c.round.Peer)
+	})
 	clear(t.interruptedShards)
-	restartScans(interrupted)
 }
 
-// restartScans asks the feed's source again. A round with a missing answer cannot establish a loss.
+func (t *Feeds) restartStalledScans() {
+	for peer, queue := range t.scanQueues {
+		if queue.sent.Len() > 0 && reader.IsSlow(peer) {
+			t.restartScansIf(func(c *scan) bool { return c.round.IsStalled() })
+			return
+		}
+	}
+}
+
+func (t *Feeds) restartScansIf(predicate func(*scan) bool) {
+	var taken []*scan
+	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b *link.Peer) int { return cmp.Compare(a.Info.ID, b.Info.ID) }) {
+		taken = append(taken, t.scanQueues[peer].takeScans(func(c *scan) bool { return !c.subscription.isClosed && predicate(c) })...)
+	}
+	restartScans(taken)
+}
+
+// restartScans starts new rounds. The losses that a part of the replicas offered may not be the smallest.
 func restartScans(scans []*scan) {
 	for _, c := range scans {
-		c.askedCount, c.isInconclusive = 0, true
+		c.round.Reset()
+		c.acceptLoss, c.smallestLoss, c.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
 		c.requeue()
 	}
 }
@@ -258,6 +234,7 @@ func (t *Feeds) handleScanResult(peer *link.Peer, body []byte) error {
 	}
 	sent := queue.sent.Pop()
 	queue.sentBytes -= sent.costBytes
+	t.reader.RecordRoundTrip(peer, sent.sentAt)
 	var err error
 	if sent.scan != nil {
 		err = sent.scan.applyResult(&result)
@@ -280,7 +257,7 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 		s.failCursor(index, "is not at the start of a message")
 		return nil
 	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(c.requested) <= 0:
-		c.isInconclusive = c.isInconclusive || result.Status != wire.FetchNotHere
+		c.round.IsInconclusive = c.round.IsInconclusive || result.Status != wire.FetchNotHere
 		return nil
 	case result.Range.Shard != s.feed.partition.GetShard(index):
 		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, s.feed.partition.GetShard(index))
@@ -295,7 +272,8 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 			return err
 		}
 	}
-	*c = scan{subscription: s, shardIndex: index, resultBytes: c.resultBytes}
+	c.round.Reset()
+	*c = scan{subscription: s, shardIndex: index, resultBytes: c.resultBytes, round: c.round}
 	return nil
 }
 

@@ -30,7 +30,7 @@ var layers = []struct {
 	{"SDK", false, []string{"client", "hostaddress"}},
 	{"credentials and files", false, []string{"auth", "textfile"}},
 	{"peer session", true, []string{"link", "route"}},
-	{"tier", true, []string{"broker", "egress", "filterfeed", "ingress"}},
+	{"tier", true, []string{"broker", "egress", "filterfeed", "ingress", "reader"}},
 	{"client protocol", true, []string{"gateway", "mqtt"}},
 	{"engine", true, []string{"engine"}},
 	{"I/O", false, []string{"admin", "catalog", "host", "tcpstate", "transport"}},

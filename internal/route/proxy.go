@@ -65,8 +65,8 @@ func (t *Table) handleProxyRoute(follower *link.Peer, body []byte) error {
 	shard, current := next.Shard, &t.routes[next.Shard]
 	order := compareTerms(next, current)
 	if next.Leader == 0 || order < 0 || order == 0 && t.links.GetPeer(current.Leader) != nil {
-		if t.removeOffer(shard, follower) {
-			t.publishChange(Change{Shard: shard, IsInterruption: true})
+		if slices.Contains(t.proxies.offers[shard], follower) {
+			t.publishChange(Change{Shard: shard, IsInterruption: t.removeOffer(shard, follower)})
 		}
 		return nil
 	}
@@ -81,6 +81,10 @@ func (t *Table) handleProxyRoute(follower *link.Peer, body []byte) error {
 	t.publishChange(change)
 	return nil
 }
+
+// GetProxyOffers returns the followers that have a link to the shard's leader while this node has none. The
+// caller must not modify the list.
+func (t *Table) GetProxyOffers(shard wire.ShardID) []*link.Peer { return t.proxies.offers[shard] }
 
 // removeOffer reports whether follower was the shard's proxy.
 func (t *Table) removeOffer(shard wire.ShardID, follower *link.Peer) (wasProxy bool) {

@@ -85,14 +85,6 @@ func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shar
 // that is a proxy for it. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
 
-// IsBypassed reports whether a broker may be silent or slow: the shard has a reachable leader, and either that
-// leader does not rely on the broker or this node has quarantined it.
-func (t *Table) IsBypassed(shard wire.ShardID, id wire.NodeID) bool {
-	route := &t.routes[shard]
-	isReliedOn := id == route.Leader || slices.Contains(route.CommitPoints, id)
-	return t.leaders[shard] != nil && (!isReliedOn || t.isQuarantined(id))
-}
-
 func (t *Table) isQuarantined(id wire.NodeID) bool {
 	peer := t.links.GetPeer(id)
 	return peer != nil && peer.IsQuarantined()

@@ -23,7 +23,9 @@ type topicPosition struct {
 // filterService is a partitioned consumer that is redeployed with other instance counts. It resumes
 // from checkpoint, or without one from cursor.
 type filterService struct {
-	sim                *Simulation
+	sim *Simulation
+	// servers defaults to all egress nodes.
+	servers            []*node
 	filter, checkpoint string
 	cursor             *cursors.FilterCursor
 	instances          []*filterInstance
@@ -70,7 +72,11 @@ func (f *filterService) deployInstances(instanceCount int, start wire.Start) {
 func (i *filterInstance) connect(start wire.Start) {
 	s, f := i.sim, i.service
 	config := clientcore.Config{Driver: &i.sockets, HandleEvent: i.handleFilterEvent, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0))}
-	for _, server := range s.selectNodes(wire.RoleEgress) {
+	servers := f.servers
+	if servers == nil {
+		servers = s.selectNodes(wire.RoleEgress)
+	}
+	for _, server := range servers {
 		config.Servers = append(config.Servers, server.info.Address)
 	}
 	i.core, i.sockets.process, i.process.Machine = clientcore.New(config), i.process, i.client

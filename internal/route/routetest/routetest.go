@@ -72,7 +72,7 @@ func NewCluster(test testing.TB, brokerCount, shardCount int) *Cluster {
 
 func describeNode(id wire.NodeID, roles wire.Roles) wire.NodeInfo {
 	name := fmt.Sprintf("node-%d", id)
-	return wire.NodeInfo{ID: id, Name: name, Address: name, Roles: roles}
+	return wire.NodeInfo{ID: id, Name: name, Machine: name, Address: name, Roles: roles}
 }
 
 func (c *Cluster) startNode(info wire.NodeInfo) *Node {
