@@ -18,10 +18,11 @@ const maxClientIDBytes = 1024
 // the session (takeover.go), and stores the will.
 type handshake struct {
 	*connection
-	clientID     string
-	isIDAssigned bool
-	cleanStart   bool
-	keepAlive    time.Duration
+	clientID           string
+	isIDAssigned       bool
+	cleanStart         bool
+	keepAlive          time.Duration
+	startedAtUnixMicro int64
 	// isExpiryCapped means that the CONNACK must state the session expiry.
 	isExpiryCapped   bool
 	isSessionPresent bool
@@ -43,7 +44,7 @@ func (c *connection) handleConnect(body []byte) *packet.Error {
 	}
 	h := &handshake{
 		connection: c, clientID: string(request.ClientID), cleanStart: request.CleanStart,
-		keepAlive: time.Duration(request.KeepAliveSeconds) * time.Second,
+		keepAlive: time.Duration(request.KeepAliveSeconds) * time.Second, startedAtUnixMicro: c.server.clock.UnixMicro,
 	}
 	if err := h.applyRequest(&request); err != nil {
 		return err
@@ -82,6 +83,7 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 	positions, _ := properties.FindUser(propertyPositions)
 	h.sendsPositions, h.sendsDetails = string(positions) == "true", properties.GetInteger(packet.RequestProblemInformation, 1) == 1
 	h.outbox.receiveMaximum = uint16(min(properties.GetInteger(packet.ReceiveMaximum, maxInFlightCount), maxInFlightCount))
+	h.aliases.maxOutboundCount = uint16(min(properties.GetInteger(packet.TopicAliasMaximum, 0), maxAliasCount))
 	if name, found := properties.FindUser(propertyProducerID); found {
 		h.inbox.producerName = string(name)
 	}
@@ -128,7 +130,8 @@ func (h *handshake) accept() {
 	}
 	s := h.server
 	properties := s.properties[:0].AddInteger(packet.ReceiveMaximum, maxPendingAckCount).
-		AddInteger(packet.MaximumPacketSize, uint32(s.maxPacketBytes)).AddInteger(packet.SharedSubscriptionAvailable, 0)
+		AddInteger(packet.MaximumPacketSize, uint32(s.maxPacketBytes)).AddInteger(packet.SharedSubscriptionAvailable, 0).
+		AddInteger(packet.TopicAliasMaximum, maxAliasCount)
 	if h.isExpiryCapped {
 		properties = properties.AddInteger(packet.SessionExpiry, uint32(h.session.expiry/time.Second))
 	}

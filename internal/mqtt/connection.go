@@ -35,6 +35,7 @@ type connection struct {
 	maxPacketBytes uint32
 	outbox         outbox
 	subscriptions  subscriptionSet
+	aliases        aliasTable
 	gateway.Client
 
 	session session

@@ -76,6 +76,8 @@ type outbox struct {
 	isBlocked bool
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
 	sentUntilUnixMicro int64
+	// atMostOnceUntilUnixMicro bounds those that a connection without a final save may have sent at QoS 0.
+	atMostOnceUntilUnixMicro int64
 }
 
 func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
@@ -166,6 +168,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if content.Flags&wire.PublishAtMostOnce == 0 {
 		message.QoS = min(options.GetQoS(), 1)
 	}
+	if message.QoS == 0 && !c.IsClosed() && c.mayRepeatAtMostOnce(next, &content) {
+		return true
+	}
 	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasTransitCapacity() || !c.CanDeliver(len(c.subscriptions.byID)) {
 		return false
 	}
@@ -184,11 +189,22 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 	}
+	if c.aliases.maxOutboundCount > 0 && packetBytes+aliasPropertyBytes <= int(c.maxPacketBytes) {
+		c.aliases.applyOutbound(&message)
+		c.server.properties, packetBytes = message.Properties, message.CountBytes(c.version)
+	}
 	c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
 	if c.outbox.writtenBytes += uint64(packetBytes); message.QoS == 0 {
 		c.addInTransit(&next.origin)
 	}
 	return true
+}
+
+// mayRepeatAtMostOnce reports whether a dead gateway may have sent the message already, which QoS 0 forbids to
+// repeat. A client with positions has asked to miss nothing, and recognizes a repetition.
+func (c *connection) mayRepeatAtMostOnce(next *delivery, content *wire.Content) bool {
+	isResumed := next.subscription.sentUntilUnixMicro != 0
+	return isResumed && next.kind == kindLive && content.UnixMicro <= c.outbox.atMostOnceUntilUnixMicro && !c.sendsPositions
 }
 
 func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {

@@ -1,6 +1,7 @@
 package mqtt_test
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"regexp"
@@ -33,6 +34,33 @@ func TestMessageKeepsItsPropertiesAndTheLowerQoS(t *testing.T) {
 		checkEqual(t, "UNSUBACK reasons", string(expect[*packets.Unsuback](rider).Reasons), "\x00\x11")
 		driver.publish("trip/42", "third")
 		rider.expectPayloads()
+	}
+}
+
+func TestTopicAliasesWorkInBothDirections(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider", func(request *packets.Connect) { request.Properties.TopicAliasMaximum = new(uint16(1)) })
+	rider.subscribe("+")
+	driver := c.connect(1, "driver")
+	var received []string
+	for _, topic := range []string{"a", "", "b", ""} {
+		driver.tryPublish(packets.Publish{Topic: topic, Properties: &packets.Properties{TopicAlias: new(uint16(64))}})
+		message := rider.expectPayloads("")[0]
+		received = append(received, fmt.Sprint(message.Topic, ":", *cmp.Or(message.Properties.TopicAlias, new(uint16))))
+	}
+	checkEqual(t, "topics and aliases", fmt.Sprint(received), "[a:1 :1 b:0 b:0]")
+}
+
+func TestRateLimitDelaysPublishesAndRefusesNone(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{MaxPublishRate: 10})
+	driver := c.connect(0, "driver")
+	for range 40 {
+		driver.send(&packets.Publish{Topic: "trip", QoS: 1, PacketID: driver.takePacketID()})
+	}
+	c.run(1050 * time.Millisecond)
+	checkEqual(t, "answers after the burst and one second", len(driver.received), 20)
+	for range 40 {
+		checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, 0)
 	}
 }
 
@@ -250,7 +278,7 @@ func TestRawConversations(t *testing.T) {
 	const (
 		connect311 = "100d 00044d515454 04 02 0000 000161"
 		connect5   = "100e 00044d515454 05 02 0000 00 000161"
-		connack5   = "200d 0000 0a 210400 2700110000 2a00"
+		connack5   = "2010 0000 0d 210400 2700110000 2a00 220040"
 	)
 	c := newCluster(t, 1, gateway.Config{})
 	for _, test := range []struct {
@@ -269,7 +297,9 @@ func TestRawConversations(t *testing.T) {
 		{"second CONNECT", connect5 + connect5, connack5 + "e0..82", true},
 		{"QoS 3", connect5 + "3606 000161 0001 00", connack5 + "e0..81", true},
 		{"packet identifier 0", connect5 + "3206 000161 0000 00", connack5 + "e0..82", true},
-		{"topic alias", connect5 + "3007 000161 03230001", connack5 + "e0..94", true},
+		{"topic alias 0", connect5 + "3007 000161 03230000", connack5 + "e0..94", true},
+		{"topic alias above the maximum", connect5 + "3007 000161 03230041", connack5 + "e0..94", true},
+		{"topic alias without a topic", connect5 + "3006 0000 03230001", connack5 + "e0..82", true},
 		{"repeated property", connect5 + "3008 000161 04 0101 0101", connack5 + "e0..82", true},
 		{"wildcard in a topic", connect5 + "3004 00012b 00", connack5 + "e0..90", true},
 		{"wildcard in a response topic", connect5 + "3008 000161 04 08000123", connack5 + "e0..82", true},

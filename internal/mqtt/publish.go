@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,6 +20,8 @@ const (
 	maxPendingAckCount = 1024
 	// maxSpareAckCount bounds the pendingAcks that the server keeps for reuse.
 	maxSpareAckCount = 16 << 10
+	// minThrottleDelay lets a connection at its rate limit be read in batches.
+	minThrottleDelay = 10 * time.Millisecond
 )
 
 // inbox is the state of a client's publishes.
@@ -40,9 +43,30 @@ type inbox struct {
 	// A publish that fails without a negative answer is repeated on the next connection, and no later one
 	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
 	isEnding, isAbandoning bool
+	isThrottled            bool
 }
 
 func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.countUnresolved() > 0 }
+
+// hasCapacity reports whether another publish can be accepted now.
+func (i *inbox) hasCapacity() bool {
+	isFull := i.acks.Len() >= maxPendingAckCount || i.own.isFull() || i.named.isFull()
+	return !isFull && !i.isEnding && (!i.isAwaitingSave || i.isSaveBatchOpen)
+}
+
+// throttlePublishes reports whether the connection is at its rate limit, and then resumes it later. A
+// refusal would lose the publish, which the client does not repeat.
+func (c *connection) throttlePublishes() bool {
+	delay := c.GetPublishDelay()
+	if delay > 0 && !c.inbox.isThrottled {
+		c.inbox.isThrottled = true
+		c.server.schedule(max(delay, minThrottleDelay), func() {
+			c.inbox.isThrottled = false
+			c.ResumeProposals()
+		})
+	}
+	return c.inbox.isThrottled
+}
 
 // pendingAck is a PUBACK or a PUBREC.
 type pendingAck struct {
@@ -58,12 +82,14 @@ type pendingAck struct {
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving || c.inbox.isEnding || c.inbox.acks.Len() >= maxPendingAckCount || c.inbox.own.isFull() || c.inbox.named.isFull() ||
-		c.inbox.isAwaitingSave && !c.inbox.isSaveBatchOpen {
+	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes() {
 		return false, nil
 	}
 	var request packet.Publish
 	if err := request.Decode(raw, c.version); err != nil {
+		return true, err
+	}
+	if err := c.aliases.resolveInbound(&request); err != nil {
 		return true, err
 	}
 	if string(request.Topic) == tokenTopic {

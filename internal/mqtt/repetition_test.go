@@ -195,3 +195,27 @@ func TestQoS0DeliveriesThatDidNotArriveFollowTheResume(t *testing.T) {
 		}
 	}
 }
+
+func TestQoS0IsNotRepeatedAfterTheGatewayDies(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, tracking := c.connect(0, "rider", withSession(30)), c.connect(0, "tracking", withSession(30), withPositions)
+		rider.subscribe(filter)
+		tracking.subscribe(filter)
+		driver := c.connect(1, "driver")
+		driver.publish("trip/42", "unacknowledged")
+		driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("at most once")})
+		expect[*packets.Publish](rider)
+		checkEqual(t, "QoS", expect[*packets.Publish](rider).QoS, 0)
+		c.gateways[0].Kill()
+
+		// The unacknowledged message takes the cursor back a second time.
+		rider = c.resume(1, "rider", withSession(30))
+		expect[*packets.Publish](rider)
+		rider.expectPayloads()
+		rider = c.resume(1, "rider", withSession(30))
+		driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("live")})
+		rider.expectPayloads("unacknowledged", "live")
+		c.resume(1, "tracking", withSession(30), withPositions).expectPayloads("unacknowledged", "at most once", "live")
+	}
+}

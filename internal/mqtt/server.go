@@ -57,6 +57,8 @@ type Server struct {
 	// connections is indexed by token, from the CONNECT until the session has been released.
 	connections map[uint64]*connection
 	notices     noticeSink
+	// hasReadUpgradedRecord is set once a session record has shown that another gateway knows of the finalization.
+	hasReadUpgradedRecord bool
 
 	// Scratch space, so that the message path does not allocate.
 	name       []byte
@@ -125,6 +127,9 @@ func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
 	const granularity = 20 * time.Millisecond
 	s.timers.Add((s.clock.Now + interval - time.Duration(s.random.Int64N(int64(interval/4)))).Truncate(granularity), task)
 }
+
+// isUpgraded reports whether every gateway reads session records of upgradedSessionFormat.
+func (s *Server) isUpgraded() bool { return s.hasReadUpgradedRecord || s.gateway.Routes.IsFinalized() }
 
 // drawID returns a random value that is not zero.
 func (s *Server) drawID() uint64 { return s.random.Uint64() | 1 }

@@ -6,46 +6,56 @@ import (
 )
 
 const (
-	// sessionFormat is the first byte of a session record. A record of another format is no session.
-	sessionFormat = 3
+	// The first byte of a session record is its format. A record of an unknown format is no session, so
+	// gateways write previousSessionFormat until the cluster is finalized.
+	previousSessionFormat = 3
+	upgradedSessionFormat = 4
 	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
 	maxSavedSubscriptionBytes = 512 << 10
 )
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
+	// isUpgraded selects the format. The previous one has no isWillImmediate or atMostOnceUntilUnixMicro.
+	isUpgraded bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
 	ownerNode wire.NodeID
 	// lastCounter is in the range of counters of the latest connection.
 	producer, lastCounter uint64
 	// willToken is 0 if no will is pending.
-	willToken     uint64
-	willShard     wire.ShardID
-	isWillDelayed bool
+	willToken uint64
+	willShard wire.ShardID
+	// The next connection publishes the will if isWillImmediate, or if isWillDelayed and it ends the session.
+	// Otherwise it cancels the will.
+	isWillImmediate, isWillDelayed bool
 
 	// The other fields are set only if isResumable.
-	isResumable        bool
-	lastPooledID       uint16
-	packetIDs          []savedPacketID
-	sentUntilUnixMicro int64
-	subscriptions      []*subscription
-	receipts           []*receipt
+	isResumable              bool
+	lastPooledID             uint16
+	packetIDs                []savedPacketID
+	sentUntilUnixMicro       int64
+	atMostOnceUntilUnixMicro int64
+	subscriptions            []*subscription
+	receipts                 []*receipt
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
-	record := &sessionRecord{producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
+	record := &sessionRecord{isUpgraded: c.server.isUpgraded(), producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}
 	if c.will.isPending {
-		record.willToken, record.willShard, record.isWillDelayed = c.session.token, c.will.shard, c.will.isDelayed
+		record.willToken, record.willShard = c.session.token, c.will.shard
+		if !c.will.isDiscarded && c.phase != phaseRefused {
+			record.isWillImmediate, record.isWillDelayed = c.getWillDelay() == 0, c.getWillDelay() > 0
+		}
 	}
 	if record.isResumable {
 		c.settleTransit()
 		record.subscriptions, record.receipts = c.listAcknowledgedCursors(), c.inbox.receipts
 		record.lastPooledID, record.packetIDs = c.outbox.lastPooledID, c.outbox.listPacketIDs()
-		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
+		record.sentUntilUnixMicro, record.atMostOnceUntilUnixMicro = c.outbox.sentUntilUnixMicro, c.outbox.atMostOnceUntilUnixMicro
 	}
 	return record
 }
@@ -56,7 +66,13 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 }
 
 func (r *sessionRecord) encode() []byte {
-	buffer := append(make([]byte, 0, 256), sessionFormat)
+	buffer := make([]byte, 0, 256)
+	if r.isUpgraded {
+		buffer = wire.AppendBool(append(buffer, upgradedSessionFormat), r.isWillImmediate)
+		buffer = wire.AppendUint64(buffer, uint64(r.atMostOnceUntilUnixMicro))
+	} else {
+		buffer = append(buffer, previousSessionFormat)
+	}
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
@@ -81,17 +97,20 @@ func (r *sessionRecord) encode() []byte {
 	return buffer
 }
 
-// decodeSessionRecord returns nil unless value is a record of this format.
+// decodeSessionRecord returns nil unless value is a record of a known format.
 func decodeSessionRecord(value []byte) *sessionRecord {
 	r := wire.NewReader(value)
-	if r.ReadUint8() != sessionFormat {
+	record := new(sessionRecord)
+	switch r.ReadUint8() {
+	case upgradedSessionFormat:
+		record.isUpgraded, record.isWillImmediate, record.atMostOnceUntilUnixMicro = true, r.ReadBool(), int64(r.ReadUint64())
+	case previousSessionFormat:
+	default:
 		return nil
 	}
-	record := &sessionRecord{
-		owner: r.ReadUint64(), ownerNode: wire.NodeID(r.ReadUint64()), producer: r.ReadUint64(), lastCounter: r.ReadUint64(),
-		willToken: r.ReadUint64(), willShard: wire.ShardID(r.ReadUint16()), isWillDelayed: r.ReadBool(),
-		isResumable: r.ReadBool(), lastPooledID: r.ReadUint16(), sentUntilUnixMicro: int64(r.ReadUint64()),
-	}
+	record.owner, record.ownerNode, record.producer, record.lastCounter = r.ReadUint64(), wire.NodeID(r.ReadUint64()), r.ReadUint64(), r.ReadUint64()
+	record.willToken, record.willShard, record.isWillDelayed = r.ReadUint64(), wire.ShardID(r.ReadUint16()), r.ReadBool()
+	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(), int64(r.ReadUint64())
 	for range r.ReadUint16() {
 		record.packetIDs = append(record.packetIDs, savedPacketID{deliveryKey(r.ReadUint64()), r.ReadUint16()})
 	}

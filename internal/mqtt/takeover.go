@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// handoverTimeout is how long a resuming client waits for its previous connection to save its latest
-	// cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
+	// handoverTimeout is how long a client waits for its previous connection to settle its will and save
+	// its latest cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
 	handoverTimeout      = 250 * time.Millisecond
 	handoverPollInterval = 5 * time.Millisecond
+	// disconnectReadDelay lets a replaced connection with a will read a DISCONNECT that the next CONNECT overtook.
+	disconnectReadDelay = 20 * time.Millisecond
 	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
 	maxClockOffset = time.Second
 )
@@ -43,24 +45,34 @@ func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
 // before the claim, because the claim overwrites the only reference to it.
 func (h *handshake) prepareTakeover(current result) {
 	stored := decodeSessionRecord(current.value)
+	if stored != nil && stored.isUpgraded {
+		h.server.hasReadUpgradedRecord = true
+	}
 	switch {
 	case h.IsClosed():
 		h.abort("claim the session", wire.StatusRetry)
 	case stored == nil:
 		h.claimSession(current.position, nil)
-	case stored.owner != 0 && stored.isResumable && !h.cleanStart && h.awaitHandover(stored):
+	case h.needsHandover(stored) && h.awaitHandover(stored):
 	case stored.willToken == 0:
 		h.claimSession(current.position, stored)
 	default:
-		// A delayed will is due when its session ends. Any other belongs to a stale connection.
-		h.endWill(stored.willShard, stored.willToken, stored.isWillDelayed && h.cleanStart, func(status wire.Status) {
+		// A delayed will is due when its session ends (MQTT-3.1.2-8).
+		isDue := stored.isWillImmediate || stored.isWillDelayed && h.cleanStart
+		h.endWill(stored.willShard, stored.willToken, isDue, func(status wire.Status) {
 			if status == wire.StatusAcknowledged {
 				h.claimSession(current.position, stored)
 			} else {
-				h.abort("cancel the previous will", status)
+				h.abort("settle the previous will", status)
 			}
 		})
 	}
+}
+
+// needsHandover reports whether the owner of stored knows something that the record may lack: its latest
+// cursors, or that it has received a DISCONNECT and must not have its will published.
+func (h *handshake) needsHandover(stored *sessionRecord) bool {
+	return stored.owner != 0 && (stored.willToken != 0 || stored.isResumable && !h.cleanStart)
 }
 
 // awaitHandover reads the record again after a delay, unless its owner has had its time.
@@ -98,10 +110,12 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.isSessionPresent = stored != nil && stored.isResumable && !h.cleanStart && h.session.producer == stored.producer &&
 		h.checkPermissions(stored.subscriptions) == nil
 	if h.isSessionPresent {
-		h.outbox.sentUntilUnixMicro = stored.sentUntilUnixMicro
+		h.outbox.sentUntilUnixMicro, h.outbox.atMostOnceUntilUnixMicro = stored.sentUntilUnixMicro, stored.atMostOnceUntilUnixMicro
 		if stored.owner != 0 {
 			// The previous connection made no final save, so it may have sent anything until now.
 			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
+			// The client has read nothing from it since this CONNECT.
+			h.outbox.atMostOnceUntilUnixMicro = h.startedAtUnixMicro
 		}
 		for _, resumed := range stored.subscriptions {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
@@ -133,14 +147,24 @@ func (s *Server) sendTakeoverNotice(stored *sessionRecord) {
 }
 
 func (s *Server) closeReplacedConnection(token uint64) {
-	if c := s.connections[token]; c != nil && !c.isTakenOver {
-		c.isTakenOver = true
-		if !c.IsClosed() {
-			s.statistics.TakeoverCount++
-		}
+	c := s.connections[token]
+	if c == nil || c.isTakenOver {
+		return
+	}
+	c.isTakenOver = true
+	if c.will.isPending {
+		s.schedule(disconnectReadDelay, c.closeAfterTakeover)
+	} else {
+		c.closeAfterTakeover()
+	}
+	// Its accepted publishes go on meanwhile: a client that reconnects at once expects none to be dropped.
+	s.schedule(handoverTimeout/2, c.abandonPublishes)
+}
+
+func (c *connection) closeAfterTakeover() {
+	if !c.IsClosed() {
+		c.server.statistics.TakeoverCount++
 		c.disconnect(packet.NewError(packet.ReasonSessionTakenOver, "another connection uses the same client ID"))
-		// Its accepted publishes go on meanwhile: a client that reconnects at once expects none to be dropped.
-		s.schedule(handoverTimeout/2, c.abandonPublishes)
 	}
 }
 

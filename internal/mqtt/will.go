@@ -146,7 +146,13 @@ func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done 
 		done(answer.status)
 	}
 	if isDue {
-		willRenewal{server: s, shard: shard, token: token}.send(wire.Position{}, finish)
+		willRenewal{server: s, shard: shard, token: token}.send(wire.Position{}, func(answer result) {
+			if answer.status == wire.StatusConflict && answer.position.IsZero() {
+				c.endWill(shard, token, false, done) // The will has not been created yet.
+			} else {
+				finish(answer)
+			}
+		})
 		return
 	}
 	// An empty record, unlike a deletion, also stops a creation that is still on its way.
@@ -161,10 +167,7 @@ func (c *connection) settleWill(done func()) {
 	case !c.will.isPending || !c.session.isOwned || c.will.isDiscarded:
 		done()
 	case c.phase == phaseRefused:
-		c.cancelWill(c.server.clock.Now+outageTimeout, done)
-	case c.isTakenOver || c.isMoving:
-		// The client's next connection cancels the will, unless the lease ends first.
-		done()
+		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
 	default:
 		renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillDelay()}
 		renewal.send(c.will.version, func(answer result) {

@@ -22,7 +22,7 @@ type Publish struct {
 	Payload    []byte
 }
 
-// Decode parses a client's packet. The caller validates Topic.
+// Decode parses a client's packet. The caller validates Topic and a topic alias.
 func (p *Publish) Decode(request Packet, version Version) *Error {
 	r := reader{data: request.Body}
 	p.QoS, p.Retain, p.PacketID, p.Topic = request.Flags&publishQoS>>1, request.Flags&publishRetain != 0, 0, r.readBinary()
@@ -34,9 +34,6 @@ func (p *Publish) Decode(request Packet, version Version) *Error {
 	}
 	p.Properties = r.readProperties(version, messageProperties|1<<TopicAlias)
 	p.Payload = r.readBytes(len(r.data))
-	if alias, found := p.Properties.Find(TopicAlias); found {
-		r.fail(ReasonInvalidTopicAlias, "topic alias is %d, above the maximum of 0", alias.Integer)
-	}
 	return r.finish("PUBLISH")
 }
 
