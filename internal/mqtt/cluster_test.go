@@ -332,7 +332,7 @@ func (c *client) trySubscribe(properties *packets.Properties, filters ...packets
 
 func (c *client) subscribe(filter string) *packets.Suback {
 	c.t.Helper()
-	answer := c.trySubscribe(nil, packets.SubOptions{Topic: filter, QoS: 2})
+	answer := c.trySubscribe(nil, packets.SubOptions{Topic: filter, QoS: 1})
 	checkEqual(c.t, "SUBACK reason "+answer.Properties.ReasonString, answer.Reasons[0], 1)
 	return answer
 }

@@ -144,6 +144,7 @@ func (h *handshake) accept() {
 	if h.session.wasPersistent {
 		s.statistics.PersistentSessionCount++
 	}
+	h.repeatReleases()
 	for _, resumed := range h.subscriptions.byID {
 		if resumed.lacksRetained {
 			resumed.lacksRetained = false

@@ -68,6 +68,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		consumedBytes += packetBytes
 	}
 	c.inbox.isSaveBatchOpen = false
+	c.releaseDeliveries()
 	c.resumeDeliveries()
 	if c.IsClosed() {
 		return len(data)
@@ -108,8 +109,8 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 	switch request.Type {
 	case packet.TypePublish:
 		return c.handlePublish(request)
-	case packet.TypePuback:
-		return true, c.handlePuback(request.Body)
+	case packet.TypePuback, packet.TypePubrec, packet.TypePubcomp:
+		return true, c.handleAcknowledgment(request)
 	case packet.TypePubrel:
 		return c.handlePubrel(request.Body)
 	case packet.TypeSubscribe, packet.TypeUnsubscribe:

@@ -114,7 +114,7 @@ func (c *connection) handlePubrel(body []byte) (isHandled bool, err *packet.Erro
 		return false, nil
 	}
 	answer := packet.Answer{Type: packet.TypePubcomp}
-	if answer.PacketID, err = packet.DecodeAcknowledgment(body, c.version); err != nil {
+	if answer.PacketID, _, err = packet.DecodeAcknowledgment(body, c.version); err != nil {
 		return true, err
 	}
 	released := c.findReceipt(answer.PacketID)

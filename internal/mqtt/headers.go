@@ -37,14 +37,28 @@ var propertyHeaders = [...]struct {
 	{packet.CorrelationData, "$correlation_data"},
 }
 
-func getPublishFlags(request *packet.Publish) (flags wire.PublishFlags) {
+func (s *Server) getPublishFlags(request *packet.Publish) (flags wire.PublishFlags) {
 	if request.Retain {
 		flags |= wire.PublishRetain
 	}
-	if request.QoS == 0 {
+	switch {
+	case request.QoS == 0:
 		flags |= wire.PublishAtMostOnce
+	case request.QoS == 1 && s.isUpgraded():
+		flags |= wire.PublishAtLeastOnce
 	}
 	return flags
+}
+
+// getPublishedQoS returns 2 for a message of the SDK, which stores each publish once.
+func getPublishedQoS(flags wire.PublishFlags) uint8 {
+	switch {
+	case flags&wire.PublishAtMostOnce != 0:
+		return 0
+	case flags&wire.PublishAtLeastOnce != 0:
+		return 1
+	}
+	return 2
 }
 
 func validateTopic(name []byte) *packet.Error {

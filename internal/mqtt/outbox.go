@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxInFlightCount limits unacknowledged QoS 1 deliveries if the client's Receive Maximum does not.
+	// maxInFlightCount limits unacknowledged deliveries if the client's Receive Maximum does not.
 	maxInFlightCount = 4096
 	// maxBacklogBytes limits the backlog. On overflow, filters fall back to cursor reads, and retained
 	// messages are read later.
@@ -67,9 +67,12 @@ type outbox struct {
 	// writtenBytes counts all packets since the CONNECT.
 	writtenBytes uint64
 	// inFlight is indexed by packet identifier. It includes reservedIDs, which have not been repeated yet.
-	inFlight       map[uint16]sentDelivery
-	reservedIDs    map[deliveryKey]uint16
-	reservedUntil  time.Duration
+	inFlight      map[uint16]sentDelivery
+	reservedIDs   map[deliveryKey]uint16
+	reservedUntil time.Duration
+	lastOrder     uint64
+	// exactlyOnce is nil unless the connection has had QoS 2 deliveries lately.
+	exactlyOnce    *exactlyOnceQueue
 	lastPooledID   uint16
 	receiveMaximum uint16
 	// isBlocked is set once a subscription has been refused a message.
@@ -97,7 +100,7 @@ func (o *outbox) ensureBacklog() *backlog {
 }
 
 func (o *outbox) isWindowFull() bool {
-	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum)
+	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum) || o.exactlyOnce.isFull(o.receiveMaximum)
 }
 
 // listUnacknowledged is an iterator over the deliveries in flight, in transit and in the backlog, in no order.
@@ -165,13 +168,14 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		Topic: next.topic, Payload: content.Payload,
 		Retain: next.kind == kindRetained || options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0,
 	}
-	if content.Flags&wire.PublishAtMostOnce == 0 {
-		message.QoS = min(options.GetQoS(), 1)
+	message.QoS = min(options.GetQoS(), getPublishedQoS(content.Flags))
+	if c.outbox.isReservedAtQoS2(next) {
+		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
 	if message.QoS == 0 && !c.IsClosed() && c.mayRepeatAtMostOnce(next, &content) {
 		return true
 	}
-	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasTransitCapacity() || !c.CanDeliver(len(c.subscriptions.byID)) {
+	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)
@@ -185,7 +189,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case packetBytes > int(c.maxPacketBytes):
 		return c.replaceDelivery(next, "too_large")
 	case message.QoS > 0:
-		message.PacketID, message.Duplicate = c.outbox.addInFlight(next)
+		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS)
 		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 	}
@@ -193,11 +197,26 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		c.aliases.applyOutbound(&message)
 		c.server.properties, packetBytes = message.Properties, message.CountBytes(c.version)
 	}
-	c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
-	if c.outbox.writtenBytes += uint64(packetBytes); message.QoS == 0 {
-		c.addInTransit(&next.origin)
+	if message.QoS == 2 || c.outbox.getHeldBytes() > 0 {
+		c.holdDelivery(&message, next.origin)
+	} else {
+		c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
+		c.recordWrite(packetBytes, message.QoS, &next.origin)
 	}
 	return true
+}
+
+// hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
+func (c *connection) hasOutputCapacity() bool {
+	return c.outbox.getHeldBytes() < maxHeldBytes && c.hasTransitCapacity() && c.CanDeliver(len(c.subscriptions.byID))
+}
+
+// recordWrite follows the write of a delivery.
+func (c *connection) recordWrite(packetBytes int, qos uint8, sent *origin) {
+	c.outbox.writtenBytes += uint64(packetBytes)
+	if qos == 0 {
+		c.addInTransit(sent)
+	}
 }
 
 // mayRepeatAtMostOnce reports whether a dead gateway may have sent the message already, which QoS 0 forbids to
@@ -249,7 +268,7 @@ func makeGapNotice(source origin, topic, reason string, position wire.Position) 
 		notice.Position = position.String()
 	}
 	payload, _ := json.Marshal(notice) // Strings always encode.
-	return delivery{origin: source, topic: []byte(gapTopic), content: (&wire.Content{Payload: payload}).Append(nil)}
+	return delivery{origin: source, topic: []byte(gapTopic), content: (&wire.Content{Flags: wire.PublishAtLeastOnce, Payload: payload}).Append(nil)}
 }
 
 // queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
@@ -277,13 +296,21 @@ func (c *connection) completeDelivery(completed *origin) {
 	}
 }
 
-// handlePuback ignores an unknown or reserved identifier, which answers a delivery of the previous connection.
-func (c *connection) handlePuback(body []byte) *packet.Error {
-	packetID, err := packet.DecodeAcknowledgment(body, c.version)
-	if sent := c.outbox.inFlight[packetID]; err == nil && sent.subscription != nil {
-		delete(c.outbox.inFlight, packetID)
-		c.completeDelivery(&sent.origin)
-		c.session.changeCount = max(c.session.changeCount, 1)
+// handleAcknowledgment ignores a PUBACK, PUBREC or PUBCOMP that its identifier does not await, which answers
+// a delivery of the previous connection.
+func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
+	packetID, reason, err := packet.DecodeAcknowledgment(request.Body, c.version)
+	sent, found := c.outbox.inFlight[packetID]
+	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
+		return err
 	}
-	return err
+	if request.Type == packet.TypePubrec && !reason.IsFailure() {
+		sent.stage = stageAwaitsRelease
+		c.outbox.inFlight[packetID] = sent
+		return nil
+	}
+	delete(c.outbox.inFlight, packetID)
+	c.completeDelivery(&sent.origin)
+	c.session.changeCount = max(c.session.changeCount, 1)
+	return nil
 }

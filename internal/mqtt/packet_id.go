@@ -14,7 +14,7 @@ import (
 //
 // A session's first topics each own a range of identifiers, which the sequence number indexes, so any
 // gateway derives the same one. All other deliveries draw from a pool, and each save lists the ones in
-// flight. Only a pooled delivery after the last save of a dead gateway is repeated with a new identifier.
+// flight. Only a pooled QoS 1 delivery after the last save of a dead gateway is repeated with a new identifier.
 const (
 	// The pool is 1 to pooledIDCount, and the ranges follow it.
 	pooledIDCount = 1<<15 - 1
@@ -28,10 +28,26 @@ const (
 	reservationLifetime = time.Minute
 )
 
-// sentDelivery awaits its PUBACK. Without a subscription, it reserves the identifier of a previous connection's delivery.
+// deliveryStage is the progress of a delivery in flight. Session records contain its values.
+type deliveryStage uint8
+
+const (
+	stageAwaitsPuback deliveryStage = iota
+	stageAwaitsPubrec
+	// stageAwaitsRelease follows the PUBREC. The next connection still repeats the PUBLISH.
+	stageAwaitsRelease
+	// stageAwaitsPubcomp no longer holds the cursor back. The next connection repeats the PUBREL.
+	stageAwaitsPubcomp
+)
+
+// sentDelivery is a delivery in flight. It has no subscription at stageAwaitsPubcomp, and while it
+// reserves the identifier of a previous connection's delivery.
 type sentDelivery struct {
 	origin
 	key deliveryKey
+	// order increases with each delivery of the connection.
+	order uint64
+	stage deliveryStage
 }
 
 // deliveryKey names a delivery across connections.
@@ -41,6 +57,7 @@ type deliveryKey uint64
 type savedPacketID struct {
 	key      deliveryKey
 	packetID uint16
+	stage    deliveryStage
 }
 
 func (d *delivery) computeKey() deliveryKey {
@@ -68,13 +85,13 @@ func (c *connection) drawIDBase() uint16 {
 	return uint16(pooledIDCount + 1 + index*idRangeSize + c.server.random.IntN(idRangeSize))
 }
 
-// addInFlight returns the packet identifier of a QoS 1 delivery, and whether an earlier connection sent it.
-func (o *outbox) addInFlight(next *delivery) (packetID uint16, isRepeated bool) {
+// addInFlight returns the packet identifier of a delivery at QoS 1 or 2, and whether an earlier connection sent it.
+func (o *outbox) addInFlight(next *delivery, qos uint8) (packetID uint16, isRepeated bool) {
 	key := next.computeKey()
 	if packetID, isRepeated = o.reservedIDs[key]; isRepeated {
 		delete(o.reservedIDs, key)
 	} else {
-		if base := next.subscription.idBase; base != 0 && next.kind == kindLive {
+		if base := next.subscription.idBase; base != 0 && next.kind == kindLive && qos == 1 {
 			packetID = base&^(idRangeSize-1) | (base+uint16(next.position.Sequence))&(idRangeSize-1)
 		}
 		for packetID == 0 || o.isInFlight(packetID) {
@@ -85,8 +102,22 @@ func (o *outbox) addInFlight(next *delivery) (packetID uint16, isRepeated bool) 
 	if o.inFlight == nil {
 		o.inFlight = make(map[uint16]sentDelivery)
 	}
-	o.inFlight[packetID] = sentDelivery{next.origin, key}
+	o.lastOrder++
+	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback}
+	if qos == 2 {
+		sent.stage = stageAwaitsPubrec
+	}
+	o.inFlight[packetID] = sent
 	return packetID, isRepeated
+}
+
+// isReservedAtQoS2 reports whether a previous connection sent the delivery at QoS 2 and did not release it.
+func (o *outbox) isReservedAtQoS2(next *delivery) bool {
+	if len(o.reservedIDs) == 0 {
+		return false
+	}
+	packetID, found := o.reservedIDs[next.computeKey()]
+	return found && o.inFlight[packetID].stage != stageAwaitsPuback
 }
 
 func (o *outbox) isInFlight(packetID uint16) bool {
@@ -94,11 +125,14 @@ func (o *outbox) isInFlight(packetID uint16) bool {
 	return found
 }
 
+// listPacketIDs returns the deliveries in flight, in the order in which they were sent.
 func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 	for packetID, sent := range o.inFlight {
-		saved = append(saved, savedPacketID{sent.key, packetID})
+		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage})
 	}
-	slices.SortFunc(saved, func(a, b savedPacketID) int { return cmp.Compare(a.packetID, b.packetID) })
+	slices.SortFunc(saved, func(a, b savedPacketID) int {
+		return cmp.Compare(o.inFlight[a.packetID].order, o.inFlight[b.packetID].order)
+	})
 	return saved
 }
 
@@ -112,23 +146,52 @@ func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 	}
 	o.inFlight, o.reservedIDs = make(map[uint16]sentDelivery), make(map[deliveryKey]uint16)
 	o.reservedUntil = now + reservationLifetime
-	for _, saved := range stored.packetIDs[:min(len(stored.packetIDs), maxReservedIDCount)] {
+	// If there are too many, the oldest are the least likely to be repeated.
+	for index, saved := range stored.packetIDs {
+		o.lastOrder++
+		restored := sentDelivery{key: saved.key, order: o.lastOrder, stage: saved.stage}
 		// A filter's gap notices are all equal, so only one keeps its identifier.
-		if _, found := o.reservedIDs[saved.key]; !found {
-			o.inFlight[saved.packetID], o.reservedIDs[saved.key] = sentDelivery{key: saved.key}, saved.packetID
+		_, isReserved := o.reservedIDs[saved.key]
+		switch {
+		case saved.stage != stageAwaitsPubcomp && !isReserved && index >= len(stored.packetIDs)-maxReservedIDCount:
+			o.reservedIDs[saved.key] = saved.packetID
+		case saved.stage == stageAwaitsPuback:
+			continue
+		default:
+			restored.stage = stageAwaitsPubcomp
 		}
+		o.inFlight[saved.packetID] = restored
 	}
 }
 
 // trimInFlight runs periodically. It frees old reservations, and the memory of an empty map.
-func (o *outbox) trimInFlight(now time.Duration) {
-	if now >= o.reservedUntil && !o.isBlocked && !o.hasBacklog() {
-		for _, packetID := range o.reservedIDs {
-			delete(o.inFlight, packetID)
-		}
+func (c *connection) trimInFlight() {
+	o, now := &c.outbox, c.server.clock.Now
+	switch {
+	case len(o.reservedIDs) == 0:
 		o.reservedIDs = nil
+	case o.isBlocked || o.hasBacklog() || c.server.gateway.Routes.GetStatistics().LeaderlessShardCount > 0:
+		o.reservedUntil = now + reservationLifetime // The repetitions may still come.
+	case now >= o.reservedUntil:
+		c.freeReservations()
 	}
-	if len(o.inFlight) == 0 {
-		o.inFlight = nil
+	if len(o.inFlight) == 0 && o.getHeldBytes() == 0 {
+		o.inFlight, o.exactlyOnce = nil, nil
 	}
+}
+
+// freeReservations releases the identifiers of QoS 2 at the client too, which would otherwise take the next
+// message with such an identifier for a repetition.
+func (c *connection) freeReservations() {
+	o := &c.outbox
+	for _, saved := range o.listPacketIDs() {
+		switch {
+		case o.reservedIDs[saved.key] != saved.packetID:
+		case saved.stage == stageAwaitsPuback:
+			delete(o.inFlight, saved.packetID)
+		default:
+			c.releaseDelivery(saved.packetID)
+		}
+	}
+	o.reservedIDs = nil
 }

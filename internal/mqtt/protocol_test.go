@@ -285,7 +285,7 @@ func TestRawConversations(t *testing.T) {
 		name, sent, expectedPrefix string
 		isClosed                   bool
 	}{
-		{"3.1.1 round trip", connect311 + "8206 0001 000161 02" + "3406 000161 0007 78", "20020000 9003000101", false},
+		{"3.1.1 round trip", connect311 + "8206 0001 000161 02" + "3406 000161 0007 78", "20020000 9003000102", false},
 		{"3.1.1 unsubscribe and ping", connect311 + "c000 a205 0002 000161", "20020000 d000 b0020002", false},
 		{"3.1.1 invalid filter", connect311 + "8207 0001 00026123 00", "20020000 9003000180", false},
 		{"3.1.1 refused publish", connect311 + "3205 000123 0001", "20020000", true},

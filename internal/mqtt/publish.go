@@ -102,7 +102,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	if request.QoS == 2 && len(c.inbox.receipts) >= maxReceiptCount {
 		return true, packet.NewError(packet.ReasonReceiveMaximum, "%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
 	}
-	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: getPublishFlags(&request)}
+	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: c.server.getPublishFlags(&request)}
 	target, refusal := c.preparePublish(&request, &message)
 	if refusal != nil && request.QoS == 0 {
 		return true, refusal

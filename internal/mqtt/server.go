@@ -131,5 +131,13 @@ func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
 // isUpgraded reports whether every gateway reads session records of upgradedSessionFormat.
 func (s *Server) isUpgraded() bool { return s.hasReadUpgradedRecord || s.gateway.Routes.IsFinalized() }
 
+// getMaxQoS returns the highest QoS that a subscription is granted. QoS 2 needs upgradedSessionFormat.
+func (s *Server) getMaxQoS() uint8 {
+	if s.isUpgraded() {
+		return 2
+	}
+	return 1
+}
+
 // drawID returns a random value that is not zero.
 func (s *Server) drawID() uint64 { return s.random.Uint64() | 1 }

@@ -96,7 +96,7 @@ func (c *connection) scheduleSessionSave() {
 		if c.checkSessionLease(); c.IsClosed() {
 			return
 		}
-		c.outbox.trimInFlight(s.clock.Now)
+		c.trimInFlight()
 		if c.session.changeCount > 0 && c.isPersistent() || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
 			c.saveSessionLazily()
 		}
@@ -120,9 +120,10 @@ func (c *connection) saveSessionLazily() {
 }
 
 // requireSavedSession calls next once the record has the current state, if the session can be resumed.
-// If it cannot be saved, the connection closes instead.
+// If it cannot be saved, the connection closes instead. The calls of next keep their order, even if the session is lost.
 func (c *connection) requireSavedSession(next func()) {
-	if !c.isPersistent() {
+	hasEarlierCalls := c.session.isLost && c.session.isWriting
+	if !c.isPersistent() && !hasEarlierCalls {
 		next()
 		return
 	}

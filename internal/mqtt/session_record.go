@@ -16,7 +16,7 @@ const (
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
-	// isUpgraded selects the format. The previous one has no isWillImmediate or atMostOnceUntilUnixMicro.
+	// isUpgraded selects the format. The previous one has no isWillImmediate, atMostOnceUntilUnixMicro or QoS 2.
 	isUpgraded bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
@@ -81,6 +81,9 @@ func (r *sessionRecord) encode() []byte {
 	buffer = wire.AppendUint16(buffer, uint16(len(r.packetIDs)))
 	for _, saved := range r.packetIDs {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
+		if r.isUpgraded {
+			buffer = append(buffer, byte(saved.stage))
+		}
 	}
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
@@ -112,11 +115,18 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record.willToken, record.willShard, record.isWillDelayed = r.ReadUint64(), wire.ShardID(r.ReadUint16()), r.ReadBool()
 	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(), int64(r.ReadUint64())
 	for range r.ReadUint16() {
-		record.packetIDs = append(record.packetIDs, savedPacketID{deliveryKey(r.ReadUint64()), r.ReadUint16()})
+		saved := savedPacketID{key: deliveryKey(r.ReadUint64()), packetID: r.ReadUint16()}
+		if record.isUpgraded {
+			saved.stage = deliveryStage(r.ReadUint8())
+		}
+		record.packetIDs = append(record.packetIDs, saved)
 	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
 		saved := &subscription{
 			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
+		}
+		if !record.isUpgraded {
+			saved.options = saved.options.LimitQoS(1) // This format has the requested QoS, and not the granted one.
 		}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, r.ReadPosition())

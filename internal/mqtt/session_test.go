@@ -126,14 +126,28 @@ func TestWill(t *testing.T) {
 		{"reconnect within the delay", 20, func(c *cluster, driver *client) { driver.closeSocket(); reconnect(c) }, -1, 0},
 		{"clean start within the delay", 20, func(c *cluster, driver *client) { driver.closeSocket(); c.connect(1, "driver") }, 0, time.Second},
 		{"gateway dies", 0, func(c *cluster, _ *client) { c.gateways[0].Kill() }, 0, 16 * time.Second},
-		{"gateway dies and client reconnects", 0, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, -1, 0},
-		{"takeover", 0, func(c *cluster, _ *client) { c.connect(1, "driver") }, -1, 0},
+		{"gateway dies and client reconnects", 0, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, 0, time.Millisecond},
+		{"gateway dies and client reconnects within the delay", 20, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, -1, 0},
+		{"gateway dies and client starts clean", 20, func(c *cluster, _ *client) { c.gateways[0].Kill(); c.connect(1, "driver") }, 0, time.Millisecond},
+		{"takeover", 0, func(c *cluster, _ *client) { c.connect(1, "driver") }, 0, time.Millisecond},
+		{"takeover on the same gateway", 0, func(c *cluster, _ *client) { c.connect(0, "driver") }, 0, time.Millisecond},
+		{"takeover within the delay", 20, func(c *cluster, _ *client) { reconnect(c) }, -1, 0},
+		{"takeover with a clean start", 20, func(c *cluster, _ *client) { c.connect(1, "driver") }, 0, time.Millisecond},
+		{"gateway drains", 0, func(c *cluster, _ *client) {
+			c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+		}, 0, time.Second},
+		{"normal disconnect that the gateway reads after the next CONNECT", 0, func(c *cluster, driver *client) {
+			c.gateways[0].Pause()
+			driver.send(&packets.Disconnect{})
+			c.world.Schedule(100*time.Millisecond, c.gateways[0].Resume)
+			c.connect(1, "driver")
+		}, -1, 0},
 		{"paused gateway sees the close after the reconnect", 0, func(c *cluster, driver *client) {
 			c.gateways[0].Pause()
 			driver.closeSocket()
 			reconnect(c)
 			c.gateways[0].Resume()
-		}, -1, 0},
+		}, 0, time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})

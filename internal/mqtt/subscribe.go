@@ -102,7 +102,8 @@ func (c *connection) checkEntries(entries []*entry, properties packet.Properties
 		}
 	}
 	for index, next := range entries {
-		next.reason = packet.Reason(min(next.Options.GetQoS(), 1))
+		next.Options = next.Options.LimitQoS(c.server.getMaxQoS())
+		next.reason = packet.Reason(next.Options.GetQoS())
 		switch {
 		case next.Text == gapTopic:
 		case strings.HasPrefix(next.Text, "$share/"):

@@ -46,12 +46,18 @@ func (c *connection) addInTransit(sent *origin) {
 
 // confirmTransit completes the deliveries whose last byte has been acknowledged.
 func (c *connection) confirmTransit() {
+	if writtenBytes := c.outbox.writtenBytes; c.outbox.transit != nil {
+		c.completeTransit(writtenBytes - min(uint64(c.Conn.UnacknowledgedBytes()), writtenBytes))
+	}
+}
+
+// completeTransit completes the deliveries within the connection's first receivedBytes.
+func (c *connection) completeTransit(receivedBytes uint64) {
 	t := c.outbox.transit
 	if t == nil {
 		return
 	}
-	unacknowledgedBytes := uint64(c.Conn.UnacknowledgedBytes())
-	for t.deliveries.Len() > 0 && t.deliveries.Get(0).endBytes+unacknowledgedBytes <= c.outbox.writtenBytes {
+	for t.deliveries.Len() > 0 && t.deliveries.Get(0).endBytes <= receivedBytes {
 		confirmed := t.deliveries.Pop()
 		c.completeDelivery(&confirmed.origin)
 	}

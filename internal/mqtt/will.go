@@ -51,7 +51,7 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 	if keepAlive > 0 {
 		c.will.renewalInterval = min(max(keepAlive/2, minWillRenewalInterval), maxWillRenewalInterval)
 	}
-	return &wire.Content{Flags: getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
+	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
 }
 
 // checkWillPermission returns nil unless the connection has a will that its current token does not permit.

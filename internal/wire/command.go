@@ -45,9 +45,11 @@ const (
 	PublishRetain PublishFlags = 1 << iota
 	// PublishAtMostOnce marks an MQTT publish at QoS 0, which MQTT subscribers receive at QoS 0.
 	PublishAtMostOnce
+	// PublishAtLeastOnce marks an MQTT publish at QoS 1, which MQTT subscribers receive at no higher QoS.
+	PublishAtLeastOnce
 
 	// PublishFlagsMask has all defined flags.
-	PublishFlagsMask = PublishRetain | PublishAtMostOnce
+	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce
 )
 
 // PublishHeader holds the fields that make a publish idempotent and ordered.

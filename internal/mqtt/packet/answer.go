@@ -38,9 +38,9 @@ func (a *Answer) Append(buffer []byte, version Version) []byte {
 		return a.appendReasonList(buffer, version)
 	}
 	if version < Version5 || a.Reason == ReasonSuccess && len(a.Properties) == 0 {
-		return binary.BigEndian.AppendUint16(appendHeader(buffer, a.Type, 0, 2), a.PacketID)
+		return binary.BigEndian.AppendUint16(appendHeader(buffer, a.Type, getFixedFlags(a.Type), 2), a.PacketID)
 	}
-	buffer = binary.BigEndian.AppendUint16(appendHeader(buffer, a.Type, 0, 3+propertyBytes), a.PacketID)
+	buffer = binary.BigEndian.AppendUint16(appendHeader(buffer, a.Type, getFixedFlags(a.Type), 3+propertyBytes), a.PacketID)
 	return a.Properties.append(append(buffer, byte(a.Reason)), version)
 }
 

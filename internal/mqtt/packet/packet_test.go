@@ -48,7 +48,7 @@ func FuzzDecode(fuzz *testing.F) {
 		}
 		raw, packetBytes, _ := Split(data, 1<<20)
 		_, _ = new(Connect).Decode(raw.Body), new(Subscribe).Decode(raw, version)
-		_, _ = DecodeAcknowledgment(raw.Body, version)
+		_, _, _ = DecodeAcknowledgment(raw.Body, version)
 		_, _, _ = DecodeDisconnect(raw.Body, version)
 		var first, second Publish
 		if packetBytes == 0 || first.Decode(raw, version) != nil {

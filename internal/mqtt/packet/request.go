@@ -79,6 +79,11 @@ const (
 // GetQoS returns the maximum QoS.
 func (o Options) GetQoS() uint8 { return uint8(o & OptionQoSMask) }
 
+// LimitQoS returns the options with a maximum QoS of at most limit.
+func (o Options) LimitQoS(limit uint8) Options {
+	return o&^OptionQoSMask | Options(min(o.GetQoS(), limit))
+}
+
 // Subscribe is a decoded SUBSCRIBE (3.8) or UNSUBSCRIBE (3.10). Its Filters are copies.
 type Subscribe struct {
 	PacketID   uint16
@@ -113,11 +118,11 @@ func (s *Subscribe) Decode(request Packet, version Version) *Error {
 }
 
 // DecodeAcknowledgment parses the body of a PUBACK, PUBREC, PUBREL or PUBCOMP (3.4 to 3.7).
-func DecodeAcknowledgment(body []byte, version Version) (packetID uint16, err *Error) {
+func DecodeAcknowledgment(body []byte, version Version) (packetID uint16, reason Reason, err *Error) {
 	r := reader{data: body}
 	packetID = r.readPacketID()
-	r.readOptionalReason(version, answerProperties)
-	return packetID, r.finish("acknowledgment")
+	reason, _ = r.readOptionalReason(version, answerProperties)
+	return packetID, reason, r.finish("acknowledgment")
 }
 
 // DecodeDisconnect parses the body of a DISCONNECT (3.14).
