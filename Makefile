@@ -14,10 +14,12 @@ test:
 	go test $$(go list ./... | grep -E '$(SINGLE_THREADED)')
 	go test -C bench -race ./...
 
-# Needs golangci-lint, shellcheck, promtool and `npm ci`; .ci/run installs them.
+# Needs golangci-lint, flake8, mypy, shellcheck, promtool and `npm ci`; .ci/run installs them.
 lint:
 	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
 	npm run lint
+	flake8 --max-line-length 120 internal/mqtt/testdata
+	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/mqtt/testdata
 	git grep -lI -E '^#!/(usr/)?bin/(env )?(ba)?sh' | xargs shellcheck
 	promtool test rules deploy/monitoring/alerts_test.yml
 

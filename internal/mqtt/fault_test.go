@@ -28,6 +28,8 @@ type stockClient struct {
 	unacknowledged []packets.Packet
 	// deliveries lists the numbers in the received payloads, by topic.
 	deliveries map[string][]int
+	// unreleased has the packet identifiers of the QoS 2 deliveries that await their PUBREL.
+	unreleased map[uint16]bool
 }
 
 func (s *stockClient) reconnect() {
@@ -85,9 +87,23 @@ func (s *stockClient) handlePacket(received packets.Packet) {
 	case *packets.Pubcomp:
 		s.complete(received.PacketID, received.ReasonCode)
 	case *packets.Publish:
-		number, _ := strconv.Atoi(string(received.Payload))
-		s.deliveries[received.Topic] = append(s.deliveries[received.Topic], number)
-		s.send(&packets.Puback{PacketID: received.PacketID})
+		s.handleDelivery(received)
+	case *packets.Pubrel:
+		delete(s.unreleased, received.PacketID)
+		s.send(&packets.Pubcomp{PacketID: received.PacketID})
+	}
+}
+
+func (s *stockClient) handleDelivery(message *packets.Publish) {
+	if message.QoS < 2 || !s.unreleased[message.PacketID] {
+		number, _ := strconv.Atoi(string(message.Payload))
+		s.deliveries[message.Topic] = append(s.deliveries[message.Topic], number)
+	}
+	if message.QoS == 2 {
+		s.unreleased[message.PacketID] = true
+		s.send(&packets.Pubrec{PacketID: message.PacketID})
+	} else {
+		s.send(&packets.Puback{PacketID: message.PacketID})
 	}
 }
 
@@ -102,7 +118,7 @@ func (s *stockClient) findFreePacketID() (packetID uint16) {
 }
 
 func (c *cluster) startStockClient(id string) *stockClient {
-	started := &stockClient{client: &client{cluster: c}, id: id, deliveries: map[string][]int{}}
+	started := &stockClient{client: &client{cluster: c}, id: id, deliveries: map[string][]int{}, unreleased: map[uint16]bool{}}
 	started.reconnect()
 	started.supervise()
 	return started
@@ -127,8 +143,8 @@ func (c *cluster) injectFault(clients []*stockClient) {
 	}
 }
 
-// TestSessionsSurviveFaults checks that subscribers miss nothing, and that the log has each QoS 2 publish
-// once and each QoS 1 publish in order. The monitor reads the log afterwards.
+// TestSessionsSurviveFaults checks that subscribers miss nothing, that the log and the subscribers at
+// QoS 2 have each QoS 2 publish once, and that each QoS 1 publish is in order. The monitor reads the log afterwards.
 func TestSessionsSurviveFaults(t *testing.T) {
 	const messageCount = 400
 	topics := []string{"trip/qos1", "trip/qos2", "trip/qos2b"}
@@ -137,12 +153,17 @@ func TestSessionsSurviveFaults(t *testing.T) {
 			c := newCluster(t, seed, gateway.Config{})
 			c.world.Conditions.Jitter = c.world.DrawDuration(5 * time.Millisecond)
 			driver, rider, dispatch := c.startStockClient("driver"), c.startStockClient("rider"), c.startStockClient("dispatch")
-			clients := []*stockClient{driver, rider, dispatch}
+			billing, audit := c.startStockClient("billing"), c.startStockClient("audit")
+			clients := []*stockClient{driver, rider, dispatch, billing, audit}
 			for index, topic := range topics {
 				rider.submit(&packets.Subscribe{PacketID: uint16(index + 1), Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 1}}})
+				billing.submit(&packets.Subscribe{PacketID: uint16(index + 1), Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 2}}})
 			}
 			dispatch.submit(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip/+", QoS: 1}}})
-			c.waitUntil("subscribe", func() bool { return len(rider.unacknowledged)+len(dispatch.unacknowledged) == 0 })
+			audit.submit(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip/+", QoS: 2}}})
+			for _, subscriber := range clients[1:] {
+				c.waitUntil("subscribe", func() bool { return len(subscriber.unacknowledged) == 0 })
+			}
 
 			for number := 1; number <= messageCount; number++ {
 				for index, topic := range topics {
@@ -164,6 +185,9 @@ func TestSessionsSurviveFaults(t *testing.T) {
 				checkEqual(t, "logged messages of "+topic, countFirstDeliveries(t, logged), messageCount)
 				if index > 0 {
 					checkEqual(t, "logged messages with duplicates of "+topic, len(logged), messageCount)
+					for _, subscriber := range []*stockClient{billing, audit} {
+						checkEqual(t, subscriber.id+"'s messages with duplicates of "+topic, len(subscriber.deliveries[topic]), messageCount)
+					}
 				}
 			}
 		})

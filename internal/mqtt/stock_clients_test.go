@@ -205,26 +205,14 @@ func TestStockClientsReceiveQoS2OnceThroughAGatewaysDeath(t *testing.T) {
 	}
 }
 
-// mosquitto_sub closes its socket right after the DISCONNECT, and the unread deliveries make that a reset.
-func TestStockClientLeavesABusyTopicWithoutItsWill(t *testing.T) {
+func TestStockClientsWillPrecedesTheTakeover(t *testing.T) {
 	t.Parallel()
-	library := listStockLibraries(t)[0]
-	gateway := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1}).FindNode("gateway-0")
-	service := connectService(t, gateway)
-	monitor := startSubscriber(t, service, library, gateway, "will", 1)
-	var publishers sync.WaitGroup
-	t.Cleanup(publishers.Wait)
-	for range 4 {
-		publishers.Go(func() {
-			for t.Context().Err() == nil {
-				_, _ = service.Publish(t.Context(), "busy", []byte("x")) // It fails when the test ends.
-			}
-		})
-	}
-	// Each connection settles the will of the one before, and the last one has none.
-	for range 30 {
-		runCommand(t, makeMosquittoCommand(t, "mosquitto_sub", gateway, "-i", "phone", "-t", "busy", "-C", "20", "--will-topic", "will", "--will-payload", "1"), "")
-	}
-	runCommand(t, makeMosquittoCommand(t, "mosquitto_pub", gateway, "-i", "phone", "-t", "will", "-q", "1", "-m", "last"), "")
-	checkEqual(t, "messages on the will's topic", fmt.Sprint(monitor.waitForLine(t, "last")), "[0 last]")
+	library := listStockLibraries(t)[1]
+	gateways := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2}).FindNodes("ingress")
+	monitor := startSubscriber(t, connectService(t, gateways[1]), library, gateways[1], "status", 1)
+	// In MQTT 5, mosquitto_sub does not reconnect after a takeover.
+	phone := makeMosquittoCommand(t, "mosquitto_sub", gateways[0], "-V", "5", "-i", "phone", "-t", "status", "--will-topic", "status", "--will-payload", "offline")
+	startStockProcess(t, phone.Args).waitForLine(t, "0")
+	runCommand(t, makeMosquittoCommand(t, "mosquitto_pub", gateways[1], "-i", "phone", "-t", "status", "-q", "1", "-m", "online"), "")
+	checkEqual(t, "messages", fmt.Sprint(monitor.waitForLine(t, "online")), "[0 offline online]")
 }

@@ -1,0 +1,97 @@
+package mqtt_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+func (c *client) publishAtQoS2(topic, payload string) {
+	c.t.Helper()
+	packetID := c.takePacketID()
+	c.send(&packets.Publish{Topic: topic, Payload: []byte(payload), QoS: 2, PacketID: packetID})
+	checkEqual(c.t, "PUBREC reason", expect[*packets.Pubrec](c).ReasonCode, 0)
+	c.send(&packets.Pubrel{PacketID: packetID})
+	expect[*packets.Pubcomp](c)
+}
+
+// runAtQoS2 is runWithEachInterruption with a subscription at QoS 2.
+func runAtQoS2(t *testing.T, test func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption)) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		for name, interrupt := range interruptions {
+			t.Run(filter+"/"+name, func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+				checkEqual(t, "granted QoS", rider.trySubscribe(nil, packets.SubOptions{Topic: filter, QoS: 2}).Reasons[0], 2)
+				test(t, c, rider, driver, interrupt)
+			})
+		}
+	}
+}
+
+func TestQoS2DeliveryResumesAtItsStage(t *testing.T) {
+	runAtQoS2(t, func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
+		driver.publishAtQoS2("trip/42", "released")
+		released := expect[*packets.Publish](rider)
+		rider.send(&packets.Pubrec{PacketID: released.PacketID})
+		expect[*packets.Pubrel](rider)
+		driver.publishAtQoS2("trip/42", "sent")
+		sent := expect[*packets.Publish](rider)
+		interrupt(c, rider)
+
+		rider = c.resume(1, "rider", withSession(300))
+		checkEqual(t, "identifier of the repeated PUBREL", expect[*packets.Pubrel](rider).PacketID, released.PacketID)
+		sent.Duplicate = true
+		checkEqual(t, "repeated PUBLISH", expect[*packets.Publish](rider).String(), sent.String())
+		rider.send(&packets.Pubcomp{PacketID: released.PacketID})
+		rider.send(&packets.Pubrec{PacketID: sent.PacketID})
+		rider.send(&packets.Pubcomp{PacketID: expect[*packets.Pubrel](rider).PacketID})
+		rider.expectPayloads()
+		c.resume(1, "rider", withSession(300)).expectPayloads()
+	})
+}
+
+func TestQoS2ReleaseWaitsForEarlierQoS1Deliveries(t *testing.T) {
+	runAtQoS2(t, func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
+		driver.publish("trip/42", "at least once")
+		driver.publishAtQoS2("trip/42", "exactly once")
+		expect[*packets.Publish](rider)
+		packetID := expect[*packets.Publish](rider).PacketID
+		rider.send(&packets.Pubrec{PacketID: packetID})
+		rider.expectPayloads()
+		interrupt(c, rider)
+
+		rider = c.resume(1, "rider", withSession(300))
+		first := expect[*packets.Publish](rider)
+		checkEqual(t, "identifier of the repetition", expect[*packets.Publish](rider).PacketID, packetID)
+		rider.send(&packets.Pubrec{PacketID: packetID})
+		rider.send(&packets.Puback{PacketID: first.PacketID})
+		checkEqual(t, "identifier of the PUBREL", expect[*packets.Pubrel](rider).PacketID, packetID)
+	})
+}
+
+func TestQoS2IdentifierOfAnExpiredMessageIsReleased(t *testing.T) {
+	runAtQoS2(t, func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
+		driver.send(&packets.Publish{Topic: "trip/42", QoS: 2, PacketID: 1, Properties: &packets.Properties{MessageExpiry: new(uint32(1))}})
+		packetID := expect[*packets.Publish](rider).PacketID
+		interrupt(c, rider)
+		c.run(2 * time.Second)
+		rider = c.resume(1, "rider", withSession(300))
+		c.run(time.Minute)
+		checkEqual(t, "identifier of the PUBREL", expect[*packets.Pubrel](rider).PacketID, packetID)
+	})
+}
+
+func TestRefusedQoS2DeliveryFreesTheWindow(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider", func(request *packets.Connect) { request.Properties.ReceiveMaximum = new(uint16(1)) })
+	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
+	driver := c.connect(1, "driver")
+	driver.publishAtQoS2("trip", "refused")
+	driver.publishAtQoS2("trip", "next")
+	rider.send(&packets.Pubrec{PacketID: expect[*packets.Publish](rider).PacketID, ReasonCode: packets.PubrecQuotaExceeded})
+	checkEqual(t, "payload", string(expect[*packets.Publish](rider).Payload), "next")
+}
