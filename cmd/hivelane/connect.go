@@ -37,6 +37,9 @@ func (f *serverFlags) connect(command *cobra.Command, timeout time.Duration, opt
 	conn, err := client.Connect(ctx, servers, options...)
 	switch {
 	case err == nil:
+		if f.tokenPath != "" {
+			go followTokenFile(command.Context(), conn, f.tokenPath)
+		}
 		return conn, nil
 	case errors.Is(err, client.ErrForbidden):
 		return nil, fmt.Errorf("%w (set the token with --token or --token-file)", err)

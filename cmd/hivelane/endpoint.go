@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -65,6 +66,8 @@ type serverFlags struct {
 	tlsFlags
 	servers []string
 	token   string
+	// tokenPath is empty without --token-file.
+	tokenPath string
 }
 
 func addServerFlags(command *cobra.Command) *serverFlags {
@@ -72,7 +75,7 @@ func addServerFlags(command *cobra.Command) *serverFlags {
 	flags := newSettingSet()
 	flags.StringSliceVar(&f.servers, "server", []string{defaultServerAddress}, "client `addresses` of gateways, separated by commas ($HIVELANE_SERVER)")
 	flags.StringVar(&f.token, "token", "", "`JWT` that authenticates the client ($HIVELANE_TOKEN)")
-	flags.Var(fileContent{&f.token}, "token-file", "read --token from this file")
+	flags.Var(fileContent{&f.tokenPath, &f.token}, "token-file", "read --token from this file, and again whenever it changes")
 	f.addFlags(flags)
 	addSettings(command, flags)
 	return f
@@ -89,11 +92,25 @@ func addAdminFlags(command *cobra.Command) *adminFlags {
 	f := &adminFlags{}
 	flags := newSettingSet()
 	flags.StringVar(&f.address, "admin", defaultAdminAddress, "admin `address` of any node ($HIVELANE_ADMIN)")
-	flags.StringVar(&f.token, "admin-token", "", "`token` that authorizes changes ($HIVELANE_ADMIN_TOKEN)")
-	flags.Var(fileContent{&f.token}, "admin-token-file", "read --admin-token from the first line of this file")
+	flags.StringVar(&f.token, "admin-token", "", "`token` of a cluster with credentials ($HIVELANE_ADMIN_TOKEN)")
+	flags.Var(fileContent{new(string), &f.token}, "admin-token-file", "read --admin-token from the first line of this file")
 	f.addFlags(flags)
 	addSettings(command, flags)
 	return f
+}
+
+// adminError is an answer with a status other than 2xx.
+type adminError struct {
+	statusCode int
+	text       string
+}
+
+func (e *adminError) Error() string { return e.text }
+
+// isUnauthorized reports whether a node refused the admin token, which waiting does not change.
+func isUnauthorized(err error) bool {
+	answer, found := errors.AsType[*adminError](err)
+	return found && answer.statusCode == http.StatusUnauthorized
 }
 
 // call sends request as JSON to path, which may have a query, and decodes the answer into response.
@@ -122,8 +139,7 @@ func (f *adminFlags) call(ctx context.Context, method, path string, request, res
 	if f.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+strings.TrimSpace(f.token))
 	}
-	httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
-	httpResponse, err := httpClient.Do(httpRequest)
+	httpResponse, err := newAdminClient(tlsConfig, newAdminDialer(ctx, httpRequest.URL, tlsConfig)).Do(httpRequest)
 	if err != nil {
 		return fmt.Errorf("call the admin address %s (set it with --admin): %w", f.address, err)
 	}
@@ -133,7 +149,7 @@ func (f *adminFlags) call(ctx context.Context, method, path string, request, res
 		if bytes.Contains(message, []byte("HTTP request to an HTTPS server")) {
 			return fmt.Errorf("the admin address %s requires TLS: set --tls-ca or --tls", f.address)
 		}
-		return fmt.Errorf("%s (%s from %s)", bytes.TrimSpace(message), httpResponse.Status, f.address)
+		return &adminError{httpResponse.StatusCode, fmt.Sprintf("%s (%s from %s)", bytes.TrimSpace(message), httpResponse.Status, f.address)}
 	}
 	if response == nil {
 		return nil

@@ -74,7 +74,7 @@ func TestPubAndSub(t *testing.T) {
 	runCommand(exitSuccess, strings.Join(numbers, "\n"), "pub", "n/1", "--quiet")
 	// Each run stops in the middle of what it has received, and the next continues exactly there.
 	for part := range slices.Chunk(numbers, len(numbers)/4) {
-		if lines = runCommand(exitSuccess, "", "sub", "n/#", "--checkpoint", "c", "--count", fmt.Sprint(len(part))); !slices.Equal(lines, part) {
+		if lines = runCommand(exitSuccess, "", "sub", "n/#", "--checkpoint", "c", "--exec", "cat", "--count", fmt.Sprint(len(part))); !slices.Equal(lines, part) {
 			t.Errorf("got %d lines from %s, expected %d from %s", len(lines), lines[0], len(part), part[0])
 		}
 	}
@@ -88,6 +88,7 @@ func TestPubAndSub(t *testing.T) {
 		{"sub", "a#"}, {"sub", "a", "--after", "7"}, {"sub", "a", "b", "--after", "1:1"}, {"sub", "a", "--after", "b=1:1"},
 		{"sub", "a", "--earliest", "--latest"}, {"sub", "#", "--latest"}, {"sub", "#", "--after", cursor},
 		{"sub", "#", "--partition", "2/2"}, {"sub", "a", "--count", "0"},
+		{"sub", "#", "--exec", " "}, {"sub", "#", "--batch-size", "1"}, {"sub", "#", "--exec", "cat", "--batch-size", "0"},
 	} {
 		runCommand(exitUsage, "", arguments...)
 	}

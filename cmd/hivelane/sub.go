@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/filter"
@@ -26,6 +27,8 @@ type subOptions struct {
 	withTopic        bool
 	partition        string
 	checkpoint       string
+	exec             string
+	batchSize        int64
 }
 
 func newSubCommand() *cobra.Command {
@@ -37,10 +40,14 @@ func newSubCommand() *cobra.Command {
 resumes by itself. Messages that it missed are reported as gaps, on stderr without --json.
 
 A TOPIC with wildcards is a filter: + matches one level, and a final # any number of levels. With
---json, a filter's last line on exit is a cursor, from which --after resumes.`,
+--json, a filter's last line on exit is a cursor, from which --after resumes.
+
+With --exec, the lines go to the stdin of COMMAND instead, which /bin/sh runs once for each batch. Exit
+code 0 acknowledges the batch. Any other ends sub with exit code 1, and a run with the same --checkpoint
+starts with that batch.`,
 		Example: `  hivelane sub trip/42
   hivelane sub trip/42 trip/43 --after trip/42=17:3 --json
-  hivelane sub 'city/7/+/location' --partition 0/8 --checkpoint dispatch`,
+  hivelane sub 'city/7/+/location' --partition 0/8 --checkpoint dispatch --exec ./handle.py`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: options.run,
 	}
@@ -52,15 +59,17 @@ A TOPIC with wildcards is a filter: + matches one level, and a final # any numbe
 	flags.BoolVar(&options.withTopic, "with-topic", false, "print the topic and a space before each payload")
 	flags.StringVar(&options.partition, "partition", "", "receive only part `INDEX/COUNT` of a filter's topics; INDEX starts at 0")
 	flags.StringVar(&options.checkpoint, "checkpoint", "",
-		"resume a filter from the checkpoint `NAME` in the cluster and keep it saved; a new one starts at the oldest message")
+		"resume a filter from the checkpoint `NAME` in the cluster and save there what --exec has acknowledged; a new one starts at the oldest message")
+	flags.StringVar(&options.exec, "exec", "", "run the shell `COMMAND` with each batch of messages on its stdin; exit code 0 acknowledges them")
+	flags.Int64Var(&options.batchSize, "batch-size", defaultBatchSize, "give --exec at most `N` messages at a time")
 	command.MarkFlagsMutuallyExclusive("after", "earliest", "latest", "checkpoint")
 	options.json, options.server = addJSONFlag(command), addServerFlags(command)
 	return command
 }
 
 func (o *subOptions) run(command *cobra.Command, arguments []string) error {
-	if o.count < 1 && command.Flags().Changed("count") {
-		return newUsageError("--count is %d, expected at least 1", o.count)
+	if err := o.validateFlags(command.Flags()); err != nil {
+		return err
 	}
 	sources, err := o.buildSources(arguments)
 	if err != nil {
@@ -73,12 +82,34 @@ func (o *subOptions) run(command *cobra.Command, arguments []string) error {
 	defer conn.Close()
 	ctx, stop := context.WithCancelCause(command.Context())
 	defer stop(nil)
-	printer := newMessagePrinter(command, o, stop)
-	err = printer.run(ctx, conn, sources)
-	if cause := context.Cause(ctx); command.Context().Err() == nil && !errors.Is(cause, errCountReached) {
-		return cause
+	if o.exec != "" {
+		err = o.runExec(ctx, command, stop, conn, sources)
+	} else {
+		err = newMessagePrinter(command, o, stop).run(ctx, conn, sources)
+	}
+	if cause := context.Cause(ctx); command.Context().Err() == nil && !errors.Is(cause, errCountReached) && !errors.Is(err, cause) {
+		return errors.Join(cause, err)
 	}
 	return err
+}
+
+func (o *subOptions) validateFlags(flags *pflag.FlagSet) error {
+	switch {
+	case flags.Changed("count") && o.count < 1:
+		return newUsageError("--count is %d, expected at least 1", o.count)
+	case flags.Changed("exec") && strings.TrimSpace(o.exec) == "":
+		return newUsageError("--exec is empty, expected a shell command")
+	case flags.Changed("checkpoint") && o.checkpoint == "":
+		return newUsageError("--checkpoint is empty, expected a name")
+	case o.checkpoint != "" && o.exec == "":
+		return newUsageError("--checkpoint needs --exec COMMAND, whose exit code acknowledges the messages: " +
+			"a pipe acknowledges nothing, so the lines in it would be lost if its reader failed. Replace `| COMMAND` with `--exec COMMAND`")
+	case flags.Changed("batch-size") && o.exec == "":
+		return newUsageError("--batch-size needs --exec")
+	case o.batchSize < 1:
+		return newUsageError("--batch-size is %d, expected at least 1", o.batchSize)
+	}
+	return nil
 }
 
 // buildSources turns the arguments into one source per distinct topic.
@@ -130,7 +161,7 @@ func (o *subOptions) buildSharedOptions() (options []client.SubscribeOption, err
 	case o.latest:
 		options = append(options, client.WithLatest())
 	case o.checkpoint != "":
-		// A message counts as processed only once stdout has taken it.
+		// A message counts as processed only once the command of --exec has acknowledged it.
 		options = append(options, client.WithCheckpoint(o.checkpoint), client.WithCheckpointInterval(0))
 	}
 	if o.partition != "" {

@@ -10,18 +10,12 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
 )
 
-const (
-	checkpointInterval = time.Second
-	// finalSaveTimeout outlasts a failover.
-	finalSaveTimeout = 5 * time.Second
-	// concurrentSaveCount is low enough that a save does not spend its timeout behind the others.
-	concurrentSaveCount = 8
-)
+// flushTimeout limits the wait for a handler whose write to stdout blocks.
+const flushTimeout = 5 * time.Second
 
 var errCountReached = errors.New("--count is reached")
 
@@ -64,7 +58,7 @@ func newMessagePrinter(command *cobra.Command, options *subOptions, stop context
 	return &messagePrinter{options: options, stop: stop, output: newBatchWriter(command.OutOrStdout()), diagnostics: command.ErrOrStderr()}
 }
 
-// run prints until ctx ends, and then records how far each filter got.
+// run prints until ctx ends, and then prints how far each filter got.
 func (p *messagePrinter) run(ctx context.Context, conn *client.Conn, sources []*messageSource) error {
 	var group sync.WaitGroup
 	for _, source := range sources {
@@ -76,30 +70,17 @@ func (p *messagePrinter) run(ctx context.Context, conn *client.Conn, sources []*
 	p.isStopped = true
 	p.mutex.Unlock()
 
-	saves, ctx := errgroup.WithContext(context.WithoutCancel(ctx))
-	saves.SetLimit(concurrentSaveCount)
-	flushContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
+	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 	defer cancel()
 	// Flush waits for the running handler, whose message the cursor must cover. Without that, the
 	// message is only printed again.
 	_ = conn.Flush(flushContext)
 	for _, source := range sources {
-		if !source.isFilter || source.subscription == nil {
-			continue
-		}
-		cursor := p.getCursor(source)
-		if p.options.checkpoint != "" {
-			saves.Go(func() error {
-				saveContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
-				defer cancel()
-				return p.saveCheckpoint(saveContext, source, cursor)
-			})
-		} else {
-			p.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: cursor})
+		if source.isFilter && source.subscription != nil {
+			p.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: p.getCursor(source)})
 		}
 	}
-	err := saves.Wait()
-	return cmp.Or(p.output.Flush(), err)
+	return p.output.Flush()
 }
 
 func (p *messagePrinter) subscribe(ctx context.Context, conn *client.Conn, source *messageSource) {
@@ -115,29 +96,12 @@ func (p *messagePrinter) subscribe(ctx context.Context, conn *client.Conn, sourc
 	source.subscription = subscription
 	p.printRecord(&subscriptionRecord{Type: "subscribed", Topic: source.topic, Position: formatPosition(subscription.StartPosition())})
 	close(source.isSubscribed)
-	for p.options.checkpoint != "" {
-		select {
-		case <-time.After(checkpointInterval):
-		case <-ctx.Done():
-			return
-		}
-		if err := p.saveCheckpoint(ctx, source, p.getCursor(source)); err != nil && ctx.Err() == nil {
-			fmt.Fprintln(p.diagnostics, err)
-		}
-	}
 }
 
 func (p *messagePrinter) getCursor(source *messageSource) client.Cursor {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return cmp.Or(source.finalCursor, source.subscription.Cursor())
-}
-
-func (p *messagePrinter) saveCheckpoint(ctx context.Context, source *messageSource, cursor client.Cursor) error {
-	if err := p.output.Flush(); err != nil {
-		return err
-	}
-	return source.subscription.SaveCheckpointAt(ctx, cursor)
 }
 
 func formatPosition(position client.Position) string {
@@ -166,12 +130,13 @@ func (p *messagePrinter) handleMessage(source *messageSource, message *client.Me
 		return
 	}
 	if err == nil {
-		err = p.printMessage(message)
+		p.line = p.options.appendLine(p.line[:0], message)
+		_, err = p.output.Write(p.line)
 		if p.messageCount++; err == nil && p.messageCount == p.options.count {
 			err = errCountReached
 		}
 	} else if gap, isGap := errors.AsType[*client.GapError](err); isGap {
-		err = p.printGap(gap)
+		err = p.options.printGap(p.output, p.diagnostics, gap)
 	}
 	if err != nil {
 		p.isStopped = true
@@ -179,26 +144,25 @@ func (p *messagePrinter) handleMessage(source *messageSource, message *client.Me
 	}
 }
 
-func (p *messagePrinter) printGap(gap *client.GapError) error {
-	if !*p.options.json {
-		fmt.Fprintln(p.diagnostics, gap)
+// printGap writes to output with --json, and otherwise to diagnostics.
+func (o *subOptions) printGap(output, diagnostics io.Writer, gap *client.GapError) error {
+	if !*o.json {
+		fmt.Fprintln(diagnostics, gap)
 		return nil
 	}
-	return printJSON(p.output, &subscriptionRecord{
+	return printJSON(output, &subscriptionRecord{
 		Type: "gap", Topic: gap.Topic, Reason: gap.Reason.String(), After: formatPosition(gap.After), Position: formatPosition(gap.Next),
 	})
 }
 
-func (p *messagePrinter) printMessage(message *client.Message) error {
-	switch line := p.line[:0]; {
-	case *p.options.json:
-		p.line = appendJSONMessage(line, message)
-	case p.options.withTopic:
-		p.line = append(append(append(line, message.Topic...), ' '), message.Payload...)
+func (o *subOptions) appendLine(buffer []byte, message *client.Message) []byte {
+	switch {
+	case *o.json:
+		buffer = appendJSONMessage(buffer, message)
+	case o.withTopic:
+		buffer = append(append(append(buffer, message.Topic...), ' '), message.Payload...)
 	default:
-		p.line = append(line, message.Payload...)
+		buffer = append(buffer, message.Payload...)
 	}
-	p.line = append(p.line, '\n')
-	_, err := p.output.Write(p.line)
-	return err
+	return append(buffer, '\n')
 }

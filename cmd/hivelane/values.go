@@ -41,19 +41,24 @@ func (byteSize[T]) Type() string { return "size" }
 
 // fileContent is a flag whose argument is a path, and whose value is the first word of that file. It
 // keeps a secret out of the process list.
-type fileContent struct{ value *string }
+type fileContent struct{ path, value *string }
 
-func (f fileContent) Set(path string) error {
+func (f fileContent) Set(path string) (err error) {
+	*f.path = path
+	*f.value, err = readFirstWord(path)
+	return err
+}
+
+func readFirstWord(path string) (string, error) {
 	data, err := textfile.Read(path)
 	if err != nil {
-		return err
+		return "", err
 	}
 	words := strings.Fields(string(data))
 	if len(words) == 0 {
-		return errors.New("the file is empty")
+		return "", errors.New("the file is empty")
 	}
-	*f.value = words[0]
-	return nil
+	return words[0], nil
 }
 
 func (fileContent) String() string { return "" }

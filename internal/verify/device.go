@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/hivelane/hivelane/internal/history"
+	"github.com/hivelane/hivelane/internal/hostaddress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -48,6 +50,27 @@ func newDevice(t *traffic, index int) *device {
 	}
 }
 
+// dial draws one of server's addresses, so that a paused one does not fail every connection.
+func (d *device) dial(ctx context.Context, server string) (net.Conn, error) {
+	addresses, err := hostaddress.Resolve(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	dial := new(net.Dialer).DialContext
+	if tlsConfig := d.run.config.TLS.Clone(); tlsConfig != nil {
+		host, _, _ := net.SplitHostPort(server) // Resolve has parsed it.
+		tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, host)
+		dial = (&tls.Dialer{Config: tlsConfig}).DialContext
+	}
+	var conn net.Conn
+	for _, index := range d.random.Perm(len(addresses)) {
+		if conn, err = dial(ctx, "tcp", addresses[index]); err == nil {
+			break
+		}
+	}
+	return conn, err
+}
+
 func (d *device) runConnections() {
 	for Sleep(d.run.operations, time.Duration(d.random.Int64N(int64(maxVisitDelay)))) == nil {
 		// A failed connection is a fault's normal effect; the checker reports what it made the device miss.
@@ -59,11 +82,7 @@ func (d *device) runConnection() error {
 	ctx, cancel := context.WithTimeout(d.run.operations, deviceTimeout)
 	defer cancel()
 	config := &d.run.config
-	dial := new(net.Dialer).DialContext
-	if config.TLS != nil {
-		dial = (&tls.Dialer{Config: config.TLS}).DialContext
-	}
-	conn, err := dial(ctx, "tcp", config.MQTTServers[d.random.IntN(len(config.MQTTServers))])
+	conn, err := d.dial(ctx, config.MQTTServers[d.random.IntN(len(config.MQTTServers))])
 	if err != nil {
 		return err
 	}

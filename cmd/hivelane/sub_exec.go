@@ -1,0 +1,218 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hivelane/hivelane/client"
+)
+
+const (
+	defaultBatchSize = 1000
+	// A batch ends with the message that takes it past maxExecBatchBytes, or batchLinger after its first one.
+	maxExecBatchBytes = 4 << 20
+	batchLinger       = 10 * time.Millisecond
+
+	checkpointInterval = time.Second
+	// finalSaveTimeout outlasts a failover.
+	finalSaveTimeout = 5 * time.Second
+	// concurrentSaveCount is low enough that a save does not spend its timeout behind the others.
+	concurrentSaveCount = 8
+)
+
+var errBatchEnded = errors.New("the batch is complete")
+
+// batchExecutor runs the command of --exec for each batch of a source's messages. A source's cursor
+// covers a batch only after the command has exited with code 0.
+type batchExecutor struct {
+	options     *subOptions
+	stop        context.CancelCauseFunc
+	diagnostics io.Writer
+	// takenCount counts the messages that sources have taken or tried to take, for --count.
+	takenCount, acknowledgedCount atomic.Int64
+
+	// mutex serializes the runs of the command, and guards the remaining fields.
+	mutex     sync.Mutex
+	output    io.Writer
+	hasFailed bool
+}
+
+// execSource is a subscribed messageSource.
+type execSource struct {
+	*messageSource
+	acknowledgedCursor atomic.Pointer[client.Cursor]
+}
+
+func (s *execSource) acknowledge() { s.acknowledgedCursor.Store(new(s.subscription.Cursor())) }
+
+func (s *execSource) saveCheckpoint(ctx context.Context) error {
+	return s.subscription.SaveCheckpointAt(ctx, *s.acknowledgedCursor.Load())
+}
+
+// runExec runs batches until ctx ends, lets the running one finish, and records how far each filter got.
+func (o *subOptions) runExec(ctx context.Context, command *cobra.Command, stop context.CancelCauseFunc, conn *client.Conn, sources []*messageSource) error {
+	e := &batchExecutor{options: o, stop: stop, output: command.OutOrStdout(), diagnostics: command.ErrOrStderr()}
+	execSources, errs := make([]execSource, len(sources)), make([]error, len(sources))
+	var group sync.WaitGroup
+	for index := range execSources {
+		source := &execSources[index]
+		source.messageSource = sources[index]
+		group.Go(func() {
+			subscription, err := conn.Subscribe(ctx, source.topic, source.options...)
+			if err != nil {
+				stop(err)
+				return
+			}
+			source.subscription = subscription
+			source.acknowledge()
+			if o.checkpoint != "" {
+				group.Go(func() { e.savePeriodically(ctx, source) })
+			}
+			errs[index] = e.runBatches(ctx, source)
+		})
+	}
+	group.Wait()
+	return errors.Join(cmp.Or(errs...), e.recordCursors(context.WithoutCancel(ctx), execSources))
+}
+
+// runBatches returns an error if the command or stdout fails.
+func (e *batchExecutor) runBatches(ctx context.Context, source *execSource) (err error) {
+	defer func() {
+		if err != nil {
+			e.stop(err)
+		}
+	}()
+	position := formatPosition(source.subscription.StartPosition())
+	if err := e.printRecord(&subscriptionRecord{Type: "subscribed", Topic: source.topic, Position: position}); err != nil {
+		return err
+	}
+	var batch []byte
+	for ctx.Err() == nil && !e.isCountTaken() {
+		var messageCount int64
+		batch, messageCount = e.collectBatch(ctx, source, batch[:0])
+		if isAcknowledged, err := e.runCommand(ctx, source, batch, messageCount); !isAcknowledged {
+			return err
+		}
+		source.acknowledge()
+		if count := e.acknowledgedCount.Add(messageCount); e.options.count > 0 && count == e.options.count {
+			e.stop(errCountReached)
+		}
+	}
+	return nil
+}
+
+func (e *batchExecutor) isCountTaken() bool {
+	return e.options.count > 0 && e.takenCount.Load() >= e.options.count
+}
+
+// collectBatch appends lines to batch. Afterwards the subscription's cursor covers exactly those.
+func (e *batchExecutor) collectBatch(ctx context.Context, source *execSource, batch []byte) (_ []byte, messageCount int64) {
+	// A full batch ends the loop through its context, because a cursor does not cover the item at a break.
+	ctx, endBatch := context.WithCancelCause(ctx)
+	defer endBatch(nil)
+	// An empty batch ends too, since the cursor also moves past messages that the filter does not match.
+	timer := time.AfterFunc(checkpointInterval, func() { endBatch(errBatchEnded) })
+	defer timer.Stop()
+	for message, err := range source.subscription.ReceiveMessages(ctx) {
+		if len(batch) == 0 {
+			timer.Reset(batchLinger)
+		}
+		gap, isGap := errors.AsType[*client.GapError](err)
+		switch {
+		case isGap:
+			output := bytes.NewBuffer(batch)
+			_ = e.options.printGap(output, e.diagnostics, gap) // A Buffer does not fail.
+			batch = output.Bytes()
+		case errors.Is(err, errBatchEnded):
+		case err != nil:
+			e.stop(err)
+		case e.options.count > 0 && e.takenCount.Add(1) > e.options.count:
+			return batch, messageCount
+		default:
+			batch = e.options.appendLine(batch, &message)
+			messageCount++
+		}
+		if messageCount == e.options.batchSize || len(batch) >= maxExecBatchBytes || e.isCountTaken() {
+			endBatch(errBatchEnded)
+		}
+	}
+	return batch, messageCount
+}
+
+// runCommand starts no command once ctx has ended or another run has failed.
+func (e *batchExecutor) runCommand(ctx context.Context, source *execSource, batch []byte, messageCount int64) (isAcknowledged bool, err error) {
+	if len(batch) == 0 {
+		return true, nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if ctx.Err() != nil || e.hasFailed {
+		return false, nil
+	}
+	process := exec.Command("/bin/sh", "-c", e.options.exec)
+	process.Stdin, process.Stdout, process.Stderr = bytes.NewReader(batch), e.output, e.diagnostics
+	// In its own process group the command does not get the terminal's SIGINT, after which it might exit
+	// with code 0 in the middle of the batch.
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := process.Run(); err != nil {
+		e.hasFailed = true
+		return false, fmt.Errorf("--exec: %w, so its batch of %d messages from %q is not acknowledged", err, messageCount, source.topic)
+	}
+	return true, nil
+}
+
+func (e *batchExecutor) savePeriodically(ctx context.Context, source *execSource) {
+	for {
+		select {
+		case <-time.After(checkpointInterval):
+		case <-ctx.Done():
+			return
+		}
+		if err := source.saveCheckpoint(ctx); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(e.diagnostics, err)
+		}
+	}
+}
+
+// recordCursors saves the acknowledged cursor of each filter in its checkpoint, or else prints it.
+func (e *batchExecutor) recordCursors(ctx context.Context, sources []execSource) error {
+	saves, ctx := errgroup.WithContext(ctx)
+	saves.SetLimit(concurrentSaveCount)
+	for index := range sources {
+		source := &sources[index]
+		if !source.isFilter || source.subscription == nil {
+			continue
+		}
+		saves.Go(func() error {
+			if e.options.checkpoint == "" {
+				return e.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: *source.acknowledgedCursor.Load()})
+			}
+			saveContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
+			defer cancel()
+			return source.saveCheckpoint(saveContext)
+		})
+	}
+	return saves.Wait()
+}
+
+// printRecord prints only with --json, and between runs of the command.
+func (e *batchExecutor) printRecord(record *subscriptionRecord) error {
+	if !*e.options.json {
+		return nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return printJSON(e.output, record)
+}

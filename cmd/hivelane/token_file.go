@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+)
+
+const tokenFilePollInterval = 500 * time.Millisecond
+
+// followTokenFile gives conn each new token in the file at path, until ctx ends. While the file is missing
+// or empty, the current token stays in use.
+func followTokenFile(ctx context.Context, conn *client.Conn, path string) {
+	for previous := ""; ; {
+		select {
+		case <-time.After(tokenFilePollInterval):
+		case <-ctx.Done():
+			return
+		}
+		// Two reads must agree, because a server would refuse a partly written token.
+		token, err := readFirstWord(path)
+		if err == nil && token == previous {
+			_ = conn.RefreshToken(token) // It fails only for a token above the size limit.
+		}
+		previous = token
+	}
+}
