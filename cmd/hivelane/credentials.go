@@ -39,7 +39,7 @@ they reload it without a restart.`,
 	flags := command.Flags()
 	flags.StringSliceVar(&hosts, "host", nil, "DNS `name` or IP address by which clients and operators reach nodes (repeatable; loopback is included)")
 	flags.BoolVar(&renew, "renew", false, "replace the node certificates, keeping the CAs and the hosts")
-	flags.BoolVar(&rotateTokenKey, "rotate-token-key", false, "replace the token signing key; tokens of the previous key stay valid")
+	flags.BoolVar(&rotateTokenKey, "rotate-token-key", false, "replace the token signing key and renew client/token; tokens of the previous key stay valid, and no older ones")
 	command.MarkFlagsMutuallyExclusive("rotate-token-key", "renew")
 	command.MarkFlagsMutuallyExclusive("rotate-token-key", "host")
 	return command
@@ -54,8 +54,10 @@ func changeCredentials(directory string, hosts []string, renew, rotateTokenKey b
 		return fmt.Sprintf("Renewed the certificates until %s. Copy %s to every node.\n", expiry, getPath(auth.NodeDirectory)),
 			auth.RenewCertificates(directory, hosts)
 	case rotateTokenKey:
-		return fmt.Sprintf("Rotated the token key. Copy %s to every node before you issue new tokens.\n", getPath(auth.NodeDirectory)),
-			auth.RotateTokenKey(directory)
+		return fmt.Sprintf(`Rotated the token key, and renewed %s for 7 days.
+Copy %s to every node before you issue new tokens. Tokens of the previous key then stay valid.
+Tokens of any older key become invalid, and the nodes close their connections.
+`, getPath(auth.ClientTokenPath), getPath(auth.NodeDirectory)), auth.RotateTokenKey(directory)
 	}
 	return fmt.Sprintf(`Generated credentials. The certificates expire on %s.
 

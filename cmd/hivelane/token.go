@@ -29,7 +29,7 @@ In a pattern, + matches one level, a final # matches any number of levels, and {
 				return newUsageError("--key and --subject are required")
 			case validity < time.Second:
 				return newUsageError("--valid-for %s is less than 1s", validity)
-			case len(permissions.Publish)+len(permissions.Subscribe)+len(permissions.Filter) == 0:
+			case permissions.IsEmpty():
 				return newUsageError("the token would permit nothing: add --publish, --subscribe or --filter")
 			}
 			request.ExpiresAt = time.Now().Add(validity)

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,7 +44,7 @@ type Config struct {
 	Directory string
 	// JWKSURL, if set, is an https URL whose keys verify tokens instead of the directory's.
 	JWKSURL string
-	// Issuer and Audience, if set, must match a token's "iss" and "aud" claims.
+	// Issuer and Audience, if set, must match a token's "iss" and "aud" claims. JWKSURL needs Audience.
 	Issuer, Audience string
 	Logger           *slog.Logger
 
@@ -51,8 +52,7 @@ type Config struct {
 	httpClient *http.Client
 }
 
-// Credentials holds a node's credentials. A replaced file takes effect within a second, for new
-// connections and tokens.
+// Credentials holds a node's credentials. A replaced file takes effect within a second.
 type Credentials struct {
 	// ClientTLS is for the listeners that clients and operators connect to.
 	ClientTLS *tls.Config
@@ -61,6 +61,16 @@ type Credentials struct {
 	Verifier Verifier
 
 	adminTokenHashes *reloadable[[][sha256.Size]byte]
+	peer             *reloadable[peerCredentials]
+	server           *reloadable[*tls.Certificate]
+	keys             keySource
+	keyRemovals      chan struct{}
+	logger           *slog.Logger
+}
+
+type peerCredentials struct {
+	config           *tls.Config
+	expiry, caExpiry CertificateExpiry
 }
 
 // Load reads and checks a node's credentials. ctx bounds the periodic refresh of a JWKS.
@@ -79,7 +89,8 @@ func Load(ctx context.Context, config Config) (*Credentials, error) {
 		return nil, fmt.Errorf("load server certificate: %w", err)
 	}
 	credentials := &Credentials{
-		PeerTLS: peer.getValue,
+		peer: peer, server: server, keyRemovals: make(chan struct{}, 1), logger: config.Logger,
+		PeerTLS: func() *tls.Config { return peer.getValue().config },
 		ClientTLS: &tls.Config{
 			MinVersion:     tls.VersionTLS12,
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return server.getValue(), nil },
@@ -90,9 +101,10 @@ func Load(ctx context.Context, config Config) (*Credentials, error) {
 	if credentials.adminTokenHashes, err = loadReloadable(config.Logger, parseAdminTokens, getPath(adminTokenFile)); err != nil {
 		return nil, fmt.Errorf("load admin token: %w", err)
 	}
-	if credentials.Verifier, err = loadVerifier(ctx, config); err != nil {
+	if credentials.keys, err = loadKeys(ctx, config, &keyHistory{removals: credentials.keyRemovals}); err != nil {
 		return nil, fmt.Errorf("load token keys: %w", err)
 	}
+	credentials.Verifier = newVerifier(config, credentials.keys)
 	return credentials, nil
 }
 
@@ -131,25 +143,26 @@ func parseServerCertificate(contents [][]byte) (*tls.Certificate, error) {
 	return &certificate, nil
 }
 
-func parsePeerTLS(contents [][]byte) (*tls.Config, error) {
+func parsePeerTLS(contents [][]byte) (peerCredentials, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM(contents[0]) {
-		return nil, fmt.Errorf("%s has no PEM certificate", peerCAFile)
+		return peerCredentials{}, fmt.Errorf("%s has no PEM certificate", peerCAFile)
 	}
 	certificate, err := tls.X509KeyPair(contents[1], contents[2])
 	if err != nil {
-		return nil, err
+		return peerCredentials{}, err
 	}
 	// Other nodes would refuse a certificate that fails here, with a less helpful error.
 	intermediates := x509.NewCertPool()
 	intermediates.AppendCertsFromPEM(contents[1])
+	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{DNSName: PeerName, Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := certificate.Leaf.Verify(options); err != nil {
-			return nil, err
+		if chains, err = certificate.Leaf.Verify(options); err != nil {
+			return peerCredentials{}, err
 		}
 	}
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{certificate},
 		RootCAs:      roots,
@@ -160,5 +173,11 @@ func parsePeerTLS(contents [][]byte) (*tls.Config, error) {
 		VerifyConnection:            func(state tls.ConnectionState) error { return state.PeerCertificates[0].VerifyHostname(PeerName) },
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-	}, nil
+	}
+	// During a rotation of the CA, the chain that lasts longest counts.
+	chain := slices.MaxFunc(chains, func(a, b []*x509.Certificate) int {
+		return findExpiry("", a...).ExpiresAt.Compare(findExpiry("", b...).ExpiresAt)
+	})
+	issuers := chain[min(1, len(chain)-1):]
+	return peerCredentials{config: config, expiry: findExpiry("peer", chain[0]), caExpiry: findExpiry(peerCAName, issuers...)}, nil
 }

@@ -30,7 +30,7 @@ const (
 	ClientCAPath = "client/ca.pem"
 	// ClientTokenPath is a short-lived token with every permission, for the first commands.
 	ClientTokenPath = "client/token"
-	// AdminTokenPath authorizes admin calls that change something.
+	// AdminTokenPath authorizes calls to the admin port.
 	AdminTokenPath = NodeDirectory + "/" + adminTokenFile
 	// SigningKeyPath is the key that signs tokens.
 	SigningKeyPath = "issuer/token-key.pem"
@@ -75,16 +75,22 @@ func Generate(directory string, hosts []string) error {
 	if err := set.writeTokenKey(); err != nil {
 		return err
 	}
+	token, err := set.signClientToken()
+	if err != nil {
+		return err
+	}
+	return errors.Join(set.writeFile(ClientTokenPath, token), set.writeFile(AdminTokenPath, []byte(rand.Text()+"\n")))
+}
+
+// signClientToken returns the content of ClientTokenPath.
+func (s credentialSet) signClientToken() ([]byte, error) {
 	everything := []string{"#"}
-	token, err := SignToken(set.getPath(SigningKeyPath), TokenRequest{
+	token, err := SignToken(s.getPath(SigningKeyPath), TokenRequest{
 		Subject:     "operator",
 		ExpiresAt:   time.Now().Add(ClientTokenValidity),
 		Permissions: Permissions{Publish: everything, Subscribe: everything, Filter: everything},
 	})
-	if err != nil {
-		return err
-	}
-	return errors.Join(set.writeFile(ClientTokenPath, []byte(token+"\n")), set.writeFile(AdminTokenPath, []byte(rand.Text()+"\n")))
+	return []byte(token + "\n"), err
 }
 
 // RenewCertificates replaces the node certificates of a generated set, under the same CAs.
@@ -103,11 +109,19 @@ func RenewCertificates(directory string, addedHosts []string) error {
 }
 
 // RotateTokenKey replaces the signing key of a generated set. Nodes that receive the new key file
-// accept tokens of the new key and of the previous one, and no older ones.
+// accept tokens of the new key and of the previous one, and no older ones. The token at ClientTokenPath is
+// renewed with the previous key, which nodes accept both before and after they receive the file.
 func RotateTokenKey(directory string) error {
 	set := credentialSet(directory)
 	previous, err := readPrivateKey(set.getPath(SigningKeyPath))
 	if err != nil {
+		return err
+	}
+	token, err := set.signClientToken()
+	if err != nil {
+		return err
+	}
+	if err := set.writeFile(ClientTokenPath, token); err != nil {
 		return err
 	}
 	return set.writeTokenKey(previous)

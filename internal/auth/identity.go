@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -16,7 +17,8 @@ const subjectTemplate = "{sub}"
 // Verifier authenticates clients.
 type Verifier interface {
 	// VerifyToken checks a token's signature and claims. It is safe for concurrent use. It is slow
-	// and may fetch keys, so a tier calls it through stream.Network.Offload.
+	// and may fetch keys, so a tier calls it through stream.Network.Offload. An error is final unless
+	// it wraps ErrKeysUnavailable.
 	VerifyToken(token string) (*Identity, error)
 }
 
@@ -32,13 +34,18 @@ type Permissions struct {
 	Filter []string `json:"filter,omitempty"`
 }
 
-// Identity is an authenticated client. It is immutable. A nil *Identity, which stands for a cluster
+// IsEmpty reports whether nothing is permitted.
+func (p *Permissions) IsEmpty() bool { return len(p.Publish)+len(p.Subscribe)+len(p.Filter) == 0 }
+
+// Identity is an authenticated client. Only IsRevoked changes. A nil *Identity, which stands for a cluster
 // without authentication, permits everything.
 type Identity struct {
 	Subject   string
 	ExpiresAt time.Time
 
 	publish, subscribe, filter patternSet
+	// isKeyRemoved is nil unless the identity is from a token.
+	isKeyRemoved *atomic.Bool
 }
 
 // NewIdentity validates permissions and substitutes subject into their patterns.
@@ -62,6 +69,11 @@ func NewIdentity(subject string, expiresAt time.Time, permissions Permissions) (
 
 // MaxSubjectBytes limits a subject, which is stored with every message that it publishes.
 const MaxSubjectBytes = 255
+
+// IsRevoked reports whether the key that signed the client's token has been removed.
+func (i *Identity) IsRevoked() bool {
+	return i != nil && i.isKeyRemoved != nil && i.isKeyRemoved.Load()
+}
 
 // CanPublish reports whether the client may publish to topic.
 func (i *Identity) CanPublish(topic []byte) bool { return i == nil || i.publish.covers(topic) }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -39,9 +40,20 @@ func loadReloadable[T any](logger *slog.Logger, parse func(contents [][]byte) (T
 func (r *reloadable[T]) getValue() T {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Now().Before(r.nextCheck) {
-		return r.value
+	if !time.Now().Before(r.nextCheck) {
+		_ = r.reloadAndLog() // The previous value stays in use.
 	}
+	return r.value
+}
+
+// reloadNow reads the files whenever they were last read.
+func (r *reloadable[T]) reloadNow() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.reloadAndLog()
+}
+
+func (r *reloadable[T]) reloadAndLog() error {
 	changed, err := r.reload()
 	switch {
 	case err == nil:
@@ -53,7 +65,7 @@ func (r *reloadable[T]) getValue() T {
 		r.lastError = err.Error()
 		r.logger.Error("credentials not reloaded, the previous ones stay in use", "error", err)
 	}
-	return r.value
+	return err
 }
 
 func (r *reloadable[T]) reload() (changed bool, err error) {
@@ -62,6 +74,9 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	for index, path := range r.paths {
 		if contents[index], err = textfile.Read(path); err != nil {
 			return false, err
+		}
+		if err := checkPEMBlocks(contents[index]); err != nil {
+			return false, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if slices.EqualFunc(contents, r.contents, bytes.Equal) {
@@ -73,4 +88,17 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	}
 	r.value, r.contents = value, contents
 	return true, nil
+}
+
+// checkPEMBlocks refuses a file that is still being written or was truncated. PEM parsers skip an incomplete
+// block, which would pass for the removal of that key or certificate.
+func checkPEMBlocks(content []byte) error {
+	completeCount := 0
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		completeCount++
+	}
+	if count := bytes.Count(append([]byte("\n"), content...), []byte("\n-----BEGIN")); count > completeCount {
+		return fmt.Errorf("only %d of %d PEM blocks are complete", completeCount, count)
+	}
+	return nil
 }

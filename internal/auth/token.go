@@ -1,18 +1,17 @@
 package auth
 
 import (
+	"cmp"
 	"context"
-	"crypto/x509"
-	"encoding/pem"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/url"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -20,11 +19,6 @@ const (
 	MaxTokenBytes = 8 << 10
 	// notBeforeLeeway tolerates an issuer whose clock is ahead. Expiry has no leeway.
 	notBeforeLeeway = 30 * time.Second
-
-	jwksRefreshInterval = 5 * time.Minute
-	// jwksUnknownKeyInterval limits the refreshes that tokens with unknown key IDs can cause.
-	jwksUnknownKeyInterval = 10 * time.Second
-	jwksTimeout            = 5 * time.Second
 )
 
 // signingMethods excludes HMAC: a node holds only public keys, so it cannot issue tokens.
@@ -35,86 +29,124 @@ type claims struct {
 	Permissions Permissions `json:"hivelane"`
 }
 
+var errUnknownKey = errors.New("the token's signature matches none of the node's keys")
+
 type jwtVerifier struct {
-	parser  *jwt.Parser
-	findKey jwt.Keyfunc
+	validator *jwt.Validator
+	keys      keySource
 }
 
-func loadVerifier(ctx context.Context, config Config) (Verifier, error) {
-	options := []jwt.ParserOption{
-		jwt.WithValidMethods(signingMethods), jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway), jwt.WithIssuer(config.Issuer),
+func loadKeys(ctx context.Context, config Config, history *keyHistory) (keySource, error) {
+	if config.JWKSURL != "" {
+		if err := config.ValidateJWKS(); err != nil {
+			return nil, err
+		}
+		return startJWKS(ctx, config, history), nil
 	}
+	file, err := loadReloadable(config.Logger, func(contents [][]byte) ([]verificationKey, error) {
+		keys, err := parsePublicKeys(contents[0])
+		if err == nil {
+			history.replaceKeys(keys)
+		}
+		return keys, err
+	}, filepath.Join(config.Directory, tokenKeysFile))
+	return keyFile{file}, err
+}
+
+func newVerifier(config Config, keys keySource) *jwtVerifier {
+	options := []jwt.ParserOption{jwt.WithExpirationRequired(), jwt.WithLeeway(notBeforeLeeway), jwt.WithIssuer(config.Issuer)}
 	if config.Audience != "" {
 		options = append(options, jwt.WithAudience(config.Audience))
 	}
-	verifier := &jwtVerifier{parser: jwt.NewParser(options...)}
-	if config.JWKSURL != "" {
-		var err error
-		verifier.findKey, err = loadJWKS(ctx, config)
-		return verifier, err
-	}
-	keys, err := loadReloadable(config.Logger, parsePublicKeys, filepath.Join(config.Directory, tokenKeysFile))
-	verifier.findKey = func(*jwt.Token) (any, error) { return keys.getValue(), nil }
-	return verifier, err
+	return &jwtVerifier{validator: jwt.NewValidator(options...), keys: keys}
 }
 
-// loadJWKS does not fail if the URL is unreachable: a broker must be able to restart while the
-// identity provider is down. Tokens are refused until a fetch succeeds.
-func loadJWKS(ctx context.Context, config Config) (jwt.Keyfunc, error) {
-	if parsed, err := url.Parse(config.JWKSURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
-		return nil, fmt.Errorf("JWKS URL %q is not an https URL", config.JWKSURL)
+// VerifyToken checks the claims before the signature, so that a token which no key could make valid is
+// refused finally and causes no fetch. Parser.Parse would also not tell which key has signed it.
+func (v *jwtVerifier) VerifyToken(text string) (*Identity, error) {
+	if text == "" {
+		return nil, errors.New("a token is required")
 	}
-	keys, err := keyfunc.NewDefaultOverrideCtx(ctx, []string{config.JWKSURL}, keyfunc.Override{
-		Client:            config.httpClient,
-		HTTPTimeout:       jwksTimeout,
-		RefreshInterval:   jwksRefreshInterval,
-		RefreshUnknownKID: rate.NewLimiter(rate.Every(jwksUnknownKeyInterval), 1),
-		RateLimitWaitMax:  time.Second,
-		RefreshErrorHandlerFunc: func(address string) func(context.Context, error) {
-			return func(_ context.Context, err error) {
-				config.Logger.Error("JWKS not refreshed, the previous keys stay in use", "url", address, "error", err)
-			}
-		},
-	})
+	if len(text) > MaxTokenBytes {
+		return nil, fmt.Errorf("token has %d bytes, the limit is %d", len(text), MaxTokenBytes)
+	}
+	var content claims
+	token, _, err := jwt.NewParser().ParseUnverified(text, &content)
 	if err != nil {
 		return nil, err
 	}
-	return keys.Keyfunc, nil
-}
-
-func parsePublicKeys(contents [][]byte) (jwt.VerificationKeySet, error) {
-	var set jwt.VerificationKeySet
-	for block, rest := pem.Decode(contents[0]); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != publicKeyBlock {
-			return set, fmt.Errorf("block %d is a %q, expected a %q", len(set.Keys)+1, block.Type, publicKeyBlock)
-		}
-		key, err := x509.ParsePKIXPublicKey(block.Bytes)
-		if err != nil {
-			return set, fmt.Errorf("block %d: %w", len(set.Keys)+1, err)
-		}
-		set.Keys = append(set.Keys, key)
-	}
-	if len(set.Keys) == 0 {
-		return set, fmt.Errorf("the file has no PEM block %q", publicKeyBlock)
-	}
-	return set, nil
-}
-
-func (v *jwtVerifier) VerifyToken(token string) (*Identity, error) {
-	if token == "" {
-		return nil, errors.New("a token is required")
-	}
-	if len(token) > MaxTokenBytes {
-		return nil, fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes)
-	}
-	var verified claims
-	if _, err := v.parser.ParseWithClaims(token, &verified, v.findKey); err != nil {
+	if err := cmp.Or(checkHeader(token), v.checkClaims(&content)); err != nil {
 		return nil, err
 	}
-	if !time.Now().Before(verified.ExpiresAt.Time) {
-		return nil, jwt.ErrTokenExpired
+	key, err := v.findSigningKey(token)
+	if err != nil {
+		return nil, err
 	}
-	return NewIdentity(verified.Subject, verified.ExpiresAt.Time, verified.Permissions)
+	identity, err := NewIdentity(content.Subject, content.ExpiresAt.Time, content.Permissions)
+	if err != nil {
+		return nil, err
+	}
+	identity.isKeyRemoved = key.isRemoved
+	return identity, nil
+}
+
+func checkHeader(token *jwt.Token) error {
+	if algorithm := token.Method.Alg(); !slices.Contains(signingMethods, algorithm) {
+		return fmt.Errorf("signing method %s is not permitted", algorithm)
+	}
+	// RFC 7515 section 4.1.11: a recipient must refuse the extensions that it does not implement.
+	if _, found := token.Header["crit"]; found {
+		return errors.New(`the token's header has "crit", and no extension is supported`)
+	}
+	return nil
+}
+
+func (v *jwtVerifier) checkClaims(content *claims) error {
+	if err := v.validator.Validate(content); err != nil {
+		return err
+	}
+	if !time.Now().Before(content.ExpiresAt.Time) {
+		return jwt.ErrTokenExpired
+	}
+	// The holder of such a token could still replace the subject's MQTT connections and erase their sessions.
+	if content.Permissions.IsEmpty() {
+		return errors.New(`the token permits nothing: its "hivelane" claim has no publish, subscribe or filter pattern`)
+	}
+	return nil
+}
+
+// findSigningKey returns the key that verifies the token's signature, and updates the keys if none does.
+func (v *jwtVerifier) findSigningKey(token *jwt.Token) (*verificationKey, error) {
+	id, _ := token.Header["kid"].(string)
+	keys := v.keys.getKeys()
+	if key := verifySignature(token, id, keys); key != nil {
+		return key, nil
+	}
+	name := sha256.Sum256([]byte(cmp.Or(id, token.Raw)))
+	err := v.keys.confirmUnknownKey(string(name[:]))
+	if updatedKeys := v.keys.getKeys(); !slices.EqualFunc(keys, updatedKeys, isSameKey) {
+		if key := verifySignature(token, id, updatedKeys); key != nil {
+			return key, nil
+		}
+	}
+	return nil, cmp.Or(err, errUnknownKey)
+}
+
+func isSameKey(a, b verificationKey) bool {
+	return a.isRemoved == b.isRemoved && a.id == b.id && a.algorithm == b.algorithm
+}
+
+// verifySignature returns the key that signed token, whose "kid" is id, or nil.
+func verifySignature(token *jwt.Token, id string, keys []verificationKey) *verificationKey {
+	signedText := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
+	for index := range keys {
+		key := &keys[index]
+		isCandidate := (key.id == "" || id == "" || key.id == id) && (key.algorithm == "" || key.algorithm == token.Method.Alg())
+		if isCandidate && token.Method.Verify(signedText, token.Signature, key.public) == nil {
+			return key
+		}
+	}
+	return nil
 }
 
 // TokenRequest describes a token to sign.

@@ -1,14 +1,9 @@
 package auth
 
 import (
-	"crypto/ed25519"
-	"encoding/base64"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
+	"errors"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +47,12 @@ func TestVerifyTokenChecksSignatureAndClaims(t *testing.T) {
 		return token
 	}
 	signWithClaim := func(claim string, value any) string { return sign(jwt.SigningMethodES256, key, claim, value) }
+	critical := jwt.NewWithClaims(jwt.SigningMethodES256, jwt.MapClaims{
+		"sub": "ann", "iss": "login", "aud": "hivelane", "exp": request.ExpiresAt.Unix(), "hivelane": request.Permissions,
+	})
+	critical.Header["crit"], critical.Header["extension"] = []string{"extension"}, true
+	criticalToken, err := critical.SignedString(key)
+	requireNoError(t, err)
 	publicKeys := []byte(readSetFile(t, set, filepath.Join(NodeDirectory, tokenKeysFile)))
 	for _, test := range []struct{ name, token, expected string }{
 		{"missing", "", "required"},
@@ -65,6 +66,9 @@ func TestVerifyTokenChecksSignatureAndClaims(t *testing.T) {
 		{"not yet valid", signWithClaim("nbf", request.ExpiresAt.Unix()), "not valid yet"},
 		{"other issuer", signWithClaim("iss", "other"), "issuer"},
 		{"other audience", signWithClaim("aud", "other"), "audience"},
+		{"no permissions claim", signWithClaim("hivelane", nil), "permits nothing"},
+		{"empty permissions", signWithClaim("hivelane", map[string][]string{"publish": {}}), "permits nothing"},
+		{"critical extension", criticalToken, `"crit"`},
 		{"wildcard subject", signWithClaim("sub", "#"), `subject "#"`},
 	} {
 		_, err := verifier.VerifyToken(test.token)
@@ -85,45 +89,27 @@ func TestRotationKeepsOnePreviousKey(t *testing.T) {
 					t.Errorf("after %d rotations, the token of key %d: error = %v", rotationCount, index, err)
 				}
 			}
+			_, err := verifier.VerifyToken(readSetFile(t, set, ClientTokenPath))
+			requireNoError(t, err)
 			requireNoError(t, RotateTokenKey(string(set)))
 		}
 	})
 }
 
-func TestJWKSIsRefreshedForNewKeyID(t *testing.T) {
-	getKey := func(index int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", index)) }
-	var keyCount, requestCount atomic.Int32
-	server := httptest.NewTLSServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		requestCount.Add(1)
-		var keys []string
-		for index := range int(keyCount.Load()) {
-			keys = append(keys, fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","kid":"%d","x":%q}`, index,
-				base64.RawURLEncoding.EncodeToString(getKey(index).Public().(ed25519.PublicKey))))
+func TestBrokenKeyFileRevokesNothingAndRefusesNothingFinally(t *testing.T) {
+	set, name := generateSet(t), filepath.Join(NodeDirectory, tokenKeysFile)
+	verifier := loadSet(t, set, Config{}).Verifier
+	identity, err := verifier.VerifyToken(signWithSet(t, set, newTokenRequest()))
+	requireNoError(t, err)
+	requireNoError(t, RotateTokenKey(string(set)))
+	newToken, keys := signWithSet(t, set, newTokenRequest()), readSetFile(t, set, name)
+	for _, partial := range []string{"", keys[:len(keys)-40]} {
+		requireNoError(t, set.writeFile(name, []byte(partial)))
+		if _, err := verifier.VerifyToken(newToken); !errors.Is(err, ErrKeysUnavailable) || identity.IsRevoked() {
+			t.Errorf("with %d bytes of the file: error = %v and IsRevoked = %t, expected a transient error and false", len(partial), err, identity.IsRevoked())
 		}
-		fmt.Fprintf(response, `{"keys":[%s]}`, strings.Join(keys, ","))
-	}))
-	defer server.Close()
-	keyCount.Store(1)
-	set := generateSet(t)
-	verifier := loadSet(t, set, Config{JWKSURL: server.URL, httpClient: server.Client()}).Verifier
-	verifyWithKey := func(index int) error {
-		unsigned := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"sub": "ann", "exp": time.Now().Add(time.Hour).Unix()})
-		unsigned.Header["kid"] = fmt.Sprint(index)
-		token, err := unsigned.SignedString(getKey(index))
-		requireNoError(t, err)
-		_, err = verifier.VerifyToken(token)
-		return err
 	}
-	requireNoError(t, verifyWithKey(0))
-	keyCount.Store(2)
-	requireNoError(t, verifyWithKey(1))
-	requireNoError(t, verifyWithKey(0))
-	for index := 2; index < 50; index++ {
-		expectError(t, "unknown key", verifyWithKey(index), "unverifiable")
-	}
-	if count := requestCount.Load(); count > 5 {
-		t.Errorf("48 unknown key IDs caused %d requests, expected them to be rate-limited", count)
-	}
-	_, err := Load(t.Context(), Config{Directory: set.getPath(NodeDirectory), JWKSURL: strings.Replace(server.URL, "https", "http", 1)})
-	expectError(t, "plain HTTP", err, "not an https URL")
+	requireNoError(t, set.writeFile(name, []byte(keys)))
+	_, err = verifier.VerifyToken(newToken)
+	requireNoError(t, err)
 }

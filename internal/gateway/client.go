@@ -70,7 +70,7 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 }
 
 // Activate ends the handshake. name labels the client in logs and load reports. The connection is closed
-// after idleTimeout without data, and gets a heartbeat each heartbeatInterval while ingress holds back its
+// after idleTimeout without data, and gets a heartbeat each heartbeatInterval while the gateway holds back its
 // reads; 0 disables either. Activate returns false if it has closed the connection instead.
 func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Duration) bool {
 	if c.gateway.mover.isDraining {
@@ -112,41 +112,6 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 
 // GetPublisher returns the subject to store with the client's messages, which the caller must not modify.
 func (c *Client) GetPublisher() []byte { return c.publisher }
-
-// Authenticate verifies the first token, or a later one for the same subject. Reads pause meanwhile.
-// done is called unless the connection closes first, and at once if authentication is off.
-func (c *Client) Authenticate(token string, done func(err error)) {
-	verifier := c.gateway.config.Verifier
-	if verifier == nil {
-		done(nil)
-		return
-	}
-	var identity *auth.Identity
-	var err error
-	c.pauseReads(pausedForToken)
-	c.gateway.Network.Offload(func() { identity, err = verifier.VerifyToken(token) }, func() {
-		if c.isClosed {
-			return
-		}
-		if err == nil {
-			err = c.adoptIdentity(identity)
-		}
-		done(err)
-		c.resumeReads(pausedForToken)
-	})
-}
-
-func (c *Client) adoptIdentity(identity *auth.Identity) error {
-	if c.identity != nil && identity.Subject != c.identity.Subject {
-		return fmt.Errorf("the new token is for subject %q, expected %q", identity.Subject, c.identity.Subject)
-	}
-	const maxLifetime = 100 * 365 * 24 * time.Hour
-	clock := c.gateway.Clock
-	c.identity, c.publisher = identity, []byte(identity.Subject)
-	c.expiresAt = clock.Now + min(identity.ExpiresAt.Sub(time.UnixMicro(clock.UnixMicro)), maxLifetime)
-	c.scheduleCheck()
-	return nil
-}
 
 // BindProducer maps a producer ID that the client chose into the client's identity, so that no other
 // subject can use up its counters.

@@ -92,8 +92,14 @@ func (f *fixture) handleFetch(peer *link.Peer, body []byte) error {
 	return err
 }
 
+// unverifiableToken has a key that the gateway cannot fetch.
+const unverifiableToken = "unverifiable"
+
 // VerifyToken accepts "SUBJECT PATTERN" for one minute.
 func (f *fixture) VerifyToken(token string) (*auth.Identity, error) {
+	if token == unverifiableToken {
+		return nil, auth.ErrKeysUnavailable
+	}
 	subject, pattern, found := strings.Cut(token, " ")
 	if !found {
 		return nil, errors.New("the token is malformed")

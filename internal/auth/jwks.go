@@ -1,0 +1,185 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// jwksRefreshInterval bounds the time for which a key that the provider has removed stays in use.
+	jwksRefreshInterval = time.Minute
+	// jwksRetryDelay follows a failed fetch.
+	jwksRetryDelay = 2 * time.Second
+	// Tokens with unknown keys cause one fetch per jwksUnknownKeyInterval, after a burst of jwksUnknownKeyBurst.
+	jwksUnknownKeyInterval = 10 * time.Second
+	jwksUnknownKeyBurst    = 3
+	jwksTimeout            = 10 * time.Second
+	// jwksWaitTimeout is how long a token waits for a fetch. It is below the default handshake timeout.
+	jwksWaitTimeout = 5 * time.Second
+	// maxJWKSWaiterCount leaves most of a node's offload goroutines to the tokens of known keys. Further
+	// tokens get ErrKeysUnavailable at once.
+	maxJWKSWaiterCount = 4
+	// maxUnknownKeyCount bounds jwks.unknownSince, which is emptied on overflow.
+	maxUnknownKeyCount = 1024
+)
+
+// jwks is the keySource of an identity provider.
+type jwks struct {
+	config  Config
+	history *keyHistory
+	// requests holds a request for a fetch before jwksRefreshInterval has passed.
+	requests chan struct{}
+
+	mutex sync.Mutex // Guards the remaining fields.
+	keys  []verificationKey
+	// fetchedAt is the start of the latest fetch that succeeded, and err the failure of a later one.
+	fetchedAt time.Time
+	err       error
+	// fetchEnded is closed and replaced at the end of each fetch.
+	fetchEnded  chan struct{}
+	waiterCount int
+	// unknownSince has the time at which each unknown key was first seen.
+	unknownSince map[string]time.Time
+}
+
+// startJWKS fetches keys until ctx ends. It does not wait for the first fetch: a broker must be able to
+// restart while the identity provider is down.
+func startJWKS(ctx context.Context, config Config, history *keyHistory) *jwks {
+	j := &jwks{
+		config: config, history: history, requests: make(chan struct{}, 1),
+		fetchEnded: make(chan struct{}), unknownSince: make(map[string]time.Time),
+	}
+	go j.run(ctx)
+	return j
+}
+
+// ValidateJWKS checks the settings of an identity provider, if there is one.
+func (c *Config) ValidateJWKS() error {
+	if c.JWKSURL == "" {
+		return nil
+	}
+	if parsed, err := url.Parse(c.JWKSURL); err != nil || parsed.Scheme != "https" || parsed.Host == "" {
+		return fmt.Errorf("--jwks-url %q is not an https URL", c.JWKSURL)
+	}
+	if c.Audience == "" {
+		return errors.New("--jwks-url needs --token-audience, or else the provider's tokens for every other application would be accepted")
+	}
+	return nil
+}
+
+func (j *jwks) run(ctx context.Context) {
+	limiter := rate.NewLimiter(rate.Every(jwksUnknownKeyInterval), jwksUnknownKeyBurst)
+	for {
+		startedAt := time.Now()
+		keys, err := j.fetchKeys(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		j.recordFetch(startedAt, keys, err)
+		delay, requests := jwksRefreshInterval, j.requests
+		if err != nil {
+			delay, requests = jwksRetryDelay, nil
+		}
+		select {
+		case <-time.After(delay):
+		case <-requests:
+			// It fails only when ctx has ended, and then so does the fetch.
+			_ = limiter.Wait(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (j *jwks) fetchKeys(ctx context.Context) (keys []verificationKey, err error) {
+	storage, err := jwkset.NewStorageFromHTTP(j.config.JWKSURL, jwkset.HTTPClientStorageOptions{Client: j.config.httpClient, Ctx: ctx, HTTPTimeout: jwksTimeout})
+	if err != nil {
+		return nil, err
+	}
+	listed, err := storage.KeyReadAll(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range listed {
+		fields := key.Marshal()
+		if public, isPublic := key.Key().(publicKey); isPublic && fields.USE != jwkset.UseEnc {
+			keys = append(keys, verificationKey{id: fields.KID, algorithm: fields.ALG.String(), public: public})
+		}
+	}
+	// An error page in JSON must not pass for the removal of every key.
+	if len(keys) == 0 {
+		return nil, errors.New("the answer has no public signing key")
+	}
+	return keys, nil
+}
+
+func (j *jwks) recordFetch(startedAt time.Time, keys []verificationKey, err error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	switch logger := j.config.Logger; {
+	case err != nil && j.err == nil:
+		logger.Error("JWKS not fetched, the previous keys stay in use", "url", j.config.JWKSURL, "key_count", len(j.keys), "error", err)
+	case err == nil && j.err != nil:
+		logger.Info("JWKS fetched again", "url", j.config.JWKSURL, "key_count", len(keys))
+	}
+	j.err = err
+	if err == nil {
+		j.history.replaceKeys(keys)
+		j.keys, j.fetchedAt = keys, startedAt
+	}
+	close(j.fetchEnded)
+	j.fetchEnded = make(chan struct{})
+}
+
+func (j *jwks) getKeys() []verificationKey {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.keys
+}
+
+// confirmUnknownKey waits for a fetch that started after the key was first seen. Later tokens of that key
+// wait for nothing, but still cause fetches, since the provider may list it late.
+func (j *jwks) confirmUnknownKey(name string) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	since, isSeen := j.unknownSince[name]
+	if !isSeen || time.Since(since) > jwksRefreshInterval {
+		if len(j.unknownSince) >= maxUnknownKeyCount {
+			clear(j.unknownSince)
+		}
+		since = time.Now()
+		j.unknownSince[name] = since
+	}
+	signalOnce(j.requests)
+	if j.waiterCount < maxJWKSWaiterCount {
+		j.waitForFetch(since)
+	}
+	if j.err != nil || j.fetchedAt.Before(since) {
+		return fmt.Errorf("%w: the node is waiting for the identity provider", ErrKeysUnavailable)
+	}
+	return nil
+}
+
+// waitForFetch releases mutex while it waits for a fetch that starts at since or later, or for a failure.
+func (j *jwks) waitForFetch(since time.Time) {
+	j.waiterCount++
+	timeout := time.After(jwksWaitTimeout)
+	for hasTimedOut := false; !hasTimedOut && j.err == nil && j.fetchedAt.Before(since); {
+		fetchEnded := j.fetchEnded
+		j.mutex.Unlock()
+		select {
+		case <-fetchEnded:
+		case <-timeout:
+			hasTimedOut = true
+		}
+		j.mutex.Lock()
+	}
+	j.waiterCount--
+}

@@ -1,0 +1,42 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// expiryWarningInterval separates the log entries for a certificate that is due for renewal.
+const expiryWarningInterval = time.Hour
+
+// Watch runs until ctx ends. It warns of certificates that are due for renewal, and calls handleKeyRemoval
+// after Identity.IsRevoked has become true for the identities of some key.
+func (c *Credentials) Watch(ctx context.Context, handleKeyRemoval func()) {
+	warnedAt := make(map[string]time.Time)
+	for {
+		// Files are reloaded on use, so this is what notices a removal on a node without new connections.
+		c.keys.getKeys()
+		for _, expiry := range c.ListCertificateExpiries() {
+			now := time.Now()
+			if problem := expiry.DescribeProblem(now); problem != "" && now.Sub(warnedAt[expiry.Name]) >= expiryWarningInterval {
+				warnedAt[expiry.Name] = now
+				c.logger.Warn("certificate is due for renewal", "certificate", expiry.Name, "problem", problem)
+			}
+		}
+		select {
+		case <-c.keyRemovals:
+			handleKeyRemoval()
+		case <-time.After(reloadInterval):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// CheckTokenKeys returns an error while the node can verify no token. The zero Credentials needs no keys.
+func (c *Credentials) CheckTokenKeys() error {
+	if c.keys != nil && len(c.keys.getKeys()) == 0 {
+		return errors.New("the node has not fetched the token keys from --jwks-url yet")
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+var errKeyRemoved = errors.New("the key that signed the token was removed")
+
+// Authenticate verifies the first token, or a later one for the same subject. Reads pause meanwhile.
+// done is called at once if authentication is off, and an error that it gets is final.
+//
+// done is not called if the connection closes first, or if the token's key is unavailable. In that case a
+// new connection is closed with a transient status, and an open one keeps its token until that expires.
+func (c *Client) Authenticate(token string, done func(err error)) {
+	verifier := c.gateway.config.Verifier
+	if verifier == nil {
+		done(nil)
+		return
+	}
+	var identity *auth.Identity
+	var err error
+	c.pauseReads(pausedForToken)
+	c.scheduleCheck()
+	c.gateway.Network.Offload(func() { identity, err = verifier.VerifyToken(token) }, func() {
+		switch {
+		case c.isClosed:
+			return
+		case err == nil:
+			done(c.adoptIdentity(identity))
+		case !errors.Is(err, auth.ErrKeysUnavailable):
+			done(err)
+		case c.identity == nil:
+			c.Disconnect(wire.StatusBusy, err.Error())
+		}
+		c.resumeReads(pausedForToken)
+	})
+}
+
+func (c *Client) adoptIdentity(identity *auth.Identity) error {
+	if c.identity != nil && identity.Subject != c.identity.Subject {
+		return fmt.Errorf("the new token is for subject %q, expected %q", identity.Subject, c.identity.Subject)
+	}
+	// CloseRevokedClients may have run during the verification.
+	if identity.IsRevoked() {
+		return errKeyRemoved
+	}
+	const maxLifetime = 100 * 365 * 24 * time.Hour
+	clock := c.gateway.Clock
+	c.identity, c.publisher = identity, []byte(identity.Subject)
+	c.expiresAt = clock.Now + min(identity.ExpiresAt.Sub(time.UnixMicro(clock.UnixMicro)), maxLifetime)
+	c.scheduleCheck()
+	return nil
+}
+
+// CloseRevokedClients ends the tokens whose signing key was removed. Poll then closes their connections, as
+// it does at an expiry.
+func (g *Gateway) CloseRevokedClients() {
+	// scheduleCheck reorders g.clients.
+	for _, c := range slices.Clone(g.clients) {
+		if c.identity.IsRevoked() {
+			c.expiresAt = g.Clock.Now
+			c.scheduleCheck()
+		}
+	}
+}
