@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/internal/admin"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
@@ -54,6 +55,7 @@ a leader. Without --wait, the exit code is 0 whatever the health.`,
 		if status == nil {
 			return err
 		}
+		status.Problems = append(status.Problems, fetchNodeProblems(command.Context(), admin)...)
 		if *asJSON {
 			return cmp.Or(err, printJSON(command.OutOrStdout(), status))
 		}
@@ -72,6 +74,12 @@ func fetchStatus(ctx context.Context, admin *adminFlags) (*control.Status, error
 		return nil, err
 	}
 	return status, nil
+}
+
+// fetchNodeProblems returns nothing after a failure, since the status is of use without these.
+func fetchNodeProblems(ctx context.Context, flags *adminFlags) (problems []string) {
+	_ = flags.call(ctx, http.MethodGet, admin.ProblemsPath, nil, &problems)
+	return problems
 }
 
 // waitUntilMet calls check until it returns no unmet condition or an error, and reports progress on stderr.
@@ -105,9 +113,9 @@ func waitUntilMet(command *cobra.Command, timeout time.Duration, check func(cont
 }
 
 // describeCallError turns a failed admin call into an unmet condition, since the node may be starting. A
-// mistake in the flags stays an error.
+// mistake in the flags or the token stays an error.
 func describeCallError(err error) (unmetCondition string, _ error) {
-	if errors.As(err, new(usageError)) {
+	if errors.As(err, new(usageError)) || isUnauthorized(err) {
 		return "", err
 	}
 	return err.Error(), nil

@@ -68,3 +68,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of its connection limit"
+      - alert: HivelaneCertificateExpiring
+        expr: hivelane_certificate_expiry_timestamp_seconds - time() and hivelane_certificate_renewal_timestamp_seconds < time()
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"

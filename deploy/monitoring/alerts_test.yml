@@ -11,6 +11,8 @@ tests:
       - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="b"}', values: 0 600 300 100 0x20}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x20}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="b"}', values: 1x20}
+      - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="b", certificate="peer"}', values: 9000000x20}
+      - {series: 'hivelane_certificate_renewal_timestamp_seconds{job="hivelane", instance="b", certificate="peer"}', values: 6000000x20}
     promql_expr_test:
       - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
         eval_time: 20m
@@ -34,9 +36,11 @@ tests:
       - {series: 'hivelane_subscriptions{job="hivelane", instance="g"}', values: 1000x40}
       - {series: 'hivelane_connections{job="hivelane", instance="g"}', values: 90x40}
       - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
+      - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 86400x40}
+      - {series: 'hivelane_certificate_renewal_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 60x40}
     interval: 30s
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 11}
+          - {labels: "{}", value: 12}

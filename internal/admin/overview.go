@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +64,8 @@ type TopLoads struct {
 // Activity is one node's measurement over one SampleWindow.
 type Activity struct {
 	Name string `json:"name"`
+	// Problems are the node's own; see ProblemsPath.
+	Problems []string `json:"problems,omitempty"`
 	Traffic
 	TopLoads
 	AcknowledgmentLatency telemetry.Histogram `json:"acknowledgment_latency"`
@@ -132,18 +135,20 @@ func shareCalls[T any](compute func(context.Context) (T, error)) func(context.Co
 type Topology struct {
 	// ListNodes returns the cluster's health and its nodes without their Traffic.
 	ListNodes func(ctx context.Context) (Health, []NodeOverview, error)
-	// DialNode connects to the handler of NewActivityHandler on the node with a peer address.
+	// DialNode connects to the handler of NewPeerHandler on the node with a peer address.
 	DialNode func(ctx context.Context, address string) (net.Conn, error)
+}
+
+func (t *Topology) newClient(timeout time.Duration) *http.Client {
+	return &http.Client{Timeout: timeout, Transport: &http.Transport{
+		IdleConnTimeout: idleTimeout,
+		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return t.DialNode(ctx, address) },
+	}}
 }
 
 // NewOverviewSource returns a Config.GetOverview. Any number of viewers cost one request per node and window.
 func NewOverviewSource(topology Topology) func(context.Context) (*Overview, error) {
-	client := &http.Client{Timeout: sampleTimeout, Transport: &http.Transport{
-		IdleConnTimeout: idleTimeout,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			return topology.DialNode(ctx, address)
-		},
-	}}
+	client := topology.newClient(sampleTimeout)
 	return shareCalls(func(ctx context.Context) (*Overview, error) {
 		health, nodes, err := topology.ListNodes(ctx)
 		if err != nil {
@@ -187,8 +192,10 @@ func buildOverview(health Health, nodes []NodeOverview, activities []Activity) *
 	overview := &Overview{Health: health, Nodes: nodes}
 	var acknowledgmentLatency, deliveryLatency telemetry.Histogram
 	var publishedTopics, deliveredTopics, publishers []telemetry.Load
+	problemsByNode := make(map[string][]string)
 	for index := range activities {
 		activity := &activities[index]
+		problemsByNode[nodes[index].Name] = activity.Problems
 		nodes[index].Traffic = activity.Traffic
 		overview.Total.add(&activity.Traffic)
 		acknowledgmentLatency.Add(&activity.AcknowledgmentLatency)
@@ -197,6 +204,7 @@ func buildOverview(health Health, nodes []NodeOverview, activities []Activity) *
 		deliveredTopics = append(deliveredTopics, activity.DeliveredTopics...)
 		publishers = append(publishers, activity.Publishers...)
 	}
+	overview.Problems = append(slices.Clip(health.Problems), mergeProblems(problemsByNode)...)
 	overview.AcknowledgmentLatency = summarizeLatency(&acknowledgmentLatency)
 	overview.DeliveryLatency = summarizeLatency(&deliveryLatency)
 	overview.TopLoads = TopLoads{

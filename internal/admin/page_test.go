@@ -88,3 +88,23 @@ func TestPageShowsFailover(t *testing.T) {
 		})
 	}
 }
+
+func TestPageAsksForTheAdminToken(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.CheckToken = func(token string) bool { return token == "secret" }
+	config.GetOverview = func(context.Context) (*Overview, error) { return buildTestOverview(3, 2, 1), nil }
+	server := httptest.NewServer(NewHandler(config))
+	t.Cleanup(server.Close)
+	page := browsertest.OpenPage(t, server.URL)
+	submitToken := func(token string) {
+		page.WaitUntil(`document.querySelector("#sign-in").checkVisibility()`)
+		page.Evaluate(`(document.querySelector("#token").value = "` + token + `", document.querySelector("#sign-in").requestSubmit())`)
+	}
+	submitToken("wrong")
+	page.WaitUntil(`document.body.innerText.includes("refused that token")`)
+	page.SaveScreenshot("sign-in")
+	submitToken(" secret ")
+	page.WaitUntil(`document.querySelector("#health").textContent === "Healthy" && !document.querySelector("#sign-in").checkVisibility()`)
+	page.SaveScreenshot("signed-in")
+}

@@ -1,9 +1,9 @@
 // Package admin is a node's HTTP interface for operators: probes, metrics, profiles, the live page and
 // the cluster API.
 //
-// Reads need no token. With credentials, a call that changes something or profiles the process needs
-// the admin token. No other web site can use the interface through a visitor's browser. Handlers run
-// on net/http's goroutines and reach the event loop only through Node.
+// With credentials, only the probes, the metrics and the page's static files are served without the admin
+// token; none of them has text that a client chose. No other web site can use the interface through a
+// visitor's browser. Handlers run on net/http's goroutines and reach the event loop only through Node.
 package admin
 
 import (
@@ -42,6 +42,8 @@ type Config struct {
 	Metrics prometheus.Gatherer
 	// GetOverview samples the whole cluster.
 	GetOverview func(ctx context.Context) (*Overview, error)
+	// ListProblems answers ProblemsPath.
+	ListProblems func(ctx context.Context) ([]string, error)
 	// ClusterAPI serves /v1/cluster/.
 	ClusterAPI http.Handler
 	// CheckToken verifies an admin token. If it is nil, no call needs one.
@@ -53,16 +55,20 @@ type Config struct {
 
 // NewHandler returns the handler of the admin port.
 func NewHandler(config Config) http.Handler {
+	protected := http.NewServeMux()
+	protected.Handle("GET "+OverviewPath, newJSONHandler(config.GetOverview))
+	protected.Handle("GET "+ProblemsPath, newJSONHandler(config.ListProblems))
+	protected.Handle("/v1/cluster/", config.ClusterAPI)
+	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
+	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	protected.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", newProbeHandler(config.Node.CheckHealth))
 	mux.Handle("GET /readyz", newProbeHandler(config.Node.CheckReadiness))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
-	mux.Handle("GET "+OverviewPath, newJSONHandler(config.GetOverview))
-	mux.Handle("/v1/cluster/", config.ClusterAPI)
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	addPage(mux)
+	mux.Handle("/", config.requireToken(protected))
 
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
@@ -70,11 +76,6 @@ func NewHandler(config Config) http.Handler {
 		header.Set("Cache-Control", "no-store")
 		if err := config.checkSite(request); err != nil {
 			http.Error(response, err.Error(), http.StatusForbidden)
-			return
-		}
-		if !config.isAuthorized(request) {
-			header.Set("WWW-Authenticate", "Bearer")
-			http.Error(response, "this call needs the cluster's admin token (--admin-token or $HIVELANE_ADMIN_TOKEN)", http.StatusUnauthorized)
 			return
 		}
 		mux.ServeHTTP(response, request)
@@ -98,13 +99,19 @@ func (c *Config) checkSite(request *http.Request) error {
 	return nil
 }
 
-func (c *Config) isAuthorized(request *http.Request) bool {
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-	if c.CheckToken == nil || isRead && !strings.HasPrefix(request.URL.Path, "/debug/") {
-		return true
+func (c *Config) requireToken(handler http.Handler) http.Handler {
+	if c.CheckToken == nil {
+		return handler
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	return strings.EqualFold(scheme, "Bearer") && c.CheckToken(token)
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || !c.CheckToken(token) {
+			response.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(response, "this call needs the cluster's admin token (--admin-token, --admin-token-file or $HIVELANE_ADMIN_TOKEN)", http.StatusUnauthorized)
+			return
+		}
+		handler.ServeHTTP(response, request)
+	})
 }
 
 func newProbeHandler(check func(context.Context) error) http.HandlerFunc {

@@ -43,3 +43,12 @@ func TestShortLivedCertificateIsDueInItsLastQuarter(t *testing.T) {
 		t.Errorf("RenewAt = %v, expected %v", expiry.RenewAt, expected)
 	}
 }
+
+// ReplacePeerCertificate gives the generated set in directory a peer certificate that ends at expiresAt.
+func ReplacePeerCertificate(t *testing.T, directory string, expiresAt time.Time) {
+	set := credentialSet(directory)
+	issuer, err := set.readKeyPair(NodeDirectory+"/"+peerCAFile, peerCAKeyPath)
+	requireNoError(t, err)
+	requireNoError(t, set.writeCertificate(NodeDirectory+"/"+peerCertificateFile, NodeDirectory+"/"+peerKeyFile, issuer,
+		&x509.Certificate{DNSNames: []string{PeerName}, NotAfter: expiresAt}))
+}

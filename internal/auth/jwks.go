@@ -26,7 +26,7 @@ const (
 	// maxJWKSWaiterCount leaves most of a node's offload goroutines to the tokens of known keys. Further
 	// tokens get ErrKeysUnavailable at once.
 	maxJWKSWaiterCount = 4
-	// maxUnknownKeyCount bounds jwks.unknownSince, which is emptied on overflow.
+	// maxUnknownKeyCount bounds jwks.unknownKeys, which is emptied on overflow.
 	maxUnknownKeyCount = 1024
 )
 
@@ -39,14 +39,20 @@ type jwks struct {
 
 	mutex sync.Mutex // Guards the remaining fields.
 	keys  []verificationKey
-	// fetchedAt is the start of the latest fetch that succeeded, and err the failure of a later one.
-	fetchedAt time.Time
-	err       error
+	// Fetches are numbered from 1. err is the failure of a fetch after lastSucceeded.
+	lastStarted, lastSucceeded uint64
+	err                        error
 	// fetchEnded is closed and replaced at the end of each fetch.
 	fetchEnded  chan struct{}
 	waiterCount int
-	// unknownSince has the time at which each unknown key was first seen.
-	unknownSince map[string]time.Time
+	unknownKeys map[string]unknownKey
+}
+
+// unknownKey records the first token of a key that the node did not have.
+type unknownKey struct {
+	seenAt time.Time
+	// nextFetch is the number of the first fetch that starts after seenAt.
+	nextFetch uint64
 }
 
 // startJWKS fetches keys until ctx ends. It does not wait for the first fetch: a broker must be able to
@@ -54,7 +60,7 @@ type jwks struct {
 func startJWKS(ctx context.Context, config Config, history *keyHistory) *jwks {
 	j := &jwks{
 		config: config, history: history, requests: make(chan struct{}, 1),
-		fetchEnded: make(chan struct{}), unknownSince: make(map[string]time.Time),
+		fetchEnded: make(chan struct{}), unknownKeys: make(map[string]unknownKey),
 	}
 	go j.run(ctx)
 	return j
@@ -77,12 +83,14 @@ func (c *Config) ValidateJWKS() error {
 func (j *jwks) run(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(jwksUnknownKeyInterval), jwksUnknownKeyBurst)
 	for {
-		startedAt := time.Now()
+		j.mutex.Lock()
+		j.lastStarted++
+		j.mutex.Unlock()
 		keys, err := j.fetchKeys(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		j.recordFetch(startedAt, keys, err)
+		j.recordFetch(keys, err)
 		delay, requests := jwksRefreshInterval, j.requests
 		if err != nil {
 			delay, requests = jwksRetryDelay, nil
@@ -120,7 +128,7 @@ func (j *jwks) fetchKeys(ctx context.Context) (keys []verificationKey, err error
 	return keys, nil
 }
 
-func (j *jwks) recordFetch(startedAt time.Time, keys []verificationKey, err error) {
+func (j *jwks) recordFetch(keys []verificationKey, err error) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	switch logger := j.config.Logger; {
@@ -132,7 +140,7 @@ func (j *jwks) recordFetch(startedAt time.Time, keys []verificationKey, err erro
 	j.err = err
 	if err == nil {
 		j.history.replaceKeys(keys)
-		j.keys, j.fetchedAt = keys, startedAt
+		j.keys, j.lastSucceeded = keys, j.lastStarted
 	}
 	close(j.fetchEnded)
 	j.fetchEnded = make(chan struct{})
@@ -149,29 +157,29 @@ func (j *jwks) getKeys() []verificationKey {
 func (j *jwks) confirmUnknownKey(name string) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	since, isSeen := j.unknownSince[name]
-	if !isSeen || time.Since(since) > jwksRefreshInterval {
-		if len(j.unknownSince) >= maxUnknownKeyCount {
-			clear(j.unknownSince)
+	key, isSeen := j.unknownKeys[name]
+	if !isSeen || time.Since(key.seenAt) > jwksRefreshInterval {
+		if len(j.unknownKeys) >= maxUnknownKeyCount {
+			clear(j.unknownKeys)
 		}
-		since = time.Now()
-		j.unknownSince[name] = since
+		key = unknownKey{seenAt: time.Now(), nextFetch: j.lastStarted + 1}
+		j.unknownKeys[name] = key
 	}
 	signalOnce(j.requests)
 	if j.waiterCount < maxJWKSWaiterCount {
-		j.waitForFetch(since)
+		j.waitForFetch(key.nextFetch)
 	}
-	if j.err != nil || j.fetchedAt.Before(since) {
+	if j.err != nil || j.lastSucceeded < key.nextFetch {
 		return fmt.Errorf("%w: the node is waiting for the identity provider", ErrKeysUnavailable)
 	}
 	return nil
 }
 
-// waitForFetch releases mutex while it waits for a fetch that starts at since or later, or for a failure.
-func (j *jwks) waitForFetch(since time.Time) {
+// waitForFetch releases mutex while it waits for the fetch with number, or for a failure.
+func (j *jwks) waitForFetch(number uint64) {
 	j.waiterCount++
 	timeout := time.After(jwksWaitTimeout)
-	for hasTimedOut := false; !hasTimedOut && j.err == nil && j.fetchedAt.Before(since); {
+	for hasTimedOut := false; !hasTimedOut && j.err == nil && j.lastSucceeded < number; {
 		fetchEnded := j.fetchEnded
 		j.mutex.Unlock()
 		select {

@@ -15,7 +15,7 @@ const catalogTimeout = 2 * time.Second
 
 // sampleActivity measures this node over one window.
 func (n *node) sampleActivity(ctx context.Context) (*admin.Activity, error) {
-	activity := &admin.Activity{Name: n.self.Name}
+	activity := &admin.Activity{Name: n.self.Name, Problems: n.listOwnProblems()}
 	var first, last *statistics
 	var samplers map[*[]telemetry.Load]*telemetry.LoadSampler
 	err := n.callEngine(ctx, func(e *engine.Engine) {

@@ -84,7 +84,8 @@ func TestTopReachesEveryNodeOfASecuredCluster(t *testing.T) {
 	credentials := t.TempDir()
 	requireSuccess(t, auth.Generate(credentials, nil))
 	_, nodes := startDev(t, "--credentials", credentials)
-	exitCode, output := runCommand(t, "top", "--admin", nodes[3].AdminAddress, "--tls-ca", filepath.Join(credentials, auth.ClientCAPath))
+	exitCode, output := runCommand(t, "top", "--admin", nodes[3].AdminAddress, "--tls-ca", filepath.Join(credentials, auth.ClientCAPath),
+		"--admin-token-file", filepath.Join(credentials, auth.AdminTokenPath))
 	if exitCode != 0 || strings.Count(output, "%") != len(nodes) {
 		t.Errorf("exit code %d, expected 0 and the CPU use of %d nodes:\n%s", exitCode, len(nodes), output)
 	}

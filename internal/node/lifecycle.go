@@ -40,6 +40,9 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 	if n.isStopping.Load() {
 		return errors.New("the node is shutting down")
 	}
+	if err := n.credentials.CheckTokenKeys(); err != nil && n.config.servesClients() {
+		return err
+	}
 	hasRoutes := true
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		hasRoutes = e.Routes == nil || e.Routes.GetStatistics().LeaderlessShardCount < e.Routes.GetCluster().ShardCount

@@ -77,18 +77,23 @@ func (n *node) bindClientPort(protocol string, config transport.ListenerConfig, 
 
 // startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.
 func (n *node) startHTTPServers(ctx context.Context) {
-	n.serveHTTP(ctx, n.peerPort.Listener(transport.ServiceTelemetry), admin.NewActivityHandler(n.sampleActivity))
+	n.serveHTTP(ctx, n.peerPort.Listener(transport.ServiceTelemetry), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems))
 	if n.adminListener == nil {
 		return
 	}
+	registry := n.newMetricRegistry()
+	registry.MustRegister(credentialCollector{n})
+	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(transport.ServiceTelemetry)}
 	config := admin.Config{
-		Node: n, Metrics: n.newMetricRegistry(), ClusterAPI: n.agent.NewHandler(),
-		GetOverview: admin.NewOverviewSource(admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(transport.ServiceTelemetry)}),
+		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(),
+		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
 	}
 	listener := n.adminListener
 	if n.credentials.ClientTLS != nil {
 		listener, config.CheckToken = tls.NewListener(listener, n.credentials.ClientTLS), n.credentials.CheckAdminToken
 	} else {
+		// Only credentials have problems, so no other node needs to be asked.
+		config.ListProblems = func(context.Context) ([]string, error) { return []string{}, nil }
 		config.IsLoopback = transport.IsLoopbackHost(n.config.AdminListen)
 	}
 	n.serveHTTP(ctx, listener, admin.NewHandler(config))

@@ -72,6 +72,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.bindPorts(); err != nil {
 		return err
 	}
+	if config.Auth.Directory != "" {
+		n.goroutines.Go(func() { n.watchCredentials(lifetime) })
+	}
 	if err := n.startAgent(); err != nil {
 		return err
 	}

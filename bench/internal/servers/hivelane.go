@@ -58,7 +58,7 @@ func (c *Cluster) findHivelaneReplicas(ctx context.Context, binary, topic string
 	var diagnostics bytes.Buffer
 	arguments := []string{"topic", "--json", "--admin", c.nodes[index].AdminAddress}
 	if c.credentials != "" {
-		arguments = append(arguments, "--tls-ca", filepath.Join(c.credentials, auth.ClientCAPath))
+		arguments = append(arguments, "--tls-ca", filepath.Join(c.credentials, auth.ClientCAPath), "--admin-token-file", filepath.Join(c.credentials, auth.AdminTokenPath))
 	}
 	command := exec.CommandContext(ctx, binary, append(arguments, "--", topic)...)
 	command.Stderr = &diagnostics

@@ -4,12 +4,14 @@ import { historyLength, renderChart } from "./chart.js";
 import { createElement, formatBytes, formatCount, formatMilliseconds, formatQuantity, getElement } from "./elements.js";
 import { recordEvents } from "./events.js";
 import { isFailed, renderTiers } from "./tiers.js";
+import { askForToken, getTokenHeaders } from "./token.js";
 
 /** @import { Load, Overview } from "./overview.js" */
 
 const minPollIntervalMs = 900;
 const requestTimeoutMs = 10_000;
 const maxLoadRowCount = 8;
+const unauthorizedStatus = 401;
 
 /** @type {Overview[]} */
 const history = [];
@@ -96,7 +98,13 @@ function renderOverview(overview) {
 /** @returns {Promise<void>} */
 async function refreshPage() {
   try {
-    const response = await fetch("v1/overview", { signal: AbortSignal.timeout(requestTimeoutMs) });
+    const response = await fetch("v1/overview", { headers: getTokenHeaders(), signal: AbortSignal.timeout(requestTimeoutMs) });
+    if (response.status === unauthorizedStatus) {
+      renderHealth("warning", "Signed out", []);
+      await askForToken();
+      renderHealth("", "Sampling…", []);
+      return;
+    }
     if (!response.ok) throw new Error(await response.text());
     renderOverview(await response.json());
     document.body.classList.remove("stale");

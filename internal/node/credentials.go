@@ -1,0 +1,45 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// watchCredentials closes the connections of removed token keys, until ctx ends.
+func (n *node) watchCredentials(ctx context.Context) {
+	n.credentials.Watch(ctx, func() {
+		// A node without an engine has no clients.
+		if e := n.engine.Load(); e != nil && e.Gateway != nil {
+			n.logger.Warn("a token key was removed, closing the connections that it authenticated")
+			n.loop.Post(e.Gateway.CloseRevokedClients)
+		}
+	})
+}
+
+// listOwnProblems describes the certificates that are due for renewal.
+func (n *node) listOwnProblems() (problems []string) {
+	for _, expiry := range n.credentials.ListCertificateExpiries() {
+		if problem := expiry.DescribeProblem(time.Now()); problem != "" {
+			problems = append(problems, problem)
+		}
+	}
+	return problems
+}
+
+// credentialCollector reads the metrics of a node's credentials, which exist before it has joined.
+type credentialCollector struct{ *node }
+
+// Describe sends nothing, like metricCollector's.
+func (credentialCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c credentialCollector) Collect(metrics chan<- prometheus.Metric) {
+	w := metricWriter(metrics)
+	for _, expiry := range c.credentials.ListCertificateExpiries() {
+		w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate expires.",
+			float64(expiry.ExpiresAt.Unix()), "certificate", expiry.Name)
+		w.writeGauge("certificate_renewal_timestamp_seconds", "Unix time from which a certificate is due for renewal.",
+			float64(expiry.RenewAt.Unix()), "certificate", expiry.Name)
+	}
+}
