@@ -1,6 +1,6 @@
 module github.com/hivelane/hivelane/bench
 
-go 1.26.8
+go 1.26.0
 
 replace github.com/hivelane/hivelane => ..
 
@@ -20,7 +20,6 @@ require (
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2 // indirect
 	github.com/MicahParks/jwkset v0.11.4 // indirect
-	github.com/MicahParks/keyfunc/v3 v3.9.2 // indirect
 	github.com/antithesishq/antithesis-sdk-go v0.9.0-default-no-op // indirect
 	github.com/golang-jwt/jwt/v5 v5.3.1 // indirect
 	github.com/google/go-tpm v0.9.8 // indirect

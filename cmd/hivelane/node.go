@@ -126,7 +126,7 @@ func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.BoolVar(&config.Insecure, "insecure", false, "listen beyond loopback without credentials")
 	flags.StringVar(&config.Auth.JWKSURL, "jwks-url", "", "https `URL` of the keys that verify tokens (default the keys in --credentials)")
 	flags.StringVar(&config.Auth.Issuer, "token-issuer", "", "`value` that a token's iss claim must have")
-	flags.StringVar(&config.Auth.Audience, "token-audience", "", "`value` that a token's aud claim must contain")
+	flags.StringVar(&config.Auth.Audience, "token-audience", "", "`value` that a token's aud claim must contain; required with --jwks-url")
 	flags.StringSliceVar(&config.WebSocketOrigins, "websocket-origin", nil, "`origins` of the web pages that may connect, or * (default only pages on loopback)")
 }
 

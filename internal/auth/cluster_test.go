@@ -92,6 +92,14 @@ func TestListenerBeyondLoopbackNeedsCredentials(t *testing.T) {
 	}
 }
 
+func TestJWKSWithoutAnAudienceIsAUsageError(t *testing.T) {
+	node := []string{
+		"node", "--check-config", "--name", "a", "--machine", "a", "--roles", "ingress,egress", "--join", "127.0.0.1:1",
+		"--credentials", t.TempDir(), "--jwks-url", "https://provider.test/keys",
+	}
+	expectCommand(t, 2, "--token-audience", node...)
+}
+
 func TestCredentialCommandsRejectBadInput(t *testing.T) {
 	directory := t.TempDir()
 	key := filepath.Join(directory, auth.SigningKeyPath)

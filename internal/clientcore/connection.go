@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxPingInterval = time.Minute
 	// failoverPingDelay is the silence after which a client that can fail over sends a ping. The time until
 	// the ping only adds to the pause; the two keepalive intervals after it are what tolerates packet loss.
-	failoverPingDelay = 200 * time.Millisecond
+	failoverPingDelay = failover.ClientPingDelay
 	// maxSilentProbeCount is the number of timer expirations without input that end a connection.
 	// Expirations are counted, not time, so that a pause of the client itself counts only once.
 	maxSilentProbeCount = 3

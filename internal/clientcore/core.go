@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/producer"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/timer"
@@ -22,7 +23,7 @@ import (
 )
 
 // DefaultKeepalive makes a client leave a silent server after 1.2 s, or 1.5 s if it lists no other.
-const DefaultKeepalive = 500 * time.Millisecond
+const DefaultKeepalive = failover.ClientKeepalive
 
 // Driver opens and closes the byte streams of a Core.
 type Driver interface {

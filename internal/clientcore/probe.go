@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/failover"
 )
 
 // A long keepalive saves pings on an idle connection, and must not delay the failover of a request.
@@ -14,8 +16,8 @@ import (
 //  3. The client moves only if the replacement completes its handshake first. On a slow or interrupted
 //     client link, the pong arrives before that, and cancels the dial.
 const (
-	probePingDelay      = 400 * time.Millisecond
-	minProbePingTimeout = 700 * time.Millisecond
+	probePingDelay      = failover.ProbePingDelay
+	minProbePingTimeout = failover.ProbePingTimeout
 	maxProbePingTimeout = 6 * time.Second
 )
 

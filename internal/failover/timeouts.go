@@ -79,4 +79,10 @@ const (
 	ClientPingDelay = MaxPause / 10
 	// ClientKeepalive is the SDK's default. A ping that is unanswered for two of these ends the connection.
 	ClientKeepalive = MaxPause / 4
+	// ProbePingDelay is the silence after which a client with a longer keepalive and an unanswered request pings.
+	ProbePingDelay = MaxPause / 5
+	// ProbePingTimeout is the shortest wait for that ping's answer, after which the client dials a replacement.
+	ProbePingTimeout = MaxPause * 7 / 20
+	// ClientHeartbeatInterval is the longest silence of a gateway that does not read a client's pings.
+	ClientHeartbeatInterval = MaxPause / 4
 )

@@ -26,6 +26,7 @@ func TestFailoversEndWithinMaxPause(t *testing.T) {
 		"silent leader on a congested network": MaxBrokerLinkTimeout + 2*RankDelay + MaxCampaignTimeout + resumeTime,
 		"silent leader, then its successor":    2*brokerFailoverTime + resumeTime,
 		"silent gateway, then a silent leader": clientFailoverTime + brokerFailoverTime,
+		"silent gateway, long keepalive":       ProbePingDelay + ProbePingTimeout + resumeTime,
 		"isolated gateway":                     MaxGatewayLinkTimeout + tickInterval + IsolationDelay + resumeTime,
 		"broken link from gateway to leader":   MaxGatewayLinkTimeout + tickInterval + 2*LinkCheckInterval + resumeTime,
 		"silent relay, then a silent leader":   RelayLinkTimeout + tickInterval + resumeTime + brokerFailoverTime,
@@ -51,6 +52,7 @@ func TestTimeoutsOutlastWhatTheyCover(t *testing.T) {
 		{"new routes arrive before a result times out", ResultTimeout, brokerFailoverTime + LargeClusterAllowance},
 		{"a deferred pre-vote outlasts the spread of the detections", DeferredPreVoteLifetime, MaxBrokerLinkTimeout - BrokerLinkTimeout},
 		{"a voter still suspects the leader when the challenge arrives", SuspicionDuration, 2*ChallengeInterval + RankDelay},
+		{"a gateway under backpressure is not suspected", ProbePingDelay + ProbePingTimeout, ClientHeartbeatInterval + tickInterval},
 		{"a transfer completes unless the successor is suspected", HandOverTimeout, SlowRoundTrip},
 	} {
 		if test.longer <= test.shorter {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/failover"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -14,9 +15,9 @@ const (
 	deadlineGranularity = 50 * time.Millisecond
 	// A check that is later than maxLateness means that this node was paused or overloaded.
 	maxLateness = time.Second
-	// maxHeartbeatInterval is below the 1.1 s after which an SDK client with an unanswered request suspects
+	// maxHeartbeatInterval is below the time after which an SDK client with an unanswered request suspects
 	// a silent gateway, whatever its keepalive.
-	maxHeartbeatInterval = 500 * time.Millisecond
+	maxHeartbeatInterval = failover.ClientHeartbeatInterval
 )
 
 // deadlineHeap orders the clients by their next check. Receiving data does not touch it: the check

@@ -140,7 +140,7 @@ func (c *Config) validateExposure() error {
 		if c.Insecure {
 			return errors.New("--credentials and --insecure are both set: with credentials, every port requires TLS")
 		}
-		return nil
+		return c.Auth.ValidateJWKS()
 	}
 	if c.Auth.JWKSURL != "" || c.Auth.Issuer != "" || c.Auth.Audience != "" {
 		return errors.New("--jwks-url, --token-issuer and --token-audience need --credentials")

@@ -3,15 +3,22 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/admin"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/browsertest"
 	"github.com/hivelane/hivelane/internal/devcluster"
 	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
@@ -67,7 +74,7 @@ func TestObservability(t *testing.T) {
 	t.Run("alerts, Grafana and docs use existing metrics", func(t *testing.T) {
 		_, brokerMetrics := fetchURL(broker.GetAdminURL() + "/metrics")
 		_, gatewayMetrics := fetchURL(gateway.GetAdminURL() + "/metrics")
-		exposition := brokerMetrics + gatewayMetrics
+		exposition := brokerMetrics + gatewayMetrics + readCredentialMetrics(t)
 		if strings.Contains(exposition, "surge") {
 			t.Error("a metric has a topic name in a label")
 		}
@@ -92,4 +99,16 @@ func TestObservability(t *testing.T) {
 			t.Errorf("the page reads a field that the node does not send:\n%s", page.Evaluate("document.body.innerText"))
 		}
 	})
+}
+
+// readCredentialMetrics returns the metrics that only a node with credentials has.
+func readCredentialMetrics(t *testing.T) string {
+	directory := t.TempDir()
+	requireSuccess(t, auth.Generate(directory, nil))
+	credentials, err := auth.Load(t.Context(), auth.Config{Directory: filepath.Join(directory, auth.NodeDirectory)})
+	requireSuccess(t, err)
+	registry, response := prometheus.NewRegistry(), httptest.NewRecorder()
+	registry.MustRegister(credentialCollector{&node{credentials: *credentials}})
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	return response.Body.String()
 }
