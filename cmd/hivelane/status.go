@@ -16,6 +16,7 @@ import (
 	"github.com/hivelane/hivelane/internal/admin"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -175,6 +176,9 @@ func printStatus(output io.Writer, status *control.Status) error {
 		status.UnavailableShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)
 	fmt.Fprintf(output, "Retention: %s\n", cmp.Or(status.Retention, "not reported by this version"))
 	fmt.Fprintf(output, "Catalog: %s\n", catalogState)
+	if status.FinalizedVersion == wire.MinPeerProtocolVersion {
+		fmt.Fprintln(output, "Upgrade: not finalized, so the previous release's formats apply; see `hivelane upgrade status`")
+	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(output, "Problem: %s\n", problem)
 	}

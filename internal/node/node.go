@@ -161,7 +161,8 @@ func (n *node) startAgent() (err error) {
 func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory) {
 	n.config.Gateway.Verifier = n.credentials.Verifier
 	e := engine.New(engine.Config{
-		Self: n.self, Cluster: cluster, Directory: directory, Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
+		Self: n.self, Cluster: cluster, Directory: directory, IsUpgrading: !n.agent.IsFinalized(),
+		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
 		Clock: n.loop.Clock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		Broker: n.config.Broker, Gateway: n.config.Gateway,
 	})
@@ -172,6 +173,10 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		_ = n.loop.Run(ctx, e)
 	})
 	if e.Broker != nil {
+		n.agent.AttachUpgradeReporter(func(ctx context.Context) (report assignment.UpgradeReport, err error) {
+			err = n.loop.Call(ctx, func() { report = e.Broker.BuildUpgradeReport() })
+			return report, err
+		})
 		n.agent.AttachBroker(
 			func(ctx context.Context) (report assignment.Report, err error) {
 				err = n.loop.Call(ctx, func() { report = e.Broker.BuildReport() })
