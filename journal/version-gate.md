@@ -1,0 +1,60 @@
+# The version gate
+
+## The problem
+
+Messages, retained messages, MQTT sessions and checkpoints exist only in memory, so a rolling upgrade is their only migration. The
+step from peer protocol 1 to 2 needed a restart of the whole cluster and lost all four. Several fixes now change the state machine,
+and the release at bc64e2f fails silently beside a newer node:
+
+- It applies an unknown command as invalid, while a new replica executes it.
+- A changed constant in apply makes the replicas diverge with no new entry at all.
+- Its catalog decodes with gob, which drops unknown fields, so a voter can hold another state under the same version.
+
+## The design
+
+| Step | Mechanism |
+|---|---|
+| A new build speaks both versions | The handshake's ranges choose one per session. Apply, snapshots and catalog entries stay the previous release's. |
+| `hivelane upgrade finalize` | The catalog's leader asks every broker for its version and for those of its linked gateways, then commits `FinalizedVersion`. |
+| Each node learns of it | From the catalog, its data directory, or a `TypeFinalized` frame. It closes older sessions and refuses new ones. |
+| Each shard switches | A leader that knows of it appends `CommandUpgrade` before any other command. |
+
+`TypeFinalized` travels in order with the other frames of a session. So the receiver of any frame knows at least what its sender
+knew, and a command that a gateway proposes after it has learned of the finalization follows the switch in the log. No tier needs
+to know the version of a shard.
+
+## Options that were rejected
+
+These were rejected by argument; none was built.
+
+| Option | Why not |
+|---|---|
+| Switch when the table says so, without a log entry | Replicas get the table at different log indexes, and diverge. |
+| Create the replicas of a new generation as switched | Two founders can create theirs from tables on either side of the finalization. One entry per generation costs nothing and needs no second mechanism. |
+| Spread the finalization through the catalog only | A gateway gets no tables, and could learn of it before a leader does. Its new command would be applied as invalid. |
+| Infer it from the handshake's minimum version | The next release will have the minimum 3, and would finalize a cluster that it is started in by mistake. |
+| Take the versions from the leader's sessions | The leader is often the old build during an upgrade, and a gateway can serve clients without a catalog session. |
+| Accept a down broker whose last process was new | It may be down because it is being rolled back. |
+| Finalize automatically after the last restart | It would end the chance of a rollback before the operator has seen the new build under load. |
+
+## What can still go wrong, and what happens
+
+- A node can be rolled back between the check and the commit. A broker that registers changes the directory's version, which makes the
+  leader check again. Any other such node is refused by its peers.
+- The saved summary of the catalog is not rewritten at the finalization, so `recover --catalog` can rebuild a state without it. Brokers
+  keep it in `identity.json` and report it, and the controller commits it again.
+- A shard that is re-created before the finalization behaves as in bc64e2f: it inherits nothing.
+
+## Checks
+
+| Check | Covers |
+|---|---|
+| `TestShardEqualsThePreviousReleaseUntilItIsUpgraded` | Digests of the results and snapshots of 60,000 random steps and of a shard filled to its limits, computed at bc64e2f. |
+| `TestRollingUpgradeFromThePreviousReleaseLosesNothing` | Real processes of both builds under checked load, with kills, rollbacks, refused and accepted finalizations, and bc64e2f's `pub` and `sub`. |
+| `TestSeeds` | Every third seed finalizes at a random time during its faults. All its nodes are the new build. |
+
+## For the next release
+
+Raise both constants in `internal/wire/version.go` and the data directory's format, delete the branches for version 2, and point the two
+tests above at the new previous release. A finalized shard's `isUpgraded` then means the previous version, so the switch needs a new
+command and snapshot format.
