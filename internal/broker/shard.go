@@ -21,6 +21,7 @@ type shard struct {
 	isChanged     bool
 	// filterFeedCount is the number of filter feeds that have this shard.
 	filterFeedCount int
+	endHistory      endHistory
 	state           topic.Shard
 
 	member wire.MemberID
@@ -49,6 +50,7 @@ type shard struct {
 // Apply implements replica.StateMachine.
 func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
+	s.endHistory.recordEnd(s.broker.clock.Now, s.state.EndOffset())
 	switch {
 	case entry.Cookie == 0:
 	case wire.CommandKind(entry.Command[0]) == wire.CommandTouch:
@@ -58,6 +60,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		}
 	case acknowledge:
 		result := wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
+		s.completePastEnd(entry.Command, &result)
 		if origin := s.broker.links.GetPeer(entry.Origin); origin != nil {
 			sendResult(origin, &result)
 		} else {

@@ -110,6 +110,46 @@ func TestRetainedMessagesContinueLiveWithoutGapOrRepetition(t *testing.T) {
 	}
 }
 
+func TestUnavailableShardDelaysOnlyItsOwnTopics(t *testing.T) {
+	// Shard 0 loses all of its replicas, shard 1 its majority, and shard 2 one replica.
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 7)
+	driver := c.connect(1, findClientID(3, "driver"))
+	var topics []string
+	for shard := range wire.ShardID(3) {
+		topics = append(topics, findTopic("state/", shard))
+		driver.retain(topics[shard], "state")
+		driver.publish(topics[shard], "old command")
+	}
+	c.run(time.Second)
+	for _, paused := range c.brokers[:3] {
+		paused.Pause()
+	}
+	c.run(3 * time.Second)
+	rider := c.connect(0, findClientID(3, "rider"))
+	messages := rider.recordMessages()
+	rider.subscribe("state/#")
+	driver.publish(topics[2], "during")
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "available topic", formatPayloads(messages[topics[2]]), "state* during")
+	c.run(20 * time.Second)
+	for _, paused := range c.brokers[:3] {
+		paused.Resume()
+	}
+	for _, topic := range topics[:2] {
+		driver.publish(topic, "after")
+	}
+	c.run(2 * time.Second)
+	for _, topic := range topics[:2] {
+		checkEqual(t, topic, formatPayloads(messages[topic]), "state* after")
+	}
+}
+
+// findClientID returns a client ID whose session is on a shard.
+func findClientID(shard wire.ShardID, prefix string) string {
+	const keyPrefix = "mqtt/session/\x00\x00"
+	return strings.TrimPrefix(findTopic(keyPrefix+prefix, shard), keyPrefix)
+}
+
 func TestRetainedMessageOfALaggingSubscriptionStaysInOrder(t *testing.T) {
 	for _, filter := range []string{"price", "+"} {
 		c := newCluster(t, 1, gateway.Config{})

@@ -1,0 +1,79 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// endSampleInterval is the resolution of the newest samples of an endHistory.
+	endSampleInterval = 100 * time.Millisecond
+	maxEndSampleCount = 64
+)
+
+type endSample struct {
+	appliedAt time.Duration
+	endOffset uint64
+}
+
+// endHistory maps local time to the end of a replica's stream. A subscription that could not reach a
+// shard when it began finds its start there. Log time would not do, since it stops during an outage.
+type endHistory struct {
+	// latest joins samples with the first entry that is applied from nextSampleAt on.
+	latest       endSample
+	nextSampleAt time.Duration
+	samples      []endSample
+}
+
+func (h *endHistory) recordEnd(now time.Duration, endOffset uint64) {
+	if endOffset == h.latest.endOffset {
+		return
+	}
+	if now >= h.nextSampleAt {
+		h.appendSample(h.latest)
+		h.nextSampleAt = now + endSampleInterval
+	}
+	h.latest = endSample{now, endOffset}
+}
+
+// appendSample makes room by dropping the sample whose neighbors are closest relative to its age, so the
+// error of a lookup stays proportional to how far back it looks.
+func (h *endHistory) appendSample(sample endSample) {
+	if len(h.samples) == maxEndSampleCount {
+		getError := func(index int) float64 {
+			next := h.samples[index+1].appliedAt
+			return float64(next-h.samples[index-1].appliedAt) / float64(sample.appliedAt-next+1)
+		}
+		droppedIndex, leastError := 1, getError(1)
+		for index := 2; index < len(h.samples)-1; index++ {
+			if relativeError := getError(index); relativeError < leastError {
+				droppedIndex, leastError = index, relativeError
+			}
+		}
+		h.samples = slices.Delete(h.samples, droppedIndex, droppedIndex+1)
+	}
+	h.samples = append(h.samples, sample)
+}
+
+// findEnd returns an offset that the stream had reached at a local time.
+func (h *endHistory) findEnd(localTime time.Duration) uint64 {
+	if h.latest.appliedAt <= localTime {
+		return h.latest.endOffset
+	}
+	for _, sample := range slices.Backward(h.samples) {
+		if sample.appliedAt <= localTime {
+			return sample.endOffset
+		}
+	}
+	return 0
+}
+
+// completePastEnd sets the offset in the result of a wire.RecordFindPastEnd, and leaves any other unchanged.
+func (s *shard) completePastEnd(command []byte, result *wire.Result) {
+	var record wire.RecordCommand
+	if wire.CommandKind(command[0]) == wire.CommandRecord && record.Decode(command) == nil && record.Operation == wire.RecordFindPastEnd {
+		result.Position.Sequence = s.endHistory.findEnd(s.broker.clock.Now - time.Duration(record.TimeToLiveMillis)*time.Millisecond)
+	}
+}
