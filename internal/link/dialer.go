@@ -24,6 +24,10 @@ type dialTarget struct {
 	isSeed, isListed bool
 	demandedUntil    time.Duration
 
+	// isMisdirected is set while another node answers at the address. The dialer then withholds its handshake until
+	// checkAnswer, or each redial would replace its session with that node.
+	isMisdirected bool
+
 	// isActive is set from the dial to the end of its session.
 	isActive   bool
 	session    *Peer
@@ -56,10 +60,14 @@ func (m *Manager) ensureTarget(address string) *dialTarget {
 	return target
 }
 
-func (m *Manager) dialTargets() {
-	hasBroker := slices.ContainsFunc(m.sessions, func(peer *Peer) bool {
+func (m *Manager) hasBroker() bool {
+	return slices.ContainsFunc(m.sessions, func(peer *Peer) bool {
 		return peer.state == sessionEstablished && peer.Info.Roles.Has(wire.RoleBroker)
 	})
+}
+
+func (m *Manager) dialTargets() {
+	hasBroker := m.hasBroker()
 	// An observer of a closing session may call Connect, which appends to m.targets.
 	for index := 0; index < len(m.targets); index++ { //nolint:intrange // The list can grow during the loop.
 		switch target := m.targets[index]; {

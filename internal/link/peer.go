@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/stream"
@@ -50,9 +51,12 @@ type Peer struct {
 	// version is the negotiated peer protocol version.
 	version int
 
-	manager *Manager
-	conn    stream.Conn
-	// target is set if this node dialed.
+	manager  *Manager
+	conn     stream.Conn
+	isDialer bool
+	// isDown is set by SetDownBrokers.
+	isDown bool
+	// target is set if this node dialed, unless checkAnswer has released it.
 	target   *dialTarget
 	liveness liveness
 	paced    pacedQueue
@@ -90,15 +94,22 @@ func (p *Peer) GetMaxFrameAge() time.Duration {
 func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 
 func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
-	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target}
+	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil}
 	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.Now, m.clock.Now
 	peer.paced.peer = peer
 	m.sessions = append(m.sessions, peer)
-	peer.Send(&wire.Handshake{
+	if target == nil || !target.isMisdirected {
+		peer.sendHandshake()
+	}
+	return peer
+}
+
+func (p *Peer) sendHandshake() {
+	m := p.manager
+	p.Send(&wire.Handshake{
 		MinVersion: uint16(m.getMinVersion()), MaxVersion: wire.PeerProtocolVersion,
 		ClusterID: m.config.ClusterID, Node: m.config.Self,
 	})
-	return peer
 }
 
 // HandleData implements stream.Handler.
@@ -158,6 +169,18 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		return err
 	}
 	p.Info = handshake.Node
+	if p.isDialer {
+		isHandshakeWithheld := p.target.isMisdirected
+		// A node of another cluster goes on to the rejection, which both ends log.
+		if handshake.ClusterID == m.config.ClusterID && !m.checkAnswer(p) {
+			p.close(errOtherNode)
+			return nil
+		}
+		if isHandshakeWithheld {
+			p.sendHandshake()
+		}
+	}
+	p.isDown = slices.Contains(m.hostTable.downBrokers, p.Info.ID)
 	version, err := wire.NegotiateVersion(m.getMinVersion(), int(handshake.MinVersion), int(handshake.MaxVersion))
 	switch {
 	case err != nil:
@@ -168,9 +191,6 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		return errors.New("the node's ID is 0")
 	}
 	p.version = version
-	if p.target != nil {
-		p.target.node = p.Info.ID
-	}
 	if existing := m.peers[p.Info.ID]; existing != nil {
 		if !p.supersedes(existing) {
 			p.close(errDuplicateSession)
@@ -195,8 +215,7 @@ func (p *Peer) supersedes(existing *Peer) bool {
 	if p.Info.ID == self {
 		return false
 	}
-	isDialer := p.target != nil
-	return isDialer == (existing.target != nil) || isDialer == (self < p.Info.ID)
+	return p.isDialer == existing.isDialer || p.isDialer == (self < p.Info.ID)
 }
 
 func (p *Peer) reject(err error) {

@@ -78,20 +78,22 @@ type hostTable struct {
 	// isLoadBound is set if another host became slow as soon as it had taken over the quarantined one's
 	// leaderships. The cause is then the load, and another election would only move it again.
 	isLoadBound bool
+	// downBrokers is set by SetDownBrokers.
+	downBrokers []wire.NodeID
 	observers   []func()
 	// peaks and byteCounts are scratch space.
 	peaks      []time.Duration
 	byteCounts []int
 }
 
-// IsSuspected reports whether the peer is a broker whose host was slow within failover.SuspicionDuration.
+// IsSuspected reports whether the peer is a broker whose host was slow within failover.SuspicionDuration, or that is down.
 func (p *Peer) IsSuspected() bool {
-	return p.liveness.host != nil && p.clock.Now < p.liveness.host.suspectedUntil
+	return p.isDown || p.liveness.host != nil && p.clock.Now < p.liveness.host.suspectedUntil
 }
 
 // IsQuarantined reports whether the peer is a broker that no delivery should wait for, if another can serve it.
 func (p *Peer) IsQuarantined() bool {
-	return p.liveness.host != nil && p.liveness.host == p.manager.hostTable.quarantined
+	return p.isDown || p.liveness.host != nil && p.liveness.host == p.manager.hostTable.quarantined
 }
 
 // ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
@@ -212,7 +214,11 @@ func (m *Manager) setQuarantinedHost(h *host) {
 		m.config.Logger.Info("quarantine ended", "machine", table.quarantined.machine)
 	}
 	table.quarantined, table.quarantinedAt, table.isLoadBound = h, m.clock.Now, false
-	for _, observer := range table.observers {
+	table.notifyObservers()
+}
+
+func (t *hostTable) notifyObservers() {
+	for _, observer := range t.observers {
 		observer()
 	}
 }

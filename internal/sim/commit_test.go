@@ -101,10 +101,11 @@ func TestSnapshotKeepsTheLastCopyInAFollowersLog(t *testing.T) {
 
 // A candidate can be removed without the others ever learning of its term, which then stays above the leader's.
 func TestRouteOfARemovedCandidateDoesNotHideTheLeader(t *testing.T) {
+	t.Parallel()
 	hasKeptTerm := false
-	// A repair during the isolation would move the leadership, and so raise the term.
-	delayRepair := func(config *Config) { config.Controller.RepairDelay = time.Minute }
-	testScenario(t, delayRepair, func(s *Simulation) {
+	scenario := func(s *Simulation) {
+		s.waitUntilRepaired()
+		s.runFor(time.Second)
 		members := s.listMembers()
 		leader, term := members[0], members[0].replicas[0].Term
 		findCandidate := func() int { return slices.IndexFunc(members, func(n *node) bool { return n.replicas[0].Term > term }) }
@@ -114,13 +115,28 @@ func TestRouteOfARemovedCandidateDoesNotHideTheLeader(t *testing.T) {
 			s.abortf("no member became a candidate: %s", s.catalog.describe())
 		}
 		// The vote request is lost, and only the gateways still hear from the candidate.
-		defer s.isolateFromBrokers(members[findCandidate()])()
+		candidate := members[findCandidate()]
+		reconnect := s.isolateFromBrokers(candidate)
 		s.runFor(200 * time.Millisecond)
 		leader.process.Resume()
 		s.runFor(5 * time.Second)
+		if slices.ContainsFunc(s.catalog.state.Shards[0].Members, func(member wire.Member) bool { return member.Node == candidate.info.ID }) {
+			s.abortf("the candidate %s was not removed: %s", candidate.info.Name, s.catalog.describe())
+		}
 		hasKeptTerm = hasKeptTerm || leader.replicas[0].Term == term
 		s.mustPublish(s.clients[0], s.topics[0])
-	})
+		reconnect()
+		s.checkLiveness()
+	}
+	// The leader keeps its term only if it reads a follower's new session before the end of the old one, in about one seed of four.
+	const maxSeed = 64
+	for seed := uint64(1); seed <= *scenarioSeedCount || !hasKeptTerm && seed <= maxSeed; seed++ {
+		config := NewDefaultConfig(seed)
+		config.ShardCount = 1
+		if _, err := runScenario(config, nil, scenario); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
 	if !hasKeptTerm {
 		t.Error("the leader lost its term in every seed, so none reached the case")
 	}

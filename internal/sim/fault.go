@@ -28,6 +28,9 @@ const (
 	FaultClockStep        FaultKind = "clock-step"
 	FaultCatalogOutage    FaultKind = "catalog-outage"
 	FaultCatalogDelay     FaultKind = "catalog-delay"
+	// FaultCutCatalogLink separates a broker from the catalog's leader, and FaultCutCatalogRoutes also from its relays.
+	FaultCutCatalogLink   FaultKind = "cut-catalog-link"
+	FaultCutCatalogRoutes FaultKind = "cut-catalog-routes"
 	FaultScaleOut         FaultKind = "scale-out"
 	FaultDrain            FaultKind = "drain"
 	// FaultGracefulStop hands leadership over and then kills the broker, as SIGTERM does.
@@ -42,6 +45,7 @@ const (
 var allFaultKinds = []FaultKind{
 	FaultKill, FaultPowerOff, FaultPause, FaultIsolate, FaultIsolateOneWay, FaultSplit, FaultCutLink, FaultResetConnections, FaultResetAndIsolate,
 	FaultCongestion, FaultClockStep, FaultCatalogOutage, FaultCatalogDelay, FaultScaleOut, FaultDrain, FaultGracefulStop, FaultSlowClient, FaultCutClient,
+	FaultCutCatalogLink, FaultCutCatalogRoutes,
 	FaultDelay, FaultCap,
 }
 
@@ -190,6 +194,12 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 	case FaultCatalogDelay:
 		s.catalog.maxDelay = min(duration, 3*time.Second)
 		return func() { s.catalog.maxDelay = s.config.CatalogDelay }
+	case FaultCutCatalogLink:
+		if catalogLeader := chooseOne(s.random, s.selectNodes(wire.RoleBroker)...); catalogLeader != n {
+			return s.cutCatalogLink(n, catalogLeader, s.random.IntN(3) == 0)
+		}
+	case FaultCutCatalogRoutes:
+		return s.cutCatalogRoutes(n)
 	case FaultScaleOut:
 		if len(s.selectNodes(wire.RoleBroker)) < s.config.BrokerCount+maxAddedBrokerCount {
 			s.addNode("broker", wire.RoleBroker).start()
