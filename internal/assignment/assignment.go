@@ -11,6 +11,8 @@ type Table struct {
 	Directory wire.Directory `json:"directory"`
 	// IsFinalized means that every node speaks wire.PeerProtocolVersion.
 	IsFinalized bool `json:"is_finalized,omitempty"`
+	// DownBrokers are the brokers in Directory that are excluded from the placement as unreachable or partitioned.
+	DownBrokers []wire.NodeID `json:"down_brokers,omitempty"`
 	// Shards is indexed by shard ID. It is empty until enough machines have joined.
 	Shards []Shard `json:"shards"`
 }

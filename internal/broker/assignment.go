@@ -34,6 +34,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	for id := range min(len(table.Shards), len(b.shards)) {
 		b.applyRecord(wire.ShardID(id), &table.Shards[id])
 	}
+	b.links.SetDownBrokers(table.DownBrokers)
 }
 
 func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {

@@ -59,7 +59,7 @@ func TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken(t *testing.T) {
 	}
 }
 
-func TestLeaderWithoutACatalogRouteCountsAsServing(t *testing.T) {
+func TestLeaderWithoutACatalogRouteCountsAsServingAndIsReplaced(t *testing.T) {
 	testScenario(t, useSevenBrokers, func(s *Simulation) {
 		leader := s.findLeader(0)
 		defer s.cutCatalogRoutes(leader)()
@@ -70,6 +70,9 @@ func TestLeaderWithoutACatalogRouteCountsAsServing(t *testing.T) {
 				s.abortf("%d shards count as unavailable, and the problems are %q", status.UnavailableShardCount, status.Problems)
 			}
 			s.expectRecoveryRefusal(leader)
+		}
+		if status := s.getStatus(); !status.Healthy {
+			s.abortf("10 s after %s lost its route, the problems are %q", leader.info.Name, status.Problems)
 		}
 		s.publishOnEveryTopic()
 	})

@@ -224,7 +224,13 @@ func (s *State) BuildDirectory() wire.Directory {
 
 // BuildTable returns the state as brokers need it. The table shares the state's immutable shards.
 func (s *State) BuildTable() *assignment.Table {
-	return &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), IsFinalized: s.IsFinalized(), Shards: s.Shards}
+	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), IsFinalized: s.IsFinalized(), Shards: s.Shards}
+	for _, broker := range s.Brokers {
+		if broker.Down {
+			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)
+		}
+	}
+	return table
 }
 
 // Rebuild returns the first state of a new catalog epoch, with the named brokers declared lost.
