@@ -67,3 +67,26 @@ func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
 	c.run(20 * time.Second)
 	observer.expectPayloads("offline")
 }
+
+// The survivor misses the second connection, whose counters the topic's shard still remembers.
+func TestStaleSessionReusesNoPublishCounter(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	observer := c.connect(1, "observer")
+	observer.subscribe("trip")
+	otherShards := slices.DeleteFunc([]wire.ShardID{0, 1, 2, 3}, func(id wire.ShardID) bool { return id == wire.FindShard([]byte("trip"), testShardCount) })
+	clientIDs := []string{"a", "b", "c", "d"}
+	publishOnNewConnections := func(payload string) {
+		for _, clientID := range clientIDs {
+			publisher, _ := c.tryConnect(0, clientID, withSession(60))
+			publisher.publish("trip", payload)
+			observer.expectPayloads(payload)
+			publisher.send(&packets.Disconnect{})
+		}
+		c.run(time.Second)
+	}
+	publishOnNewConnections("first")
+	c.changeShards(c.brokers[:1], fenceShard, otherShards...)
+	publishOnNewConnections("second")
+	c.recreateShards(otherShards...)
+	publishOnNewConnections("third")
+}

@@ -17,11 +17,17 @@ const (
 	disconnectReadDelay = 20 * time.Millisecond
 	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
 	maxClockOffset = time.Second
+	// maxForgottenConnectionCount is the number of a session's connections that an inherited record may lack.
+	maxForgottenConnectionCount = 1024
 )
 
 // claimSession takes the session from stored, its record at version, or creates it if stored is nil.
 // The first attempt assumes that there is no record; a conflict returns the current one.
 func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
+	if stored != nil && version.Sequence&wire.InheritedVersionFlag != 0 {
+		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
+		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
+	}
 	h.adoptSession(stored)
 	h.session.version = version
 	h.swapSession(false, func(answer result) {

@@ -35,6 +35,8 @@ const (
 	CommandRecord
 	// CommandUpgrade has no body. It switches the shard from the previous release's behavior to this one's.
 	CommandUpgrade
+	// CommandInherit is an InheritCommand.
+	CommandInherit
 )
 
 // PublishFlags modify a publish.

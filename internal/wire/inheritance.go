@@ -7,9 +7,6 @@ const (
 	TypeInheritanceReply
 )
 
-// CommandInherit is an InheritCommand.
-const CommandInherit = CommandUpgrade + 1
-
 // InheritedVersionFlag is set in the Sequence of a record's version from its inheritance until its next write.
 // Such a record can lack writes that were acknowledged just before its generation ended.
 const InheritedVersionFlag = 1 << 63
