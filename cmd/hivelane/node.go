@@ -147,7 +147,9 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 }
 
 func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
-	f.config.Logger, f.config.Version = f.newLogger(logOutput), getVersion()
+	logs := startLogQueue(logOutput, f.newLogger(logOutput))
+	defer logs.close()
+	f.config.Logger, f.config.Version = f.newLogger(logs), getVersion()
 	if f.config.Roles.Has(wire.RoleBroker) {
 		host.ExtendHeapHeadroom()
 	}
