@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The catalog has no leader, so nothing is repaired"
+      - alert: HivelaneCatalogDiskFailed
+        expr: hivelane_catalog_disk_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use {{ $labels.data_directory }}, so it has no catalog vote"
       - alert: HivelaneNodeDown
         expr: up{job="hivelane"} == 0 or hivelane_node_serving == 0
         for: 5m

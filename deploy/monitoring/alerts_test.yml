@@ -23,6 +23,7 @@ tests:
       - {series: 'hivelane_cluster_unavailable_shards{job="other", instance="a"}', values: 3x40}
       - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="a"}', values: 3x40}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x40}
+      - {series: 'hivelane_catalog_disk_failed{job="hivelane", instance="a", data_directory="/data"}', values: 1x40}
       - {series: 'up{job="hivelane", instance="b"}', values: 0x40}
       - {series: 'hivelane_leaderless_shards{job="hivelane", instance="g"}', values: 5x40}
       - {series: 'hivelane_broker_memory_bytes{job="hivelane", instance="a"}', values: 80x40}
@@ -43,4 +44,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 12}
+          - {labels: "{}", value: 13}

@@ -25,6 +25,8 @@ const (
 	transferTimeout = 500 * time.Millisecond
 	// snapshotEntryCount is the number of entries between snapshots, and the number kept behind one.
 	snapshotEntryCount = 256
+	// snapshotCheckInterval keeps the log short in a long rebalance, since each write reads its whole file.
+	snapshotCheckInterval = 10 * time.Second
 )
 
 // raftNode is one broker's Raft instance in one epoch. Every broker has one; it is idle and has an
@@ -92,6 +94,7 @@ func newRaftConfig(directoryID uint64, logger hclog.Logger) *raft.Config {
 	// Brokers get their state from sessions, so a follower need not learn of a commit promptly.
 	config.CommitTimeout = raftTimeout
 	config.SnapshotThreshold, config.TrailingLogs = snapshotEntryCount, snapshotEntryCount
+	config.SnapshotInterval = snapshotCheckInterval
 	config.ShutdownOnRemove = false
 	return config
 }
