@@ -3,15 +3,13 @@ package main
 import (
 	"context"
 	"time"
-
-	"github.com/hivelane/hivelane/client"
 )
 
 const tokenFilePollInterval = 500 * time.Millisecond
 
-// followTokenFile gives conn each new token in the file at path, until ctx ends. While the file is missing
+// followTokenFile calls setToken with the token in the file at path, until ctx ends. While the file is missing
 // or empty, the current token stays in use.
-func followTokenFile(ctx context.Context, conn *client.Conn, path string) {
+func followTokenFile(ctx context.Context, path string, setToken func(token string) error) {
 	for previous := ""; ; {
 		select {
 		case <-time.After(tokenFilePollInterval):
@@ -21,7 +19,7 @@ func followTokenFile(ctx context.Context, conn *client.Conn, path string) {
 		// Two reads must agree, because a server would refuse a partly written token.
 		token, err := readFirstWord(path)
 		if err == nil && token == previous {
-			_ = conn.RefreshToken(token) // It fails only for a token above the size limit.
+			_ = setToken(token) // It fails only for a token above the size limit.
 		}
 		previous = token
 	}
