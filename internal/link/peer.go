@@ -42,9 +42,10 @@ type Frame interface {
 type Peer struct {
 	queue sendQueue
 	clock *stream.Clock
-	// trafficBytes were sent or received since the last tick. bufferedBytes is the length of the last Buffer.
-	trafficBytes, bufferedBytes int
-	state                       sessionState
+	// trafficBytes were sent or received since the last tick. The other two are what the last Buffer
+	// and the last HandleData have counted already.
+	trafficBytes, bufferedBytes, unconsumedBytes int
+	state                                        sessionState
 
 	// Info describes the node.
 	Info wire.NodeInfo
@@ -118,6 +119,8 @@ func (p *Peer) HandleData(data []byte) int {
 	if age := p.GetMaxFrameAge(); age > wire.MaxLinkAge {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}
+	// A large frame counts while it arrives, since it delays the heartbeats behind it meanwhile.
+	p.trafficBytes += len(data) - p.unconsumedBytes
 	consumedBytes, unprefetchedBytes := 0, len(data)
 	for p.state != sessionClosed {
 		if len(data)-consumedBytes <= unprefetchedBytes {
@@ -129,6 +132,7 @@ func (p *Peer) HandleData(data []byte) int {
 		}
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], limitBytes)
 		if err == nil && frameBytes == 0 {
+			p.unconsumedBytes = len(data) - consumedBytes
 			return consumedBytes
 		}
 		if err == nil {
@@ -138,7 +142,6 @@ func (p *Peer) HandleData(data []byte) int {
 			p.reject(err)
 		}
 		consumedBytes += frameBytes
-		p.trafficBytes += frameBytes
 	}
 	return len(data)
 }

@@ -96,6 +96,12 @@ func (p *Peer) IsQuarantined() bool {
 	return p.isDown || p.liveness.host != nil && p.liveness.host == p.manager.hostTable.quarantined
 }
 
+// IsRecovering reports whether the latest quarantine of the peer's host has time left. That holds even after
+// another host has replaced it in the quarantine, so that its leaderships do not return early.
+func (p *Peer) IsRecovering() bool {
+	return p.liveness.host != nil && p.clock.Now < p.liveness.host.quarantinedUntil
+}
+
 // ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
 func (m *Manager) ObserveQuarantine(observer func()) {
 	m.hostTable.observers = append(m.hostTable.observers, observer)

@@ -18,8 +18,8 @@ func (n *node) watchCredentials(ctx context.Context) {
 	})
 }
 
-// listOwnProblems describes the certificates that are due for renewal.
-func (n *node) listOwnProblems() (problems []string) {
+// listCertificateProblems describes the certificates that are due for renewal.
+func (n *node) listCertificateProblems() (problems []string) {
 	for _, expiry := range n.credentials.ListCertificateExpiries() {
 		if problem := expiry.DescribeProblem(time.Now()); problem != "" {
 			problems = append(problems, problem)

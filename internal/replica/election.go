@@ -23,6 +23,8 @@ type election struct {
 	defendsUntil time.Duration
 	// lostLeader is skipped when this member computes its rank.
 	lostLeader wire.MemberID
+	// lostLeaderAt is when this member lost it.
+	lostLeaderAt time.Duration
 	// deferred is a pre-vote that arrived while this member still had a leader. It is answered when
 	// the leader is lost, since the candidate often notices the same failure a moment earlier.
 	deferred ballot
@@ -59,7 +61,7 @@ func (g *Group) enterTerm(term uint64) {
 
 func (g *Group) setLeader(leader wire.Member, link Link) {
 	if g.leader.ID != 0 {
-		g.election.lostLeader = g.leader.ID
+		g.election.lostLeader, g.election.lostLeaderAt = g.leader.ID, g.set.clock.Now
 	}
 	if leader.ID != 0 {
 		g.election.timeout = 0
@@ -210,7 +212,7 @@ func (g *Group) answerBallot(request *ballot) {
 	isLogCurrent := request.LastTerm > g.log.lastTerm || request.LastTerm == g.log.lastTerm && request.LastIndex >= g.log.lastIndex
 	isFree := g.election.votedFor == request.candidate.ID || g.election.votedFor == 0 && g.leader.ID == 0
 	if request.IsPreVote {
-		isFree = !g.hasPriorityOver(request)
+		isFree = !g.hasPriorityOver(request) && !g.prefersHealthyCandidate(request)
 	}
 	reply := wire.VoteReply{IsPreVote: request.IsPreVote, IsGranted: request.term == g.term && isLogCurrent && isFree}
 	g.sendVoteReply(request.candidate, reply)

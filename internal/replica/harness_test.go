@@ -27,6 +27,7 @@ func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) QueuedBytes() int                       { return len(l.queue) }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
+func (l *testLink) IsRecovering() bool                     { return l.isSlow }
 
 // testNode is a broker with one replica, whose state is the list of applied commands.
 type testNode struct {

@@ -91,7 +91,7 @@ func (g *Group) findSuccessor() *follower {
 
 // hasSettled reports whether a follower has been back for long enough to take a leadership for balance.
 func (g *Group) hasSettled(f *follower) bool {
-	return f.bypassedUntil == 0 && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node)
+	return f.bypassedUntil == 0 && !f.link.IsRecovering() && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node)
 }
 
 // countPreferredMembers returns the number of the target's members that come before this one.

@@ -27,6 +27,8 @@ type Link interface {
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
 	IsQuarantined() bool
+	// IsRecovering reports whether the broker was quarantined too recently to take leaderships back.
+	IsRecovering() bool
 }
 
 // FrameTypes lists the frames that Set.HandleFrame takes.

@@ -64,3 +64,10 @@ func (g *Group) supportsReplacement(request *ballot) bool {
 	hasCommitted := g.log.getTerm(g.commitIndex) == g.term
 	return leader.IsQuarantined() || request.VoteRequest != challenge && hasCommitted
 }
+
+// prefersHealthyCandidate keeps a quarantined member, often the leader that was just replaced, from winning at once.
+// The preference ends after one campaign timeout, since that member may be the only one that can win.
+func (g *Group) prefersHealthyCandidate(request *ballot) bool {
+	candidate := g.set.links[request.candidate.Node]
+	return candidate != nil && candidate.IsQuarantined() && g.set.clock.Now-g.election.lostLeaderAt < failover.MaxCampaignTimeout
+}

@@ -19,9 +19,9 @@ func configureSlowBroker(config *Config) {
 	config.MaxPause, config.ActionInterval = failover.MaxPause, 100*time.Millisecond
 }
 
-// startEvenLoad publishes about 3.5 Mbit/s, spread over all topics, with subscribers of topics and of a filter.
+// startEvenLoad publishes about 5 Mbit/s, spread over all topics, with subscribers of topics and of a filter.
 func (s *Simulation) startEvenLoad() {
-	const period, payloadBytes = 125 * time.Millisecond, 2000
+	const period, payloadBytes = 125 * time.Millisecond, 3000
 	s.subscribeToAllTopics()
 	s.startSteadyWorkload()
 	for index, topic := range s.topics {

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/engine"
+)
+
+// problemsTimeout keeps a stuck event loop from hiding the problems that are known without it.
+const problemsTimeout = 500 * time.Millisecond
+
+// listOwnProblems describes what only this node knows.
+func (n *node) listOwnProblems() []string {
+	problems := n.listCertificateProblems()
+	ctx, cancel := context.WithTimeout(context.Background(), problemsTimeout)
+	defer cancel()
+	var machine string
+	err := n.callEngine(ctx, func(e *engine.Engine) { machine = e.Links.GetStatistics().QuarantinedMachine })
+	if err == nil && machine != "" {
+		problems = append(problems, fmt.Sprintf("machine %q was far slower than the others and is quarantined, so it leads no shard "+
+			"until it has been fast for 30 s or more; check its network and CPU", machine))
+	}
+	return problems
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+// setSlow changes the opinion that each of observers has of the member slow.
+func (c *testCluster) setSlow(isSlow bool, slow int, observers ...int) {
+	for _, observer := range observers {
+		set := c.getNode(observer).set
+		set.links[c.getNode(slow).member.Node].(*testLink).isSlow = isSlow
+		set.HandleQuarantineChange()
+	}
+}
+
+func TestOnlyAMajorityOfVotersReplacesASlowLeader(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.setSlow(true, 1, 2, 3)
+	c.propose(1, "a")
+	c.run(5 * time.Second)
+	c.expectLeader(1)
+	c.expectApplied("a", 1, 2, 3, 4, 5)
+	if term := c.getNode(1).group.GetTerm(); term != 1 {
+		t.Fatalf("term = %d after challenges by two of five voters, expected 1", term)
+	}
+
+	c.setSlow(true, 1, 4)
+	c.run(5 * time.Second)
+	c.expectLeader(2)
+
+	c.setSlow(false, 1, 2, 3, 4)
+	c.run(5 * time.Second)
+	c.expectLeader(1)
+}
+
+func TestQuarantinedFollowerLeavesTheChainsAndStillVotes(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.setSlow(true, 2, 1, 3)
+	if commitPoints := c.getNode(1).group.AppendCommitPoints(nil); len(commitPoints) != 1 || commitPoints[0] != 3 {
+		t.Fatalf("commit points = %v, expected only node 3", commitPoints)
+	}
+	c.crash(3)
+	c.propose(1, "a")
+	c.run(time.Second)
+	c.expectApplied("a", 1, 2)
+}
+
+func TestQuarantinedMemberLeadsIfOnlyItHasTheLog(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.disconnect(1, 3)
+	c.propose(1, "a")
+	c.deliverFrame(1, 2)
+	c.setSlow(true, 2, 3)
+	c.crash(1)
+	c.run(time.Second)
+	c.expectLeader(2)
+	c.expectApplied("a", 2, 3)
+}
