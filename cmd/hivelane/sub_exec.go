@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	defaultBatchSize = 1000
+	// Starting a process takes milliseconds, so a tenth of defaultBatchSize drains a backlog six times more slowly.
+	defaultBatchSize = 10_000
 	// A batch ends with the message that takes it past maxExecBatchBytes, or batchLinger after its first one.
 	maxExecBatchBytes = 4 << 20
 	batchLinger       = 10 * time.Millisecond

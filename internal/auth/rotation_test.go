@@ -100,6 +100,15 @@ func (n *securedNode) waitForText(path, expected string) {
 	}
 }
 
+func (n *securedNode) waitUntilClosed(mqtt *paho.Client) {
+	n.t.Helper()
+	select {
+	case <-mqtt.Done():
+	case <-n.ctx.Done():
+		n.t.Fatal("the MQTT connection is still open")
+	}
+}
+
 // expectRevocation checks that removeKey closes the native and MQTT connections of removedToken, and no other.
 func (n *securedNode) expectRevocation(removedToken, keptToken string, removeKey func()) {
 	t := n.t
@@ -117,11 +126,7 @@ func (n *securedNode) expectRevocation(removedToken, keptToken string, removeKey
 			t.Fatalf("the subscription got the error %v, expected ErrForbidden", err)
 		}
 	}
-	select {
-	case <-removedMQTT.Done():
-	case <-n.ctx.Done():
-		t.Fatal("the MQTT connection of the removed key is still open")
-	}
+	n.waitUntilClosed(removedMQTT)
 	_, err = keptMQTT.Publish(n.ctx, &paho.Publish{Topic: "a", QoS: 1})
 	check(t, err)
 }
@@ -151,8 +156,14 @@ func TestGatewayRecoversFromAnOutageOfTheProvider(t *testing.T) {
 	token := auth.SignWithKey(t, 0)
 	conn, err := n.connect(n.ctx, token)
 	check(t, err)
+	refreshing, _, err := n.connectMQTT(token)
+	check(t, err)
 
 	provider.StartOutage()
+	_, err = refreshing.Publish(n.ctx, &paho.Publish{Topic: "$hivelane/token", Payload: []byte(auth.SignWithKey(t, 2))})
+	check(t, err)
+	n.waitUntilClosed(refreshing)
+
 	check(t, errors.Join(n.Kill(), n.Start()))
 	n.waitForText("/metrics", "\nhivelane_node_serving 1\n")
 	n.waitForText("/readyz", "--jwks-url")

@@ -15,9 +15,20 @@ var errKeyRemoved = errors.New("the key that signed the token was removed")
 // Authenticate verifies the first token, or a later one for the same subject. Reads pause meanwhile.
 // done is called at once if authentication is off, and an error that it gets is final.
 //
-// done is not called if the connection closes first, or if the token's key is unavailable. In that case a
-// new connection is closed with a transient status, and an open one keeps its token until that expires.
+// done is not called if the connection closes first. If the token's key is unavailable, Authenticate closes
+// the connection with a transient status.
 func (c *Client) Authenticate(token string, done func(err error)) {
+	c.verifyToken(token, func(err error) {
+		if errors.Is(err, auth.ErrKeysUnavailable) {
+			c.Disconnect(wire.StatusBusy, err.Error())
+		} else {
+			done(err)
+		}
+	})
+}
+
+// verifyToken is Authenticate, except that done gets transient errors too.
+func (c *Client) verifyToken(token string, done func(err error)) {
 	verifier := c.gateway.config.Verifier
 	if verifier == nil {
 		done(nil)
@@ -28,16 +39,13 @@ func (c *Client) Authenticate(token string, done func(err error)) {
 	c.pauseReads(pausedForToken)
 	c.scheduleCheck()
 	c.gateway.Network.Offload(func() { identity, err = verifier.VerifyToken(token) }, func() {
-		switch {
-		case c.isClosed:
+		if c.isClosed {
 			return
-		case err == nil:
-			done(c.adoptIdentity(identity))
-		case !errors.Is(err, auth.ErrKeysUnavailable):
-			done(err)
-		case c.identity == nil:
-			c.Disconnect(wire.StatusBusy, err.Error())
 		}
+		if err == nil {
+			err = c.adoptIdentity(identity)
+		}
+		done(err)
 		c.resumeReads(pausedForToken)
 	})
 }

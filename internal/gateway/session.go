@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/egress"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -152,7 +154,12 @@ func (s *session) handleRefreshToken(body []byte) error {
 	if err := refresh.Decode(body); err != nil {
 		return err
 	}
-	s.Authenticate(refresh.Token, func(err error) {
+	s.verifyToken(refresh.Token, func(err error) {
+		// A refresh has no answer, so the connection can continue until its current token expires. The
+		// client then connects again with the new one.
+		if errors.Is(err, auth.ErrKeysUnavailable) {
+			return
+		}
 		s.disconnectIfRejected(err)
 		if err == nil {
 			s.endForbiddenSubscriptions()
