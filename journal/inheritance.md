@@ -34,4 +34,5 @@ Three brokers and 1,024 shards, on a machine with a load average of 27; two brok
 
 - An inherited session can be older than its last connection. The next connection then reused that one's range of publish counters, and the topic's
   shard, which had lost nothing, took its publishes for duplicates. An inherited record's version now has a flag, on which the gateway skips 1,024 ranges.
+  It also drops the QoS 2 receipts: a released one hid the next publish with its packet identifier.
 - A will whose lease was nearly over would be published before its live connection could renew it, so an inherited will has at least 5 s.

@@ -68,25 +68,32 @@ func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
 	observer.expectPayloads("offline")
 }
 
-// The survivor misses the second connection, whose counters the topic's shard still remembers.
-func TestStaleSessionReusesNoPublishCounter(t *testing.T) {
+// The survivor misses the second connection: its counters, which the topic's shard remembers, and its PUBREL.
+func TestStaleSessionTakesNoNewPublishForADuplicate(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	observer := c.connect(1, "observer")
 	observer.subscribe("trip")
 	otherShards := slices.DeleteFunc([]wire.ShardID{0, 1, 2, 3}, func(id wire.ShardID) bool { return id == wire.FindShard([]byte("trip"), testShardCount) })
-	clientIDs := []string{"a", "b", "c", "d"}
-	publishOnNewConnections := func(payload string) {
-		for _, clientID := range clientIDs {
+	publishOnNewConnections := func(payload string, isReleasing bool) {
+		for _, clientID := range []string{"a", "b", "c", "d"} {
 			publisher, _ := c.tryConnect(0, clientID, withSession(60))
 			publisher.publish("trip", payload)
 			observer.expectPayloads(payload)
+			if isReleasing {
+				publisher.send(&packets.Pubrel{PacketID: 100})
+				expect[*packets.Pubcomp](publisher)
+			} else {
+				publisher.send(&packets.Publish{Topic: "trip", Payload: []byte(payload), QoS: 2, PacketID: 100})
+				expect[*packets.Pubrec](publisher)
+				observer.expectPayloads(payload)
+			}
 			publisher.send(&packets.Disconnect{})
 		}
 		c.run(time.Second)
 	}
-	publishOnNewConnections("first")
+	publishOnNewConnections("first", false)
 	c.changeShards(c.brokers[:1], fenceShard, otherShards...)
-	publishOnNewConnections("second")
+	publishOnNewConnections("second", true)
 	c.recreateShards(otherShards...)
-	publishOnNewConnections("third")
+	publishOnNewConnections("third", false)
 }

@@ -27,6 +27,8 @@ func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
 	if stored != nil && version.Sequence&wire.InheritedVersionFlag != 0 {
 		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
 		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
+		// A receipt may have been released, and would hide the next publish with its packet identifier.
+		stored.receipts = nil
 	}
 	h.adoptSession(stored)
 	h.session.version = version
