@@ -66,6 +66,8 @@ type fixture struct {
 	table   assignment.Table
 	brokers []*testNode
 	gateway *testNode
+	// isUpgrading starts the nodes in a cluster that is not finalized.
+	isUpgrading bool
 
 	routes      []wire.Route
 	lastCounter uint64
@@ -74,12 +76,15 @@ type fixture struct {
 	events []string
 }
 
-func newFixture(t testing.TB, shardCount int, config Config) *fixture {
+func newFixture(t testing.TB, shardCount int, config Config, options ...func(*fixture)) *fixture {
 	random := rand.New(rand.NewPCG(1, 2))
 	f := &fixture{
 		t: t, world: simnet.NewWorld(random), random: random, config: config,
 		cluster: wire.Cluster{ID: 1, ShardCount: shardCount, ReplicaCount: 3, Retention: time.Minute},
 		routes:  make([]wire.Route, shardCount), results: make(map[uint64]wire.Status),
+	}
+	for _, option := range options {
+		option(f)
 	}
 	f.gateway = f.startGateway(100)
 	for range 3 {
@@ -104,7 +109,7 @@ func (f *fixture) startNode(id int, roles wire.Roles) *testNode {
 	address := fmt.Sprintf("node-%d", id)
 	n := &testNode{Process: f.world.StartProcess(address)}
 	n.links = link.New(link.Config{
-		Self: wire.NodeInfo{ID: wire.NodeID(id), Name: address, Address: address, Roles: roles}, ClusterID: f.cluster.ID,
+		Self: wire.NodeInfo{ID: wire.NodeID(id), Name: address, Address: address, Roles: roles}, ClusterID: f.cluster.ID, IsUpgrading: f.isUpgrading,
 		Seeds: []string{"node-1"}, Clock: &n.Clock, Network: n, Random: f.random, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.Machine, n.AcceptPeer = n, n.measureAcceptor(n.links.Accept)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -184,14 +185,19 @@ func TestFounderOfThePreviousReleaseDefersTheFinalizationAndARecoveryKeepsIt(t *
 	f.expectFinalized(creator, false)
 
 	f.replace(f.currentBinary, "gateway-0", "gateway-1", "broker-0", "broker-1", "broker-2")
+	survivor := f.cluster.FindNode("broker-2")
+	summaryPath := filepath.Join(survivor.DataDirectory, "cluster.json")
+	earlierSummary, err := os.ReadFile(summaryPath)
+	f.check(err)
 	f.expectSuccess(creator, "upgrade", "finalize")
-	// The rebuild starts from the survivor's saved state, which may precede the finalization.
+
 	f.PermitLoss()
 	for _, node := range f.cluster.Nodes {
 		f.check(node.Kill())
 	}
 	f.check(errors.Join(os.RemoveAll(f.cluster.FindNode("broker-0").DataDirectory), os.RemoveAll(f.cluster.FindNode("broker-1").DataDirectory)))
-	survivor := f.cluster.FindNode("broker-2")
+	// The rebuild starts from the survivor's saved summary, which is not rewritten for every change.
+	f.check(os.WriteFile(summaryPath, earlierSummary, 0o600))
 	f.check(survivor.Start())
 	for callAdmin(f.ctx, survivor, catalog.StatusPath, new(any)) != nil {
 		f.check(Sleep(f.ctx, pollInterval))
