@@ -41,8 +41,10 @@ type origin struct {
 
 type delivery struct {
 	origin
-	topic    []byte
-	position wire.Position
+	// cursorAfter is the value of the cursor that follows a live message.
+	cursorAfter wire.Position
+	topic       []byte
+	position    wire.Position
 	// content is an encoded wire.Content.
 	content []byte
 }
@@ -110,6 +112,11 @@ func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
 			return
 		}
 	}
+	o.listUndelivered(yield)
+}
+
+// listUndelivered is an iterator over the deliveries in transit and in the backlog.
+func (o *outbox) listUndelivered(yield func(*origin) bool) {
 	for index := 0; o.transit != nil && index < o.transit.deliveries.Len(); index++ {
 		if !yield(&o.transit.deliveries.GetPointer(index).origin) {
 			return
@@ -217,13 +224,6 @@ func (c *connection) recordWrite(packetBytes int, qos uint8, sent *origin) {
 	if qos == 0 {
 		c.addInTransit(sent)
 	}
-}
-
-// mayRepeatAtMostOnce reports whether a dead gateway may have sent the message already, which QoS 0 forbids to
-// repeat. A client with positions has asked to miss nothing, and recognizes a repetition.
-func (c *connection) mayRepeatAtMostOnce(next *delivery, content *wire.Content) bool {
-	isResumed := next.subscription.sentUntilUnixMicro != 0
-	return isResumed && next.kind == kindLive && content.UnixMicro <= c.outbox.atMostOnceUntilUnixMicro && !c.sendsPositions
 }
 
 func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {

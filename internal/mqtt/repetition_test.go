@@ -219,3 +219,25 @@ func TestQoS0IsNotRepeatedAfterTheGatewayDies(t *testing.T) {
 		c.resume(1, "tracking", withSession(30), withPositions).expectPayloads("unacknowledged", "at most once", "live")
 	}
 }
+
+func TestQoS0IsNotRepeatedWithAnEarlierUnacknowledgedDelivery(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
+		rider.subscribe(filter)
+		driver.publish("trip/42", "unacknowledged")
+		driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("arrived")})
+		expect[*packets.Publish](rider)
+		rider.expectPayloads("arrived")
+		rider.process.PowerOff()
+		driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("in transit")})
+		c.run(time.Second)
+
+		rider = c.resume(1, "rider", withSession(30))
+		expect[*packets.Publish](rider)
+		rider.expectPayloads("in transit")
+		rider.closeSocket()
+		driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("offline")})
+		c.resume(0, "rider", withSession(30)).expectPayloads("unacknowledged", "offline")
+	}
+}

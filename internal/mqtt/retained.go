@@ -18,7 +18,7 @@ type retainedScan struct {
 func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
 		if !target.cursors[0].Before(message.Position) {
-			c.queueDelivery(delivery{origin{subscription: target, kind: kindRetained}, message.Topic, message.Position, message.Content})
+			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package mqtt
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/hivelane/hivelane/internal/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -16,7 +19,8 @@ const (
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
-	// isUpgraded selects the format. The previous one has no isWillImmediate, atMostOnceUntilUnixMicro or QoS 2.
+	// isUpgraded selects the format. The previous one has no isWillImmediate, atMostOnceUntilUnixMicro,
+	// subscription.arrivedUntil or QoS 2.
 	isUpgraded bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
@@ -92,6 +96,12 @@ func (r *sessionRecord) encode() []byte {
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, cursor)
 		}
+		if r.isUpgraded {
+			buffer = wire.AppendUint32(buffer, uint32(len(saved.arrivedUntil)))
+			for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
+				buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
+			}
+		}
 	}
 	for _, saved := range r.receipts {
 		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter), uint64(saved.unixMicro))
@@ -125,11 +135,15 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		saved := &subscription{
 			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
 		}
-		if !record.isUpgraded {
-			saved.options = saved.options.LimitQoS(1) // This format has the requested QoS, and not the granted one.
-		}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, r.ReadPosition())
+		}
+		if record.isUpgraded {
+			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
+				saved.setArrivedUntil(wire.ShardID(r.ReadUint16()), r.ReadPosition())
+			}
+		} else {
+			saved.options = saved.options.LimitQoS(1) // This format has the requested QoS, and not the granted one.
 		}
 		record.subscriptions = append(record.subscriptions, saved)
 	}

@@ -47,6 +47,9 @@ type subscription struct {
 	feed *filterfeed.Subscription
 	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
 	cursorsBeforeGap []wire.Position
+	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
+	// QoS 0 messages up to those positions have arrived.
+	arrivedUntil map[wire.ShardID]wire.Position
 	// handleConfirmation is set while the SUBACK waits for a filter's first cursors.
 	handleConfirmation func()
 }
@@ -228,6 +231,7 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 			}
 		}
 	}
+	c.recordArrivals(copies)
 	return slices.DeleteFunc(copies, func(saved *subscription) bool { return saved == nil })
 }
 
@@ -242,6 +246,7 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 		origin: origin{subscription: target, cursorBefore: source.GetCursor()},
 		topic:  s.name, position: wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, content: content,
 	}
+	next.cursorAfter = next.position
 	if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.outbox.isBlocked = true
 		return false
@@ -286,7 +291,10 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	}
 	c, span := s.connection, message.Span
 	before := span.GetStart().ConvertToPosition()
-	next := delivery{origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, message.Topic, message.Position, message.Content}
+	next := delivery{
+		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: span.GetEnd().ConvertToPosition(),
+		topic: message.Topic, position: message.Position, content: message.Content,
+	}
 	if message.IsRetained() {
 		next.kind = kindRetained
 	}
