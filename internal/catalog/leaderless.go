@@ -148,6 +148,8 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 	}
 	status := view.BuildStatus()
 	status.MarkCatalogUnavailable()
+	// A saved summary can precede the finalization.
+	status.FinalizedVersion = max(status.FinalizedVersion, a.getMinVersion())
 	return status, nil
 }
 

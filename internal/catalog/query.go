@@ -84,7 +84,7 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 		return nil, err
 	}
 	// A leader of the previous release reports no version.
-	status.FinalizedVersion = max(status.FinalizedVersion, a.getMinVersion())
+	status.FinalizedVersion = max(status.FinalizedVersion, wire.MinPeerProtocolVersion)
 	if !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == a.config.Self.Name }) {
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(a.config.Self))
 	}
