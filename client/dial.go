@@ -7,9 +7,13 @@ import (
 	"time"
 )
 
-// knownAddressLookupTimeout limits a lookup for a server that has an address already, so that an outage of
-// the name service does not prevent a failover.
-const knownAddressLookupTimeout = 300 * time.Millisecond
+// A lookup for a server that has an address already is limited, so that an outage of the name service does
+// not prevent a failover. After that address has failed, the lookup has time for a resolver's retry, and
+// still leaves a part of the handshake timeout to the dial.
+const (
+	knownAddressLookupTimeout  = 300 * time.Millisecond
+	failedAddressLookupTimeout = 6 * time.Second
+)
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	// The protocol's own keepalive makes TCP's redundant.
@@ -52,10 +56,13 @@ func (s *socket) resolveAddress(ctx context.Context) (string, error) {
 	c.mutex.Lock()
 	knownAddress, hasDialFailed := s.connection.GetResolvedAddress(), s.connection.HasPreviousDialFailed()
 	c.mutex.Unlock()
-	// If the known address has failed as well, the lookup gets as long as it needs.
-	if knownAddress != "" && !hasDialFailed {
+	if knownAddress != "" {
+		timeout := knownAddressLookupTimeout
+		if hasDialFailed {
+			timeout = failedAddressLookupTimeout
+		}
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, knownAddressLookupTimeout)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	addresses, err := c.transport.resolve(ctx, s.connection.Address)

@@ -101,6 +101,19 @@ func TestEachAddressOfANameIsAServer(t *testing.T) {
 	}
 }
 
+func TestRestartedServerIsFoundWithoutTheNameService(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, name := newMockCluster("a:1"), new(mockName)
+		name.setRecords("a:1")
+		conn := name.connect(t, cluster)
+		name.setRecords()
+		cluster.update(cluster.servers["a:1"].kill)
+		time.Sleep(time.Minute)
+		cluster.update(func() { cluster.servers["a:1"].isDown = false })
+		publishNumbers(t, conn, 1, 1)
+	})
+}
+
 func TestConnectPassesAPausedAddressOfAName(t *testing.T) {
 	for range 20 {
 		synctest.Test(t, func(t *testing.T) {
