@@ -260,6 +260,11 @@ func (c *Connection) HasOutput() bool {
 		c.isPingDue || len(c.control) > 0
 }
 
+// estimateServerClock returns a value that the server's clock had reached at localTime.
+func (c *Connection) estimateServerClock(localTime time.Duration) uint32 {
+	return c.serverClockMillis + wire.ConvertToClockMillis(localTime-c.serverClockReadAt)
+}
+
 // AppendOutput appends about OutputBatchBytes of frames at most, which the caller writes in order.
 // Calling it only when the stream is writable keeps unsent publishes refusable.
 func (c *Connection) AppendOutput(now time.Duration, buffer []byte) []byte {
@@ -274,7 +279,7 @@ func (c *Connection) AppendOutput(now time.Duration, buffer []byte) []byte {
 		buffer = core.appendSubscribes(buffer, limit)
 	}
 	if core.ingress == c {
-		frame := wire.Publish{SentAtMillis: c.serverClockMillis + uint32((now-c.serverClockReadAt)/time.Millisecond)}
+		frame := wire.Publish{SentAtMillis: c.estimateServerClock(now)}
 		for len(buffer) < limit && core.producer.TakeAttempt(now, &frame) {
 			buffer = frame.Append(buffer)
 		}

@@ -20,6 +20,9 @@ type filterState struct {
 	checkpoint string
 	// retained is set from a wire.StartRetained to its end marker.
 	retained subscription.RetainedCursor
+	// provisionalShards got a provisional cursor from the confirmation at confirmedAt.
+	provisionalShards map[wire.ShardID]bool
+	confirmedAt       time.Duration
 }
 
 // SubscribeFilter opens a subscription to a filter, and takes ownership of cursor. The other
@@ -35,10 +38,31 @@ func (c *Core) SubscribeFilter(pattern string, start wire.Start, checkpoint stri
 	return c.addSubscription(&Subscription{context: context, topic: pattern, filter: state}), nil
 }
 
-func (f *filterState) appendSubscribe(buffer []byte, s *Subscription) []byte {
+func (f *filterState) recordConfirmation(now time.Duration, spans wire.Spans) {
+	f.provisionalShards, f.confirmedAt = make(map[wire.ShardID]bool), now
+	for span := range spans.All() {
+		if _, isProvisional := span.GetProvisionalClock(); isProvisional {
+			f.provisionalShards[span.Shard] = true
+		}
+	}
+}
+
+// listCursors marks those that are still provisional.
+func (f *filterState) listCursors(egress *Connection) (cursors wire.Spans) {
+	for span := range f.cursor.ListCursors(nil).All() {
+		if f.provisionalShards[span.Shard] && span.EndOffset == 0 && egress.core.now-f.confirmedAt <= wire.MaxProvisionalAge {
+			// The estimate rounds a past time up, so it is for 1 ms earlier.
+			span = wire.MakeProvisionalSpan(span.Shard, span.Generation, egress.estimateServerClock(f.confirmedAt-time.Millisecond))
+		}
+		cursors = cursors.Add(span)
+	}
+	return cursors
+}
+
+func (f *filterState) appendSubscribe(buffer []byte, s *Subscription, egress *Connection) []byte {
 	frame := wire.SubscribeFilter{
 		ID: s.id, Start: f.start, Partition: f.cursor.GetPartition(),
-		Filter: []byte(s.topic), Checkpoint: []byte(f.checkpoint), Cursors: f.cursor.ListCursors(nil),
+		Filter: []byte(s.topic), Checkpoint: []byte(f.checkpoint), Cursors: f.listCursors(egress),
 	}
 	if f.retained != nil {
 		frame.Retained = f.retained.EncodeProgress()
@@ -95,6 +119,7 @@ func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *w
 		event.Kind, event.Reason = EventGap, frame.Gap
 	case frame.Kind == wire.ProgressConfirmation && !s.isConfirmed:
 		event.Kind = EventSubscribed
+		s.filter.recordConfirmation(now, frame.Spans)
 	case frame.Kind == wire.ProgressRetainedEnd && s.isConfirmed:
 		event.Kind, s.filter.retained = EventRetainedEnd, nil
 	}

@@ -119,7 +119,7 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 		s.isSent, s.isUnanswered = true, true
 		c.unansweredSubscribeCount++
 		if s.filter != nil {
-			buffer = s.filter.appendSubscribe(buffer, s)
+			buffer = s.filter.appendSubscribe(buffer, s, c.egress)
 			continue
 		}
 		frame := wire.Subscribe{ID: s.id, Topic: []byte(s.topic)}

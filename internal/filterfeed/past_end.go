@@ -15,29 +15,40 @@ const minPastEndMargin = 20 * time.Millisecond
 // The replica counts back from the time at which it answers, which is up to a round trip after the
 // request. So the request asks for a margin more, and an answer that took longer is not used.
 type pastEndSearch struct {
-	isPending bool
+	isPending   bool
+	confirmedAt time.Duration
 	// margin is 0 until the first request.
 	margin time.Duration
 	cursor wire.ShardCursor
 }
 
-// findPastEnd runs during the confirmation. A cluster that is being upgraded cannot answer, so the earlier cursor stays.
-func (s *Subscription) findPastEnd(index int) {
-	t := s.feed.tier
-	if !t.links.IsFinalized() {
+// findPastEnd moves a cursor to the end that its stream had at confirmedAt. A cluster that is being
+// upgraded cannot answer, so the earlier cursor stays.
+func (s *Subscription) findPastEnd(index int, confirmedAt time.Duration) {
+	if !s.feed.tier.links.IsFinalized() {
 		return
 	}
 	if s.startup == nil {
 		s.startup = newStartup(s, false)
 	}
-	s.startup.confirmedAt = t.clock.Now
-	s.startup.holdShard(index).pastEnd.isPending = true
+	s.startup.holdShard(index).pastEnd = pastEndSearch{isPending: true, confirmedAt: confirmedAt}
+}
+
+// resumePastEnds continues the searches that an earlier subscription has left.
+func (s *Subscription) resumePastEnds(cursors wire.Spans) {
+	now, partition := s.feed.tier.clock.Now, s.feed.partition
+	for span := range cursors.All() {
+		clockMillis, isProvisional := span.GetProvisionalClock()
+		if ageMillis := int32(wire.ConvertToClockMillis(now) - clockMillis); isProvisional && ageMillis >= 0 && partition.Contains(span.Shard) {
+			s.findPastEnd(partition.GetShardIndex(span.Shard), now-(time.Duration(ageMillis)+1)*time.Millisecond)
+		}
+	}
 }
 
 func (p *shardStartup) preparePastEndCommand() *wire.RecordCommand {
-	u, s := p.startup, p.startup.subscription
+	s := p.startup.subscription
 	p.pastEnd.margin = max(p.pastEnd.margin, minPastEndMargin+s.feed.tier.links.GetRoundTripMargin())
-	age := p.sentAt - u.confirmedAt + p.pastEnd.margin
+	age := p.sentAt - p.pastEnd.confirmedAt + p.pastEnd.margin
 	return &wire.RecordCommand{Operation: wire.RecordFindPastEnd, Key: []byte(s.feed.filter), TimeToLiveMillis: uint64(age.Milliseconds() + 1)}
 }
 

@@ -34,8 +34,7 @@ type startup struct {
 	slotCount                 int
 	answeredBytes             int
 	// pageBytes is a moving average.
-	pageBytes   int
-	confirmedAt time.Duration
+	pageBytes int
 
 	readsRetained, isScheduled bool
 }
@@ -130,7 +129,7 @@ func (p *shardStartup) getShard() wire.ShardID {
 
 func (p *shardStartup) proposeRead() {
 	u, t := p.startup, p.startup.subscription.feed.tier
-	if t.routes.GetLeader(p.getShard()) == nil || !p.canReadPage() {
+	if t.routes.GetLeader(p.getShard()) == nil || !p.pastEnd.isPending && !p.canReadPage() {
 		p.park()
 		return
 	}

@@ -115,6 +115,7 @@ func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilt
 		}
 		s.startRetained(request.Retained)
 	}
+	s.resumePastEnds(request.Cursors)
 	if s.start == wire.StartNext {
 		t.schedule(maxStartDelay, s.confirm)
 	} else {
@@ -189,19 +190,19 @@ func (s *Subscription) confirm() {
 	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() {
 		return
 	}
-	f, t := s.feed, s.feed.tier
+	t := s.feed.tier
 	s.isConfirmed, t.spans = true, t.spans[:0]
 	for index := range s.cursors {
-		cursor, shard := &s.cursors[index], f.partition.GetShard(index)
+		cursor := &s.cursors[index]
 		if cursor.state != cursorUnset || s.checkpoint != nil {
 			continue
 		}
-		var start wire.ShardCursor
+		var start wire.Span
 		if s.start == wire.StartNext {
 			start = s.chooseNextStart(index)
 		}
-		if cursor.set(start); start.Generation != 0 {
-			t.spans = t.spans.Add(wire.MakeEmptySpan(shard, start))
+		if cursor.set(start.GetEnd()); start.Generation != 0 {
+			t.spans = t.spans.Add(start)
 		}
 	}
 	s.sink.HandleFilterProgress(wire.FilterProgress{Kind: wire.ProgressConfirmation, Spans: t.spans})
@@ -218,20 +219,19 @@ func (s *Subscription) confirm() {
 }
 
 // chooseNextStart returns a committed cursor, which every later message therefore follows.
-func (s *Subscription) chooseNextStart(index int) wire.ShardCursor {
+func (s *Subscription) chooseNextStart(index int) wire.Span {
+	t, id, shard := s.feed.tier, s.feed.partition.GetShard(index), &s.feed.shards[index]
 	if start := s.startup.getChosenStart(index); start.Generation != 0 {
-		return start
+		return wire.MakeEmptySpan(id, start)
 	}
-	shard := &s.feed.shards[index]
 	if !shard.isOpen {
-		s.findPastEnd(index)
+		s.findPastEnd(index, t.clock.Now)
 	}
-	start := shard.getHead()
-	if start.Generation == 0 {
-		// Without a head, only the start of the generation is certain not to skip a message.
-		start.Generation = s.feed.tier.routes.GetRoute(s.feed.partition.GetShard(index)).Generation
+	if head := shard.getHead(); head.Generation != 0 {
+		return wire.MakeEmptySpan(id, head)
 	}
-	return start
+	// Without a head, only the start of the generation is certain not to skip a message.
+	return wire.MakeProvisionalSpan(id, t.routes.GetRoute(id).Generation, wire.ConvertToClockMillis(t.clock.Now))
 }
 
 // checkCursors ends a subscription with a cursor that stays beyond the head of an open feed, such as

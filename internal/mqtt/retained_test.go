@@ -111,6 +111,18 @@ func TestRetainedMessagesContinueLiveWithoutGapOrRepetition(t *testing.T) {
 }
 
 func TestUnavailableShardDelaysOnlyItsOwnTopics(t *testing.T) {
+	for name, interrupt := range map[string]func(c *cluster, rider *client) *client{
+		"stays connected": func(_ *cluster, rider *client) *client { return rider },
+		"resumes during the outage": func(c *cluster, rider *client) *client {
+			rider.closeSocket()
+			return c.resume(1, findClientID(3, "rider"), withSession(60))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { checkUnavailableShard(t, interrupt) })
+	}
+}
+
+func checkUnavailableShard(t *testing.T, interrupt func(c *cluster, rider *client) *client) {
 	// Shard 0 loses all of its replicas, shard 1 its majority, and shard 2 one replica.
 	c := newClusterWithBrokers(t, 1, gateway.Config{}, 7)
 	driver := c.connect(1, findClientID(3, "driver"))
@@ -125,13 +137,15 @@ func TestUnavailableShardDelaysOnlyItsOwnTopics(t *testing.T) {
 		paused.Pause()
 	}
 	c.run(3 * time.Second)
-	rider := c.connect(0, findClientID(3, "rider"))
+	rider := c.connect(0, findClientID(3, "rider"), withSession(60))
 	messages := rider.recordMessages()
 	rider.subscribe("state/#")
 	driver.publish(topics[2], "during")
 	c.run(100 * time.Millisecond)
 	checkEqual(t, "available topic", formatPayloads(messages[topics[2]]), "state* during")
-	c.run(20 * time.Second)
+	c.run(10 * time.Second)
+	messages = interrupt(c, rider).recordMessages()
+	c.run(10 * time.Second)
 	for _, paused := range c.brokers[:3] {
 		paused.Resume()
 	}

@@ -184,7 +184,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter)}
 	for shard, cursor := range opened.cursors {
 		if !cursor.IsZero() {
-			request.Cursors = request.Cursors.Add(wire.MakeEmptySpan(wire.ShardID(shard), wire.ConvertToShardCursor(cursor)))
+			request.Cursors = request.Cursors.Add(c.server.convertToSpan(wire.ShardID(shard), cursor))
 		}
 	}
 	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.GetPublisher()), &request)
@@ -270,7 +270,7 @@ func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status
 }
 
 func (s *subscription) advanceCursor(span wire.Span) {
-	s.cursors[span.Shard] = span.GetEnd().ConvertToPosition()
+	s.cursors[span.Shard] = s.connection.server.convertToCursor(span)
 }
 
 // checkCapacity reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at
