@@ -59,6 +59,8 @@ type Feeds struct {
 	feedsByID   map[uint32]*feed
 	lastFeedID  uint32
 	cursorCount int
+	// pageBytes is the size of the pages of retained messages that wait for their sinks.
+	pageBytes int
 	// changedFeeds await reconciliation; hasRouteChanged adds all feeds at the next Poll.
 	changedFeeds    fifo.Queue[*feed]
 	hasRouteChanged bool

@@ -34,6 +34,9 @@ type retainedRead struct {
 	// page has the messages that the sink has yet to take, out of pageBytes.
 	page      []wire.RetainedMessage
 	pageBytes int
+	// pageEnd is the afterTopic of the next page.
+	pageEnd    []byte
+	isLastPage bool
 }
 
 // startRetained holds every shard. It reads the first pages at once if they may choose the cursors.
@@ -52,7 +55,7 @@ func (s *Subscription) startRetained(progress wire.RetainedProgress) {
 
 // isReadingFirstPages reports whether the confirmation should wait. It accepts a nil receiver.
 func (u *startup) isReadingFirstPages() bool {
-	return u != nil && u.subscription.start == wire.StartNext && u.slotCount+u.waiting.Len() > 0 && u.answeredBytes < startupWindowBytes &&
+	return u != nil && u.subscription.start == wire.StartNext && u.slotCount+u.waiting.Len() > 0 && u.canBuffer(startupWindowBytes) &&
 		u.subscription.feed.tier.clock.Now-u.subscription.openedAt < maxFirstPageDelay
 }
 
@@ -99,7 +102,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	}
 	u.pageBytes = max(u.pageBytes+(len(value)-u.pageBytes)/8, minPageBytes)
 	var list wire.RetainedList
-	if read.isFirstPage && u.subscription.isConfirmed || u.answeredBytes >= 2*startupWindowBytes || list.Decode(bytes.Clone(value)) != nil {
+	if read.isFirstPage && u.subscription.isConfirmed || len(value) > 0 && !u.canBuffer(2*startupWindowBytes) || list.Decode(bytes.Clone(value)) != nil {
 		return false
 	}
 	if read.isFirstPage {
@@ -107,25 +110,36 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	} else if cursor.Compare(read.end) > 0 {
 		read.end = cursor
 	}
-	read.afterTopic, read.page, read.pageBytes = bytes.Clone(list.ContinueAfter), list.Messages, len(value)
-	u.answeredBytes += len(value)
+	read.page, read.pageBytes = list.Messages, len(value)
+	read.pageEnd, read.isLastPage = list.ContinueAfter, len(list.ContinueAfter) == 0
+	u.chargePage(len(value))
 	return true
 }
 
+// deliverPage returns false if a part of the page still waits for the sink.
 func (p *shardStartup) deliverPage() bool {
 	s, read := p.startup.subscription, &p.retained
 	statistics, span := &s.feed.tier.statistics, wire.MakeEmptySpan(p.getShard(), s.cursors[p.shardIndex].get())
 	for ; len(read.page) > 0; read.page = read.page[1:] {
 		message := &read.page[0]
 		isAccepted := s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
-		if !isAccepted || s.isClosed {
-			s.isBlocked = !s.isClosed
+		if s.isClosed {
 			return false
 		}
+		if !isAccepted {
+			s.isBlocked = true
+			if !p.startup.isNodeFull() {
+				return false
+			}
+			read.pageEnd, read.isLastPage = read.afterTopic, false
+			break
+		}
+		read.afterTopic = message.Topic
 		statistics.DeliveryCount++
 	}
-	read.page = nil
-	p.startup.answeredBytes -= read.pageBytes
+	// The copy frees the page.
+	read.afterTopic, read.pageEnd, read.page = bytes.Clone(read.pageEnd), nil, nil
+	p.startup.chargePage(-read.pageBytes)
 	return true
 }
 

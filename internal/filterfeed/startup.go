@@ -16,6 +16,9 @@ const (
 	// startupWindowBytes bounds the expected size of the pages in flight, and also of those that wait for the
 	// sink. A page that arrives while twice as much waits is dropped and read again.
 	startupWindowBytes = 512 << 10
+	// maxNodePageBytes limits the waiting pages of all subscriptions. Above it, each reads one page at a time while
+	// its sink has room, and drops what the sink refuses, so that stalled clients neither hold more nor stop others.
+	maxNodePageBytes = 32 << 20
 	// The first read is expected to return initialPageBytes, and later ones at least minPageBytes.
 	initialPageBytes = 16 << 10
 	minPageBytes     = 2 << 10
@@ -90,7 +93,7 @@ func (u *startup) advance() {
 	if s.startup != u {
 		return
 	}
-	for u.waiting.Len() > 0 && u.slotCount*u.pageBytes < startupWindowBytes && u.answeredBytes < startupWindowBytes {
+	for u.waiting.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) {
 		u.waiting.Pop().proposeRead()
 	}
 	switch {
@@ -101,7 +104,26 @@ func (u *startup) advance() {
 	}
 }
 
-// deliverAnswer reports whether the sink took all of it.
+func (u *startup) isNodeFull() bool { return u.subscription.feed.tier.pageBytes >= maxNodePageBytes }
+
+func (u *startup) hasFreeSlot() bool {
+	return u.slotCount == 0 || !u.isNodeFull() && u.slotCount*u.pageBytes < startupWindowBytes
+}
+
+// canBuffer reports whether another page may wait for the sink.
+func (u *startup) canBuffer(limitBytes int) bool {
+	if u.isNodeFull() {
+		return u.answeredBytes == 0 && u.subscription.canDeliver()
+	}
+	return u.answeredBytes < limitBytes
+}
+
+func (u *startup) chargePage(byteCount int) {
+	u.answeredBytes += byteCount
+	u.subscription.feed.tier.pageBytes += byteCount
+}
+
+// deliverAnswer returns false if a part of it still waits for the sink.
 func (p *shardStartup) deliverAnswer() bool {
 	u := p.startup
 	isComplete := !u.readsRetained
@@ -113,7 +135,7 @@ func (p *shardStartup) deliverAnswer() bool {
 		if !p.deliverPage() {
 			return false
 		}
-		isComplete = len(p.retained.afterTopic) == 0
+		isComplete = p.retained.isLastPage
 	}
 	if isComplete {
 		u.releaseShard(p.shardIndex)

@@ -157,6 +157,9 @@ func (s *Subscription) Close() {
 	}
 	t := s.feed.tier
 	t.cursorCount -= len(s.cursors)
+	if s.startup != nil {
+		s.startup.chargePage(-s.startup.answeredBytes)
+	}
 	t.statistics.SubscriptionCount--
 	s.feed.markChanged()
 	// Timers and scans still refer to the subscription, and must not keep its memory or its feed's.

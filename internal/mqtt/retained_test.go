@@ -250,3 +250,38 @@ func TestWillDelayOutlastsTheWindow(t *testing.T) {
 	checkEqual(t, "early messages", len(dispatch.received), 0)
 	dispatch.expectPayloads("offline")
 }
+
+func TestStalledSubscribersBoundTheirPagesAndDelayNoOther(t *testing.T) {
+	const topicCount, filterCount = 60, 128
+	c := newCluster(t, 1, gateway.Config{})
+	pricing := c.connect(1, "pricing")
+	for index := range topicCount {
+		pricing.retain(fmt.Sprint("a/b/c/d/e/f/g/", index), fmt.Sprintf("%30000d", index))
+	}
+	// Each of these filters matches every topic.
+	request := &packets.Subscribe{PacketID: 1}
+	for wildcards := range filterCount {
+		levels := strings.Split("a/b/c/d/e/f/g/#", "/")
+		for level := range 7 {
+			if wildcards>>level&1 == 1 {
+				levels[level] = "+"
+			}
+		}
+		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: strings.Join(levels, "/"), QoS: 1})
+	}
+	heapBytes := readHeapBytes()
+	for index := range 2 {
+		c.connect(0, fmt.Sprint("stalled-", index), func(connect *packets.Connect) { connect.Properties.ReceiveMaximum = new(uint16(1)) }).send(request)
+		c.run(3 * time.Second)
+	}
+	if growthMiB := (readHeapBytes() - heapBytes) / (1 << 20); growthMiB > 100 {
+		t.Errorf("the heap grew by %.0f MiB, expected at most 100 MiB", growthMiB)
+	}
+	rider := c.connect(0, "rider", func(connect *packets.Connect) { connect.Properties.ReceiveMaximum = new(uint16(1)) })
+	messages := rider.recordMessages()
+	rider.subscribe("a/#")
+	c.run(time.Second)
+	for index := range topicCount {
+		checkEqual(t, "deliveries", formatPayloads(messages[fmt.Sprint("a/b/c/d/e/f/g/", index)]), fmt.Sprint(index, "*"))
+	}
+}
