@@ -21,8 +21,7 @@ const (
 	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
 	// one link at a time, and only the peaks show that it affects all hosts alike.
 	peakMemory = time.Second
-	// The load explains the round trip of a host that exchanges minSaturatedBytes per peakMemory with this node, plus
-	// slowFactor times as much as the median host. Another host would be as slow with that load.
+	// minSaturatedBytes per peakMemory is about 4 Mbit/s. A host that is slow with less traffic has a fault.
 	minSaturatedBytes = 512 << 10
 	// A host's slowTime falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
 	recoveryDivisor = 4
@@ -61,13 +60,19 @@ type host struct {
 	machine string
 	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
 	roundTrip, peak, measuredAt time.Duration
-	// recentBytes is the traffic with the host. It decays like peak.
-	recentBytes int
+	// recentBytes is the traffic with the host. It decays like peak. provenBytes is its maximum while the host was fast.
+	recentBytes, provenBytes int
 	// slowTime has been above 0 since slowSince. At confirmationDelay, the host is quarantined.
 	slowTime, slowSince, confirmationDelay time.Duration
 	suspectedUntil                         time.Duration
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
+}
+
+// isSaturated reports whether the load explains a long round trip: the host has far more traffic than the median
+// host, and than it ever had while it was fast. Another host would probably be as slow with that load.
+func (h *host) isSaturated(medianBytes int) bool {
+	return h.recentBytes > max(minSaturatedBytes, 2*h.provenBytes)+slowFactor*medianBytes
 }
 
 type hostTable struct {
@@ -126,8 +131,8 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	median, medianBytes := m.measureHosts(tickInterval)
 	for _, h := range table.hosts {
-		isSaturated := h.recentBytes > minSaturatedBytes+slowFactor*medianBytes
-		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !isSaturated {
+		isExplained := h != table.quarantined && h.isSaturated(medianBytes)
+		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !isExplained {
 			m.noteSlowHost(h, tickInterval, median)
 		} else {
 			h.slowTime = max(h.slowTime-tickInterval/recoveryDivisor, 0)
@@ -163,6 +168,9 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Dura
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
 		if h.measuredAt == now {
 			h.peak = max(h.peak, h.roundTrip)
+			if h.peak < failover.SlowRoundTrip/2 {
+				h.provenBytes = max(h.provenBytes, h.recentBytes)
+			}
 			table.peaks = append(table.peaks, h.peak)
 			table.byteCounts = append(table.byteCounts, h.recentBytes)
 		}

@@ -102,6 +102,25 @@ func TestSlowLeaderOfOneBusyShardIsReplaced(t *testing.T) {
 	})
 }
 
+// The leader carries far more than the other brokers, but it did so before it became slow.
+func TestSlowLeaderOfAHotTopicIsReplaced(t *testing.T) {
+	testScenario(t, configureSlowBroker, func(s *Simulation) {
+		const period, payloadBytes = 4 * time.Millisecond, 4000
+		s.clients[1].subscribeAndWait(subscribeRequest{topic: s.topics[0]})
+		for elapsed := time.Duration(0); elapsed < 4*time.Second; elapsed += period {
+			s.world.Schedule(elapsed, func() { s.clients[0].publish(s.topics[0], payloadBytes, nil) })
+		}
+		s.runFor(2 * time.Second)
+		shard := wire.FindShard([]byte(s.topics[0]), s.config.ShardCount)
+		leader := s.findLeader(shard)
+		undo := s.startBottleneck(leader, bottleneck{delay: 250 * time.Millisecond})
+		if !s.pollUntil(time.Second, func() bool { return s.findLeader(shard) != leader }) {
+			s.abortf("%s still leads 1 s after it became slow", leader.info.Name)
+		}
+		undo()
+	})
+}
+
 func TestLeadershipReturnsAfterAQuarantineThatDoubles(t *testing.T) {
 	testScenario(t, enforcePauseLimit, func(s *Simulation) {
 		leader := s.findLeader(0)
