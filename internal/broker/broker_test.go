@@ -194,7 +194,7 @@ func BenchmarkPublish(b *testing.B) {
 	}
 }
 
-// Retained messages never expire, so only their removal can end the refusals.
+// Retained messages may never expire, so only their removal can end the refusals.
 func TestFullBrokerAcceptsTheRemovalOfARetainedMessage(t *testing.T) {
 	f := newFixture(t, 1, Config{MemoryLimitBytes: 8 << 20})
 	retain := func(index, payloadBytes int) wire.Status {

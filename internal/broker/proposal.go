@@ -49,7 +49,7 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 		return wire.StatusNotLeader
 	case s.state.IsInheriting() && kind != wire.CommandTouch:
 		return wire.StatusBusy
-	// Retained messages never expire, so refusing their removal could make the refusals permanent.
+	// Retained messages may never expire, so refusing their removal could make the refusals permanent.
 	case kind == wire.CommandPublish && s.isOutOfMemory && !s.state.RemovesRetainedMessage(propose.Command),
 		// Sessions and checkpoints may use the reserve, so that subscribers can still resume.
 		kind == wire.CommandRecord && b.isReserveExhausted() && isRecordWrite(propose.Command):

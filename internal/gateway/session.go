@@ -174,7 +174,7 @@ func (s *session) disconnectIfRejected(tokenErr error) {
 	}
 }
 
-func (s *session) getClockMillis() uint32 { return uint32(s.gateway.Clock.Now / time.Millisecond) }
+func (s *session) getClockMillis() uint32 { return wire.ConvertToClockMillis(s.gateway.Clock.Now) }
 
 // HandleDrain implements stream.Handler.
 func (s *session) HandleDrain() {
