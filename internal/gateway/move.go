@@ -25,7 +25,7 @@ const (
 	maxServiceHeartbeatInterval = time.Second
 )
 
-// mover sends the clients to other gateways when this one shuts down or is cut off from the brokers.
+// mover sends the clients to other gateways when this one shuts down, is cut off from the brokers or lags.
 type mover struct {
 	isDraining bool
 	// isolatedAt is the time from which the gateway counts as isolated, or stream.Never.
@@ -35,6 +35,7 @@ type mover struct {
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining        []*Client
 	nextAt, interval time.Duration
+	shedder          shedder
 }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
@@ -46,17 +47,18 @@ func (g *Gateway) Drain(period time.Duration) {
 	}
 }
 
-func (g *Gateway) startMoves(period time.Duration) {
+// startMoves spreads the requests to move over period, and returns how many of the first are to services.
+func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 	m := &g.mover
 	m.remaining, m.nextAt, m.interval = slices.Clone(g.clients), g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
 	// Services go first, so that their TLS handshakes do not queue behind those of the phones.
-	serviceCount := 0
 	for index, c := range m.remaining {
 		if c.heartbeatInterval > 0 && c.heartbeatInterval <= maxServiceHeartbeatInterval {
 			m.remaining[index], m.remaining[serviceCount] = m.remaining[serviceCount], c
 			serviceCount++
 		}
 	}
+	return serviceCount
 }
 
 // moveClients returns the next deadline.
@@ -76,6 +78,7 @@ func (g *Gateway) moveClients() time.Duration {
 			g.startMoves(0)
 		}
 	}
+	g.checkLag()
 	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && now >= m.nextAt; budget-- {
 		m.remaining[0].requestMove()
 		m.remaining[0], m.remaining, m.nextAt = nil, m.remaining[1:], m.nextAt+m.interval
@@ -93,6 +96,9 @@ func (g *Gateway) moveClients() time.Duration {
 // shouldRejectConnection reports whether a connecting producer should try the other gateways first.
 func (g *Gateway) shouldRejectConnection(producer uint64) bool {
 	searchingSince := g.mover.searchingSince
+	if searchingSince == nil {
+		searchingSince = g.mover.shedder.searchingSince
+	}
 	since, found := searchingSince[producer]
 	if !found {
 		if searchingSince == nil || len(searchingSince) >= maxSearchingCount {

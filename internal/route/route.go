@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -115,6 +116,11 @@ func (t *Table) IsIsolated() bool {
 		}
 	}
 	return 2*linkedCount <= len(brokers)
+}
+
+// AreMostBrokersSlowerThan is link.Manager.AreMostBrokersSlowerThan.
+func (t *Table) AreMostBrokersSlowerThan(limit time.Duration) bool {
+	return t.links.AreMostBrokersSlowerThan(limit)
 }
 
 func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
