@@ -82,7 +82,7 @@ func (c *Connection) HandleClose(now time.Duration, cause error) {
 		return
 	}
 	if cause == nil && c.state == stateHandshaking {
-		cause = errors.New("the server closed the connection without a welcome: it may not be a Hivelane client port, or it may be overloaded")
+		cause = errors.New("the server closed the connection without a welcome: this may be its MQTT or peer port instead of its client port")
 	} else if cause == nil {
 		cause = errors.New("the server closed the connection")
 	}

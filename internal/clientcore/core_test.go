@@ -157,3 +157,15 @@ func TestReplyOfAnotherProtocolIsNamedInTheFailure(t *testing.T) {
 		}
 	}
 }
+
+// An MQTT port closes the connection after a hello, without an answer.
+func TestCloseWithoutAWelcomeNamesTheOtherPorts(t *testing.T) {
+	core := New(Config{Servers: []string{"a"}, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+	core.Poll(0)
+	connection := core.GetConnections()[0]
+	connection.HandleOpen()
+	connection.HandleClose(0, nil)
+	if err := core.GetLastFailure(); err == nil || !strings.Contains(err.Error(), "MQTT") {
+		t.Errorf("failure = %v, expected it to name the MQTT port", err)
+	}
+}
