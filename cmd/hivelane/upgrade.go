@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -34,7 +35,7 @@ func newUpgradeStatusCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var status catalog.UpgradeStatus
 		if err := admin.call(command.Context(), http.MethodGet, catalog.UpgradePath, nil, &status); err != nil {
-			return err
+			return explainOutdatedNode(err)
 		}
 		return printUpgradeStatus(command.OutOrStdout(), &status, *asJSON)
 	}
@@ -55,7 +56,7 @@ undone: the cluster refuses the previous release afterwards. Repeating it is har
 	timeout := addWaitTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := admin.call(command.Context(), http.MethodPost, catalog.FinalizePath, struct{}{}, nil); err != nil {
-			return err
+			return explainOutdatedNode(err)
 		}
 		var status catalog.UpgradeStatus
 		err := waitUntilMet(command, *timeout, func(ctx context.Context) (string, error) {
@@ -74,6 +75,14 @@ undone: the cluster refuses the previous release afterwards. Repeating it is har
 		return printUpgradeStatus(command.OutOrStdout(), &status, *asJSON)
 	}
 	return command
+}
+
+// explainOutdatedNode adds the reason why a node does not know the paths of an upgrade.
+func explainOutdatedNode(err error) error {
+	if answer, found := errors.AsType[*adminError](err); found && answer.statusCode == http.StatusNotFound {
+		return fmt.Errorf("%w; that node runs the previous release, so set --admin to an upgraded one", err)
+	}
+	return err
 }
 
 func printUpgradeStatus(output io.Writer, status *catalog.UpgradeStatus, asJSON bool) error {

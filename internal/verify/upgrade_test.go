@@ -91,9 +91,9 @@ func (f *upgradeFixture) expectVersions(name string) {
 	}
 }
 
-func (f *upgradeFixture) expectFinalizationRefused(expectedReason string) {
+func (f *upgradeFixture) expectFinalizationRefused(name, expectedReason string) {
 	f.t.Helper()
-	if output, err := f.runAdminCommand("broker-0", "upgrade", "finalize"); err == nil || !strings.Contains(output, expectedReason) {
+	if output, err := f.runAdminCommand(name, "upgrade", "finalize"); err == nil || !strings.Contains(output, expectedReason) {
 		f.t.Fatalf("upgrade finalize printed %q and ended with %v, expected a refusal with %q", output, err, expectedReason)
 	}
 }
@@ -129,7 +129,8 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	f.replace(f.currentBinary, "broker-0", "gateway-0")
 	f.expectVersions("gateway-0")
 	f.expectFinalized("broker-0", false)
-	f.expectFinalizationRefused("the previous release still runs on broker-1, broker-2, gateway-1")
+	f.expectFinalizationRefused("broker-0", "the previous release still runs on broker-1, broker-2, gateway-1")
+	f.expectFinalizationRefused("broker-1", "set --admin to an upgraded one")
 	clients.checkStoredState("one broker upgraded")
 
 	// The restarted broker-2 runs the previous release, and gets its snapshots from this one.
@@ -143,11 +144,11 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	clients.checkStoredState("rollback")
 
 	f.replace(f.currentBinary, "broker-1", "broker-2", "gateway-0")
-	f.expectFinalizationRefused("the previous release still runs on gateway-1")
+	f.expectFinalizationRefused("broker-0", "the previous release still runs on gateway-1")
 	clients.checkStoredState("one gateway left")
 	f.replace(f.currentBinary, "gateway-1")
 	f.check(f.cluster.FindNode("broker-2").Kill())
-	f.expectFinalizationRefused("no answer from broker-2")
+	f.expectFinalizationRefused("broker-0", "no answer from broker-2")
 	f.replace(f.currentBinary, "broker-2")
 	f.expectFinalized("gateway-1", false)
 
