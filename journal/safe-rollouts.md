@@ -1,0 +1,28 @@
+# Rollouts that cannot take a cluster down
+
+No option was run on a Kubernetes cluster. The facts about it are from the source of its StatefulSet and EndpointSlice controllers and of the kubelet.
+
+## A second broker while one is down
+
+A rolling update deletes the outdated pod with the highest ordinal, and waits only for pods above it. It consults no disruption budget.
+
+| Option | Verdict |
+|---|---|
+| `OrderedReady` | The first founder is not ready until the others exist, and the same holds after two pods are lost. |
+| Every broker is unready while any shard is under-replicated | The update does not look at the pods below the one that it deletes. |
+| `OnDelete` and a script | Safe until someone deletes a pod or drains a node by hand. |
+| A `preStop` hook with `safe-to-stop --wait` | The kubelet stops the container when a hook fails, and this one could fail on a certificate or a token. Two hooks can both be told yes. |
+| The broker waits after SIGTERM (chosen) | No credentials, the same under any supervisor, and the catalog's leader admits one broker at a time. |
+
+The headless Service publishes unready addresses, so a terminating pod keeps its name. The costs: the last brokers of a deleted cluster wait unless they are
+deleted with a short grace period (the kubelet does not honor one that is shortened later: kubernetes/kubernetes issue 83916), and the leader holds the permission only in memory, so an election during a broker's handover could admit a second one.
+
+## A changed `--retention`, `--shards` or `--replicas`
+
+| Option | Verdict |
+|---|---|
+| A warning | Nobody reads it during a rollout that succeeds. |
+| Exit | A rollout stops with one broker down. Worse, a file that was edited months ago keeps every broker down after a power failure. |
+| Serve with the cluster's value, and fail `/readyz` (chosen) | A rollout stops at the first broker, with every replica in place. |
+
+Only values that the operator has set are compared, so a broker may omit them in a cluster that does not use the defaults.
