@@ -33,3 +33,41 @@ The specification allows that. The product's promise, no gap or else a notice, d
 The gateway asks the kernel (`SIOCOUTQ`) every 16 deliveries, at a save and at a close. The count includes TLS and WebSocket framing, which errs
 toward a repetition. With `mosquitto_sub -c` behind a firewall rule that dropped its packets, all six messages of the outage arrived after
 the resume, and none was repeated after a kill or a normal exit, with TLS too. No server can know what reached the client's host, or a proxy, and was never read.
+
+## QoS 0 at most once
+
+Reading again from a saved cursor repeated QoS 0 messages in two more cases, which MQTT forbids.
+
+- After a gateway's death, nobody knows what it sent. The resumed session skips the QoS 0 messages whose timestamp precedes its CONNECT.
+  That also drops those published while the client was away, which MQTT permits. A client with positions is exempt.
+- An unacknowledged QoS 1 delivery takes the cursor back over later QoS 0 ones. The save now records how far they arrived, per cursor.
+  One timestamp per session would be smaller, but a wildcard catches up shard by shard, so it would skip messages that were never sent.
+
+The rewind to TCP's acknowledgment stays, although it repeats a message whose acknowledgment was lost. Without it, a phone would lose
+everything that is written between the loss of its network and the end of its keepalive.
+
+## QoS 2 deliveries
+
+The client recognizes a repetition only by its packet identifier, between the PUBLISH and the PUBREL, so both follow a save. A
+release waits for earlier QoS 1 deliveries, because they keep the saved cursor before it. A saved list of completed messages
+would avoid that wait, but it grows for as long as one PUBACK is missing; it was not built.
+
+From a publish to Paho Python's callback, with 1,024 shards on a loaded VM; medians of 300 in three runs, in ms:
+
+| Subscription | QoS 1 | QoS 2 |
+|---|---|---|
+| Topic | 1.4, 1.5, 1.8 | 2.5, 2.8, 2.8 |
+| Wildcard | 1.4, 1.4, 1.5 | 3.1, 3.1, 2.7 |
+
+The same save before each pooled QoS 1 delivery would close the exception to MQTT-4.4.0-1 above. It would write 16 KiB per batch for a
+wildcard, and a QoS 1 receiver keeps no state that the identifier could match, so the exception stays.
+
+The first version used the client's whole Receive Maximum, and `mosquitto_sub -V 5` exited with a protocol error after a gateway's
+death. libmosquitto stores a repeated PUBLISH a second time and counts both against its maximum. A quarter of the window leaves room for that.
+
+| Rule removed | Caught by |
+|---|---|
+| Save before the PUBLISH | `TestSessionsSurviveFaults`, 4 of 10 seeds |
+| Save before the PUBREL | The same, 9 of 10 |
+| Wait for earlier QoS 1 deliveries | `TestQoS2ReleaseWaitsForEarlierQoS1Deliveries` |
+| A PUBREC completes the QoS 0 deliveries before it | Nothing: it matters only with TLS or WebSocket framing, which the simulator lacks |
