@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/filter"
 	"github.com/hivelane/hivelane/internal/mqtt/packet"
@@ -25,6 +26,8 @@ type request struct {
 	answerType packet.Type
 	packetID   uint16
 	entries    []*entry
+	// deadline is set once the request is deferred.
+	deadline time.Duration
 }
 
 // entry is one filter of a request.
@@ -33,6 +36,9 @@ type entry struct {
 	identifier    uint32
 	isUnsubscribe bool
 	after         wire.Position
+	state         entryState
+	// isDeferred is set once the entry is in deferredRequests.byFilter.
+	isDeferred bool
 
 	// head and retained are the answer of a topic's lookup. retained is nil if it was not kept.
 	head     wire.Position
@@ -55,7 +61,7 @@ func (e *entry) refuse(refusal *packet.Error) {
 
 // requestQueue answers a connection's requests in batches, so that pipelined requests share their round
 // trips and one save. A batch looks up its topics, applies its entries in order, waits for the cursors of
-// its filters, saves the session, and answers.
+// its filters, saves the session, and answers. A request with a topic of an unavailable shard is deferred.
 type requestQueue struct {
 	*connection
 	waiting           []*request
@@ -66,10 +72,12 @@ type requestQueue struct {
 	lookups       []*entry
 	pendingCount  int
 	retainedBytes int
+	// applied are the batch's entries that it has completed.
+	applied []*entry
 }
 
 func (c *connection) handleSubscribe(raw packet.Packet) (isHandled bool, err *packet.Error) {
-	if c.requests != nil && c.requests.waitingEntryCount >= maxQueuedEntryCount {
+	if c.requests != nil && c.requests.waitingEntryCount >= maxQueuedEntryCount || c.subscriptions.deferred.countEntries() >= maxQueuedEntryCount {
 		return false, nil
 	}
 	var decoded packet.Subscribe
@@ -84,13 +92,17 @@ func (c *connection) handleSubscribe(raw packet.Packet) (isHandled bool, err *pa
 		c.hasSubscribed = true
 		c.checkEntries(next.entries, decoded.Properties)
 	}
+	c.queueRequest(next)
+	return true, nil
+}
+
+func (c *connection) queueRequest(next *request) {
 	if c.requests == nil {
 		c.requests = &requestQueue{connection: c}
 		c.server.schedule(0, c.requests.startBatch)
 	}
 	c.requests.waiting = append(c.requests.waiting, next)
 	c.requests.waitingEntryCount += len(next.entries)
-	return true, nil
 }
 
 // checkEntries refuses what is invalid or forbidden, and gives each entry its "after" property.
@@ -140,13 +152,15 @@ func (e *entry) needsRetained() bool {
 }
 
 func (q *requestQueue) startBatch() {
-	q.batch, q.retainedBytes = nil, q.outbox.getBacklogBytes()
+	q.batch, q.applied, q.retainedBytes = nil, nil, q.outbox.getBacklogBytes()
 	for filterCount := 0; len(q.waiting) > 0 && filterCount < maxBatchFilterCount; q.waiting = q.waiting[1:] {
 		q.batch, q.waitingEntryCount = append(q.batch, q.waiting[0]), q.waitingEntryCount-len(q.waiting[0].entries)
 		for _, next := range q.waiting[0].entries {
-			if filter.HasWildcard(next.Text) {
+			switch {
+			case next.state == entryDone:
+			case filter.HasWildcard(next.Text):
 				filterCount++
-			} else if next.isSubscription() {
+			case next.isSubscription():
 				q.lookups = append(q.lookups, next)
 			}
 		}
@@ -170,7 +184,7 @@ func (q *requestQueue) continueLookups() {
 		q.pendingCount++
 		command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name, TimeToLiveMillis: q.getPinMillis()}
 		next.isPinned = command.TimeToLiveMillis > 0
-		q.proposeUntilAnswered(q.server.gateway.Ingress.FindShard(name), command, func(answer result) {
+		q.server.proposeRecord(q.server.gateway.Ingress.FindShard(name), command, func(answer result) {
 			q.pendingCount--
 			q.completeLookup(next, answer)
 			q.continueLookups()
@@ -183,7 +197,10 @@ func (q *requestQueue) continueLookups() {
 
 func (q *requestQueue) completeLookup(next *entry, answer result) {
 	var retained wire.RetainedList
-	switch next.head = answer.position; {
+	next.head, next.retained, next.state = answer.position, nil, entryPending
+	switch {
+	case answer.isTransient():
+		next.state = entryUnavailable
 	case !answer.isAcknowledged():
 		next.refuse(packet.NewError(translateStatus(answer.status), "subscribe to topic %q: %s", next.Text, answer.status))
 	case next.head.Before(next.after):
@@ -197,19 +214,37 @@ func (q *requestQueue) completeLookup(next *entry, answer result) {
 func (q *requestQueue) applyBatch() {
 	q.pendingCount = 1
 	for _, next := range q.batch {
+		// A client that tracks positions needs the SUBACK before the messages.
+		isWholeDeferred := q.sendsPositions && next.hasEntry(entryUnavailable)
 		for _, applied := range next.entries {
-			existing := q.subscriptions.findSubscription(applied.Text)
 			switch {
-			case applied.isSubscription():
-				applied.refuse(q.grantEntry(applied, existing))
-			case applied.isUnsubscribe && existing != nil:
-				q.removeSubscription(existing)
-			case applied.isUnsubscribe:
-				applied.reason = packet.ReasonNoSubscriptionExisted
+			case applied.state == entryDone:
+			case applied.state == entryUnavailable || isWholeDeferred:
+				q.ensureDeferredRequests().addEntry(applied)
+			default:
+				q.applyEntry(applied)
 			}
 		}
 	}
 	q.countConfirmation()
+}
+
+func (q *requestQueue) applyEntry(applied *entry) {
+	if applied.isDeferred && applied.isSubscription() {
+		// The token may have been replaced meanwhile.
+		applied.refuse(q.checkFilter(applied.Text))
+	}
+	existing := q.subscriptions.findSubscription(applied.Text)
+	switch {
+	case applied.isSubscription():
+		applied.refuse(q.grantEntry(applied, existing))
+	case applied.isUnsubscribe && existing != nil:
+		q.removeSubscription(existing)
+	case applied.isUnsubscribe:
+		applied.reason = packet.ReasonNoSubscriptionExisted
+	}
+	q.subscriptions.deferred.completeEntry(applied)
+	q.applied = append(q.applied, applied)
 }
 
 // grantEntry keeps the cursors of an existing subscription, unless the entry names a position.
@@ -266,7 +301,12 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 }
 
 func (q *requestQueue) countConfirmation() {
-	if q.pendingCount--; q.pendingCount == 0 && !q.IsClosed() {
+	q.pendingCount--
+	switch {
+	case q.pendingCount > 0 || q.IsClosed():
+	case len(q.applied) == 0:
+		q.answerBatch()
+	default:
 		q.requireSavedSession(q.answerBatch)
 	}
 }
@@ -276,11 +316,15 @@ func (q *requestQueue) answerBatch() {
 		return
 	}
 	for _, next := range q.batch {
-		q.sendReasons(next)
-		for _, granted := range next.entries {
-			if granted.target != nil && !granted.target.isRemoved {
-				q.activateEntry(granted)
-			}
+		if next.isDone() {
+			q.sendReasons(next)
+		} else {
+			q.deferRequest(next)
+		}
+	}
+	for _, granted := range q.applied {
+		if granted.target != nil && !granted.target.isRemoved {
+			q.activateEntry(granted)
 		}
 	}
 	q.resumeDeliveries()

@@ -63,9 +63,11 @@ type subscriptionSet struct {
 	byFilter map[string]*subscription
 	// blockedFilters have refused a frame.
 	blockedFilters []*subscription
-	savedBytes     int32
-	filterCount    int16
-	usesNoLocal    bool
+	// deferred is nil unless a SUBSCRIBE waits for an unavailable shard.
+	deferred    *deferredRequests
+	savedBytes  int32
+	filterCount int16
+	usesNoLocal bool
 	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
 	usedIDRanges uint8
 }
