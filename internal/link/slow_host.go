@@ -21,7 +21,7 @@ const (
 	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
 	// one link at a time, and only the peaks show that it affects all hosts alike.
 	peakMemory = time.Second
-	// minSaturatedBytes per peakMemory is about 4 Mbit/s. A host that is slow with less traffic has a fault.
+	// minSaturatedBytes per peakMemory is about 4 Mbit/s. Less traffic never excuses the first host that is slow.
 	minSaturatedBytes = 512 << 10
 	// A host's slowTime falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
 	recoveryDivisor = 4
@@ -69,10 +69,10 @@ type host struct {
 	quarantineDuration, quarantinedUntil time.Duration
 }
 
-// isSaturated reports whether the load explains a long round trip: the host has far more traffic than the median
-// host, and than it ever had while it was fast. Another host would probably be as slow with that load.
-func (h *host) isSaturated(medianBytes int) bool {
-	return h.recentBytes > max(minSaturatedBytes, 2*h.provenBytes)+slowFactor*medianBytes
+// hasNewLoad reports whether the host has far more traffic than the median host, and than it ever had while it
+// was fast. Another host might then be as slow with that load.
+func (h *host) hasNewLoad(medianBytes int) bool {
+	return h.recentBytes > 2*h.provenBytes+slowFactor*medianBytes
 }
 
 type hostTable struct {
@@ -131,9 +131,10 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	median, medianBytes := m.measureHosts(tickInterval)
 	for _, h := range table.hosts {
-		isExplained := h != table.quarantined && h.isSaturated(medianBytes)
-		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !isExplained {
-			m.noteSlowHost(h, tickInterval, median)
+		hasNewLoad := h.hasNewLoad(medianBytes)
+		isSaturated := hasNewLoad && h.recentBytes > minSaturatedBytes && h != table.quarantined
+		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !isSaturated {
+			m.noteSlowHost(h, tickInterval, median, hasNewLoad)
 		} else {
 			h.slowTime = max(h.slowTime-tickInterval/recoveryDivisor, 0)
 		}
@@ -187,7 +188,7 @@ func findMedian[T ~int | ~int64](values []T) T {
 	return values[(len(values)-1)/2]
 }
 
-func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration) {
+func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration, hasNewLoad bool) {
 	now, table := m.clock.Now, &m.hostTable
 	if h.slowTime == 0 {
 		h.slowSince = now
@@ -204,7 +205,7 @@ func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration) {
 		h.quarantinedUntil = now + h.quarantineDuration
 	case h.slowSince < table.quarantinedAt+failover.MaxPause:
 		table.isLoadBound = true
-	case !table.isLoadBound && now >= other.suspectedUntil:
+	case !table.isLoadBound && !hasNewLoad && now >= other.suspectedUntil:
 		// The quarantined host has recovered, and h has a fault of its own.
 		m.quarantineHost(h, median)
 	}
