@@ -21,6 +21,9 @@ const (
 	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
 	// one link at a time, and only the peaks show that it affects all hosts alike.
 	peakMemory = time.Second
+	// maxRememberedPeak is about a TCP retransmission. A node that was slow itself has measured seconds to every
+	// host, and would not recognize the next slow host until those had decayed.
+	maxRememberedPeak = 250 * time.Millisecond
 	// minSaturatedBytes per peakMemory is about 4 Mbit/s. Less traffic never excuses the first host that is slow.
 	minSaturatedBytes = 512 << 10
 	// A host's slowTime falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
@@ -165,7 +168,7 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Dura
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
 	decayDivisor := peakMemory / tickInterval
 	for _, h := range table.hosts {
-		h.peak -= h.peak / decayDivisor
+		h.peak = min(h.peak-h.peak/decayDivisor, maxRememberedPeak)
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
 		if h.measuredAt == now {
 			h.peak = max(h.peak, h.roundTrip)

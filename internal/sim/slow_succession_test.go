@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// A broker that was slow has measured long round trips to every host. Its vote is needed to replace the next slow leader.
+func TestTwoBrokersAreSlowInQuickSuccession(t *testing.T) {
+	for name, next := range map[string]bottleneck{
+		"ramp": {delay: 3 * time.Second, isRamp: true},
+		"cap":  {isInput: true, bytesPerSecond: megabit},
+	} {
+		for _, gap := range []time.Duration{100 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprint(name, "-after-", gap), func(t *testing.T) {
+				testScenario(t, configureSlowBroker, func(s *Simulation) {
+					s.startEvenLoad()
+					undo := s.startBottleneck(s.findLeader(0), bottleneck{delay: 3 * time.Second, isRamp: true})
+					s.runFor(16 * time.Second)
+					undo()
+					// The simulated network delivers the bytes in transit at their delayed time.
+					s.runFor(3*time.Second + gap)
+					undo = s.startBottleneck(s.findLeader(0), next)
+					s.runFor(6 * time.Second)
+					undo()
+				})
+			})
+		}
+	}
+}
