@@ -122,11 +122,7 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 		return true, nil
 	case packet.TypeDisconnect:
-		// The session must include the subscriptions that the client asked for before.
-		if c.requests != nil {
-			return false, nil
-		}
-		return true, c.handleDisconnect(request.Body)
+		return c.handleDisconnect(request.Body)
 	case packet.TypeConnect:
 		if c.phase == phaseNew {
 			return true, c.handleConnect(request.Body)
@@ -136,23 +132,28 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 	return true, packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
 }
 
-func (c *connection) handleDisconnect(body []byte) *packet.Error {
+func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.Error) {
 	reason, properties, err := packet.DecodeDisconnect(body, c.version)
 	if err != nil {
-		return err
+		return true, err
 	}
-	if expiry, found := properties.Find(packet.SessionExpiry); found {
-		if expiry.Integer > 0 && !c.session.wasPersistent {
-			return packet.NewError(packet.ReasonProtocolError, "DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
-		}
-		c.setSessionExpiry(expiry.Integer)
+	expiry, hasExpiry := properties.Find(packet.SessionExpiry)
+	if expiry.Integer > 0 && !c.session.wasPersistent {
+		return true, packet.NewError(packet.ReasonProtocolError, "DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
 	}
 	if reason == packet.ReasonSuccess {
 		c.discardWill()
 	}
+	// The session must include the subscriptions that the client asked for before.
+	if c.requests != nil {
+		return false, nil
+	}
+	if hasExpiry {
+		c.setSessionExpiry(expiry.Integer)
+	}
 	c.Conn.Close()
 	c.Release()
-	return nil
+	return true, nil
 }
 
 // sendAnswer adds detail as the Reason String if the client allows it. Properties that would exceed the

@@ -48,6 +48,32 @@ func TestPublishesWaitOutAnOutageInOrder(t *testing.T) {
 	rider.expectPayloads(payloads...)
 }
 
+func TestSubscribeWaitsOutAnOutage(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider")
+	c.setBrokerLinks(c.world.Block)
+	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip", QoS: 1}}})
+	c.run(40 * time.Second)
+	checkEqual(t, "answers during the outage", len(rider.received), 0)
+	c.setBrokerLinks(c.world.Unblock)
+	checkEqual(t, "SUBACK reason", expect[*packets.Suback](rider).Reasons[0], 1)
+}
+
+func TestDisconnectBehindAWaitingSubscribeDiscardsTheWill(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch, driver := c.connect(1, "dispatch"), c.connect(0, "driver", withWill("status", 0))
+	dispatch.subscribe("status")
+	c.setBrokerLinks(c.world.Block)
+	driver.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip"}}})
+	driver.send(&packets.Disconnect{})
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+	driver.expectPlainClose()
+	c.setBrokerLinks(c.world.Unblock)
+	c.run(time.Minute)
+	dispatch.expectPayloads()
+}
+
 func TestWillIsDiscardedWhenARefreshedTokenDoesNotPermitIt(t *testing.T) {
 	verifier := &narrowingVerifier{}
 	c := newCluster(t, 1, gateway.Config{Verifier: verifier})

@@ -97,7 +97,7 @@ func (c *connection) scheduleWillRenewal() {
 }
 
 func (c *connection) renewWill() {
-	if c.IsClosed() {
+	if c.IsClosed() || c.will.isDiscarded {
 		return
 	}
 	renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillLease(), isObsolete: c.IsClosed}
@@ -106,7 +106,7 @@ func (c *connection) renewWill() {
 		case answer.isAcknowledged():
 			c.will.version = answer.position
 			c.scheduleWillRenewal()
-		case answer.status == wire.StatusConflict:
+		case answer.status == wire.StatusConflict && !c.will.isDiscarded:
 			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
 		default:
 			c.server.schedule(maxRetryDelay, c.renewWill)
@@ -180,7 +180,7 @@ func (c *connection) settleWill(done func()) {
 
 // discardWill cancels the will at once. The connection's last publishes can take longer than the will's lease.
 func (c *connection) discardWill() {
-	if !c.will.isPending {
+	if !c.will.isPending || c.will.isDiscarded {
 		return
 	}
 	c.will.isDiscarded, c.will.isCancelling = true, true
