@@ -71,6 +71,9 @@ const (
 	LinkCheckInterval = MaxPause / 20
 	// IsolationDelay is how long a gateway lacks most brokers before it asks its clients to move.
 	IsolationDelay = MaxPause / 10
+	// MaxGatewayRoundTrip is the round trip to most brokers above which a gateway lags and moves its clients. Its
+	// links then carry less than they ask for, and TCP starves single links for seconds while they all stay open.
+	MaxGatewayRoundTrip = MaxPause * 3 / 10
 )
 
 // Clients.

@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// A gateway lags while its round trip to most brokers exceeds maxRoundTrip. Its links then carry less than
-	// its clients ask for, and TCP starves single links for seconds while they all stay open.
-	maxRoundTrip     = failover.MaxPause * 3 / 10
 	lagCheckInterval = 100 * time.Millisecond
 	// A lagging gateway moves its services at once, since they cause most of its traffic, and its other clients
 	// evenly over shedDuration, until the lag ends.
@@ -41,7 +38,7 @@ func (g *Gateway) checkLag() {
 	switch {
 	case m.isDraining || m.searchingSince != nil:
 		s.searchingSince, s.hasMoved = nil, false // All clients are moving, which must not stop when the lag ends.
-	case !g.Routes.AreMostBrokersSlowerThan(maxRoundTrip):
+	case !g.Routes.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip):
 		if s.hasMoved {
 			m.remaining = nil
 		}
@@ -58,7 +55,7 @@ func (g *Gateway) checkLag() {
 
 func (g *Gateway) shedClients() {
 	m, s, now := &g.mover, &g.mover.shedder, g.Clock.Now
-	g.Logger.Warn("the links to most brokers are slow, moving clients to other gateways", "max_round_trip", maxRoundTrip, "client_count", len(g.clients))
+	g.Logger.Warn("the links to most brokers are slow, moving clients to other gateways", "max_round_trip", failover.MaxGatewayRoundTrip, "client_count", len(g.clients))
 	if now-s.movedAt > 2*maxShedInterval {
 		s.interval = 0
 	}
