@@ -92,8 +92,6 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	if n.credentials.ClientTLS != nil {
 		listener, config.CheckToken = tls.NewListener(listener, n.credentials.ClientTLS), n.credentials.CheckAdminToken
 	} else {
-		// Only credentials have problems, so no other node needs to be asked.
-		config.ListProblems = func(context.Context) ([]string, error) { return []string{}, nil }
 		config.IsLoopback = transport.IsLoopbackHost(n.config.AdminListen)
 	}
 	n.serveHTTP(ctx, listener, admin.NewHandler(config))
