@@ -19,8 +19,8 @@ func (n *node) listOwnProblems() []string {
 	var machine string
 	err := n.callEngine(ctx, func(e *engine.Engine) { machine = e.Links.GetStatistics().QuarantinedMachine })
 	if err == nil && machine != "" {
-		problems = append(problems, fmt.Sprintf("machine %q was far slower than the others and is quarantined, so it leads no shard "+
-			"until it has been fast for 30 s or more; check its network and CPU", machine))
+		problems = append(problems, fmt.Sprintf("machine %q answered far more slowly than the others and is quarantined "+
+			"until it has been fast for 30 s or more; if several nodes say so, check its network and CPU", machine))
 	}
 	return problems
 }
