@@ -54,5 +54,8 @@ A cursor from before the window looked like a gap even if nothing had been publi
 | Look for matches in the messages as they expire | Reads every byte again, and a replica may lack them. |
 | Pins: a topic keeps its record, and a filter keeps the offset of its last match per time mark | Chosen. A topic's first pin shares the SUBSCRIBE's lookup. |
 
-A filter pin costs a trie lookup per publish on each replica, only while the shard has one. The default limit is 2 hours and not a day because of the
+A filter pin costs a trie lookup per publish on each replica, only while the shard has one. Applying a matching publish of 200 B took 148, 119 and 97 ns
+without a pin, 229, 202 and 240 ns with one, and 251, 213 and 222 ns with 500 (one topic, on a loaded machine).
+
+The default limit is 2 hours and not a day because of the
 topic pins. Calculated for 400,000 trips of 15 minutes each: a day leaves 38 million records of 128 bytes on three replicas, 15 GB; 2 hours leave 1.2 GB.

@@ -155,7 +155,8 @@ func (f *SubscribeFilter) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeSubscribeFilter)
 	buffer = AppendUint32(AppendUint32(append(AppendUint32(buffer, f.ID), byte(f.Start)), f.Partition.Index), f.Partition.Count)
 	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Checkpoint)
-	if f.Start == StartRetained {
+	// A first request omits the field, so that a gateway of the previous release refuses it by its Start.
+	if f.Start == StartRetained && len(f.Retained)+len(f.Cursors) > 0 {
 		buffer = AppendBytes32(buffer, []byte(f.Retained))
 	}
 	return EndFrame(append(buffer, f.Cursors...), start)
@@ -166,7 +167,7 @@ func (f *SubscribeFilter) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Start, f.Partition = r.ReadUint32(), Start(r.ReadUint8()), Partition{r.ReadUint32(), r.ReadUint32()}
 	f.Filter, f.Checkpoint, f.Retained = r.ReadBytes16(), r.ReadBytes16(), nil
-	if f.Start == StartRetained {
+	if f.Start == StartRetained && r.HasMore() {
 		f.Retained = r.ReadBytes32()
 	}
 	f.Cursors = r.readSpans()
