@@ -53,6 +53,17 @@ These were rejected by argument; none was built.
 | `TestRollingUpgradeFromThePreviousReleaseLosesNothing` | Real processes of both builds under checked load, with kills, rollbacks, refused and accepted finalizations, and bc64e2f's `pub` and `sub`. |
 | `TestSeeds` | Every third seed finalizes at a random time during its faults. All its nodes are the new build. |
 
+Single runs on a shared 32-core machine:
+
+| Run | Result |
+|---|---|
+| 5 brokers, 3 gateways, 1,024 shards and credentials from bc64e2f, loaded by bc64e2f's `verify` at 5,000 messages/s; 10 graceful restarts (one a rollback), 3 kills and the finalization | 399,108 acknowledged, 5 unknown, no violation and no gap; longest pause 59 ms. `finalize` took 0.72 s. |
+| A cluster that stays mixed (2 of 5 brokers and 1 of 3 gateways old), 61 kills, pauses and partitions | 267,748 acknowledged, no violation and no gap; longest pause 1.39 s. |
+| 2,000 simulator seeds that finalize during their faults | No failure. |
+
+The tests were also run against six deliberately broken builds. That found one wrong guess: `status` took the higher of the leader's version and the
+answering node's own, which hid a catalog that had forgotten the finalization. It now reports the leader's.
+
 ## For the next release
 
 Raise both constants in `internal/wire/version.go` and the data directory's format, delete the branches for version 2, and point the two

@@ -109,6 +109,22 @@ func (f *upgradeFixture) expectFinalized(name string, expected bool) {
 	}
 }
 
+// finalize also waits for the data directories, which the brokers write in the background.
+func (f *upgradeFixture) finalize(name string) {
+	f.t.Helper()
+	f.expectSuccess(name, "upgrade", "finalize")
+	for _, broker := range f.cluster.FindNodes(devcluster.RoleBroker) {
+		for {
+			identity, err := os.ReadFile(filepath.Join(broker.DataDirectory, "identity.json"))
+			f.check(err)
+			if strings.Contains(string(identity), `"format_version":2`) {
+				break
+			}
+			f.check(Sleep(f.ctx, pollInterval))
+		}
+	}
+}
+
 // expectRollbackRefused starts the previous release in place of the named node, which it then restores.
 func (f *upgradeFixture) expectRollbackRefused(name, expectedReason string) {
 	f.t.Helper()
@@ -152,7 +168,7 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	f.replace(f.currentBinary, "broker-2")
 	f.expectFinalized("gateway-1", false)
 
-	f.expectSuccess("gateway-1", "upgrade", "finalize")
+	f.finalize("gateway-1")
 	f.expectFinalized("gateway-0", true)
 	clients.checkStoredState("finalized")
 
@@ -190,7 +206,7 @@ func TestFounderOfThePreviousReleaseDefersTheFinalizationAndARecoveryKeepsIt(t *
 	summaryPath := filepath.Join(survivor.DataDirectory, "cluster.json")
 	earlierSummary, err := os.ReadFile(summaryPath)
 	f.check(err)
-	f.expectSuccess(creator, "upgrade", "finalize")
+	f.finalize(creator)
 
 	f.PermitLoss()
 	for _, node := range f.cluster.Nodes {
