@@ -29,8 +29,8 @@ func newCapacityCommand() *cobra.Command {
 		Use:   "capacity WORKLOAD.toml",
 		Short: "Search for the highest scale that passes and print that run's report",
 		Long: `Capacity doubles or halves the scale and then bisects, with short runs on fresh servers. It confirms
-the result with a run of full length, and lowers the scale until such a run passes. A scale whose
-first run is correct and fails without being overloaded still counts if the next two runs pass.`,
+the result with a run of full length, and lowers the scale until such a run passes. At each step,
+the majority of three runs decides, except that one incorrect run fails a scale.`,
 		Example: "  hivelane-bench capacity bench/workloads/peak.toml --server-cores 20 --p99-limit surge_phones=50",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -1,9 +1,11 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/hivelane/hivelane/bench/internal/report"
@@ -12,8 +14,9 @@ import (
 const (
 	// maxBracketStepCount bounds the doublings or halvings, and the attempts to confirm.
 	maxBracketStepCount = 8
-	maxRunsPerScale     = 3
-	scaleDigitCount     = 3
+	// majorityRunCount runs with the same verdict decide a scale, so a scale takes at most three runs.
+	majorityRunCount = 2
+	scaleDigitCount  = 3
 )
 
 // Search finds the highest scale that passes.
@@ -28,7 +31,7 @@ type Search struct {
 }
 
 // FindCapacity returns the report of the highest scale that passed. If none did, it returns an error and the
-// last report, if there is one. A failed setup counts as a run that does not pass.
+// last report, if there is one.
 func (s Search) FindCapacity() (*report.Report, error) {
 	if s.Probe == nil {
 		return s.bisect(s.Confirm)
@@ -80,31 +83,28 @@ func (s Search) bisect(run func(float64) (*report.Report, error)) (*report.Repor
 	}
 }
 
-// tryScale returns a report with the verdict of a scale, which is nil if the setup failed. A run that may have
-// failed through the host's noise is outvoted if the next two pass. An incorrect run is never outvoted.
+// tryScale repeats a run until majorityRunCount have the same verdict, so that the host's noise counts alike
+// for a pass and a failure. It returns the passing report with the highest p99, or the last failing one. A
+// failed setup is a failure whose report is nil. An incorrect run is never outvoted.
 func tryScale(run func(float64) (*report.Report, error), scale float64) (*report.Report, error) {
-	for runCount := 1; ; runCount++ {
+	var passes []*report.Report
+	for failureCount := 0; len(passes) < majorityRunCount; {
 		result, err := run(scale)
-		switch {
-		case errors.Is(err, ErrSetup):
-			return nil, nil
-		case err != nil:
+		if err != nil && !errors.Is(err, ErrSetup) {
 			return nil, err
-		case runCount == 1 && (result.Passed || !result.Correct || isOverloaded(result)),
-			runCount > 1 && !result.Passed, runCount == maxRunsPerScale:
+		}
+		if result != nil && result.Passed {
+			passes = append(passes, result)
+			continue
+		}
+		failureCount++
+		if failureCount == majorityRunCount || result != nil && !result.Correct {
 			return result, nil
 		}
 	}
-}
-
-// isOverloaded reports whether even the median of a group is above its limit, which no stall explains.
-func isOverloaded(result *report.Report) bool {
-	for _, group := range result.SubscriberGroups {
-		if limit := group.P99LimitMilliseconds; limit > 0 && group.SteadyLatency.P50 >= limit {
-			return true
-		}
-	}
-	return false
+	return slices.MaxFunc(passes, func(a, b *report.Report) int {
+		return cmp.Compare(a.GetWorstSteadyLatency().P99, b.GetWorstSteadyLatency().P99)
+	}), nil
 }
 
 func roundScale(scale float64) float64 {

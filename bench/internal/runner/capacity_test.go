@@ -39,27 +39,38 @@ func TestFindCapacity(t *testing.T) {
 	}
 }
 
-func TestTryScaleOutvotesOnlyNoise(t *testing.T) {
-	overloadedGroup := report.Group{P99LimitMilliseconds: 5}
-	overloadedGroup.SteadyLatency.P50 = 6
-	passed, noisy, incorrect := &report.Report{Correct: true, Passed: true}, &report.Report{Correct: true}, &report.Report{}
-	overloaded := &report.Report{Correct: true, SubscriberGroups: map[string]report.Group{"g": overloadedGroup}}
-	// The expected result is the last run.
-	for name, runs := range map[string][]*report.Report{
-		"pass":                    {passed},
-		"one noisy run":           {noisy, passed, passed},
-		"two failures":            {noisy, noisy},
-		"a pass between failures": {noisy, passed, noisy},
-		"incorrect":               {incorrect},
-		"overloaded":              {overloaded},
+func TestTryScaleTakesTheMajority(t *testing.T) {
+	newReport := func(p99 float64) *report.Report {
+		group := report.Group{P99LimitMilliseconds: 5}
+		group.SteadyLatency.P99 = p99
+		return &report.Report{Correct: true, Passed: p99 < 5, SubscriberGroups: map[string]report.Group{"g": group}}
+	}
+	fast, slower, failed, incorrect := newReport(2), newReport(4), newReport(6), &report.Report{}
+	for _, test := range []struct {
+		name     string
+		runs     []*report.Report // nil is a failed setup
+		expected *report.Report
+	}{
+		{"two passes", []*report.Report{slower, fast}, slower},
+		{"two failures", []*report.Report{failed, failed}, failed},
+		{"one failure", []*report.Report{failed, fast, slower}, slower},
+		{"one pass", []*report.Report{fast, failed, failed}, failed},
+		{"a pass between failures", []*report.Report{failed, fast, failed}, failed},
+		{"a failure between passes", []*report.Report{fast, failed, fast}, fast},
+		{"one failed setup", []*report.Report{nil, fast, fast}, fast},
+		{"two failed setups", []*report.Report{nil, nil}, nil},
+		{"incorrect after a pass", []*report.Report{fast, incorrect}, incorrect},
 	} {
 		runCount := 0
 		result, err := tryScale(func(float64) (*report.Report, error) {
 			runCount++
-			return runs[min(runCount, len(runs))-1], nil
+			if result := test.runs[min(runCount, len(test.runs))-1]; result != nil {
+				return result, nil
+			}
+			return nil, ErrSetup
 		}, 1)
-		if err != nil || runCount != len(runs) || result != runs[len(runs)-1] {
-			t.Errorf("%s: tryScale() = %+v, %v after %d runs; expected the report of run %d", name, result, err, runCount, len(runs))
+		if err != nil || runCount != len(test.runs) || result != test.expected {
+			t.Errorf("%s: tryScale() = %+v, %v after %d runs; expected %+v after %d", test.name, result, err, runCount, test.expected, len(test.runs))
 		}
 	}
 }
