@@ -42,6 +42,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.StringVar(&serverOptions.Target.Name, "target", target.Hivelane, "product under test: "+strings.Join(target.Names, ", "))
 	flags.DurationVar(&options.PhoneKeepalive, "phone-keepalive", 30*time.Second, "keepalive of phone connections; services use the library's default")
 	flags.StringVar(&serverOptions.HivelaneBinary, "hivelane-binary", "", "`PATH` of the build under test (default: hivelane beside this program, or on the PATH)")
+	flags.IntVar(&serverOptions.HostCount, "hosts", 0, "simulated machines among which the server cores are divided (default: one per broker or NATS server)")
 	flags.IntVar(&serverOptions.Topology.Brokers, "brokers", 0, "Hivelane broker nodes (default: by cores and workload)")
 	flags.IntVar(&serverOptions.Topology.Gateways, "gateways", 0, "Hivelane nodes with the ingress and egress roles (default: by cores and workload)")
 	flags.IntVar(&serverOptions.Topology.Ingress, "ingress", 0, "Hivelane nodes with the ingress role alone")
@@ -126,14 +127,18 @@ func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text strin
 func (f *runFlags) validate() error {
 	options, serverOptions := &f.options, &f.options.Servers
 	name, topology, isRunning := serverOptions.Target.Name, serverOptions.Topology, len(options.Addresses.Publish) > 0
-	lowestCount := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, serverOptions.NATSServerCount, serverOptions.Target.StreamCount, options.GeneratorProcessCount)
+	lowestCount := min(topology.Brokers, topology.Gateways, topology.Ingress, topology.Egress, topology.Combined, serverOptions.HostCount, serverOptions.NATSServerCount, serverOptions.Target.StreamCount, options.GeneratorProcessCount)
 	switch {
 	case lowestCount < 0:
-		return fmt.Errorf("a count of nodes, streams or processes is %d, expected at least 0", lowestCount)
+		return fmt.Errorf("a count of hosts, nodes, streams or processes is %d, expected at least 0", lowestCount)
 	case options.WaitMode != "" && !slices.Contains(host.WaitModes, options.WaitMode):
 		return fmt.Errorf("--generator-wait=%s is not one of %q", options.WaitMode, host.WaitModes)
 	case name == target.NATSJetStream && isRunning:
 		return fmt.Errorf("--target=%s creates its own streams and does not support --server", name)
+	case serverOptions.HostCount > 0 && isRunning:
+		return errors.New("--hosts divides the cores of new servers and does not support --server")
+	case serverOptions.HostCount > 1 && name == target.Mosquitto:
+		return fmt.Errorf("--hosts=%d, but --target=%s has one server", serverOptions.HostCount, name)
 	case options.WorkerCoreCount < 1:
 		return fmt.Errorf("--worker-cores=%d, expected at least 1", options.WorkerCoreCount)
 	case serverOptions.Target.QoS > 1:
@@ -172,6 +177,9 @@ func (f *runFlags) resolveHost(options *runner.Options) error {
 	}
 	if options.GeneratorCores, options.Servers.Cores, err = divideCores(f.serverCoreCount); err != nil {
 		return err
+	}
+	if hostCount := options.Servers.HostCount; hostCount > len(options.Servers.Cores) {
+		return fmt.Errorf("--hosts=%d is above the %d server cores", hostCount, len(options.Servers.Cores))
 	}
 	if options.Servers.Target.Name == target.Hivelane {
 		options.Servers.HivelaneBinary, err = findHivelaneBinary(options.Servers.HivelaneBinary, executable)

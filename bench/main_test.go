@@ -150,7 +150,7 @@ func TestReportHasEveryField(t *testing.T) {
 	}
 	positive := strings.Fields(`setup_s publishes_per_s deliveries_per_s subscribes_per_s peak_connection_count generator.cpu_s
 		generator.send_lag_ms.p50 generator.send_lag_ms.p99 generator.send_lag_ms.p999 generator.send_lag_ms.max servers.core_count servers.cpu_s
-		servers.peak_rss_bytes servers.nodes.peak_rss_bytes timeline.rss_bytes timeline.p99_ms.dispatch subscriber_groups.dispatch.receive_lag_ms.p50
+		servers.cpu_us_per_publish servers.packets_per_publish servers.host_count servers.peak_rss_bytes servers.nodes.peak_rss_bytes timeline.rss_bytes timeline.p99_ms.dispatch subscriber_groups.dispatch.receive_lag_ms.p50
 		subscriber_groups.dispatch.arrival_latency_ms.p50`)
 	for _, prefix := range []string{"topic_classes.trip.", "subscriber_groups.riders."} {
 		for key := range strings.FieldsSeq("lost_count gap_count reordered_count mismatch_count duplicate_count expired_count early_expired_count subscribe_failure_count") {
@@ -170,7 +170,7 @@ func TestReportHasEveryField(t *testing.T) {
 			t.Errorf("%s = %v, expected a positive number", path, getField(path))
 		}
 	}
-	for _, path := range []string{"servers.nodes.name", "servers.nodes.roles", "servers.nodes.cpu_s", "servers.steal_percent", "generator.steal_percent"} {
+	for _, path := range []string{"servers.layout", "servers.nodes.host", "servers.nodes.name", "servers.nodes.roles", "servers.nodes.cpu_s", "servers.steal_percent", "generator.steal_percent"} {
 		if getField(path) == nil {
 			t.Errorf("%s is missing", path)
 		}
@@ -313,6 +313,7 @@ func TestUsageErrors(t *testing.T) {
 		"scale=0":                     slices.Concat(run, []string{"--scale=0"}),
 		"--target=kafka":              slices.Concat(run, []string{"--target=kafka"}),
 		"--server-cores=5000":         slices.Concat(run, []string{"--server-cores=5000"}),
+		"--hosts=5000":                slices.Concat(run, []string{"--hosts=5000"}),
 		`no subscriber group "other"`: slices.Concat(run, []string{"--p99-limit=other=5"}),
 		"set --hivelane-binary":       slices.Concat(run, []string{"--hivelane-binary", filepath.Join(t.TempDir(), "absent")}),
 		"require --server":            slices.Concat(run, []string{"--external-faults"}),

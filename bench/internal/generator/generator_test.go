@@ -93,29 +93,29 @@ func TestWorkloadKeys(t *testing.T) {
 		isExpected func(o outcome) bool
 	}{
 		{"phones", testClass + testGroup, func(o outcome) bool {
-			return o.connectCount == 40 && o.DeliveredCount == 1500 && o.SteadyLatency.Count == 1200 && o.SecondLatencies[0].Count == 1200
+			return o.connectCount == 40 && o.DeliveredCount == 1500 && o.SteadyLatency.CountSamples() == 1200 && o.SecondLatencies[0].CountSamples() == 1200
 		}},
 		{"services", testClass + "connection_count = 2\n" + testGroup + "connection_count = 4", func(o outcome) bool {
 			return o.connectCount == 6 && o.subscribeCount == 30 && o.DeliveredCount == 1500
 		}},
 		{"payload size", testClass + "payload_bytes = 5000\n" + testGroup, func(o outcome) bool { return len(o.messages["c/3/0"][7]) == 5000 }},
 		{"churn", testClass + testGroup + "churn_rate_per_s = 200", func(o outcome) bool {
-			return o.connectCount == 40 && o.subscribeCount > 30 && o.resumeCount == 0 && o.SubscribeLatency.Count > 0
+			return o.connectCount == 40 && o.subscribeCount > 30 && o.resumeCount == 0 && o.SubscribeLatency.CountSamples() > 0
 		}},
 		{"reconnect", testClass + testGroup + "reconnect_rate_per_s = 40\noffline_s = 0.1", func(o outcome) bool {
-			return o.resumeCount > 0 && o.connectCount == 40+o.resumeCount && o.DeliveredCount == 1500 && o.ResumeLatency.Count > 0
+			return o.resumeCount > 0 && o.connectCount == 40+o.resumeCount && o.DeliveredCount == 1500 && o.ResumeLatency.CountSamples() > 0
 		}},
 		{"offline until the drain", testClass + testGroup + "reconnect_rate_per_s = 5000\noffline_s = 60", func(o outcome) bool {
 			return o.resumeCount == 30 && o.DeliveredCount == 1500
 		}},
 		{"disconnect", testClass + testGroup + "[[fault]]\nat_s = 0.1\naction = 'disconnect'\ntarget = 'g'\nfraction = 0.4\nduration_s = 0.1", func(o outcome) bool {
-			return o.resumeCount == 12 && o.DeliveredCount == 1500 && o.SteadyLatency.Count <= 300
+			return o.resumeCount == 12 && o.DeliveredCount == 1500 && o.SteadyLatency.CountSamples() <= 300
 		}},
 		{"lifetime", testClass + "lifetime_s = 0.2\n" + testGroup, func(o outcome) bool {
 			return o.connectCount == 40 && len(o.messages["c/0/1"]) == 20 && o.subscribeCount >= 60
 		}},
 		{"late start", testClass + "start_s = 0.2\n" + testGroup + "start_s = 0\nramp_s = 0.1", func(o outcome) bool {
-			return len(o.messages["c/0/0"]) == 20 && o.SubscribeLatency.Count == 30
+			return len(o.messages["c/0/0"]) == 20 && o.SubscribeLatency.CountSamples() == 30
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -128,7 +128,7 @@ func TestWorkloadKeys(t *testing.T) {
 			}
 			if o := (outcome{broker, statistics.Groups[0], group}); !test.isExpected(o) || o.SubscribeFailureCount+o.CorruptCount != 0 {
 				t.Errorf("unexpected outcome: %d connects, %d subscribes, %d resumes, %d latency samples, %+v",
-					o.connectCount, o.subscribeCount, o.resumeCount, o.SteadyLatency.Count, group)
+					o.connectCount, o.subscribeCount, o.resumeCount, o.SteadyLatency.CountSamples(), group)
 			}
 		})
 	}

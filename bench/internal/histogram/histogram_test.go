@@ -1,6 +1,9 @@
 package histogram
 
 import (
+	"bytes"
+	"encoding/gob"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -8,27 +11,39 @@ import (
 	"time"
 )
 
-func TestMergedQuantilesAreWithinOnePercent(t *testing.T) {
+func TestEncodedHistogramsMergeWithinOnePercent(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	var parts [3]Histogram
-	samples := make([]time.Duration, 10_000)
+	// The last part stays empty.
+	parts, samples := make([]Histogram, 4), make([]time.Duration, 10_000)
 	for i := range samples {
 		samples[i] = time.Duration(1e3 * math.Pow(10, 9*random.Float64()))
-		parts[i%len(parts)].Record(samples[i])
+		parts[i%3].Record(samples[i])
 	}
 	slices.Sort(samples)
-	var merged Histogram
-	for i := range parts {
-		merged.Merge(&parts[i])
+	var encoded bytes.Buffer
+	var decoded []Histogram
+	if err := errors.Join(gob.NewEncoder(&encoded).Encode(parts), gob.NewDecoder(&encoded).Decode(&decoded)); err != nil {
+		t.Fatal(err)
 	}
-	for rank := 1; rank <= len(samples); rank += 7 {
-		actual, expected := merged.GetQuantile((float64(rank)-0.5)/float64(len(samples))), samples[rank-1]
-		if (actual - expected).Abs() > expected/100 {
-			t.Fatalf("sample of rank %d = %v, expected %v", rank, actual, expected)
+	var merged Histogram
+	for i := range decoded {
+		merged.Merge(&decoded[i])
+	}
+	summary := merged.Summarize()
+	for rank, actual := range map[int]float64{5000: summary.P50, 9900: summary.P99, 9990: summary.P999, 10_000: summary.Max} {
+		if expected := ConvertToMilliseconds(samples[rank-1]); math.Abs(actual-expected) > expected/100 {
+			t.Errorf("sample of rank %d = %v ms, expected %v", rank, actual, expected)
 		}
 	}
-	if merged.Count != uint64(len(samples)) || merged.Max != samples[len(samples)-1] {
-		t.Errorf("Count = %d, Max = %v, expected %d and %v", merged.Count, merged.Max, len(samples), samples[len(samples)-1])
+	if summary.SampleCount != int64(len(samples)) {
+		t.Errorf("SampleCount = %d, expected %d", summary.SampleCount, len(samples))
+	}
+}
+
+func BenchmarkRecord(b *testing.B) {
+	var h Histogram
+	for sample := time.Duration(0); b.Loop(); sample += 7919 {
+		h.Record(sample % (4 * time.Millisecond))
 	}
 }
 

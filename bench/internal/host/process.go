@@ -168,3 +168,17 @@ func ReadCoreTimes(cores []int) (CoreTimes, error) {
 	}
 	return times, nil
 }
+
+// CountDataPackets returns the number of TCP segments with new data that all programs of this network
+// namespace have sent. Over loopback, that is about the number of their writes.
+func CountDataPackets() (float64, error) {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0, err
+	}
+	counters, err := process.Netstat()
+	if err != nil || counters.TCPOrigDataSent == nil {
+		return 0, err
+	}
+	return *counters.TCPOrigDataSent, nil
+}

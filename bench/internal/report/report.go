@@ -16,7 +16,7 @@ const (
 	pauseLimitMilliseconds      = 2000.0
 )
 
-// Report is the result of a run. docs/benchmark.md describes each field.
+// Report is the result of a run. docs/workloads.md describes each field.
 type Report struct {
 	Workload        string  `json:"workload"`
 	Target          string  `json:"target"`
@@ -65,14 +65,20 @@ type Generator struct {
 // Servers describes the servers that the benchmark started.
 type Servers struct {
 	CoreUse
-	CPUSeconds   float64 `json:"cpu_s"`
-	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
-	Nodes        []Node  `json:"nodes"`
+	Layout                    string  `json:"layout"`
+	HostCount                 int     `json:"host_count"`
+	CPUSeconds                float64 `json:"cpu_s"`
+	CPUMicrosecondsPerPublish float64 `json:"cpu_us_per_publish"`
+	// PacketsPerPublish counts the TCP segments with data of all programs, the generator included.
+	PacketsPerPublish float64 `json:"packets_per_publish"`
+	PeakRSSBytes      uint64  `json:"peak_rss_bytes"`
+	Nodes             []Node  `json:"nodes"`
 }
 
 // Node describes one server.
 type Node struct {
 	Name         string   `json:"name"`
+	Host         string   `json:"host"`
 	Roles        []string `json:"roles"`
 	Cores        string   `json:"cores"`
 	CPUSeconds   float64  `json:"cpu_s"`

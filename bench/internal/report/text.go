@@ -49,16 +49,16 @@ func (r *Report) WriteText(output io.Writer) error {
 			group.SteadyLatency.P99, group.MaxPauseMilliseconds, group.SubscribeLatency.P99, group.ResumeLatency.P99, group.ReceiveLag.P99, group.ArrivalLatency.P99)
 	}
 	if servers := r.Servers; len(servers.Nodes) > 0 {
-		fmt.Fprint(table, "\nnode\tcores\tCPU %\tpeak RSS MiB\n")
+		fmt.Fprint(table, "\nnode\thost\tcores\tCPU %\tpeak RSS MiB\n")
 		for _, node := range servers.Nodes {
-			fmt.Fprintf(table, "%s\t%s\t%.0f\t%d\n", node.Name, node.Cores, 100*node.CPUSeconds/r.DurationSeconds, node.PeakRSSBytes/bytesPerMiB)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%.0f\t%d\n", node.Name, node.Host, node.Cores, 100*node.CPUSeconds/r.DurationSeconds, node.PeakRSSBytes/bytesPerMiB)
 		}
-		fmt.Fprintf(table, "\nservers: %s, %.2f µs per publish", servers.format(servers.CPUSeconds/r.DurationSeconds),
-			1e6*servers.CPUSeconds/max(r.PublishRate*r.DurationSeconds, 1))
+		fmt.Fprintf(table, "\nlayout: %s\nservers: %s, %.2f µs and %.2f packets per publish", servers.Layout,
+			servers.format(servers.CPUSeconds/r.DurationSeconds), servers.CPUMicrosecondsPerPublish, servers.PacketsPerPublish)
 	}
 	generator := r.Generator
-	fmt.Fprintf(table, "\ngenerator: %s, send lag p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
-		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max)
+	fmt.Fprintf(table, "\ngenerator: %s, send lag p50 %.2f ms, p99 %.2f ms, max %.2f ms, %d garbage collections\n",
+		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max, generator.CollectionCount)
 	fmt.Fprintln(table, r.FormatVerdict())
 	return table.Flush()
 }

@@ -115,7 +115,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 			SendLag: statistics.SendLag.Summarize(), CPUSeconds: statistics.CPUTime.Seconds(), CollectionCount: statistics.CollectionCount,
 			ClockErrorMilliseconds: histogram.ConvertToMilliseconds(r.fleet.clockError), ProcessCount: len(r.fleet.remotes),
 		},
-		Servers: r.describeServers(), Timeline: r.buildTimeline(statistics, audited),
+		Servers: r.describeServers(statistics.PublishCount), Timeline: r.buildTimeline(statistics, audited),
 		TopicClasses: map[string]report.Class{}, SubscriberGroups: map[string]report.Group{},
 	}
 	if len(r.options.Workers) == 0 {
@@ -151,21 +151,24 @@ func (r *run) describeCores(cores []int, first, last host.CoreTimes) report.Core
 	}
 }
 
-func (r *run) describeServers() report.Servers {
+func (r *run) describeServers(publishCount int64) report.Servers {
 	servers := report.Servers{Nodes: []report.Node{}}
 	if r.cluster == nil {
 		return servers
 	}
 	servers.CoreUse = r.describeCores(r.options.Servers.Cores, r.first.serverCores, r.last.serverCores)
+	servers.HostCount, servers.Layout = r.cluster.CountHosts(), r.cluster.DescribeLayout(servers.CoreCount)
 	for i, usage := range r.finalUsage {
 		node := report.Node{
-			Name: usage.Name, Roles: usage.Roles, Cores: host.FormatCores(usage.Cores), PeakRSSBytes: usage.PeakRSSBytes,
+			Name: usage.Name, Host: usage.Machine, Roles: usage.Roles, Cores: host.FormatCores(usage.Cores), PeakRSSBytes: usage.PeakRSSBytes,
 			CPUSeconds: (r.last.nodes[i].CPUTime - r.first.nodes[i].CPUTime).Seconds(),
 		}
 		servers.Nodes = append(servers.Nodes, node)
 		servers.CPUSeconds += node.CPUSeconds
 		servers.PeakRSSBytes += node.PeakRSSBytes
 	}
+	servers.CPUMicrosecondsPerPublish = 1e6 * servers.CPUSeconds / float64(max(publishCount, 1))
+	servers.PacketsPerPublish = (r.last.packetCount - r.first.packetCount) / float64(max(publishCount, 1))
 	return servers
 }
 
@@ -174,7 +177,7 @@ func (r *run) buildTimeline(statistics *generator.Statistics, audited *audit.Res
 	for second := range timeline {
 		timeline[second] = report.Second{Time: second, RSSBytes: r.secondRSSBytes[second], SecondResult: audited.Seconds[second], P99: map[string]float64{}}
 		for i, group := range r.plan.Groups {
-			if latency := &statistics.Groups[i].SecondLatencies[second]; latency.Count > 0 {
+			if latency := &statistics.Groups[i].SecondLatencies[second]; latency.CountSamples() > 0 {
 				timeline[second].P99[group.Name] = latency.Summarize().P99
 			}
 		}

@@ -94,6 +94,7 @@ type sample struct {
 	nodes          []servers.NodeUsage
 	serverCores    host.CoreTimes
 	generatorCores host.CoreTimes
+	packetCount    float64
 }
 
 // Run runs a workload once. A run that fails the checks is reported, and is not an error.
@@ -251,13 +252,14 @@ func (r *run) followTraffic(ctx context.Context) error {
 
 func (r *run) takeSample() (sample, error) {
 	var s sample
-	var serverErr, generatorErr error
+	var serverErr, generatorErr, packetErr error
 	if r.cluster != nil {
 		s.nodes = r.cluster.ReadUsage()
 		s.serverCores, serverErr = host.ReadCoreTimes(r.options.Servers.Cores)
+		s.packetCount, packetErr = host.CountDataPackets()
 	}
 	s.generatorCores, generatorErr = host.ReadCoreTimes(r.options.GeneratorCores)
-	return s, errors.Join(serverErr, generatorErr)
+	return s, errors.Join(serverErr, generatorErr, packetErr)
 }
 
 func (r *run) getProgress(ctx context.Context) (generator.Progress, error) {

@@ -32,6 +32,8 @@ const (
 type Options struct {
 	Target target.Config
 	Cores  []int
+	// HostCount is the number of simulated machines that divide Cores. If it is 0, each broker or peer server is one.
+	HostCount int
 	// UsesTLS makes the servers require TLS, with credentials that are generated for the run.
 	UsesTLS bool
 	// Directory keeps the logs and the data. If it is empty, a temporary directory is used and removed.
@@ -88,9 +90,10 @@ type node struct {
 // NodeUsage is the usage of one node over all its starts.
 type NodeUsage struct {
 	host.Usage
-	Name  string
-	Roles []string
-	Cores []int
+	Name    string
+	Machine string
+	Roles   []string
+	Cores   []int
 }
 
 // Start returns once the servers accept publishes. The caller must call Close.
@@ -229,7 +232,7 @@ func (c *Cluster) Close() {
 func (c *Cluster) ReadUsage() []NodeUsage {
 	usages := make([]NodeUsage, len(c.nodes))
 	for i, n := range c.nodes {
-		usages[i] = NodeUsage{n.readUsage(), n.Name, n.Roles, n.CPUs}
+		usages[i] = NodeUsage{n.readUsage(), n.Name, n.Machine, n.Roles, n.CPUs}
 	}
 	return usages
 }

@@ -2,6 +2,7 @@ package servers
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,7 +22,7 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention, Credentials: c.credentials,
 		Brokers: topology.Brokers, Gateways: topology.Gateways, Ingress: topology.Ingress, Egress: topology.Egress, Combined: topology.Combined,
 		// A machine fault then takes gateways with it, as on real hardware.
-		Machines:  topology.Brokers + topology.Combined,
+		Machines:  cmp.Or(options.HostCount, topology.Brokers+topology.Combined),
 		PeerProxy: slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action == workload.ActionIsolate }),
 	}
 	cluster, err := devcluster.Plan(clusterOptions)
@@ -33,7 +34,9 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 	c.findReplicas = func(ctx context.Context, topic string) ([]string, error) {
 		return c.findHivelaneReplicas(ctx, options.HivelaneBinary, topic)
 	}
-	assignCores(cluster.Nodes, options.Cores)
+	if err := placeNodes(cluster.Nodes, &options); err != nil {
+		return err
+	}
 	if err := c.startNodes(cluster.Nodes); err != nil {
 		return err
 	}

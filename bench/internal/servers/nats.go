@@ -23,10 +23,10 @@ import (
 // within half of the free memory. journal/benchmark-peers.md has the measurements behind these settings.
 const natsGCPercent = 1000
 
-// countNATSServers returns as few core servers as the sockets and the faults allow, because a route adds
+// countNATSServers returns as few core servers as the sockets, the faults and the hosts allow, because a route adds
 // a hop. JetStream is fastest with one server per core, and so is a hot topic, whose fan-out uses one
 // goroutine per server.
-func countNATSServers(plan *workload.Plan, coreCount int, isJetStream bool) int {
+func countNATSServers(plan *workload.Plan, coreCount, hostCount int, isJetStream bool) int {
 	count := countSocketNodes(plan) + countFaulted(plan, func(string) bool { return true })
 	if isJetStream {
 		return max(count, coreCount, devcluster.DefaultReplicas)
@@ -34,16 +34,19 @@ func countNATSServers(plan *workload.Plan, coreCount int, isJetStream bool) int 
 	if slices.ContainsFunc(plan.Groups, (*workload.Group).HasHotTopic) {
 		return max(count, coreCount)
 	}
-	return count
+	hostCount = max(hostCount, 1)
+	return divideRoundingUp(count, hostCount) * hostCount
 }
 
 func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Options) error {
 	isJetStream := options.Target.Name == target.NATSJetStream
-	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, len(options.Cores), isJetStream)))
+	nodes, err := c.newPeerNodes("nats", cmp.Or(options.NATSServerCount, countNATSServers(plan, len(options.Cores), options.HostCount, isJetStream)))
 	if err != nil {
 		return err
 	}
-	assignCores(nodes, options.Cores)
+	if err := placeNodes(nodes, &options); err != nil {
+		return err
+	}
 	availableBytes, err := host.ReadAvailableMemory()
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package servers
 import (
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
@@ -66,6 +67,30 @@ func TestAssignCores(t *testing.T) {
 		}
 		if !slices.Equal(actual, test.expected) {
 			t.Errorf("%d brokers and %d gateways: cores = %q, expected %q", test.brokerCount, test.gatewayCount, actual, test.expected)
+		}
+	}
+}
+
+func TestPlaceNodesKeepsEachHostOnItsCores(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, coreCount int
+		expected             string
+	}{
+		{3, 6, "machine-0:0-1 machine-1:2-3 machine-2:4-5"},
+		{5, 5, "machine-0:0 machine-1:2 machine-2:4 machine-0:1 machine-1:3"},
+		{4, 3, "machine-0:0 machine-1:1 machine-2:2 machine-0:0"},
+	} {
+		nodes := make([]*devcluster.Node, test.nodeCount)
+		for i := range nodes {
+			nodes[i] = &devcluster.Node{}
+		}
+		err := placeNodes(nodes, &Options{Cores: []int{0, 1, 2, 3, 4, 5}[:test.coreCount], HostCount: 3})
+		var actual []string
+		for _, n := range nodes {
+			actual = append(actual, n.Machine+":"+host.FormatCores(n.CPUs))
+		}
+		if err != nil || strings.Join(actual, " ") != test.expected {
+			t.Errorf("%d nodes on %d cores: placement = %q, %v; expected %q", test.nodeCount, test.coreCount, actual, err, test.expected)
 		}
 	}
 }

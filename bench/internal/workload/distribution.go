@@ -26,8 +26,8 @@ func newConstant(value float64) Distribution {
 	return Distribution{values: []float64{value}, cumulativeWeights: []float64{1}}
 }
 
-// UnmarshalTOML implements toml.Unmarshaler.
-func (d *Distribution) UnmarshalTOML(data any) error {
+// parseValue takes a decoded TOML value.
+func (d *Distribution) parseValue(data any) error {
 	if value, ok := convertNumber(data); ok {
 		*d = newConstant(value)
 		return nil

@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/BurntSushi/toml"
+	"github.com/pelletier/go-toml/v2"
 )
 
 // Values of the keys scale_dimension, arrival, action and target.
@@ -42,12 +42,14 @@ const (
 	MaxPayloadBytes = 1 << 20
 )
 
-// File is a workload file with defaults applied. docs/benchmark.md describes each key.
+const byteOrderMark = "\ufeff"
+
+// File is a workload file with defaults applied. docs/workloads.md describes each key.
 type File struct {
 	Timeline
-	TopicClasses     []TopicClass
-	SubscriberGroups []SubscriberGroup
-	Faults           []Fault
+	TopicClasses     []TopicClass      `toml:"topic_class"`
+	SubscriberGroups []SubscriberGroup `toml:"subscriber_group"`
+	Faults           []Fault           `toml:"fault"`
 }
 
 // Timeline holds the top-level keys.
@@ -79,7 +81,7 @@ type TopicClass struct {
 	ZipfExponent       float64      `toml:"zipf_exponent"`
 	Arrival            string       `toml:"arrival"`
 	BurstSize          int          `toml:"burst_size"`
-	PayloadBytes       Distribution `toml:"payload_bytes"`
+	PayloadBytes       Distribution `toml:"-"`
 }
 
 // SubscriberGroup is a [[subscriber_group]] table.
@@ -87,11 +89,11 @@ type SubscriberGroup struct {
 	Ramp
 	Name                string       `toml:"name"`
 	TopicClass          string       `toml:"topic_class"`
-	SubscribersPerTopic Distribution `toml:"subscribers_per_topic"`
+	SubscribersPerTopic Distribution `toml:"-"`
 	ConnectionCount     int          `toml:"connection_count"`
 	ChurnRate           float64      `toml:"churn_rate_per_s"`
 	ReconnectRate       float64      `toml:"reconnect_rate_per_s"`
-	OfflineSeconds      Distribution `toml:"offline_s"`
+	OfflineSeconds      Distribution `toml:"-"`
 	ReadLimit           float64      `toml:"read_limit_per_s"`
 }
 
@@ -100,7 +102,7 @@ type Fault struct {
 	AtSeconds       *float64     `toml:"at_s"`
 	Action          string       `toml:"action"`
 	Target          string       `toml:"target"`
-	DurationSeconds Distribution `toml:"duration_s"`
+	DurationSeconds Distribution `toml:"-"`
 	TargetCount     int          `toml:"target_count"`
 	ReplicaOf       string       `toml:"replica_of"`
 	Fraction        float64      `toml:"fraction"`
@@ -108,35 +110,40 @@ type Fault struct {
 
 // ParseFile decodes and validates the text of a workload file.
 func ParseFile(text string) (*File, error) {
+	text = strings.TrimPrefix(text, byteOrderMark)
+	// Only this pass can name the line of a value that has the wrong type.
+	if err := toml.Unmarshal([]byte(text), &File{}); err != nil {
+		if decodeErr, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
+			line, _ := decodeErr.Position()
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		return nil, err
+	}
 	document := struct {
 		Timeline
-		TopicClasses     []toml.Primitive `toml:"topic_class"`
-		SubscriberGroups []toml.Primitive `toml:"subscriber_group"`
-		Faults           []toml.Primitive `toml:"fault"`
+		TopicClasses     []map[string]any `toml:"topic_class"`
+		SubscriberGroups []map[string]any `toml:"subscriber_group"`
+		Faults           []map[string]any `toml:"fault"`
 	}{Timeline: Timeline{Seed: 1, WarmupSeconds: 10, DurationSeconds: 60, DrainSeconds: 30, RetentionSeconds: 600}}
-	metadata, err := toml.Decode(text, &document)
-	if err != nil {
+	if err := decodeStrictly(text, "", &document); err != nil {
 		return nil, err
 	}
-	classes, classErr := decodeTables(&metadata, document.TopicClasses, TopicClass{
+	classes, classErr := decodeTables("topic_class", document.TopicClasses, TopicClass{
 		NamePattern: "{name}/{index}/{generation}", TopicCount: 1, ScaleDimension: ScaleTopics, PublishersPerTopic: 1,
 		PublishRate: 1, Arrival: ArrivalPoisson, BurstSize: 10, PayloadBytes: newConstant(200),
+	}, func(class *TopicClass) distributionKeys {
+		return distributionKeys{"payload_bytes": &class.PayloadBytes}
 	})
-	groups, groupErr := decodeTables(&metadata, document.SubscriberGroups, SubscriberGroup{
+	groups, groupErr := decodeTables("subscriber_group", document.SubscriberGroups, SubscriberGroup{
 		SubscribersPerTopic: newConstant(1), OfflineSeconds: newConstant(5),
+	}, func(group *SubscriberGroup) distributionKeys {
+		return distributionKeys{"subscribers_per_topic": &group.SubscribersPerTopic, "offline_s": &group.OfflineSeconds}
 	})
-	faults, faultErr := decodeTables(&metadata, document.Faults, Fault{
+	faults, faultErr := decodeTables("fault", document.Faults, Fault{
 		DurationSeconds: newConstant(0), TargetCount: 1, Fraction: 1,
-	})
+	}, func(fault *Fault) distributionKeys { return distributionKeys{"duration_s": &fault.DurationSeconds} })
 	if err := errors.Join(classErr, groupErr, faultErr); err != nil {
 		return nil, err
-	}
-	var unknownKeys []string
-	for _, key := range metadata.Undecoded() {
-		unknownKeys = append(unknownKeys, key.String())
-	}
-	if len(unknownKeys) > 0 {
-		return nil, fmt.Errorf("unknown key %s", strings.Join(unknownKeys, ", "))
 	}
 	file := &File{Timeline: document.Timeline, TopicClasses: classes, SubscriberGroups: groups, Faults: faults}
 	if err := file.validate(); err != nil {
@@ -145,13 +152,42 @@ func ParseFile(text string) (*File, error) {
 	return file, nil
 }
 
-func decodeTables[T any](metadata *toml.MetaData, primitives []toml.Primitive, defaults T) ([]T, error) {
-	tables := make([]T, len(primitives))
-	for i, primitive := range primitives {
+// distributionKeys maps the keys of a table that take a distribution to their fields.
+type distributionKeys map[string]*Distribution
+
+// decodeTables encodes each table again and decodes it over defaults, which the library has no notion of.
+func decodeTables[T any](name string, rawTables []map[string]any, defaults T, listDistributions func(*T) distributionKeys) ([]T, error) {
+	tables := make([]T, len(rawTables))
+	for i, raw := range rawTables {
 		tables[i] = defaults
-		if err := metadata.PrimitiveDecode(primitive, &tables[i]); err != nil {
-			return nil, err
+		for key, distribution := range listDistributions(&tables[i]) {
+			if value, isSet := raw[key]; isSet {
+				if err := distribution.parseValue(value); err != nil {
+					return nil, fmt.Errorf("table %d: %s.%s: %w", i+1, name, key, err)
+				}
+				delete(raw, key)
+			}
+		}
+		text, err := toml.Marshal(raw)
+		if err == nil {
+			err = decodeStrictly(string(text), name+".", &tables[i])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("table %d: %w", i+1, err)
 		}
 	}
 	return tables, nil
+}
+
+func decodeStrictly(text, keyPrefix string, value any) error {
+	err := toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(value)
+	unknown, hasUnknownKeys := errors.AsType[*toml.StrictMissingError](err)
+	if !hasUnknownKeys {
+		return err
+	}
+	var keys []string
+	for _, keyErr := range unknown.Errors {
+		keys = append(keys, keyPrefix+strings.Join(keyErr.Key(), "."))
+	}
+	return fmt.Errorf("unknown key %s", strings.Join(keys, ", "))
 }
