@@ -137,7 +137,7 @@ func (f *runFlags) validate() error {
 		return fmt.Errorf("--target=%s creates its own streams and does not support --server", name)
 	case serverOptions.HostCount > 0 && isRunning:
 		return errors.New("--hosts divides the cores of new servers and does not support --server")
-	case serverOptions.HostCount > 1 && name == target.Mosquitto:
+	case serverOptions.HostCount > 1 && (name == target.Mosquitto || name == target.Null):
 		return fmt.Errorf("--hosts=%d, but --target=%s has one server", serverOptions.HostCount, name)
 	case options.WorkerCoreCount < 1:
 		return fmt.Errorf("--worker-cores=%d, expected at least 1", options.WorkerCoreCount)
@@ -164,6 +164,7 @@ func (f *runFlags) resolveHost(options *runner.Options) error {
 		return err
 	}
 	options.GeneratorCommand, options.Servers.NATSCommand = []string{executable, generatorCommandName}, []string{executable, natsServerCommandName}
+	options.Servers.NullCommand = []string{executable, nullServerCommandName}
 	options.Servers.FloorCommand = append([]string{executable}, floorNodeArguments...)
 	if len(options.Addresses.Publish) > 0 {
 		if len(options.Addresses.Subscribe) == 0 {

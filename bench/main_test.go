@@ -112,6 +112,7 @@ func TestTargets(t *testing.T) {
 		"hivelane with SDK phones":   append(listHivelaneFlags(t), "--phone-sdk"),
 		"nats-core":                  {"--target=nats-core", "--nats-servers=2"},
 		"nats-jetstream":             {"--target=nats-jetstream", "--nats-servers=3"},
+		"null":                       {"--target=null"},
 		"mosquitto":                  {"--target=mosquitto", "--tls"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -50,6 +50,12 @@ func (p *Poller) WaitForEvents() ([]unix.EpollEvent, error) {
 	return p.events[:p.eventCount], err
 }
 
+// TakeEvents is WaitForEvents without the wait.
+func (p *Poller) TakeEvents() []unix.EpollEvent {
+	p.takeEvents(0)
+	return p.events[:p.eventCount]
+}
+
 // PolledSocket is a TCP connection whose calls never wait.
 type PolledSocket struct {
 	Descriptor int
@@ -63,14 +69,36 @@ func (p *Poller) Connect(server netip.AddrPort, options DialOptions) (PolledSock
 	if err != nil {
 		return PolledSocket{}, err
 	}
+	socket, err := p.watchDescriptor(descriptor)
+	if options.RecordReceiveLag != nil {
+		socket.timestamps = &timestampReader{transfer: &transfer{}, recordLag: options.RecordReceiveLag}
+	}
+	return socket, err
+}
+
+// Adopt moves a connection from the runtime's poller to p. It closes accepted.
+func (p *Poller) Adopt(accepted SyscallSocket) (PolledSocket, error) {
+	defer accepted.Close()
+	connection, err := accepted.SyscallConn()
+	if err != nil {
+		return PolledSocket{}, err
+	}
+	var descriptor int
+	var duplicateErr error
+	err = connection.Control(func(original uintptr) { descriptor, duplicateErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(err, duplicateErr); err != nil {
+		return PolledSocket{}, err
+	}
+	return p.watchDescriptor(descriptor)
+}
+
+// watchDescriptor closes descriptor if it fails.
+func (p *Poller) watchDescriptor(descriptor int) (PolledSocket, error) {
 	socket := PolledSocket{Descriptor: descriptor}
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(descriptor)}
 	if err := unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, &event); err != nil {
 		socket.Close()
 		return PolledSocket{}, os.NewSyscallError("epoll_ctl", err)
-	}
-	if options.RecordReceiveLag != nil {
-		socket.timestamps = &timestampReader{transfer: &transfer{}, recordLag: options.RecordReceiveLag}
 	}
 	return socket, nil
 }

@@ -49,6 +49,9 @@ type Options struct {
 	NATSServerCount int
 	NATSConfigLines []string
 
+	// NullCommand starts the null server when its address is appended.
+	NullCommand []string
+
 	// FloorCommand starts a floor node when its flags are appended.
 	FloorCommand     []string
 	FloorHopCount    int
@@ -130,6 +133,8 @@ func (c *Cluster) start(ctx context.Context, plan *workload.Plan, options Option
 		return c.startHivelane(ctx, plan, options)
 	case target.Mosquitto:
 		return c.startMosquitto(ctx, plan, options)
+	case target.Null:
+		return c.startNullServer(ctx, plan, options)
 	case target.Floor:
 		return c.startFloor(ctx, plan, options)
 	}
@@ -191,6 +196,19 @@ func (c *Cluster) newPeerNodes(prefix string, count int) ([]*devcluster.Node, er
 		}
 	}
 	return nodes, nil
+}
+
+// newSingleNode returns the node, without a command, of a target that has no clustering.
+func (c *Cluster) newSingleNode(prefix string, plan *workload.Plan, options Options) (*devcluster.Node, error) {
+	if countSocketNodes(plan) > 1 {
+		return nil, fmt.Errorf("the workload has more than the %d connections that one process may hold", maxClientsPerNode)
+	}
+	nodes, err := c.newPeerNodes(prefix, 1)
+	if err != nil {
+		return nil, err
+	}
+	nodes[0].CPUs = options.Cores
+	return nodes[0], nil
 }
 
 // retryUntilSuccess calls attempt until it succeeds, a node ends or ctx ends.

@@ -14,10 +14,7 @@ import (
 
 // startMosquitto starts one server, because Mosquitto has no clustering. It uses one core.
 func (c *Cluster) startMosquitto(ctx context.Context, plan *workload.Plan, options Options) error {
-	if countSocketNodes(plan) > 1 {
-		return fmt.Errorf("the workload has more than the %d connections that one process may hold", maxClientsPerNode)
-	}
-	nodes, err := c.newPeerNodes("mosquitto", 1)
+	n, err := c.newSingleNode("mosquitto", plan, options)
 	if err != nil {
 		return err
 	}
@@ -26,7 +23,6 @@ func (c *Cluster) startMosquitto(ctx context.Context, plan *workload.Plan, optio
 	if err != nil {
 		return err
 	}
-	n := nodes[0]
 	hostName, port, _ := net.SplitHostPort(n.ClientAddress) // reserveAddress wrote it.
 	config := fmt.Sprintf("user %s\nallow_anonymous true\npersistence false\nconnection_messages false\nset_tcp_nodelay true\n"+
 		"max_inflight_messages 0\nmax_queued_messages 0\nlistener %s %s\n", currentUser.Username, port, hostName)
@@ -38,6 +34,6 @@ func (c *Cluster) startMosquitto(ctx context.Context, plan *workload.Plan, optio
 	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {
 		return err
 	}
-	n.Command, n.CPUs = append([]string{"mosquitto", "-c", path}, options.Arguments...), options.Cores
+	n.Command = append([]string{"mosquitto", "-c", path}, options.Arguments...)
 	return c.startListener(ctx, n)
 }

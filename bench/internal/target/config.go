@@ -19,12 +19,14 @@ const (
 	NATSCore      = "nats-core"
 	NATSJetStream = "nats-jetstream"
 	Mosquitto     = "mosquitto"
+	// Null speaks the client protocol and neither replicates nor retains. It measures the generator.
+	Null = "null"
 	// Floor is the do-nothing relay chain. It runs only the workloads that package floor writes.
 	Floor = "floor"
 )
 
 // Names lists the targets that run any workload.
-var Names = []string{Hivelane, NATSCore, NATSJetStream, Mosquitto}
+var Names = []string{Hivelane, NATSCore, NATSJetStream, Mosquitto, Null}
 
 // Config selects a client library and its settings.
 type Config struct {
@@ -73,6 +75,8 @@ func NewClient(config Config) (Client, error) {
 			return mixedClient{mqttClient{tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: config.QoS > 0}, sdk}, nil
 		}
 		return sdk, nil
+	case Null:
+		return nullClient{hivelaneClient{phonesUseSDK: config.PhonesUseSDK}}, nil
 	case NATSCore:
 		return natsClient{}, nil
 	case NATSJetStream:
@@ -83,6 +87,14 @@ func NewClient(config Config) (Client, error) {
 		return floorClient{}, nil
 	}
 	return nil, fmt.Errorf("target %q is not one of %q", config.Name, Names)
+}
+
+type nullClient struct {
+	hivelaneClient
+}
+
+func (nullClient) GetGuarantees() Guarantees {
+	return Guarantees{Numbering: Consecutive}
 }
 
 // mixedClient has the guarantees of its phones, which are the weaker ones.
