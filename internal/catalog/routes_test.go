@@ -123,3 +123,15 @@ func TestRelayForwardsOnlyToBrokers(t *testing.T) {
 	_, err = origin.dialRoute(t.Context(), nil, relay, relayTarget{Address: c.brokers[2].config.Self.Address, Trail: []string{relay}})
 	checkError(t, err, "has a loop")
 }
+
+func TestBrokerThatLearnedAnEpochEarlyStillPromisesItOnce(t *testing.T) {
+	c := startTestCluster(t, 3)
+	broker := c.brokers[1]
+	promise := request{Sender: c.brokers[2].buildHeader(), Kind: kindInspect, PromisedEpoch: 1}
+	checkNoError(t, broker.advanceEpoch(1))
+	checkNoError(t, broker.checkRequest(&promise))
+	checkNoError(t, broker.checkRequest(&request{Sender: promise.Sender, Kind: kindRelay}))
+	checkError(t, broker.checkRequest(&request{Sender: promise.Sender, Kind: kindInspect}), "not yet in the same")
+	checkNoError(t, broker.promiseEpoch(1))
+	checkError(t, broker.promiseEpoch(1), "another recovery")
+}

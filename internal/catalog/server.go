@@ -48,7 +48,11 @@ func (a *Agent) checkRequest(message *request) error {
 	if err := a.observePeer(message.Sender, false); err != nil || message.Kind == kindDescribe {
 		return err
 	}
-	if own := a.getIdentity(); own.Cluster.ID == 0 || message.Sender.ClusterID == 0 || message.Sender.Epoch != own.Epoch {
+	// Any request spreads a rebuild's epoch, so this broker can have it before the rebuild's own request
+	// arrives here or passes through.
+	own := a.getIdentity()
+	isEpochAccepted := message.Sender.Epoch == own.Epoch || message.Kind == kindRelay || message.PromisedEpoch != 0 && message.PromisedEpoch == own.Epoch
+	if own.Cluster.ID == 0 || message.Sender.ClusterID == 0 || !isEpochAccepted {
 		return fmt.Errorf("%q and %q are not yet in the same cluster and catalog epoch: %w", message.Sender.Node.Name, a.config.Self.Name, errNoLeader)
 	}
 	return nil
