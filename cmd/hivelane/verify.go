@@ -48,8 +48,9 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Record what clients send and receive, and check the record against the guarantees P1 to P5.
 
 By default the command starts a local cluster, and kills, pauses and partitions its nodes at random, up to
-f brokers and one gateway at a time. With --server it uses a running cluster and injects no fault: fail its
-nodes yourself, and restore them before --duration ends. The exit code is 1 if a guarantee was broken.`,
+f brokers and one gateway at a time. It also delays what one broker sends by 0.6 to 3 s, or caps its input or
+output to 1 to 4 Mbit/s. With --server it uses a running cluster and injects no fault: fail its nodes yourself,
+and restore them before --duration ends. The exit code is 1 if a guarantee was broken.`,
 		Example: `  hivelane verify
   hivelane verify --duration 30m --brokers 7 --replicas 5 --record run.jsonl.gz
   hivelane verify --server 10.0.0.1:7400,10.0.0.2:7400 --duration 10m
@@ -78,7 +79,7 @@ nodes yourself, and restore them before --duration ends. The exit code is 1 if a
 	flags.IntVar(&f.cluster.Gateways, "gateways", 3, "local gateway nodes")
 	flags.IntVar(&f.cluster.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each local shard, 2f+1")
 	flags.IntVar(&f.cluster.Shards, "shards", node.DefaultShardCount, "local shards")
-	flags.StringSliceVar(&f.faultNames, "faults", listDefaultFaults(), "`kinds` of local faults, also delay, cap-inbound and cap-outbound; empty for none")
+	flags.StringSliceVar(&f.faultNames, "faults", listSupportedFaults(), "`kinds` of local faults; empty for none")
 	flags.StringVar(&f.cluster.Directory, "data-dir", "", "`directory` that keeps the local nodes' data and logs (default a temporary one)")
 	for _, name := range []string{"brokers", "gateways", "replicas", "shards", "faults", "data-dir", "check"} {
 		command.MarkFlagsMutuallyExclusive("server", name)
@@ -99,10 +100,6 @@ func listSupportedFaults() (names []string) {
 		}
 	}
 	return names
-}
-
-func listDefaultFaults() []string {
-	return slices.DeleteFunc(listSupportedFaults(), func(name string) bool { return devcluster.FaultKind(name).IsSlowdown() })
 }
 
 func (f *verifyFlags) validate(isLocal bool) error {
