@@ -12,6 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/egress"
 	"github.com/hivelane/hivelane/internal/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/native"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/mqtt"
@@ -105,7 +106,7 @@ func New(config Config) *Engine {
 func (e *Engine) AcceptPeer(conn stream.Conn) stream.Handler { return e.Links.Accept(conn) }
 
 // AcceptClient is the stream.Acceptor for native clients of a node with the ingress or egress role.
-func (e *Engine) AcceptClient(conn stream.Conn) stream.Handler { return e.Gateway.Accept(conn) }
+func (e *Engine) AcceptClient(conn stream.Conn) stream.Handler { return native.Accept(e.Gateway, conn) }
 
 // CountMessages returns the sum of the messages that each tier has handled.
 func (e *Engine) CountMessages() (count uint64) {

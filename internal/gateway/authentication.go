@@ -18,7 +18,7 @@ var errKeyRemoved = errors.New("the key that signed the token was removed")
 // done is not called if the connection closes first. If the token's key is unavailable, Authenticate closes
 // the connection with a transient status.
 func (c *Client) Authenticate(token string, done func(err error)) {
-	c.verifyToken(token, func(err error) {
+	c.VerifyToken(token, func(err error) {
 		if errors.Is(err, auth.ErrKeysUnavailable) {
 			c.Disconnect(wire.StatusBusy, err.Error())
 		} else {
@@ -27,8 +27,8 @@ func (c *Client) Authenticate(token string, done func(err error)) {
 	})
 }
 
-// verifyToken is Authenticate, except that done gets transient errors too.
-func (c *Client) verifyToken(token string, done func(err error)) {
+// VerifyToken is Authenticate, except that done gets transient errors too.
+func (c *Client) VerifyToken(token string, done func(err error)) {
 	verifier := c.gateway.config.Verifier
 	if verifier == nil {
 		done(nil)

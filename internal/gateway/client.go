@@ -31,7 +31,7 @@ type Refusal struct {
 	Detail string
 }
 
-// Client is the state of one connection that does not depend on its protocol. A session embeds it,
+// Client is the state of one connection that does not depend on its protocol. A protocol's connection embeds it,
 // passes it to Gateway.Register, and calls Release from HandleClose.
 type Client struct {
 	Conn    stream.Conn
@@ -83,6 +83,17 @@ func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Durat
 	c.scheduleCheck()
 	return true
 }
+
+// IsActive reports whether Activate has ended the handshake.
+func (c *Client) IsActive() bool { return c.isActive }
+
+// GetHeartbeatInterval returns the longest time for which a client whose pings are not read may go without a frame.
+func (c *Client) GetHeartbeatInterval() time.Duration {
+	return min(c.heartbeatInterval, maxHeartbeatInterval)
+}
+
+// GetIdentity returns the identity of the client's token, or nil without authentication.
+func (c *Client) GetIdentity() *auth.Identity { return c.identity }
 
 // IsClosed reports whether the connection has been closed by either side.
 func (c *Client) IsClosed() bool { return c.isClosed }

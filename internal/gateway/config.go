@@ -57,11 +57,6 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// GetMaxRequestBytes returns the size limit of an authenticated client's request, in either protocol.
-func (c Config) GetMaxRequestBytes() int {
-	return c.MaxPayloadBytes + wire.MaxClientBodyBytes - wire.MaxPayloadBytes
-}
-
 func (c Config) applyDefaults() Config {
 	c.MaxPayloadBytes = cmp.Or(c.MaxPayloadBytes, DefaultMaxPayloadBytes)
 	c.MaxSubscriptionCount = cmp.Or(c.MaxSubscriptionCount, DefaultMaxSubscriptionCount)

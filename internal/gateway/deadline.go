@@ -78,7 +78,7 @@ func (c *Client) needsHeartbeat() bool {
 func (c *Client) computeCheckTime() time.Duration {
 	checkAt := min(c.closeAt, c.expiresAt, c.getIdleDeadline())
 	if c.needsHeartbeat() {
-		checkAt = min(checkAt, c.gateway.Clock.Now+min(c.heartbeatInterval, maxHeartbeatInterval))
+		checkAt = min(checkAt, c.gateway.Clock.Now+c.GetHeartbeatInterval())
 	}
 	return roundDeadline(checkAt)
 }

@@ -1,4 +1,4 @@
-package gateway
+package gateway_test
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/egress"
 	"github.com/hivelane/hivelane/internal/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/native"
 	"github.com/hivelane/hivelane/internal/ingress"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/route/routetest"
@@ -25,7 +27,7 @@ type fixture struct {
 	*routetest.Cluster
 	test    testing.TB
 	node    *routetest.Node
-	gateway *Gateway
+	gateway *gateway.Gateway
 	clients *simnet.Process
 	feeds   []uint64
 	log     []wire.PublishCommand
@@ -35,19 +37,19 @@ type idleMachine struct{}
 
 func (idleMachine) Poll() time.Duration { return stream.Never }
 
-func newFixture(tb testing.TB, config Config) *fixture {
+func newFixture(tb testing.TB, config gateway.Config) *fixture {
 	f := &fixture{Cluster: routetest.NewCluster(tb, 1, 1), test: tb}
 	f.Brokers[0].Links.Handle(wire.TypePropose, f.handlePropose)
 	f.Brokers[0].Links.Handle(wire.TypeOpenFeed, f.handleOpenFeed)
 	f.Brokers[0].Links.Handle(wire.TypeFetch, f.handleFetch)
 	node := f.AddGateway()
-	f.node, f.gateway = node, New(Dependencies{
+	f.node, f.gateway = node, gateway.New(gateway.Dependencies{
 		Clock: &node.Clock, Network: node.Process, Self: node.Info, Cluster: f.Settings, Routes: node.Routes, Logger: f.Logger,
 		Ingress: ingress.New(ingress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: f.Logger}),
 		Egress:  egress.New(egress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger}),
 	}, config)
 	f.gateway.Filters = filterfeed.New(filterfeed.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Ingress: f.gateway.Ingress})
-	node.Tiers, node.AcceptClient = []stream.Machine{f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters, f.gateway}, f.gateway.Accept
+	node.Tiers, node.AcceptClient = []stream.Machine{f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters, f.gateway}, func(conn stream.Conn) stream.Handler { return native.Accept(f.gateway, conn) }
 	f.clients = f.StartProcess("clients")
 	f.clients.Machine = idleMachine{}
 	f.AnnounceRoutes(1, 1)
@@ -109,8 +111,8 @@ func (f *fixture) VerifyToken(token string) (*auth.Identity, error) {
 }
 
 func newAuthenticatingFixture(t *testing.T) *fixture {
-	f := newFixture(t, Config{})
-	f.gateway.config.Verifier = f
+	f := newFixture(t, gateway.Config{})
+	f.gateway.SetVerifier(f)
 	return f
 }
 

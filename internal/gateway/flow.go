@@ -1,9 +1,9 @@
 package gateway
 
 const (
-	// A connection's deliveries are limited to minDeliveryQueueBytes, plus a share for each subscription
+	// A connection's deliveries are limited to MinDeliveryQueueBytes, plus a share for each subscription
 	// so that a service's burst fits. On overflow, its subscriptions fall back to cursor reads.
-	minDeliveryQueueBytes          = 256 << 10
+	MinDeliveryQueueBytes          = 256 << 10
 	deliveryQueueSubscriptionBytes = 1 << 10
 	maxDeliveryQueueBytes          = 4 << 20
 	// maxAnswerQueueBytes is the room above that for one largest message and the answers to requests. On
@@ -23,7 +23,7 @@ const (
 )
 
 func computeDeliveryLimit(subscriptionCount int) int {
-	return min(minDeliveryQueueBytes+subscriptionCount*deliveryQueueSubscriptionBytes, maxDeliveryQueueBytes)
+	return min(MinDeliveryQueueBytes+subscriptionCount*deliveryQueueSubscriptionBytes, maxDeliveryQueueBytes)
 }
 
 // CanDeliver reports whether the send queue has room for a message. If not, HandleDrain follows.
@@ -56,6 +56,9 @@ func (c *Client) PauseProposals() {
 	c.pauseReads(pausedForIngress)
 	c.scheduleCheck()
 }
+
+// AreProposalsPaused reports whether PauseProposals is in effect.
+func (c *Client) AreProposalsPaused() bool { return c.pauseReasons&pausedForIngress != 0 }
 
 // ResumeProposals implements that method of ingress.Sink.
 func (c *Client) ResumeProposals() { c.resumeReads(pausedForIngress) }

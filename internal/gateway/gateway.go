@@ -1,6 +1,5 @@
-// Package gateway serves client connections. A session speaks the native protocol on top of ingress
-// and egress. A Client holds what every protocol needs: identity, limits, keepalive, flow control and
-// shutdown.
+// Package gateway holds what every client protocol needs: identity, limits, keepalive, flow control and
+// shutdown. Its subpackages native and mqtt are the protocols, and ingress, egress and filterfeed the tiers below them.
 //
 // A faulty client is refused or disconnected alone, and the memory that it can hold is bounded even if
 // it never reads. The package is sans-I/O and runs on the driver's goroutine.
@@ -81,19 +80,16 @@ func New(dependencies Dependencies, config Config) *Gateway {
 // GetConfig returns the limits, with their defaults applied.
 func (g *Gateway) GetConfig() Config { return g.config }
 
+// GetMaxRequestBytes returns the size limit of an authenticated client's request, in either protocol.
+func (g *Gateway) GetMaxRequestBytes() int {
+	return g.config.MaxPayloadBytes + wire.MaxClientBodyBytes - wire.MaxPayloadBytes
+}
+
 // GetStatistics returns the current counters.
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics
 	statistics.ConnectionCount = len(g.clients)
 	return statistics
-}
-
-// Accept is the stream.Acceptor for connections of the native protocol.
-func (g *Gateway) Accept(conn stream.Conn) stream.Handler {
-	s := new(session)
-	s.subscriber.Sink = s
-	g.Register(&s.Client, conn, s)
-	return s
 }
 
 // Poll runs the clients' timers and returns the next deadline.

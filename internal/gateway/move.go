@@ -93,6 +93,16 @@ func (g *Gateway) moveClients() time.Duration {
 	return deadline
 }
 
+// AdmitProducer returns true if the client may connect. Otherwise it has closed the connection, so that
+// producer tries the other gateways first.
+func (c *Client) AdmitProducer(producer uint64) bool {
+	if c.gateway.shouldRejectConnection(producer) {
+		c.rejectConnection()
+		return false
+	}
+	return true
+}
+
 // shouldRejectConnection reports whether a connecting producer should try the other gateways first.
 func (g *Gateway) shouldRejectConnection(producer uint64) bool {
 	searchingSince := g.mover.searchingSince

@@ -1,6 +1,14 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/filter"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// MaxFilterCount limits a connection's filter subscriptions, each of which has a cursor per shard.
+const MaxFilterCount = 10_000
 
 // CanPublish reports whether the client's token permits publishing to topic. Unlike CheckPublish, it counts nothing.
 func (c *Client) CanPublish(topic []byte) bool { return c.identity.CanPublish(topic) }
@@ -8,4 +16,18 @@ func (c *Client) CanPublish(topic []byte) bool { return c.identity.CanPublish(to
 // GetPublishDelay returns the time until CheckPublish no longer refuses a publish for the rate limit.
 func (c *Client) GetPublishDelay() time.Duration {
 	return max(c.publishTokensFullAt+c.gateway.publishInterval-c.gateway.Clock.Now-time.Second, 0)
+}
+
+// CheckFilter returns nil if a client that has filterCount filters among subscriptionCount
+// subscriptions may add one to pattern.
+func (c *Client) CheckFilter(pattern []byte, filterCount, subscriptionCount int) *Refusal {
+	switch err := filter.Validate(string(pattern)); {
+	case err != nil:
+		return c.gateway.refuse(wire.StatusInvalid, "%v", err)
+	case !c.identity.CanFilter(pattern):
+		return c.gateway.refuse(wire.StatusForbidden, "the token of subject %q does not permit the filter %q", c.identity.Subject, string(pattern))
+	case filterCount >= MaxFilterCount:
+		return c.gateway.refuse(wire.StatusRateLimit, "the connection is at its limit of %d filters", MaxFilterCount)
+	}
+	return c.CheckSubscriptionLimit(subscriptionCount)
 }

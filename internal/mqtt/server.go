@@ -74,7 +74,7 @@ type Server struct {
 func New(host *gateway.Gateway, random *rand.Rand) *Server {
 	return &Server{
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
-		maxPacketBytes: host.GetConfig().GetMaxRequestBytes(),
+		maxPacketBytes: host.GetMaxRequestBytes(),
 	}
 }
 

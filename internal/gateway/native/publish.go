@@ -1,4 +1,4 @@
-package gateway
+package native
 
 import (
 	"time"
@@ -8,38 +8,38 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func (s *session) handlePublish(body []byte) error {
+func (c *connection) handlePublish(body []byte) error {
 	var frame wire.Publish
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
 	tag := ingress.Tag{Counter: frame.Counter, Attempt: frame.Attempt}
-	if refusal := s.CheckPublish(frame.Topic, len(frame.Payload)); refusal != nil {
-		s.HandleResult(tag, refusal.Status, wire.Position{}, []byte(refusal.Detail))
+	if refusal := c.CheckPublish(frame.Topic, len(frame.Payload)); refusal != nil {
+		c.HandleResult(tag, refusal.Status, wire.Position{}, []byte(refusal.Detail))
 		return nil
 	}
 	// The clocks wrap, and the client's estimate can drift ahead.
-	transitMillis := max(int32(s.getClockMillis()-frame.SentAtMillis), 0)
+	transitMillis := max(int32(c.getClockMillis()-frame.SentAtMillis), 0)
 	publish := ingress.Publish{
-		Producer: s.producer, PublishHeader: frame.PublishHeader, TransitAge: time.Duration(transitMillis) * time.Millisecond,
-		Topic: frame.Topic, Publisher: s.publisher, Headers: frame.Headers, Payload: frame.Payload,
+		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: time.Duration(transitMillis) * time.Millisecond,
+		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers, Payload: frame.Payload,
 	}
-	if !s.gateway.Ingress.Publish(s, tag, &publish) {
-		s.PauseProposals()
+	if !c.gateway.Ingress.Publish(c, tag, &publish) {
+		c.PauseProposals()
 	}
 	return nil
 }
 
 // HandleResult implements ingress.Sink.
-func (s *session) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
+func (c *connection) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
 	urgency := stream.Deferred
 	if status != wire.StatusAcknowledged {
 		// A retry, and so a delivery, may wait for this result.
 		urgency = stream.Normal
 		if status == wire.StatusTooOld {
-			s.SendHeartbeat()
+			c.SendHeartbeat()
 		}
 	}
 	result := wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail}
-	s.Conn.Commit(result.Append(s.Conn.Buffer(len(detail))), urgency)
+	c.Conn.Commit(result.Append(c.Conn.Buffer(len(detail))), urgency)
 }

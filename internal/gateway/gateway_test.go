@@ -1,4 +1,4 @@
-package gateway
+package gateway_test
 
 import (
 	"fmt"
@@ -6,13 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/native"
 	"github.com/hivelane/hivelane/internal/link"
 	"github.com/hivelane/hivelane/internal/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestPublishReachesSubscriberUntilUnsubscribe(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	c := f.connect(newHello(""))
 	c.subscribe(7, "a")
 	c.send(f.newPublish(1, "a", 10))
@@ -44,7 +46,7 @@ func TestProtocolErrorEndsOnlyItsConnection(t *testing.T) {
 		{[]link.Frame{newHello(""), rawFrame{byte(wire.TypePublish), 0, 0, 0xff}}, "above the limit"},
 	} {
 		t.Run(test.expected, func(t *testing.T) {
-			f := newFixture(t, Config{})
+			f := newFixture(t, gateway.Config{})
 			validClient, invalidClient := f.connect(newHello("")), f.dial()
 			invalidClient.send(test.frames...)
 			invalidClient.expectDisconnection(wire.StatusInvalid, test.expected)
@@ -54,7 +56,7 @@ func TestProtocolErrorEndsOnlyItsConnection(t *testing.T) {
 }
 
 func TestLimitsRefuseTheRequestAlone(t *testing.T) {
-	f := newFixture(t, Config{MaxPayloadBytes: 100, MaxSubscriptionCount: 1, MaxPublishRate: 2})
+	f := newFixture(t, gateway.Config{MaxPayloadBytes: 100, MaxSubscriptionCount: 1, MaxPublishRate: 2})
 	c := f.connect(newHello(""))
 	c.send(&wire.Subscribe{ID: 1, Topic: []byte("a/+")})
 	c.expectSubscribeFailure(wire.StatusInvalid, `"a/+"`)
@@ -80,7 +82,7 @@ func TestLimitsRefuseTheRequestAlone(t *testing.T) {
 }
 
 func TestMissingRoleIsNamed(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters = nil, nil, nil
 	c := f.connect(newHello(""))
 	c.send(f.newPublish(1, "a", 1), &wire.Unsubscribe{}, &wire.Subscribe{Topic: []byte("a")})
@@ -89,7 +91,7 @@ func TestMissingRoleIsNamed(t *testing.T) {
 }
 
 func TestDelayedPublishIsRefusedWithTheClock(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	c, publish := f.connect(newHello("")), f.newPublish(1, "a", 1)
 	f.RunFor(wire.MaxTransitAge + time.Second)
 	c.send(publish)
@@ -98,12 +100,12 @@ func TestDelayedPublishIsRefusedWithTheClock(t *testing.T) {
 }
 
 func TestSilentConnectionsAreReleased(t *testing.T) {
-	f, hello := newFixture(t, Config{}), newHello("")
+	f, hello := newFixture(t, gateway.Config{}), newHello("")
 	hello.KeepaliveMillis = 500
 	withoutHello, silent, pinging := f.dial(), f.connect(hello), f.connect(hello)
 	silent.subscribe(1, "a")
 	for range 3 {
-		f.RunFor(minIdleTimeout / 2)
+		f.RunFor(native.MinIdleTimeout / 2)
 		pinging.send(pingFrame)
 	}
 	withoutHello.expectDisconnection(wire.StatusTooOld, "handshake did not finish within 10s")
@@ -113,28 +115,28 @@ func TestSilentConnectionsAreReleased(t *testing.T) {
 	}
 	// The gateway's own pause is not the client's silence.
 	f.node.Pause()
-	f.RunFor(2 * minIdleTimeout)
+	f.RunFor(2 * native.MinIdleTimeout)
 	f.node.Resume()
-	f.RunFor(maxLateness / 2)
+	f.RunFor(gateway.MaxLateness / 2)
 	pinging.send(pingFrame)
-	if f.RunFor(minIdleTimeout / 2); pinging.isClosed {
+	if f.RunFor(native.MinIdleTimeout / 2); pinging.isClosed {
 		t.Fatal("the pinging client was closed after the gateway's pause")
 	}
 }
 
 func TestStoppedSubscriberHoldsBoundedMemoryAndLosesNothing(t *testing.T) {
 	const messageCount, payloadBytes = 400, 100 << 10 // More than the cache of egress holds.
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	subscriber := f.connect(newHello(""))
 	subscriber.subscribe(1, "a")
 	subscriber.setReadPaused(true)
-	conn, publisher := f.gateway.clients[0].Conn, f.connect(newHello(""))
+	conn, publisher := f.gateway.GetFirstClient().Conn, f.connect(newHello(""))
 	for index := range uint64(messageCount) {
 		publisher.send(f.newPublish(index+1, "a", payloadBytes))
 		publisher.expectResult(wire.StatusAcknowledged, "")
 	}
-	if queuedBytes := conn.QueuedBytes(); queuedBytes == 0 || queuedBytes > computeDeliveryLimit(1)+payloadBytes {
-		t.Fatalf("%d bytes are queued, expected up to one message above %d", queuedBytes, computeDeliveryLimit(1))
+	if queuedBytes := conn.QueuedBytes(); queuedBytes == 0 || queuedBytes > gateway.ComputeDeliveryLimit(1)+payloadBytes {
+		t.Fatalf("%d bytes are queued, expected up to one message above %d", queuedBytes, gateway.ComputeDeliveryLimit(1))
 	}
 	subscriber.setReadPaused(false)
 	for index := range uint64(messageCount) {
@@ -147,20 +149,20 @@ func TestStoppedSubscriberHoldsBoundedMemoryAndLosesNothing(t *testing.T) {
 
 func TestClientThatReadsNoAnswersIsNotRead(t *testing.T) {
 	const requestCount = 60_000
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	c := f.connect(newHello(""))
 	c.setReadPaused(true)
 	c.send(slices.Repeat([]link.Frame{&wire.Subscribe{Topic: []byte("#")}}, requestCount)...)
 	f.RunFor(time.Second)
-	if queuedBytes := f.gateway.clients[0].Conn.QueuedBytes(); queuedBytes > minDeliveryQueueBytes+maxAnswerQueueBytes+64<<10 {
-		t.Fatalf("%d bytes are queued, expected about %d", queuedBytes, minDeliveryQueueBytes+maxAnswerQueueBytes)
+	if queuedBytes := f.gateway.GetFirstClient().Conn.QueuedBytes(); queuedBytes > gateway.MinDeliveryQueueBytes+gateway.MaxAnswerQueueBytes+64<<10 {
+		t.Fatalf("%d bytes are queued, expected about %d", queuedBytes, gateway.MinDeliveryQueueBytes+gateway.MaxAnswerQueueBytes)
 	}
 	c.setReadPaused(false)
 	f.WaitUntil(10*time.Second, "every answer", func() bool { return len(c.bodies[wire.TypeSubscribeFailure]) == requestCount })
 }
 
 func TestBackpressureKeepsEveryPublishOnce(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	c := f.connect(newHello(""))
 	f.Brokers[0].Pause()
 	for index := range uint64(20) {
@@ -181,11 +183,11 @@ func TestBackpressureKeepsEveryPublishOnce(t *testing.T) {
 // saturatedNetwork always has a long write queue.
 type saturatedNetwork struct{ stream.Network }
 
-func (saturatedNetwork) PendingWriteCount() int { return maxAdmissionWriteCount }
+func (saturatedNetwork) PendingWriteCount() int { return gateway.MaxAdmissionWriteCount }
 
 func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
 	const clientCount = 400
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	connected := f.connect(newHello(""))
 	connected.subscribe(1, "a")
 	var clients []*testClient
@@ -199,7 +201,7 @@ func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
 		}
 	})
 	connected.subscribe(2, "a")
-	if count := f.gateway.admissions.clients.Len(); count < clientCount/2 {
+	if count := f.gateway.CountWaitingClients(); count < clientCount/2 {
 		t.Fatalf("%d clients wait when the connected client has its answer, expected most of %d", count, clientCount)
 	}
 	for _, c := range clients {
@@ -208,7 +210,7 @@ func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
 }
 
 func TestServicesMoveFirst(t *testing.T) {
-	f, serviceHello := newFixture(t, Config{}), newHello("")
+	f, serviceHello := newFixture(t, gateway.Config{}), newHello("")
 	serviceHello.KeepaliveMillis = 500
 	phone, service := f.connect(newHello("")), f.connect(serviceHello)
 	f.RunOn(f.node.Process, func() { f.gateway.Drain(time.Second) })
@@ -218,7 +220,7 @@ func TestServicesMoveFirst(t *testing.T) {
 }
 
 func TestDrainMovesClientsEvenly(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	var clients []*testClient
 	for range 10 {
 		clients = append(clients, f.connect(newHello("")))
@@ -231,17 +233,17 @@ func TestDrainMovesClientsEvenly(t *testing.T) {
 	late := f.dial()
 	late.send(newHello(""))
 	late.expectDisconnection(wire.StatusBusy, "shutting down")
-	f.WaitUntil(time.Second+goAwayTimeout, "no connection", func() bool { return f.gateway.GetStatistics().ConnectionCount == 0 })
+	f.WaitUntil(time.Second+gateway.GoAwayTimeout, "no connection", func() bool { return f.gateway.GetStatistics().ConnectionCount == 0 })
 }
 
 func TestIsolatedGatewayMovesClientsAndThenRefuses(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	c := f.connect(newHello(""))
 	f.Brokers[0].Kill()
-	f.RunFor(isolationDelay / 2)
+	f.RunFor(gateway.IsolationDelay / 2)
 	c.send(f.newPublish(1, "a", 1))
 	c.expectResult(wire.StatusBusy, "")
-	f.WaitUntil(isolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
+	f.WaitUntil(gateway.IsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
 	searching := f.dial()
 	searching.send(newHello(""))
 	searching.expectDisconnection(wire.StatusBusy, "cannot reach most brokers")
@@ -255,11 +257,11 @@ func TestIsolatedGatewayMovesClientsAndThenRefuses(t *testing.T) {
 }
 
 func TestSilentBrokersMoveClientsAtOnce(t *testing.T) {
-	f := newFixture(t, Config{})
+	f := newFixture(t, gateway.Config{})
 	c := f.connect(newHello(""))
 	f.Brokers[0].Pause()
 	f.WaitUntil(2*time.Second, "the link's timeout", f.node.Routes.IsIsolated)
-	f.WaitUntil(2*timedOutIsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
+	f.WaitUntil(2*gateway.TimedOutIsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
 }
 
 func TestTokenBindsPermissionsAndProducer(t *testing.T) {
@@ -300,7 +302,7 @@ func TestTokenExpiryAndRefresh(t *testing.T) {
 }
 
 func TestLimitOutOfRangeIsAnError(t *testing.T) {
-	for _, config := range []Config{{MaxPayloadBytes: wire.MaxPayloadBytes + 1}, {MaxSubscriptionCount: -1}, {MaxPublishRate: -1}, {HandshakeTimeout: -1}} {
+	for _, config := range []gateway.Config{{MaxPayloadBytes: wire.MaxPayloadBytes + 1}, {MaxSubscriptionCount: -1}, {MaxPublishRate: -1}, {HandshakeTimeout: -1}} {
 		if config.Validate() == nil {
 			t.Errorf("Validate(%+v) = nil, expected an error", config)
 		}
@@ -312,7 +314,7 @@ func FuzzSession(fuzz *testing.F) {
 	fuzz.Add((&wire.Publish{PublishHeader: wire.PublishHeader{Counter: 1}, Topic: []byte("a")}).Append((&wire.RefreshToken{}).Append(nil)))
 	fuzz.Add((&wire.SubscribeFilter{ID: 2, Partition: wire.AllShards, Filter: []byte("a/#")}).Append(nil))
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
-		f := newFixture(t, Config{})
+		f := newFixture(t, gateway.Config{})
 		validClient, c := f.connect(newHello("")), f.connect(newHello(""))
 		c.send(rawFrame(data))
 		f.RunFor(10 * time.Millisecond)

@@ -1,0 +1,20 @@
+package gateway
+
+import "github.com/hivelane/hivelane/internal/auth"
+
+// The tests speak the native protocol, whose package imports this one, so they are external and need these names.
+const (
+	MaxLateness            = maxLateness
+	MaxHeartbeatInterval   = maxHeartbeatInterval
+	MaxAnswerQueueBytes    = maxAnswerQueueBytes
+	MaxAdmissionWriteCount = maxAdmissionWriteCount
+	GoAwayTimeout          = goAwayTimeout
+	IsolationDelay         = isolationDelay
+	TimedOutIsolationDelay = timedOutIsolationDelay
+)
+
+func (g *Gateway) GetFirstClient() *Client            { return g.clients[0] }
+func (g *Gateway) CountWaitingClients() int           { return g.admissions.clients.Len() }
+func (g *Gateway) SetVerifier(verifier auth.Verifier) { g.config.Verifier = verifier }
+
+var ComputeDeliveryLimit = computeDeliveryLimit

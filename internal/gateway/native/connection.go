@@ -1,0 +1,224 @@
+// Package native speaks the client protocol of the SDK on top of ingress and egress. Package gateway
+// provides what it shares with MQTT. It is sans-I/O and runs on the driver's goroutine.
+package native
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxHelloBytes keeps a connection that has not authenticated from holding a large buffer.
+	maxHelloBytes = 32 << 10
+	// A client is closed after missedKeepaliveCount keepalive intervals of silence, but no sooner than
+	// MinIdleTimeout: a fast keepalive is for the client to detect a dead gateway.
+	missedKeepaliveCount = 3
+	MinIdleTimeout       = 10 * time.Second
+	maxKeepalive         = time.Hour
+	// requestsPerTurn bounds one read's subscribes and other slow requests to about 200 µs.
+	requestsPerTurn = 256
+)
+
+// connection is one client of the native protocol.
+type connection struct {
+	subscriber egress.Subscriber
+	gateway.Client
+	gateway       *gateway.Gateway
+	producer      uint64
+	hasSubscribed bool
+	lastPongAt    time.Duration
+	filters       *filterSet
+}
+
+// Accept starts to serve conn, a new connection of g.
+func Accept(g *gateway.Gateway, conn stream.Conn) stream.Handler {
+	c := &connection{gateway: g}
+	c.subscriber.Sink = c
+	g.Register(&c.Client, conn, c)
+	return c
+}
+
+// HandleData implements stream.Handler.
+func (c *connection) HandleData(data []byte) (consumedBytes int) {
+	c.NoteData(c.subscriber.CountSubscriptions())
+	for requestCount := 0; c.CanRead() && consumedBytes < len(data); {
+		frameType, body, frameBytes, err := c.splitFrame(data[consumedBytes:])
+		switch {
+		case err != nil:
+		case frameBytes == 0:
+			// The client's ping may be queued behind a large frame on a slow network.
+			if c.IsActive() && c.gateway.Clock.Now-c.lastPongAt >= c.GetHeartbeatInterval() {
+				c.SendHeartbeat()
+			}
+			return consumedBytes
+		case frameType == wire.TypePublish:
+			err = c.handlePublish(body)
+		case requestCount == requestsPerTurn:
+			c.Yield()
+			return consumedBytes
+		case c.isOpeningRequest(frameType) && !c.AdmitRequest():
+			return consumedBytes
+		default:
+			requestCount++
+			err = c.handleRequest(frameType, body)
+		}
+		if err != nil {
+			c.Disconnect(wire.StatusInvalid, err.Error())
+		}
+		if !c.AreProposalsPaused() {
+			consumedBytes += frameBytes
+		}
+	}
+	if c.IsClosed() {
+		return len(data)
+	}
+	return consumedBytes
+}
+
+// isOpeningRequest reports whether a frame is one that every reconnecting client sends. Later requests
+// never wait, so that a storm does not stop a connected service.
+func (c *connection) isOpeningRequest(frameType wire.Type) bool {
+	return frameType == wire.TypeHello || frameType == wire.TypeSubscribe && !c.hasSubscribed
+}
+
+func (c *connection) splitFrame(data []byte) (frameType wire.Type, body []byte, frameBytes int, err error) {
+	if c.IsActive() {
+		return wire.SplitFrame(data, c.gateway.GetMaxRequestBytes())
+	}
+	if wire.Type(data[0]) != wire.TypeHello {
+		return 0, nil, 0, fmt.Errorf("the connection starts with %.16q, expected a hello frame of the Hivelane protocol", data)
+	}
+	return wire.SplitFrame(data, maxHelloBytes)
+}
+
+// handleRequest handles every frame but a publish. After PauseProposals, the frame is offered again.
+func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
+	switch frameType {
+	case wire.TypeHello:
+		return c.handleHello(body)
+	case wire.TypePing:
+		// Queued bytes show the client as much as a pong, and one that never reads gets no more of them.
+		if c.Conn.QueuedBytes() < gateway.MinDeliveryQueueBytes {
+			c.SendHeartbeat()
+		}
+		return nil
+	case wire.TypeSubscribe:
+		return c.handleSubscribe(body)
+	case wire.TypeUnsubscribe:
+		return c.handleUnsubscribe(body)
+	case wire.TypeSubscribeFilter:
+		return c.handleSubscribeFilter(body)
+	case wire.TypeSaveCheckpoint:
+		return c.handleSaveCheckpoint(body)
+	case wire.TypeRefreshToken:
+		return c.handleRefreshToken(body)
+	}
+	return fmt.Errorf("frame type %d is not a request of protocol version %d", frameType, wire.ClientProtocolVersion)
+}
+
+func (c *connection) handleHello(body []byte) error {
+	var hello wire.Hello
+	if err := hello.Decode(body); err != nil {
+		return err
+	}
+	keepalive := time.Duration(hello.KeepaliveMillis) * time.Millisecond
+	switch {
+	case c.IsActive():
+		return fmt.Errorf("frame type %d, a hello, is only allowed first", wire.TypeHello)
+	case hello.Version != wire.ClientProtocolVersion:
+		return fmt.Errorf("protocol version is %d, expected %d", hello.Version, wire.ClientProtocolVersion)
+	case keepalive == 0 || keepalive > maxKeepalive:
+		return fmt.Errorf("keepalive is %s, expected 1ms to %s", keepalive, maxKeepalive)
+	}
+	if !c.AdmitProducer(hello.Producer) {
+		return nil
+	}
+	c.Authenticate(hello.Token, func(err error) {
+		c.disconnectIfRejected(err)
+		if err == nil && c.Activate(hello.Name, max(missedKeepaliveCount*keepalive, MinIdleTimeout), keepalive/2) {
+			c.producer = c.BindProducer(hello.Producer)
+			c.sendWelcome()
+		}
+	})
+	return nil
+}
+
+func (c *connection) sendWelcome() {
+	g := c.gateway
+	c.lastPongAt = g.Clock.Now
+	welcome := wire.Welcome{
+		ClockMillis: c.getClockMillis(), Roles: g.Self.Roles,
+		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
+	}
+	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
+}
+
+func (c *connection) handleRefreshToken(body []byte) error {
+	var refresh wire.RefreshToken
+	if err := refresh.Decode(body); err != nil {
+		return err
+	}
+	c.VerifyToken(refresh.Token, func(err error) {
+		// A refresh has no answer, so the connection can continue until its current token expires. The
+		// client then connects again with the new one.
+		if errors.Is(err, auth.ErrKeysUnavailable) {
+			return
+		}
+		c.disconnectIfRejected(err)
+		if err == nil {
+			c.endForbiddenSubscriptions()
+		}
+	})
+	return nil
+}
+
+func (c *connection) disconnectIfRejected(tokenErr error) {
+	if tokenErr != nil {
+		c.Disconnect(wire.StatusForbidden, tokenErr.Error())
+	}
+}
+
+func (c *connection) getClockMillis() uint32 { return wire.ConvertToClockMillis(c.gateway.Clock.Now) }
+
+// HandleDrain implements stream.Handler.
+func (c *connection) HandleDrain() {
+	c.NoteDrain()
+	c.filters.resume()
+	if c.gateway.Egress != nil {
+		c.gateway.Egress.ResumeSubscriber(&c.subscriber)
+	}
+}
+
+// HandleClose implements stream.Handler.
+func (c *connection) HandleClose(error) {
+	c.Release()
+	c.filters.unsubscribeAll()
+	if c.gateway.Egress != nil {
+		c.gateway.Egress.RemoveSubscriber(&c.subscriber)
+	}
+}
+
+// SendFailure implements gateway.Protocol.
+func (c *connection) SendFailure(status wire.Status, detail string) {
+	failure := wire.Failure{Status: status, Detail: detail}
+	c.Conn.Commit(failure.Append(c.Conn.Buffer(len(detail))), stream.Normal)
+}
+
+// SendGoAway implements gateway.Protocol.
+func (c *connection) SendGoAway() {
+	c.Conn.Commit(wire.AppendEmptyFrame(c.Conn.Buffer(0), wire.TypeGoAway), stream.Normal)
+}
+
+// SendHeartbeat implements gateway.Protocol.
+func (c *connection) SendHeartbeat() {
+	c.lastPongAt = c.gateway.Clock.Now
+	pong := wire.Pong{ClockMillis: c.getClockMillis()}
+	c.Conn.Commit(pong.Append(c.Conn.Buffer(0)), stream.Deferred)
+}

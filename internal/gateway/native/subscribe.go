@@ -1,0 +1,74 @@
+package native
+
+import (
+	"github.com/hivelane/hivelane/internal/egress"
+	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (c *connection) handleSubscribe(body []byte) error {
+	c.hasSubscribed = true
+	var request wire.Subscribe
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	if refusal := c.CheckSubscribe(request.Topic, c.subscriber.CountSubscriptions()); refusal != nil {
+		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
+	} else if err := c.gateway.Egress.Subscribe(&c.subscriber, &request); err != nil {
+		// The failure names only the ID, so no subscription with that ID may continue.
+		c.gateway.Egress.Unsubscribe(&c.subscriber, request.ID)
+		c.sendSubscribeFailure(request.ID, wire.StatusInvalid, err.Error())
+	}
+	return nil
+}
+
+func (c *connection) handleUnsubscribe(body []byte) error {
+	var request wire.Unsubscribe
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	c.filters.unsubscribe(request.ID)
+	if c.gateway.Egress != nil {
+		c.gateway.Egress.Unsubscribe(&c.subscriber, request.ID)
+	}
+	return nil
+}
+
+func (c *connection) endForbiddenSubscriptions() {
+	c.filters.revoke(c.GetIdentity().CanFilter)
+	if c.gateway.Egress != nil {
+		c.gateway.Egress.RevokeSubscriptions(&c.subscriber, c.GetIdentity().CanSubscribe)
+	}
+}
+
+// ConfirmSubscription implements egress.Sink.
+func (c *connection) ConfirmSubscription(subscription *egress.Subscription) {
+	subscribed := wire.Subscribed{ID: subscription.GetID(), Cursor: subscription.GetCursor()}
+	c.Conn.Commit(subscribed.Append(c.Conn.Buffer(0)), stream.Normal)
+}
+
+// DeliverMessage implements egress.Sink.
+func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence uint64, content []byte) bool {
+	if !c.CanDeliver(c.subscriber.CountSubscriptions()) {
+		return false
+	}
+	message := wire.Message{ID: subscription.GetID(), Sequence: sequence, Content: content}
+	c.Conn.Commit(message.Append(c.Conn.Buffer(len(content))), stream.Normal)
+	return true
+}
+
+// ReportGap implements egress.Sink.
+func (c *connection) ReportGap(subscription *egress.Subscription, reason wire.GapReason) {
+	gap := wire.Gap{ID: subscription.GetID(), Reason: reason, Cursor: subscription.GetCursor()}
+	c.Conn.Commit(gap.Append(c.Conn.Buffer(0)), stream.Normal)
+}
+
+// FailSubscription implements egress.Sink.
+func (c *connection) FailSubscription(subscription *egress.Subscription, status wire.Status, detail string) {
+	c.sendSubscribeFailure(subscription.GetID(), status, detail)
+}
+
+func (c *connection) sendSubscribeFailure(id uint32, status wire.Status, detail string) {
+	failure := wire.SubscribeFailure{ID: id, Status: status, Detail: detail}
+	c.Conn.Commit(failure.Append(c.Conn.Buffer(len(detail))), stream.Normal)
+}
