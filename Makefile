@@ -7,7 +7,7 @@ build:
 	CGO_ENABLED=0 go build -o bin/hivelane ./cmd/hivelane
 
 # The simulator and the model checker share nothing between goroutines, so the race detector would only slow them down.
-SINGLE_THREADED := /internal/(sim|replica/model)$$
+SINGLE_THREADED := /internal/(testing/sim|broker/replica/model)$$
 
 test:
 	go test -race $$(go list ./... | grep -vE '$(SINGLE_THREADED)')
@@ -18,8 +18,8 @@ test:
 lint:
 	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
 	npm run lint
-	flake8 --max-line-length 120 internal/mqtt/testdata
-	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/mqtt/testdata
+	flake8 --max-line-length 120 internal/gateway/mqtt/testdata
+	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/gateway/mqtt/testdata
 	git grep -lI -E '^#!/(usr/)?bin/(env )?(ba)?sh' | xargs shellcheck
 	promtool test rules deploy/monitoring/alerts_test.yml
 

@@ -18,7 +18,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/servers"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/textfile"
+	"github.com/hivelane/hivelane/internal/base/textfile"
 )
 
 const (

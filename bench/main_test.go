@@ -14,8 +14,8 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/report"
 	"github.com/hivelane/hivelane/bench/internal/worker"
-	"github.com/hivelane/hivelane/internal/devcluster"
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
 // smallWorkload has phones and services, churn, reconnects and topics that end.

@@ -7,9 +7,9 @@ import (
 	"hash/crc32"
 	"sync"
 
-	"github.com/hivelane/hivelane/internal/filter"
-	"github.com/hivelane/hivelane/internal/subscription"
+	"github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // IsFilter reports whether name has a wildcard, so that Subscribe takes it for a filter.

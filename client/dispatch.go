@@ -3,7 +3,7 @@ package client
 import (
 	"sync"
 
-	"github.com/hivelane/hivelane/internal/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 )
 
 // eventBatches are held only from the first queued event to the end of its dispatch.

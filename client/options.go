@@ -10,9 +10,9 @@ import (
 	"net"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/clientcore"
-	"github.com/hivelane/hivelane/internal/hostaddress"
-	"github.com/hivelane/hivelane/internal/producer"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/hostaddress"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

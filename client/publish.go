@@ -8,8 +8,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/hivelane/hivelane/internal/clientcore"
-	"github.com/hivelane/hivelane/internal/producer"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

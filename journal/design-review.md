@@ -17,7 +17,7 @@ It did not read the catalog, retention or filter code line by line.
 | Deliver | `egress.handleFeedMessage`, `distributeMessage` | Into each subscriber's send queue |
 
 The path is direct: it crosses no goroutine or channel, and each copy is into a store or a send queue. The SDK and MQTT share
-`internal/producer`; both protocols share ingress and egress. No structural change was called for.
+`internal/sdk/producer`; both protocols share ingress and egress. No structural change was called for.
 
 ## Checks of the whole tree
 
@@ -109,7 +109,7 @@ Commit 45eb21d fixes both. `TestOneOwnerCannotLockOutTheOthers` failed on each b
 | `golangci-lint` | One formatting error |
 | Size | No file above 450 lines |
 | New switches | None in the server. The benchmark has `--phone-sdk`, which checks its phone loop against the whole SDK |
-| Logic written twice | The benchmark had its own prefetch beside `internal/prefetch`; 494658a removes it |
+| Logic written twice | The benchmark had its own prefetch beside `internal/base/prefetch`; 494658a removes it |
 | Vocabulary | `ledger` is now `usageAccount`, and `dissolveSecondaries` is `resetSecondaries` |
 
 Left as it is:
@@ -161,7 +161,7 @@ the simulator, most of `internal/wire`, or most tests.
 |---|---|---|
 | `.ci/run` on two cores | hashicorp/raft handles heartbeats on each connection's goroutine. One that arrived during a shutdown wrote to the closed store and panicked, and two at once could lower the term | 8a04106 passes them to Raft's main goroutine. A lock around the store would have fixed only the panic |
 | A delay injected into the catalog's log writes | After that fix, heartbeats waited behind a follower's write. Writes of 0.6 s did no harm, but with 1.2 s the lease ended in every term, and no cluster formed | 5118c0e answers a heartbeat of the current term at once, which changes no state. With 1.2 s, a test cluster forms in 14 s, as it did before 8a04106 |
-| Reading | Six places read a text file, each in its own way. `--tls-ca` rejected a file with a byte order mark | `internal/textfile` |
+| Reading | Six places read a text file, each in its own way. `--tls-ca` rejected a file with a byte order mark | `internal/base/textfile` |
 | Reading | After a gap notice, the page of `examples/rider` kept its old position | It takes the notice's position |
 | `hivelane pub` at an admin port | The error was about a frame of 5,264,468 bytes | It names the wrong port |
 

@@ -29,7 +29,7 @@ others gets a gap notice.
 
 ## What the simulator found
 
-`go test ./internal/sim -run TestFiltersUnderFaults -filter-seeds N` runs three services that are redeployed and repartitioned under the
+`go test ./internal/testing/sim -run TestFiltersUnderFaults -filter-seeds N` runs three services that are redeployed and repartitioned under the
 simulator's faults. At first the test forbade a "lost" gap unless the configuration permitted loss; a seed with a real generation
 reset showed that the oracle's record is the right condition.
 

@@ -12,7 +12,7 @@ keeps nothing that must survive it, and the client may return through another on
 | Codec | Time | Allocations |
 |---|---|---|
 | `eclipse/paho.golang/packets` | 7.3, 7.4, 10.1 µs | 33 |
-| `internal/mqtt/packet` | 0.33, 0.38, 0.40 µs | 0 |
+| `internal/gateway/mqtt/packet` | 0.33, 0.38, 0.40 µs | 0 |
 
 A whole publish and delivery through one node with all roles takes 3.4 to 4.1 µs (`BenchmarkEcho`), so Paho's codec
 would have tripled it. It also reads from an `io.Reader` and has only MQTT 5. The tests use it as the client's codec,

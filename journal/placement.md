@@ -7,7 +7,7 @@ the failure spreads. The placement must also respect machines and zones, and mov
 
 ## Options
 
-All rows are 60 brokers, 1,024 shards and 3 replicas, from `go test -v -run TestStaggeringSpreadsACrashThinly ./internal/placement`.
+All rows are 60 brokers, 1,024 shards and 3 replicas, from `go test -v -run TestStaggeringSpreadsACrashThinly ./internal/catalog/placement`.
 "Cells" narrow the scatter width by staggering only inside disjoint sets of brokers. The last column is a model, not a load
 test: equal traffic per shard, with the dead replica's share split between the two survivors.
 
@@ -35,7 +35,7 @@ spread evenly over 20,000 topics. Every answer was correct. Repair was off, so t
 compares 6 s before with 6 s after, in one run per placement.
 
 ```sh
-git checkout "$(git log --format=%H --grep='^Add ring and cell placements')" -- internal/placement    # and rebuild
+git checkout "$(git log --format=%H --grep='^Add ring and cell placements')" -- internal/catalog/placement    # and rebuild
 HIVELANE_EXPERIMENT_PLACEMENT=ring python3 journal/experiments/survivor_load.py bin/hivelane bin/hivelane-bench    # or 12, or unset
 ```
 
@@ -66,7 +66,7 @@ covers the 19 s after the crash.
 
 ```sh
 git checkout e19e391        # d6dc216 removes the experiment
-HIVELANE_EXPERIMENT_PLACEMENT=ring go test ./internal/sim -run TestCrashLoad -v -seed 1 -utilization 0.92    # or 6, 12, 30, or unset
+HIVELANE_EXPERIMENT_PLACEMENT=ring go test ./internal/testing/sim -run TestCrashLoad -v -seed 1 -utilization 0.92    # or 6, 12, 30, or unset
 ```
 
 | Placement | Load added to the worst survivor, no limit | At 80%: saturated brokers, longest pause | At 92% |

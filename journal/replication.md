@@ -53,7 +53,7 @@ The first attempt to run the random schedules had no bound on frames per tick, s
 
 ## The model
 
-`internal/replica/model` searches all states of an abstraction in which any prefix may reach any member at any time.
+`internal/broker/replica/model` searches all states of an abstraction in which any prefix may reach any member at any time.
 
 | Bounds | States | Result |
 |---|---|---|

@@ -16,7 +16,7 @@ The leader encodes at the pace of the transfer queue, not of the link, so a slow
 itself wait meanwhile, at least 2 ms per MiB. The receiver decodes each chunk into a second state and swaps at the end. The bytes of
 a snapshot are unchanged; a hash of a full shard's snapshot is equal before and after.
 
-`go test ./internal/topic -run xxx -bench 'SnapshotOfTopics|FullShard' -benchtime 3x`, on shared cores, in ms:
+`go test ./internal/broker/topic -run xxx -bench 'SnapshotOfTopics|FullShard' -benchtime 3x`, on shared cores, in ms:
 
 | Shard | Encode, whole | Decode, whole | Longest encoding step | Longest decoding step |
 |---|---|---|---|---|

@@ -94,7 +94,7 @@ last 10 minutes. The gateways stayed at 86 to 96 in those samples. With restarts
 **The simulator** passed `-run TestSeeds -first-seed 9200001 -seeds 50000` (20.2 million acknowledged publishes, 2.1 million faults,
 238 h of virtual time), and every scenario with `-scenario-seeds 30 -filter-seeds 1000`.
 
-**A second checker** shares no code with `internal/history` and is not in the repository. Its clients are SDK subscribers that stay or
+**A second checker** shares no code with `internal/testing/history` and is not in the repository. Its clients are SDK subscribers that stay or
 resume, filters that change their partition count with cursors and checkpoints, publishers that time out and call `RetryPublish`, and
 Paho Go over TCP and WebSocket. It detected each of nine corruptions of a record, such as a dropped, swapped or late delivery. It passed six
 one-host runs (random signals at f = 1 and 2, TLS, a lost catalog, a stalling broker, and separate ingress and egress nodes with

@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/hostaddress"
+	"github.com/hivelane/hivelane/internal/sdk/hostaddress"
 )
 
 // adminProbeInterval is the wait for one address of a name before the next is probed as well.

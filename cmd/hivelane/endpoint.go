@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/hivelane/hivelane/internal/textfile"
+	"github.com/hivelane/hivelane/internal/base/textfile"
 )
 
 // The defaults are the first gateway of a default `hivelane dev`.

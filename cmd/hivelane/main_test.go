@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }

@@ -12,10 +12,10 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/host"
 	"github.com/hivelane/hivelane/internal/node"
-	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/node/host"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -115,9 +115,9 @@ func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IPVar(&config.PeerSource, "peer-source", nil, "local address of the connections to other nodes")
 	flags.BoolVar(&config.ReusePort, "reuse-port", false, "share the client ports with other gateways on this host")
 	flags.BoolVar(&config.ProxyProtocol, "proxy-protocol", false, "require a load balancer's PROXY header on the client ports")
-	flags.Var(choice{(*string)(&config.Loop.IOModel), []string{string(transport.IOModelEpoll), string(transport.IOModelGoroutines)}},
+	flags.Var(choice{(*string)(&config.Loop.IOModel), []string{string(eventloop.IOModelEpoll), string(eventloop.IOModelGoroutines)}},
 		"io-model", "how to wait for sockets (default epoll on Linux)")
-	flags.Var(newChoice((*string)(&config.Loop.Spin), string(transport.SpinAuto), string(transport.SpinOn), string(transport.SpinOff)),
+	flags.Var(newChoice((*string)(&config.Loop.Spin), string(eventloop.SpinAuto), string(eventloop.SpinOn), string(eventloop.SpinOff)),
 		"spin", "poll instead of sleeping while messages flow, for lower latency at 100% CPU; auto is on if pinned to one CPU")
 }
 

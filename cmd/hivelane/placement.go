@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/placement"
 	"github.com/hivelane/hivelane/internal/node"
-	"github.com/hivelane/hivelane/internal/placement"
 )
 
 // maxPlacementBrokers bounds the pair counters, whose size is quadratic in the number of brokers.

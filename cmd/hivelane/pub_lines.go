@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/base/fifo"
 )
 
 // maxPendingLineCount bounds the lines whose outcome is not printed yet; reading then waits.

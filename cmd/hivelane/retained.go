@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hivelane/hivelane/internal/filter"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 type retainedOptions struct {

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/devcluster"
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
 func TestRetained(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/hivelane/hivelane/internal/textfile"
+	"github.com/hivelane/hivelane/internal/base/textfile"
 )
 
 const (

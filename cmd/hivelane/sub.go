@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/filter"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 const subConnectTimeout = 10 * time.Second

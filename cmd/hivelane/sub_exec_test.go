@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/devcluster"
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
 func formatNumberLines(first, last int) string {

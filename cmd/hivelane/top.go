@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/hivelane/hivelane/internal/admin"
-	"github.com/hivelane/hivelane/internal/telemetry"
+	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/node/admin"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"

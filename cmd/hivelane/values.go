@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/hivelane/hivelane/internal/textfile"
+	"github.com/hivelane/hivelane/internal/base/textfile"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/hivelane/hivelane/internal/history"
+	"github.com/hivelane/hivelane/internal/testing/history"
 )
 
 // printProgress prints the latest fault of report with its pause.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/browsertest"
-	"github.com/hivelane/hivelane/internal/devcluster"
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/browsertest"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/link"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

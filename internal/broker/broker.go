@@ -13,11 +13,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/link"
-	"github.com/hivelane/hivelane/internal/replica"
-	"github.com/hivelane/hivelane/internal/retention"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/broker/replica"
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/failover"
-	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/fifo"
-	"github.com/hivelane/hivelane/internal/filter"
-	"github.com/hivelane/hivelane/internal/link"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
-	"github.com/hivelane/hivelane/internal/link"
-	"github.com/hivelane/hivelane/internal/sim/simnet"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package broker
 import (
 	"slices"
 
-	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

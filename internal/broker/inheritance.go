@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package broker
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/broker/topic"
 )
 
 // calibrationIntervalCount refresh intervals let two monotonic clocks drift apart by far less than one.

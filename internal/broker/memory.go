@@ -1,7 +1,7 @@
 package broker
 
 import (
-	"github.com/hivelane/hivelane/internal/link"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

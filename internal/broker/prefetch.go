@@ -3,8 +3,8 @@ package broker
 import (
 	"unsafe"
 
-	"github.com/hivelane/hivelane/internal/prefetch"
-	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -3,8 +3,8 @@ package broker
 import (
 	"slices"
 
-	"github.com/hivelane/hivelane/internal/link"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -3,10 +3,10 @@ package broker
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/failover"
-	"github.com/hivelane/hivelane/internal/replica"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/topic"
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/broker/replica"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

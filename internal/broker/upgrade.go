@@ -1,7 +1,7 @@
 package broker
 
 import (
-	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/internal/fakegroups"
 	"github.com/hivelane/hivelane/internal/wire"

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/fifo"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
 // Reading a request costs a third of writing its answer. In a reconnect storm the answers would

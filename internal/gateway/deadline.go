@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/failover"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -9,13 +9,13 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/egress"
-	"github.com/hivelane/hivelane/internal/fifo"
-	"github.com/hivelane/hivelane/internal/filterfeed"
-	"github.com/hivelane/hivelane/internal/ingress"
-	"github.com/hivelane/hivelane/internal/route"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/telemetry"
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

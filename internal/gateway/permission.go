@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/filter"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // MaxFilterCount limits a connection's filter subscriptions, each of which has a cursor per shard.

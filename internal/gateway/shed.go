@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/failover"
+	"github.com/hivelane/hivelane/internal/base/failover"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/admin"
-	"github.com/hivelane/hivelane/internal/engine"
-	"github.com/hivelane/hivelane/internal/telemetry"
+	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
 )
 
 // catalogTimeout limits how long a scrape or the live page waits for the catalog.

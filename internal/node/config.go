@@ -8,12 +8,12 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/host"
-	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/node/host"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -61,7 +61,7 @@ type Config struct {
 	Auth     auth.Config
 	Insecure bool
 
-	Loop    transport.Config
+	Loop    eventloop.Config
 	Broker  broker.Config
 	Gateway gateway.Config
 
@@ -146,7 +146,7 @@ func (c *Config) validateExposure() error {
 		return errors.New("--jwks-url, --token-issuer and --token-audience need --credentials")
 	}
 	for _, listener := range c.listListeners() {
-		if address := *listener.address; address != "" && !c.Insecure && !transport.IsLoopbackHost(address) {
+		if address := *listener.address; address != "" && !c.Insecure && !eventloop.IsLoopbackHost(address) {
 			return fmt.Errorf("%s %s is reachable from other machines: set --credentials (see `hivelane credentials`), "+
 				"or --insecure to let anyone who reaches it read, publish and administer", listener.flag, address)
 		}
@@ -173,7 +173,7 @@ func (c *Config) resolveLimits() (err error) {
 	case c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--shutdown-timeout=%s, expected a positive duration", c.ShutdownTimeout)
 	}
-	if err := transport.CheckConnectionLimit(c.Loop.MaxClientConnections); err != nil {
+	if err := eventloop.CheckConnectionLimit(c.Loop.MaxClientConnections); err != nil {
 		return fmt.Errorf("--max-connections: %w", err)
 	}
 	return nil

@@ -8,7 +8,7 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
-	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/node/engine"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/admin"
-	"github.com/hivelane/hivelane/internal/engine"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -25,7 +25,7 @@ const (
 
 // clientListener is a bound port and the protocol that it will serve.
 type clientListener struct {
-	*transport.Listener
+	*eventloop.Listener
 	protocol    string
 	getAcceptor func(e *engine.Engine) stream.Acceptor
 }
@@ -33,12 +33,12 @@ type clientListener struct {
 func (n *node) bindPorts() (err error) {
 	config := &n.config
 	config.Loop.Logger, config.Loop.PeerDialer, config.Loop.HandshakeTimeout = n.logger, n.dialer, config.Gateway.HandshakeTimeout
-	if n.loop, err = transport.NewLoop(config.Loop); err != nil {
+	if n.loop, err = eventloop.NewLoop(config.Loop); err != nil {
 		return err
 	}
 	n.addCleanup(n.loop.Close)
 
-	if n.peerPort, err = transport.ListenPeers(config.PeerListen, n.credentials.PeerTLS, n.logger); err != nil {
+	if n.peerPort, err = eventloop.ListenPeers(config.PeerListen, n.credentials.PeerTLS, n.logger); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	n.addCleanup(func() { n.peerPort.Close() })
@@ -53,16 +53,16 @@ func (n *node) bindPorts() (err error) {
 	refusal := wire.Failure{Status: wire.StatusBusy, Detail: fmt.Sprintf("node %q is at its connection limit", config.Name)}
 	getNativeAcceptor := func(e *engine.Engine) stream.Acceptor { return e.AcceptClient }
 	getMQTTAcceptor := func(e *engine.Engine) stream.Acceptor { return e.MQTT.Accept }
-	webSocket := &transport.WebSocketConfig{AllowedOrigins: config.WebSocketOrigins}
+	webSocket := &eventloop.WebSocketConfig{AllowedOrigins: config.WebSocketOrigins}
 	return errors.Join(
-		n.bindClientPort("client", transport.ListenerConfig{Address: config.ClientListen, Refusal: refusal.Append(nil)}, getNativeAcceptor),
+		n.bindClientPort("client", eventloop.ListenerConfig{Address: config.ClientListen, Refusal: refusal.Append(nil)}, getNativeAcceptor),
 		// MQTT has no refusal that both of its versions can read before the server knows the client's.
-		n.bindClientPort("mqtt", transport.ListenerConfig{Address: config.MQTTListen}, getMQTTAcceptor),
-		n.bindClientPort("websocket", transport.ListenerConfig{Address: config.WebSocketListen, WebSocket: webSocket}, getMQTTAcceptor),
+		n.bindClientPort("mqtt", eventloop.ListenerConfig{Address: config.MQTTListen}, getMQTTAcceptor),
+		n.bindClientPort("websocket", eventloop.ListenerConfig{Address: config.WebSocketListen, WebSocket: webSocket}, getMQTTAcceptor),
 	)
 }
 
-func (n *node) bindClientPort(protocol string, config transport.ListenerConfig, getAcceptor func(*engine.Engine) stream.Acceptor) error {
+func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, getAcceptor func(*engine.Engine) stream.Acceptor) error {
 	if config.Address == "" {
 		return nil
 	}
@@ -77,13 +77,13 @@ func (n *node) bindClientPort(protocol string, config transport.ListenerConfig, 
 
 // startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.
 func (n *node) startHTTPServers(ctx context.Context) {
-	n.serveHTTP(ctx, n.peerPort.Listener(transport.ServiceTelemetry), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems))
+	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems))
 	if n.adminListener == nil {
 		return
 	}
 	registry := n.newMetricRegistry()
 	registry.MustRegister(credentialCollector{n})
-	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(transport.ServiceTelemetry)}
+	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(eventloop.ServiceTelemetry)}
 	config := admin.Config{
 		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(),
 		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
@@ -92,7 +92,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	if n.credentials.ClientTLS != nil {
 		listener, config.CheckToken = tls.NewListener(listener, n.credentials.ClientTLS), n.credentials.CheckAdminToken
 	} else {
-		config.IsLoopback = transport.IsLoopbackHost(n.config.AdminListen)
+		config.IsLoopback = eventloop.IsLoopbackHost(n.config.AdminListen)
 	}
 	n.serveHTTP(ctx, listener, admin.NewHandler(config))
 }

@@ -6,24 +6,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/broker"
-	"github.com/hivelane/hivelane/internal/egress"
-	"github.com/hivelane/hivelane/internal/engine"
-	"github.com/hivelane/hivelane/internal/filterfeed"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/ingress"
-	"github.com/hivelane/hivelane/internal/link"
-	"github.com/hivelane/hivelane/internal/mqtt"
-	"github.com/hivelane/hivelane/internal/route"
-	"github.com/hivelane/hivelane/internal/telemetry"
-	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt"
+	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // statistics is a copy of the tiers' plain counters, so that the message path needs no atomic operation.
 // Those of an absent tier are zero.
 type statistics struct {
-	loop    transport.Statistics
+	loop    eventloop.Statistics
 	links   link.Statistics
 	routes  route.Statistics
 	broker  broker.Statistics

@@ -18,11 +18,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/hivelane/hivelane/internal/assignment"
-	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/catalog"
-	"github.com/hivelane/hivelane/internal/engine"
-	"github.com/hivelane/hivelane/internal/transport"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -34,10 +34,10 @@ type node struct {
 	self   wire.NodeInfo
 	// credentials is the zero value on a node without TLS and authentication.
 	credentials auth.Credentials
-	dialer      transport.PeerDialer
+	dialer      eventloop.PeerDialer
 
-	loop            *transport.Loop
-	peerPort        *transport.PeerPort
+	loop            *eventloop.Loop
+	peerPort        *eventloop.PeerPort
 	clientListeners []clientListener
 	adminListener   net.Listener
 	agent           *catalog.Agent
@@ -122,11 +122,11 @@ func (n *node) loadCredentials(ctx context.Context) error {
 		}
 		n.credentials = *credentials
 	}
-	n.dialer = transport.PeerDialer{TLS: n.credentials.PeerTLS, SourceIP: n.config.PeerSource}
+	n.dialer = eventloop.PeerDialer{TLS: n.credentials.PeerTLS, SourceIP: n.config.PeerSource}
 	return nil
 }
 
-func (n *node) newServiceDialer(service transport.Service) func(context.Context, string) (net.Conn, error) {
+func (n *node) newServiceDialer(service eventloop.Service) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		return n.dialer.DialService(ctx, address, service)
 	}
@@ -143,13 +143,13 @@ func (n *node) startAgent() (err error) {
 	}
 	agentConfig := catalog.Config{
 		Self: n.self, Bootstrap: config.Bootstrap, Join: config.Join, Cluster: config.Cluster, RepairDelay: config.RepairDelay,
-		DialRPC: n.newServiceDialer(transport.ServiceCatalogRPC), DialRaft: n.newServiceDialer(transport.ServiceCatalogRaft),
+		DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), DialRaft: n.newServiceDialer(eventloop.ServiceCatalogRaft),
 		ExplicitSettings: config.ExplicitSettings, Logger: n.logger,
 	}
 	if config.isBroker() {
 		agentConfig.DataDirectory = config.DataDirectory
-		agentConfig.RPCListener = n.peerPort.Listener(transport.ServiceCatalogRPC)
-		agentConfig.RaftListener = n.peerPort.Listener(transport.ServiceCatalogRaft)
+		agentConfig.RPCListener = n.peerPort.Listener(eventloop.ServiceCatalogRPC)
+		agentConfig.RaftListener = n.peerPort.Listener(eventloop.ServiceCatalogRaft)
 	}
 	if n.agent, err = catalog.Start(agentConfig); err != nil {
 		return err

@@ -17,11 +17,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/admin"
-	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/browsertest"
-	"github.com/hivelane/hivelane/internal/devcluster"
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/testing/browsertest"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
 // hotTopic would clear a terminal and run a script if it were not shown as text.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/node/engine"
 )
 
 // problemsTimeout keeps a stuck event loop from hiding the problems that are known without it.

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/devcluster"
-	"github.com/hivelane/hivelane/internal/devcluster/devclustertest"
-	"github.com/hivelane/hivelane/internal/history"
-	"github.com/hivelane/hivelane/internal/verify"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/testing/verify"
 )
 
 const testTimeout = 2 * time.Minute

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/engine"
+	"github.com/hivelane/hivelane/internal/node/engine"
 )
 
 // safeStopPollInterval is moderate because each query makes every broker send a report.

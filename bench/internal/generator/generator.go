@@ -19,7 +19,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/fifo"
+	"github.com/hivelane/hivelane/internal/base/fifo"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/prefetch"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 )
 
 // subscriber is one client of a group. The generator's mutex guards it, its subscription and its attachment.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 const (

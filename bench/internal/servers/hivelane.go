@@ -12,8 +12,8 @@ import (
 	"slices"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, options Options) error {

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/node/auth"
 )
 
 // startMosquitto starts one server, because Mosquitto has no clustering. It uses one core.

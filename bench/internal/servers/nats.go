@@ -16,7 +16,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 // natsGCPercent trades memory for fewer collections; Go's default is 100. The servers together stay

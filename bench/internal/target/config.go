@@ -10,7 +10,7 @@ import (
 	"net"
 	"strings"
 
-	"github.com/hivelane/hivelane/internal/textfile"
+	"github.com/hivelane/hivelane/internal/base/textfile"
 )
 
 // The names of the targets.

@@ -9,7 +9,7 @@ import (
 	"math"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
 // splitPacket is a bufio.SplitFunc.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/clientcore"
-	"github.com/hivelane/hivelane/internal/prefetch"
-	"github.com/hivelane/hivelane/internal/producer"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
-	"github.com/hivelane/hivelane/internal/clientcore"
-	"github.com/hivelane/hivelane/internal/prefetch"
-	"github.com/hivelane/hivelane/internal/stream"
-	"github.com/hivelane/hivelane/internal/timer"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 )
 
 // phoneLoop drives the SDK's protocol core for all the phones of a process from one goroutine.

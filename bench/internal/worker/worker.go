@@ -24,7 +24,7 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/generator"
 	"github.com/hivelane/hivelane/bench/internal/host"
-	nodehost "github.com/hivelane/hivelane/internal/host"
+	nodehost "github.com/hivelane/hivelane/internal/node/host"
 )
 
 const (

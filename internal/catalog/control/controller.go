@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
-	"github.com/hivelane/hivelane/internal/placement"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/placement"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

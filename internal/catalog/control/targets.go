@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/assignment"
-	"github.com/hivelane/hivelane/internal/invariant"
-	"github.com/hivelane/hivelane/internal/placement"
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/placement"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 func (c *processCluster) waitForNodeState(node *devcluster.Node, expected string) {

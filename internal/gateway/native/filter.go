@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hivelane/hivelane/internal/fifo"
-	"github.com/hivelane/hivelane/internal/filterfeed"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -3,8 +3,8 @@ package native
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/ingress"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

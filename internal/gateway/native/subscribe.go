@@ -1,8 +1,8 @@
 package native
 
 import (
-	"github.com/hivelane/hivelane/internal/egress"
-	"github.com/hivelane/hivelane/internal/stream"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

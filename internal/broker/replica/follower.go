@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// following is a member's state while another member leads.
+type following struct {
+	// matchIndex is the highest index at which the log is known to equal that of this term's leader.
+	matchIndex uint64
+	// leaderLink is set together with Group.leader.
+	leaderLink Link
+	// unreportedWeight is not zero while the group is in the Set's report queue.
+	unreportedWeight int
+	// hasRejected limits a follower to one rejection for all the appends that were in flight.
+	hasRejected bool
+	// snapshot is set while chunks arrive.
+	snapshot *incomingSnapshot
+}
+
+// acceptLeader checks the term of a leader's frame. Only a frame that came directly establishes
+// contact, because only then does the same link report the leader's failure or resignation.
+func (g *Group) acceptLeader(leader wire.Member, term uint64, isDirect bool) (bool, error) {
+	switch {
+	case term == g.term && (g.leader == leader || g.role == roleFollower && !isDirect):
+		return true, nil
+	case term < g.term:
+		if link := g.set.links[leader.Node]; link != nil && isDirect {
+			header, progress := g.makeHeader(leader.ID), wire.Progress{Flags: wire.ProgressRejected}
+			link.Commit(progress.Append(link.Buffer(0), &header), stream.Immediate)
+		}
+		return false, nil
+	case term == g.term && g.role == roleLeader:
+		return false, fmt.Errorf("shard %d: member %d claims to lead term %d, which member %d leads", g.shard, leader.ID, term, g.self.ID)
+	}
+	g.becomeFollower(term)
+	if link := g.set.links[leader.Node]; link != nil && isDirect {
+		g.setLeader(leader, link)
+	}
+	return true, nil
+}
+
+func (g *Group) handleAppend(leader wire.Member, term uint64, r *wire.Reader) error {
+	frame := &g.set.receivedAppend
+	if err := frame.Read(r); err != nil {
+		return err
+	}
+	if isCurrent, err := g.acceptLeader(leader, term, len(frame.Holders) == 0); !isCurrent {
+		return err
+	}
+	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
+		g.rejectAppend(frame.Flags)
+		return nil
+	}
+	endIndex, err := g.storeEntries(frame.PreviousIndex, frame.Entries)
+	if err != nil {
+		return fmt.Errorf("shard %d: append after index %d: %w", g.shard, frame.PreviousIndex, err)
+	}
+	g.following.matchIndex, g.following.hasRejected = max(g.following.matchIndex, endIndex), false
+
+	frame.Holders = append(frame.Holders, g.self.ID)
+	if len(frame.Chain) > 0 {
+		g.forwardAppend(frame, leader.ID)
+	} else if frame.Flags&wire.AppendAcknowledge != 0 {
+		g.acknowledgeIndex = endIndex
+	}
+
+	commitIndex := min(frame.CommitIndex, g.following.matchIndex)
+	// An entry of an earlier term can be on a majority and still be overwritten. The test of
+	// lastIndex makes the latest configuration the one that governs the entry.
+	if endIndex == g.log.lastIndex && g.log.lastTerm == g.term {
+		frame.Holders = append(frame.Holders, leader.ID)
+		if g.configurations.getLatest().isQuorum(frame.Holders) {
+			commitIndex = endIndex
+		}
+	}
+	g.commitThrough(commitIndex)
+	g.log.compactThrough(min(frame.CompactIndex, g.commitIndex))
+	g.reportAppend(frame)
+	return nil
+}
+
+func (g *Group) rejectAppend(flags wire.AppendFlags) {
+	switch {
+	case flags&wire.AppendProbe != 0:
+		g.sendProgress(wire.ProgressProbeReply, stream.Immediate)
+		g.following.hasRejected = false
+	case !g.following.hasRejected || flags&wire.AppendReportNow != 0:
+		g.sendProgress(wire.ProgressRejected, stream.Immediate)
+		g.following.hasRejected = true
+	}
+}
+
+// storeEntries merges the entries that follow index into the log, and returns the last one's index.
+func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
+	var entry wire.Entry
+	for len(entries) > 0 {
+		size := wire.MeasureEntry(entries)
+		if size == 0 || !g.HasState() {
+			return 0, fmt.Errorf("%w entry at index %d", wire.ErrMalformed, index+1)
+		}
+		encoded := entries[:size]
+		entries, index = entries[size:], index+1
+		entry.Load(encoded)
+		if index <= g.log.lastIndex {
+			if index <= g.commitIndex || g.log.getTerm(index) == entry.Term {
+				continue
+			}
+			g.log.truncateAfter(index - 1)
+			g.configurations = g.configurations.truncateAfter(index - 1)
+			g.following.matchIndex = min(g.following.matchIndex, index-1)
+		}
+		if wire.CommandKind(entry.Command[0]) == wire.CommandConfiguration {
+			next := configuration{index: index}
+			if err := next.Decode(entry.Command); err != nil {
+				return 0, err
+			}
+			g.configurations = append(g.configurations, next)
+		}
+		g.log.data = append(g.log.data, encoded...)
+		g.log.finishAppend(entry.Term)
+		g.storedLogTime, g.storedAt = entry.LogTime, g.set.getRunningTime()
+	}
+	return index, nil
+}
+
+func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
+	next := frame.Chain[0]
+	link := g.set.links[next.Node]
+	if link == nil {
+		g.sendProgress(wire.ProgressChainBroken, stream.Immediate)
+		return
+	}
+	forwarded, header := *frame, g.makeHeader(next.ID)
+	forwarded.Chain, header.From = frame.Chain[1:], leader
+	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), &header), selectUrgency(frame.Flags))
+}
+
+func (g *Group) reportAppend(frame *wire.Append) {
+	switch {
+	case frame.Flags&wire.AppendProbe != 0:
+		g.sendProgress(wire.ProgressProbeReply, stream.Immediate)
+	case g.hasReaders && g.commitIndex < g.log.lastIndex && len(frame.Entries) > 0:
+		g.sendProgress(wire.ProgressAwaitsCommit, stream.Immediate)
+	case frame.Flags&wire.AppendReportNow != 0:
+		g.sendProgress(0, stream.Immediate)
+	case frame.Flags&wire.AppendBatched != 0:
+		g.sendProgress(0, stream.Deferred)
+	case len(frame.Entries) > 0:
+		g.set.deferReport(g, len(frame.Entries))
+	}
+}
+
+func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
+	link := g.following.leaderLink
+	if link == nil {
+		return
+	}
+	if g.set.isLeaving {
+		flags |= wire.ProgressLeaving
+	}
+	if g.hasReaders {
+		flags |= wire.ProgressHasReaders
+	}
+	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
+	link.Commit(progress.Append(link.Buffer(0), &header), urgency)
+}

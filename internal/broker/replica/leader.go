@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxBatchBytes is the size at which a batch of entries is split into another frame.
+	maxBatchBytes = 256 << 10
+	// A leader answers StatusBusy while every commit point's link holds more than maxLinkBacklogBytes,
+	// or while its uncommitted entries exceed maxUncommittedBytes.
+	maxLinkBacklogBytes = 4 << 20
+	maxUncommittedBytes = 32 << 20
+	// maxLogBytes bounds the committed entries kept for a lagging follower, which otherwise gets a
+	// snapshot. Above maxTotalLogBytes in all of a broker's logs, none are kept for a bypassed one.
+	maxLogBytes      = 16 << 20
+	maxTotalLogBytes = 256 << 20
+	// urgencyDuration is how long a follower's ProgressAwaitsCommit makes every member report at once.
+	urgencyDuration = 200 * time.Millisecond
+)
+
+// leadership is a member's state for the one term that it leads.
+type leadership struct {
+	// chains partition the streaming followers; the first commitChainCount of them end in a commit point.
+	chains           []chain
+	commitChainCount int
+	followers        []*follower
+	// sentIndex is the last entry that was broadcast.
+	sentIndex uint64
+	secondary secondaryState
+	// noOpIndex is the term's first entry.
+	noOpIndex uint64
+	// The indexes that the last broadcast carried.
+	announcedCommitIndex, announcedCompactIndex uint64
+	// stallCount is the number of supervisions that have waited for awaitedIndex to commit.
+	stallCount                     int
+	awaitedIndex                   uint64
+	urgentUntil, nextSupervisionAt time.Duration
+	// isUnsent and isSupervised say that the group is in Set.unsent and has a timer.
+	isUnsent, isSupervised bool
+	// hasBroadcast is cleared at each supervision, to recognize an idle group.
+	hasBroadcast bool
+	handOver     handOver
+}
+
+func (g *Group) becomeLeader() {
+	g.role, g.leadership = roleLeader, &leadership{sentIndex: g.log.lastIndex, noOpIndex: g.log.lastIndex + 1}
+	g.setLeader(g.self, nil)
+	g.set.statistics.ElectionCount++
+	g.set.statistics.LeaderCount++
+	g.set.logger.Debug("leader elected", "shard", g.shard, "term", g.term)
+	g.set.reschedule(g, stream.Never)
+	g.appendEntry(0, 0, wire.TickCommand)
+	g.updateFollowers()
+}
+
+// resign tells the followers, since the link that stays up would never reveal it.
+func (g *Group) resign() {
+	for _, f := range g.leadership.followers {
+		g.releaseFollower(f)
+	}
+	g.leadership = nil
+	g.set.statistics.LeaderCount--
+}
+
+// Propose appends command, which must not be empty, and returns StatusAcknowledged if it did. The
+// entry is sent in the next Set.Poll. Control commands are exempt from backpressure.
+func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
+	switch {
+	case g.role != roleLeader || g.leadership.handOver.successor != nil:
+		return wire.StatusNotLeader
+	case !isControl && !g.leadership.isUnsent && g.isCongested():
+		return wire.StatusBusy
+	}
+	g.appendEntry(origin, cookie, command)
+	return wire.StatusAcknowledged
+}
+
+func (g *Group) isCongested() bool {
+	l := g.leadership
+	if g.hasStalled() && g.commitIndex < l.awaitedIndex || g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
+		return true
+	}
+	for index := range l.commitChainCount {
+		if l.chains[index].link.QueuedBytes() <= maxLinkBacklogBytes {
+			return false
+		}
+	}
+	return l.commitChainCount > 0
+}
+
+func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
+	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.getRunningTime()
+	entry := wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
+	g.log.data = entry.Append(g.log.data)
+	g.log.finishAppend(g.term)
+	g.requestBroadcast()
+}
+
+func (g *Group) requestBroadcast() {
+	if !g.leadership.isUnsent {
+		g.leadership.isUnsent = true
+		g.set.unsent = append(g.set.unsent, g)
+	}
+}
+
+// isCommitAwaited reports whether anything waits for the leader itself to learn of a commit.
+func (g *Group) isCommitAwaited() bool {
+	l := g.leadership
+	return l.commitChainCount == 0 || g.hasReaders || !g.isConfigurationCommitted() || g.set.clock.Now < l.urgentUntil
+}
+
+// broadcast sends the unsent entries, or else the commit index alone, down every chain.
+func (g *Group) broadcast() {
+	l := g.leadership
+	if l == nil || !l.isUnsent {
+		return
+	}
+	l.isUnsent, l.hasBroadcast = false, true
+	l.announcedCommitIndex, l.announcedCompactIndex = g.commitIndex, g.log.baseIndex
+	var flags wire.AppendFlags
+	if l.handOver.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
+		flags = wire.AppendReportNow
+	}
+	afterIndex := l.sentIndex
+	l.sentIndex = g.log.lastIndex
+	for index := range l.chains {
+		if !l.isSecondary(index) {
+			g.sendToChain(&l.chains[index], afterIndex, l.sentIndex, flags)
+		}
+	}
+	l.secondary.unsentBytes += g.log.countBytesAfter(afterIndex)
+	if flags != 0 || afterIndex == l.sentIndex || l.secondary.hasReaders || l.secondary.unsentBytes >= maxBatchedBytes {
+		g.sendToSecondaries(flags)
+	}
+	g.requestSupervision()
+	if l.commitChainCount == 0 {
+		g.acknowledgeIndex = g.log.lastIndex
+		g.advanceCommit()
+	}
+}
+
+// sendToChain sends the entries in (afterIndex, throughIndex] in as many frames as they need, at least one.
+func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wire.AppendFlags) {
+	for isFirst := true; isFirst || afterIndex < throughIndex; isFirst = false {
+		endIndex := g.log.findBatchEnd(afterIndex, throughIndex, maxBatchBytes)
+		g.sendEntries(c.link, c.head.ID, afterIndex, endIndex, flags|c.flags, c.tail)
+		afterIndex = endIndex
+	}
+}
+
+// sendEntries sends the entries in (afterIndex, throughIndex].
+func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
+	header := g.makeHeader(to)
+	frame := wire.Append{
+		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
+		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
+		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex),
+	}
+	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), &header), selectUrgency(flags))
+}
+
+func selectUrgency(flags wire.AppendFlags) stream.Urgency {
+	if flags&wire.AppendBatched != 0 {
+		return stream.Deferred
+	}
+	return stream.Immediate
+}
+
+// advanceCommit commits the highest index of this term that a quorum holds, and compacts the log.
+func (g *Group) advanceCommit() {
+	l := g.leadership
+	commitIndex := g.commitIndex
+	if len(g.configurations.getLatest().Voters) == 1 && g.isHeldByQuorum(l.sentIndex) {
+		commitIndex = l.sentIndex
+	}
+	for _, f := range l.followers {
+		if f.matchIndex > commitIndex && g.isHeldByQuorum(f.matchIndex) {
+			commitIndex = f.matchIndex
+		}
+	}
+	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() {
+		wasReconfiguring := !g.isConfigurationCommitted()
+		g.commitThrough(commitIndex)
+		if g.set.clock.Now < l.urgentUntil {
+			g.requestBroadcast()
+		}
+		if wasReconfiguring {
+			g.advanceMembership()
+		}
+	}
+	g.compactLog()
+}
+
+func (g *Group) isHeldByQuorum(index uint64) bool {
+	if index < g.leadership.noOpIndex {
+		return false
+	}
+	holders := append(g.set.memberIDs[:0], g.self.ID)
+	for _, f := range g.leadership.followers {
+		if f.matchIndex >= index {
+			holders = append(holders, f.ID)
+		}
+	}
+	g.set.memberIDs = holders
+	return g.configurations.getLatest().isQuorum(holders)
+}
+
+// compactLog discards what every responsive follower holds. An unreachable one is not waited for:
+// if it returns, a snapshot and a backfill cost less than logs that grow during every failover.
+func (g *Group) compactLog() {
+	index := g.commitIndex
+	g.flushSecondaries(index)
+	if excessBytes := len(g.log.getBytes(g.log.baseIndex, index)) - maxLogBytes; excessBytes <= 0 || g.isLogKeptForSnapshot(excessBytes) {
+		for _, f := range g.leadership.followers {
+			// A learner that has reported nothing starts from a snapshot anyway.
+			heldIndex := max(f.matchIndex, f.snapshotIndex)
+			isGivenUp := g.set.totalLogBytes > maxTotalLogBytes && f.state != followerStreaming && f.snapshotIndex <= f.matchIndex
+			if f.isResponsive() && !isGivenUp && (heldIndex > 0 || g.configurations.getLatest().isVoter(f.ID)) {
+				index = min(index, heldIndex)
+			}
+		}
+	}
+	g.log.compactThrough(index)
+}

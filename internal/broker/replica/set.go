@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// timerResolution is the shortest time between two scans of the groups' deadlines.
+	timerResolution = 2 * time.Millisecond
+	// maxPollInterval is the longest time between two calls of Poll in a process that is not paused.
+	maxPollInterval = 500 * time.Millisecond
+)
+
+// Link is a session with another broker. stream.Conn describes its send queue.
+type Link interface {
+	Buffer(sizeHint int) []byte
+	Commit(buffer []byte, urgency stream.Urgency)
+	QueuedBytes() int
+	// IsSuspected reports whether the broker has just been far slower than the others.
+	IsSuspected() bool
+	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
+	IsQuarantined() bool
+	// IsRecovering reports whether the broker was quarantined too recently to take leaderships back.
+	IsRecovering() bool
+}
+
+// FrameTypes lists the frames that Set.HandleFrame takes.
+var FrameTypes = []wire.Type{
+	wire.TypeAppend, wire.TypeProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
+	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk,
+}
+
+// Statistics are a Set's counters.
+type Statistics struct {
+	CommittedEntryCount uint64
+	ElectionCount       uint64
+	SnapshotCount       uint64
+	BypassCount         uint64
+	LeaderCount         int
+}
+
+// Set holds one broker's groups and batches their work, so that everything bound for one peer in one
+// loop iteration shares a write.
+type Set struct {
+	clock  *stream.Clock
+	random *rand.Rand
+	logger *slog.Logger
+	links  map[wire.NodeID]Link
+	// warmUntil is the end of each link's linkWarmUp.
+	warmUntil map[wire.NodeID]time.Duration
+	// groups and deadlines are indexed by shard.
+	groups           []*Group
+	deadlines        []time.Duration
+	earliestDeadline time.Duration
+
+	// unsent lists the leaders with something to broadcast.
+	unsent    []*Group
+	reports   reportQueue
+	transfers transferQueue
+	// nextHandOverAt paces leadership transfers, each of which moves a shard's feeds.
+	nextHandOverAt  time.Duration
+	isLeaving       bool
+	roundTripMargin time.Duration
+	// runningTime is the result of getRunningTime at polledAt.
+	runningTime, polledAt time.Duration
+	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
+	totalLogBytes int
+
+	// Scratch space, so that the message path does not allocate.
+	receivedAppend wire.Append
+	appliedEntry   wire.Entry
+	memberIDs      []wire.MemberID
+	upcoming       []upcomingFrame
+
+	statistics Statistics
+}
+
+// NewSet returns a Set without groups.
+func NewSet(shardCount int, clock *stream.Clock, random *rand.Rand, logger *slog.Logger) *Set {
+	s := &Set{
+		clock: clock, random: random, logger: logger,
+		links: make(map[wire.NodeID]Link), warmUntil: make(map[wire.NodeID]time.Duration),
+		groups: make([]*Group, shardCount), deadlines: make([]time.Duration, shardCount), earliestDeadline: stream.Never,
+	}
+	for shard := range s.deadlines {
+		s.deadlines[shard] = stream.Never
+	}
+	return s
+}
+
+// GetStatistics returns the current counters.
+func (s *Set) GetStatistics() Statistics { return s.statistics }
+
+// SetRoundTripMargin extends the timeouts by margin for each round trip that they cover.
+func (s *Set) SetRoundTripMargin(margin time.Duration) { s.roundTripMargin = margin }
+
+// AddGroup creates self's replica: a founder if record lists it as one, and otherwise an empty learner.
+func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.Shard, machine StateMachine) *Group {
+	if s.groups[shard] != nil {
+		invariant.Panicf("shard %d already has member %d", shard, s.groups[shard].self.ID)
+	}
+	g := &Group{
+		set: s, machine: machine, shard: shard, generation: record.Generation, self: self, record: record,
+		configurations: make(configurationHistory, 1),
+	}
+	if containsMember(record.Founders, self.ID) {
+		g.commitIndex = foundingIndex
+		g.configurations[0] = configuration{Configuration: wire.Configuration{Voters: record.Founders}, index: foundingIndex}
+	}
+	g.log.reset(g.commitIndex, 0)
+	s.groups[shard] = g
+	g.scheduleCampaign()
+	return g
+}
+
+// RemoveGroup fences and forgets a replica.
+func (s *Set) RemoveGroup(g *Group) {
+	g.fence()
+	s.groups[g.shard] = nil
+	s.totalLogBytes -= g.countedLogBytes
+}
+
+// HandlePeerUp starts to use a new session with a broker.
+func (s *Set) HandlePeerUp(node wire.NodeID, link Link) {
+	s.links[node], s.warmUntil[node] = link, s.clock.Now+linkWarmUp
+	s.notifyGroups(node, link)
+}
+
+// HandlePeerDown reports the end of a session, and so the possible loss of frames.
+func (s *Set) HandlePeerDown(node wire.NodeID) {
+	delete(s.links, node)
+	delete(s.warmUntil, node)
+	s.notifyGroups(node, nil)
+}
+
+func (s *Set) notifyGroups(node wire.NodeID, link Link) {
+	for _, g := range s.groups {
+		if g != nil {
+			g.handleLinkChange(node, link)
+		}
+	}
+}
+
+// Leave hands over every leadership, and asks the other leaders to route around this broker.
+func (s *Set) Leave() {
+	s.isLeaving = true
+	for _, g := range s.groups {
+		switch {
+		case g == nil:
+		case g.role == roleLeader:
+			s.schedule(g, s.clock.Now)
+		default:
+			g.sendProgress(0, stream.Immediate)
+		}
+	}
+}
+
+// HandleFrame processes one of FrameTypes from a linked broker. It does not retain body.
+func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) error {
+	r := wire.NewReader(body)
+	var header wire.GroupHeader
+	header.Read(&r)
+	if err := r.Finish("group header"); err != nil || int(header.Shard) >= len(s.groups) {
+		return err
+	}
+	g := s.groups[header.Shard]
+	if g == nil || g.generation != header.Generation || g.self.ID != header.To || g.role == roleFenced {
+		if link := s.links[sender]; link != nil && frameType == wire.TypeAppend {
+			header.To, header.From = header.From, header.To
+			link.Commit((&wire.Progress{Flags: wire.ProgressNoMember}).Append(link.Buffer(0), &header), stream.Immediate)
+		}
+		return nil
+	}
+	from := wire.Member{ID: header.From, Node: sender}
+	switch frameType {
+	case wire.TypeAppend:
+		return g.handleAppend(from, header.Term, &r)
+	case wire.TypeProgress:
+		return g.handleProgress(from, header.Term, &r)
+	case wire.TypeVoteRequest:
+		return g.handleVoteRequest(from, header.Term, &r)
+	case wire.TypeVoteReply:
+		return g.handleVoteReply(from, header.Term, &r)
+	case wire.TypeSnapshotChunk:
+		return g.handleSnapshotChunk(from, header.Term, &r)
+	default:
+		g.handleLeaderSignal(frameType, from, header.Term)
+		return nil
+	}
+}
+
+// getRunningTime returns a clock that skips the pauses of this process, during which it refreshed no topic.
+func (s *Set) getRunningTime() time.Duration {
+	return s.runningTime + min(s.clock.Now-s.polledAt, maxPollInterval)
+}
+
+// schedule makes sure that g.handleTimer runs by deadline.
+func (s *Set) schedule(g *Group, deadline time.Duration) {
+	s.deadlines[g.shard] = min(s.deadlines[g.shard], deadline)
+	s.earliestDeadline = min(s.earliestDeadline, deadline)
+}
+
+// reschedule replaces the group's deadline.
+func (s *Set) reschedule(g *Group, deadline time.Duration) {
+	s.deadlines[g.shard] = stream.Never
+	s.schedule(g, deadline)
+}
+
+// Poll runs the timers, sends what the groups have accumulated, and returns the next deadline.
+func (s *Set) Poll() time.Duration {
+	s.runningTime, s.polledAt = s.getRunningTime(), s.clock.Now
+	if s.clock.Now >= s.earliestDeadline {
+		s.runTimers()
+	}
+	// A broadcast can commit, and so append a configuration, which adds to the list.
+	for index := 0; index < len(s.unsent); index++ { //nolint:intrange // The list can grow during the loop.
+		s.unsent[index].broadcast()
+	}
+	s.unsent = s.unsent[:0]
+	return min(s.sendDueReports(), s.continueTransfers(), s.earliestDeadline)
+}
+
+func (s *Set) runTimers() {
+	s.earliestDeadline = stream.Never
+	for shard, deadline := range s.deadlines {
+		if deadline > s.clock.Now {
+			s.earliestDeadline = min(s.earliestDeadline, deadline)
+			continue
+		}
+		s.deadlines[shard] = stream.Never
+		if g := s.groups[shard]; g != nil {
+			g.handleTimer()
+		}
+	}
+	s.earliestDeadline = max(s.earliestDeadline, s.clock.Now+timerResolution)
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A follower challenges a slow leader with a pre-vote, and keeps following it meanwhile. A voter grants that
+// pre-vote only if it finds the leader slow too. So a majority of the voters, none of them the leader, must
+// agree before the term changes, and a member whose own links are slow disturbs nobody.
+
+// challenge is a pre-vote without a log position. The leader still extends the logs, so only the vote in the
+// next term compares them. A member of peer protocol 2 refuses it, as it would any candidate with an empty log.
+var challenge = wire.VoteRequest{IsPreVote: true}
+
+// HandleQuarantineChange must be called after the result of a Link's IsQuarantined has changed.
+func (s *Set) HandleQuarantineChange() {
+	for _, g := range s.groups {
+		switch {
+		case g == nil:
+		case g.role == roleLeader:
+			g.planChains()
+		case g.hasQuarantinedLeader():
+			g.scheduleCampaign()
+		}
+	}
+}
+
+func (g *Group) hasQuarantinedLeader() bool {
+	return g.following.leaderLink != nil && g.following.leaderLink.IsQuarantined()
+}
+
+// challengeLeader runs on the timer of a member that is in contact with a leader.
+func (g *Group) challengeLeader() {
+	g.role = roleFollower
+	if !g.hasQuarantinedLeader() {
+		return
+	}
+	// A member that is about to leave would have to return the leadership.
+	isEligible := g.configurations.getLatest().isVoter(g.self.ID) && containsMember(g.record.Target, g.self.ID) && !g.set.isLeaving
+	if isEligible && g.following.leaderLink.IsSuspected() {
+		g.role = rolePreCandidate
+		g.requestVotes(challenge)
+	}
+	g.scheduleChallenge()
+}
+
+// scheduleChallenge varies the delay, so that two challenges that have crossed do not cross again.
+func (g *Group) scheduleChallenge() {
+	const interval = failover.ChallengeInterval
+	g.set.reschedule(g, g.set.clock.Now+interval/2+time.Duration(g.set.random.Int64N(int64(interval/2))))
+}
+
+// supportsReplacement reports whether this follower grants a pre-vote although it has a leader.
+func (g *Group) supportsReplacement(request *ballot) bool {
+	leader, candidate := g.following.leaderLink, g.set.links[request.candidate.Node]
+	if request.term != g.term || !leader.IsSuspected() || candidate == nil || candidate.IsSuspected() || candidate.IsQuarantined() {
+		return false
+	}
+	// A candidate that is no challenger has lost the leader altogether, and a suspicion confirms that. The exception is a
+	// leader that has committed nothing yet, which is still sending its log to every follower at once.
+	hasCommitted := g.log.getTerm(g.commitIndex) == g.term
+	return leader.IsQuarantined() || request.VoteRequest != challenge && hasCommitted
+}
+
+// prefersHealthyCandidate keeps a quarantined member, often the leader that was just replaced, from winning at once.
+// The preference ends after one campaign timeout, since that member may be the only one that can win.
+func (g *Group) prefersHealthyCandidate(request *ballot) bool {
+	candidate := g.set.links[request.candidate.Node]
+	return candidate != nil && candidate.IsQuarantined() && g.set.clock.Now-g.election.lostLeaderAt < failover.MaxCampaignTimeout
+}

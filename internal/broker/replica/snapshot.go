@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// SnapshotWriter encodes a state in parts, so that no step delays the other groups.
+type SnapshotWriter interface {
+	// AppendPart appends to buffer until it has at least limitBytes or the snapshot ends.
+	AppendPart(buffer []byte, limitBytes int) (extended []byte, isDone bool)
+}
+
+// SnapshotReader decodes a state. Its last call is Install or Discard.
+type SnapshotReader interface {
+	// ReadPart takes the next bytes, which are valid only during the call and may end anywhere.
+	ReadPart(part []byte) error
+	// Install replaces the machine's state, skipping the entries before the snapshot.
+	Install() error
+	Discard()
+}
+
+// outgoingSnapshot is encoded at the pace of the transfer queue, and only then sent at that of the link.
+type outgoingSnapshot struct {
+	writer SnapshotWriter
+	// header starts the first part, since a receiver takes it from one chunk.
+	header []byte
+	// parts are encoded and not sent yet.
+	parts     [][]byte
+	sentBytes uint64
+}
+
+type incomingSnapshot struct {
+	// configuration.index is the snapshot's index.
+	configuration configuration
+	term          uint64
+	logTime       time.Duration
+	terms         termHistory
+	reader        SnapshotReader
+	receivedBytes uint64
+}
+
+// startSnapshot begins to encode the state at commitIndex, where the first configuration is in effect.
+func (g *Group) startSnapshot(f *follower) {
+	g.set.statistics.SnapshotCount++
+	header := wire.AppendUint64(wire.AppendUint64(nil, g.commitIndex), g.log.getTerm(g.commitIndex))
+	header = wire.AppendBytes32(wire.AppendUint64(header, uint64(g.GetLogTime())), g.configurations[0].Append(nil))
+	header = g.log.terms.truncateAfter(g.commitIndex).encode(header)
+	f.snapshot = &outgoingSnapshot{writer: g.machine.NewSnapshotWriter(), header: header}
+	f.snapshotIndex, f.snapshotBytes, f.sentIndex = g.commitIndex, 0, g.commitIndex
+	g.set.transfers.encoding = transfer{group: g, follower: f}
+}
+
+// isEncodingSnapshot reports whether the leader must not apply entries. The commit points still do.
+func (g *Group) isEncodingSnapshot() bool {
+	encoding := g.set.transfers.encoding
+	return encoding.group == g && encoding.follower.snapshot != nil
+}
+
+// continueEncoding encodes one part, unless the transfer was abandoned, and returns its size.
+func (g *Group) continueEncoding(f *follower) (partBytes int) {
+	if snapshot := f.snapshot; snapshot != nil {
+		part, isDone := snapshot.writer.AppendPart(snapshot.header, transferSliceBytes)
+		snapshot.header, snapshot.parts, partBytes = nil, append(snapshot.parts, part), len(part)
+		if f.snapshotBytes += partBytes; !isDone {
+			return partBytes
+		}
+	}
+	if g.set.transfers.encoding = (transfer{}); g.role == roleLeader {
+		g.advanceCommit()
+	}
+	return partBytes
+}
+
+// isLogKeptForSnapshot lets the log exceed maxLogBytes by the size of a snapshot in transfer. If the link
+// is faster than the shard, the log grows by less than that meanwhile, so one snapshot suffices.
+func (g *Group) isLogKeptForSnapshot(excessBytes int) bool {
+	return slices.ContainsFunc(g.leadership.followers, func(f *follower) bool { return f.isResponsive() && excessBytes <= f.snapshotBytes })
+}
+
+func (g *Group) sendSnapshotChunk(f *follower) int {
+	snapshot := f.snapshot
+	// A part exceeds its limit by up to one entry of any size.
+	chunk := wire.SnapshotChunk{Offset: snapshot.sentBytes, Data: snapshot.parts[0][:min(len(snapshot.parts[0]), 2*maxBatchBytes)]}
+	if snapshot.parts[0] = snapshot.parts[0][len(chunk.Data):]; len(snapshot.parts[0]) == 0 {
+		snapshot.parts[0], snapshot.parts = nil, snapshot.parts[1:]
+	}
+	if chunk.IsLast = len(snapshot.parts) == 0; chunk.IsLast {
+		f.snapshot = nil
+	}
+	snapshot.sentBytes += uint64(len(chunk.Data))
+	header := g.makeHeader(f.ID)
+	f.link.Commit(chunk.Append(f.link.Buffer(len(chunk.Data)), &header), stream.Immediate)
+	return len(chunk.Data)
+}
+
+func (g *Group) handleSnapshotChunk(leader wire.Member, term uint64, r *wire.Reader) error {
+	var chunk wire.SnapshotChunk
+	if err := chunk.Read(r); err != nil {
+		return err
+	}
+	if isCurrent, err := g.acceptLeader(leader, term, true); !isCurrent {
+		return err
+	}
+	if err := g.readSnapshotChunk(&chunk); err != nil {
+		g.discardSnapshot()
+		return fmt.Errorf("shard %d: snapshot chunk at offset %d: %w", g.shard, chunk.Offset, err)
+	}
+	return nil
+}
+
+func (g *Group) readSnapshotChunk(chunk *wire.SnapshotChunk) error {
+	r := wire.NewReader(chunk.Data)
+	if chunk.Offset == 0 {
+		g.discardSnapshot()
+		started := &incomingSnapshot{configuration: configuration{index: r.ReadUint64()}, term: r.ReadUint64(), logTime: time.Duration(r.ReadUint64())}
+		err := started.configuration.Decode(r.ReadBytes32())
+		started.terms = readTermHistory(&r)
+		if err = cmp.Or(r.Finish("snapshot header"), err); err != nil {
+			return err
+		}
+		started.reader, g.following.snapshot = g.machine.NewSnapshotReader(), started
+	}
+	// After a missed chunk, the entries that follow the snapshot are rejected and the transfer restarts.
+	snapshot := g.following.snapshot
+	if snapshot == nil || chunk.Offset != snapshot.receivedBytes {
+		return nil
+	}
+	snapshot.receivedBytes += uint64(len(chunk.Data))
+	if err := snapshot.reader.ReadPart(r.ReadRest()); err != nil || !chunk.IsLast {
+		return err
+	}
+	return g.installSnapshot(snapshot)
+}
+
+func (g *Group) discardSnapshot() {
+	if g.following.snapshot != nil {
+		g.following.snapshot.reader.Discard()
+		g.following.snapshot = nil
+	}
+}
+
+func (g *Group) installSnapshot(snapshot *incomingSnapshot) error {
+	index := snapshot.configuration.index
+	if index <= g.commitIndex || g.log.contains(index, snapshot.term) {
+		// The entries after index may have counted towards a commit, so the log must stay.
+		g.discardSnapshot()
+		g.commitThrough(index)
+		return nil
+	}
+	// A snapshot has no messages, and this member may be one of the majority that stored some of them.
+	// Applying the entries that the snapshot covers keeps its copies.
+	g.commitThrough(g.log.findCommonIndex(snapshot.terms, index))
+	g.following.snapshot = nil
+	if err := snapshot.reader.Install(); err != nil {
+		return err
+	}
+	g.log.reset(index, snapshot.term)
+	g.log.terms = snapshot.terms
+	g.commitIndex, g.following.matchIndex, g.configurations = index, index, configurationHistory{snapshot.configuration}
+	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.getRunningTime()
+	g.machine.HandleGroupChange()
+	return nil
+}

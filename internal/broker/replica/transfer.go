@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// transferBacklogBytes is the link backlog above which catch-up traffic waits for live traffic.
+	transferBacklogBytes = 256 << 10
+	// Catch-up sends transferSliceBytes per transferInterval, about 500 MB/s, in one slice that is
+	// short enough not to delay deliveries at either end.
+	transferSliceBytes = 256 << 10
+	transferInterval   = 500 * time.Microsecond
+	// snapshotCostBytes charges a slice for the fixed cost of taking and restoring a snapshot.
+	snapshotCostBytes = 32 << 10
+)
+
+type transfer struct {
+	group    *Group
+	follower *follower
+}
+
+// transferQueue lists the followers that are catching up. The first ones finish first.
+type transferQueue struct {
+	items []transfer
+	// encoding is the item whose snapshot is being encoded. It goes first, because its group applies nothing meanwhile.
+	encoding    transfer
+	nextSliceAt time.Duration
+}
+
+func (g *Group) startCatchUp(f *follower) {
+	f.state, f.sentIndex, f.lagCount, f.snapshotIndex = followerCatchingUp, f.matchIndex, 0, 0
+	// A failover waits for the few entries that a follower lacks, so those skip the queue.
+	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= transferSliceBytes {
+		g.continueCatchUp(f)
+	}
+	if f.state == followerCatchingUp && !f.isQueued {
+		f.isQueued = true
+		g.set.transfers.items = append(g.set.transfers.items, transfer{group: g, follower: f})
+	}
+}
+
+func (s *Set) continueTransfers() time.Duration {
+	q := &s.transfers
+	if len(q.items) == 0 {
+		return stream.Never
+	}
+	if s.clock.Now < q.nextSliceAt {
+		return q.nextSliceAt
+	}
+	q.nextSliceAt = s.clock.Now + transferInterval
+	budgetBytes, unfinished := transferSliceBytes, q.items[:0]
+	if q.encoding.group != nil {
+		budgetBytes -= q.encoding.group.continueEncoding(q.encoding.follower)
+	}
+	for _, item := range q.items {
+		f := item.follower
+		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.QueuedBytes() < transferBacklogBytes {
+			budgetBytes -= item.group.continueCatchUp(f)
+		}
+		if f.isQueued = f.state == followerCatchingUp; f.isQueued {
+			unfinished = append(unfinished, item)
+		}
+	}
+	clear(q.items[len(unfinished):])
+	q.items = unfinished
+	return q.nextSliceAt
+}
+
+// continueCatchUp sends one frame and returns its cost in bytes.
+func (g *Group) continueCatchUp(f *follower) int {
+	if f.snapshot != nil {
+		return g.sendSnapshotChunk(f)
+	}
+	if f.sentIndex < g.log.baseIndex {
+		g.startSnapshot(f)
+		return snapshotCostBytes + g.continueEncoding(f)
+	}
+	afterIndex := f.sentIndex
+	f.sentIndex = g.log.findBatchEnd(afterIndex, g.leadership.sentIndex, maxBatchBytes)
+	g.sendEntries(f.link, f.ID, afterIndex, f.sentIndex, wire.AppendReportNow, nil)
+	if f.sentIndex == g.leadership.sentIndex {
+		f.state, f.streamingSince, f.awaitedIndex = followerStreaming, g.set.clock.Now, 0
+		g.planChains()
+	}
+	return len(g.log.getBytes(afterIndex, f.sentIndex))
+}

@@ -1,0 +1,111 @@
+package retention
+
+import "github.com/hivelane/hivelane/internal/base/bitset"
+
+const (
+	// populateChunkCount is the number of chunks whose small pages one system call faults in.
+	populateChunkCount = 4
+	// minSpareSlabCount is the number of empty slabs that a shrinking arena keeps at least.
+	minSpareSlabCount = 8
+)
+
+type slab struct {
+	memory  []byte
+	mapping []byte
+	used    bitset.Set
+	// populatedCount is the number of leading chunks that are resident.
+	populatedCount int
+}
+
+// arena allocates chunks from slabs of one kind. It prefers the slab with the lowest index, so that the
+// others become empty and return to the operating system when the load falls.
+type arena struct {
+	createSlab func() slab
+	// release unmaps a slab's mapping.
+	release func(mapping []byte)
+	// slabShift is log2 of the number of chunks in a slab.
+	slabShift int
+	slabs     []slab
+	// mapped has the slabs with memory, and unavailable those that are full or have no memory.
+	mapped, unavailable bitset.Set
+	emptySlabCount      int
+	chunkCount          int64
+}
+
+func (a *arena) allocate() ChunkID {
+	index := a.unavailable.FindFirstClear()
+	if !a.mapped.Contains(index) {
+		index = a.addSlab()
+	}
+	target := &a.slabs[index]
+	chunkIndex := target.used.FindFirstClear()
+	target.used.Add(chunkIndex)
+	a.chunkCount++
+	switch target.used.Count() {
+	case 1:
+		a.emptySlabCount--
+	case 1 << a.slabShift:
+		a.unavailable.Add(index)
+	}
+	if chunkIndex == target.populatedCount {
+		target.populatedCount += populateChunkCount
+		populatePages(target.memory[chunkIndex*ChunkBytes : target.populatedCount*ChunkBytes])
+	}
+	return ChunkID(index<<a.slabShift|chunkIndex) + 1
+}
+
+func (a *arena) free(id ChunkID) {
+	index, chunkIndex := a.splitID(id)
+	used := &a.slabs[index].used
+	used.Remove(chunkIndex)
+	a.chunkCount--
+	a.unavailable.Remove(index)
+	if used.Count() == 0 {
+		a.emptySlabCount++
+		a.removeSpareSlabs()
+	}
+}
+
+func (a *arena) splitID(id ChunkID) (slabIndex, chunkIndex int) {
+	return int(id-1) >> a.slabShift, int(id-1) & (1<<a.slabShift - 1)
+}
+
+func (a *arena) getChunk(id ChunkID) []byte {
+	index, chunkIndex := a.splitID(id)
+	return a.slabs[index].memory[chunkIndex*ChunkBytes:][:ChunkBytes:ChunkBytes]
+}
+
+func (a *arena) getMappedBytes() int64 { return int64(a.mapped.Count()) << a.slabShift * ChunkBytes }
+
+func (a *arena) addSlab() (index int) {
+	index = a.mapped.FindFirstClear()
+	if index == len(a.slabs) {
+		a.slabs = append(a.slabs, slab{})
+	}
+	a.slabs[index] = a.createSlab()
+	a.mapped.Add(index)
+	a.unavailable.Remove(index)
+	a.emptySlabCount++
+	return index
+}
+
+// removeSpareSlabs keeps an eighth of the slabs, since expiry frees in steps what publishing refills.
+func (a *arena) removeSpareSlabs() {
+	for index := len(a.slabs) - 1; a.emptySlabCount > max(minSpareSlabCount, a.mapped.Count()/8); index-- {
+		if !a.mapped.Contains(index) || a.slabs[index].used.Count() > 0 {
+			continue
+		}
+		a.release(a.slabs[index].mapping)
+		a.slabs[index] = slab{}
+		a.mapped.Remove(index)
+		a.unavailable.Add(index)
+		a.emptySlabCount--
+	}
+}
+
+func (a *arena) close() {
+	for index := range a.slabs {
+		unmapSlab(a.slabs[index].mapping)
+	}
+	*a = arena{}
+}

@@ -1,0 +1,213 @@
+// Package retention stores the messages of one shard for the retention window.
+//
+// A Store is one append-only byte stream of messages in commit order. Its contents depend only on
+// the committed commands, so a message has the same offset on every replica, and backfill copies raw
+// bytes. Each message links to the previous one of its topic, and a second stream holds a sparse
+// index over those links. Both expire from the front, by time marks, without being read.
+//
+// After a snapshot, ranges of the message stream can be missing. Whatever decides the result of a
+// command (the index, the time marks, each topic's Chain) is part of the snapshot and never missing.
+//
+// A Pool and all of its Stores belong to one goroutine.
+package retention
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+	"unsafe"
+
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+// maxHeaderBytes bounds a message's header: four unsigned varints, in the order of header's fields.
+const maxHeaderBytes = 2*binary.MaxVarintLen32 + 2*binary.MaxVarintLen64
+
+type header struct {
+	contentBytes uint64
+	topicSlot    uint64
+	sequence     uint64
+	// backDistance leads to the offset of the topic's previous message.
+	backDistance uint64
+}
+
+// Chain is one topic's state in a Store. It holds no pointer, and the zero value has no messages.
+type Chain struct {
+	// Sequence is the number of messages appended so far.
+	Sequence   uint64
+	headOffset uint64
+	// headEntry is the address of the topic's newest index entry.
+	headEntry uint64
+	// totalBytes counts all content ever appended, and expiredBytes a lower bound of what has expired.
+	totalBytes, expiredBytes uint64
+	// spanBytes and spanCount cover the messages after headEntry.
+	spanBytes, spanCount uint32
+}
+
+// timeMark says when the messages from its offsets up to the next mark's expire.
+type timeMark struct {
+	expiresAt                  time.Duration
+	messageOffset, indexOffset uint64
+}
+
+// Store holds one shard's messages.
+type Store struct {
+	// markEndsAt is the log time from which a message needs a new time mark.
+	markEndsAt time.Duration
+	// quotaBytes limits one topic's retained content, or is 0.
+	quotaBytes uint64
+	// spanLimitBytes is the size of content after which a topic gets an index entry.
+	spanLimitBytes uint32
+	messages       byteStream
+	index          byteStream
+	window         time.Duration
+	marks          []timeMark
+	// holes are the sorted, disjoint ranges of messages that this replica lacks.
+	holes []hole
+	// restoredEnds are message boundaries at which Scan can continue after a hole.
+	restoredEnds []uint64
+}
+
+// NewStore returns an empty store that keeps each message for 101% to 105% of window.
+func NewStore(pool *Pool, window time.Duration) Store {
+	return Store{
+		spanLimitBytes: maxSpanBytes,
+		messages:       byteStream{pool: pool},
+		// The index starts above 0, so that the address 0 reads as expired.
+		index:  byteStream{pool: pool, start: indexEntryBytes, end: indexEntryBytes},
+		window: window,
+	}
+}
+
+// Release returns all chunks to the pool and leaves the store without messages.
+func (s *Store) Release() {
+	s.marks, s.markEndsAt = nil, 0
+	s.discardBefore(s.messages.end, s.index.end)
+}
+
+// StartOffset returns the offset of the oldest message that has not expired, or EndOffset.
+func (s *Store) StartOffset() uint64 { return s.messages.start }
+
+// EndOffset returns the offset that the next message will have.
+func (s *Store) EndOffset() uint64 { return s.messages.end }
+
+// IndexBytes returns the size of the unexpired index.
+func (s *Store) IndexBytes() int64 { return int64(s.index.end - s.index.start) }
+
+// DirectoryBytes returns the heap memory that locates the store's chunks.
+func (s *Store) DirectoryBytes() int64 { return 4 * int64(cap(s.messages.chunks)+cap(s.index.chunks)) }
+
+// HotBytes is the size of the first fields of a Store, which each Append uses.
+const HotBytes = unsafe.Offsetof(Store{}.messages) + unsafe.Offsetof(byteStream{}.pool)
+
+// PrefetchTail starts to load the first cache lines that an Append of contentBytes will write. The
+// processor detects a longer copy by itself.
+func (s *Store) PrefetchTail(contentBytes int) {
+	prefetch.Slice(s.messages.tail[:min(len(s.messages.tail), contentBytes+maxHeaderBytes/2, 512)])
+}
+
+// Append stores the next message of the topic in topicSlot and returns its offset.
+func (s *Store) Append(now time.Duration, chain *Chain, topicSlot int, content []byte) (offset uint64) {
+	offset = s.messages.end
+	if now >= s.markEndsAt {
+		s.markEndsAt = now + s.window/25 + 1
+		s.marks = append(s.marks, timeMark{s.markEndsAt + s.window + s.window/100, offset, s.index.end})
+	}
+	chain.Sequence++
+	next := header{uint64(len(content)), uint64(topicSlot), chain.Sequence, offset - chain.headOffset}
+	if tail := s.messages.tail; len(tail) >= maxHeaderBytes+len(content) {
+		messageBytes := next.put(tail)
+		messageBytes += copy(tail[messageBytes:], content)
+		s.messages.tail, s.messages.end = tail[messageBytes:], offset+uint64(messageBytes)
+	} else {
+		var encoded [maxHeaderBytes]byte
+		s.messages.append(encoded[:next.put(encoded[:])])
+		s.messages.append(content)
+	}
+	chain.headOffset = offset
+	chain.totalBytes += uint64(len(content))
+	chain.spanBytes += uint32(len(content))
+	chain.spanCount++
+	if chain.spanCount >= maxSpanCount || chain.spanBytes >= s.spanLimitBytes {
+		s.appendIndexEntry(chain)
+	}
+	return offset
+}
+
+func (h *header) put(buffer []byte) (headerBytes int) {
+	headerBytes = binary.PutUvarint(buffer, h.contentBytes)
+	headerBytes += binary.PutUvarint(buffer[headerBytes:], h.topicSlot)
+	headerBytes += binary.PutUvarint(buffer[headerBytes:], h.sequence)
+	return headerBytes + binary.PutUvarint(buffer[headerBytes:], h.backDistance)
+}
+
+// decode returns the size of the header at the start of data, or 0 if it is incomplete.
+func (h *header) decode(data []byte) (headerBytes int) {
+	for _, field := range [...]*uint64{&h.contentBytes, &h.topicSlot, &h.sequence, &h.backDistance} {
+		value, fieldBytes := binary.Uvarint(data[headerBytes:])
+		if fieldBytes <= 0 {
+			return 0
+		}
+		*field, headerBytes = value, headerBytes+fieldBytes
+	}
+	return headerBytes
+}
+
+// NextDeadline returns the log time at which Expire next discards messages.
+func (s *Store) NextDeadline() time.Duration {
+	if len(s.marks) == 0 {
+		return stream.Never
+	}
+	return s.marks[0].expiresAt
+}
+
+// Expire discards the messages whose time mark has expired by now.
+func (s *Store) Expire(now time.Duration) {
+	switch index := slices.IndexFunc(s.marks, func(mark timeMark) bool { return mark.expiresAt > now }); {
+	case index < 0:
+		s.Release()
+	case index > 0:
+		s.marks = slices.Delete(s.marks, 0, index)
+		s.discardBefore(s.marks[0].messageOffset, s.marks[0].indexOffset)
+	}
+}
+
+func (s *Store) discardBefore(messageOffset, indexOffset uint64) {
+	s.messages.discardBefore(messageOffset)
+	s.index.discardBefore(indexOffset)
+	s.replaceHoles(0, messageOffset, func(hole) (hole, bool) { return hole{}, false })
+	s.restoredEnds = slices.DeleteFunc(s.restoredEnds, func(offset uint64) bool { return offset <= messageOffset })
+}
+
+// QuotaBytes returns the limit on one topic's retained content, or 0 if there is none.
+func (s *Store) QuotaBytes() uint64 { return s.quotaBytes }
+
+// SetQuota sets the limit that HasQuota checks.
+func (s *Store) SetQuota(quotaBytes uint64) {
+	s.quotaBytes, s.spanLimitBytes = quotaBytes, maxSpanBytes
+	if quotaBytes != 0 {
+		s.spanLimitBytes = uint32(min(maxSpanBytes, quotaBytes/16))
+	}
+}
+
+// HasQuota reports whether the topic may retain contentBytes more. Expired bytes are subtracted one
+// index span at a time, so a topic can be refused up to a sixteenth of the quota early, never late.
+func (s *Store) HasQuota(chain *Chain, contentBytes int) bool {
+	return s.quotaBytes == 0 || s.isWithinQuota(chain, contentBytes) || s.recountQuota(chain, contentBytes)
+}
+
+func (s *Store) isWithinQuota(chain *Chain, contentBytes int) bool {
+	return chain.totalBytes-chain.expiredBytes+uint64(contentBytes) <= s.quotaBytes
+}
+
+func (s *Store) recountQuota(chain *Chain, contentBytes int) bool {
+	expiredBytes := chain.totalBytes
+	if oldest, found := s.findIndexEntry(chain, 0); found {
+		expiredBytes = oldest.bytesBefore
+	} else if chain.headOffset >= s.messages.start {
+		expiredBytes -= uint64(chain.spanBytes)
+	}
+	chain.expiredBytes = max(chain.expiredBytes, expiredBytes)
+	return s.isWithinQuota(chain, contentBytes)
+}

@@ -1,0 +1,96 @@
+package topic
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/bitset"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	// sweepBatchCount is the number of records of one kind that one command examines for expiry, which
+	// bounds its pause. The shard asks for ticks until the rest is done.
+	sweepBatchCount = 512
+	// sweepsPerLifetime bounds how often a table is swept, and so how late a record is removed.
+	sweepsPerLifetime = 16
+)
+
+// sweep is the progress of a table's expiry. A publish only stores an expiry time in its records; a
+// periodic pass in slot order is cheaper than keeping them sorted by that time.
+type sweep struct {
+	// deadline is the log time of the next batch.
+	deadline time.Duration
+	// nextSlot is 0 between passes.
+	nextSlot int
+	// earliestExpiry bounds the expiry times of the slots before nextSlot.
+	earliestExpiry time.Duration
+}
+
+// NextDeadline returns the log time at which the leader should append a tick, or stream.Never.
+func (s *Shard) NextDeadline() time.Duration { return s.deadline }
+
+// scheduleSweep follows the creation of a record. phase keeps shards that were first used at the same
+// time from sweeping at the same time.
+func (s *Shard) scheduleSweep(progress *sweep, lifetime time.Duration, phase uint64) {
+	if progress.deadline == stream.Never {
+		progress.deadline = s.now + lifetime + time.Duration(phase%uint64(lifetime/sweepsPerLifetime))
+		s.deadline = min(s.deadline, progress.deadline)
+	}
+}
+
+// expire discards messages before topics, so that a stored message's topic slot is always in use.
+func (s *Shard) expire() {
+	s.store.Expire(s.now)
+	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
+		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)
+	if s.sweepTable(&s.producers.sweep, &s.producers.used, producerLifetime,
+		func(slot int) time.Duration { return s.producers.get(slot).latest.expiresAt },
+		func(slot int) { s.producers.delete(s.config.Pool, slot) }) {
+		s.producers.releaseSpareHistories()
+	}
+	s.retained.expire(s.now)
+	s.filterPins.expire(s.now)
+	s.expireRecords()
+	s.updateDeadline()
+}
+
+func (s *Shard) updateDeadline() {
+	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
+		s.retained.deadline, s.filterPins.deadline)
+}
+
+func (s *Shard) sweepTable(progress *sweep, used *bitset.Set, lifetime time.Duration,
+	getExpiry func(slot int) time.Duration, remove func(slot int),
+) (isPassComplete bool) {
+	if s.now < progress.deadline {
+		return false
+	}
+	if progress.nextSlot == 0 {
+		progress.earliestExpiry = s.now + lifetime
+	}
+	for range sweepBatchCount {
+		slot := used.FindNext(progress.nextSlot)
+		if slot < 0 {
+			*progress = sweep{deadline: max(progress.earliestExpiry, s.now+lifetime/sweepsPerLifetime)}
+			if used.Count() == 0 {
+				progress.deadline = stream.Never
+			}
+			return true
+		}
+		progress.nextSlot = slot + 1
+		if expiresAt := getExpiry(slot); expiresAt > s.now {
+			progress.earliestExpiry = min(progress.earliestExpiry, expiresAt)
+		} else {
+			remove(slot)
+		}
+	}
+	return false
+}
+
+func (s *Shard) expireTopic(slot int) {
+	tag := s.topics.get(slot).tag
+	s.topics.delete(s.config.Pool, slot)
+	if tag != 0 && s.config.Observer != nil {
+		s.config.Observer.HandleTopicExpiry(tag)
+	}
+}

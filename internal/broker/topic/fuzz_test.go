@@ -1,0 +1,81 @@
+package topic_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// listSampleCommands returns commands that fill each part of a shard's state.
+func listSampleCommands() [][]byte {
+	commands := [][]byte{
+		wire.AppendSetQuotaCommand(nil, 400),
+		wire.AppendTouchCommand(nil, bytes.Repeat([]byte("long"), 20)),
+		(&wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("k"), TimeToLiveMillis: 9000, WillTopic: []byte("a"), Value: encodeContent("w")}).Append(nil),
+		(&wire.RecordCommand{Operation: wire.RecordListRetained, Key: []byte("#")}).Append(nil),
+	}
+	for counter := uint64(1); counter < 12; counter += 2 {
+		header := wire.PublishHeader{Counter: counter, LowestCounter: 1, Flags: wire.PublishRetain}
+		commands = append(commands, (&wire.PublishCommand{PublishHeader: header, Topic: []byte("a"), Content: encodeContent("payload")}).Append(nil))
+	}
+	return commands
+}
+
+func (f *fixture) applySampleCommands() {
+	for _, command := range listSampleCommands() {
+		f.now += 300 * time.Millisecond
+		f.Apply(f.now, command)
+	}
+}
+
+// FuzzApply checks that any commands lead to a state whose snapshot restores exactly, and that expires.
+func FuzzApply(fuzz *testing.F) {
+	var seed []byte
+	for _, command := range listSampleCommands() {
+		seed = wire.AppendBytes16(append(seed, 5), command)
+	}
+	fuzz.Add(seed)
+	fuzz.Fuzz(func(t *testing.T, script []byte) {
+		original, restored := newFixture(t, topic.Config{}), newFixture(t, topic.Config{})
+		for r := wire.NewReader(script); r.HasMore(); {
+			checkEqual(t, "Restore error", restored.Restore(original.AppendSnapshot(nil)), nil)
+			original.now += time.Duration(r.ReadUint8()) * 100 * time.Millisecond
+			command := r.ReadBytes16()
+			original.Apply(original.now, command)
+			restored.Apply(original.now, command)
+			checkEqual(t, "snapshots are equal", bytes.Equal(original.AppendSnapshot(nil), restored.AppendSnapshot(nil)), true)
+		}
+		original.advance(200 * 365 * 24 * time.Hour)
+		checkEqual(t, "TopicCount()", original.TopicCount(), 0)
+		checkEqual(t, "UsedBytes()", original.pool.UsedBytes(), 0)
+	})
+}
+
+// FuzzRestore checks that a refused snapshot changes nothing, and that an accepted one with any message
+// bytes leaves a shard that can be used and released.
+func FuzzRestore(fuzz *testing.F) {
+	sample := newFixture(fuzz, topic.Config{})
+	sample.applySampleCommands()
+	sampleRaw, _ := sample.AppendRaw(nil, 0, int(sample.EndOffset()))
+	fuzz.Add(sample.AppendSnapshot(nil), sampleRaw)
+	fuzz.Fuzz(func(t *testing.T, snapshot, raw []byte) {
+		f := newFixture(t, topic.Config{})
+		f.publish("a", nil)
+		before := f.AppendSnapshot(nil)
+		if f.Restore(snapshot) != nil {
+			checkEqual(t, "state is unchanged", bytes.Equal(f.AppendSnapshot(nil), before), true)
+		}
+		f.WriteRaw(f.StartOffset(), raw)
+		for range 3 {
+			f.Read([]byte("a"), wire.Position{}, 1000, true, nil)
+			f.Scan(f.StartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})
+			f.applySampleCommands()
+			f.now *= 4
+		}
+		f.Release()
+		checkEqual(t, "UsedBytes()", f.pool.UsedBytes(), 0)
+	})
+}

@@ -1,0 +1,119 @@
+package topic
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A generation with Config.Inherits starts with the retained messages and the keyed records of an earlier
+// one, which arrive as CommandInherit entries. Until the last of them, its leader appends no publish and
+// no record command, and no record expires. So an inherited value never replaces a newer one.
+//
+// An inherited entry is a retained message or, after all of those, a record. Its times are relative to the
+// state's log time, since each generation's log time starts at 0.
+
+// minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
+const minInheritedWillLease = 5 * time.Second
+
+// IsInheriting reports whether the shard still waits for the last part of its inheritance.
+func (s *Shard) IsInheriting() bool { return s.isInheriting }
+
+// shiftExpiry moves an expiry time to another time base.
+func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
+	if expiresAt == stream.Never {
+		return stream.Never
+	}
+	return expiresAt + offset
+}
+
+// BuildInheritance returns the part for a later generation that starts with the entry firstEntry and ends
+// once it has maxBytes. The caller must not call Apply between two parts.
+func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
+	messageCount := len(s.retained.messages)
+	entryCount := messageCount + len(s.records.queue)
+	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
+		isRecord := nextEntry >= messageCount
+		part.Entries = wire.AppendBool(part.Entries, isRecord)
+		if isRecord {
+			record := *s.records.queue[nextEntry-messageCount]
+			record.shiftTimes(-s.now)
+			part.Entries = record.append(part.Entries)
+		} else {
+			message := s.retained.messages[nextEntry]
+			part.Entries = appendTime(message.Append(part.Entries), shiftExpiry(message.expiresAt, -s.now))
+		}
+	}
+	part.IsFirst, part.IsLast = firstEntry == 0, nextEntry >= entryCount
+	return part, nextEntry
+}
+
+func (r *keyedRecord) shiftTimes(offset time.Duration) {
+	r.writtenAt += offset
+	r.expiresAt = shiftExpiry(r.expiresAt, offset)
+}
+
+func (s *Shard) applyInherit(command []byte) wire.Status {
+	var part wire.InheritCommand
+	if !s.isUpgraded || part.Decode(command) != nil {
+		return wire.StatusInvalid
+	}
+	if !s.isInheriting {
+		// A new leader can start over before it has applied its predecessor's last part.
+		return wire.StatusConflict
+	}
+	if part.IsFirst {
+		s.records, s.retained = recordSet{}, retainedSet{deadline: stream.Never}
+	}
+	status := wire.StatusAcknowledged
+	for r := wire.NewReader(part.Entries); r.HasMore() && status == wire.StatusAcknowledged; {
+		if !s.inheritEntry(&r) {
+			status = wire.StatusInvalid
+		}
+	}
+	if part.IsLast {
+		s.isInheriting = false
+		s.records.extendWills(s.now + minInheritedWillLease)
+	}
+	s.updateDeadline()
+	return status
+}
+
+func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
+	if isRecord := r.ReadBool(); isRecord {
+		record, isValid := readKeyedRecord(r)
+		if isValid {
+			record.shiftTimes(s.now)
+			s.records.replace(s.records.byKey[record.key], record)
+			record.version |= wire.InheritedVersionFlag
+		}
+		return isValid
+	}
+	message, lifetime := r.ReadRetainedMessage(), readTime(r)
+	if isTruncated(r) || !isValidName(message.Topic) {
+		return false
+	}
+	s.retained.put(message, shiftExpiry(lifetime, s.now))
+	return true
+}
+
+// extendWills makes every will last until earliestExpiry at least.
+func (s *recordSet) extendWills(earliestExpiry time.Duration) {
+	for _, record := range s.queue {
+		if len(record.willTopic) > 0 {
+			record.expiresAt = max(record.expiresAt, earliestExpiry)
+		}
+	}
+	heap.Init(&s.queue)
+}
+
+var inheritanceSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendBool(buffer, s.isInheriting) },
+	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
+		s.isInheriting = r.ReadBool()
+		return 0, nil
+	},
+	findEntry: func(*Shard, int) int { return -1 },
+}

@@ -1,0 +1,86 @@
+package topic_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func newInheritingFixture(t *testing.T) *fixture {
+	f := newFixture(t, topic.Config{Recreated: true, Inherits: true})
+	f.Apply(0, wire.UpgradeCommand)
+	return f
+}
+
+// listInheritCommands returns one command per entry.
+func (f *fixture) listInheritCommands() (commands [][]byte) {
+	for part, nextEntry := (wire.InheritCommand{}), 0; !part.IsLast; {
+		part, nextEntry = f.BuildInheritance(nextEntry, 1)
+		commands = append(commands, part.Append(nil))
+	}
+	return commands
+}
+
+func (f *fixture) applyAll(commands [][]byte, expected wire.Status) {
+	f.t.Helper()
+	for _, command := range commands {
+		status, _, _ := f.Apply(f.now, command)
+		checkEqual(f.t, "status of a part", status, expected)
+	}
+}
+
+func TestInheritedEntriesKeepTheirRemainingLifetimes(t *testing.T) {
+	source := newUpgradedFixture(t)
+	source.now = time.Hour
+	source.retain("permanent", "")
+	source.retain("expiring", "100")
+	source.operate(wire.RecordCommand{Operation: wire.RecordPut, Value: []byte("session"), TimeToLiveMillis: 100_000}, wire.StatusAcknowledged)
+	source.operate(wire.RecordCommand{
+		Operation: wire.RecordPut, Key: []byte("will"), TimeToLiveMillis: 41_000, WillTopic: []byte("status"), Value: encodeContent("offline"),
+	}, wire.StatusAcknowledged)
+	source.Apply(source.now+40*time.Second, tickCommand)
+	commands := source.listInheritCommands()
+
+	f := newInheritingFixture(t)
+	f.applyAll(commands[:len(commands)-1], wire.StatusAcknowledged)
+	f.advance(2 * time.Second)
+	f.applyAll(commands[len(commands)-1:], wire.StatusAcknowledged)
+	f.advance(4 * time.Second)
+	checkEqual(t, "wills before a connection had time to renew them", len(f.messages), 0)
+	f.advance(50 * time.Second)
+	checkEqual(t, "wills", len(f.messages), 1)
+	f.checkRetained("[expiring permanent]")
+	version, value := f.operate(wire.RecordCommand{}, wire.StatusAcknowledged)
+	checkEqual(t, "value", value, "session")
+	checkEqual(t, "InheritedVersionFlag", version.Sequence&wire.InheritedVersionFlag, wire.InheritedVersionFlag)
+
+	f.advance(10 * time.Second)
+	f.checkRetained("[permanent]")
+	_, value = f.operate(wire.RecordCommand{}, wire.StatusAcknowledged)
+	checkEqual(t, "value after its time to live", value, "")
+}
+
+func TestInheritanceStartsOverAndEndsOnceOnEveryReplica(t *testing.T) {
+	abandoned, source := newUpgradedFixture(t), newUpgradedFixture(t)
+	for index := range 3 {
+		abandoned.retain(fmt.Sprint("abandoned/", index), "")
+		source.retain(fmt.Sprint("kept/", index), "")
+	}
+	commands := source.listInheritCommands()
+	f, learner := newInheritingFixture(t), newFixture(t, topic.Config{Recreated: true, Inherits: true})
+	f.applyAll(abandoned.listInheritCommands()[:2], wire.StatusAcknowledged)
+	f.applyAll(commands[:1], wire.StatusAcknowledged)
+	checkEqual(t, "Restore error", learner.Restore(f.AppendSnapshot(nil)), nil)
+	for _, replica := range []*fixture{f, learner} {
+		replica.applyAll(commands[1:], wire.StatusAcknowledged)
+		replica.tryPublish("kept/1", wire.PublishRetain, encodeContent(""))
+		checkEqual(t, "Restore error", replica.Restore(replica.AppendSnapshot(nil)), nil)
+		replica.applyAll(commands, wire.StatusConflict)
+		replica.checkRetained("[kept/0 kept/2]")
+	}
+	checkEqual(t, "equal snapshots", bytes.Equal(f.AppendSnapshot(nil), learner.AppendSnapshot(nil)), true)
+}

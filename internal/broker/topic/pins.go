@@ -1,0 +1,184 @@
+package topic
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A pin keeps just enough of a topic's or a filter's history beyond the retention window to tell a
+// returning subscriber whether it missed a message. Without one, the answer is always "maybe": a gap.
+const (
+	// maxPinnedTopicCount is the size of the topic table from which a shard accepts no more topic pins.
+	maxPinnedTopicCount = 65_536
+	// maxPinVisitCount bounds the topics that a new filter pin visits.
+	maxPinVisitCount = 16_384
+	// maxFilterPinBytes limits a shard's filter pins. Each is charged filterPinBytes, and trieLevelBytes per level.
+	maxFilterPinBytes = 1 << 20
+	filterPinBytes    = 384
+	trieLevelBytes    = 320
+)
+
+// filterPin records where a filter's matches are in the stream.
+type filterPin struct {
+	filter    string
+	expiresAt time.Duration
+	// firstOffset is the offset from which matchOffsets is complete.
+	firstOffset uint64
+	// matchOffsets is ascending. Of the matches that expire together it has the last, and of those that
+	// have expired at least the last.
+	matchOffsets []uint64
+}
+
+func countPinBytes(pattern string) int64 {
+	return int64(filterPinBytes + len(pattern) + trieLevelBytes*(strings.Count(pattern, "/")+1))
+}
+
+type filterPinSet struct {
+	// pins is sorted by filter.
+	pins      []*filterPin
+	trie      filter.Trie[*filterPin]
+	usedBytes int64
+	// deadline is never later than the earliest expiresAt.
+	deadline time.Duration
+	// matches is scratch space.
+	matches []*filterPin
+}
+
+func (s *filterPinSet) find(pattern string) (index int, found bool) {
+	return slices.BinarySearchFunc(s.pins, pattern, func(pin *filterPin, pattern string) int { return strings.Compare(pin.filter, pattern) })
+}
+
+func (s *filterPinSet) canAdd(pattern string) bool {
+	return s.usedBytes+countPinBytes(pattern) <= maxFilterPinBytes
+}
+
+func (s *filterPinSet) add(index int, pin *filterPin) {
+	s.pins = slices.Insert(s.pins, index, pin)
+	s.trie.Add(pin.filter, pin)
+	s.usedBytes += countPinBytes(pin.filter)
+	s.deadline = min(s.deadline, pin.expiresAt)
+}
+
+func (s *filterPinSet) expire(now time.Duration) {
+	if now < s.deadline {
+		return
+	}
+	s.deadline, s.matches = stream.Never, nil
+	s.pins = slices.DeleteFunc(s.pins, func(pin *filterPin) bool {
+		if pin.expiresAt > now {
+			s.deadline = min(s.deadline, pin.expiresAt)
+			return false
+		}
+		s.trie.Remove(pin.filter, pin)
+		s.usedBytes -= countPinBytes(pin.filter)
+		return true
+	})
+}
+
+// applyPin implements wire.RecordPin.
+func (s *Shard) applyPin(name []byte, lifetime time.Duration) wire.Status {
+	if pattern := string(name); filter.HasWildcard(pattern) {
+		return s.pinFilter(pattern, s.computeCoarseExpiry(lifetime))
+	}
+	// A record that was created now would have a new epoch, and so prove nothing about an earlier cursor.
+	_, record := s.topics.find(name)
+	switch {
+	case record == nil:
+		return wire.StatusConflict
+	case s.TopicCount() > maxPinnedTopicCount && record.expiresAt <= s.now+s.topicLifetime:
+		return wire.StatusMemoryLimit
+	}
+	record.expiresAt = max(record.expiresAt, s.now+lifetime)
+	return wire.StatusAcknowledged
+}
+
+func (s *Shard) pinFilter(pattern string, expiresAt time.Duration) wire.Status {
+	set := &s.filterPins
+	switch index, found := set.find(pattern); {
+	case found:
+		set.pins[index].expiresAt = max(set.pins[index].expiresAt, expiresAt)
+	case filter.Validate(pattern) != nil:
+		return wire.StatusInvalid
+	case !set.canAdd(pattern):
+		return wire.StatusMemoryLimit
+	default:
+		set.add(index, &filterPin{filter: pattern, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})
+		s.updateDeadline()
+	}
+	return wire.StatusAcknowledged
+}
+
+// findOffsetAfterMatches returns an offset from which no message matches pattern. A subscriber's cursor
+// lags behind EndOffset, so a pin that began there would not cover it.
+func (s *Shard) findOffsetAfterMatches(pattern []byte) uint64 {
+	if s.TopicCount() > maxPinVisitCount {
+		return s.EndOffset()
+	}
+	offset := s.StartOffset()
+	for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
+		record := s.topics.get(slot)
+		if record.chain.Sequence > 0 && record.chain.GetHeadOffset() >= offset && filter.Match(pattern, s.topics.getName(slot, record)) {
+			offset = record.chain.GetHeadOffset() + 1
+		}
+	}
+	return offset
+}
+
+// recordPinMatches follows the append of a message of the topic name at offset.
+func (s *Shard) recordPinMatches(name []byte, offset uint64) {
+	set := &s.filterPins
+	set.matches = set.trie.AppendMatches(set.matches[:0], name)
+	for _, pin := range set.matches {
+		if last := len(pin.matchOffsets) - 1; last >= 0 && pin.matchOffsets[last] >= s.store.GetNewestMarkOffset() {
+			pin.matchOffsets[last] = offset
+			continue
+		}
+		expiredCount, _ := slices.BinarySearch(pin.matchOffsets, s.StartOffset())
+		pin.matchOffsets = append(slices.Delete(pin.matchOffsets, 0, max(expiredCount-1, 0)), offset)
+	}
+}
+
+// MayHaveExpiredMatch reports whether a message that matches pattern, from offset on, may have expired.
+func (s *Shard) MayHaveExpiredMatch(pattern []byte, offset uint64) bool {
+	index, found := s.filterPins.find(string(pattern))
+	if !found || offset < s.filterPins.pins[index].firstOffset {
+		return offset < s.StartOffset()
+	}
+	return slices.ContainsFunc(s.filterPins.pins[index].matchOffsets, func(matchOffset uint64) bool {
+		return offset <= matchOffset && matchOffset < s.StartOffset()
+	})
+}
+
+var filterPinSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint32(buffer, uint32(len(s.filterPins.pins))) },
+	findEntry:    func(s *Shard, index int) int { return findBelow(index, len(s.filterPins.pins)) },
+	readHeader:   readEntryCount, appendEntry: (*Shard).appendFilterPin, readEntry: (*Shard).readFilterPin,
+}
+
+func (s *Shard) appendFilterPin(buffer []byte, index int) []byte {
+	pin := s.filterPins.pins[index]
+	buffer = wire.AppendUint64(appendTime(wire.AppendBytes16(buffer, pin.filter), pin.expiresAt), pin.firstOffset)
+	buffer = wire.AppendUint16(buffer, uint16(len(pin.matchOffsets)))
+	for _, offset := range pin.matchOffsets {
+		buffer = wire.AppendUint64(buffer, offset)
+	}
+	return buffer
+}
+
+func (s *Shard) readFilterPin(r *wire.Reader) error {
+	pin := &filterPin{filter: r.ReadString(), expiresAt: readTime(r), firstOffset: r.ReadUint64()}
+	for range r.ReadUint16() {
+		pin.matchOffsets = append(pin.matchOffsets, r.ReadUint64())
+	}
+	index, isDuplicate := s.filterPins.find(pin.filter)
+	if isTruncated(r) || isDuplicate || filter.Validate(pin.filter) != nil || !s.filterPins.canAdd(pin.filter) {
+		return newSnapshotError("pin of filter %q is a duplicate, invalid or above the limit", pin.filter)
+	}
+	s.filterPins.add(index, pin)
+	return nil
+}

@@ -1,0 +1,88 @@
+package topic
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
+	var publish wire.PublishCommand
+	if publish.Decode(command) != nil || !isValidName(publish.Topic) || len(publish.Content) > wire.MaxClientBodyBytes ||
+		publish.PreviousCounter >= publish.Counter {
+		return wire.StatusInvalid, wire.Position{}
+	}
+	var target lookup
+	target.compute(&publish)
+	producer := s.producers.find(target.key, target.producerHash)
+	slot, record := s.topics.findHashed(publish.Topic, target.nameHash)
+
+	var lastCounter uint64
+	if producer != nil {
+		lastCounter = producer.latest.lastCounter
+	}
+	switch {
+	case publish.Counter <= lastCounter:
+		if creation, sequence, found := s.producers.findAccepted(producer, publish.Counter); found {
+			return wire.StatusAcknowledged, s.makePosition(creation, sequence)
+		}
+		return wire.StatusUnknown, wire.Position{}
+	case publish.RetryAgeMillis > 0 && !s.remembersAttempts(time.Duration(publish.RetryAgeMillis)*time.Millisecond):
+		return wire.StatusUnknown, wire.Position{}
+	case publish.PreviousCounter > lastCounter:
+		return wire.StatusPredecessorMissing, wire.Position{}
+	case !s.hasQuota(record, &publish):
+		return wire.StatusTopicQuota, wire.Position{}
+	}
+
+	if record == nil {
+		slot, record = s.findOrCreateTopic(publish.Topic)
+	}
+	if record == nil || producer == nil && s.producers.isFull() {
+		return wire.StatusMemoryLimit, wire.Position{}
+	}
+	if producer == nil {
+		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), target.key)
+		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
+	}
+	accepted := run{publish.Counter, record.chain.Sequence + 1, s.now + producerLifetime, record.creation, 1}
+	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)
+	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// remembersAttempts reports whether an accepted first attempt of that age would still be on record.
+func (s *Shard) remembersAttempts(retryAge time.Duration) bool {
+	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge+wire.MaxLinkAge)
+}
+
+func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool {
+	chain := &retention.Chain{}
+	if record != nil {
+		chain = &record.chain
+	}
+	return s.store.HasQuota(chain, len(publish.Content)) &&
+		(publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(publish.Topic, publish.Content))
+}
+
+func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {
+	offset := s.store.Append(s.now, &record.chain, slot, publish.Content)
+	if offset == s.store.StartOffset() {
+		s.deadline = min(s.deadline, s.store.NextDeadline())
+	}
+	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
+	position := s.getHead(record)
+	if publish.Flags&wire.PublishRetain != 0 {
+		s.retained.put(wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content}, s.computeRetainedExpiry(publish.Content))
+		s.deadline = min(s.deadline, s.retained.deadline)
+	}
+	if len(s.filterPins.pins) > 0 {
+		s.recordPinMatches(publish.Topic, offset)
+	}
+	if s.config.Observer != nil {
+		s.config.Observer.HandleMessage(Message{
+			Tag: record.tag, Topic: publish.Topic, Position: position, Offset: offset, EndOffset: s.store.EndOffset(), Content: publish.Content,
+		})
+	}
+	return position
+}

@@ -1,0 +1,254 @@
+package topic
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// These limit a shard's keyed records, and with them the size of a snapshot.
+	// A write that would exceed one is refused.
+	maxRecordSetBytes = 64 << 20
+	maxRecordCount    = 50_000
+	// entryOverheadBytes estimates the heap cost of a keyed record or a retained message besides its bytes.
+	entryOverheadBytes = 192
+	// maxTimeToLiveMillis is 100 years, so that an expiry time cannot overflow.
+	maxTimeToLiveMillis = 100 * 365 * 24 * 3600 * 1000
+	// recordTickInterval lets records that expire at nearly the same time share one tick.
+	recordTickInterval = 100 * time.Millisecond
+)
+
+var recordLimit = usage{maxRecordCount, maxRecordSetBytes}
+
+type keyedRecord struct {
+	key, owner       string
+	value, willTopic []byte
+	willFlags        wire.PublishFlags
+	version, request uint64
+	// writtenAt is the log time at which value was written.
+	writtenAt, expiresAt time.Duration
+	queueIndex           int
+}
+
+func (r *keyedRecord) getUsage() usage {
+	if r == nil {
+		return usage{}
+	}
+	return usage{1, int64(len(r.key)+len(r.owner)+len(r.value)+len(r.willTopic)) + entryOverheadBytes}
+}
+
+// expiryQueue is a heap with a total order, so its minimum does not depend on its history.
+type expiryQueue []*keyedRecord
+
+func (q expiryQueue) Len() int { return len(q) }
+
+func (q expiryQueue) Less(i, j int) bool {
+	return q[i].expiresAt < q[j].expiresAt || q[i].expiresAt == q[j].expiresAt && q[i].key < q[j].key
+}
+
+func (q expiryQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].queueIndex, q[j].queueIndex = i, j
+}
+
+func (q *expiryQueue) Push(element any) {
+	record, _ := element.(*keyedRecord)
+	record.queueIndex, *q = len(*q), append(*q, record)
+}
+
+func (q *expiryQueue) Pop() any {
+	last := len(*q) - 1
+	(*q)[last], *q = nil, (*q)[:last]
+	return nil
+}
+
+// recordSet holds keyed records. They are off the message path, so they are ordinary heap objects.
+type recordSet struct {
+	byKey       map[string]*keyedRecord
+	queue       expiryQueue
+	lastVersion uint64
+	usageAccount
+}
+
+func (s *recordSet) add(record *keyedRecord) {
+	if s.byKey == nil {
+		s.byKey = make(map[string]*keyedRecord)
+	}
+	s.byKey[record.key] = record
+	heap.Push(&s.queue, record)
+	s.charge(record.owner, record.getUsage())
+}
+
+func (s *recordSet) remove(record *keyedRecord) {
+	if record == nil {
+		return
+	}
+	delete(s.byKey, record.key)
+	heap.Remove(&s.queue, record.queueIndex)
+	s.charge(record.owner, record.getUsage().negate())
+	if len(s.queue) == 0 {
+		s.byKey, s.queue = nil, nil
+	}
+}
+
+// replace removes previous, which may be nil, and adds next with a new version.
+func (s *recordSet) replace(previous, next *keyedRecord) {
+	s.remove(previous)
+	s.lastVersion++
+	next.version = s.lastVersion
+	s.add(next)
+}
+
+func (s *Shard) getRecordDeadline() time.Duration {
+	queue := s.records.queue
+	if s.isInheriting || len(queue) == 0 || queue[0].expiresAt == stream.Never {
+		return stream.Never
+	}
+	return (queue[0].expiresAt + recordTickInterval - 1).Truncate(recordTickInterval)
+}
+
+func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte) {
+	var command wire.RecordCommand
+	if command.Decode(encoded) != nil || !s.isValidRecordCommand(&command) {
+		return wire.StatusInvalid, wire.Position{}, nil
+	}
+	switch command.Operation {
+	case wire.RecordGetRetained:
+		status, head := s.applyTouch(command.Key)
+		if s.isUpgraded && command.TimeToLiveMillis > 0 {
+			// A subscription without its pin only has less exact gaps.
+			s.applyPin(command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond)
+		}
+		return status, head, s.retained.encodeOne(command.Key)
+	case wire.RecordListRetained:
+		return wire.StatusAcknowledged, wire.Position{}, s.retained.listMatches(command.Key, command.Value).Append(nil)
+	case wire.RecordListRetainedBefore:
+		return s.listRetainedBefore(&command)
+	case wire.RecordFindPastEnd:
+		// The broker replaces the offset, since it has the clock.
+		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
+	case wire.RecordPin:
+		return s.applyPin(command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond), wire.Position{}, nil
+	case wire.RecordGetOrStart:
+		command.Operation = wire.RecordGet
+		if s.findRecord(command.Key) == nil {
+			return s.getStreamStart()
+		}
+	}
+	status := s.updateRecord(s.findRecord(command.Key), &command)
+	record := s.findRecord(command.Key)
+	s.updateDeadline()
+	if record != nil && (status == wire.StatusConflict || command.Operation == wire.RecordGet) {
+		return status, s.getVersion(record), record.value
+	}
+	return status, s.getVersion(record), nil
+}
+
+func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
+	start := wire.Position{Epoch: uint64(s.config.Generation), Sequence: s.StartOffset()}
+	if s.config.Recreated || start.Sequence > 0 {
+		return wire.StatusUnknown, start, nil
+	}
+	return wire.StatusAcknowledged, start, nil
+}
+
+func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
+	lastOperation := wire.RecordGetOrStart
+	if s.isUpgraded {
+		lastOperation = wire.RecordPin
+	}
+	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
+		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
+}
+
+func isValidRecord(key, value, willTopic []byte) bool {
+	return len(key) > 0 && len(key) <= wire.MaxRecordKeyBytes && len(value) <= wire.MaxRecordValueBytes &&
+		(len(willTopic) == 0 || isValidName(willTopic) && new(wire.Content).Decode(value) == nil)
+}
+
+// findRecord returns nil if there is no record. It first expires a record whose tick is still to come.
+func (s *Shard) findRecord(key []byte) *keyedRecord {
+	if record := s.records.byKey[string(key)]; record == nil || record.expiresAt > s.now {
+		return record
+	}
+	s.expireRecord(s.records.byKey[string(key)])
+	return s.records.byKey[string(key)]
+}
+
+func (s *Shard) getVersion(record *keyedRecord) wire.Position {
+	if record == nil {
+		return wire.Position{}
+	}
+	return s.makePosition(0, record.version)
+}
+
+func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) wire.Status {
+	if command.Operation == wire.RecordGet || record != nil && command.Request != 0 && command.Request == record.request {
+		return wire.StatusAcknowledged
+	}
+	isExpected := command.Expected == s.getVersion(record)
+	expiresAt := s.now + time.Duration(command.TimeToLiveMillis)*time.Millisecond
+	switch operation := command.Operation; {
+	case operation == wire.RecordDelete && (isExpected || record == nil || command.Expected.IsZero()):
+		s.records.remove(record)
+	case operation == wire.RecordRenew && isExpected && record != nil:
+		renewed := *record
+		renewed.request, renewed.expiresAt = command.Request, expiresAt
+		s.records.replace(record, &renewed)
+	case operation == wire.RecordPut || operation == wire.RecordSwap && isExpected:
+		if command.TimeToLiveMillis == 0 {
+			expiresAt = stream.Never
+		}
+		written := &keyedRecord{
+			key: string(command.Key), owner: string(command.Owner), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
+			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
+		}
+		// A key names its owner, so a replacement keeps it.
+		growth := written.getUsage().add(record.getUsage().negate())
+		if !s.records.isWithinLimit(growth, recordLimit) {
+			return wire.StatusMemoryLimit
+		}
+		if !s.records.isWithinShare(written.owner, growth, recordLimit) ||
+			record == nil && command.MaxOwnedCount > 0 && s.records.byOwner[written.owner].count >= int64(command.MaxOwnedCount) {
+			return wire.StatusSubjectQuota
+		}
+		s.records.replace(record, written)
+	default:
+		return wire.StatusConflict
+	}
+	return wire.StatusAcknowledged
+}
+
+// cloneBytes differs from bytes.Clone in that an empty result does not keep data's array reachable.
+func cloneBytes(data []byte) []byte { return append([]byte(nil), data...) }
+
+func (s *Shard) expireRecords() {
+	if s.isInheriting {
+		return
+	}
+	for count := 0; count < sweepBatchCount && len(s.records.queue) > 0 && s.records.queue[0].expiresAt <= s.now; count++ {
+		s.expireRecord(s.records.queue[0])
+	}
+}
+
+// expireRecord publishes a will even above the topic's quota: its sender can no longer be refused.
+func (s *Shard) expireRecord(record *keyedRecord) {
+	if len(record.willTopic) == 0 {
+		s.records.remove(record)
+		return
+	}
+	s.records.replace(record, &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime})
+	var content wire.Content
+	_ = content.Decode(record.value) // isValidRecord has decoded it.
+	content.UnixMicro += (s.now - record.writtenAt).Microseconds()
+	publish := wire.PublishCommand{Topic: record.willTopic, Content: content.Append(nil)}
+	if s.retained.hasQuota(publish.Topic, publish.Content) {
+		publish.Flags = record.willFlags
+	}
+	if slot, topic := s.findOrCreateTopic(publish.Topic); topic != nil {
+		s.appendMessage(slot, topic, &publish)
+	}
+}

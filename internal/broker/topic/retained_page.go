@@ -1,0 +1,90 @@
+package topic
+
+import (
+	"bytes"
+
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A page of retained messages ends at retainedPageBytes, or after retainedPageVisitCount topics
+// whether or not they match. That keeps one command from delaying a broker's other work.
+const (
+	retainedPageBytes      = 64 << 10
+	retainedPageVisitCount = 1024
+)
+
+// listMatches returns the page of the messages that match pattern and whose topic follows afterName.
+func (s *retainedSet) listMatches(pattern, afterName []byte) *wire.RetainedList {
+	// The separator before a wildcard is not part of the prefix, because "a/#" also matches "a".
+	prefix := pattern
+	if wildcardIndex := bytes.IndexAny(pattern, "+#"); wildcardIndex >= 0 {
+		prefix = pattern[:max(wildcardIndex-1, 0)]
+	}
+	prefixIndex, _ := s.find(prefix)
+	afterIndex, previous := s.find(afterName)
+	if previous != nil {
+		afterIndex++
+	}
+	list := new(wire.RetainedList)
+	candidates, pageBytes := s.messages[max(prefixIndex, afterIndex):], 0
+	for index, entry := range candidates {
+		if !bytes.HasPrefix(entry.Topic, prefix) {
+			break
+		}
+		if index == retainedPageVisitCount || pageBytes >= retainedPageBytes {
+			list.ContinueAfter = candidates[index-1].Topic
+			break
+		}
+		if filter.Match(pattern, entry.Topic) {
+			list.Messages = append(list.Messages, entry.RetainedMessage)
+			pageBytes += len(entry.Topic) + len(entry.Content)
+		}
+	}
+	return list
+}
+
+func (s *Shard) getStreamEnd() wire.ShardCursor {
+	return wire.ShardCursor{Generation: s.config.Generation, Offset: s.EndOffset()}
+}
+
+// listRetainedBefore implements wire.RecordListRetainedBefore.
+func (s *Shard) listRetainedBefore(command *wire.RecordCommand) (wire.Status, wire.Position, []byte) {
+	cursor := wire.ConvertToShardCursor(command.Expected)
+	if cursor.Compare(s.getStreamEnd()) > 0 {
+		cursor = s.getStreamEnd()
+	}
+	// A reader of the stream gets the messages from firstOffset on.
+	firstOffset := s.StartOffset()
+	if cursor.Generation == s.config.Generation {
+		firstOffset = max(firstOffset, cursor.Offset)
+	}
+	list := s.retained.listMatches(command.Key, command.Value)
+	preceding := list.Messages[:0]
+	for _, message := range list.Messages {
+		offset, gap := s.findRecentOffset(&message, firstOffset)
+		switch end := (wire.ShardCursor{Generation: s.config.Generation, Offset: offset + 1}); {
+		case gap == wire.GapLost && s.MissingBytes() > 0:
+			return wire.StatusBusy, wire.Position{}, nil
+		case gap != wire.GapNone || offset < firstOffset:
+			preceding = append(preceding, message)
+		case cursor.Compare(end) < 0:
+			cursor = end
+		}
+	}
+	list.Messages = preceding
+	return wire.StatusAcknowledged, cursor.ConvertToPosition(), list.Append(nil)
+}
+
+// findRecentOffset returns the offset of a retained message. Without reading the stream, it returns
+// wire.GapExpired for most messages that precede firstOffset.
+func (s *Shard) findRecentOffset(message *wire.RetainedMessage, firstOffset uint64) (uint64, wire.GapReason) {
+	_, record := s.topics.find(message.Topic)
+	switch {
+	case record == nil || s.getHead(record).Epoch != message.Position.Epoch || record.chain.GetHeadOffset() < firstOffset:
+		return 0, wire.GapExpired
+	case message.Position.Sequence >= record.chain.Sequence:
+		return record.chain.GetHeadOffset(), wire.GapNone
+	}
+	return s.store.FindOffset(&record.chain, message.Position.Sequence)
+}

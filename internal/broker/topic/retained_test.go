@@ -1,0 +1,125 @@
+package topic_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func newUpgradedFixture(t testing.TB) *fixture {
+	f := newFixture(t, topic.Config{})
+	f.Apply(0, wire.UpgradeCommand)
+	return f
+}
+
+// retain publishes a retained message, with a Message Expiry Interval unless expirySeconds is empty.
+func (f *fixture) retain(name, expirySeconds string) {
+	f.t.Helper()
+	content := wire.Content{Payload: []byte("value")}
+	if expirySeconds != "" {
+		content.Headers = content.Headers.Add(wire.MessageExpiryHeader, expirySeconds)
+	}
+	status, _ := f.tryPublish(name, wire.PublishRetain, content.Append(nil))
+	checkEqual(f.t, "publish status", status, wire.StatusAcknowledged)
+}
+
+func (f *fixture) checkRetained(expected string) {
+	f.t.Helper()
+	checkEqual(f.t, "retained topics", fmt.Sprint(f.listRetained(wire.RecordListRetained, "#")), expected)
+}
+
+func TestIdleShardFreesExpiredRetainedMessages(t *testing.T) {
+	f := newUpgradedFixture(t)
+	for index := range 10_000 {
+		f.retain(fmt.Sprint("trip/", index), "1")
+	}
+	f.retain("extended", "1")
+	f.retain("extended", "3600")
+	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+	f.advance(3599 * time.Second)
+	f.checkRetained("[extended]")
+	f.advance(time.Second)
+	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
+	checkEqual(t, "NextDeadline()", f.NextDeadline(), stream.Never)
+}
+
+func TestRetainedMessagesExpireFromTheUpgrade(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.retain("expiring", "5")
+	f.retain("invalid", "soon")
+	f.retain("permanent", "")
+	f.advance(time.Hour)
+	f.Apply(f.now, wire.UpgradeCommand)
+	f.checkRetained("[expiring invalid permanent]")
+	checkEqual(t, "NextDeadline()", f.NextDeadline(), f.now+5*time.Second)
+	f.advance(5 * time.Second)
+	f.checkRetained("[invalid permanent]")
+}
+
+func TestRetainedPageOmitsWhatFollowsTheCursor(t *testing.T) {
+	f := newUpgradedFixture(t)
+	for _, name := range []string{"followed", "replaced", "unchanged"} {
+		f.retain(name, "")
+	}
+	cursor := wire.ShardCursor{Generation: testGeneration, Offset: f.EndOffset()}
+	f.publish("followed", encodeContent("not retained"))
+	replacementOffset := f.EndOffset()
+	f.retain("replaced", "")
+	f.publish("replaced", encodeContent("not retained"))
+	checkPage := func(expectedNames string, expectedOffset uint64) {
+		t.Helper()
+		end, value := f.operate(wire.RecordCommand{Operation: wire.RecordListRetainedBefore, Key: []byte("#"), Expected: cursor.ConvertToPosition()}, wire.StatusAcknowledged)
+		var list wire.RetainedList
+		checkEqual(t, "Decode error", list.Decode([]byte(value)), nil)
+		names := ""
+		for _, message := range list.Messages {
+			names += string(message.Topic) + " "
+		}
+		checkEqual(t, "topics", names, expectedNames)
+		checkEqual(t, "offset", end.Sequence, expectedOffset)
+	}
+	checkPage("followed unchanged ", replacementOffset+1)
+	f.advance(2 * testRetention)
+	checkPage("followed replaced unchanged ", cursor.Offset)
+}
+
+func TestPinnedTopicKeepsItsEpoch(t *testing.T) {
+	f := newUpgradedFixture(t)
+	first := f.publish("trip", encodeContent("first"))
+	f.operate(wire.RecordCommand{Operation: wire.RecordPin, Key: []byte("trip"), TimeToLiveMillis: 3_600_000}, wire.StatusAcknowledged)
+	f.publish("trip", encodeContent("second"))
+	f.advance(59 * time.Minute)
+	checkEqual(t, "position", f.publish("trip", encodeContent("third")), wire.Position{Epoch: first.Epoch, Sequence: 3})
+	f.advance(time.Hour)
+	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
+}
+
+func TestPinnedFilterKnowsWhetherAMatchHasExpired(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	f, pattern := newUpgradedFixture(t), []byte("trip/+")
+	f.publish("trip/0", encodeContent("before the pin"))
+	cursors := []uint64{f.EndOffset()}
+	f.publish("other", encodeContent("before the pin"))
+	f.operate(wire.RecordCommand{Operation: wire.RecordPin, Key: pattern, TimeToLiveMillis: 3_600_000}, wire.StatusAcknowledged)
+	for range 300 {
+		f.publish([]string{"other", "other", "other", "trip/1"}[random.IntN(4)], encodeContent("value"))
+		cursors = append(cursors, f.EndOffset())
+		f.advance(time.Duration(random.ExpFloat64() * float64(testRetention/10)))
+		checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+		for _, cursor := range cursors {
+			expected := slices.ContainsFunc(f.messages, func(message topic.Message) bool {
+				return message.Offset >= cursor && message.Offset < f.StartOffset() && string(message.Topic) != "other"
+			})
+			checkEqual(t, "MayHaveExpiredMatch", f.MayHaveExpiredMatch(pattern, cursor), expected)
+		}
+	}
+	checkEqual(t, "MayHaveExpiredMatch without a pin", f.MayHaveExpiredMatch([]byte("none/+"), 0), true)
+	f.advance(time.Hour)
+	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
+}

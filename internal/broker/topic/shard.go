@@ -1,0 +1,168 @@
+// Package topic is the state machine of one shard. It applies committed commands: it assigns
+// positions, removes duplicate publishes, enforces quotas, keeps keyed records and expires all of it.
+//
+// Results and snapshots depend only on the commands and their log times, so they are equal on all
+// replicas. Two things are local to a replica and never affect the state: the tags of topics, and which
+// ranges of the message stream are missing. The latter can make a read answer "busy".
+//
+// A Shard belongs to the goroutine of its retention.Pool. It retains no argument. Returned byte slices
+// are valid until the next call on any shard of the pool.
+package topic
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Config holds a shard's settings. All but Pool and Observer are equal on its replicas.
+type Config struct {
+	Generation wire.Generation
+	// Recreated means that an earlier generation may have accepted publishes.
+	Recreated bool
+	// Inherits means that the generation starts with CommandInherit entries.
+	Inherits  bool
+	Retention time.Duration
+	Pool      *retention.Pool
+	// Observer may be nil.
+	Observer Observer
+}
+
+// Observer receives the events of Apply. It may read the shard and set tags, but not call Apply.
+type Observer interface {
+	// HandleMessage receives each accepted publish. Its slices are valid only during the call.
+	HandleMessage(message Message)
+	// HandleTopicExpiry reports that the record of a topic with a tag other than 0 was removed.
+	HandleTopicExpiry(tag uint32)
+}
+
+// Message is one accepted publish.
+type Message struct {
+	// Tag is the value given to SetTag, or 0.
+	Tag      uint32
+	Topic    []byte
+	Position wire.Position
+	// Offset and EndOffset delimit the message in the shard's stream.
+	Offset, EndOffset uint64
+	// Content is an encoded wire.Content.
+	Content []byte
+}
+
+// Shard is one replica's state. The fields that each publish uses come first.
+type Shard struct {
+	now time.Duration
+	// deadline is never later than the earliest deadline of the parts below.
+	deadline      time.Duration
+	topicLifetime time.Duration
+	isUpgraded    bool
+	isInheriting  bool
+	config        Config
+	filterPins    filterPinSet
+	topics        topicTable
+	producers     producerTable
+	store         retention.Store
+
+	// creationCount is the number of topic records created in this generation.
+	creationCount uint32
+	records       recordSet
+	retained      retainedSet
+}
+
+// New returns an empty shard that is not upgraded.
+func New(config Config) *Shard {
+	return &Shard{
+		deadline:      stream.Never,
+		topicLifetime: config.Retention + 2*GetRefreshInterval(config.Retention),
+		config:        config,
+		isInheriting:  config.Inherits,
+		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
+		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
+		store:         retention.NewStore(config.Pool, config.Retention),
+		retained:      retainedSet{deadline: stream.Never},
+		filterPins:    filterPinSet{deadline: stream.Never},
+	}
+}
+
+// GetRefreshInterval returns how often a topic with subscribers and no publishes needs a CommandTouch.
+// Its floor exceeds the time for which an egress node may trust a feed whose source has failed.
+func GetRefreshInterval(retention time.Duration) time.Duration {
+	return max(retention/5, 5*time.Second)
+}
+
+// Release returns the shard's memory to the pool and leaves the shard as New does.
+func (s *Shard) Release() {
+	s.topics.release(s.config.Pool)
+	s.producers.release(s.config.Pool)
+	s.store.Release()
+	*s = *New(s.config)
+}
+
+// MemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
+func (s *Shard) MemoryBytes() int64 {
+	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
+		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.usedBytes
+}
+
+// RetainedBytes returns the size of the unexpired message stream, including its missing ranges.
+func (s *Shard) RetainedBytes() int64 { return int64(s.EndOffset() - s.StartOffset()) }
+
+// TopicCount returns the number of topic records.
+func (s *Shard) TopicCount() int { return s.topics.used.Count() }
+
+// QuotaBytes returns the limit on one topic's retained content, or 0 if there is none.
+func (s *Shard) QuotaBytes() int64 { return int64(s.store.QuotaBytes()) }
+
+// Apply executes a committed command. position is that of a publish, the head after a touch, or the
+// version of a record.
+func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status, position wire.Position, value []byte) {
+	s.now = max(s.now, logTime)
+	if s.now >= s.deadline {
+		s.expire()
+	}
+	if len(command) == 0 {
+		return wire.StatusInvalid, position, nil
+	}
+	switch wire.CommandKind(command[0]) {
+	case wire.CommandPublish:
+		status, position = s.applyPublish(command)
+	case wire.CommandTouch:
+		status, position = s.applyTouch(command[1:])
+	case wire.CommandRecord:
+		return s.applyRecord(command)
+	case wire.CommandSetQuota:
+		status = s.applySetQuota(command[1:])
+	case wire.CommandInherit:
+		status = s.applyInherit(command)
+	case wire.CommandUpgrade:
+		status = s.applyUpgrade()
+	case wire.CommandTick, wire.CommandConfiguration:
+		status = wire.StatusAcknowledged
+	default:
+		status = wire.StatusInvalid
+	}
+	return status, position, nil
+}
+
+func (s *Shard) applyTouch(name []byte) (wire.Status, wire.Position) {
+	if !isValidName(name) {
+		return wire.StatusInvalid, wire.Position{}
+	}
+	_, record := s.findOrCreateTopic(name)
+	if record == nil {
+		return wire.StatusMemoryLimit, wire.Position{}
+	}
+	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
+	return wire.StatusAcknowledged, s.getHead(record)
+}
+
+func (s *Shard) applySetQuota(body []byte) wire.Status {
+	if len(body) < 8 || binary.LittleEndian.Uint64(body) > math.MaxInt64 {
+		return wire.StatusInvalid
+	}
+	s.store.SetQuota(binary.LittleEndian.Uint64(body))
+	return wire.StatusAcknowledged
+}

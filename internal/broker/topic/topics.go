@@ -1,0 +1,140 @@
+package topic
+
+import (
+	"hash/maphash"
+	"math"
+	"time"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	inlineNameBytes = 62
+	// longNameOverheadBytes estimates the heap cost of a long name besides its bytes.
+	longNameOverheadBytes = 64
+)
+
+// topicRecord fills two adjacent cache lines, which the processor fetches together.
+type topicRecord struct {
+	chain     retention.Chain
+	expiresAt time.Duration
+	tag       uint32
+	// creation is the low half of the record's epoch.
+	creation  uint32
+	nameBytes uint16
+	name      [inlineNameBytes]byte
+}
+
+var _ [128]byte = [unsafe.Sizeof(topicRecord{})]byte{}
+
+type topicTable struct {
+	table[topicRecord]
+	sweep sweep
+	// longNames holds, by slot, the names that do not fit in their record.
+	longNames     map[int][]byte
+	longNameBytes int64
+}
+
+// isValidName checks only the length. Gateways apply wire.ValidateTopic to what clients send, and use
+// reserved names themselves.
+func isValidName(name []byte) bool { return len(name) > 0 && len(name) <= wire.MaxTopicBytes }
+
+func hashName(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
+
+func (t *topicTable) getName(slot int, record *topicRecord) []byte {
+	if record.nameBytes > inlineNameBytes {
+		return t.longNames[slot]
+	}
+	return record.name[:record.nameBytes]
+}
+
+// find returns a nil record if the topic has none.
+func (t *topicTable) find(name []byte) (slot int, record *topicRecord) {
+	return t.findHashed(name, hashName(name))
+}
+
+func (t *topicTable) findHashed(name []byte, hash uint32) (slot int, record *topicRecord) {
+	for position := hash; ; {
+		if slot, position = t.probe(hash, position); slot == noSlot {
+			return noSlot, nil
+		}
+		if record = t.get(slot); string(t.getName(slot, record)) == string(name) {
+			return slot, record
+		}
+	}
+}
+
+func (t *topicTable) add(pool *retention.Pool, slot int, name []byte) *topicRecord {
+	record := t.insert(pool, slot, hashName(name))
+	record.nameBytes = uint16(len(name))
+	if copy(record.name[:], name) < len(name) {
+		if t.longNames == nil {
+			t.longNames = make(map[int][]byte)
+		}
+		t.longNames[slot] = append([]byte(nil), name...)
+		t.longNameBytes += int64(len(name)) + longNameOverheadBytes
+	}
+	return record
+}
+
+func (t *topicTable) delete(pool *retention.Pool, slot int) {
+	name := t.getName(slot, t.get(slot))
+	t.remove(pool, slot, hashName(name))
+	if len(name) > inlineNameBytes {
+		t.longNameBytes -= int64(len(name)) + longNameOverheadBytes
+		if delete(t.longNames, slot); len(t.longNames) == 0 {
+			t.longNames = nil
+		}
+	}
+}
+
+// findOrCreateTopic returns a nil record if the shard has no slot or no epoch left. The caller sets
+// the record's expiry.
+func (s *Shard) findOrCreateTopic(name []byte) (slot int, record *topicRecord) {
+	if slot, record = s.topics.find(name); record != nil || s.topics.isFull() || s.creationCount == math.MaxUint32 {
+		return slot, record
+	}
+	s.creationCount++
+	slot = s.topics.used.FindFirstClear()
+	record = s.topics.add(s.config.Pool, slot, name)
+	record.creation = s.creationCount
+	s.scheduleSweep(&s.topics.sweep, s.topicLifetime, xxhash.Sum64(name))
+	return slot, record
+}
+
+func (s *Shard) makePosition(creation uint32, sequence uint64) wire.Position {
+	return wire.Position{Epoch: wire.MakeEpoch(s.config.Generation, creation), Sequence: sequence}
+}
+
+func (s *Shard) getHead(record *topicRecord) wire.Position {
+	return s.makePosition(record.creation, record.chain.Sequence)
+}
+
+// Info describes a topic's record.
+type Info struct {
+	// Head is the position of the latest message; its sequence is 0 if there has been none.
+	Head wire.Position
+	// ExpiresAt is the log time until which the record lives at least.
+	ExpiresAt time.Duration
+	Tag       uint32
+}
+
+// Lookup returns the record of a topic, or false if it has none.
+func (s *Shard) Lookup(name []byte) (Info, bool) {
+	_, record := s.topics.find(name)
+	if record == nil {
+		return Info{}, false
+	}
+	return Info{Head: s.getHead(record), ExpiresAt: record.expiresAt, Tag: record.tag}, true
+}
+
+// SetTag stores a replica-local value in a topic's record. It does nothing if there is no record.
+func (s *Shard) SetTag(name []byte, tag uint32) {
+	if _, record := s.topics.find(name); record != nil {
+		record.tag = tag
+	}
+}

@@ -1,0 +1,35 @@
+package eventloop
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+func TestClockIsNotBehindTheSendingOfLinkBytes(t *testing.T) {
+	const stampCount, stampBytes = 20_000, 8
+	port, loop := startPeerPort(t, nil), startLoop(t, Config{})
+	receivedCount, maxStaleness := 0, time.Duration(0)
+	port.ServeLinks(loop, func(stream.Conn) stream.Handler {
+		return &testHandler{onData: func(data []byte) int {
+			consumedBytes := len(data) - len(data)%stampBytes
+			if consumedBytes > 0 {
+				sentAt := time.Duration(binary.BigEndian.Uint64(data[consumedBytes-stampBytes:]))
+				maxStaleness = max(maxStaleness, sentAt-loop.Clock().Now)
+			}
+			receivedCount += consumedBytes / stampBytes
+			return consumedBytes
+		}}
+	})
+	client := dialTCP(t, port.Address())
+	sendBytes(t, client, string([]byte{byte(serviceLink)}))
+	for range stampCount {
+		sendBytes(t, client, string(binary.BigEndian.AppendUint64(nil, uint64(loop.readTime()))))
+	}
+	waitUntil(t, loop, func() bool { return receivedCount == stampCount })
+	if maxStaleness > 0 {
+		t.Errorf("the clock in HandleData was up to %s before the sending of the bytes, expected never", maxStaleness)
+	}
+}

@@ -1,0 +1,177 @@
+package eventloop
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	// maxEncodeBytes limits the plaintext that one write encodes.
+	maxEncodeBytes = 128 << 10
+	// maxEncodedBytes is reached only by a client that requests pongs or key updates and does not
+	// read them. It is disconnected.
+	maxEncodedBytes = 2 * maxEncodeBytes
+)
+
+// codec translates between a connection's plain stream and the TLS records or WebSocket frames on
+// its socket. It runs on the loop, after the handshake.
+type codec struct {
+	tls       *tls.Conn // Nil without TLS.
+	records   recordConn
+	websocket *websocketDecoder // Nil without WebSocket.
+	// encoded holds whole records or frames that wait for the socket.
+	encoded sendQueue
+	// inputErr is set once the other end has ended its stream or violated the protocol.
+	inputErr error
+}
+
+// recordConn is the net.Conn beneath a tls.Conn. During the handshake it forwards to a blocking
+// connection. Then it reads and writes memory, so the connection needs no goroutine.
+type recordConn struct {
+	handshake io.ReadWriter
+	input     []byte
+	output    *sendQueue
+}
+
+// errNoInput is temporary, so a tls.Conn keeps its partial record and can read again later.
+var errNoInput net.Error = noInputError{}
+
+type noInputError struct{}
+
+func (noInputError) Error() string   { return "no input is buffered" }
+func (noInputError) Timeout() bool   { return true }
+func (noInputError) Temporary() bool { return true }
+
+func (r *recordConn) Read(buffer []byte) (int, error) {
+	if r.handshake != nil {
+		return r.handshake.Read(buffer)
+	}
+	if len(r.input) == 0 {
+		return 0, errNoInput
+	}
+	byteCount := copy(buffer, r.input)
+	r.input = r.input[byteCount:]
+	return byteCount, nil
+}
+
+func (r *recordConn) Write(data []byte) (int, error) {
+	if r.handshake != nil {
+		return r.handshake.Write(data)
+	}
+	r.output.push(data)
+	return len(data), nil
+}
+
+// The owner of the socket closes it and enforces its timeouts.
+func (*recordConn) Close() error                     { return nil }
+func (*recordConn) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (*recordConn) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
+func (*recordConn) SetDeadline(time.Time) error      { return nil }
+func (*recordConn) SetReadDeadline(time.Time) error  { return nil }
+func (*recordConn) SetWriteDeadline(time.Time) error { return nil }
+
+func newCodec(handshake io.ReadWriter) *codec {
+	k := &codec{}
+	k.records = recordConn{handshake: handshake, output: &k.encoded}
+	return k
+}
+
+// takeReadAhead ends the handshake phase and returns the bytes that were read beyond the handshake.
+func (k *codec) takeReadAhead() []byte {
+	readAhead := k.records.input
+	k.records.handshake, k.records.input = nil, nil
+	return readAhead
+}
+
+// decode delivers the plain bytes in data to c. It may overwrite data.
+func (k *codec) decode(c *conn, data []byte) {
+	if k.inputErr != nil {
+		return
+	}
+	encodedBytes := k.encoded.byteCount
+	if k.tls == nil {
+		k.deliverPlaintext(c, data)
+	} else {
+		k.decrypt(c, data)
+	}
+	if k.encoded.byteCount > maxEncodedBytes {
+		c.closeWithError(fmt.Errorf("%d bytes of control replies are unread, the limit is %d", k.encoded.byteCount, maxEncodedBytes))
+	} else if k.encoded.byteCount > encodedBytes {
+		c.urgency = max(c.urgency, stream.Normal)
+		c.scheduleWrite()
+	}
+}
+
+func (k *codec) decrypt(c *conn, data []byte) {
+	k.records.input = data
+	buffer := c.loop.reader.plaintext[:]
+	var err error
+	for err == nil && k.inputErr == nil {
+		length := 0
+		for err == nil && length < len(buffer) {
+			var byteCount int
+			byteCount, err = k.tls.Read(buffer[length:])
+			length += byteCount
+		}
+		k.deliverPlaintext(c, buffer[:length])
+	}
+	k.records.input = nil
+	if k.inputErr == nil && !errors.Is(err, errNoInput) {
+		k.inputErr = err
+	}
+}
+
+func (k *codec) deliverPlaintext(c *conn, data []byte) {
+	if k.websocket != nil {
+		data, k.inputErr = k.websocket.decode(data, k)
+	}
+	c.deliver(data)
+}
+
+// encode moves the first bytes of plain to the encoded queue, once that is empty. They make one
+// WebSocket frame and as few TLS records as possible, however many messages they hold.
+func (k *codec) encode(plain *sendQueue, w *writer) {
+	if k.encoded.byteCount > 0 || plain.byteCount == 0 {
+		return
+	}
+	vectors, byteCount := plain.gather(w.vectors[:0], maxEncodeBytes)
+	data := vectors[0]
+	if len(vectors) > 1 || k.websocket != nil {
+		data = w.getScratch(ws.MaxHeaderSize + byteCount)
+		if k.websocket != nil {
+			data = k.websocket.appendHeader(data, ws.OpBinary, byteCount)
+		}
+		for _, vector := range vectors {
+			data = append(data, vector...)
+		}
+	}
+	k.writePlaintext(data)
+	plain.discard(byteCount)
+}
+
+func (k *codec) writePlaintext(data []byte) {
+	if k.tls == nil {
+		k.encoded.push(data)
+	} else if _, err := k.tls.Write(data); err != nil && k.inputErr == nil {
+		// A write to memory fails only after a fatal alert, which a read has reported already.
+		k.inputErr = err
+	}
+}
+
+// encodeClose queues the orderly end of the WebSocket and TLS streams.
+func (k *codec) encodeClose() {
+	if k.websocket != nil {
+		k.websocket.writeControlFrame(k, ws.OpClose, ws.NewCloseFrameBody(getCloseStatus(k.inputErr), ""))
+	}
+	if k.tls != nil {
+		_ = k.tls.CloseWrite()
+	}
+}

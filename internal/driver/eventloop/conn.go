@@ -1,0 +1,195 @@
+package eventloop
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+// bufferSlack is the room beyond sizeHint that stream.Conn.Buffer promises.
+const bufferSlack = 256
+
+// conn is an established connection. It implements stream.Conn.
+type conn struct {
+	loop    *Loop
+	handler stream.Handler
+	queue   sendQueue
+	// unconsumed holds received bytes that the handler has not consumed, or is nil.
+	unconsumed *chunk
+	// codec is nil unless the connection uses TLS or WebSocket.
+	codec      *codec
+	closeErr   error
+	remote     netip.AddrPort
+	descriptor int
+	writtenAt  time.Duration
+	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
+	abandonedBytes int
+	isPeer         bool
+	// isReset is set once a write has found that the client is gone. Later writes discard their bytes.
+	isReset bool
+
+	// readable is set while the socket may hold bytes, and blocked while it has no room for more.
+	readable, blocked bool
+	hungUp            bool
+	paused            bool
+	// closing is set from the decision to close on, and closed once the descriptor is released.
+	closing, closed bool
+	// isDrainRequested and resumed are what the handler is owed, besides HandleClose.
+	isDrainRequested, resumed bool
+
+	// The connection is in each of the loop's queues at most once.
+	inReadQueue, inNotifyQueue bool
+	inWriteQueue               [stream.Immediate + 1]bool
+	// urgency is the highest among the queued bytes.
+	urgency stream.Urgency
+	// deferralCount counts the waits of the queued bytes in the Deferred queue, and hasNewInput a read during the last.
+	deferralCount uint8
+	hasNewInput   bool
+}
+
+// startConnection gives a connection, whose descriptor the loop watches, to the machine.
+func (l *Loop) startConnection(c *conn, accept stream.Acceptor) {
+	c.handler = accept(c)
+	if c.codec != nil {
+		// The handshake may have read past its end, and no event announces those bytes.
+		c.receive(c.codec.takeReadAhead())
+	}
+}
+
+func (c *conn) Buffer(sizeHint int) []byte {
+	if c.closing {
+		return c.loop.writer.getScratch(sizeHint + bufferSlack)
+	}
+	return c.queue.reserve(sizeHint + bufferSlack)
+}
+
+func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
+	if c.closing {
+		return
+	}
+	c.queue.commit(buffer)
+	c.urgency = max(c.urgency, urgency)
+	c.scheduleWrite()
+}
+
+func (c *conn) QueuedBytes() int {
+	if c.codec != nil {
+		return c.queue.byteCount + c.codec.encoded.byteCount
+	}
+	return c.queue.byteCount
+}
+
+func (c *conn) UnacknowledgedBytes() int {
+	if c.closed {
+		return c.abandonedBytes
+	}
+	return c.abandonedBytes + c.QueuedBytes() + countKernelSendBytes(c.descriptor)
+}
+
+func (c *conn) NotifyWhenDrained() {
+	c.isDrainRequested = true
+	if c.QueuedBytes() == 0 {
+		c.scheduleNotification()
+	}
+}
+
+func (c *conn) SetReadPaused(paused bool) {
+	if c.paused && !paused {
+		c.resumed = true
+		c.scheduleNotification()
+	}
+	c.paused = paused
+}
+
+func (c *conn) Close() { c.closeWithError(nil) }
+
+func (c *conn) RemoteAddress() string { return c.remote.String() }
+
+func (c *conn) shutDown() { c.closeWithError(ErrLoopStopped) }
+
+func (c *conn) closeWithError(err error) {
+	if !c.closing {
+		c.closing, c.closeErr = true, err
+		c.scheduleNotification()
+	}
+}
+
+func (c *conn) handleEvents(ready events) {
+	if ready&eventWritable != 0 && c.blocked {
+		c.blocked = false
+		c.scheduleWrite()
+	}
+	if ready&eventReadable != 0 {
+		c.readable = true
+		c.hungUp = c.hungUp || ready&eventHangUp != 0
+		c.scheduleRead()
+	}
+}
+
+func (c *conn) scheduleNotification() {
+	if !c.inNotifyQueue && !c.closed {
+		c.inNotifyQueue = true
+		c.loop.notified.Push(c)
+	}
+}
+
+// notifyHandlers makes the handler calls that were requested from inside the machine or by a write.
+// Calls that these request in turn wait for the next iteration.
+func (l *Loop) notifyHandlers() {
+	if l.notified.Len() == 0 {
+		return
+	}
+	sliceEnd := l.readTime() + notifySlice
+	for remaining := l.notified.Len(); remaining > 0; remaining-- {
+		l.notified.Pop().notifyHandler()
+		if l.readTime() >= sliceEnd {
+			return
+		}
+	}
+}
+
+func (c *conn) notifyHandler() {
+	c.inNotifyQueue = false
+	if c.closing {
+		c.release()
+		c.handler.HandleClose(c.closeErr)
+		return
+	}
+	if c.resumed {
+		c.resumed = false
+		c.offerUnconsumed()
+		c.closeIfInputEnded()
+		c.scheduleRead()
+	}
+	if c.isDrainRequested && !c.closing && c.QueuedBytes() == 0 {
+		c.isDrainRequested = false
+		c.handler.HandleDrain()
+	}
+}
+
+// release writes what the kernel accepts, closes the socket and returns the buffers to their pools.
+func (c *conn) release() {
+	c.abandonedBytes = c.UnacknowledgedBytes()
+	c.closed = true
+	c.writeUntilBlocked()
+	if c.codec != nil {
+		if c.QueuedBytes() == 0 {
+			c.codec.encodeClose()
+			c.writeUntilBlocked()
+		}
+		c.codec.encoded.clear()
+	}
+	if c.closeErr == nil {
+		discardInput(c.descriptor, c.loop.reader.buffer[:])
+	}
+	c.loop.closeDescriptor(c.descriptor)
+	c.queue.clear()
+	if c.unconsumed != nil {
+		releaseChunk(c.unconsumed)
+		c.unconsumed = nil
+	}
+	if !c.isPeer {
+		c.loop.statistics.ClientConnectionCount--
+	}
+}

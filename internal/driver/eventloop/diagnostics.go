@@ -1,0 +1,26 @@
+package eventloop
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/driver/tcpstate"
+)
+
+// DescribeSocket implements stream.SocketDescriber.
+func (c *conn) DescribeSocket() string {
+	if c.closed {
+		return ""
+	}
+	return fmt.Sprintf("queued_bytes=%d blocked=%t readable=%t in_read_queue=%t in_write_queue=%v since_write=%s %s",
+		c.QueuedBytes(), c.blocked, c.readable, c.inReadQueue, c.inWriteQueue, c.loop.clock.Now-c.writtenAt,
+		tcpstate.Describe(c.descriptor, c.QueuedBytes()))
+}
+
+// closeAfterReadError adds a link's state to err, because the other end closes a link that times out and
+// the descriptor is released before HandleClose.
+func (c *conn) closeAfterReadError(err error) {
+	if c.isPeer {
+		err = fmt.Errorf("%w [%s]", err, c.DescribeSocket())
+	}
+	c.closeWithError(err)
+}

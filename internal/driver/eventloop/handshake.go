@@ -1,0 +1,268 @@
+package eventloop
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+// maxHandshakeBytes limits what a client may send before its handshake is complete.
+const maxHandshakeBytes = 64 << 10
+
+// handshakeScheduler paces client handshakes so that a reconnect storm cannot stall delivery.
+//
+// A handshake runs on its own goroutine, but only in steps that the loop grants. A step lasts until
+// the socket is not ready, so it never blocks, and a silent client holds up nobody. The loop grants
+// one step per iteration and leaves one processor for itself, if there are several.
+type handshakeScheduler struct {
+	// Started handshakes go first: under overload some complete, instead of all timing out half done.
+	started, unstarted fifo.Queue[*handshake]
+	// byDeadline holds every handshake until it reaches the front, finished or not.
+	byDeadline   fifo.Queue[*handshake]
+	runningCount int
+}
+
+// handshake is a client connection before the machine knows of it. The loop owns its fields,
+// except that the goroutine owns those of socket, and the descriptor, during a step.
+type handshake struct {
+	loop     *Loop
+	listener *Listener
+	deadline time.Duration
+	socket   *handshakeSocket // Nil until the first step and after the last.
+
+	descriptor int
+	remote     netip.AddrPort
+	// ready is set if the socket has had an event since the last step began.
+	ready                    bool
+	hungUp                   bool
+	queued, running, expired bool
+	finished                 bool
+}
+
+func (l *Loop) beginHandshake(listener *Listener, descriptor int, remote netip.AddrPort) error {
+	h := &handshake{loop: l, listener: listener, descriptor: descriptor, remote: remote, deadline: l.clock.Now + l.config.HandshakeTimeout}
+	if err := l.watch(descriptor, h); err != nil {
+		return err
+	}
+	l.handshakes.byDeadline.Push(h)
+	return nil
+}
+
+func (h *handshake) handleEvents(ready events) {
+	// The client speaks first, so a silent one costs no goroutine.
+	h.ready = h.ready || h.socket != nil || ready&eventReadable != 0
+	h.hungUp = h.hungUp || ready&eventHangUp != 0
+	h.scheduleStep()
+}
+
+func (h *handshake) scheduleStep() {
+	if !h.ready || h.queued || h.running {
+		return
+	}
+	h.queued = true
+	if h.socket == nil {
+		h.loop.handshakes.unstarted.Push(h)
+	} else {
+		h.loop.handshakes.started.Push(h)
+	}
+}
+
+// runHandshakes expires handshakes, grants a step, and returns the time by which it must run again.
+func (l *Loop) runHandshakes() time.Duration {
+	s := &l.handshakes
+	for s.byDeadline.Len() > 0 && (s.byDeadline.Get(0).finished || s.byDeadline.Get(0).deadline <= l.clock.Now) {
+		h := s.byDeadline.Pop()
+		h.expired = true
+		if !h.finished && !h.running {
+			h.fail(os.ErrDeadlineExceeded)
+			return 0 // Closing a socket is as slow as a write, so a mass timeout is paced too.
+		}
+	}
+	if s.started.Len()+s.unstarted.Len() > 0 && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
+		queue := &s.started
+		if queue.Len() == 0 {
+			queue = &s.unstarted
+		}
+		queue.Pop().grantStep()
+		return 0
+	}
+	if s.byDeadline.Len() > 0 {
+		return s.byDeadline.Get(0).deadline
+	}
+	return stream.Never
+}
+
+func (h *handshake) grantStep() {
+	if h.finished {
+		return
+	}
+	h.queued, h.ready, h.running = false, false, true
+	h.loop.handshakes.runningCount++
+	if h.socket != nil {
+		h.socket.steps <- struct{}{}
+		return
+	}
+	socket := &handshakeSocket{handshake: h, steps: make(chan struct{}, 1)}
+	h.socket = socket
+	h.loop.goroutines.Go(func() {
+		c := &conn{loop: h.loop, descriptor: h.descriptor, remote: h.remote}
+		err := h.listener.negotiate(c, socket)
+		if !socket.aborted {
+			h.loop.Post(func() { h.finish(c, err) })
+		}
+	})
+}
+
+func (h *handshake) endStep() {
+	h.running = false
+	h.loop.handshakes.runningCount--
+}
+
+// suspend runs when a step has ended because the socket was not ready.
+func (h *handshake) suspend() {
+	h.endStep()
+	if h.expired {
+		h.fail(os.ErrDeadlineExceeded)
+	} else {
+		h.scheduleStep()
+	}
+}
+
+// finish runs when the goroutine has ended.
+func (h *handshake) finish(c *conn, err error) {
+	h.endStep()
+	if err != nil {
+		h.fail(err)
+		return
+	}
+	h.finished, h.socket = true, nil
+	h.loop.watchers[h.descriptor] = c
+	c.readable, c.hungUp = true, h.hungUp
+	h.loop.startConnection(c, h.listener.accept)
+	if c.codec.tls == nil && c.codec.websocket == nil {
+		c.codec = nil // It only carried the bytes behind the PROXY header.
+	}
+	c.scheduleRead()
+}
+
+func (h *handshake) fail(err error) {
+	h.loop.statistics.HandshakeFailureCount++
+	h.loop.logger.Debug("client handshake failed", "remote_address", h.remote, "error", err)
+	discardInput(h.descriptor, h.loop.reader.buffer[:])
+	h.shutDown()
+}
+
+func (h *handshake) shutDown() {
+	if h.socket != nil {
+		close(h.socket.steps)
+	}
+	h.finished, h.socket = true, nil
+	h.loop.closeDescriptor(h.descriptor)
+	h.loop.statistics.ClientConnectionCount--
+}
+
+// handshakeSocket gives a handshake's goroutine blocking I/O on the non-blocking socket.
+type handshakeSocket struct {
+	handshake *handshake
+	// steps receives a value for each step, and is closed to abort the handshake.
+	steps     chan struct{}
+	readBytes int
+	// aborted is set once the descriptor may be closed, or belong to another connection.
+	aborted bool
+}
+
+var errHandshakeAborted = errors.New("handshake aborted")
+
+func (s *handshakeSocket) waitForStep() {
+	loop := s.handshake.loop
+	loop.Post(s.handshake.suspend)
+	select {
+	case _, granted := <-s.steps:
+		s.aborted = !granted
+	case <-loop.lifetime.Done():
+		s.aborted = true
+	}
+}
+
+func (s *handshakeSocket) Read(buffer []byte) (int, error) {
+	if s.readBytes >= maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+	}
+	for ; !s.aborted; s.waitForStep() {
+		byteCount, err := readSocket(s.handshake.descriptor, buffer)
+		s.readBytes += byteCount
+		if byteCount == 0 && err == nil {
+			return 0, io.EOF
+		}
+		if !isRetryable(err) {
+			return byteCount, err
+		}
+	}
+	return 0, errHandshakeAborted
+}
+
+func (s *handshakeSocket) Write(data []byte) (int, error) {
+	writtenBytes := 0
+	for writtenBytes < len(data) {
+		if s.aborted {
+			return writtenBytes, errHandshakeAborted
+		}
+		byteCount, err := writeSocket(s.handshake.descriptor, [][]byte{data[writtenBytes:]})
+		writtenBytes += byteCount
+		if isRetryable(err) {
+			s.waitForStep()
+		} else if err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// negotiate runs the listener's handshakes on socket and records their outcome in c.
+func (s *Listener) negotiate(c *conn, socket io.ReadWriter) error {
+	var buffered *bufio.Reader
+	if s.config.ProxyProtocol {
+		buffered = bufio.NewReader(socket)
+		header, err := proxyproto.Read(buffered)
+		if err != nil {
+			return fmt.Errorf("PROXY header: %w", err)
+		}
+		if source, _, ok := header.TCPAddrs(); ok && header.Command.IsProxy() {
+			c.remote = getAddrPort(source)
+		}
+		socket = struct {
+			io.Reader
+			io.Writer
+		}{buffered, socket}
+	}
+	c.codec = newCodec(socket)
+	if s.config.TLS != nil {
+		c.codec.tls = tls.Server(&c.codec.records, s.config.TLS)
+		// The loop enforces the timeout and aborts the socket, so no context is needed.
+		if err := c.codec.tls.Handshake(); err != nil {
+			return fmt.Errorf("TLS handshake: %w", err)
+		}
+		socket = c.codec.tls
+	}
+	if s.config.WebSocket != nil {
+		if err := s.config.WebSocket.upgrade(socket, IsLoopbackHost(s.address)); err != nil {
+			return fmt.Errorf("WebSocket upgrade: %w", err)
+		}
+		c.codec.websocket = &websocketDecoder{}
+	}
+	if buffered != nil {
+		c.codec.records.input, _ = buffered.Peek(buffered.Buffered())
+	}
+	return nil
+}

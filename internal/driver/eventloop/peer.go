@@ -1,0 +1,151 @@
+package eventloop
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+// peerHandshakeTimeout limits the TCP and TLS handshakes and the preamble of a peer connection.
+const peerHandshakeTimeout = 3 * time.Second
+
+// Service is the preamble byte with which the dialer of a peer port selects what it talks to.
+type Service byte
+
+// The services of a peer port. No text protocol and no TLS record starts with one of these bytes.
+const (
+	serviceLink Service = 0xa1 + iota
+	ServiceCatalogRPC
+	ServiceCatalogRaft
+	ServiceTelemetry
+	serviceEnd
+)
+
+// PeerTLS returns the current mutual TLS configuration, which serves for dialing and for accepting.
+// A nil PeerTLS means plain TCP.
+type PeerTLS func() *tls.Config
+
+// peerConn is a blocking peer connection, which the loop can adopt if it is a link.
+type peerConn struct {
+	// Conn is socket, or the TLS connection on top of it.
+	net.Conn
+	socket *net.TCPConn
+	codec  *codec // Nil without TLS.
+}
+
+// The TLS connection sits on a recordConn, which leaves these to the owner of the socket.
+func (p *peerConn) LocalAddr() net.Addr                  { return p.socket.LocalAddr() }
+func (p *peerConn) RemoteAddr() net.Addr                 { return p.socket.RemoteAddr() }
+func (p *peerConn) SetDeadline(deadline time.Time) error { return p.socket.SetDeadline(deadline) }
+func (p *peerConn) SetReadDeadline(deadline time.Time) error {
+	return p.socket.SetReadDeadline(deadline)
+}
+func (p *peerConn) SetWriteDeadline(deadline time.Time) error {
+	return p.socket.SetWriteDeadline(deadline)
+}
+func (p *peerConn) Close() error { return p.socket.Close() }
+
+// negotiatePeer secures socket with newTLSConn (tls.Client or tls.Server) and then runs
+// exchangePreamble. It closes socket if either fails or ctx ends first.
+func negotiatePeer(ctx context.Context, socket *net.TCPConn, peerTLS PeerTLS,
+	newTLSConn func(net.Conn, *tls.Config) *tls.Conn, exchangePreamble func(net.Conn) error,
+) (*peerConn, error) {
+	p := &peerConn{Conn: socket, socket: socket}
+	if peerTLS != nil {
+		p.codec = newCodec(socket)
+		p.codec.tls = newTLSConn(&p.codec.records, peerTLS())
+		p.Conn = p.codec.tls // Its first read or write performs the handshake.
+	}
+	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err := exchangePreamble(p)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+// PeerDialer connects to other nodes' peer ports. It is safe for concurrent use.
+type PeerDialer struct {
+	TLS PeerTLS
+	// SourceIP, if set, is the local address of the connections.
+	SourceIP net.IP
+	// LookupHost, if set, replaces the system's resolver.
+	LookupHost LookupFunc
+}
+
+// DialService connects to a service of the peer port at address.
+func (d PeerDialer) DialService(ctx context.Context, address string, service Service) (net.Conn, error) {
+	p, err := d.dial(ctx, address, service)
+	if err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (d PeerDialer) dial(ctx context.Context, address string, service Service) (*peerConn, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
+	defer cancel()
+	records, err := d.listRecords(ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	return dialFirst(ctx, records, func(ctx context.Context, record string) (*peerConn, error) { return d.dialRecord(ctx, record, service) })
+}
+
+func (d PeerDialer) dialRecord(ctx context.Context, address string, service Service) (*peerConn, error) {
+	var dialer net.Dialer
+	if d.SourceIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: d.SourceIP}
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	p, err := negotiatePeer(ctx, socket.(*net.TCPConn), d.TLS, tls.Client, func(conn net.Conn) error {
+		_, err := conn.Write([]byte{byte(service)})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("handshake with peer %s (tls=%t): %w", address, d.TLS != nil, err)
+	}
+	return p, nil
+}
+
+// DialPeer implements stream.Network.
+func (l *Loop) DialPeer(address string, accept stream.Acceptor, fail func(err error)) {
+	l.goroutines.Go(func() {
+		p, err := l.config.PeerDialer.dial(l.lifetime, address, serviceLink)
+		if err != nil {
+			l.Post(func() { fail(err) })
+			return
+		}
+		l.adoptPeer(p, accept, fail)
+	})
+}
+
+// adoptPeer moves a link connection to the loop, where it calls accept or fail. It runs off the loop.
+func (l *Loop) adoptPeer(p *peerConn, accept stream.Acceptor, fail func(err error)) {
+	c := &conn{loop: l, codec: p.codec, remote: getAddrPort(p.RemoteAddr().(*net.TCPAddr)), isPeer: true}
+	var err error
+	if c.descriptor, err = detachDescriptor(p.socket); err != nil {
+		l.Post(func() { fail(err) })
+		return
+	}
+	if !l.tryPost(func() {
+		if err := l.watch(c.descriptor, c); err != nil {
+			fail(err)
+			return
+		}
+		l.startConnection(c, accept)
+	}) {
+		closeSocket(c.descriptor)
+	}
+}

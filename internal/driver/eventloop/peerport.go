@@ -1,0 +1,179 @@
+package eventloop
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	// maxPeerHandshakes limits the connections that have not sent their preamble. Others wait in the backlog.
+	maxPeerHandshakes = 256
+	acceptRetryDelay  = 50 * time.Millisecond
+)
+
+// PeerPort accepts the connections of other nodes and routes each by its preamble byte.
+// It closes a connection to a service that nothing serves.
+type PeerPort struct {
+	listener   *net.TCPListener
+	peerTLS    PeerTLS
+	logger     *slog.Logger
+	logSampler rate.Sometimes
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex    sync.Mutex // Guards handlers.
+	handlers map[Service]func(*peerConn)
+}
+
+// ListenPeers binds the peer port and starts to accept connections.
+func ListenPeers(address string, peerTLS PeerTLS, logger *slog.Logger) (*PeerPort, error) {
+	listener, err := listenTCP(context.Background(), address, func(int) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	p := &PeerPort{
+		listener:   listener,
+		peerTLS:    peerTLS,
+		logger:     cmp.Or(logger, slog.Default()),
+		logSampler: rate.Sometimes{Interval: refusalLogInterval},
+		handlers:   make(map[Service]func(*peerConn)),
+	}
+	p.lifetime, p.cancel = context.WithCancel(context.Background())
+	p.goroutines.Go(p.acceptConnections)
+	return p, nil
+}
+
+// Address returns the bound host and port.
+func (p *PeerPort) Address() string { return p.listener.Addr().String() }
+
+// ServeLinks hands link connections to loop, on which accept runs.
+func (p *PeerPort) ServeLinks(loop *Loop, accept stream.Acceptor) {
+	p.setHandler(serviceLink, func(conn *peerConn) {
+		loop.adoptPeer(conn, accept, func(err error) { p.logFailure(conn.RemoteAddr(), err) })
+	})
+}
+
+// Listener returns a listener for the connections of service. It replaces any earlier one.
+func (p *PeerPort) Listener(service Service) net.Listener {
+	s := &serviceListener{address: p.listener.Addr(), connections: make(chan net.Conn)}
+	s.lifetime, s.cancel = context.WithCancel(p.lifetime)
+	p.setHandler(service, s.offerConnection)
+	return s
+}
+
+// Close releases the port and closes its listeners. Accepted connections stay open.
+func (p *PeerPort) Close() error {
+	p.cancel()
+	err := p.listener.Close()
+	p.goroutines.Wait()
+	return err
+}
+
+func (p *PeerPort) setHandler(service Service, handler func(*peerConn)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.handlers[service] = handler
+}
+
+func (p *PeerPort) acceptConnections() {
+	slots := make(chan struct{}, maxPeerHandshakes)
+	for {
+		socket, err := p.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			p.logFailure(nil, err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		slots <- struct{}{}
+		p.goroutines.Go(func() {
+			defer func() { <-slots }()
+			// Port probes connect and close without a byte.
+			if err := p.routeConnection(socket); err != nil && !errors.Is(err, io.EOF) && p.lifetime.Err() == nil {
+				p.logFailure(socket.RemoteAddr(), err)
+			}
+		})
+	}
+}
+
+func (p *PeerPort) routeConnection(socket *net.TCPConn) error {
+	ctx, cancel := context.WithTimeout(p.lifetime, peerHandshakeTimeout)
+	defer cancel()
+	var preamble [1]byte
+	conn, err := negotiatePeer(ctx, socket, p.peerTLS, tls.Server, func(conn net.Conn) error {
+		if _, err := io.ReadFull(conn, preamble[:]); err != nil {
+			return err
+		}
+		if service := Service(preamble[0]); service < serviceLink || service >= serviceEnd {
+			return fmt.Errorf("preamble %#02x names no service: the dialer is not a node, or only it has credentials", preamble[0])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	handler := p.handlers[Service(preamble[0])]
+	p.mutex.Unlock()
+	if handler == nil {
+		return conn.Close()
+	}
+	handler(conn)
+	return nil
+}
+
+func (p *PeerPort) logFailure(remote net.Addr, err error) {
+	p.logSampler.Do(func() {
+		p.logger.Warn("peer connection refused", "remote_address", remote, "tls", p.peerTLS != nil, "error", err)
+	})
+}
+
+// serviceListener is the net.Listener of one service.
+type serviceListener struct {
+	address     net.Addr
+	connections chan net.Conn
+	lifetime    context.Context
+	cancel      context.CancelFunc
+}
+
+// offerConnection closes conn unless Accept takes it in time.
+func (s *serviceListener) offerConnection(conn *peerConn) {
+	ctx, cancel := context.WithTimeout(s.lifetime, peerHandshakeTimeout)
+	defer cancel()
+	select {
+	case s.connections <- conn:
+	case <-ctx.Done():
+		_ = conn.Close()
+	}
+}
+
+func (s *serviceListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-s.connections:
+		return conn, nil
+	case <-s.lifetime.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (s *serviceListener) Close() error {
+	s.cancel()
+	return nil
+}
+
+func (s *serviceListener) Addr() net.Addr { return s.address }

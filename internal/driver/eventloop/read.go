@@ -1,0 +1,134 @@
+package eventloop
+
+import (
+	"io"
+	"os"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+)
+
+const (
+	// One read takes at most this much, so that a connection cannot monopolize an iteration.
+	maxPeerReadBytes   = 256 << 10
+	maxClientReadBytes = 64 << 10
+	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.
+	readSlice   = 250 * time.Microsecond
+	notifySlice = 250 * time.Microsecond
+)
+
+// reader holds the connections that have bytes to read, and the buffers that they share.
+type reader struct {
+	peers, clients fifo.Queue[*conn]
+	// clientDuration is how long this iteration's client reads took.
+	clientDuration time.Duration
+	buffer         [maxPeerReadBytes]byte
+	// plaintext receives what TLS decrypts from buffer.
+	plaintext [maxPeerReadBytes]byte
+}
+
+func (r *reader) hasWork() bool { return r.peers.Len()+r.clients.Len() > 0 }
+
+func (c *conn) scheduleRead() {
+	if c.inReadQueue || !c.readable || c.paused || c.closing {
+		return
+	}
+	c.inReadQueue = true
+	if c.isPeer {
+		c.loop.reader.peers.Push(c)
+	} else {
+		c.loop.reader.clients.Push(c)
+	}
+}
+
+// readConnections reads ready clients in turn for one slice, and then every ready peer once. Peers
+// come last so that what they send is forwarded and delivered without waiting for the slice.
+func (l *Loop) readConnections() {
+	r := &l.reader
+	r.clientDuration = 0
+	if r.clients.Len() > 0 {
+		startedAt := l.readTime()
+		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
+			r.clients.Pop().read(r.buffer[:maxClientReadBytes])
+			r.clientDuration = l.readTime() - startedAt
+		}
+		// A peer that became readable during the slice would otherwise wait for a whole iteration.
+		l.poller.wait(0, l.load.level)
+	}
+	for remaining := r.peers.Len(); remaining > 0; remaining-- {
+		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])
+	}
+}
+
+func (c *conn) read(buffer []byte) {
+	c.inReadQueue = false
+	// After a resume, the unconsumed bytes come first: the socket may hold only the end of the stream.
+	if c.paused || c.resumed || c.closing {
+		return
+	}
+	byteCount, err := readSocket(c.descriptor, buffer)
+	c.loop.statistics.ReadCount++
+	c.loop.statistics.ReadBytes += uint64(byteCount)
+	switch {
+	case isRetryable(err):
+		c.readable = false
+	case err != nil:
+		c.closeAfterReadError(os.NewSyscallError("read", err))
+	case byteCount == 0:
+		c.closeAfterReadError(io.EOF)
+	default:
+		// A short read emptied the socket, which saves the call that would confirm it.
+		c.readable = byteCount == len(buffer) || c.hungUp
+		c.hasNewInput = true
+		if c.isPeer {
+			// A link derives the age and the queueing delay of frames from the clock. After a pause of
+			// this process, an earlier reading would precede the time at which they were sent.
+			c.loop.updateClock()
+		}
+		c.receive(buffer[:byteCount])
+		c.scheduleRead()
+	}
+}
+
+// receive passes bytes from the socket to the handler. It may overwrite data.
+func (c *conn) receive(data []byte) {
+	if c.codec == nil {
+		c.deliver(data)
+		return
+	}
+	c.codec.decode(c, data)
+	c.closeIfInputEnded()
+}
+
+// deliver offers data to the handler, without a copy if nothing is left over from earlier reads.
+func (c *conn) deliver(data []byte) {
+	switch {
+	case c.closing || len(data) == 0:
+	case c.unconsumed != nil || c.paused:
+		c.unconsumed = appendToChunk(c.unconsumed, data)
+		c.offerUnconsumed()
+	default:
+		if rest := data[c.handler.HandleData(data):]; len(rest) > 0 {
+			c.unconsumed = appendToChunk(nil, rest)
+		}
+	}
+}
+
+func (c *conn) offerUnconsumed() {
+	if c.unconsumed == nil || c.paused {
+		return
+	}
+	c.unconsumed.offset += c.handler.HandleData(c.unconsumed.getBytes())
+	if len(c.unconsumed.getBytes()) == 0 {
+		releaseChunk(c.unconsumed)
+		c.unconsumed = nil
+	}
+}
+
+// closeIfInputEnded closes a connection whose TLS or WebSocket stream has ended, unless the handler
+// has paused and so has yet to see the bytes before the end.
+func (c *conn) closeIfInputEnded() {
+	if c.codec != nil && c.codec.inputErr != nil && !c.paused && !c.resumed {
+		c.closeAfterReadError(c.codec.inputErr)
+	}
+}

@@ -1,0 +1,37 @@
+package eventloop
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+func isConnectionReset(err error) bool {
+	return errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
+}
+
+// hasPendingInput reports whether there are received bytes that the handler has not consumed.
+func (c *conn) hasPendingInput() bool {
+	if c.unconsumed != nil {
+		return true
+	}
+	var first [1]byte
+	byteCount, _, _ := unix.Recvfrom(c.descriptor, first[:], unix.MSG_PEEK)
+	return byteCount > 0
+}
+
+// handleReset leaves the close to the read that reaches the end of the input. A client that closes
+// with unread deliveries resets the connection, and its last requests may still be in the socket.
+func (c *conn) handleReset() {
+	c.isReset, c.blocked = true, false
+	c.discardOutput()
+	c.handleEvents(eventReadable | eventHangUp)
+}
+
+func (c *conn) discardOutput() {
+	c.abandonedBytes += c.QueuedBytes()
+	c.queue.clear()
+	if c.codec != nil {
+		c.codec.encoded.clear()
+	}
+}

@@ -1,0 +1,55 @@
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const defaultIOModel = IOModelGoroutines
+
+func newEpollPoller(func(int, events), bool) (poller, error) {
+	return nil, fmt.Errorf("I/O model %q needs Linux", IOModelEpoll)
+}
+
+func readSocket(descriptor int, buffer []byte) (int, error) {
+	byteCount, err := unix.Read(descriptor, buffer)
+	return max(byteCount, 0), err
+}
+
+func writeSocket(descriptor int, vectors [][]byte) (int, error) {
+	byteCount, err := unix.Writev(descriptor, vectors)
+	return max(byteCount, 0), err
+}
+
+func countKernelSendBytes(descriptor int) int {
+	byteCount, _ := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NWRITE)
+	return byteCount
+}
+
+func closeSocket(descriptor int) { _ = unix.Close(descriptor) }
+
+func acceptSocket(listener int) (int, netip.AddrPort, error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptor, address, err := unix.Accept(listener)
+	if err != nil {
+		return -1, netip.AddrPort{}, err
+	}
+	unix.CloseOnExec(descriptor)
+	err = errors.Join(
+		unix.SetNonblock(descriptor, true),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		enableKeepAlive(descriptor, unix.TCP_KEEPALIVE),
+	)
+	if err != nil {
+		closeSocket(descriptor)
+		return -1, netip.AddrPort{}, unix.ECONNABORTED // Options fail on a socket that the client has reset.
+	}
+	return descriptor, convertAddress(address), nil
+}
+
+func configureClientListener(int) error { return nil }

@@ -1,0 +1,68 @@
+package eventloop
+
+import (
+	"errors"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// These calls never block, so they bypass the runtime's system call bookkeeping. recvfrom and sendto
+// are cheaper than read and write, which pass through the file layer.
+
+// maxUnsentKernelBytes limits what the kernel queues for a client that does not read, which is
+// otherwise 4 MiB. It does not limit the bytes in flight.
+const maxUnsentKernelBytes = 256 << 10
+
+func readSocket(descriptor int, buffer []byte) (int, error) {
+	return convertResult(unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(descriptor),
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0))
+}
+
+// writeSocket writes 1 to maxVectorCount vectors, none of them empty.
+func writeSocket(descriptor int, vectors [][]byte) (int, error) {
+	if len(vectors) == 1 {
+		return convertResult(unix.RawSyscall6(unix.SYS_SENDTO, uintptr(descriptor),
+			uintptr(unsafe.Pointer(&vectors[0][0])), uintptr(len(vectors[0])), unix.MSG_NOSIGNAL, 0, 0))
+	}
+	var iovecs [maxVectorCount]unix.Iovec
+	for index, vector := range vectors {
+		iovecs[index].Base = &vector[0]
+		iovecs[index].SetLen(len(vector))
+	}
+	message := unix.Msghdr{Iov: &iovecs[0]}
+	message.SetIovlen(len(vectors))
+	return convertResult(unix.RawSyscall(unix.SYS_SENDMSG, uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL))
+}
+
+func convertResult(byteCount, _ uintptr, errno unix.Errno) (int, error) {
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), nil
+}
+
+// countKernelSendBytes returns the bytes that are unsent or unacknowledged, also after a reset.
+func countKernelSendBytes(descriptor int) int {
+	byteCount, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ) // It fails only for a listener.
+	return int(byteCount)
+}
+
+func closeSocket(descriptor int) {
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
+}
+
+func acceptSocket(listener int) (int, netip.AddrPort, error) {
+	descriptor, address, err := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	return descriptor, convertAddress(address), err
+}
+
+// configureClientListener sets the options that accepted sockets inherit.
+func configureClientListener(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes),
+		enableKeepAlive(descriptor, unix.TCP_KEEPIDLE),
+	)
+}

@@ -1,0 +1,206 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxCacheBytes limits the cache. On overflow the oldest chunk is dropped, and readers fetch instead.
+	maxCacheBytes   = 32 << 20
+	cacheChunkBytes = 128 << 10
+	// maxCacheAge lets most phones that reconnect to a hot topic resume without a fetch.
+	maxCacheAge = 2 * time.Minute
+	// maxRecentCount bounds a topic's index of live messages to 64 KiB.
+	maxRecentCount = 8192
+	// Fetched pages are offered to a topic's other subscriptions for sharedPageAge.
+	sharedPageCount = 4
+	sharedPageAge   = time.Second
+)
+
+// cacheAddress is a chunk's serial number above an offset.
+type cacheAddress uint64
+
+const cacheOffsetBits = 20
+
+type cacheChunk struct {
+	data      []byte
+	expiresAt time.Duration
+}
+
+// cache is one log of message contents for all topics. Eviction drops a chunk and visits no topic:
+// an address that points into it simply stops resolving.
+type cache struct {
+	chunks fifo.Queue[*cacheChunk]
+	// firstSerial is the serial number of the oldest chunk.
+	firstSerial uint64
+	byteCount   int
+	maxAge      time.Duration
+}
+
+func newCache(retention time.Duration) cache { return cache{maxAge: min(retention, maxCacheAge)} }
+
+func (c *cache) store(content []byte, now time.Duration) cacheAddress {
+	entryBytes := 4 + len(content)
+	var chunk *cacheChunk
+	if c.chunks.Len() > 0 {
+		chunk = c.chunks.Get(c.chunks.Len() - 1)
+	}
+	if chunk == nil || len(chunk.data)+entryBytes > cacheChunkBytes || chunk.expiresAt-now < c.maxAge/2 {
+		chunk = c.addChunk(max(entryBytes, cacheChunkBytes), now)
+	}
+	address := (c.firstSerial+uint64(c.chunks.Len()-1))<<cacheOffsetBits | uint64(len(chunk.data))
+	chunk.data = wire.AppendBytes32(chunk.data, content)
+	return cacheAddress(address)
+}
+
+func (c *cache) addChunk(capacity int, now time.Duration) *cacheChunk {
+	var chunk *cacheChunk
+	for c.byteCount+capacity > maxCacheBytes {
+		chunk = c.evictChunk()
+	}
+	if chunk == nil || cap(chunk.data) != capacity {
+		chunk = &cacheChunk{data: make([]byte, 0, capacity)}
+	}
+	chunk.data, chunk.expiresAt = chunk.data[:0], now+c.maxAge
+	c.chunks.Push(chunk)
+	c.byteCount += capacity
+	return chunk
+}
+
+func (c *cache) evictChunk() *cacheChunk {
+	chunk := c.chunks.Pop()
+	c.firstSerial++
+	c.byteCount -= cap(chunk.data)
+	return chunk
+}
+
+func (c *cache) contains(address cacheAddress) bool {
+	return uint64(address)>>cacheOffsetBits >= c.firstSerial
+}
+
+// load returns content that is valid until the next store. The cache must contain address.
+func (c *cache) load(address cacheAddress) []byte {
+	chunk := c.chunks.Get(int(uint64(address)>>cacheOffsetBits - c.firstSerial))
+	reader := wire.NewReader(chunk.data[address&(1<<cacheOffsetBits-1):])
+	return reader.ReadBytes32()
+}
+
+func (c *cache) expire(now time.Duration) {
+	for c.getDeadline() <= now {
+		c.evictChunk()
+	}
+}
+
+func (c *cache) getDeadline() time.Duration {
+	if c.chunks.Len() == 0 {
+		return stream.Never
+	}
+	return c.chunks.Get(0).expiresAt
+}
+
+// messageRun indexes consecutive messages of one topic in the cache.
+type messageRun struct {
+	// start is the position before the first message.
+	start     wire.Position
+	addresses fifo.Queue[cacheAddress]
+}
+
+// findMessage returns the message after cursor.
+func (r *messageRun) findMessage(c *cache, cursor wire.Position) (content []byte, found bool) {
+	index := cursor.Sequence - r.start.Sequence
+	if cursor.Epoch != r.start.Epoch || index >= uint64(r.addresses.Len()) {
+		return nil, false
+	}
+	if address := r.addresses.Get(int(index)); c.contains(address) {
+		return c.load(address), true
+	}
+	return nil, false
+}
+
+// page is the answer to a fetch.
+type page struct {
+	messageRun
+	// after is the fetch's cursor. If it differs from start, the messages in between are gone for gapReason.
+	after     wire.Position
+	gapReason wire.GapReason
+	// isBeyondHead means that the topic has never reached after.
+	isBeyondHead bool
+	fetchedAt    time.Duration
+}
+
+// isEmpty reports whether the replicas have nothing after the fetch's cursor.
+func (p *page) isEmpty() bool { return p.start == p.after && p.addresses.Len() == 0 }
+
+// history is what the cache holds of one topic.
+type history struct {
+	// recent has live messages, so that a subscription that has fetched the older ones joins the feed.
+	recent        messageRun
+	pages         [sharedPageCount]*page
+	nextPageIndex int
+}
+
+func (t *topic) ensureHistory() *history {
+	if t.history == nil {
+		t.history = new(history)
+	}
+	return t.history
+}
+
+// findPage returns a shared page that has the message after cursor, or nil.
+func (h *history) findPage(c *cache, cursor wire.Position, now time.Duration) *page {
+	for _, shared := range h.pages {
+		if shared != nil && now-shared.fetchedAt < sharedPageAge {
+			if _, found := shared.findMessage(c, cursor); found {
+				return shared
+			}
+		}
+	}
+	return nil
+}
+
+// addPage shares p, unless a shared page has its first message and so makes it mostly redundant.
+func (h *history) addPage(c *cache, p *page) {
+	if h.findPage(c, p.start, p.fetchedAt) != nil {
+		return
+	}
+	h.pages[h.nextPageIndex] = p
+	h.nextPageIndex = (h.nextPageIndex + 1) % sharedPageCount
+}
+
+// recordMessage caches the live message after previousHead.
+func (e *Egress) recordMessage(t *topic, previousHead wire.Position, content []byte) {
+	recent := &t.ensureHistory().recent
+	if recent.start.Epoch != previousHead.Epoch || recent.start.Sequence+uint64(recent.addresses.Len()) != previousHead.Sequence {
+		*recent = messageRun{start: previousHead}
+	}
+	for recent.addresses.Len() >= maxRecentCount || recent.addresses.Len() > 0 && !e.cache.contains(recent.addresses.Get(0)) {
+		recent.addresses.Pop()
+		recent.start.Sequence++
+	}
+	recent.addresses.Push(e.cache.store(content, e.clock.Now))
+}
+
+// findMessage returns the message after a subscription's cursor, if the cache has it.
+func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
+	if s.lag != nil && s.lag.page != nil {
+		if content, found = s.lag.page.findMessage(&e.cache, s.cursor); found {
+			return content, true
+		}
+		s.lag.page = nil
+	}
+	h := s.topic.history
+	if h == nil {
+		return nil, false
+	}
+	if content, found = h.recent.findMessage(&e.cache, s.cursor); found || s.lag == nil {
+		return content, found
+	}
+	if s.lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now); s.lag.page == nil {
+		return nil, false
+	}
+	return s.lag.page.findMessage(&e.cache, s.cursor)
+}

@@ -1,0 +1,152 @@
+// Package egress delivers the messages of topics to the subscribers on one node.
+//
+// Each subscribed topic has one feed of live messages, from a broker or from a relay, and each
+// subscription is only a cursor. A cursor moves to the next sequence number or over a reported gap,
+// and in no other way. Whatever a subscription misses, because it resumed, because its sink was full or
+// because the feed broke, it reads from a bounded cache or fetches from a replica. No message is
+// therefore queued per subscriber, and losing any state here costs only time.
+//
+// Topics with few subscribers are delivered as their messages arrive. All other work runs in Poll, in
+// short slices. The package is sans-I/O and runs on the driver's goroutine.
+package egress
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/reader"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/peer/route"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Config holds the dependencies of an Egress.
+type Config struct {
+	Clock   *stream.Clock
+	Links   *link.Manager
+	Routes  *route.Table
+	Network stream.Network
+	Random  *rand.Rand
+	Logger  *slog.Logger
+	// CanRelay makes the node serve feeds to other egress nodes. It must be false on a node with the
+	// broker role, where those frames belong to the broker.
+	CanRelay bool
+}
+
+// Statistics are the counters of an Egress.
+type Statistics struct {
+	TopicCount        int
+	HotTopicCount     int
+	SubscriptionCount int
+	// LaggingCount is the number of subscriptions that are catching up.
+	LaggingCount int
+	// RelayedTopicCount is the number of topics that this node relays or receives from a relay.
+	RelayedTopicCount int
+	// DeliveredBytes counts encoded content.
+	DeliveredCount uint64
+	DeliveredBytes uint64
+	GapCount       uint64
+	FetchCount     uint64
+	// DeliveryLatency has one in latencySampleInterval of the times from ingress to egress, by their wall clocks.
+	DeliveryLatency telemetry.Histogram
+	// FanOutDuration has the times that it took to queue a hot topic's messages for all its subscribers.
+	FanOutDuration telemetry.Histogram
+}
+
+// Egress is a node's subscribing tier.
+type Egress struct {
+	// TopicLoad samples the deliveries by topic.
+	TopicLoad telemetry.LoadSampler
+
+	clock   *stream.Clock
+	links   *link.Manager
+	routes  *route.Table
+	reader  *reader.Reader
+	network stream.Network
+	random  *rand.Rand
+	logger  *slog.Logger
+
+	topics  topicTable
+	cache   cache
+	sources sourceTable
+	fetches fetchTable
+	relays  relayTable
+	bulk    bulkScheduler
+	// removing has the closed subscribers that still have subscriptions.
+	removing fifo.Queue[*Subscriber]
+
+	nameBuffer    []byte
+	receivedCount uint64
+	// upcoming is the scratch space of prefetchTopics.
+	upcoming   []*topic
+	statistics Statistics
+}
+
+// New returns an Egress and registers its frame handlers.
+func New(config Config) *Egress {
+	cluster := config.Routes.GetCluster()
+	e := &Egress{
+		clock: config.Clock, links: config.Links, routes: config.Routes, reader: reader.New(config.Clock, config.Links, config.Routes),
+		network: config.Network, random: config.Random, logger: config.Logger,
+		topics: newTopicTable(), cache: newCache(cluster.Retention),
+		sources: newSourceTable(cluster.ShardCount), fetches: newFetchTable(),
+	}
+	e.links.Handle(wire.TypeFeedOpened, e.handleFeedOpened)
+	e.links.Handle(wire.TypeFeedMessage, e.handleFeedMessage)
+	e.links.Handle(wire.TypeFeedClosed, e.handleFeedClosed)
+	e.links.Handle(wire.TypeFetchResult, e.handleFetchResult)
+	if config.CanRelay {
+		e.links.Handle(wire.TypeOpenFeed, e.handleOpenFeed)
+		e.links.Handle(wire.TypeCloseFeed, e.handleCloseFeed)
+	}
+	e.links.Observe(e)
+	e.links.AddPrefetcher(e.prefetchTopics)
+	e.routes.Observe(e)
+	return e
+}
+
+// CountMessages returns the number of messages that feeds have brought so far.
+func (e *Egress) CountMessages() uint64 { return e.receivedCount }
+
+// GetStatistics returns the current counters.
+func (e *Egress) GetStatistics() Statistics {
+	statistics := e.statistics
+	statistics.TopicCount, statistics.RelayedTopicCount = len(e.topics.byName), len(e.relays.topics)
+	return statistics
+}
+
+// HandlePeerUp implements link.Observer.
+func (e *Egress) HandlePeerUp(*link.Peer) { e.relays.checkAt = e.clock.Now }
+
+// HandlePeerDown implements link.Observer. The loss of a broker also arrives as route changes.
+func (e *Egress) HandlePeerDown(peer *link.Peer) {
+	e.abandonFetches(func(f *fetch) bool { return f.round.Peer == peer })
+	e.relays.checkAt = e.clock.Now
+}
+
+// Poll runs one slice of each kind of background work and returns the next deadline.
+func (e *Egress) Poll() time.Duration {
+	e.removeSubscriptions()
+	e.checkRelays()
+	e.maintainFeeds()
+	if e.reader.IsStallCheckDue() {
+		e.abandonFetches(func(f *fetch) bool { return f.round.IsStalled() })
+	}
+	e.runBulkWork()
+	e.sendFetches()
+	e.cache.expire(e.clock.Now)
+	if e.removing.Len() > 0 || e.bulk.hasWork() || e.fetches.canSend() {
+		return e.clock.Now
+	}
+	return min(e.sources.getDeadline(), e.relays.getDeadline(), e.fetches.deferred.GetDeadline(), e.cache.getDeadline())
+}
+
+// borrowName returns a topic's name as bytes that are valid until the next call.
+func (e *Egress) borrowName(t *topic) []byte {
+	e.nameBuffer = append(e.nameBuffer[:0], t.name...)
+	return e.nameBuffer
+}

@@ -1,0 +1,167 @@
+package egress
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const latencySampleInterval = 16
+
+// openFeedAtBroker leaves the feed closed if the shard has no source; a route change then opens it.
+func (e *Egress) openFeedAtBroker(t *topic, after wire.Position) {
+	if source := e.reader.GetSource(t.shard); source != nil {
+		e.openFeed(t, source, after)
+	}
+}
+
+func (e *Egress) openFeed(t *topic, source *link.Peer, after wire.Position) {
+	e.closeFeed(t)
+	e.topics.assignFeed(t)
+	t.source = source
+	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t)}
+	source.Commit(frame.Append(source.Buffer(len(t.name))), stream.Immediate)
+}
+
+func (e *Egress) closeFeed(t *topic) {
+	if t.source != nil && !t.source.IsClosed() {
+		frame := wire.CloseFeed{Topic: e.borrowName(t)}
+		t.source.Commit(frame.Append(t.source.Buffer(len(t.name))), stream.Immediate)
+	}
+	e.forgetFeed(t)
+}
+
+// forgetFeed records that the source has ended the feed.
+func (e *Egress) forgetFeed(t *topic) {
+	if t.isOpen && t.relay != nil {
+		e.noteRelayOutage(t)
+	}
+	t.feed, t.source, t.isOpen = uint64(t.getSlot()), nil, false
+}
+
+func (e *Egress) handleFeedOpened(peer *link.Peer, body []byte) error {
+	var opened wire.FeedOpened
+	if err := opened.Decode(body); err != nil {
+		return err
+	}
+	t := e.topics.findFeed(opened.Feed)
+	if t == nil {
+		return nil
+	}
+	if opened.Cursor.Epoch < max(t.head.Epoch, 1) {
+		e.closeFeed(t)
+		e.retryFeed(t, peer)
+		return nil
+	}
+	t.isOpen, t.isOrphaned = true, false
+	t.sourceSequence, t.announcedSequence = opened.Cursor.Sequence, opened.Head.Sequence
+	hasJumped := t.head.Before(opened.Cursor)
+	if hasJumped {
+		t.head = opened.Cursor
+	}
+	if t.relay != nil {
+		e.resumeRelay(t, hasJumped)
+	}
+	e.visitTopic(t)
+	return nil
+}
+
+func (e *Egress) handleFeedClosed(peer *link.Peer, body []byte) error {
+	var closed wire.FeedClosed
+	if err := closed.Decode(body); err != nil {
+		return err
+	}
+	if t := e.topics.findFeed(closed.Feed); t != nil {
+		e.forgetFeed(t)
+		if closed.Relay != 0 {
+			e.followRedirection(t, closed.Relay, closed.RelayAddress)
+		} else {
+			e.retryFeed(t, peer)
+		}
+	}
+	return nil
+}
+
+func (e *Egress) retryFeed(t *topic, failedSource *link.Peer) {
+	if t.hasParent() {
+		e.leaveParent(t)
+	} else {
+		e.noteRefusal(t.shard, failedSource)
+	}
+}
+
+func (e *Egress) handleFeedMessage(peer *link.Peer, body []byte) error {
+	var message wire.FeedMessage
+	if err := message.Decode(body); err != nil {
+		return err
+	}
+	t := e.topics.findFeed(message.Feed)
+	switch {
+	case t == nil:
+	case !t.isOpen || message.Sequence != t.sourceSequence+1:
+		e.logger.Warn("feed out of sequence", "topic", t.name, "source", peer.Info.Name, "sequence", message.Sequence, "expected", t.sourceSequence+1)
+		e.closeFeed(t)
+		e.retryFeed(t, peer)
+	default:
+		t.sourceSequence = message.Sequence
+		if message.Sequence > t.head.Sequence {
+			e.sampleMessage(t, message.Content)
+			e.distributeMessage(t, message.Content)
+		}
+	}
+	return nil
+}
+
+func (e *Egress) sampleMessage(t *topic, encodedContent []byte) {
+	if weight := e.TopicLoad.Sample(len(t.subscriptions)); weight > 0 {
+		e.TopicLoad.Add(t.name, weight, len(encodedContent))
+	}
+	if e.receivedCount++; e.receivedCount%latencySampleInterval == 0 {
+		var content wire.Content
+		if content.Decode(encodedContent) == nil {
+			e.statistics.DeliveryLatency.Observe(time.Duration(e.clock.UnixMicro-content.UnixMicro) * time.Microsecond)
+		}
+	}
+}
+
+// distributeMessage advances the head by one message.
+func (e *Egress) distributeMessage(t *topic, content []byte) {
+	previousHead := t.head
+	t.head.Sequence++
+	if t.relay != nil {
+		e.relayMessage(t, content)
+	}
+	if t.isHot() {
+		e.recordMessage(t, previousHead, content)
+		e.bulk.scheduleSweep(t, e.clock.Now)
+		return
+	}
+	for _, s := range t.subscriptions {
+		if s.lag != nil || s.cursor == previousHead && s.isConfirmed && e.deliverMessage(s, content) {
+			continue
+		}
+		if s.cursor.Before(t.head) {
+			e.beginLag(s)
+		}
+	}
+	if t.laggingCount > 0 {
+		e.recordMessage(t, previousHead, content)
+	} else if t.history != nil && !t.isSweeping {
+		t.history = nil
+	}
+}
+
+// deliverMessage passes the message after the cursor, and reports whether the sink took it.
+func (e *Egress) deliverMessage(s *Subscription, content []byte) bool {
+	subscriber := s.subscriber
+	if subscriber.isBlocked || !subscriber.Sink.DeliverMessage(s, s.cursor.Sequence+1, content) {
+		subscriber.isBlocked = true
+		return false
+	}
+	s.cursor.Sequence++
+	e.statistics.DeliveredCount++
+	e.statistics.DeliveredBytes += uint64(len(content))
+	return true
+}

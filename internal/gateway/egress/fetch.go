@@ -1,0 +1,234 @@
+package egress
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/reader"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	maxPageBytes   = 128 << 10
+	fetchesPerPoll = 256
+
+	minFetchBackoff = 2 * time.Millisecond
+	maxFetchBackoff = time.Second
+
+	// fetchWindowBytes limits the cost of the outstanding results. On overflow, fetches wait in order.
+	fetchWindowBytes      = 512 << 10
+	estimatedMessageBytes = 512
+	minFetchCostBytes     = 4 << 10
+)
+
+type fetchKey struct {
+	topic *topic
+	after wire.Position
+}
+
+// fetch finds the messages after one cursor for all subscriptions that are there. It asks the
+// replicas in turn. If each lacks the next message, a second round finds the smallest loss.
+type fetch struct {
+	fetchKey
+	waiters lagList
+	// page is the outcome, or nil if no replica could tell.
+	page *page
+
+	request   uint64
+	costBytes int
+	sentAt    time.Duration
+
+	round reader.Round
+	// isBehind means that a message after the cursor is known to have been committed.
+	isBehind    bool
+	acceptsLoss bool
+	// fallback is the outcome unless a replica has more: an empty page, or the smallest loss.
+	fallback *page
+}
+
+type fetchTable struct {
+	byKey    map[fetchKey]*fetch
+	deferred timer.Queue[*fetch]
+	ready    fifo.Queue[*fetch]
+	// outstanding is oldest first, and usedBytes the sum of its costs.
+	outstanding []*fetch
+	usedBytes   int
+	lastRequest uint64
+}
+
+func newFetchTable() fetchTable { return fetchTable{byKey: make(map[fetchKey]*fetch)} }
+
+func (table *fetchTable) canSend() bool {
+	return table.ready.Len() > 0 && table.usedBytes < fetchWindowBytes
+}
+
+// estimateFetchBytes guesses the size of the page after cursor.
+func estimateFetchBytes(t *topic, cursor wire.Position) int {
+	if cursor.Epoch != t.head.Epoch || !cursor.Before(t.head) {
+		return minFetchCostBytes
+	}
+	return max(int(min(t.head.Sequence-cursor.Sequence, maxPageBytes/estimatedMessageBytes))*estimatedMessageBytes, minFetchCostBytes)
+}
+
+func (table *fetchTable) takeOutstanding(index int) *fetch {
+	f := table.outstanding[index]
+	table.outstanding = slices.Delete(table.outstanding, index, index+1)
+	table.usedBytes -= f.costBytes
+	return f
+}
+
+func (e *Egress) joinFetch(lag *lagState) {
+	table, s := &e.fetches, lag.subscription
+	key := fetchKey{topic: s.topic, after: s.cursor}
+	f := table.byKey[key]
+	if f == nil {
+		f = &fetch{fetchKey: key}
+		table.byKey[key] = f
+		key.topic.referenceCount++
+		if lag.failureCount == 0 {
+			table.ready.Push(f)
+		} else {
+			table.deferred.Add(e.clock.Now+timer.ComputeBackoff(minFetchBackoff, maxFetchBackoff, lag.failureCount-1, e.random.Uint64()), f)
+		}
+	}
+	f.waiters.pushBack(lag)
+	lag.fetch = f
+	if lag.failureCount == 0 {
+		lag.costBytes = int32(estimateFetchBytes(s.topic, s.cursor))
+		s.subscriber.fetchingBytes += lag.costBytes
+	}
+}
+
+func (e *Egress) sendFetches() {
+	table := &e.fetches
+	for range fetchesPerPoll {
+		f, found := table.deferred.TakeExpired(e.clock.Now)
+		if !found {
+			break
+		}
+		table.ready.Push(f)
+	}
+	for budget := fetchesPerPoll; budget > 0 && table.canSend(); budget-- {
+		e.startFetch(table.ready.Pop())
+	}
+}
+
+func (e *Egress) startFetch(f *fetch) {
+	f.isBehind = !f.after.IsZero() && f.after.Before(f.topic.head)
+	e.reader.StartRound(&f.round, f.topic.shard, wire.GetGeneration(f.after))
+	e.askNextReplica(f)
+}
+
+func (e *Egress) askNextReplica(f *fetch) {
+	if f.waiters.first == nil {
+		e.finishFetch(f, nil)
+		return
+	}
+	if !e.reader.SelectNextReplica(&f.round) {
+		e.finishRound(f)
+		return
+	}
+	table, peer := &e.fetches, f.round.Peer
+	table.lastRequest++
+	f.request, f.sentAt = table.lastRequest, e.clock.Now
+	f.costBytes = e.reader.ScaleCost(peer, estimateFetchBytes(f.topic, f.after))
+	table.outstanding = append(table.outstanding, f)
+	table.usedBytes += f.costBytes
+	e.statistics.FetchCount++
+	frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: maxPageBytes, AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
+	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
+}
+
+func (e *Egress) finishRound(f *fetch) {
+	switch {
+	case f.fallback != nil && f.fallback.isEmpty():
+		e.finishFetch(f, f.fallback)
+	case !f.isBehind || !e.reader.ProvesLoss(&f.round, f.topic.isOpen):
+		e.finishFetch(f, nil)
+	case !f.acceptsLoss:
+		f.acceptsLoss = true
+		f.round.Repeat()
+		e.askNextReplica(f)
+	default:
+		e.finishFetch(f, f.fallback)
+	}
+}
+
+func (e *Egress) finishFetch(f *fetch, outcome *page) {
+	f.page = outcome
+	delete(e.fetches.byKey, f.fetchKey)
+	if f.waiters.first != nil {
+		e.bulk.finishedFetches.Push(f)
+		if outcome != nil && outcome.addresses.Len() > 0 {
+			f.topic.ensureHistory().addPage(&e.cache, outcome)
+		}
+	}
+	e.topics.releaseReference(f.topic)
+}
+
+// abandonFetches stops waiting for the results that may never come. Their waiters try again.
+func (e *Egress) abandonFetches(isAbandoned func(*fetch) bool) {
+	for index, f := range slices.Backward(e.fetches.outstanding) {
+		if isAbandoned(f) {
+			e.finishFetch(e.fetches.takeOutstanding(index), nil)
+		}
+	}
+}
+
+func (e *Egress) handleFetchResult(_ *link.Peer, body []byte) error {
+	var result wire.FetchResult
+	if err := result.Decode(body); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(e.fetches.outstanding, func(f *fetch) bool { return f.request == result.Request })
+	if index < 0 {
+		return nil
+	}
+	answer := &page{after: e.fetches.outstanding[index].after, gapReason: max(result.Gap, wire.GapExpired), fetchedAt: e.clock.Now}
+	answer.start = result.Cursor
+	messages := wire.NewReader(result.Messages)
+	for messages.HasMore() {
+		answer.addresses.Push(e.cache.store(messages.ReadBytes32(), e.clock.Now))
+	}
+	if err := messages.Finish("fetch result frame"); err != nil {
+		return err
+	}
+	f := e.fetches.takeOutstanding(index)
+	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
+	if e.recordAnswer(f, result.Status, answer) {
+		e.finishFetch(f, answer)
+	} else {
+		e.askNextReplica(f)
+	}
+	return nil
+}
+
+// recordAnswer reports whether one replica's answer is final for the fetch, and otherwise records it.
+func (e *Egress) recordAnswer(f *fetch, status wire.FetchStatus, answer *page) (isFinal bool) {
+	switch {
+	case status == wire.FetchNotHere:
+	case status == wire.FetchBeyondHead && !f.isBehind:
+		answer.isBeyondHead = true
+		return true
+	case status != wire.FetchServed || answer.start.Before(f.after) || answer.start.IsZero():
+		f.round.IsInconclusive = true
+	case answer.isEmpty() && f.isBehind:
+		// The replica lags, unless the cursor is at the end of what it has of an earlier generation.
+		f.round.IsInconclusive = f.round.IsInconclusive || !f.round.IsEarlierGeneration
+	case answer.isEmpty():
+		// Without a feed, another survivor may know of more.
+		f.fallback = answer
+		return f.topic.isOpen
+	case f.acceptsLoss && answer.start != f.after:
+		if f.fallback == nil || answer.start.Before(f.fallback.start) {
+			f.fallback = answer
+		}
+	default:
+		return true
+	}
+	return false
+}

@@ -1,0 +1,193 @@
+package filterfeed
+
+import (
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// checkpointLifetime far exceeds the retention window, so that a service that returns late is told
+	// which shards have a gap.
+	checkpointLifetime = 7 * 24 * time.Hour
+	// maxCheckpointCount limits the checkpoints of one subject. Each takes about 300 bytes on every shard.
+	maxCheckpointCount = 4096
+	// checkpointRetryDelay paces the reads of an unavailable shard.
+	checkpointRetryDelay = 100 * time.Millisecond
+)
+
+// makeCheckpointKey hashes the names, since every shard stores the key.
+func makeCheckpointKey(subject string, filter, name []byte) []byte {
+	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(nil, subject), filter), name))
+	return append([]byte("checkpoint/"), digest[:]...)
+}
+
+// proposeRecord answers backpressure as StatusBusy, since both of its callers repeat failures.
+func (t *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command *wire.RecordCommand) {
+	tag := ingress.Tag{Counter: uint64(shard)}
+	t.command = command.Append(t.command[:0])
+	if !t.ingress.Propose(sink, tag, shard, t.command) {
+		sink.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
+	}
+}
+
+// checkpointLoad reads the stored cursors of a subscription. Each shard starts when its own is read.
+type checkpointLoad struct {
+	subscription *Subscription
+	key          []byte
+	pendingCount int
+	// absentShards have no stored cursor. They wait for the other shards until isOverdue.
+	absentShards []absentShard
+	isOverdue    bool
+	// oldestGeneration is the lowest among the cursors that were read, or 0.
+	oldestGeneration wire.Generation
+}
+
+type absentShard struct {
+	// start is empty, and precedes the oldest retained message.
+	start wire.Span
+	// isTruncated means that messages may precede start.
+	isTruncated bool
+}
+
+func (l *checkpointLoad) start() {
+	s := l.subscription
+	var shards []wire.ShardID
+	for index := range s.cursors {
+		if s.cursors[index].state == cursorUnset {
+			shards = append(shards, s.feed.partition.GetShard(index))
+		}
+	}
+	l.pendingCount = len(shards)
+	s.feed.tier.schedule(maxStartDelay, func() {
+		l.isOverdue = true
+		l.startAbsentShards()
+	})
+	for _, shard := range shards {
+		l.readCursor(shard)
+	}
+}
+
+func (l *checkpointLoad) readCursor(shard wire.ShardID) {
+	if s := l.subscription; !s.isClosed {
+		s.feed.tier.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: l.key})
+	}
+}
+
+// HandleResult implements ingress.Sink.
+func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, value []byte) {
+	s, shard := l.subscription, wire.ShardID(tag.Counter)
+	if s.isClosed {
+		return
+	}
+	if status != wire.StatusAcknowledged && status != wire.StatusUnknown {
+		s.feed.tier.schedule(checkpointRetryDelay, func() { l.readCursor(shard) })
+		return
+	}
+	l.pendingCount--
+	if len(value) == 0 {
+		l.absentShards = append(l.absentShards, absentShard{
+			start:       wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: wire.Generation(position.Epoch), Offset: position.Sequence}),
+			isTruncated: status == wire.StatusUnknown,
+		})
+	}
+	for stored := range wire.Spans(value).All() {
+		if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
+			l.oldestGeneration = stored.Generation
+		}
+		l.startShard(stored)
+	}
+	l.startAbsentShards()
+}
+
+// ResumeProposals implements ingress.Sink.
+func (l *checkpointLoad) ResumeProposals() {}
+
+// startAbsentShards starts the shards without a stored cursor at their oldest retained messages, after
+// one gap notice for all those that had earlier ones. A shard that is newer than another's cursor has
+// lost its own, so it starts in that earlier generation, whose scan reports the loss.
+func (l *checkpointLoad) startAbsentShards() {
+	if l.pendingCount > 0 && !l.isOverdue {
+		return
+	}
+	s, notice := l.subscription, wire.FilterProgress{Kind: wire.ProgressGap, Gap: wire.GapNoCheckpoint}
+	for index := range l.absentShards {
+		switch absent := &l.absentShards[index]; {
+		case !absent.isTruncated:
+		case l.oldestGeneration != 0 && absent.start.Generation > l.oldestGeneration:
+			*absent = absentShard{start: wire.Span{Shard: absent.start.Shard, Generation: l.oldestGeneration}}
+		default:
+			notice.Spans = notice.Spans.Add(absent.start)
+		}
+	}
+	// Resume repeats a notice that the sink refuses.
+	if len(notice.Spans) > 0 && !s.deliverProgress(notice) {
+		return
+	}
+	absentShards := l.absentShards
+	l.absentShards = nil
+	for _, absent := range absentShards {
+		l.startShard(absent.start)
+	}
+}
+
+func (l *checkpointLoad) startShard(start wire.Span) {
+	s := l.subscription
+	if s.isClosed {
+		return
+	}
+	index := s.feed.partition.GetShardIndex(start.Shard)
+	s.cursors[index].set(start.GetEnd())
+	// The client saves the cursor again, which keeps that of an idle shard from expiring.
+	s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(wire.MakeEmptySpan(start.Shard, start.GetEnd()))})
+	s.catchUp(index)
+}
+
+// checkpointSave collects the results of one SaveCheckpoint.
+type checkpointSave struct {
+	pendingCount int
+	status       wire.Status
+	done         func(status wire.Status)
+}
+
+// SaveCheckpoint stores cursors for the identity subject, whose permission the caller has checked.
+// Unless it returns an error, it calls done once, possibly before it returns. A delayed write can
+// move a cursor back, which repeats messages and skips none.
+func (t *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, done func(status wire.Status)) *RequestError {
+	if len(request.Checkpoint) == 0 {
+		return newInvalidError(errors.New("the checkpoint name is empty"))
+	}
+	if err := t.validateCursors(request.Filter, request.Checkpoint, request.Cursors); err != nil {
+		return newInvalidError(err)
+	}
+	// The extra count keeps an immediate result from completing the save early.
+	save := &checkpointSave{pendingCount: 1, done: done}
+	command := wire.RecordCommand{
+		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
+		Key: makeCheckpointKey(subject, request.Filter, request.Checkpoint),
+	}
+	if subject != "" {
+		command.Owner, command.MaxOwnedCount = []byte("checkpoint/"+subject), maxCheckpointCount
+	}
+	for span := range request.Cursors.All() {
+		save.pendingCount++
+		command.Value = wire.Spans(command.Value[:0]).Add(span)
+		t.proposeRecord(save, span.Shard, &command)
+	}
+	save.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
+	return nil
+}
+
+// HandleResult implements ingress.Sink.
+func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.Position, _ []byte) {
+	s.status = max(s.status, status)
+	if s.pendingCount--; s.pendingCount == 0 {
+		s.done(s.status)
+	}
+}
+
+// ResumeProposals implements ingress.Sink.
+func (s *checkpointSave) ResumeProposals() {}

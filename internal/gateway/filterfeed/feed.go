@@ -1,0 +1,225 @@
+package filterfeed
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/reader"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+type feedKey struct {
+	filter    string
+	partition wire.Partition
+}
+
+// feedShard is one shard of a feed. It is packed because a feed has one for every shard.
+type feedShard struct {
+	// source is the broker that was asked for the shard, or nil.
+	source *link.Peer
+	// offset and generation are the furthest cursor that any source has reported.
+	offset     uint64
+	generation wire.Generation
+	isOpen     bool
+}
+
+func (s *feedShard) getHead() wire.ShardCursor {
+	return wire.ShardCursor{Generation: s.generation, Offset: s.offset}
+}
+
+type feed struct {
+	feedKey
+	tier        *Feeds
+	id          uint32
+	indexInTier int
+	// shards is indexed by wire.Partition.GetShardIndex.
+	shards []feedShard
+	// unknownHeadCount is the number of shards that no source has reported.
+	unknownHeadCount int
+	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
+	subscriptions []*Subscription
+	// retryAt is the time of the latest timer that reopens closed shards.
+	retryAt   time.Duration
+	isChanged bool
+}
+
+func (t *Feeds) findOrCreateFeed(key feedKey) *feed {
+	if f := t.feedsByKey[key]; f != nil {
+		return f
+	}
+	t.lastFeedID++
+	for t.feedsByID[t.lastFeedID] != nil {
+		t.lastFeedID++
+	}
+	count := key.partition.CountShards(t.shardCount)
+	f := &feed{feedKey: key, tier: t, id: t.lastFeedID, indexInTier: len(t.feeds), shards: make([]feedShard, count), unknownHeadCount: count}
+	t.feeds, t.feedsByKey[key], t.feedsByID[f.id] = append(t.feeds, f), f, f
+	return f
+}
+
+func (t *Feeds) removeFeed(f *feed) {
+	lastIndex := len(t.feeds) - 1
+	t.feeds[f.indexInTier] = t.feeds[lastIndex]
+	t.feeds[f.indexInTier].indexInTier = f.indexInTier
+	t.feeds = slices.Delete(t.feeds, lastIndex, lastIndex+1)
+	delete(t.feedsByKey, f.feedKey)
+	delete(t.feedsByID, f.id)
+}
+
+func (f *feed) markChanged() {
+	if !f.isChanged && f.tier.feedsByID[f.id] == f {
+		f.isChanged = true
+		f.tier.changedFeeds.Push(f)
+	}
+}
+
+// reconcile gives each shard a suitable source, or none if no subscription is left, with one frame
+// per broker.
+func (f *feed) reconcile() {
+	f.isChanged = false
+	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *Subscription) bool { return s.isClosed })
+	var peers []*link.Peer
+	updates := make(map[*link.Peer]*wire.UpdateFilterFeed)
+	getUpdate := func(peer *link.Peer) *wire.UpdateFilterFeed {
+		if updates[peer] == nil {
+			peers, updates[peer] = append(peers, peer), &wire.UpdateFilterFeed{ID: f.id, Filter: []byte(f.filter)}
+		}
+		return updates[peer]
+	}
+	for index := range f.shards {
+		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
+		var source *link.Peer
+		if len(f.subscriptions) > 0 {
+			source = f.tier.reader.GetSource(span.Shard)
+		}
+		if source == shard.source {
+			continue
+		}
+		if shard.source != nil && !shard.source.IsClosed() {
+			update := getUpdate(shard.source)
+			update.Removed = update.Removed.Add(span)
+		}
+		if shard.source, shard.isOpen = source, false; source != nil {
+			update := getUpdate(source)
+			update.Added = update.Added.Add(span)
+		}
+	}
+	for _, peer := range peers {
+		update := updates[peer]
+		peer.Commit(update.Append(peer.Buffer(len(update.Filter)+len(update.Added)+len(update.Removed))), stream.Immediate)
+	}
+	if len(f.subscriptions) == 0 {
+		f.tier.removeFeed(f)
+	}
+	f.confirmSubscriptions()
+}
+
+func (f *feed) confirmSubscriptions() {
+	if f.unknownHeadCount == 0 {
+		for _, s := range f.subscriptions {
+			s.confirm()
+		}
+	}
+}
+
+// recordSpan updates the head of a span's shard and returns the shard's index.
+func (f *feed) recordSpan(span wire.Span) (index int, err error) {
+	if int(span.Shard) >= f.tier.shardCount || !f.partition.Contains(span.Shard) {
+		return 0, fmt.Errorf("%w filter feed: shard %d is not in partition %d of %d", wire.ErrMalformed, span.Shard, f.partition.Index, f.partition.Count)
+	}
+	index = f.partition.GetShardIndex(span.Shard)
+	if shard := &f.shards[index]; span.Generation != 0 && shard.getHead().Compare(span.GetEnd()) < 0 {
+		if shard.generation == 0 {
+			f.unknownHeadCount--
+		}
+		shard.generation, shard.offset = span.Generation, span.EndOffset
+	}
+	return index, nil
+}
+
+func (t *Feeds) handleMessage(_ *link.Peer, body []byte) error {
+	message := &t.message
+	if err := message.Decode(body); err != nil {
+		return err
+	}
+	f := t.feedsByID[message.ID]
+	if f == nil {
+		return nil
+	}
+	index, err := f.recordSpan(message.Span)
+	if err != nil {
+		return err
+	}
+	for _, s := range f.subscriptions {
+		if !s.deliverMessage(index, message) {
+			s.catchUp(index)
+		}
+	}
+	return nil
+}
+
+func (t *Feeds) handleProgress(peer *link.Peer, body []byte) error {
+	var progress wire.FilterProgress
+	if err := progress.Decode(body); err != nil {
+		return err
+	}
+	f := t.feedsByID[progress.ID]
+	if f == nil {
+		return nil
+	}
+	for span := range progress.Spans.All() {
+		index, err := f.recordSpan(span)
+		if err != nil {
+			return err
+		}
+		if shard := &f.shards[index]; shard.source == peer {
+			shard.isOpen = progress.Kind != wire.ProgressClosure
+			if !shard.isOpen {
+				f.handleClosure(span.Shard, shard)
+			}
+		}
+	}
+	for _, s := range f.subscriptions {
+		s.deliverWatermarks(progress.Spans)
+	}
+	f.confirmSubscriptions()
+	return nil
+}
+
+func (f *feed) handleClosure(id wire.ShardID, shard *feedShard) {
+	// The closure may be older than a later request to the same broker, which must not stay open.
+	shard.source.Send(&wire.UpdateFilterFeed{ID: f.id, Removed: wire.Spans(nil).Add(wire.Span{Shard: id})})
+	t := f.tier
+	delay := t.reader.NoteRefusal(id, shard.source, t.routes.GetLeader(id) == nil)
+	shard.source = nil
+	t.scheduleSettling(id, delay+reader.SettleDelay)
+	// One timer serves the feed's shards, so it is at the earliest of their delays.
+	if retryAt := t.clock.Now + delay; f.retryAt <= t.clock.Now || retryAt < f.retryAt {
+		f.retryAt = retryAt
+		t.schedule(delay, f.markChanged)
+	}
+}
+
+// scheduleSettling returns a shard's feeds to its best broker, unless another closure comes within delay.
+func (t *Feeds) scheduleSettling(id wire.ShardID, delay time.Duration) {
+	_, hasTimer := t.settleAt[id]
+	t.settleAt[id] = t.clock.Now + delay
+	if !hasTimer {
+		t.schedule(delay, func() { t.settleShard(id) })
+	}
+}
+
+func (t *Feeds) settleShard(id wire.ShardID) {
+	if remaining := t.settleAt[id] - t.clock.Now; remaining > 0 {
+		t.schedule(remaining, func() { t.settleShard(id) })
+		return
+	}
+	delete(t.settleAt, id)
+	if t.routes.GetLeader(id) != nil {
+		t.reader.Settle(id)
+		t.hasRouteChanged = true
+	}
+}

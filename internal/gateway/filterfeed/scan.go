@@ -1,0 +1,315 @@
+package filterfeed
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/reader"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A scan costs the bytes from its cursor to the head, within these limits. So hundreds of short scans,
+	// as after a reconnect, share one round trip.
+	minScanCostBytes = 1 << 10
+	maxScanCostBytes = 64 << 10
+	// maxSubscriptionResultBytes bounds the expected results that are read in vain when a sink becomes full.
+	maxSubscriptionResultBytes = 8 * maxScanCostBytes
+	// minResultBytes is charged for a scan that is expected to match nothing.
+	minResultBytes = 256
+	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.
+	maxBrokerScanBytes = 4 * maxScanCostBytes
+
+	minRoundBackoff = 4 * time.Millisecond
+	maxRoundBackoff = 250 * time.Millisecond
+)
+
+// scan reads one shard for a subscription until its cursor has reached the feed's head.
+type scan struct {
+	subscription *Subscription
+	shardIndex   int
+	// requested is the cursor in the outstanding request.
+	requested wire.ShardCursor
+	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
+	costBytes, resultBytes int
+
+	// The remaining fields describe the failures since the last progress.
+	round      reader.Round
+	roundCount int
+	acceptLoss bool
+	// smallestLoss is the earliest cursor at which a replica of this round offered to continue after a
+	// loss. The next round takes the first offer that is as good, up to lossLimit.
+	smallestLoss, lossLimit wire.ShardCursor
+}
+
+// scanQueue holds the scans for one broker, which answers in order.
+type scanQueue struct {
+	waiting   fifo.Queue[*scan]
+	sent      fifo.Queue[sentScan]
+	sentBytes int
+}
+
+// sentScan is an outstanding request. scan is nil if it has moved to another broker.
+type sentScan struct {
+	scan      *scan
+	costBytes int
+	sentAt    time.Duration
+}
+
+// takeScans removes and returns the scans that satisfy predicate. The results of the sent ones will be discarded.
+func (q *scanQueue) takeScans(predicate func(*scan) bool) (taken []*scan) {
+	for index := range q.sent.Len() {
+		if sent := q.sent.GetPointer(index); sent.scan != nil && predicate(sent.scan) {
+			taken, sent.scan = append(taken, sent.scan), nil
+		}
+	}
+	for range q.waiting.Len() {
+		if c := q.waiting.Pop(); predicate(c) {
+			taken = append(taken, c)
+		} else {
+			q.waiting.Push(c)
+		}
+	}
+	return taken
+}
+
+// selectivity is the share of the recently scanned bytes that matched a filter.
+type selectivity struct{ scannedBytes, matchedBytes int }
+
+func (s *selectivity) recordScan(scannedBytes, matchedBytes int) {
+	s.scannedBytes += scannedBytes - s.scannedBytes/16
+	s.matchedBytes += min(matchedBytes, scannedBytes) - s.matchedBytes/16
+}
+
+func (s *selectivity) estimateResultBytes(costBytes int) int {
+	return max(costBytes*(s.matchedBytes+1)/(s.scannedBytes+1), minResultBytes)
+}
+
+func (s *Subscription) startScans() {
+	for s.canDeliver() && s.awaitedResultBytes < maxSubscriptionResultBytes && s.waitingScans.Len() > 0 {
+		c, t := s.waitingScans.Pop(), s.feed.tier
+		if !s.isBehind(c.shardIndex) {
+			s.cursors[c.shardIndex].state = cursorLive
+			continue
+		}
+		peer := c.selectReplica()
+		if peer == nil {
+			c.finishRound()
+			continue
+		}
+		queue := t.scanQueues[peer]
+		if queue == nil {
+			queue = new(scanQueue)
+			t.scanQueues[peer] = queue
+		}
+		scannedBytes := c.estimateCost()
+		c.costBytes = t.reader.ScaleCost(peer, scannedBytes)
+		c.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
+		s.awaitedResultBytes += c.resultBytes
+		queue.waiting.Push(c)
+		t.sendScans(peer, queue)
+	}
+}
+
+func (c *scan) estimateCost() int {
+	cursor, head := c.subscription.cursors[c.shardIndex], &c.subscription.feed.shards[c.shardIndex]
+	if cursor.generation != 0 && cursor.generation != head.generation {
+		return maxScanCostBytes
+	}
+	return int(min(max(head.offset-cursor.offset, minScanCostBytes), maxScanCostBytes))
+}
+
+// selectReplica returns nil at the end of a round.
+func (c *scan) selectReplica() *link.Peer {
+	s, t := c.subscription, c.subscription.feed.tier
+	if !c.round.IsStarted() {
+		t.reader.StartRound(&c.round, s.feed.partition.GetShard(c.shardIndex), s.cursors[c.shardIndex].generation)
+	}
+	if !t.reader.SelectNextReplica(&c.round) {
+		return nil
+	}
+	return c.round.Peer
+}
+
+// finishRound schedules the next round. Meanwhile the scan leaves its slot to other shards.
+func (c *scan) finishRound() {
+	s, t := c.subscription, c.subscription.feed.tier
+	c.acceptLoss = t.reader.ProvesLoss(&c.round, s.feed.shards[c.shardIndex].isOpen)
+	c.lossLimit, c.smallestLoss = c.smallestLoss, wire.ShardCursor{}
+	c.round.Reset()
+	t.schedule(timer.ComputeBackoff(minRoundBackoff, maxRoundBackoff, c.roundCount, uint64(c.shardIndex)), func() {
+		if !s.isClosed {
+			s.waitingScans.Push(c)
+			s.startScans()
+		}
+	})
+	c.roundCount++
+}
+
+func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
+	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
+		c := queue.waiting.Pop()
+		s := c.subscription
+		if s.isClosed {
+			continue
+		}
+		c.requested = s.cursors[c.shardIndex].get()
+		request := wire.Scan{Shard: s.feed.partition.GetShard(c.shardIndex), Cursor: c.requested, AcceptLoss: c.acceptLoss, Filter: []byte(s.feed.filter)}
+		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
+		queue.sent.Push(sentScan{scan: c, costBytes: c.costBytes, sentAt: t.clock.Now})
+		queue.sentBytes += c.costBytes
+		t.statistics.ScanCount++
+	}
+}
+
+func (t *Feeds) abortScans(peer *link.Peer) {
+	queue := t.scanQueues[peer]
+	if queue == nil {
+		return
+	}
+	delete(t.scanQueues, peer)
+	restartScans(queue.takeScans(func(*scan) bool { return true }))
+}
+
+// moveInterruptedScans stops waiting for the brokers that the new routes bypass. The route of a silent
+// broker's shard changes within 500 ms, while its link to this node lasts for a second or more.
+func (t *Feeds) moveInterruptedScans() {
+	t.restartScansIf(func(c *scan) bool {
+		shard := c.subscription.feed.partition.GetShard(c.shardIndex)
+		return t.interruptedShards[shard] && t.reader.IsBypassed(shard, c.round.Peer)
+	})
+	clear(t.interruptedShards)
+}
+
+func (t *Feeds) restartStalledScans() {
+	for peer, queue := range t.scanQueues {
+		if queue.sent.Len() > 0 && reader.IsSlow(peer) {
+			t.restartScansIf(func(c *scan) bool { return c.round.IsStalled() })
+			return
+		}
+	}
+}
+
+func (t *Feeds) restartScansIf(predicate func(*scan) bool) {
+	var taken []*scan
+	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b *link.Peer) int { return cmp.Compare(a.Info.ID, b.Info.ID) }) {
+		taken = append(taken, t.scanQueues[peer].takeScans(func(c *scan) bool { return !c.subscription.isClosed && predicate(c) })...)
+	}
+	restartScans(taken)
+}
+
+// restartScans starts new rounds. The losses that a part of the replicas offered may not be the smallest.
+func restartScans(scans []*scan) {
+	for _, c := range scans {
+		c.round.Reset()
+		c.acceptLoss, c.smallestLoss, c.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
+		c.requeue()
+	}
+}
+
+// requeue gives the scan's slot to the subscription's next scan.
+func (c *scan) requeue() {
+	if s := c.subscription; !s.isClosed {
+		s.awaitedResultBytes -= c.resultBytes
+		s.waitingScans.Push(c)
+		s.startScans()
+	}
+}
+
+func (t *Feeds) handleScanResult(peer *link.Peer, body []byte) error {
+	var result wire.ScanResult
+	if err := result.Decode(body); err != nil {
+		return err
+	}
+	queue := t.scanQueues[peer]
+	if queue == nil || queue.sent.Len() == 0 {
+		return fmt.Errorf("%w scan result: no scan is outstanding", wire.ErrMalformed)
+	}
+	sent := queue.sent.Pop()
+	queue.sentBytes -= sent.costBytes
+	t.reader.RecordRoundTrip(peer, sent.sentAt)
+	var err error
+	if sent.scan != nil {
+		err = sent.scan.applyResult(&result)
+		sent.scan.requeue()
+	}
+	t.sendScans(peer, queue)
+	return err
+}
+
+func (c *scan) applyResult(result *wire.ScanResult) error {
+	s, index := c.subscription, c.shardIndex
+	if s.isClosed {
+		return nil
+	}
+	// A live span may have moved the cursor, which makes a gap or a failure obsolete.
+	isCurrent := s.cursors[index].get() == c.requested
+	switch {
+	case !isCurrent:
+	case result.Status == wire.FetchBeyondHead:
+		s.failCursor(index, "is not at the start of a message")
+		return nil
+	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(c.requested) <= 0:
+		c.round.IsInconclusive = c.round.IsInconclusive || result.Status != wire.FetchNotHere
+		return nil
+	case result.Range.Shard != s.feed.partition.GetShard(index):
+		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, s.feed.partition.GetShard(index))
+	case result.Gap == wire.GapLost && result.Range.GetStart().Compare(c.lossLimit) > 0:
+		if start := result.Range.GetStart(); c.smallestLoss.Generation == 0 || start.Compare(c.smallestLoss) < 0 {
+			c.smallestLoss = start
+		}
+		return nil
+	default:
+		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
+		if err := s.deliverRange(index, result); err != nil {
+			return err
+		}
+	}
+	c.round.Reset()
+	*c = scan{subscription: s, shardIndex: index, resultBytes: c.resultBytes, round: c.round}
+	return nil
+}
+
+// deliverRange delivers as much of a result as the sink takes.
+func (s *Subscription) deliverRange(index int, result *wire.ScanResult) error {
+	t, rest := s.feed.tier, result.Range
+	// A cursor at "the oldest retained message" that waited for a whole window has skipped new ones.
+	if s.cursors[index].generation == 0 && rest.StartOffset > 0 && t.clock.Now-s.openedAt >= t.routes.GetCluster().Retention {
+		result.Gap = cmp.Or(result.Gap, wire.GapExpired)
+	}
+	if rest.GetStart() != s.cursors[index].get() {
+		t.spans = t.spans[:0].Add(wire.MakeEmptySpan(rest.Shard, rest.GetStart()))
+		progress := wire.FilterProgress{Gap: result.Gap, Spans: t.spans}
+		if result.Gap != wire.GapNone {
+			progress.Kind = wire.ProgressGap
+		}
+		if !s.deliverProgress(progress) {
+			return nil
+		}
+		if result.Gap != wire.GapNone {
+			t.statistics.GapCount++
+		}
+	}
+	for frames := result.Messages; len(frames) > 0; {
+		_, body, frameBytes, err := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
+		if err == nil {
+			err = t.message.Decode(body)
+		}
+		if err != nil || !s.deliverMessage(index, &t.message) {
+			return err
+		}
+		frames, rest.StartOffset = frames[frameBytes:], t.message.Span.EndOffset
+	}
+	if rest.StartOffset < rest.EndOffset {
+		t.spans = t.spans[:0].Add(rest)
+		s.deliverProgress(wire.FilterProgress{Spans: t.spans})
+	}
+	return nil
+}

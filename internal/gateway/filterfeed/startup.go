@@ -1,0 +1,214 @@
+package filterfeed
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// startupRetryDelay paces the reads of a shard that has no leader or has refused one.
+	startupRetryDelay = 50 * time.Millisecond
+	// A read that is unanswered for slotTimeout leaves the window, so that it delays no other shard.
+	slotTimeout = 50 * time.Millisecond
+	// startupWindowBytes bounds the expected size of the pages in flight, and also of those that wait for the
+	// sink. A page that arrives while twice as much waits is dropped and read again.
+	startupWindowBytes = 512 << 10
+	// maxNodePageBytes limits the waiting pages of all subscriptions. Above it, each reads one page at a time while
+	// its sink has room, and drops what the sink refuses, so that stalled clients neither hold more nor stop others.
+	maxNodePageBytes = 32 << 20
+	// The first read is expected to return initialPageBytes, and later ones at least minPageBytes.
+	initialPageBytes = 16 << 10
+	minPageBytes     = 2 << 10
+)
+
+// startup does what must precede the live messages of a subscription's shards: it finds the start of a
+// shard whose feed is not open (past_end.go), and reads the retained messages (retained.go). Each shard
+// is held until its own part is done, through any outage, and waits for no other.
+type startup struct {
+	subscription *Subscription
+	// shards is indexed as Subscription.cursors is.
+	shards    []shardStartup
+	heldCount int
+	// waiting shards have a read to propose, parked ones wait for the retry timer, and answered ones for the sink.
+	waiting, parked, answered fifo.Queue[*shardStartup]
+	slotCount                 int
+	answeredBytes             int
+	// pageBytes is a moving average.
+	pageBytes int
+
+	readsRetained, isScheduled bool
+}
+
+// shardStartup has one read at a time.
+type shardStartup struct {
+	startup    *startup
+	shardIndex int
+	// readCount identifies the read that hasSlot refers to.
+	readCount int
+	hasSlot   bool
+	sentAt    time.Duration
+	pastEnd   pastEndSearch
+	retained  retainedRead
+}
+
+func newStartup(s *Subscription, readsRetained bool) *startup {
+	return &startup{subscription: s, shards: make([]shardStartup, len(s.cursors)), pageBytes: initialPageBytes, readsRetained: readsRetained}
+}
+
+// holdShard stops a shard's cursor until its reads are done.
+func (u *startup) holdShard(index int) *shardStartup {
+	if cursor := &u.subscription.cursors[index]; !cursor.isHeld {
+		cursor.isHeld = true
+		u.heldCount++
+		u.shards[index] = shardStartup{startup: u, shardIndex: index}
+		u.waiting.Push(&u.shards[index])
+		u.scheduleAdvance()
+	}
+	return &u.shards[index]
+}
+
+func (u *startup) releaseShard(index int) {
+	u.subscription.cursors[index].isHeld = false
+	u.heldCount--
+	u.subscription.catchUp(index)
+}
+
+// scheduleAdvance keeps the sink and ingress from being called by their own calls.
+func (u *startup) scheduleAdvance() {
+	if !u.isScheduled && u.subscription.startup == u {
+		u.isScheduled = true
+		u.subscription.feed.tier.schedule(0, u.advance)
+	}
+}
+
+func (u *startup) advance() {
+	u.isScheduled = false
+	s := u.subscription
+	for u.answered.Len() > 0 && s.canDeliver() && u.answered.Get(0).deliverAnswer() {
+		u.answered.Pop()
+	}
+	if s.startup != u {
+		return
+	}
+	for u.waiting.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) {
+		u.waiting.Pop().proposeRead()
+	}
+	switch {
+	case !s.isConfirmed && s.feed.unknownHeadCount == 0:
+		s.confirm()
+	case s.isConfirmed && u.heldCount == 0 && (!u.readsRetained || u.deliverRetainedEnd()):
+		s.startup = nil
+	}
+}
+
+func (u *startup) isNodeFull() bool { return u.subscription.feed.tier.pageBytes >= maxNodePageBytes }
+
+func (u *startup) hasFreeSlot() bool {
+	return u.slotCount == 0 || !u.isNodeFull() && u.slotCount*u.pageBytes < startupWindowBytes
+}
+
+// canBuffer reports whether another page may wait for the sink.
+func (u *startup) canBuffer(limitBytes int) bool {
+	if u.isNodeFull() {
+		return u.answeredBytes == 0 && u.subscription.canDeliver()
+	}
+	return u.answeredBytes < limitBytes
+}
+
+func (u *startup) chargePage(byteCount int) {
+	u.answeredBytes += byteCount
+	u.subscription.feed.tier.pageBytes += byteCount
+}
+
+// deliverAnswer returns false if a part of it still waits for the sink.
+func (p *shardStartup) deliverAnswer() bool {
+	u := p.startup
+	isComplete := !u.readsRetained
+	if p.pastEnd.isPending {
+		if !p.deliverPastEnd() {
+			return false
+		}
+	} else {
+		if !p.deliverPage() {
+			return false
+		}
+		isComplete = p.retained.isLastPage
+	}
+	if isComplete {
+		u.releaseShard(p.shardIndex)
+	} else {
+		u.waiting.Push(p)
+	}
+	return true
+}
+
+func (p *shardStartup) getShard() wire.ShardID {
+	return p.startup.subscription.feed.partition.GetShard(p.shardIndex)
+}
+
+func (p *shardStartup) proposeRead() {
+	u, t := p.startup, p.startup.subscription.feed.tier
+	if t.routes.GetLeader(p.getShard()) == nil || !p.pastEnd.isPending && !p.canReadPage() {
+		p.park()
+		return
+	}
+	p.readCount++
+	p.hasSlot, p.sentAt = true, t.clock.Now
+	u.slotCount++
+	readCount := p.readCount
+	t.schedule(slotTimeout+t.links.GetRoundTripMargin(), func() {
+		if p.readCount == readCount {
+			p.releaseSlot()
+		}
+	})
+	if p.pastEnd.isPending {
+		t.proposeRecord(p, p.getShard(), p.preparePastEndCommand())
+	} else {
+		t.proposeRecord(p, p.getShard(), p.preparePageCommand())
+	}
+}
+
+func (p *shardStartup) releaseSlot() {
+	if p.hasSlot {
+		p.hasSlot = false
+		p.startup.slotCount--
+		p.startup.scheduleAdvance()
+	}
+}
+
+func (p *shardStartup) park() {
+	u := p.startup
+	if u.parked.Push(p); u.parked.Len() > 1 {
+		return
+	}
+	u.subscription.feed.tier.schedule(startupRetryDelay, func() {
+		for u.parked.Len() > 0 {
+			u.waiting.Push(u.parked.Pop())
+		}
+		u.scheduleAdvance()
+	})
+}
+
+// HandleResult implements ingress.Sink.
+func (p *shardStartup) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
+	u := p.startup
+	if u.subscription.isClosed {
+		return
+	}
+	p.releaseSlot()
+	u.scheduleAdvance()
+	switch cursor := wire.ConvertToShardCursor(position); {
+	case status != wire.StatusAcknowledged:
+		p.park()
+	case p.pastEnd.isPending && p.acceptPastEnd(cursor), !p.pastEnd.isPending && p.acceptPage(cursor, value):
+		u.answered.Push(p)
+	default:
+		u.waiting.Push(p)
+	}
+}
+
+// ResumeProposals implements ingress.Sink.
+func (p *shardStartup) ResumeProposals() {}

@@ -1,0 +1,328 @@
+package filterfeed
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+const (
+	// maxStartDelay is the longest time for which a new subscription waits for a shard that does not
+	// answer. It exceeds a failover.
+	maxStartDelay = 2 * time.Second
+	// cursorCheckInterval exceeds wire.MaxLinkAge, and so any lag of an open feed.
+	cursorCheckInterval = 15 * time.Second
+)
+
+// Sink receives the frames of one subscription; it sets their ID. They are valid only during the call,
+// and none arrives during Subscribe. A method may close the subscription.
+//
+// A sink that is full returns false. Nothing is lost: the subscription keeps its cursors and sends
+// nothing until Resume.
+type Sink interface {
+	HandleFilterMessage(message wire.FilterMessage) (isAccepted bool)
+	// HandleFilterProgress must accept a wire.ProgressConfirmation, which is the first frame.
+	HandleFilterProgress(progress wire.FilterProgress) (isAccepted bool)
+	// HandleFilterFailure is the last call of a subscription that cannot be served.
+	HandleFilterFailure(err *RequestError)
+}
+
+type cursorState uint8
+
+const (
+	// cursorUnset waits for the confirmation or for the checkpoint.
+	cursorUnset cursorState = iota
+	cursorLive
+	// cursorScanning has a scan, and also takes live spans that contain it.
+	cursorScanning
+)
+
+// shardCursor is packed because a subscription has one for every shard.
+type shardCursor struct {
+	offset     uint64
+	generation wire.Generation
+	state      cursorState
+	// isHeld stops the cursor while the shard's startup lasts.
+	isHeld bool
+}
+
+func (c *shardCursor) get() wire.ShardCursor {
+	return wire.ShardCursor{Generation: c.generation, Offset: c.offset}
+}
+
+func (c *shardCursor) set(cursor wire.ShardCursor) {
+	c.generation, c.offset, c.state = cursor.Generation, cursor.Offset, max(c.state, cursorLive)
+}
+
+// canAdvance reports whether the cursor is in span and before its end.
+func (c *shardCursor) canAdvance(span wire.Span) bool {
+	return !c.isHeld && c.generation == span.Generation && span.StartOffset <= c.offset && c.offset < span.EndOffset
+}
+
+// Subscription is one subscriber of a filter.
+type Subscription struct {
+	feed *feed
+	sink Sink
+	// cursors is indexed as feed.shards is.
+	cursors []shardCursor
+	start   wire.Start
+	// openedAt is the time of the Subscribe.
+	openedAt time.Duration
+	// checkpoint is nil unless one is being loaded.
+	checkpoint *checkpointLoad
+	// startup is nil once no shard is held.
+	startup *startup
+	// waitingScans are ready. awaitedResultBytes is the estimate for those that a broker has or will get.
+	waitingScans       fifo.Queue[*scan]
+	awaitedResultBytes int
+	selectivity        selectivity
+
+	isConfirmed, isBlocked, isClosed bool
+}
+
+// Subscribe opens a subscription for the identity subject, whose permission the caller has checked.
+// It does not retain request.
+func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilter) (*Subscription, *RequestError) {
+	if err := t.validateSubscribe(request); err != nil {
+		return nil, newInvalidError(err)
+	}
+	count := request.Partition.CountShards(t.shardCount)
+	if t.cursorCount+count > maxCursorCount {
+		detail := fmt.Sprintf("the node has %d filter subscriptions, which is its limit", t.statistics.SubscriptionCount)
+		return nil, &RequestError{Status: wire.StatusRateLimit, Detail: detail}
+	}
+	t.cursorCount += count
+	t.statistics.SubscriptionCount++
+	f := t.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition})
+	s := &Subscription{feed: f, sink: sink, cursors: make([]shardCursor, count), start: request.Start, openedAt: t.clock.Now}
+	f.subscriptions = append(f.subscriptions, s)
+	f.markChanged()
+	for span := range request.Cursors.All() {
+		if f.partition.Contains(span.Shard) {
+			s.cursors[f.partition.GetShardIndex(span.Shard)].set(span.GetEnd())
+		}
+	}
+	if len(request.Checkpoint) > 0 {
+		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey(subject, request.Filter, request.Checkpoint)}
+	}
+	if request.Start == wire.StartRetained {
+		s.start = wire.StartNext
+		if len(request.Cursors) > 0 {
+			s.start = wire.StartEarliest
+		}
+		s.startRetained(request.Retained)
+	}
+	s.resumePastEnds(request.Cursors)
+	if s.start == wire.StartNext {
+		t.schedule(maxStartDelay, s.confirm)
+	} else {
+		t.schedule(0, s.confirm)
+	}
+	return s, nil
+}
+
+func (t *Feeds) validateSubscribe(request *wire.SubscribeFilter) error {
+	if request.Start != wire.StartEarliest && (request.Start != wire.StartNext && request.Start != wire.StartRetained || len(request.Checkpoint) > 0) {
+		return fmt.Errorf("start is %d, expected %d (earliest), or %d (next) or %d (retained) without a checkpoint",
+			request.Start, wire.StartEarliest, wire.StartNext, wire.StartRetained)
+	}
+	if err := request.Partition.Validate(t.shardCount); err != nil {
+		return err
+	}
+	return t.validateCursors(request.Filter, request.Checkpoint, request.Cursors)
+}
+
+func (t *Feeds) validateCursors(pattern, checkpoint []byte, cursors wire.Spans) error {
+	if len(checkpoint) > wire.MaxCheckpointNameBytes {
+		return fmt.Errorf("checkpoint name has %d bytes, above the limit of %d bytes", len(checkpoint), wire.MaxCheckpointNameBytes)
+	}
+	previousShard := -1
+	for span := range cursors.All() {
+		if int(span.Shard) <= previousShard || int(span.Shard) >= t.shardCount || span.Generation == 0 {
+			return fmt.Errorf("cursor has shard %d and generation %d, expected ascending shards below %d and generations above 0",
+				span.Shard, span.Generation, t.shardCount)
+		}
+		previousShard = int(span.Shard)
+	}
+	return filter.Validate(string(pattern))
+}
+
+// Close ends the subscription. The sink gets no further call.
+func (s *Subscription) Close() {
+	if s.isClosed {
+		return
+	}
+	t := s.feed.tier
+	t.cursorCount -= len(s.cursors)
+	if s.startup != nil {
+		s.startup.chargePage(-s.startup.answeredBytes)
+	}
+	t.statistics.SubscriptionCount--
+	s.feed.markChanged()
+	// Timers and scans still refer to the subscription, and must not keep its memory or its feed's.
+	*s = Subscription{isClosed: true}
+}
+
+// Resume continues after the sink has refused a frame.
+func (s *Subscription) Resume() {
+	if s.isBlocked {
+		s.isBlocked = false
+		if s.checkpoint != nil {
+			s.checkpoint.startAbsentShards()
+		}
+		if s.startup != nil {
+			s.startup.scheduleAdvance()
+		}
+		s.startScans()
+	}
+}
+
+func (s *Subscription) fail(err *RequestError) {
+	sink := s.sink
+	s.Close()
+	sink.HandleFilterFailure(err)
+}
+
+func (s *Subscription) canDeliver() bool { return s.isConfirmed && !s.isBlocked }
+
+// confirm sets the missing cursors.
+func (s *Subscription) confirm() {
+	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() {
+		return
+	}
+	t := s.feed.tier
+	s.isConfirmed, t.spans = true, t.spans[:0]
+	for index := range s.cursors {
+		cursor := &s.cursors[index]
+		if cursor.state != cursorUnset || s.checkpoint != nil {
+			continue
+		}
+		var start wire.Span
+		if s.start == wire.StartNext {
+			start = s.chooseNextStart(index)
+		}
+		if cursor.set(start.GetEnd()); start.Generation != 0 {
+			t.spans = t.spans.Add(start)
+		}
+	}
+	s.sink.HandleFilterProgress(wire.FilterProgress{Kind: wire.ProgressConfirmation, Spans: t.spans})
+	for index := range s.cursors {
+		s.catchUp(index)
+	}
+	if s.checkpoint != nil {
+		s.checkpoint.start()
+	}
+	if s.startup != nil {
+		s.startup.scheduleAdvance()
+	}
+	t.schedule(cursorCheckInterval, func() { s.checkCursors(wire.Span{}) })
+}
+
+// chooseNextStart returns a committed cursor, which every later message therefore follows.
+func (s *Subscription) chooseNextStart(index int) wire.Span {
+	t, id, shard := s.feed.tier, s.feed.partition.GetShard(index), &s.feed.shards[index]
+	if start := s.startup.getChosenStart(index); start.Generation != 0 {
+		return wire.MakeEmptySpan(id, start)
+	}
+	if !shard.isOpen {
+		s.findPastEnd(index, t.clock.Now)
+	}
+	if head := shard.getHead(); head.Generation != 0 {
+		return wire.MakeEmptySpan(id, head)
+	}
+	// Without a head, only the start of the generation is certain not to skip a message.
+	return wire.MakeProvisionalSpan(id, t.routes.GetRoute(id).Generation, wire.ConvertToClockMillis(t.clock.Now))
+}
+
+// checkCursors ends a subscription with a cursor that stays beyond the head of an open feed, such as
+// one from another cluster. suspect is the cursor that was beyond it at the previous check.
+func (s *Subscription) checkCursors(suspect wire.Span) {
+	for index := range s.cursors {
+		cursor, shard := s.cursors[index].get(), &s.feed.shards[index]
+		if !shard.isOpen || cursor.Compare(shard.getHead()) <= 0 {
+			continue
+		}
+		if span := wire.MakeEmptySpan(s.feed.partition.GetShard(index), cursor); span != suspect {
+			s.feed.tier.schedule(cursorCheckInterval, func() { s.checkCursors(span) })
+		} else {
+			s.failCursor(index, "is beyond the shard's last message")
+		}
+		return
+	}
+}
+
+func (s *Subscription) failCursor(index int, reason string) {
+	cursor := s.cursors[index]
+	s.fail(newInvalidError(fmt.Errorf("the cursor of shard %d (generation %d, offset %d) %s",
+		s.feed.partition.GetShard(index), cursor.generation, cursor.offset, reason)))
+}
+
+// deliverMessage reports whether the sink took the message.
+func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bool {
+	if !s.canDeliver() || !s.cursors[index].canAdvance(message.Span) {
+		return false
+	}
+	statistics, cursor, delivered := &s.feed.tier.statistics, &s.cursors[index], *message
+	delivered.Span.StartOffset = cursor.offset
+	if !s.sink.HandleFilterMessage(delivered) {
+		s.isBlocked = !s.isClosed
+		return false
+	}
+	cursor.offset = message.Span.EndOffset
+	statistics.DeliveryCount++
+	return true
+}
+
+// deliverProgress moves the cursors to the ends of the frame's spans if the sink takes it.
+func (s *Subscription) deliverProgress(progress wire.FilterProgress) bool {
+	if !s.canDeliver() {
+		return false
+	}
+	isAccepted := s.sink.HandleFilterProgress(progress)
+	if s.isClosed {
+		return false
+	}
+	if s.isBlocked = !isAccepted; isAccepted {
+		for span := range progress.Spans.All() {
+			s.cursors[s.feed.partition.GetShardIndex(span.Shard)].set(span.GetEnd())
+		}
+	}
+	return isAccepted
+}
+
+// deliverWatermarks takes spans that a feed has recorded.
+func (s *Subscription) deliverWatermarks(spans wire.Spans) {
+	if !s.isConfirmed {
+		return
+	}
+	partition, t := s.feed.partition, s.feed.tier
+	t.spans = t.spans[:0]
+	for span := range spans.All() {
+		if cursor := &s.cursors[partition.GetShardIndex(span.Shard)]; cursor.canAdvance(span) {
+			span.StartOffset = cursor.offset
+			t.spans = t.spans.Add(span)
+		}
+	}
+	if len(t.spans) > 0 {
+		s.deliverProgress(wire.FilterProgress{Spans: t.spans})
+	}
+	for span := range spans.All() {
+		s.catchUp(partition.GetShardIndex(span.Shard))
+	}
+}
+
+func (s *Subscription) isBehind(index int) bool {
+	return !s.cursors[index].isHeld && s.cursors[index].get().Compare(s.feed.shards[index].getHead()) < 0
+}
+
+// catchUp starts a scan of a shard whose cursor is behind the feed, unless it has one.
+func (s *Subscription) catchUp(index int) {
+	if s.isConfirmed && s.cursors[index].state == cursorLive && s.isBehind(index) {
+		s.cursors[index].state = cursorScanning
+		s.waitingScans.Push(&scan{subscription: s, shardIndex: index})
+		s.startScans()
+	}
+}

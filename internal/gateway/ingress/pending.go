@@ -1,0 +1,175 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A cookie is a serial number above the index of its entry. 46 bits last two years at 1,000,000
+	// proposals/s; they then wrap, which only makes one round of timeouts early or late.
+	slotBits = 18
+	slotMask = 1<<slotBits - 1
+	// maxPendingCount limits the forwarded proposals to 16 MiB of entries. On overflow, proposers wait.
+	maxPendingCount = slotMask
+
+	// failover.ResultTimeout doubles with each consecutive timeout, up to maxTimeoutDoublings times.
+	maxTimeoutDoublings  = 5
+	timeoutCheckInterval = 100 * time.Millisecond
+
+	latencySampleInterval = 16
+)
+
+// pendingEntry is a forwarded proposal. It fills one cache line.
+type pendingEntry struct {
+	// cookie is 0 in a free entry.
+	cookie         uint64
+	sink           Sink
+	tag            Tag
+	forwardedAt    time.Duration
+	previous, next uint32
+	shard          wire.ShardID
+}
+
+// pendingList links one shard's entries in the order of forwarding. Slot 0 ends a list.
+type pendingList struct{ first, last uint32 }
+
+// pendingTable reuses the most recently freed entry, which is still in the processor's cache. A ring
+// indexed by cookie would touch new memory for each proposal, and one stalled shard would block it.
+type pendingTable struct {
+	entries    []pendingEntry
+	firstFree  uint32
+	count      int
+	lastCookie uint64
+}
+
+func newPendingTable() pendingTable { return pendingTable{entries: make([]pendingEntry, 1, 1024)} }
+
+func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag Tag, now time.Duration) (cookie uint64) {
+	slot := t.firstFree
+	if slot == 0 {
+		slot = uint32(len(t.entries))
+		t.entries = append(t.entries, pendingEntry{})
+	}
+	entry := &t.entries[slot]
+	t.firstFree = entry.next
+	t.count++
+	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits | uint64(slot)
+	entry.cookie, entry.sink, entry.tag, entry.forwardedAt = t.lastCookie, sink, tag, now
+	entry.previous, entry.next, entry.shard = list.last, 0, shard
+	if list.last == 0 {
+		list.first = slot
+	} else {
+		t.entries[list.last].next = slot
+	}
+	list.last = slot
+	return t.lastCookie
+}
+
+// find returns nil if the proposal has been answered.
+func (t *pendingTable) find(cookie uint64) *pendingEntry {
+	if slot := cookie & slotMask; slot != 0 && slot < uint64(len(t.entries)) && t.entries[slot].cookie == cookie {
+		return &t.entries[slot]
+	}
+	return nil
+}
+
+// getOldest returns nil if list is empty.
+func (t *pendingTable) getOldest(list pendingList) *pendingEntry {
+	if list.first == 0 {
+		return nil
+	}
+	return &t.entries[list.first]
+}
+
+func (t *pendingTable) remove(list *pendingList, entry *pendingEntry) (Sink, Tag) {
+	if entry.previous == 0 {
+		list.first = entry.next
+	} else {
+		t.entries[entry.previous].next = entry.next
+	}
+	if entry.next == 0 {
+		list.last = entry.previous
+	} else {
+		t.entries[entry.next].previous = entry.previous
+	}
+	sink := entry.sink
+	entry.next, t.firstFree = t.firstFree, uint32(entry.cookie&slotMask)
+	entry.cookie, entry.sink = 0, nil
+	t.count--
+	return sink, entry.tag
+}
+
+func (i *Ingress) handleResult(_ *link.Peer, body []byte) error {
+	var result wire.Result
+	if err := result.Decode(body); err != nil {
+		return err
+	}
+	entry := i.pending.find(result.Cookie)
+	if entry == nil {
+		return nil
+	}
+	state := &i.shards[entry.shard]
+	if result.Status == wire.StatusAcknowledged {
+		state.acknowledgedCookie, state.acknowledgedAt = result.Cookie, i.clock.Now
+		if i.clock.Now-entry.forwardedAt < i.getResultTimeout()/2 {
+			state.timeoutCount = 0
+		}
+		if result.Cookie>>slotBits%latencySampleInterval == 0 {
+			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)
+		}
+	}
+	sink, tag := i.pending.remove(&state.pending, entry)
+	i.answer(sink, tag, result.Status, result.Position, result.Value)
+	return nil
+}
+
+// getResultTimeout covers three hops: to the leader, to a commit point, and back.
+func (i *Ingress) getResultTimeout() time.Duration {
+	return failover.ResultTimeout + 3*i.links.GetRoundTripMargin()/2
+}
+
+// checkTimeouts spares a shard that is only slow, since a retry would add to its load. Results
+// arrive in log order, so a proposal is still queued while the ones before it are being acknowledged.
+func (i *Ingress) checkTimeouts() {
+	now := i.clock.Now
+	i.timeoutCheckAt = now + timeoutCheckInterval
+	for index := range i.shards {
+		shard, state := wire.ShardID(index), &i.shards[index]
+		oldest, timeout := i.pending.getOldest(state.pending), i.getResultTimeout()<<state.timeoutCount
+		switch {
+		case oldest == nil || now-oldest.forwardedAt < timeout || state.isAbandoning:
+		case oldest.cookie < state.acknowledgedCookie:
+			i.abandonProposals(shard, state.acknowledgedCookie)
+		case now-state.acknowledgedAt >= timeout:
+			i.logger.Debug("proposals timed out", "shard", shard, "timeout", timeout)
+			state.timeoutCount = min(state.timeoutCount+1, maxTimeoutDoublings)
+			i.abandonProposals(shard, i.pending.lastCookie)
+		}
+	}
+}
+
+func (i *Ingress) abandonProposals(shard wire.ShardID, lastCookie uint64) {
+	state := &i.shards[shard]
+	state.abandonedCookie = lastCookie
+	if !state.isAbandoning && state.pending.first != 0 {
+		state.isAbandoning = true
+		i.abandoning.Push(shard)
+	}
+}
+
+func (i *Ingress) answerAbandonedProposals() {
+	for budget := proposalsPerPoll; budget > 0 && i.abandoning.Len() > 0; budget-- {
+		state := &i.shards[i.abandoning.Get(0)]
+		if oldest := i.pending.getOldest(state.pending); oldest != nil && oldest.cookie <= state.abandonedCookie {
+			sink, tag := i.pending.remove(&state.pending, oldest)
+			i.answer(sink, tag, wire.StatusRetry, wire.Position{}, nil)
+		} else {
+			state.isAbandoning = false
+			i.abandoning.Pop()
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package ingress
+
+import (
+	"encoding/binary"
+
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// prefetchResults is the link.Prefetcher of results. It loads their pending entries, and then their shards.
+func (i *Ingress) prefetchResults(stage int, frames []wire.RawFrame) (hasNextStage bool) {
+	for _, frame := range frames {
+		if frame.Type != wire.TypeResult || len(frame.Body) < 8 {
+			continue
+		}
+		slot := binary.LittleEndian.Uint64(frame.Body) & slotMask
+		switch {
+		case slot >= uint64(len(i.pending.entries)):
+		case stage == 0:
+			prefetch.Value(&i.pending.entries[slot])
+			hasNextStage = true
+		default:
+			prefetch.Value(&i.shards[i.pending.entries[slot].shard])
+		}
+	}
+	return hasNextStage
+}

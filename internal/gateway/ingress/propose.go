@@ -1,0 +1,121 @@
+package ingress
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Publish is one attempt of a publish. Ingress does not retain its slices.
+type Publish struct {
+	Producer uint64
+	wire.PublishHeader
+	// TransitAge is the time since the producer sent this attempt.
+	TransitAge time.Duration
+	Topic      []byte
+	// Publisher is the authenticated identity, or empty.
+	Publisher []byte
+	Headers   wire.Headers
+	Payload   []byte
+}
+
+func (p *Publish) validate() error {
+	switch {
+	case len(p.Payload) > wire.MaxPayloadBytes:
+		return fmt.Errorf("payload has %d bytes, above the limit of %d bytes", len(p.Payload), wire.MaxPayloadBytes)
+	case p.PreviousCounter >= p.Counter || p.LowestCounter > p.Counter:
+		return fmt.Errorf("counter %d must be above previous_counter %d and at least lowest_counter %d", p.Counter, p.PreviousCounter, p.LowestCounter)
+	case p.Flags&^wire.PublishFlagsMask != 0:
+		return fmt.Errorf("flags %#x are not defined", p.Flags&^wire.PublishFlagsMask)
+	}
+	if len(p.Headers) > 0 {
+		if err := p.Headers.Validate(); err != nil {
+			return err
+		}
+	}
+	return wire.ValidateTopic(p.Topic)
+}
+
+func (p *Publish) countVariableBytes() int {
+	return len(p.Topic) + len(p.Publisher) + len(p.Headers) + len(p.Payload)
+}
+
+func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
+	command := wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic}
+	addRetryAge(&command.PublishHeader, p.TransitAge)
+	content := wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
+	return content.Append(command.Append(buffer))
+}
+
+func addRetryAge(header *wire.PublishHeader, age time.Duration) {
+	if header.RetryAgeMillis != 0 {
+		ageMillis := uint64((age + time.Millisecond - 1) / time.Millisecond)
+		header.RetryAgeMillis = uint32(min(uint64(header.RetryAgeMillis)+ageMillis, math.MaxUint32))
+	}
+}
+
+// Publish validates and proposes publish. It returns false under backpressure: nothing has happened,
+// and the caller stops reading its client until sink.ResumeProposals.
+func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool) {
+	if err := publish.validate(); err != nil {
+		i.answer(sink, tag, wire.StatusInvalid, wire.Position{}, []byte(err.Error()))
+		return true
+	}
+	shard := i.routes.FindShard(publish.Topic)
+	if i.isTooOld(shard, publish.TransitAge) {
+		i.answer(sink, tag, wire.StatusTooOld, wire.Position{}, nil)
+		return true
+	}
+	leader, mustWait := i.admitProposal(sink, shard)
+	if mustWait {
+		return false
+	}
+	i.statistics.PublishCount++
+	i.statistics.PublishedBytes += uint64(len(publish.Payload))
+	if weight := i.TopicLoad.Sample(1); weight > 0 {
+		i.TopicLoad.Add(string(publish.Topic), weight, len(publish.Payload))
+	}
+	if leader == nil {
+		command := publish.appendCommand(make([]byte, 0, publish.countVariableBytes()+64), i.clock.UnixMicro)
+		i.holdProposal(shard, heldProposal{sink: sink, tag: tag, command: command, transitAge: publish.TransitAge})
+		return true
+	}
+	buffer, start := i.beginProposal(leader.Buffer(publish.countVariableBytes()), shard, sink, tag)
+	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro), start), stream.Immediate)
+	return true
+}
+
+// isTooOld reports whether a copy that was sent age ago could become a duplicate. Meanwhile the producer
+// may have had a retry acknowledged, which brokers forget after a while, and a new generation never knew.
+func (i *Ingress) isTooOld(shard wire.ShardID, age time.Duration) bool {
+	return age > wire.MaxTransitAge || i.clock.Now-age < i.shards[shard].generationSince
+}
+
+// Propose proposes a valid encoded command, which it does not retain. It returns false as Publish does.
+func (i *Ingress) Propose(sink Sink, tag Tag, shard wire.ShardID, command []byte) (isAccepted bool) {
+	switch leader, mustWait := i.admitProposal(sink, shard); {
+	case mustWait:
+		return false
+	case leader == nil:
+		i.holdProposal(shard, heldProposal{sink: sink, tag: tag, command: append([]byte(nil), command...)})
+	default:
+		i.forwardCommand(leader, shard, sink, tag, command)
+	}
+	return true
+}
+
+func (i *Ingress) forwardCommand(leader *link.Peer, shard wire.ShardID, sink Sink, tag Tag, command []byte) {
+	buffer, start := i.beginProposal(leader.Buffer(len(command)), shard, sink, tag)
+	leader.Commit(wire.EndFrame(append(buffer, command...), start), stream.Immediate)
+}
+
+func (i *Ingress) beginProposal(buffer []byte, shard wire.ShardID, sink Sink, tag Tag) (extended []byte, start int) {
+	state := &i.shards[shard]
+	propose := wire.Propose{Shard: shard, Generation: state.generation}
+	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, i.clock.Now)
+	return propose.Begin(buffer)
+}

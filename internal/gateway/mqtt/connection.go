@@ -1,0 +1,221 @@
+package mqtt
+
+import (
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+)
+
+// maxConnectBytes admits the largest will and a token, and keeps a connection that has not
+// authenticated from holding more.
+const maxConnectBytes = 128 << 10
+
+// phase is the progress of a connection, whether or not it is still open.
+type phase uint8
+
+const (
+	phaseNew phase = iota
+	// phaseConnecting lasts from the CONNECT to the CONNACK.
+	phaseConnecting
+	phaseConnected
+	// phaseRefused follows a handshake that did not end with a successful CONNACK.
+	phaseRefused
+)
+
+// connection is one MQTT client. The fields that each delivery uses come first.
+type connection struct {
+	subscriber egress.Subscriber
+	server     *Server
+	version    packet.Version
+	phase      phase
+	// sendsPositions is the client's user property "positions", and sendsDetails its Request Problem Information.
+	sendsPositions, sendsDetails bool
+	// maxPacketBytes is the client's Maximum Packet Size.
+	maxPacketBytes uint32
+	outbox         outbox
+	subscriptions  subscriptionSet
+	aliases        aliasTable
+	gateway.Client
+
+	session session
+	inbox   inbox
+	will    will
+	// requests holds the SUBSCRIBE and UNSUBSCRIBE packets that are not answered yet, if there are any.
+	requests *requestQueue
+
+	// closeReason replaces the reason code that SendFailure derives from a status.
+	closeReason packet.Reason
+	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
+	isMoving, isTakenOver bool
+	// isClosing is set from HandleClose until the release of the session begins.
+	isClosing     bool
+	hasSubscribed bool
+}
+
+// HandleData implements stream.Handler.
+func (c *connection) HandleData(data []byte) (consumedBytes int) {
+	c.NoteData(c.subscriber.CountSubscriptions())
+	c.checkSessionLease()
+	for c.CanRead() && consumedBytes < len(data) {
+		packetBytes, err := c.handleNextPacket(data[consumedBytes:])
+		if err != nil {
+			c.disconnect(err)
+		}
+		if packetBytes == 0 {
+			break
+		}
+		consumedBytes += packetBytes
+	}
+	c.inbox.isSaveBatchOpen = false
+	c.releaseDeliveries()
+	c.resumeDeliveries()
+	if c.IsClosed() {
+		return len(data)
+	}
+	return consumedBytes
+}
+
+// handleNextPacket returns packetBytes = 0 if the packet is incomplete or has to wait. Whatever ends
+// the wait calls ResumeProposals, and the packet is then offered again.
+func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet.Error) {
+	if c.phase == phaseConnecting {
+		c.PauseProposals()
+		return 0, nil
+	}
+	limitBytes := c.server.maxPacketBytes
+	if c.phase == phaseNew {
+		if limitBytes = maxConnectBytes; packet.Type(data[0]>>4) != packet.TypeConnect {
+			return 0, packet.NewError(packet.ReasonProtocolError, "the connection starts with %.16q, expected an MQTT CONNECT", data)
+		}
+	}
+	request, packetBytes, err := packet.Split(data, limitBytes)
+	if packetBytes == 0 {
+		return 0, err
+	}
+	// Every reconnecting client sends these, so they are paced. Later requests never wait.
+	if (c.phase == phaseNew || request.Type == packet.TypeSubscribe && !c.hasSubscribed) && !c.AdmitRequest() {
+		return 0, nil
+	}
+	isHandled, err := c.handlePacket(request)
+	if !isHandled {
+		c.PauseProposals()
+		return 0, nil
+	}
+	return packetBytes, err
+}
+
+func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *packet.Error) {
+	switch request.Type {
+	case packet.TypePublish:
+		return c.handlePublish(request)
+	case packet.TypePuback, packet.TypePubrec, packet.TypePubcomp:
+		return true, c.handleAcknowledgment(request)
+	case packet.TypePubrel:
+		return c.handlePubrel(request.Body)
+	case packet.TypeSubscribe, packet.TypeUnsubscribe:
+		return c.handleSubscribe(request)
+	case packet.TypePingreq:
+		if len(request.Body) > 0 {
+			return true, packet.NewError(packet.ReasonMalformed, "PINGREQ has a body of %d bytes, expected none", len(request.Body))
+		}
+		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
+		return true, nil
+	case packet.TypeDisconnect:
+		return c.handleDisconnect(request.Body)
+	case packet.TypeConnect:
+		if c.phase == phaseNew {
+			return true, c.handleConnect(request.Body)
+		}
+	default:
+	}
+	return true, packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
+}
+
+func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.Error) {
+	reason, properties, err := packet.DecodeDisconnect(body, c.version)
+	if err != nil {
+		return true, err
+	}
+	expiry, hasExpiry := properties.Find(packet.SessionExpiry)
+	if expiry.Integer > 0 && !c.session.wasPersistent {
+		return true, packet.NewError(packet.ReasonProtocolError, "DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
+	}
+	if reason == packet.ReasonSuccess {
+		c.discardWill()
+	}
+	// The session must include the subscriptions that the client asked for before.
+	if c.requests != nil {
+		return false, nil
+	}
+	if hasExpiry {
+		c.setSessionExpiry(expiry.Integer)
+	}
+	c.Conn.Close()
+	c.Release()
+	return true, nil
+}
+
+// sendAnswer adds detail as the Reason String if the client allows it. Properties that would exceed the
+// client's packet size are left out.
+func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency stream.Urgency) {
+	const maxDetailBytes = 2 << 10
+	if detail != "" && (c.sendsDetails || answer.Type == packet.TypeConnack || answer.Type == packet.TypeDisconnect) {
+		answer.Properties = answer.Properties.AddBytes(packet.ReasonString, sanitizeString(detail[:min(len(detail), maxDetailBytes)]))
+	}
+	buffer := c.Conn.Buffer(len(answer.Properties) + len(answer.Reasons))
+	extended := answer.Append(buffer, c.version)
+	if len(extended)-len(buffer) > int(c.maxPacketBytes) {
+		answer.Properties = nil
+		extended = answer.Append(buffer, c.version)
+	}
+	c.outbox.writtenBytes += uint64(len(extended) - len(buffer))
+	c.Conn.Commit(extended, urgency)
+}
+
+// SendGoAway implements gateway.Protocol. MQTT has no such packet, so the connection closes as soon as
+// no publish awaits its answer.
+func (c *connection) SendGoAway() {
+	c.isMoving = true
+	c.sendDueAcks()
+}
+
+// SendHeartbeat implements gateway.Protocol. An MQTT server only answers pings.
+func (c *connection) SendHeartbeat() {}
+
+// HandleDrain implements stream.Handler.
+func (c *connection) HandleDrain() {
+	c.NoteDrain()
+	c.resumeDeliveries()
+}
+
+// HandleClose implements stream.Handler.
+func (c *connection) HandleClose(error) {
+	c.Release()
+	c.stopSubscriptions()
+	statistics := &c.server.statistics
+	if c.phase == phaseConnected {
+		statistics.ConnectionCount--
+		if c.session.wasPersistent {
+			statistics.PersistentSessionCount--
+		}
+	}
+	statistics.ClosingCount++
+	c.isClosing = true
+	c.continueClosing()
+}
+
+// continueClosing settles the will and releases the session, once the handshake and all accepted
+// publishes have ended. The will therefore follows the client's last message.
+func (c *connection) continueClosing() {
+	if !c.isClosing || c.phase == phaseConnecting || c.inbox.hasUnresolved() || c.will.isCancelling {
+		return
+	}
+	c.isClosing = false
+	c.settleWill(func() {
+		c.releaseSession(func() {
+			delete(c.server.connections, c.session.token)
+			c.server.statistics.ClosingCount--
+		})
+	})
+}

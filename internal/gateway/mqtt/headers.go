@@ -1,0 +1,185 @@
+package mqtt
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The user properties and topics of Hivelane's extensions.
+const (
+	propertyPositions  = "positions"
+	propertyPosition   = "position"
+	propertyPublisher  = "publisher"
+	propertyAfter      = "after"
+	propertyProducerID = "producer_id"
+	propertyCounter    = "counter"
+
+	gapTopic   = "$hivelane/gap"
+	tokenTopic = "$hivelane/token"
+)
+
+// headerOrigin names the publisher's session, if it has a subscription with No Local.
+const headerOrigin = "$origin"
+
+// propertyHeaders lists the headers that hold a message's other MQTT 5 properties. Integers are decimal.
+var propertyHeaders = [...]struct {
+	id   packet.PropertyID
+	name string
+}{
+	{packet.PayloadFormat, "$payload_format"},
+	{packet.MessageExpiry, "$message_expiry"},
+	{packet.ContentType, "$content_type"},
+	{packet.ResponseTopic, "$response_topic"},
+	{packet.CorrelationData, "$correlation_data"},
+}
+
+func (s *Server) getPublishFlags(request *packet.Publish) (flags wire.PublishFlags) {
+	if request.Retain {
+		flags |= wire.PublishRetain
+	}
+	switch {
+	case request.QoS == 0:
+		flags |= wire.PublishAtMostOnce
+	case request.QoS == 1 && s.isUpgraded():
+		flags |= wire.PublishAtLeastOnce
+	}
+	return flags
+}
+
+// getPublishedQoS returns 2 for a message of the SDK, which stores each publish once.
+func getPublishedQoS(flags wire.PublishFlags) uint8 {
+	switch {
+	case flags&wire.PublishAtMostOnce != 0:
+		return 0
+	case flags&wire.PublishAtLeastOnce != 0:
+		return 1
+	}
+	return 2
+}
+
+func validateTopic(name []byte) *packet.Error {
+	if err := wire.ValidateTopic(name); err != nil {
+		return &packet.Error{Reason: packet.ReasonInvalidTopic, Detail: err.Error()}
+	}
+	return nil
+}
+
+func sanitizeString(text string) []byte {
+	return bytes.ReplaceAll(bytes.ToValidUTF8([]byte(text), nil), []byte{0}, nil)
+}
+
+// needsEscape reports whether name is that of a reserved header, with any number of further "$" before it.
+// A user property with such a name is stored with one more "$", so that it stays a user property.
+func needsEscape(name []byte) bool {
+	prefixBytes := len(name) - len(bytes.TrimLeft(name, "$"))
+	if prefixBytes == 0 {
+		return false
+	}
+	unescaped := name[prefixBytes-1:]
+	return string(unescaped) == headerOrigin || findPropertyHeader(unescaped) < len(propertyHeaders)
+}
+
+// findPropertyHeader returns an index of propertyHeaders, or their count if name is not among them.
+func findPropertyHeader(name []byte) (index int) {
+	for index < len(propertyHeaders) && propertyHeaders[index].name != string(name) {
+		index++
+	}
+	return index
+}
+
+func appendUserHeaderName(headers wire.Headers, name []byte) wire.Headers {
+	if !needsEscape(name) {
+		return wire.AppendBytes16(headers, name)
+	}
+	return append(append(wire.AppendUint16(headers, uint16(len(name)+1)), '$'), name...)
+}
+
+// appendHeaders converts the properties of a publish. It leaves room for headerOrigin.
+func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Headers, *packet.Error) {
+	const limitBytes = wire.MaxHeadersBytes - 32
+	for property := range properties.All() {
+		if property.ID == packet.UserProperty {
+			headers = wire.AppendBytes16(appendUserHeaderName(headers, property.Name), property.Value)
+			continue
+		}
+		var digits [10]byte
+		value := property.Value
+		if property.ID == packet.PayloadFormat || property.ID == packet.MessageExpiry {
+			value = strconv.AppendUint(digits[:0], uint64(property.Integer), 10)
+		}
+		for _, header := range propertyHeaders {
+			if header.id == property.ID {
+				headers = wire.AppendBytes16(wire.AppendBytes16(headers, header.name), value)
+			}
+		}
+	}
+	if len(headers) > limitBytes {
+		return nil, packet.NewError(packet.ReasonImplementationError, "properties have %d bytes, above the limit of %d bytes", len(headers), limitBytes)
+	}
+	return headers, nil
+}
+
+// headerVerdict is what a message's headers say about its delivery.
+type headerVerdict struct {
+	isExpired bool
+	origin    []byte
+}
+
+// appendProperties converts headers to properties. Native publishers can store any bytes, and an invalid
+// or repeated property would make every MQTT subscriber disconnect, so such headers are left out.
+// ageMicro is the time since the publish.
+func appendProperties(properties packet.Properties, headers wire.Headers, ageMicro int64, hasPositions bool) (packet.Properties, headerVerdict) {
+	var verdict headerVerdict
+	var seen [len(propertyHeaders)]bool
+	for name, value := range headers.All() {
+		switch index := findPropertyHeader(name); {
+		case string(name) == headerOrigin:
+			verdict.origin = value
+		case hasPositions && (string(name) == propertyPosition || string(name) == propertyPublisher):
+		case index == len(propertyHeaders):
+			if needsEscape(name) {
+				name = name[1:]
+			}
+			if packet.IsValidString(name) && packet.IsValidString(value) {
+				properties = properties.AddUser(name, value)
+			}
+		case !seen[index]:
+			seen[index] = true
+			properties = verdict.appendProperty(properties, propertyHeaders[index].id, value, ageMicro)
+		}
+	}
+	return properties, verdict
+}
+
+func (v *headerVerdict) appendProperty(properties packet.Properties, id packet.PropertyID, value []byte, ageMicro int64) packet.Properties {
+	switch id {
+	case packet.PayloadFormat:
+		if string(value) == "0" || string(value) == "1" {
+			return properties.AddInteger(id, uint32(value[0]-'0'))
+		}
+	case packet.MessageExpiry:
+		if seconds, err := strconv.ParseUint(string(value), 10, 32); err == nil {
+			// An interval of 0 still reaches the subscribers that are connected.
+			remaining := int64(seconds) - max(ageMicro, 0)/1e6
+			v.isExpired = remaining < min(int64(seconds), 1)
+			return properties.AddInteger(id, uint32(min(max(remaining, 0), math.MaxUint32)))
+		}
+	default:
+		if id == packet.CorrelationData || packet.IsValidString(value) && (id != packet.ResponseTopic || !bytes.ContainsAny(value, "+#")) {
+			return properties.AddBytes(id, value)
+		}
+	}
+	return properties
+}
+
+// appendPosition adds the user property "position", which is empty for the zero position.
+func (s *Server) appendPosition(properties packet.Properties, position wire.Position) packet.Properties {
+	if s.text = s.text[:0]; !position.IsZero() {
+		s.text = wire.AppendPositionText(s.text, position)
+	}
+	return properties.AddUser([]byte(propertyPosition), s.text)
+}

@@ -1,0 +1,316 @@
+package mqtt
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxInFlightCount limits unacknowledged deliveries if the client's Receive Maximum does not.
+	maxInFlightCount = 4096
+	// maxBacklogBytes limits the backlog. On overflow, filters fall back to cursor reads, and retained
+	// messages are read later.
+	maxBacklogBytes = 256 << 10
+	// queuedDeliveryBytes is charged for each entry of the backlog besides its bytes.
+	queuedDeliveryBytes = 128
+)
+
+type deliveryKind uint8
+
+const (
+	kindLive deliveryKind = iota
+	kindRetained
+	kindGapNotice
+)
+
+// origin is what a session must know of a delivery until the client acknowledges it.
+type origin struct {
+	subscription *subscription
+	// cursorBefore is the value of cursors[cursorIndex] that repeats a live message.
+	cursorBefore wire.Position
+	cursorIndex  wire.ShardID
+	kind         deliveryKind
+}
+
+type delivery struct {
+	origin
+	// cursorAfter is the value of the cursor that follows a live message.
+	cursorAfter wire.Position
+	topic       []byte
+	position    wire.Position
+	// content is an encoded wire.Content.
+	content []byte
+}
+
+func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
+
+// backlog holds the deliveries that egress could not repeat cheaply, until the client has room for them.
+// A topic's live messages never enter it: they are refused, and wait behind their cursor.
+type backlog struct {
+	deliveries fifo.Queue[*delivery]
+	byteCount  int
+	scans      []*retainedScan
+}
+
+// outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
+// session's cursors lead to the unacknowledged ones again.
+type outbox struct {
+	// backlog is nil while it would be empty.
+	backlog *backlog
+	// transit is nil unless QoS 0 deliveries were written since the last save.
+	transit *transit
+	// writtenBytes counts all packets since the CONNECT.
+	writtenBytes uint64
+	// inFlight is indexed by packet identifier. It includes reservedIDs, which have not been repeated yet.
+	inFlight      map[uint16]sentDelivery
+	reservedIDs   map[deliveryKey]uint16
+	reservedUntil time.Duration
+	lastOrder     uint64
+	// exactlyOnce is nil unless the connection has had QoS 2 deliveries lately.
+	exactlyOnce    *exactlyOnceQueue
+	lastPooledID   uint16
+	receiveMaximum uint16
+	// isBlocked is set once a subscription has been refused a message.
+	isBlocked bool
+	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
+	sentUntilUnixMicro int64
+	// atMostOnceUntilUnixMicro bounds those that a connection without a final save may have sent at QoS 0.
+	atMostOnceUntilUnixMicro int64
+}
+
+func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
+
+func (o *outbox) getBacklogBytes() int {
+	if o.backlog == nil {
+		return 0
+	}
+	return o.backlog.byteCount
+}
+
+func (o *outbox) ensureBacklog() *backlog {
+	if o.backlog == nil {
+		o.backlog = new(backlog)
+	}
+	return o.backlog
+}
+
+func (o *outbox) isWindowFull() bool {
+	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum) || o.exactlyOnce.isFull(o.receiveMaximum)
+}
+
+// listUnacknowledged is an iterator over the deliveries in flight, in transit and in the backlog, in no order.
+func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
+	for _, sent := range o.inFlight {
+		if sent.subscription != nil && !yield(&sent.origin) {
+			return
+		}
+	}
+	o.listUndelivered(yield)
+}
+
+// listUndelivered is an iterator over the deliveries in transit and in the backlog.
+func (o *outbox) listUndelivered(yield func(*origin) bool) {
+	for index := 0; o.transit != nil && index < o.transit.deliveries.Len(); index++ {
+		if !yield(&o.transit.deliveries.GetPointer(index).origin) {
+			return
+		}
+	}
+	for index := 0; o.backlog != nil && index < o.backlog.deliveries.Len(); index++ {
+		if !yield(&o.backlog.deliveries.Get(index).origin) {
+			return
+		}
+	}
+}
+
+// queueDelivery copies a delivery to the backlog.
+func (c *connection) queueDelivery(next delivery) {
+	next.topic, next.content = bytes.Clone(next.topic), bytes.Clone(next.content)
+	waiting := c.outbox.ensureBacklog()
+	waiting.deliveries.Push(&next)
+	waiting.byteCount += next.countBytes()
+}
+
+// resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
+func (c *connection) resumeDeliveries() {
+	o := &c.outbox
+	if c.IsClosed() {
+		return
+	}
+	if waiting := o.backlog; waiting != nil {
+		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
+			waiting.byteCount -= waiting.deliveries.Pop().countBytes()
+		}
+		if c.continueRetainedScans(); !o.hasBacklog() && len(waiting.scans) == 0 {
+			o.backlog = nil
+		}
+	}
+	if !o.isBlocked || o.hasBacklog() || o.isWindowFull() {
+		return
+	}
+	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
+	c.subscriptions.blockedFilters = slices.DeleteFunc(c.subscriptions.blockedFilters, func(blocked *subscription) bool {
+		if blocked.holdCount == 0 {
+			blocked.feed.Resume()
+		}
+		return blocked.holdCount == 0
+	})
+	o.isBlocked = len(c.subscriptions.blockedFilters) > 0
+}
+
+// sendDelivery returns false if the client has no room for the message.
+func (c *connection) sendDelivery(next *delivery) bool {
+	var content wire.Content
+	if content.Decode(next.content) != nil {
+		return true // Ingress encodes all content, so this is unreachable; a retry would not help.
+	}
+	options := next.subscription.options
+	message := packet.Publish{
+		Topic: next.topic, Payload: content.Payload,
+		Retain: next.kind == kindRetained || options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0,
+	}
+	message.QoS = min(options.GetQoS(), getPublishedQoS(content.Flags))
+	if c.outbox.isReservedAtQoS2(next) {
+		message.QoS = 2 // The subscription's QoS may have changed since.
+	}
+	if message.QoS == 0 && !c.IsClosed() && c.mayRepeatAtMostOnce(next, &content) {
+		return true
+	}
+	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
+		return false
+	}
+	verdict := c.addProperties(&message, next, &content)
+	var ownOrigin [16]byte
+	packetBytes := message.CountBytes(c.version)
+	switch {
+	case verdict.origin != nil && options&packet.OptionNoLocal != 0 && bytes.Equal(verdict.origin, c.appendOrigin(ownOrigin[:0])):
+		return true
+	case verdict.isExpired:
+		return c.replaceDelivery(next, wire.GapExpired.String())
+	case packetBytes > int(c.maxPacketBytes):
+		return c.replaceDelivery(next, "too_large")
+	case message.QoS > 0:
+		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS)
+		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
+		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
+	}
+	if c.aliases.maxOutboundCount > 0 && packetBytes+aliasPropertyBytes <= int(c.maxPacketBytes) {
+		c.aliases.applyOutbound(&message)
+		c.server.properties, packetBytes = message.Properties, message.CountBytes(c.version)
+	}
+	if message.QoS == 2 || c.outbox.getHeldBytes() > 0 {
+		c.holdDelivery(&message, next.origin)
+	} else {
+		c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
+		c.recordWrite(packetBytes, message.QoS, &next.origin)
+	}
+	return true
+}
+
+// hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
+func (c *connection) hasOutputCapacity() bool {
+	return c.outbox.getHeldBytes() < maxHeldBytes && c.hasTransitCapacity() && c.CanDeliver(len(c.subscriptions.byID))
+}
+
+// recordWrite follows the write of a delivery.
+func (c *connection) recordWrite(packetBytes int, qos uint8, sent *origin) {
+	c.outbox.writtenBytes += uint64(packetBytes)
+	if qos == 0 {
+		c.addInTransit(sent)
+	}
+}
+
+func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
+	s := c.server
+	properties := s.properties[:0]
+	if c.sendsPositions && !next.position.IsZero() {
+		if properties = s.appendPosition(properties, next.position); len(content.Publisher) > 0 {
+			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
+		}
+	}
+	if next.subscription.identifier != 0 && !next.position.IsZero() {
+		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
+	}
+	if len(content.Headers) > 0 {
+		properties, verdict = appendProperties(properties, content.Headers, s.clock.UnixMicro-content.UnixMicro, c.sendsPositions)
+	}
+	s.properties, message.Properties = properties, properties
+	return verdict
+}
+
+// replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
+// unless that is too large for it as well.
+func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
+	if !c.sendsPositions || dropped.kind != kindLive || dropped.position.IsZero() {
+		c.completeDelivery(&dropped.origin)
+		return true
+	}
+	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason, dropped.position)
+	return c.sendDelivery(&notice)
+}
+
+// makeGapNotice names the position after which the messages continue, unless it is zero as for a filter.
+// Without it, a client of an idle topic would resume before the gap and be told of it again.
+func makeGapNotice(source origin, topic, reason string, position wire.Position) delivery {
+	notice := struct {
+		Type     string `json:"type"`
+		Topic    string `json:"topic"`
+		Reason   string `json:"reason"`
+		Position string `json:"position,omitempty"`
+	}{Type: "gap", Topic: topic, Reason: reason}
+	if !position.IsZero() {
+		notice.Position = position.String()
+	}
+	payload, _ := json.Marshal(notice) // Strings always encode.
+	return delivery{origin: source, topic: []byte(gapTopic), content: (&wire.Content{Flags: wire.PublishAtLeastOnce, Payload: payload}).Append(nil)}
+}
+
+// queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
+// that a session that outlives this connection meets the same gap.
+func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason, position wire.Position) bool {
+	if !c.sendsPositions || c.IsClosed() {
+		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
+		return false
+	}
+	if target.gapCount++; target.gapCount == 1 {
+		target.cursorsBeforeGap = slices.Clone(target.cursors)
+	}
+	c.queueDelivery(makeGapNotice(origin{subscription: target, kind: kindGapNotice}, target.filter, reason.String(), position))
+	c.server.schedule(0, c.resumeDeliveries)
+	return true
+}
+
+// completeDelivery follows a PUBACK, or the end of the transit at QoS 0.
+func (c *connection) completeDelivery(completed *origin) {
+	if target := completed.subscription; completed.kind == kindGapNotice {
+		if target.gapCount--; target.gapCount == 0 {
+			target.cursorsBeforeGap = nil
+		}
+		c.countCursorChange()
+	}
+}
+
+// handleAcknowledgment ignores a PUBACK, PUBREC or PUBCOMP that its identifier does not await, which answers
+// a delivery of the previous connection.
+func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
+	packetID, reason, err := packet.DecodeAcknowledgment(request.Body, c.version)
+	sent, found := c.outbox.inFlight[packetID]
+	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
+		return err
+	}
+	if request.Type == packet.TypePubrec && !reason.IsFailure() {
+		sent.stage = stageAwaitsRelease
+		c.outbox.inFlight[packetID] = sent
+		return nil
+	}
+	delete(c.outbox.inFlight, packetID)
+	c.completeDelivery(&sent.origin)
+	c.session.changeCount = max(c.session.changeCount, 1)
+	return nil
+}

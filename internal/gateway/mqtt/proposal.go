@@ -1,0 +1,97 @@
+package mqtt
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// proposalTimeout outlasts two failovers.
+	proposalTimeout = 5 * time.Second
+	minRetryDelay   = 2 * time.Millisecond
+	maxRetryDelay   = 200 * time.Millisecond
+	// outageTimeout is how long a request of an open connection waits for an unavailable shard. The
+	// connection may not be read meanwhile, so without a limit, that of a vanished client would stay.
+	outageTimeout = 2 * time.Minute
+)
+
+// result is the answer to a proposal. A status that is neither an acknowledgment nor a conflict
+// leaves open whether the command took effect.
+type result struct {
+	status   wire.Status
+	position wire.Position
+	value    []byte
+}
+
+func (r result) isAcknowledged() bool { return r.status == wire.StatusAcknowledged }
+
+// isTransient reports whether the same command can succeed later without any change by the client.
+func (r result) isTransient() bool {
+	return r.status == wire.StatusRetry || r.status.IsTransient() || r.status == wire.StatusUnavailable || r.status == wire.StatusMemoryLimit
+}
+
+// proposal repeats an idempotent command until it has a final answer or times out.
+type proposal struct {
+	server       *Server
+	shard        wire.ShardID
+	command      []byte
+	deadline     time.Duration
+	failureCount int
+	done         func(answer result)
+}
+
+// propose calls done once, from Poll.
+func (s *Server) propose(shard wire.ShardID, command []byte, done func(answer result)) {
+	(&proposal{server: s, shard: shard, command: command, deadline: s.clock.Now + proposalTimeout, done: done}).send()
+}
+
+func (s *Server) proposeRecord(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+	command.Request = s.drawID()
+	s.propose(shard, command.Append(nil), done)
+}
+
+// proposeUntilAnswered is proposeRecord for a request that must not fail because of an outage. If the shard
+// stays unavailable, it closes the connection before it calls done.
+func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+	s := c.server
+	deadline := s.clock.Now + outageTimeout
+	var handleAnswer func(answer result)
+	handleAnswer = func(answer result) {
+		switch {
+		case !answer.isTransient() || c.IsClosed():
+			done(answer)
+		case s.clock.Now < deadline:
+			s.schedule(maxRetryDelay, func() { s.proposeRecord(shard, command, handleAnswer) })
+		default:
+			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "shard %d did not answer for %s: %s", shard, outageTimeout, answer.status))
+			done(answer)
+		}
+	}
+	s.proposeRecord(shard, command, handleAnswer)
+}
+
+func (p *proposal) send() {
+	if !p.server.gateway.Ingress.Propose(p, ingress.Tag{}, p.shard, p.command) {
+		p.HandleResult(ingress.Tag{}, wire.StatusBusy, wire.Position{}, nil)
+	}
+}
+
+// HandleResult implements ingress.Sink.
+func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
+	s := p.server
+	if (status == wire.StatusRetry || status.IsTransient()) && s.clock.Now < p.deadline {
+		s.schedule(timer.ComputeBackoff(minRetryDelay, maxRetryDelay, p.failureCount, s.random.Uint64()), p.send)
+		p.failureCount++
+		return
+	}
+	answer := result{status, position, bytes.Clone(value)}
+	s.schedule(0, func() { p.done(answer) })
+}
+
+// ResumeProposals implements ingress.Sink. The proposal waits for its own timer.
+func (p *proposal) ResumeProposals() {}

@@ -1,0 +1,298 @@
+package mqtt
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxPendingAckCount is the server's Receive Maximum. Beyond it, the connection is not read.
+	maxPendingAckCount = 1024
+	// maxSpareAckCount bounds the pendingAcks that the server keeps for reuse.
+	maxSpareAckCount = 16 << 10
+	// minThrottleDelay lets a connection at its rate limit be read in batches.
+	minThrottleDelay = 10 * time.Millisecond
+)
+
+// inbox is the state of a client's publishes.
+type inbox struct {
+	// own publishes with the session's producer, and named with the client's producer_id.
+	own, named   *publisher
+	producerName string
+	lastCounter  uint64
+	// acks has one entry per unanswered publish, because MQTT requires the answers in order.
+	acks fifo.Queue[*pendingAck]
+
+	// receipts are the QoS 2 publishes that await their PUBREL, in order of counter.
+	receipts []*receipt
+	// pendingReleaseCount is the number of PUBRELs that wait for a save.
+	pendingReleaseCount int
+	// isAwaitingSave holds back all attempts until the session has the latest receipts. More can join
+	// that save while isSaveBatchOpen.
+	isAwaitingSave, isSaveBatchOpen bool
+	// A publish that fails without a negative answer is repeated on the next connection, and no later one
+	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
+	isEnding, isAbandoning bool
+	isThrottled            bool
+}
+
+func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.countUnresolved() > 0 }
+
+// hasCapacity reports whether another publish can be accepted now.
+func (i *inbox) hasCapacity() bool {
+	isFull := i.acks.Len() >= maxPendingAckCount || i.own.isFull() || i.named.isFull()
+	return !isFull && !i.isEnding && (!i.isAwaitingSave || i.isSaveBatchOpen)
+}
+
+// throttlePublishes reports whether the connection is at its rate limit, and then resumes it later. A
+// refusal would lose the publish, which the client does not repeat.
+func (c *connection) throttlePublishes() bool {
+	delay := c.GetPublishDelay()
+	if delay > 0 && !c.inbox.isThrottled {
+		c.inbox.isThrottled = true
+		c.server.schedule(max(delay, minThrottleDelay), func() {
+			c.inbox.isThrottled = false
+			c.ResumeProposals()
+		})
+	}
+	return c.inbox.isThrottled
+}
+
+// pendingAck is a PUBACK or a PUBREC.
+type pendingAck struct {
+	packetID uint16
+	qos      uint8
+	isDue    bool
+	// isNamed means that the client chose the publish's counter.
+	isNamed  bool
+	position wire.Position
+	refusal  *packet.Error
+	receipt  *receipt
+}
+
+func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
+	// A publish follows the client's earlier subscribes, so that it receives its own message.
+	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes() {
+		return false, nil
+	}
+	var request packet.Publish
+	if err := request.Decode(raw, c.version); err != nil {
+		return true, err
+	}
+	if err := c.aliases.resolveInbound(&request); err != nil {
+		return true, err
+	}
+	if string(request.Topic) == tokenTopic {
+		c.refreshToken(&request)
+		return true, nil
+	}
+	if request.QoS == 2 && c.answerRepetition(request.PacketID) {
+		return true, nil
+	}
+	if request.QoS == 2 && len(c.inbox.receipts) >= maxReceiptCount {
+		return true, packet.NewError(packet.ReasonReceiveMaximum, "%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
+	}
+	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: c.server.getPublishFlags(&request)}
+	target, refusal := c.preparePublish(&request, &message)
+	if refusal != nil && request.QoS == 0 {
+		return true, refusal
+	}
+	ack := c.server.takeAck(&request)
+	if refusal != nil {
+		// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
+		c.removeReceipt(c.findReceipt(request.PacketID))
+		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, c.version < packet.Version5
+	} else if !c.addPublish(target, &message, ack) {
+		return false, nil
+	}
+	if ack != nil {
+		c.inbox.acks.Push(ack)
+	}
+	c.sendAttempts()
+	return true, nil
+}
+
+// preparePublish checks a publish, and sets the headers and the client's own counter in message.
+func (c *connection) preparePublish(request *packet.Publish, message *producer.Request) (target *publisher, refusal *packet.Error) {
+	if refusal = validateTopic(request.Topic); refusal != nil {
+		return nil, refusal
+	}
+	if refusal = translateRefusal(c.CheckPublish(request.Topic, len(request.Payload))); refusal != nil {
+		return nil, refusal
+	}
+	if message.Headers, refusal = appendHeaders(c.server.headers[:0], request.Properties); refusal != nil {
+		return nil, refusal
+	}
+	if c.subscriptions.usesNoLocal {
+		var origin [16]byte
+		message.Headers = wire.AppendBytes16(wire.AppendBytes16(message.Headers, headerOrigin), c.appendOrigin(origin[:0]))
+	}
+	c.server.headers = message.Headers
+
+	name, hasName := request.Properties.FindUser(propertyProducerID)
+	counter, hasCounter := request.Properties.FindUser(propertyCounter)
+	if hasCounter && (hasName || c.inbox.producerName != "") {
+		return c.prepareNamedPublish(name, counter, message)
+	}
+	if c.inbox.own == nil {
+		c.inbox.own = newPublisher(c, c.session.producer)
+	}
+	return c.inbox.own, nil
+}
+
+// appendOrigin appends the value of headerOrigin, a digest that does not reveal the session's producer.
+func (c *connection) appendOrigin(buffer []byte) []byte {
+	return strconv.AppendUint(buffer, xxhash.Sum64(c.session.key), 16)
+}
+
+func (c *connection) prepareNamedPublish(name, counter []byte, message *producer.Request) (*publisher, *packet.Error) {
+	inbox := &c.inbox
+	if inbox.producerName == "" {
+		inbox.producerName = string(name)
+	}
+	var err error
+	switch message.Counter, err = strconv.ParseUint(string(counter), 10, 64); {
+	case err != nil || message.Counter == 0:
+		return nil, packet.NewError(packet.ReasonImplementationError, "counter is %.32q, expected a positive decimal integer", string(counter))
+	case inbox.producerName == "" || len(name) > 0 && string(name) != inbox.producerName:
+		return nil, packet.NewError(packet.ReasonImplementationError, "producer_id is %.64q, expected one non-empty value per connection", string(name))
+	case inbox.named == nil:
+		inbox.named = newPublisher(c, c.BindProducer(xxhash.Sum64String(inbox.producerName)))
+	}
+	return inbox.named, nil
+}
+
+// addPublish returns false if the client repeats a counter that is still unresolved.
+func (c *connection) addPublish(target *publisher, message *producer.Request, ack *pendingAck) bool {
+	if target == c.inbox.own {
+		c.inbox.lastCounter++
+		message.Counter = c.inbox.lastCounter
+	}
+	if ack != nil {
+		message.Context, ack.isNamed = ack, target == c.inbox.named
+	}
+	isExactlyOnce := ack != nil && ack.qos == 2
+	if isExactlyOnce && target == c.inbox.own {
+		c.reuseEarlierCounter(ack.packetID, message)
+	}
+	if _, err := target.producer.Add(c.server.clock.Now, message); errors.Is(err, producer.ErrCounterInUse) {
+		return false
+	}
+	if isExactlyOnce {
+		ack.receipt = c.addReceipt(ack.packetID, message, target == c.inbox.own)
+	}
+	return true
+}
+
+// takeAck returns nil at QoS 0.
+func (s *Server) takeAck(request *packet.Publish) (ack *pendingAck) {
+	switch last := len(s.spareAcks) - 1; {
+	case request.QoS == 0:
+		return nil
+	case last >= 0:
+		ack, s.spareAcks = s.spareAcks[last], s.spareAcks[:last]
+	default:
+		ack = new(pendingAck)
+	}
+	*ack = pendingAck{packetID: request.PacketID, qos: request.QoS}
+	return ack
+}
+
+// handleOutcome answers only a final refusal: the client would not repeat a publish after a negative
+// PUBACK, and does after a reconnect.
+func (c *connection) handleOutcome(outcome producer.Outcome) {
+	ack, _ := outcome.Request.Context.(*pendingAck)
+	if ack == nil {
+		if outcome.Kind != producer.Acknowledged {
+			c.server.statistics.DroppedPublishCount++
+		}
+		return
+	}
+	if ack.receipt != nil {
+		c.resolveReceipt(ack.receipt, &outcome)
+	}
+	if outcome.Kind == producer.Acknowledged {
+		ack.isDue, ack.position = true, outcome.Position
+		return
+	}
+	cause := cmp.Or(string(outcome.Detail), outcome.Status.String())
+	if outcome.Err != nil {
+		cause = outcome.Err.Error()
+	}
+	failure := &packet.Error{Reason: translateStatus(outcome.Status), Detail: cause}
+	if outcome.Kind == producer.Unknown {
+		failure = packet.NewError(packet.ReasonUnspecified, "the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause)
+		if ack.isNamed && outcome.Status == wire.StatusUnknown {
+			failure.Reason = packet.ReasonImplementationError // A repetition with the same counter would fail again.
+		}
+	} else if c.version == packet.Version5 && !isTransientReason(failure.Reason) {
+		ack.isDue, ack.refusal = true, failure
+		return
+	}
+	c.sendDueAcks()
+	c.disconnect(failure)
+	c.inbox.isAbandoning = true
+	c.server.schedule(0, c.abandonPublishes)
+}
+
+func (c *connection) sendDueAcks() {
+	s, acks := c.server, &c.inbox.acks
+	for acks.Len() > 0 && acks.Get(0).isDue && !c.IsClosed() {
+		ack := acks.Pop()
+		answer, detail := packet.Answer{Type: packet.TypePuback + packet.Type(ack.qos-1), PacketID: ack.packetID}, ""
+		switch {
+		case ack.refusal != nil && c.version < packet.Version5:
+			// MQTT 3.1.1 has no negative answer.
+			c.disconnect(ack.refusal)
+			return
+		case ack.refusal != nil:
+			answer.Reason, detail = ack.refusal.Reason, ack.refusal.Detail
+		case c.sendsPositions && !ack.position.IsZero():
+			s.properties = s.appendPosition(s.properties[:0], ack.position)
+			answer.Properties = s.properties
+		}
+		c.sendAnswer(&answer, detail, stream.Deferred)
+		if *ack = (pendingAck{}); len(s.spareAcks) < maxSpareAckCount {
+			s.spareAcks = append(s.spareAcks, ack)
+		}
+	}
+	if c.isMoving && acks.Len() == 0 {
+		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the gateway is shutting down or cannot reach the brokers"))
+	}
+}
+
+// refreshToken replaces the connection's token with the payload of a publish to tokenTopic.
+func (c *connection) refreshToken(request *packet.Publish) {
+	ack := c.server.takeAck(request)
+	c.Authenticate(string(request.Payload), func(err error) {
+		if err != nil {
+			c.disconnect(&packet.Error{Reason: packet.ReasonNotAuthorized, Detail: err.Error()})
+			return
+		}
+		willRefusal := c.checkWillPermission()
+		if willRefusal != nil {
+			c.discardWill()
+		}
+		// MQTT cannot end a single subscription, or tell a client that it has no will any more.
+		switch refusal := c.checkPermissions(c.subscriptions.byID); {
+		case refusal != nil:
+			c.loseSession(refusal)
+		case willRefusal != nil:
+			c.disconnect(willRefusal)
+		case ack != nil:
+			ack.isDue = true
+			c.inbox.acks.Push(ack)
+			c.sendDueAcks()
+		}
+	})
+}

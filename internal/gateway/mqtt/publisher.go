@@ -1,0 +1,120 @@
+package mqtt
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxBufferedBytes limits a publisher's unresolved publishes. Beyond it, the connection is not read.
+const maxBufferedBytes = 1 << 20
+
+var errConnectionEnded = errors.New("the connection has ended")
+
+// publisher retries a client's publishes on its behalf. Its methods accept a nil receiver where noted.
+type publisher struct {
+	connection *connection
+	producer   *producer.Producer
+	id         uint64
+	// timerAt is the earliest scheduled call of handleTimer.
+	timerAt   time.Duration
+	isSending bool
+}
+
+func newPublisher(c *connection, id uint64) *publisher {
+	config := producer.Config{MaxBufferedBytes: maxBufferedBytes, HandleOutcome: c.handleOutcome}
+	return &publisher{connection: c, producer: producer.New(config), id: id, timerAt: stream.Never}
+}
+
+// countUnresolved accepts a nil receiver.
+func (p *publisher) countUnresolved() int {
+	if p == nil {
+		return 0
+	}
+	return p.producer.CountUnresolved()
+}
+
+// isFull accepts a nil receiver.
+func (p *publisher) isFull() bool { return p != nil && p.producer.IsFull() }
+
+// sendAttempts follows every call of a producer: it sends the attempts and the answers that are due.
+func (c *connection) sendAttempts() {
+	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+		if next != nil && !next.isSending && !c.inbox.isAwaitingSave {
+			next.sendAttempts()
+		}
+	}
+	c.sendDueAcks()
+	c.ResumeProposals()
+	c.continueClosing()
+}
+
+func (p *publisher) sendAttempts() {
+	c, s := p.connection, p.connection.server
+	p.isSending = true
+	var attempt wire.Publish
+	// TakeAttempt can itself end a publish, so isAbandoning is read after it.
+	for p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
+		// A result is resolved for good only once the client has seen it, which only the client knows.
+		if p == c.inbox.named {
+			attempt.LowestCounter = 0
+		} else {
+			attempt.LowestCounter = min(attempt.LowestCounter, c.getLowestReceiptCounter())
+		}
+		tag := ingress.Tag{Counter: attempt.Counter, Attempt: attempt.Attempt}
+		publish := ingress.Publish{
+			Producer: p.id, PublishHeader: attempt.PublishHeader,
+			Topic: attempt.Topic, Publisher: c.GetPublisher(), Headers: attempt.Headers, Payload: attempt.Payload,
+		}
+		if !s.gateway.Ingress.Publish(p, tag, &publish) {
+			p.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
+		}
+	}
+	p.isSending = false
+	if deadline := p.producer.GetDeadline(); deadline < p.timerAt {
+		p.timerAt = deadline
+		s.timers.Add(deadline, p.handleTimer)
+	}
+}
+
+func (p *publisher) handleTimer() {
+	c := p.connection
+	if now := c.server.clock.Now; now >= p.timerAt {
+		p.timerAt = stream.Never
+		c.checkSessionLease()
+		p.producer.Poll(now)
+		p.producer.Trim()
+		c.sendAttempts()
+	}
+}
+
+// HandleResult implements ingress.Sink.
+func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
+	c := p.connection
+	// A client that awaits an acknowledgment can wait out an outage, and the producer repeats a busy attempt.
+	if status == wire.StatusUnavailable && c.inbox.acks.Len() > 0 && !c.IsClosed() {
+		status = wire.StatusBusy
+	}
+	p.producer.HandleResult(c.server.clock.Now, &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
+	if status != wire.StatusAcknowledged {
+		c.checkSessionLease()
+	}
+	c.sendAttempts()
+}
+
+// ResumeProposals implements ingress.Sink. The producer waits for its own timer.
+func (p *publisher) ResumeProposals() {}
+
+// abandonPublishes gives up the unresolved publishes of a closed connection.
+func (c *connection) abandonPublishes() {
+	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+		if next != nil {
+			next.producer.AbandonAll(c.server.clock.Now, errConnectionEnded)
+		}
+	}
+	c.continueClosing()
+}

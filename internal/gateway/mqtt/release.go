@@ -1,0 +1,149 @@
+package mqtt
+
+import (
+	"math"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+)
+
+// A client recognizes a repeated QoS 2 delivery by its packet identifier, from the PUBLISH until the PUBREL.
+// A persistent session is therefore saved before each of the two: first with the identifier, so that another
+// gateway repeats the message with it, and then with a cursor after the message, so that none repeats it.
+// The deliveries of a connection share those saves.
+
+// maxHeldBytes limits the deliveries that wait for a save. On overflow, messages wait behind their cursors.
+const maxHeldBytes = 256 << 10
+
+// exactlyOnceWindowDivisor limits the unreleased deliveries to a quarter of the client's Receive Maximum.
+// libmosquitto counts each repetition against that maximum for good, and exits when it is reached.
+const exactlyOnceWindowDivisor = 4
+
+// exactlyOnceQueue is the state of a connection's QoS 2 deliveries.
+type exactlyOnceQueue struct {
+	// unreleased lists the deliveries from their PUBLISH until their release, in order.
+	unreleased fifo.Queue[unreleasedDelivery]
+	// heldBytes counts the deliveries that wait for a save: those at QoS 2, and any other behind them.
+	heldBytes int
+	// heldCount counts those at QoS 2.
+	heldCount int
+}
+
+// isFull accepts a nil receiver.
+func (q *exactlyOnceQueue) isFull(receiveMaximum uint16) bool {
+	return q != nil && q.heldCount+q.unreleased.Len() >= max(int(receiveMaximum)/exactlyOnceWindowDivisor, 1)
+}
+
+type unreleasedDelivery struct {
+	packetID uint16
+	// order is that of the sentDelivery, and startBytes is outbox.writtenBytes before the PUBLISH.
+	order, startBytes uint64
+}
+
+func (d *sentDelivery) isAnsweredBy(packetType packet.Type) bool {
+	switch d.stage {
+	case stageAwaitsPuback:
+		return packetType == packet.TypePuback && d.subscription != nil
+	case stageAwaitsPubrec:
+		return packetType == packet.TypePubrec && d.subscription != nil
+	default:
+		return packetType == packet.TypePubcomp && d.stage == stageAwaitsPubcomp
+	}
+}
+
+func (o *outbox) getHeldBytes() int {
+	if o.exactlyOnce == nil {
+		return 0
+	}
+	return o.exactlyOnce.heldBytes
+}
+
+// holdDelivery writes message after the next save.
+func (c *connection) holdDelivery(message *packet.Publish, source origin) {
+	o := &c.outbox
+	if o.exactlyOnce == nil {
+		o.exactlyOnce = new(exactlyOnceQueue)
+	}
+	queue, qos := o.exactlyOnce, message.QoS
+	encoded := message.Append(make([]byte, 0, message.CountBytes(c.version)), c.version)
+	held := unreleasedDelivery{packetID: message.PacketID, order: o.lastOrder}
+	queue.heldBytes += len(encoded)
+	if qos == 2 {
+		queue.heldCount++
+	}
+	c.requireSavedSession(func() {
+		if queue.heldBytes >= maxHeldBytes {
+			c.server.schedule(0, c.resumeDeliveries)
+		}
+		queue.heldBytes -= len(encoded)
+		if qos == 2 {
+			queue.heldCount--
+			held.startBytes = o.writtenBytes
+			queue.unreleased.Push(held)
+		}
+		c.Conn.Commit(append(c.Conn.Buffer(len(encoded)), encoded...), stream.Normal)
+		c.recordWrite(len(encoded), qos, &source)
+	})
+}
+
+// releaseDeliveries releases the deliveries that have their PUBREC, in order. One that follows an
+// unacknowledged QoS 1 delivery waits, because that keeps the saved cursor before both.
+func (c *connection) releaseDeliveries() {
+	o := &c.outbox
+	if o.exactlyOnce == nil || c.IsClosed() {
+		return
+	}
+	var limitOrder uint64
+	for unreleased := &o.exactlyOnce.unreleased; unreleased.Len() > 0; unreleased.Pop() {
+		next := unreleased.Get(0)
+		sent := o.inFlight[next.packetID]
+		if sent.order != next.order {
+			continue // The client has refused it.
+		}
+		if sent.stage != stageAwaitsRelease {
+			return
+		}
+		if limitOrder == 0 {
+			limitOrder = o.findFirstAwaitingPuback()
+		}
+		if next.order > limitOrder {
+			return
+		}
+		// The PUBREC shows that the QoS 0 deliveries before it have arrived.
+		c.completeTransit(next.startBytes)
+		c.releaseDelivery(next.packetID)
+	}
+}
+
+// findFirstAwaitingPuback returns the lowest order among the unacknowledged QoS 1 deliveries, or math.MaxUint64.
+func (o *outbox) findFirstAwaitingPuback() uint64 {
+	order := uint64(math.MaxUint64)
+	for _, sent := range o.inFlight {
+		if sent.isAnsweredBy(packet.TypePuback) {
+			order = min(order, sent.order)
+		}
+	}
+	return order
+}
+
+// releaseDelivery lets the saved cursor pass a delivery, and then sends its PUBREL.
+func (c *connection) releaseDelivery(packetID uint16) {
+	sent := c.outbox.inFlight[packetID]
+	sent.origin, sent.stage = origin{}, stageAwaitsPubcomp
+	c.outbox.inFlight[packetID] = sent
+	c.requireSavedSession(func() { c.sendPubrel(packetID) })
+}
+
+// repeatReleases follows the CONNACK of a resumed session.
+func (c *connection) repeatReleases() {
+	for _, saved := range c.outbox.listPacketIDs() {
+		if saved.stage == stageAwaitsPubcomp {
+			c.sendPubrel(saved.packetID)
+		}
+	}
+}
+
+func (c *connection) sendPubrel(packetID uint16) {
+	c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: packetID}, "", stream.Normal)
+}

@@ -1,0 +1,79 @@
+package mqtt
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// retainedScan reads the retained message of a topic whose SUBSCRIBE could not keep it. The topic's live
+// messages wait meanwhile. A filter has no such scan: filterfeed reads its retained messages.
+type retainedScan struct {
+	target    *subscription
+	isStarted bool
+}
+
+// queueRetained omits a message after the cursor, which arrives as a live one and so in order.
+func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
+	for _, message := range list.Messages {
+		if !target.cursors[0].Before(message.Position) {
+			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
+		}
+	}
+}
+
+// addRetainedScan sends a subscription the retained messages that precede its cursors.
+func (c *connection) addRetainedScan(target *subscription) {
+	hadScan := target.hasRetainedScan
+	target.hasRetainedScan = true
+	switch {
+	case target.feed != nil:
+		target.feed.Close()
+		c.startSubscription(target)
+	case !hadScan && !filter.HasWildcard(target.filter):
+		target.holdCount++
+		waiting := c.outbox.ensureBacklog()
+		waiting.scans = append(waiting.scans, &retainedScan{target: target})
+	}
+}
+
+func (c *connection) cancelRetainedScan(target *subscription) {
+	if waiting := c.outbox.backlog; waiting != nil && target.hasRetainedScan {
+		waiting.scans = slices.DeleteFunc(waiting.scans, func(scan *retainedScan) bool { return scan.target == target })
+	}
+	target.hasRetainedScan = false
+}
+
+// continueRetainedScans reads more only while the backlog has room.
+func (c *connection) continueRetainedScans() {
+	waiting := c.outbox.backlog
+	for _, scan := range waiting.scans[:min(len(waiting.scans), maxLookupCount)] {
+		if !scan.isStarted && waiting.byteCount < maxBacklogBytes {
+			c.startRetainedScan(scan)
+		}
+	}
+}
+
+func (c *connection) startRetainedScan(scan *retainedScan) {
+	scan.isStarted = true
+	target, name := scan.target, []byte(scan.target.filter)
+	command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name}
+	c.proposeUntilAnswered(c.server.gateway.Ingress.FindShard(name), command, func(answer result) {
+		var list wire.RetainedList
+		switch {
+		case target.isRemoved || c.IsClosed():
+		case c.outbox.getBacklogBytes() >= maxBacklogBytes && len(answer.value) > 0:
+			// Keeping every message in flight would multiply the limit by maxLookupCount.
+			scan.isStarted = false
+		default:
+			if list.Decode(answer.value) == nil {
+				c.queueRetained(target, &list)
+			}
+			c.cancelRetainedScan(target)
+			target.holdCount--
+			c.countCursorChange()
+		}
+		c.resumeDeliveries()
+	})
+}

@@ -1,0 +1,143 @@
+// Package mqtt serves MQTT 3.1.1 and 5 clients on a gateway. It translates to the same producer,
+// ingress, egress and filter code as the native protocol; docs/mqtt.md describes the behavior.
+//
+// A gateway keeps nothing that must survive it. A session is a record on the shard of its client ID,
+// which one connection at a time owns, and a will is a leased record on the shard of its topic. All
+// connections of a session publish as one producer, each with higher counters than the one before,
+// so a shard refuses the late publishes of a replaced connection.
+//
+// The package is sans-I/O and runs on the driver's goroutine.
+package mqtt
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// These bound the work of one Poll, so that a reconnect storm does not delay deliveries. A task may write
+// an answer, which later deliveries queue behind, so few run while maxPendingWriteCount writes wait.
+const (
+	minTasksPerPoll      = 4
+	maxTasksPerPoll      = 64
+	maxPendingWriteCount = 16
+)
+
+// Statistics are a Server's counters.
+type Statistics struct {
+	// ConnectionCount and PersistentSessionCount cover the connections that have been accepted with a CONNACK.
+	ConnectionCount        int
+	PersistentSessionCount int
+	// ClosingCount is the number of closed connections that still publish or save their session.
+	ClosingCount int
+	// TakeoverCount counts the connections that another one with the same client ID replaced.
+	TakeoverCount uint64
+	// LostSessionCount counts the sessions that were ended to tell their client of a gap.
+	LostSessionCount uint64
+	// DroppedPublishCount counts the QoS 0 publishes that the cluster did not acknowledge.
+	DroppedPublishCount uint64
+}
+
+// Server owns a node's MQTT connections.
+type Server struct {
+	gateway *gateway.Gateway
+	clock   *stream.Clock
+	random  *rand.Rand
+	// maxPacketBytes limits a client's packet after its CONNECT.
+	maxPacketBytes int
+
+	tasks  fifo.Queue[func()]
+	timers timer.Queue[func()]
+	// connections is indexed by token, from the CONNECT until the session has been released.
+	connections map[uint64]*connection
+	notices     noticeSink
+	// hasReadUpgradedRecord is set once a session record has shown that another gateway knows of the finalization.
+	hasReadUpgradedRecord bool
+
+	// Scratch space, so that the message path does not allocate.
+	name       []byte
+	text       []byte
+	headers    wire.Headers
+	properties packet.Properties
+	spareAcks  []*pendingAck
+
+	statistics Statistics
+}
+
+// New returns a Server on a gateway that has both ingress and egress.
+func New(host *gateway.Gateway, random *rand.Rand) *Server {
+	return &Server{
+		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
+		maxPacketBytes: host.GetMaxRequestBytes(),
+	}
+}
+
+// GetStatistics returns the current counters.
+func (s *Server) GetStatistics() Statistics { return s.statistics }
+
+// Accept is the stream.Acceptor for MQTT connections.
+func (s *Server) Accept(conn stream.Conn) stream.Handler {
+	c := &connection{server: s}
+	c.subscriber.Sink = c
+	s.gateway.Register(&c.Client, conn, c)
+	return c
+}
+
+// Poll runs deferred work and returns the next deadline. It runs after the other tiers, whose callbacks
+// defer that work. The work calls those tiers in turn, so it asks for another round after doing any.
+func (s *Server) Poll() time.Duration {
+	timerCount, taskCount := 0, 0
+	for ; timerCount < maxTasksPerPoll; timerCount++ {
+		task, isDue := s.timers.TakeExpired(s.clock.Now)
+		if !isDue {
+			break
+		}
+		task()
+	}
+	for ; s.tasks.Len() > 0 && taskCount < maxTasksPerPoll; taskCount++ {
+		if taskCount >= minTasksPerPoll && s.gateway.Network.PendingWriteCount() >= maxPendingWriteCount {
+			break
+		}
+		s.tasks.Pop()()
+	}
+	if timerCount+taskCount == 0 {
+		return s.timers.GetDeadline()
+	}
+	return s.clock.Now
+}
+
+// schedule runs task in Poll after delay.
+func (s *Server) schedule(delay time.Duration, task func()) {
+	if delay <= 0 {
+		s.tasks.Push(task)
+	} else {
+		s.timers.Add(s.clock.Now+delay, task)
+	}
+}
+
+// schedulePeriodic is schedule with a random part, so that clients that connected together drift apart,
+// and with a coarse time, so that timers share wake-ups.
+func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
+	const granularity = 20 * time.Millisecond
+	s.timers.Add((s.clock.Now + interval - time.Duration(s.random.Int64N(int64(interval/4)))).Truncate(granularity), task)
+}
+
+// isUpgraded reports whether every gateway reads session records of upgradedSessionFormat.
+func (s *Server) isUpgraded() bool { return s.hasReadUpgradedRecord || s.gateway.Routes.IsFinalized() }
+
+// getMaxQoS returns the highest QoS that a subscription is granted. QoS 2 needs upgradedSessionFormat.
+func (s *Server) getMaxQoS() uint8 {
+	if s.isUpgraded() {
+		return 2
+	}
+	return 1
+}
+
+// drawID returns a random value that is not zero.
+func (s *Server) drawID() uint64 { return s.random.Uint64() | 1 }

@@ -1,0 +1,215 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// Cursors are saved at a twentieth of the retention window, within these limits, and after
+	// saveDeliveryCount deliveries. That bounds the repetitions after a gateway's death.
+	minSaveInterval   = 200 * time.Millisecond
+	maxSaveInterval   = 10 * time.Second
+	saveDeliveryCount = 1000
+	// savesPerRenewal is the number of save intervals after which an unchanged record is written again.
+	savesPerRenewal = 6
+	// leaseSlack lets a renewal fail for a while. A connection stops leaseMargin before its record can
+	// expire, so that none of its publishes is still on a link by then.
+	leaseSlack  = 30 * time.Second
+	leaseMargin = wire.MaxLinkAge + 5*time.Second
+
+	// Each connection of a session has its own range of counters. Above maxInheritedCounter, after
+	// 8 million connections, the session starts anew.
+	countersPerConnection = 1 << 40
+	maxInheritedCounter   = 1 << 63
+)
+
+// session is a connection's hold on its session record.
+type session struct {
+	// expiry is how long the session outlives the connection; at 0 it cannot be resumed.
+	expiry time.Duration
+	// changeCount counts the cursor changes since the last write began.
+	changeCount int
+
+	key []byte
+	// token names the connection, as the record's owner and in the key of its will.
+	token    uint64
+	producer uint64
+	version  wire.Position
+	// writtenAt is the start of the last successful write.
+	writtenAt time.Duration
+	// waiters are called after the next write, which starts once no other is in flight.
+	waiters []func(isSaved bool)
+	// loss is set once a gap has ended the session, and pins while pins are being written.
+	loss *sessionLoss
+	pins *pinQueue
+	// pinnedAt precedes the pin of each subscription that has isPinned.
+	pinnedAt time.Duration
+
+	shard                          wire.ShardID
+	wasPersistent, isLost          bool
+	isOwned, isWriting, isReleased bool
+}
+
+func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
+
+// getRecordOwner returns the owner that is charged for the session and the will.
+func (c *connection) getRecordOwner() []byte {
+	if len(c.GetPublisher()) == 0 {
+		return nil
+	}
+	return append([]byte("mqtt/"), c.GetPublisher()...)
+}
+
+// setSessionExpiry caps the expiry at the gateway's limit.
+func (c *connection) setSessionExpiry(seconds uint32) {
+	if !c.session.isLost {
+		c.session.expiry = min(time.Duration(seconds)*time.Second, c.server.gateway.GetConfig().MaxSessionExpiry)
+		c.resetPins()
+	}
+}
+
+func (s *Server) getSaveInterval() time.Duration {
+	return min(max(s.gateway.Cluster.Retention/20, minSaveInterval), maxSaveInterval)
+}
+
+// getSessionLease returns how long an owned record outlives its last write, besides the session expiry.
+func (s *Server) getSessionLease() time.Duration {
+	return 2*savesPerRenewal*s.getSaveInterval() + leaseSlack
+}
+
+// checkSessionLease stops a connection whose record may have expired, as after a pause of the gateway.
+// A later connection would not inherit its producer, so nothing would keep their publishes in order.
+func (c *connection) checkSessionLease() {
+	if age := c.server.clock.Now - c.session.writtenAt; c.phase == phaseConnected && age > c.server.getSessionLease()-leaseMargin {
+		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be renewed for %s", age.Round(time.Second)))
+		c.abandonPublishes()
+	}
+}
+
+func (c *connection) scheduleSessionSave() {
+	s := c.server
+	interval := s.getSaveInterval()
+	s.schedulePeriodic(interval, func() {
+		if c.checkSessionLease(); c.IsClosed() {
+			return
+		}
+		c.trimInFlight()
+		if c.session.changeCount > 0 && c.isPersistent() || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
+			c.saveSessionLazily()
+		}
+		c.renewPins()
+		c.scheduleSessionSave()
+	})
+}
+
+// countCursorChange notes that the saved cursors are behind.
+func (c *connection) countCursorChange() {
+	if c.session.changeCount++; c.session.changeCount == saveDeliveryCount && c.isPersistent() {
+		// The delay keeps a fast subscriber from writing its record continuously.
+		c.server.schedule(minSaveInterval, c.saveSessionLazily)
+	}
+}
+
+func (c *connection) saveSessionLazily() {
+	if !c.IsClosed() && len(c.session.waiters) == 0 {
+		c.saveSession(func(bool) {})
+	}
+}
+
+// requireSavedSession calls next once the record has the current state, if the session can be resumed.
+// If it cannot be saved, the connection closes instead. The calls of next keep their order, even if the session is lost.
+func (c *connection) requireSavedSession(next func()) {
+	hasEarlierCalls := c.session.isLost && c.session.isWriting
+	if !c.isPersistent() && !hasEarlierCalls {
+		next()
+		return
+	}
+	c.saveSession(func(isSaved bool) {
+		if isSaved {
+			next()
+			return
+		}
+		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be saved"))
+		c.abandonPublishes()
+	})
+}
+
+// saveSession starts its write from Poll, so that the requests of one read share it.
+func (c *connection) saveSession(done func(isSaved bool)) {
+	if c.session.waiters = append(c.session.waiters, done); !c.session.isWriting {
+		c.session.isWriting = true
+		c.server.schedule(0, c.writeSession)
+	}
+}
+
+func (c *connection) writeSession() {
+	state := &c.session
+	waiters := state.waiters
+	state.waiters, state.changeCount = nil, 0
+	finish := func(isSaved bool) {
+		for _, done := range waiters {
+			done(isSaved)
+		}
+		if state.isWriting = len(state.waiters) > 0; state.isWriting {
+			c.writeSession()
+		}
+	}
+	if !state.isOwned {
+		finish(false)
+		return
+	}
+	c.swapSession(state.isReleased, func(answer result) {
+		if answer.status == wire.StatusConflict {
+			if stored := decodeSessionRecord(answer.value); stored != nil && stored.owner == state.token {
+				// An earlier write that timed out took effect after all.
+				state.version, state.waiters = answer.position, append(waiters, state.waiters...)
+				c.writeSession()
+				return
+			}
+			state.isOwned = false
+			c.server.closeReplacedConnection(state.token)
+		}
+		if !answer.isAcknowledged() {
+			state.changeCount++
+		}
+		finish(answer.isAcknowledged())
+	})
+}
+
+// swapSession writes the current state on the condition that the record is at session.version.
+func (c *connection) swapSession(isReleased bool, done func(answer result)) {
+	s, state := c.server, &c.session
+	timeToLive := state.expiry + s.getSessionLease()
+	if isReleased {
+		// Without an expiry, the record stays only to pass its producer to the next connection.
+		if timeToLive = state.expiry; !c.isPersistent() {
+			timeToLive = leaseMargin
+		}
+		if c.will.isPending && !c.will.isDelayed {
+			timeToLive = max(timeToLive, c.getWillLease())
+		}
+	}
+	command := wire.RecordCommand{
+		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,
+		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: c.buildSessionRecord(isReleased).encode(),
+	}
+	startedAt := s.clock.Now
+	s.proposeRecord(state.shard, command, func(answer result) {
+		if answer.isAcknowledged() {
+			state.version, state.writtenAt = answer.position, startedAt
+		}
+		done(answer)
+	})
+}
+
+// releaseSession saves the final state. If that fails, the record keeps its earlier one until its lease ends.
+func (c *connection) releaseSession(done func()) {
+	c.session.isReleased = true
+	if c.phase == phaseConnected && !c.isTakenOver {
+		c.renewPins()
+	}
+	c.saveSession(func(bool) { done() })
+}

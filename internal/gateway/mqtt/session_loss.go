@@ -1,0 +1,80 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxFinalDeliveryDuration bounds the time from a gap to the close that reports it.
+const maxFinalDeliveryDuration = time.Minute
+
+// sessionLoss is the last phase of a connection that has met a gap and takes no gap notices. MQTT can
+// tell it only by ending the session, so it first gets all the messages that the cluster still has.
+type sessionLoss struct {
+	err      *packet.Error
+	deadline time.Duration
+	// gapUnixMicro separates the messages that waited for the client from new ones.
+	gapUnixMicro int64
+	// isCatchingUp is set by each delivery of a message from before gapUnixMicro.
+	isCatchingUp bool
+}
+
+// reportGap returns false if the cursors must stay, so that a session that outlives this connection meets the same gap.
+func (c *connection) reportGap(target *subscription, reason wire.GapReason, position wire.Position) bool {
+	switch {
+	case c.IsClosed():
+		return false
+	case c.sendsPositions:
+		return c.queueGapNotice(target, reason, position)
+	case c.session.loss == nil:
+		clock := c.server.clock
+		c.session.loss = &sessionLoss{
+			err:      packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason),
+			deadline: clock.Now + maxFinalDeliveryDuration, gapUnixMicro: clock.UnixMicro,
+		}
+		// No save from now on is resumable, so the client learns of the gap however the connection ends.
+		c.endSession()
+		c.server.schedule(failover.MaxPause, c.checkFinalDeliveries)
+	}
+	return true
+}
+
+// recordDelivery accepts a nil receiver.
+func (l *sessionLoss) recordDelivery(encodedContent []byte) {
+	var content wire.Content
+	if l != nil && content.Decode(encodedContent) == nil && content.UnixMicro < l.gapUnixMicro {
+		l.isCatchingUp = true
+	}
+}
+
+// checkFinalDeliveries closes the connection after an interval without old messages that outlasts a failover.
+func (c *connection) checkFinalDeliveries() {
+	loss := c.session.loss
+	isCatchingUp := loss.isCatchingUp || c.outbox.isBlocked || c.outbox.hasBacklog()
+	loss.isCatchingUp = false
+	switch {
+	case c.IsClosed():
+	case isCatchingUp && c.server.clock.Now < loss.deadline:
+		c.server.schedule(failover.MaxPause, c.checkFinalDeliveries)
+	default:
+		c.disconnect(loss.err)
+	}
+}
+
+// loseSession tells a client at once that its session cannot be continued.
+func (c *connection) loseSession(err *packet.Error) {
+	if !c.IsClosed() {
+		c.endSession()
+		c.disconnect(err)
+	}
+}
+
+func (c *connection) endSession() {
+	if !c.session.isLost {
+		c.server.statistics.LostSessionCount++
+		c.session.isLost, c.session.expiry = true, 0
+	}
+}

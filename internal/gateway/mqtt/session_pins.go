@@ -1,0 +1,100 @@
+package mqtt
+
+import (
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A session that can outlast the retention window pins its topics and filters (wire.RecordPin). Otherwise
+// the shards would forget whether it had missed a message, and an idle topic would look like a gap.
+
+// pinRenewalsPerExpiry weighs the writes of a connected client against how long a pin outlives its session.
+const pinRenewalsPerExpiry = 4
+
+// getPinMillis returns the time to live of the session's pins, or 0 if it needs none or cannot have any.
+func (c *connection) getPinMillis() uint64 {
+	s, expiry := c.server, c.session.expiry
+	if expiry <= s.gateway.Cluster.Retention || !s.gateway.Routes.IsFinalized() {
+		return 0
+	}
+	return uint64((expiry + expiry/pinRenewalsPerExpiry + s.getSaveInterval() + s.getSessionLease()).Milliseconds())
+}
+
+// resetPins makes the next renewPins write every pin.
+func (c *connection) resetPins() {
+	c.session.pinnedAt = c.server.clock.Now
+	for _, next := range c.subscriptions.byID {
+		if next != nil {
+			next.isPinned = false
+		}
+	}
+}
+
+// renewPins writes the pins that this connection has not written yet, or all of them when they are due.
+func (c *connection) renewPins() {
+	if c.getPinMillis() == 0 {
+		return
+	}
+	if c.server.clock.Now-c.session.pinnedAt >= c.session.expiry/pinRenewalsPerExpiry {
+		c.resetPins()
+	}
+	for _, next := range c.subscriptions.byID {
+		if next != nil {
+			c.pinSubscription(next)
+		}
+	}
+}
+
+// pinQueue limits a connection's pin writes to maxLookupCount at a time.
+type pinQueue struct {
+	// The first of waiting continues at its cursor nextCursorIndex.
+	waiting         []*subscription
+	nextCursorIndex int
+	pendingCount    int
+}
+
+func (c *connection) pinSubscription(target *subscription) {
+	if target.isPinned || target.isPinQueued || c.getPinMillis() == 0 {
+		return
+	}
+	if c.session.pins == nil {
+		c.session.pins = new(pinQueue)
+	}
+	target.isPinned, target.isPinQueued = true, true
+	c.session.pins.waiting = append(c.session.pins.waiting, target)
+	c.continuePins()
+}
+
+// continuePins goes on after the connection has closed.
+func (c *connection) continuePins() {
+	s, queue := c.server, c.session.pins
+	for len(queue.waiting) > 0 && queue.pendingCount < maxLookupCount {
+		target := queue.waiting[0]
+		if queue.nextCursorIndex >= len(target.cursors) {
+			target.isPinQueued, queue.waiting, queue.nextCursorIndex = false, queue.waiting[1:], 0
+			continue
+		}
+		command, shard := wire.RecordCommand{Operation: wire.RecordPin, Key: []byte(target.filter), TimeToLiveMillis: c.getPinMillis()}, wire.ShardID(queue.nextCursorIndex)
+		if !filter.HasWildcard(target.filter) {
+			shard = s.gateway.Ingress.FindShard(command.Key)
+		}
+		queue.nextCursorIndex++
+		// Waiting for a shard without a leader would delay the pins of the others.
+		if s.gateway.Routes.GetLeader(shard) == nil {
+			target.isPinned = false
+			continue
+		}
+		queue.pendingCount++
+		s.proposeRecord(shard, command, func(answer result) {
+			// A shard at its limit of pins is asked again at the next renewal.
+			if answer.isTransient() && answer.status != wire.StatusMemoryLimit {
+				target.isPinned = false
+			}
+			queue.pendingCount--
+			c.continuePins()
+		})
+	}
+	if queue.pendingCount == 0 {
+		c.session.pins = nil
+	}
+}

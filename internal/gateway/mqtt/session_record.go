@@ -1,0 +1,159 @@
+package mqtt
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// The first byte of a session record is its format. A record of an unknown format is no session, so
+	// gateways write previousSessionFormat until the cluster is finalized.
+	previousSessionFormat = 3
+	upgradedSessionFormat = 4
+	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
+	maxSavedSubscriptionBytes = 512 << 10
+)
+
+// sessionRecord is the replicated state of a session.
+type sessionRecord struct {
+	// isUpgraded selects the format. The previous one has no isWillImmediate, atMostOnceUntilUnixMicro,
+	// subscription.arrivedUntil or QoS 2.
+	isUpgraded bool
+	// owner is the token of the connection on ownerNode, or 0 once that has closed.
+	owner     uint64
+	ownerNode wire.NodeID
+	// lastCounter is in the range of counters of the latest connection.
+	producer, lastCounter uint64
+	// willToken is 0 if no will is pending.
+	willToken uint64
+	willShard wire.ShardID
+	// The next connection publishes the will if isWillImmediate, or if isWillDelayed and it ends the session.
+	// Otherwise it cancels the will.
+	isWillImmediate, isWillDelayed bool
+
+	// The other fields are set only if isResumable.
+	isResumable              bool
+	lastPooledID             uint16
+	packetIDs                []savedPacketID
+	sentUntilUnixMicro       int64
+	atMostOnceUntilUnixMicro int64
+	subscriptions            []*subscription
+	receipts                 []*receipt
+}
+
+func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
+	record := &sessionRecord{isUpgraded: c.server.isUpgraded(), producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
+	if !isReleased {
+		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
+	}
+	if c.will.isPending {
+		record.willToken, record.willShard = c.session.token, c.will.shard
+		if !c.will.isDiscarded && c.phase != phaseRefused {
+			record.isWillImmediate, record.isWillDelayed = c.getWillDelay() == 0, c.getWillDelay() > 0
+		}
+	}
+	if record.isResumable {
+		c.settleTransit()
+		record.subscriptions, record.receipts = c.listAcknowledgedCursors(), c.inbox.receipts
+		record.lastPooledID, record.packetIDs = c.outbox.lastPooledID, c.outbox.listPacketIDs()
+		record.sentUntilUnixMicro, record.atMostOnceUntilUnixMicro = c.outbox.sentUntilUnixMicro, c.outbox.atMostOnceUntilUnixMicro
+	}
+	return record
+}
+
+// countSavedBytes returns the encoded size of a subscription.
+func countSavedBytes(filterText string, cursorCount int) int32 {
+	return int32(14 + len(filterText) + 16*cursorCount)
+}
+
+func (r *sessionRecord) encode() []byte {
+	buffer := make([]byte, 0, 256)
+	if r.isUpgraded {
+		buffer = wire.AppendBool(append(buffer, upgradedSessionFormat), r.isWillImmediate)
+		buffer = wire.AppendUint64(buffer, uint64(r.atMostOnceUntilUnixMicro))
+	} else {
+		buffer = append(buffer, previousSessionFormat)
+	}
+	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
+		buffer = wire.AppendUint64(buffer, field)
+	}
+	buffer = wire.AppendBool(wire.AppendUint16(buffer, uint16(r.willShard)), r.isWillDelayed)
+	buffer = wire.AppendUint64(wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.lastPooledID), uint64(r.sentUntilUnixMicro))
+	buffer = wire.AppendUint16(buffer, uint16(len(r.packetIDs)))
+	for _, saved := range r.packetIDs {
+		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
+		if r.isUpgraded {
+			buffer = append(buffer, byte(saved.stage))
+		}
+	}
+	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
+	for _, saved := range r.subscriptions {
+		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
+		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained), uint32(len(saved.cursors)))
+		for _, cursor := range saved.cursors {
+			buffer = wire.AppendPosition(buffer, cursor)
+		}
+		if r.isUpgraded {
+			buffer = wire.AppendUint32(buffer, uint32(len(saved.arrivedUntil)))
+			for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
+				buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
+			}
+		}
+	}
+	for _, saved := range r.receipts {
+		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter), uint64(saved.unixMicro))
+		buffer = wire.AppendBool(buffer, saved.isPublished)
+	}
+	return buffer
+}
+
+// decodeSessionRecord returns nil unless value is a record of a known format.
+func decodeSessionRecord(value []byte) *sessionRecord {
+	r := wire.NewReader(value)
+	record := new(sessionRecord)
+	switch r.ReadUint8() {
+	case upgradedSessionFormat:
+		record.isUpgraded, record.isWillImmediate, record.atMostOnceUntilUnixMicro = true, r.ReadBool(), int64(r.ReadUint64())
+	case previousSessionFormat:
+	default:
+		return nil
+	}
+	record.owner, record.ownerNode, record.producer, record.lastCounter = r.ReadUint64(), wire.NodeID(r.ReadUint64()), r.ReadUint64(), r.ReadUint64()
+	record.willToken, record.willShard, record.isWillDelayed = r.ReadUint64(), wire.ShardID(r.ReadUint16()), r.ReadBool()
+	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(), int64(r.ReadUint64())
+	for range r.ReadUint16() {
+		saved := savedPacketID{key: deliveryKey(r.ReadUint64()), packetID: r.ReadUint16()}
+		if record.isUpgraded {
+			saved.stage = deliveryStage(r.ReadUint8())
+		}
+		record.packetIDs = append(record.packetIDs, saved)
+	}
+	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
+		saved := &subscription{
+			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
+		}
+		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
+			saved.cursors = append(saved.cursors, r.ReadPosition())
+		}
+		if record.isUpgraded {
+			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
+				saved.setArrivedUntil(wire.ShardID(r.ReadUint16()), r.ReadPosition())
+			}
+		} else {
+			saved.options = saved.options.LimitQoS(1) // This format has the requested QoS, and not the granted one.
+		}
+		record.subscriptions = append(record.subscriptions, saved)
+	}
+	for r.HasMore() {
+		record.receipts = append(record.receipts, &receipt{
+			packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool(),
+		})
+	}
+	if r.Finish("session record") != nil {
+		return nil
+	}
+	return record
+}

@@ -1,0 +1,335 @@
+package mqtt
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// maxFilterCount limits a connection's wildcard subscriptions, each of which has a cursor per shard.
+const maxFilterCount = 128
+
+// maxUnindexedCount saves a phone's connection the memory of a map.
+const maxUnindexedCount = 8
+
+// subscription is one entry of a SUBSCRIBE, to a topic or to a filter with wildcards.
+type subscription struct {
+	options                    packet.Options
+	isRemoved, hasRetainedScan bool
+	// isPinned is set from the start of a pin's writes until one fails, and isPinQueued until the last is proposed.
+	isPinned, isPinQueued bool
+	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
+	lacksRetained bool
+	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
+	holdCount int32
+	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
+	idBase uint16
+	// identifier is the client's Subscription Identifier, or 0.
+	identifier uint32
+	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
+	// shard, with the generation as its epoch and the offset as its sequence.
+	cursors []wire.Position
+	// topicCursor holds the cursors of a topic, which saves each delivery a cache miss.
+	topicCursor [1]wire.Position
+	// sentUntilUnixMicro is the outbox's value at the resume, or 0. Messages up to it get the DUP flag.
+	sentUntilUnixMicro int64
+
+	connection *connection
+	filter     string
+	// id is the index in subscriptionSet.byID, and the ID at egress.
+	id       uint32
+	gapCount int32
+	// feed is set for a filter.
+	feed *filterfeed.Subscription
+	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
+	cursorsBeforeGap []wire.Position
+	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
+	// QoS 0 messages up to those positions have arrived.
+	arrivedUntil map[wire.ShardID]wire.Position
+	// handleConfirmation is set while the SUBACK waits for a filter's first cursors.
+	handleConfirmation func()
+}
+
+type subscriptionSet struct {
+	// byID has nil at each of freeIDs. It starts in firstByID.
+	byID      []*subscription
+	firstByID [2]*subscription
+	freeIDs   []uint32
+	// byFilter is nil until byID exceeds maxUnindexedCount.
+	byFilter map[string]*subscription
+	// blockedFilters have refused a frame.
+	blockedFilters []*subscription
+	// deferred is nil unless a SUBSCRIBE waits for an unavailable shard.
+	deferred    *deferredRequests
+	savedBytes  int32
+	filterCount int16
+	usesNoLocal bool
+	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
+	usedIDRanges uint8
+}
+
+func (s *subscriptionSet) countSubscriptions() int { return len(s.byID) - len(s.freeIDs) }
+
+func (s *subscriptionSet) findSubscription(text string) *subscription {
+	if s.byFilter != nil {
+		return s.byFilter[text]
+	}
+	for _, candidate := range s.byID {
+		if candidate != nil && candidate.filter == text {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (c *connection) addSubscription(added *subscription) {
+	set := &c.subscriptions
+	if set.byID == nil {
+		set.byID = set.firstByID[:0]
+	}
+	if len(added.cursors) == 1 {
+		added.cursors = append(added.topicCursor[:0], added.cursors[0])
+	}
+	if last := len(set.freeIDs) - 1; last >= 0 {
+		added.id, set.freeIDs = set.freeIDs[last], set.freeIDs[:last]
+	} else {
+		added.id, set.byID = uint32(len(set.byID)), append(set.byID, nil)
+	}
+	added.connection, set.byID[added.id] = c, added
+	if set.byFilter != nil {
+		set.byFilter[added.filter] = added
+	} else if len(set.byID) > maxUnindexedCount {
+		// byID grows only while it has no nil.
+		set.byFilter = make(map[string]*subscription)
+		for _, existing := range set.byID {
+			set.byFilter[existing.filter] = existing
+		}
+	}
+	set.savedBytes += countSavedBytes(added.filter, len(added.cursors))
+	set.usedIDRanges |= getIDRangeBit(added.idBase)
+	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
+	if filter.HasWildcard(added.filter) {
+		set.filterCount++
+	}
+}
+
+func (c *connection) removeSubscription(removed *subscription) {
+	set := &c.subscriptions
+	delete(set.byFilter, removed.filter)
+	set.byID[removed.id], set.freeIDs = nil, append(set.freeIDs, removed.id)
+	set.savedBytes -= countSavedBytes(removed.filter, len(removed.cursors))
+	set.usedIDRanges &^= getIDRangeBit(removed.idBase)
+	if removed.feed != nil {
+		removed.feed.Close()
+		set.filterCount--
+		set.blockedFilters = slices.DeleteFunc(set.blockedFilters, func(blocked *subscription) bool { return blocked == removed })
+	} else {
+		c.server.gateway.Egress.Unsubscribe(&c.subscriber, removed.id)
+	}
+	c.cancelRetainedScan(removed)
+	removed.isRemoved, removed.cursors, removed.cursorsBeforeGap = true, nil, nil
+	if removed.handleConfirmation != nil {
+		c.server.schedule(0, removed.handleConfirmation)
+	}
+}
+
+// checkPermissions returns nil if the connection's token permits all of subscriptions, which may contain nil.
+func (c *connection) checkPermissions(subscriptions []*subscription) *packet.Error {
+	for _, next := range subscriptions {
+		if next == nil {
+			continue
+		}
+		if refusal := c.checkFilter(next.filter); refusal != nil {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// checkFilter validates a topic or a filter and checks its permission.
+func (c *connection) checkFilter(text string) *packet.Error {
+	var refusal *packet.Error
+	if filter.HasWildcard(text) {
+		refusal = translateRefusal(c.CheckFilter([]byte(text), 0, 0))
+	} else {
+		refusal = translateRefusal(c.CheckSubscribe([]byte(text), 0))
+	}
+	if refusal != nil && refusal.Reason == translateStatus(wire.StatusInvalid) {
+		refusal.Reason = packet.ReasonInvalidFilter
+	}
+	return refusal
+}
+
+// startSubscription starts the messages after the cursors.
+func (c *connection) startSubscription(started *subscription) {
+	if filter.HasWildcard(started.filter) {
+		if refusal := c.openFilter(started, wire.StartEarliest); refusal != nil {
+			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "resume filter %q: %s", started.filter, refusal.Detail))
+		}
+		return
+	}
+	request := wire.Subscribe{ID: started.id, Start: wire.StartAfter, After: started.cursors[0], Topic: []byte(started.filter)}
+	if err := c.server.gateway.Egress.Subscribe(&c.subscriber, &request); err != nil {
+		c.loseSession(&packet.Error{Reason: packet.ReasonUnspecified, Detail: err.Error()})
+	}
+}
+
+// openFilter applies start to the shards without a cursor.
+func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.Error {
+	if opened.hasRetainedScan {
+		start = wire.StartRetained
+	}
+	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter)}
+	for shard, cursor := range opened.cursors {
+		if !cursor.IsZero() {
+			request.Cursors = request.Cursors.Add(c.server.convertToSpan(wire.ShardID(shard), cursor))
+		}
+	}
+	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.GetPublisher()), &request)
+	if opened.feed = feed; failure != nil {
+		return &packet.Error{Reason: translateStatus(failure.Status), Detail: failure.Detail}
+	}
+	return nil
+}
+
+// stopSubscriptions ends all deliveries, and keeps the cursors for the session.
+func (c *connection) stopSubscriptions() {
+	c.server.gateway.Egress.RemoveSubscriber(&c.subscriber)
+	for _, stopped := range c.subscriptions.byID {
+		if stopped != nil && stopped.feed != nil {
+			stopped.feed.Close()
+		}
+	}
+}
+
+// listAcknowledgedCursors returns copies of the subscriptions, whose cursors precede every message and
+// gap notice that the client has yet to acknowledge.
+func (c *connection) listAcknowledgedCursors() []*subscription {
+	copies := make([]*subscription, len(c.subscriptions.byID))
+	for id, original := range c.subscriptions.byID {
+		// A filter without its first cursors would resume at the oldest retained messages.
+		if original == nil || original.handleConfirmation != nil {
+			continue
+		}
+		cursors := original.cursors
+		if original.gapCount > 0 {
+			cursors = original.cursorsBeforeGap
+		}
+		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase, cursors: slices.Clone(cursors)}
+		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
+	}
+	for unacknowledged := range c.outbox.listUnacknowledged {
+		switch source := unacknowledged.subscription; {
+		case source.isRemoved:
+		case unacknowledged.kind == kindRetained:
+			copies[source.id].lacksRetained = true
+		case unacknowledged.kind == kindLive:
+			if cursor := &copies[source.id].cursors[unacknowledged.cursorIndex]; unacknowledged.cursorBefore.Before(*cursor) {
+				*cursor = unacknowledged.cursorBefore
+			}
+		}
+	}
+	c.recordArrivals(copies)
+	return slices.DeleteFunc(copies, func(saved *subscription) bool { return saved == nil })
+}
+
+// ConfirmSubscription implements egress.Sink. The SUBACK has not waited for it: the cursor is committed.
+func (c *connection) ConfirmSubscription(*egress.Subscription) {}
+
+// DeliverMessage implements egress.Sink.
+func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64, content []byte) bool {
+	target, s := c.subscriptions.byID[source.GetID()], c.server
+	s.name = append(s.name[:0], source.GetTopic()...)
+	next := delivery{
+		origin: origin{subscription: target, cursorBefore: source.GetCursor()},
+		topic:  s.name, position: wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, content: content,
+	}
+	next.cursorAfter = next.position
+	if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+		c.outbox.isBlocked = true
+		return false
+	}
+	target.cursors[0] = next.position
+	c.session.loss.recordDelivery(content)
+	c.countCursorChange()
+	return true
+}
+
+// ReportGap implements egress.Sink.
+func (c *connection) ReportGap(source *egress.Subscription, reason wire.GapReason) {
+	if target := c.subscriptions.byID[source.GetID()]; c.reportGap(target, reason, source.GetCursor()) {
+		target.cursors[0] = source.GetCursor()
+	}
+}
+
+// FailSubscription implements egress.Sink.
+func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status, detail string) {
+	c.loseSession(&packet.Error{Reason: translateStatus(status), Detail: detail})
+}
+
+func (s *subscription) advanceCursor(span wire.Span) {
+	s.cursors[span.Shard] = s.connection.server.convertToCursor(span)
+}
+
+// checkCapacity reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at
+// egress, so its messages wait in the backlog while the client's window is full.
+func (s *subscription) checkCapacity() bool {
+	c := s.connection
+	if s.holdCount == 0 && !c.IsClosed() && c.outbox.getBacklogBytes() < maxBacklogBytes {
+		return true
+	}
+	c.subscriptions.blockedFilters, c.outbox.isBlocked = append(c.subscriptions.blockedFilters, s), true
+	return false
+}
+
+// HandleFilterMessage implements filterfeed.Sink.
+func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
+	if !s.checkCapacity() {
+		return false
+	}
+	c, span := s.connection, message.Span
+	before := span.GetStart().ConvertToPosition()
+	next := delivery{
+		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: span.GetEnd().ConvertToPosition(),
+		topic: message.Topic, position: message.Position, content: message.Content,
+	}
+	if message.IsRetained() {
+		next.kind = kindRetained
+	}
+	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+		c.queueDelivery(next)
+	}
+	s.advanceCursor(span)
+	c.session.loss.recordDelivery(message.Content)
+	c.countCursorChange()
+	return true
+}
+
+// HandleFilterProgress implements filterfeed.Sink.
+func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
+	c := s.connection
+	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.reportGap(s, progress.Gap, wire.Position{})) {
+		return false
+	}
+	if progress.Kind == wire.ProgressRetainedEnd {
+		s.hasRetainedScan = false
+	}
+	for span := range progress.Spans.All() {
+		s.advanceCursor(span)
+	}
+	c.countCursorChange()
+	if s.handleConfirmation != nil {
+		c.server.schedule(0, s.handleConfirmation)
+		s.handleConfirmation = nil
+	}
+	return true
+}
+
+// HandleFilterFailure implements filterfeed.Sink.
+func (s *subscription) HandleFilterFailure(err *filterfeed.RequestError) {
+	s.connection.loseSession(&packet.Error{Reason: translateStatus(err.Status), Detail: err.Detail})
+}

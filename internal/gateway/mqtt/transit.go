@@ -1,0 +1,91 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+)
+
+const (
+	// The socket is asked for its progress once minTransitCheckCount more deliveries are in transit.
+	minTransitCheckCount = 16
+	// At maxTransitCount, messages wait behind their cursors, and the socket is asked every transitPollInterval.
+	maxTransitCount     = 8192
+	transitPollInterval = 20 * time.Millisecond
+)
+
+// transit holds the QoS 0 deliveries of a persistent session until TCP has acknowledged them, since MQTT
+// never does. A phone that loses its network would otherwise miss all that is written until the keepalive ends.
+type transit struct {
+	deliveries fifo.Queue[transitDelivery]
+	// checkAtCount is the length at which the socket is asked next.
+	checkAtCount int
+	hasTimer     bool
+}
+
+type transitDelivery struct {
+	origin
+	// endBytes is outbox.writtenBytes after the delivery.
+	endBytes uint64
+}
+
+// addInTransit follows the write of a QoS 0 delivery.
+func (c *connection) addInTransit(sent *origin) {
+	o := &c.outbox
+	if !c.isPersistent() {
+		c.completeDelivery(sent)
+		return
+	}
+	if o.transit == nil {
+		o.transit = &transit{checkAtCount: minTransitCheckCount}
+	}
+	if o.transit.deliveries.Push(transitDelivery{*sent, o.writtenBytes}); o.transit.deliveries.Len() >= o.transit.checkAtCount {
+		c.confirmTransit()
+	}
+}
+
+// confirmTransit completes the deliveries whose last byte has been acknowledged.
+func (c *connection) confirmTransit() {
+	if writtenBytes := c.outbox.writtenBytes; c.outbox.transit != nil {
+		c.completeTransit(writtenBytes - min(uint64(c.Conn.UnacknowledgedBytes()), writtenBytes))
+	}
+}
+
+// completeTransit completes the deliveries within the connection's first receivedBytes.
+func (c *connection) completeTransit(receivedBytes uint64) {
+	t := c.outbox.transit
+	if t == nil {
+		return
+	}
+	for t.deliveries.Len() > 0 && t.deliveries.Get(0).endBytes <= receivedBytes {
+		confirmed := t.deliveries.Pop()
+		c.completeDelivery(&confirmed.origin)
+	}
+	t.checkAtCount = max(2*t.deliveries.Len(), minTransitCheckCount)
+}
+
+// hasTransitCapacity starts a timer that resumes the deliveries if it returns false.
+func (c *connection) hasTransitCapacity() bool {
+	t := c.outbox.transit
+	if t == nil || t.deliveries.Len() < maxTransitCount {
+		return true
+	}
+	if !t.hasTimer {
+		t.hasTimer = true
+		c.server.schedule(transitPollInterval, func() {
+			t.hasTimer = false
+			c.confirmTransit()
+			c.resumeDeliveries()
+		})
+	}
+	return false
+}
+
+// settleTransit precedes a save, and asks for another one if deliveries are still in transit.
+func (c *connection) settleTransit() {
+	if c.confirmTransit(); c.outbox.transit != nil && c.outbox.transit.deliveries.Len() > 0 {
+		c.session.changeCount++
+	} else {
+		c.outbox.transit = nil
+	}
+}

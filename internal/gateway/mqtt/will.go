@@ -1,0 +1,203 @@
+package mqtt
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A will is renewed at half the keepalive, within these limits.
+	minWillRenewalInterval = time.Second
+	maxWillRenewalInterval = 10 * time.Second
+	// willLeaseSlack lets a renewal outlast a failover.
+	willLeaseSlack = proposalTimeout
+	// cancelledWillLifetime outlasts any copy of the command that creates the will.
+	cancelledWillLifetime = time.Minute
+)
+
+// will is a connection's hold on its will record. The shard publishes it when its lease ends, so the
+// gateway keeps only the topic, to check it against a refreshed token.
+type will struct {
+	topic []byte
+	shard wire.ShardID
+	// isPending is set while the record may exist and be published.
+	isPending bool
+	// isDiscarded is set once the will must not be published, and isCancelling until the shard knows that.
+	isDiscarded, isCancelling bool
+	// isDelayed is set once the will only waits for its delay.
+	isDelayed       bool
+	version         wire.Position
+	delay           time.Duration
+	renewalInterval time.Duration
+}
+
+func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
+
+func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*wire.Content, *packet.Error) {
+	if err := validateTopic(request.Topic); err != nil {
+		return nil, err
+	}
+	headers, err := appendHeaders(nil, request.Properties)
+	if err != nil {
+		return nil, err
+	}
+	c.will = will{
+		topic: bytes.Clone(request.Topic), shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true, renewalInterval: maxWillRenewalInterval,
+		delay: time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second,
+	}
+	if keepAlive > 0 {
+		c.will.renewalInterval = min(max(keepAlive/2, minWillRenewalInterval), maxWillRenewalInterval)
+	}
+	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
+}
+
+// checkWillPermission returns nil unless the connection has a will that its current token does not permit.
+func (c *connection) checkWillPermission() *packet.Error {
+	if !c.will.isPending || c.CanPublish(c.will.topic) {
+		return nil
+	}
+	return packet.NewError(packet.ReasonNotAuthorized, "the token does not permit the will on topic %.256q", c.will.topic)
+}
+
+// getWillDelay returns the time from the end of the connection to the will, which is due when the session ends.
+func (c *connection) getWillDelay() time.Duration { return min(c.will.delay, c.session.expiry) }
+
+func (c *connection) getWillLease() time.Duration {
+	return c.will.renewalInterval + willLeaseSlack + c.getWillDelay()
+}
+
+// storeWill follows the claim of the session, so a later connection always finds the will. If that one
+// has cancelled it already, the creation conflicts.
+func (h *handshake) storeWill() {
+	content := h.willContent
+	if content == nil {
+		h.accept()
+		return
+	}
+	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
+	h.server.proposeRecord(h.will.shard, wire.RecordCommand{
+		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
+		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
+	}, func(answer result) {
+		if h.will.version = answer.position; answer.isAcknowledged() {
+			h.accept()
+		} else {
+			h.abort("store the will", answer.status)
+		}
+	})
+}
+
+func (c *connection) scheduleWillRenewal() {
+	if c.will.isPending && !c.IsClosed() {
+		c.server.schedulePeriodic(c.will.renewalInterval, c.renewWill)
+	}
+}
+
+func (c *connection) renewWill() {
+	if c.IsClosed() || c.will.isDiscarded {
+		return
+	}
+	renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillLease(), isObsolete: c.IsClosed}
+	renewal.send(c.will.version, func(answer result) {
+		switch {
+		case answer.isAcknowledged():
+			c.will.version = answer.position
+			c.scheduleWillRenewal()
+		case answer.status == wire.StatusConflict && !c.will.isDiscarded:
+			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
+		default:
+			c.server.schedule(maxRetryDelay, c.renewWill)
+		}
+	})
+}
+
+// willRenewal sets the remaining time of a will.
+type willRenewal struct {
+	server     *Server
+	shard      wire.ShardID
+	token      uint64
+	timeToLive time.Duration
+	// isObsolete, if set, reports that a later renewal must not be overwritten.
+	isObsolete func() bool
+}
+
+// send follows changes of the version. It ends with a conflict if the will is no longer pending.
+func (r willRenewal) send(version wire.Position, done func(answer result)) {
+	command := wire.RecordCommand{Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version, TimeToLiveMillis: uint64(r.timeToLive.Milliseconds())}
+	r.server.proposeRecord(r.shard, command, func(answer result) {
+		if answer.status == wire.StatusConflict && len(answer.value) > 0 && (r.isObsolete == nil || !r.isObsolete()) {
+			r.send(answer.position, done)
+		} else {
+			done(answer)
+		}
+	})
+}
+
+// endWill publishes or cancels a will now. A will that has ended already counts as acknowledged.
+func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done func(status wire.Status)) {
+	s := c.server
+	finish := func(answer result) {
+		if answer.status == wire.StatusConflict {
+			answer.status = wire.StatusAcknowledged
+		}
+		done(answer.status)
+	}
+	if isDue {
+		willRenewal{server: s, shard: shard, token: token}.send(wire.Position{}, func(answer result) {
+			if answer.status == wire.StatusConflict && answer.position.IsZero() {
+				c.endWill(shard, token, false, done) // The will has not been created yet.
+			} else {
+				finish(answer)
+			}
+		})
+		return
+	}
+	// An empty record, unlike a deletion, also stops a creation that is still on its way.
+	s.proposeRecord(shard, wire.RecordCommand{
+		Operation: wire.RecordPut, Key: formatWillKey(token), Owner: c.getRecordOwner(), TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
+	}, finish)
+}
+
+// settleWill ends or schedules the will of a closed connection.
+func (c *connection) settleWill(done func()) {
+	switch {
+	case !c.will.isPending || !c.session.isOwned || c.will.isDiscarded:
+		done()
+	case c.phase == phaseRefused:
+		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
+	default:
+		renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillDelay()}
+		renewal.send(c.will.version, func(answer result) {
+			c.will.isDelayed = renewal.timeToLive > 0
+			c.will.isPending = c.will.isDelayed || !answer.isAcknowledged()
+			done()
+		})
+	}
+}
+
+// discardWill cancels the will at once. The connection's last publishes can take longer than the will's lease.
+func (c *connection) discardWill() {
+	if !c.will.isPending || c.will.isDiscarded {
+		return
+	}
+	c.will.isDiscarded, c.will.isCancelling = true, true
+	c.cancelWill(c.server.clock.Now+outageTimeout, func() {
+		c.will.isCancelling = false
+		c.continueClosing()
+	})
+}
+
+func (c *connection) cancelWill(deadline time.Duration, done func()) {
+	s := c.server
+	c.endWill(c.will.shard, c.session.token, false, func(status wire.Status) {
+		c.will.isPending = status != wire.StatusAcknowledged
+		if c.will.isPending && s.clock.Now < deadline {
+			s.schedule(maxRetryDelay, func() { c.cancelWill(deadline, done) })
+		} else {
+			done()
+		}
+	})
+}

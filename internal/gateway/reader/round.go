@@ -1,0 +1,135 @@
+package reader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// UnreachableTimeout is the time for which an unreachable replica prevents a report of loss, since it may
+	// hold the messages that the others lack. After a generation reset it is most likely dead.
+	UnreachableTimeout        = time.Minute
+	earlierGenerationTimeout  = 5 * time.Second
+	unreachableRecordDuration = time.Hour
+
+	stallCheckInterval = 50 * time.Millisecond
+)
+
+// Round asks each replica of a shard once for the messages after one cursor. The zero value is not started.
+type Round struct {
+	// Peer is the replica that was asked last.
+	Peer *link.Peer
+
+	shard     wire.ShardID
+	replicas  []wire.NodeID
+	nextIndex int
+	// changeCount is the shard's count when replicas was copied.
+	changeCount uint64
+	isStarted   bool
+	// IsEarlierGeneration is set if the cursor is from before the shard's last generation reset.
+	IsEarlierGeneration bool
+	// IsInconclusive is set, by the tier too, once a replica could not tell whether it has the messages.
+	IsInconclusive bool
+	// wasPeerSlow is IsSlow(Peer) at the time of the request.
+	wasPeerSlow bool
+}
+
+// IsStarted reports whether StartRound was called since the last Reset.
+func (round *Round) IsStarted() bool { return round.isStarted }
+
+// Reset ends the round, and keeps its memory for the next.
+func (round *Round) Reset() { *round = Round{replicas: round.replicas[:0]} }
+
+// Repeat asks the same replicas again.
+func (round *Round) Repeat() { round.nextIndex = 0 }
+
+// IsSlow reports whether peer is slow or silent, compared with the other brokers.
+func IsSlow(peer *link.Peer) bool { return peer.IsSuspected() || peer.IsQuarantined() }
+
+// StartRound lists the replicas for a cursor of generation. The source is first: its answer is ordered
+// with the feed, so a reader that reaches its head has caught up. Slow or silent replicas are last.
+func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Generation) {
+	state, shardRoute := &r.shards[shard], r.routes.GetRoute(shard)
+	round.Reset()
+	round.shard, round.changeCount, round.isStarted = shard, state.changeCount, true
+	round.IsEarlierGeneration = generation < shardRoute.Generation
+	if state.source != nil {
+		round.replicas = append(round.replicas, state.source.Info.ID)
+	}
+	for _, id := range shardRoute.Replicas {
+		if !slices.Contains(round.replicas, id) {
+			round.replicas = append(round.replicas, id)
+		}
+	}
+	slices.SortStableFunc(round.replicas, func(a, b wire.NodeID) int { return r.getPriority(shard, b) - r.getPriority(shard, a) })
+}
+
+// getPriority is highest for the replica to ask first.
+func (r *Reader) getPriority(shard wire.ShardID, id wire.NodeID) int {
+	switch peer := r.links.GetPeer(id); {
+	case peer == nil || IsSlow(peer):
+		return -1
+	case peer == r.shards[shard].source:
+		return int(rankCommitPoint) + 1
+	}
+	return int(r.rankBroker(shard, id))
+}
+
+// SelectNextReplica sets round.Peer, and returns false at the end of the round.
+func (r *Reader) SelectNextReplica(round *Round) bool {
+	timeout := UnreachableTimeout
+	if round.IsEarlierGeneration {
+		timeout = earlierGenerationTimeout
+	}
+	for round.nextIndex < len(round.replicas) {
+		id := round.replicas[round.nextIndex]
+		round.nextIndex++
+		round.Peer = r.links.GetPeer(id)
+		switch {
+		case round.Peer == nil:
+			round.IsInconclusive = r.noteUnreachable(id) < timeout || round.IsInconclusive
+		case IsSlow(round.Peer) && round.nextIndex > 1 && r.clock.Now < r.shards[round.shard].changedAt+SettleDelay:
+			// Just after a failover, another replica will have the messages before a slow one answers.
+			round.IsInconclusive = true
+		default:
+			round.wasPeerSlow = IsSlow(round.Peer)
+			return true
+		}
+	}
+	return false
+}
+
+// ProvesLoss reports whether a finished round without the messages shows that no replica has them. Only a
+// working shard, which has an open feed, has a complete list of replicas.
+func (r *Reader) ProvesLoss(round *Round, hasOpenFeed bool) bool {
+	return hasOpenFeed && !round.IsInconclusive && round.changeCount == r.shards[round.shard].changeCount
+}
+
+// IsStallCheckDue reports, at most once in stallCheckInterval, that the tier should abandon the requests whose
+// rounds are stalled. It needs no wake-up besides the link's ticks, which are what finds a peer slow.
+func (r *Reader) IsStallCheckDue() bool {
+	if r.clock.Now < r.nextStallCheckAt {
+		return false
+	}
+	r.nextStallCheckAt = r.clock.Now + stallCheckInterval
+	return true
+}
+
+// IsStalled reports whether round.Peer has become slow or silent since its request. A new round asks it last, and
+// then waits for its answer, so a replica that alone has the messages is still heard.
+func (round *Round) IsStalled() bool { return !round.wasPeerSlow && IsSlow(round.Peer) }
+
+// noteUnreachable returns how long the node has been unreachable.
+func (r *Reader) noteUnreachable(id wire.NodeID) time.Duration {
+	now := r.clock.Now
+	since, found := r.unreachableSince[id]
+	if !found {
+		maps.DeleteFunc(r.unreachableSince, func(_ wire.NodeID, since time.Duration) bool { return now-since > unreachableRecordDuration })
+		since, r.unreachableSince[id] = now, now
+	}
+	return now - since
+}

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+	"net"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/telemetry"
+)
+
+func TestOverviewSumsTheNodesThatAnswer(t *testing.T) {
+	serveActivity := func(name, topic string, latency time.Duration) *httptest.Server {
+		activity := &Activity{Name: name, Traffic: Traffic{DeliveriesPerSecond: 10, ConnectionCount: 2}}
+		activity.DeliveredTopics = []telemetry.Load{{Name: topic, MessageCount: 6}, {Name: "shared", MessageCount: 4}}
+		activity.DeliveryLatency.Observe(latency)
+		server := httptest.NewServer(NewActivityHandler(func(context.Context) (*Activity, error) { return activity, nil }))
+		t.Cleanup(server.Close)
+		return server
+	}
+	first := serveActivity("first", "a", time.Millisecond).Listener.Addr().String()
+	second := serveActivity("second", "b", 20*time.Millisecond).Listener.Addr().String()
+	getOverview := NewOverviewSource(Topology{
+		ListNodes: func(context.Context) (Health, []NodeOverview, error) {
+			return Health{}, []NodeOverview{
+				{Name: "first", Address: first}, {Name: "second", Address: second},
+				{Name: "replaced", Address: first}, {Name: "dead", Address: "dead:1"},
+			}, nil
+		},
+		DialNode: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == "dead:1" {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+
+	overview, err := getOverview(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if expected := (Traffic{DeliveriesPerSecond: 20, ConnectionCount: 4}); overview.Total != expected {
+		t.Errorf("Total = %+v, expected %+v", overview.Total, expected)
+	}
+	expectedTopics := []telemetry.Load{{Name: "shared", MessageCount: 8}, {Name: "a", MessageCount: 6}, {Name: "b", MessageCount: 6}}
+	if !slices.Equal(overview.DeliveredTopics, expectedTopics) {
+		t.Errorf("DeliveredTopics = %v, expected %v", overview.DeliveredTopics, expectedTopics)
+	}
+	if latency := overview.DeliveryLatency; latency.P50Milliseconds != 1 || latency.P99Milliseconds < 19 {
+		t.Errorf("DeliveryLatency = %+v, expected p50 = 1 and p99 near 20", latency)
+	}
+	for index, expected := range []string{"", "", `belongs to node "first"`, "no answer"} {
+		if node := overview.Nodes[index]; !strings.Contains(node.Error, expected) || (node.Error == "") != (expected == "") {
+			t.Errorf("error of node %s = %q, expected %q", node.Name, node.Error, expected)
+		}
+	}
+}
+
+func TestConcurrentViewersShareOneSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		callCount := 0
+		sample := shareCalls(func(ctx context.Context) (int, error) {
+			callCount++
+			time.Sleep(SampleWindow)
+			return callCount, ctx.Err()
+		})
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		var viewers sync.WaitGroup
+		for _, ctx := range []context.Context{cancelled, t.Context(), t.Context()} {
+			viewers.Go(func() {
+				if value, err := sample(ctx); value != 1 || err != nil {
+					t.Errorf("sample() = %d, %v, expected the result of the first call", value, err)
+				}
+			})
+			synctest.Wait()
+		}
+		viewers.Wait()
+	})
+}

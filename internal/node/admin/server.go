@@ -1,0 +1,140 @@
+// Package admin is a node's HTTP interface for operators: probes, metrics, profiles, the live page and
+// the cluster API.
+//
+// With credentials, only the probes, the metrics and the page's static files are served without the admin
+// token; none of them has text that a client chose. No other web site can use the interface through a
+// visitor's browser. Handlers run on net/http's goroutines and reach the event loop only through Node.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
+)
+
+// OverviewPath answers with an Overview after one sampling window.
+const OverviewPath = "/v1/overview"
+
+// probeTimeout limits /healthz and /readyz.
+const probeTimeout = 5 * time.Second
+
+// Node is what the probes ask of a node.
+type Node interface {
+	// CheckHealth fails if the event loop does not answer.
+	CheckHealth(ctx context.Context) error
+	// CheckReadiness returns the reason why the node must not be relied on yet.
+	CheckReadiness(ctx context.Context) error
+}
+
+// Config holds the parts of the interface.
+type Config struct {
+	Node    Node
+	Metrics prometheus.Gatherer
+	// GetOverview samples the whole cluster.
+	GetOverview func(ctx context.Context) (*Overview, error)
+	// ListProblems answers ProblemsPath.
+	ListProblems func(ctx context.Context) ([]string, error)
+	// ClusterAPI serves /v1/cluster/.
+	ClusterAPI http.Handler
+	// CheckToken verifies an admin token. If it is nil, no call needs one.
+	CheckToken func(token string) bool
+	// IsLoopback restricts the Host header to loopback names. A listener without credentials is
+	// protected only by its address, which a web site could reach by rebinding its own DNS name.
+	IsLoopback bool
+}
+
+// NewHandler returns the handler of the admin port.
+func NewHandler(config Config) http.Handler {
+	protected := http.NewServeMux()
+	protected.Handle("GET "+OverviewPath, newJSONHandler(config.GetOverview))
+	protected.Handle("GET "+ProblemsPath, newJSONHandler(config.ListProblems))
+	protected.Handle("/v1/cluster/", config.ClusterAPI)
+	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
+	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	protected.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /healthz", newProbeHandler(config.Node.CheckHealth))
+	mux.Handle("GET /readyz", newProbeHandler(config.Node.CheckReadiness))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
+	addPage(mux)
+	mux.Handle("/", config.requireToken(protected))
+
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		header := response.Header()
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-store")
+		if err := config.checkSite(request); err != nil {
+			http.Error(response, err.Error(), http.StatusForbidden)
+			return
+		}
+		mux.ServeHTTP(response, request)
+	})
+}
+
+// checkSite refuses a request that a browser makes for another web site.
+func (c *Config) checkSite(request *http.Request) error {
+	if c.IsLoopback && !eventloop.IsLoopbackHost(request.Host) {
+		return fmt.Errorf("host %q is refused: this admin port answers only to localhost and loopback addresses", request.Host)
+	}
+	if origin := request.Header.Get("Origin"); origin != "" {
+		if parsed, err := url.Parse(origin); err != nil || parsed.Host != request.Host {
+			return fmt.Errorf("origin %q is refused: it is not this admin port", origin)
+		}
+	}
+	// Images and links carry no Origin. A link to the live page is harmless; one to a profile is not.
+	if site := request.Header.Get("Sec-Fetch-Site"); strings.HasSuffix(site, "-site") && request.URL.Path != "/" {
+		return fmt.Errorf("a %s request for %s is refused", site, request.URL.Path)
+	}
+	return nil
+}
+
+func (c *Config) requireToken(handler http.Handler) http.Handler {
+	if c.CheckToken == nil {
+		return handler
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		if !strings.EqualFold(scheme, "Bearer") || !c.CheckToken(token) {
+			response.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(response, "this call needs the cluster's admin token (--admin-token, --admin-token-file or $HIVELANE_ADMIN_TOKEN)", http.StatusUnauthorized)
+			return
+		}
+		handler.ServeHTTP(response, request)
+	})
+}
+
+func newProbeHandler(check func(context.Context) error) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
+		defer cancel()
+		if err := check(ctx); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(response, "ok")
+	}
+}
+
+func newJSONHandler[T any](getValue func(context.Context) (T, error)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		value, err := getValue(request.Context())
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		response.Header().Set("Content-Type", "application/json")
+		// An error here means that the client has gone.
+		_ = json.NewEncoder(response).Encode(value)
+	}
+}

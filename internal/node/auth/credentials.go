@@ -1,0 +1,183 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/textfile"
+)
+
+// The files of a node's credentials directory.
+const (
+	peerCAFile            = "peer-ca.pem"
+	peerCertificateFile   = "peer-cert.pem"
+	peerKeyFile           = "peer-key.pem"
+	serverCertificateFile = "server-cert.pem"
+	serverKeyFile         = "server-key.pem"
+	tokenKeysFile         = "token-keys.pem"
+	adminTokenFile        = "admin-token"
+)
+
+const (
+	// PeerName is the DNS name that the certificate of every node must have. It marks a certificate
+	// as a node's, whatever else its CA signs, and does not depend on addresses, which change.
+	PeerName = "node.hivelane.internal"
+
+	minAdminTokenBytes = 16
+)
+
+// Config says where a node finds its credentials.
+type Config struct {
+	// Directory holds the certificates, the token keys and the admin token.
+	Directory string
+	// JWKSURL, if set, is an https URL whose keys verify tokens instead of the directory's.
+	JWKSURL string
+	// Issuer and Audience, if set, must match a token's "iss" and "aud" claims. JWKSURL needs Audience.
+	Issuer, Audience string
+	Logger           *slog.Logger
+
+	// httpClient fetches the JWKS. Tests set it to trust their server.
+	httpClient *http.Client
+}
+
+// Credentials holds a node's credentials. A replaced file takes effect within a second.
+type Credentials struct {
+	// ClientTLS is for the listeners that clients and operators connect to.
+	ClientTLS *tls.Config
+	// PeerTLS returns the current configuration for dialing and for accepting other nodes.
+	PeerTLS  func() *tls.Config
+	Verifier Verifier
+
+	adminTokenHashes *reloadable[[][sha256.Size]byte]
+	peer             *reloadable[peerCredentials]
+	server           *reloadable[*tls.Certificate]
+	keys             keySource
+	keyRemovals      chan struct{}
+	logger           *slog.Logger
+}
+
+type peerCredentials struct {
+	config           *tls.Config
+	expiry, caExpiry CertificateExpiry
+}
+
+// Load reads and checks a node's credentials. ctx bounds the periodic refresh of a JWKS.
+func Load(ctx context.Context, config Config) (*Credentials, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	getPath := func(name string) string { return filepath.Join(config.Directory, name) }
+	if _, err := textfile.Read(getPath(filepath.Join(NodeDirectory, peerCAFile))); err == nil {
+		return nil, fmt.Errorf("credentials directory %q holds a whole generated set: give nodes only %q", config.Directory, getPath(NodeDirectory))
+	}
+	peer, err := loadReloadable(config.Logger, parsePeerTLS, getPath(peerCAFile), getPath(peerCertificateFile), getPath(peerKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load peer certificate: %w", err)
+	}
+	server, err := loadReloadable(config.Logger, parseServerCertificate, getPath(serverCertificateFile), getPath(serverKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load server certificate: %w", err)
+	}
+	credentials := &Credentials{
+		peer: peer, server: server, keyRemovals: make(chan struct{}, 1), logger: config.Logger,
+		PeerTLS: func() *tls.Config { return peer.getValue().config },
+		ClientTLS: &tls.Config{
+			MinVersion:     tls.VersionTLS12,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return server.getValue(), nil },
+			// The event loop writes each batch whole, so small first records would only add overhead.
+			DynamicRecordSizingDisabled: true,
+		},
+	}
+	if credentials.adminTokenHashes, err = loadReloadable(config.Logger, parseAdminTokens, getPath(adminTokenFile)); err != nil {
+		return nil, fmt.Errorf("load admin token: %w", err)
+	}
+	if credentials.keys, err = loadKeys(ctx, config, &keyHistory{removals: credentials.keyRemovals}); err != nil {
+		return nil, fmt.Errorf("load token keys: %w", err)
+	}
+	credentials.Verifier = newVerifier(config, credentials.keys)
+	return credentials, nil
+}
+
+// CheckAdminToken reports whether token is a line of the admin token file, in constant time.
+func (c *Credentials) CheckAdminToken(token string) bool {
+	hash := sha256.Sum256([]byte(token))
+	matches := 0
+	for _, expected := range c.adminTokenHashes.getValue() {
+		matches |= subtle.ConstantTimeCompare(hash[:], expected[:])
+	}
+	return matches == 1
+}
+
+func parseAdminTokens(contents [][]byte) ([][sha256.Size]byte, error) {
+	var hashes [][sha256.Size]byte
+	for token := range strings.FieldsSeq(string(contents[0])) {
+		if len(token) < minAdminTokenBytes {
+			return nil, fmt.Errorf("a token has %d bytes, expected at least %d", len(token), minAdminTokenBytes)
+		}
+		hashes = append(hashes, sha256.Sum256([]byte(token)))
+	}
+	if len(hashes) == 0 {
+		return nil, errors.New("the file has no token")
+	}
+	return hashes, nil
+}
+
+func parseServerCertificate(contents [][]byte) (*tls.Certificate, error) {
+	certificate, err := tls.X509KeyPair(contents[0], contents[1])
+	if err != nil {
+		return nil, err
+	}
+	if time.Now().After(certificate.Leaf.NotAfter) {
+		return nil, fmt.Errorf("the certificate expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
+	}
+	return &certificate, nil
+}
+
+func parsePeerTLS(contents [][]byte) (peerCredentials, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(contents[0]) {
+		return peerCredentials{}, fmt.Errorf("%s has no PEM certificate", peerCAFile)
+	}
+	certificate, err := tls.X509KeyPair(contents[1], contents[2])
+	if err != nil {
+		return peerCredentials{}, err
+	}
+	// Other nodes would refuse a certificate that fails here, with a less helpful error.
+	intermediates := x509.NewCertPool()
+	intermediates.AppendCertsFromPEM(contents[1])
+	var chains [][]*x509.Certificate
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{DNSName: PeerName, Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if chains, err = certificate.Leaf.Verify(options); err != nil {
+			return peerCredentials{}, err
+		}
+	}
+	config := &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{certificate},
+		RootCAs:      roots,
+		ClientCAs:    roots,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ServerName:   PeerName,
+		// A server does not check the client's name by itself.
+		VerifyConnection:            func(state tls.ConnectionState) error { return state.PeerCertificates[0].VerifyHostname(PeerName) },
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+	// During a rotation of the CA, the chain that lasts longest counts.
+	chain := slices.MaxFunc(chains, func(a, b []*x509.Certificate) int {
+		return findExpiry("", a...).ExpiresAt.Compare(findExpiry("", b...).ExpiresAt)
+	})
+	issuers := chain[min(1, len(chain)-1):]
+	return peerCredentials{config: config, expiry: findExpiry("peer", chain[0]), caExpiry: findExpiry(peerCAName, issuers...)}, nil
+}

@@ -1,0 +1,143 @@
+// Package engine assembles the tiers of one node into the state machine that a driver runs. The
+// socket event loop and the simulator run the same Engine.
+package engine
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt"
+	"github.com/hivelane/hivelane/internal/gateway/native"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/peer/route"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxLocalRoundCount lets a message pass through all of a node's own tiers in one loop iteration,
+// and still returns to the sockets if the tiers keep each other busy.
+const maxLocalRoundCount = 4
+
+// Config holds a node's identity, dependencies and settings.
+type Config struct {
+	Self      wire.NodeInfo
+	Cluster   wire.Cluster
+	Directory wire.Directory
+	// IsUpgrading means that the cluster is not known to be finalized.
+	IsUpgrading bool
+	// Seeds are broker addresses, dialed while no broker of the directory is reachable.
+	Seeds   []string
+	Clock   *stream.Clock
+	Network stream.Network
+	Random  *rand.Rand
+	Logger  *slog.Logger
+	Broker  broker.Config
+	Gateway gateway.Config
+}
+
+// Engine is one node. A tier is nil if the node lacks its role. Only the driver's goroutine may use it.
+type Engine struct {
+	Links   *link.Manager
+	Routes  *route.Table
+	Broker  *broker.Broker
+	Ingress *ingress.Ingress
+	Egress  *egress.Egress
+	Filters *filterfeed.Feeds
+	Gateway *gateway.Gateway
+	// MQTT needs both the ingress and the egress role.
+	MQTT *mqtt.Server
+
+	clock *stream.Clock
+	tiers []stream.Machine
+}
+
+// New builds the tiers for config.Self.Roles.
+func New(config Config) *Engine {
+	clock, roles, logger := config.Clock, config.Self.Roles, config.Logger
+	e := &Engine{clock: clock, Links: link.New(link.Config{
+		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, IsUpgrading: config.IsUpgrading, Seeds: config.Seeds,
+		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
+	})}
+	if roles.Has(wire.RoleBroker) {
+		e.Broker = broker.New(broker.Dependencies{
+			Cluster: config.Cluster, Clock: clock, Network: config.Network, Links: e.Links, Random: config.Random, Logger: logger,
+		}, config.Broker)
+		e.tiers = append(e.tiers, e.Broker)
+	}
+	if !roles.Has(wire.RoleIngress | wire.RoleEgress) {
+		return e
+	}
+	e.Routes = route.New(e.Links, config.Cluster)
+	// A node without the ingress role still proposes its subscribers' checkpoints.
+	proposer := ingress.New(ingress.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
+	e.tiers = append(e.tiers, proposer)
+	if roles.Has(wire.RoleIngress) {
+		e.Ingress = proposer
+	}
+	if roles.Has(wire.RoleEgress) {
+		e.Egress = egress.New(egress.Config{
+			Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Random: config.Random, Logger: logger,
+			CanRelay: e.Broker == nil,
+		})
+		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Ingress: proposer})
+		e.tiers = append(e.tiers, e.Egress, e.Filters)
+	}
+	e.Gateway = gateway.New(gateway.Dependencies{
+		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
+		Routes: e.Routes, Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
+	}, config.Gateway)
+	// The gateway hands work to the other tiers, so it runs first.
+	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))
+	if e.Ingress != nil && e.Egress != nil {
+		e.MQTT = mqtt.New(e.Gateway, config.Random)
+		e.tiers = append(e.tiers, e.MQTT)
+	}
+	return e
+}
+
+// AcceptPeer is the stream.Acceptor for link connections.
+func (e *Engine) AcceptPeer(conn stream.Conn) stream.Handler { return e.Links.Accept(conn) }
+
+// AcceptClient is the stream.Acceptor for native clients of a node with the ingress or egress role.
+func (e *Engine) AcceptClient(conn stream.Conn) stream.Handler { return native.Accept(e.Gateway, conn) }
+
+// CountMessages returns the sum of the messages that each tier has handled.
+func (e *Engine) CountMessages() (count uint64) {
+	if e.Broker != nil {
+		count += e.Broker.CountMessages()
+	}
+	if e.Ingress != nil {
+		count += e.Ingress.CountMessages()
+	}
+	if e.Egress != nil {
+		count += e.Egress.CountMessages()
+	}
+	return count
+}
+
+// Poll implements stream.Machine.
+func (e *Engine) Poll() time.Duration {
+	linkDeadline := e.Links.Poll()
+	if e.Routes != nil {
+		e.Routes.Poll(e.clock.Now)
+	}
+	for range maxLocalRoundCount {
+		e.Links.DeliverLocalFrames()
+		deadline := linkDeadline
+		for _, tier := range e.tiers {
+			deadline = min(deadline, tier.Poll())
+		}
+		if !e.Links.HasLocalFrames() {
+			return min(deadline, e.Links.FlushDueFrames())
+		}
+	}
+	e.Links.FlushDueFrames()
+	return e.clock.Now
+}

@@ -1,0 +1,108 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	minDialBackoff = 20 * time.Millisecond
+	maxDialBackoff = 500 * time.Millisecond
+	// demandDuration is how long an on-demand link outlives the last Connect call for it.
+	demandDuration = time.Minute
+)
+
+// dialTarget is an address that this node keeps a session with.
+type dialTarget struct {
+	address string
+	// node is the incarnation that is expected or was last seen at the address.
+	node wire.NodeID
+	// The reasons to dial: a seed, a broker in the directory, or a Connect call.
+	isSeed, isListed bool
+	demandedUntil    time.Duration
+
+	// isMisdirected is set while another node answers at the address. The dialer then withholds its handshake until
+	// checkAnswer, or each redial would replace its session with that node.
+	isMisdirected bool
+
+	// isActive is set from the dial to the end of its session.
+	isActive   bool
+	session    *Peer
+	backoff    time.Duration
+	nextDialAt time.Duration
+}
+
+func (t *dialTarget) setNode(node wire.NodeID) {
+	if t.node != node {
+		t.node, t.backoff, t.nextDialAt = node, 0, 0
+	}
+}
+
+// Connect links to a node that is not a broker. The link is closed a minute after the last call.
+func (m *Manager) Connect(id wire.NodeID, address string) {
+	target := m.ensureTarget(address)
+	target.demandedUntil = m.clock.Now + demandDuration
+	target.setNode(id)
+	m.dialIfDue(target)
+}
+
+func (m *Manager) ensureTarget(address string) *dialTarget {
+	for _, target := range m.targets {
+		if target.address == address {
+			return target
+		}
+	}
+	target := &dialTarget{address: address}
+	m.targets = append(m.targets, target)
+	return target
+}
+
+func (m *Manager) hasBroker() bool {
+	return slices.ContainsFunc(m.sessions, func(peer *Peer) bool {
+		return peer.state == sessionEstablished && peer.Info.Roles.Has(wire.RoleBroker)
+	})
+}
+
+func (m *Manager) dialTargets() {
+	hasBroker := m.hasBroker()
+	// An observer of a closing session may call Connect, which appends to m.targets.
+	for index := 0; index < len(m.targets); index++ { //nolint:intrange // The list can grow during the loop.
+		switch target := m.targets[index]; {
+		case target.isListed || m.clock.Now < target.demandedUntil || target.isSeed && !hasBroker:
+			m.dialIfDue(target)
+		case target.session != nil && target.demandedUntil != 0:
+			target.demandedUntil = 0
+			target.session.close(errUnusedSession)
+		}
+	}
+	m.targets = slices.DeleteFunc(m.targets, func(target *dialTarget) bool {
+		return !target.isListed && !target.isSeed && !target.isActive && m.clock.Now >= target.demandedUntil
+	})
+}
+
+func (m *Manager) dialIfDue(target *dialTarget) {
+	if target.isActive || m.clock.Now < target.nextDialAt || m.peers[target.node] != nil {
+		return
+	}
+	target.isActive = true
+	accept := func(conn stream.Conn) stream.Handler {
+		target.session = m.openSession(conn, target)
+		return target.session
+	}
+	m.config.Network.DialPeer(target.address, accept, func(err error) {
+		m.config.Logger.Debug("dial failed", "address", target.address, "error", err)
+		m.endDial(target, false)
+	})
+}
+
+func (m *Manager) endDial(target *dialTarget, wasEstablished bool) {
+	target.isActive, target.session = false, nil
+	target.backoff = min(max(2*target.backoff, minDialBackoff), maxDialBackoff)
+	if wasEstablished {
+		target.backoff = minDialBackoff
+	}
+	target.nextDialAt = m.clock.Now + target.backoff/2 + time.Duration(m.config.Random.Int64N(int64(target.backoff)))
+}

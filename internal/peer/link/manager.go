@@ -1,0 +1,168 @@
+// Package link keeps one session with each peer node: it dials, checks the cluster and the protocol
+// version, detects failures and slow hosts, spreads the broker directory, and dispatches frames to the tiers.
+//
+// A session delivers frames in order and without loss until it ends, and both ends notice its end.
+// No frame is dispatched later than wire.MaxLinkAge after it was sent. The package is sans-I/O and
+// runs on the driver's goroutine.
+package link
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Config holds a Manager's identity and dependencies.
+type Config struct {
+	Self      wire.NodeInfo
+	ClusterID uint64
+	Directory wire.Directory
+	// IsUpgrading means that the cluster is not known to be finalized.
+	IsUpgrading bool
+	// Seeds are broker addresses that a gateway dials while no broker is linked.
+	Seeds   []string
+	Clock   *stream.Clock
+	Network stream.Network
+	Random  *rand.Rand
+	Logger  *slog.Logger
+}
+
+// Observer is told when a session starts and ends. A session ends before its successor starts.
+type Observer interface {
+	HandlePeerUp(peer *Peer)
+	HandlePeerDown(peer *Peer)
+}
+
+// FrameHandler processes one frame. body is valid only during the call. An error ends the session.
+type FrameHandler func(peer *Peer, body []byte) error
+
+// Statistics are a Manager's counters.
+type Statistics struct {
+	PeerCount      int
+	TimeoutCount   uint64
+	RejectionCount uint64
+	// QuarantineCount is the number of quarantines so far. QuarantinedMachine names the host in quarantine, if any.
+	QuarantineCount    uint64
+	QuarantinedMachine string
+	// QueueingDelay is the upper quartile of the time that frames from other nodes wait in queues, and FlushInterval the
+	// resulting shortest time between two writes of a link.
+	QueueingDelay, FlushInterval time.Duration
+}
+
+// Manager owns a node's sessions.
+type Manager struct {
+	config    Config
+	clock     *stream.Clock
+	handlers  [256]FrameHandler
+	observers []Observer
+	prefetch  prefetchState
+
+	isFinalized bool
+
+	// sessions includes those in their handshake; peers has the established ones.
+	sessions []*Peer
+	peers    map[wire.NodeID]*Peer
+	loopback loopback
+
+	targets   []*dialTarget
+	directory wire.Directory
+	// directoryRequestedAt spaces the requests, so that one broker answers rather than all of them.
+	directoryRequestedAt time.Duration
+
+	detector   detector
+	hostTable  hostTable
+	queueing   queueingMeter
+	pacer      pacer
+	statistics Statistics
+}
+
+// New returns a Manager that starts to dial in its first Poll.
+func New(config Config) *Manager {
+	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer), isFinalized: !config.IsUpgrading}
+	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
+	m.detector.nextTickAt = m.clock.Now
+	m.Handle(wire.TypeHeartbeat, m.handleHeartbeat)
+	m.Handle(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
+	m.Handle(wire.TypeDirectory, m.handleDirectory)
+	m.Handle(wire.TypeFinalized, m.handleFinalized)
+	// A broker gets its directory from the catalog, and would only cross its peers' dials.
+	if !config.Self.Roles.Has(wire.RoleBroker) {
+		for _, address := range config.Seeds {
+			m.ensureTarget(address).isSeed = true
+		}
+	}
+	m.adoptDirectory(config.Directory)
+	return m
+}
+
+// Self returns this node's description.
+func (m *Manager) Self() wire.NodeInfo { return m.config.Self }
+
+// Handle registers the only handler of a frame type. Frames without a handler are skipped, so that a
+// later version can add types.
+func (m *Manager) Handle(frameType wire.Type, handler FrameHandler) {
+	if m.handlers[frameType] != nil {
+		invariant.Panicf("frame type %d already has a handler", frameType)
+	}
+	m.handlers[frameType] = handler
+}
+
+// Observe adds an observer. Observers are called in the order in which they were added.
+func (m *Manager) Observe(observer Observer) { m.observers = append(m.observers, observer) }
+
+// GetPeer returns the session with a node, or nil.
+func (m *Manager) GetPeer(id wire.NodeID) *Peer { return m.peers[id] }
+
+// GetStatistics returns the current counters.
+func (m *Manager) GetStatistics() Statistics {
+	statistics := m.statistics
+	statistics.PeerCount = len(m.peers)
+	statistics.QueueingDelay, statistics.FlushInterval = m.queueing.delay, m.pacer.interval
+	if h := m.hostTable.quarantined; h != nil {
+		statistics.QuarantinedMachine = h.machine
+	}
+	return statistics
+}
+
+// Accept is the stream.Acceptor for connections that a peer dialed.
+func (m *Manager) Accept(conn stream.Conn) stream.Handler { return m.openSession(conn, nil) }
+
+// Poll runs the timers and returns the next deadline.
+func (m *Manager) Poll() time.Duration {
+	if m.loopback.peer == nil {
+		m.openLoopback()
+	}
+	if m.clock.Now >= m.detector.nextTickAt {
+		m.sessions = slices.DeleteFunc(m.sessions, (*Peer).IsClosed)
+		m.checkSessions()
+		if m.queueing.finishWindow(m.clock.Now) {
+			m.adaptFlushInterval()
+		}
+		m.dialTargets()
+	}
+	return m.detector.nextTickAt
+}
+
+func (m *Manager) addPeer(peer *Peer) {
+	peer.state = sessionEstablished
+	// A handshake may have waited out a whole fault, which is not jitter.
+	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
+	peer.liveness.roundTrip.startedAt = m.clock.Now
+	peer.liveness.host = m.findHost(peer)
+	m.peers[peer.Info.ID] = peer
+	for _, observer := range m.observers {
+		observer.HandlePeerUp(peer)
+	}
+}
+
+func (m *Manager) removePeer(peer *Peer) {
+	delete(m.peers, peer.Info.ID)
+	for _, observer := range m.observers {
+		observer.HandlePeerDown(peer)
+	}
+}

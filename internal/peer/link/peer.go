@@ -1,0 +1,260 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxHandshakeBytes keeps a connection that has not named its cluster from holding a large buffer.
+const maxHandshakeBytes = 8 << 10
+
+var (
+	errDuplicateSession = errors.New("the node has another session")
+	errUnusedSession    = errors.New("the link is no longer used")
+)
+
+type sessionState uint8
+
+const (
+	sessionHandshaking sessionState = iota
+	sessionEstablished
+	sessionClosed
+)
+
+// sendQueue is the part of a stream.Conn that the in-memory session also has.
+type sendQueue interface {
+	Buffer(sizeHint int) []byte
+	Commit(buffer []byte, urgency stream.Urgency)
+	QueuedBytes() int
+}
+
+// Frame is anything that appends itself to a buffer as a whole frame.
+type Frame interface {
+	Append(buffer []byte) []byte
+}
+
+// Peer is one session with a node. Once it is closed, writes are discarded.
+type Peer struct {
+	queue sendQueue
+	clock *stream.Clock
+	// trafficBytes were sent or received since the last tick. The other two are what the last Buffer
+	// and the last HandleData have counted already.
+	trafficBytes, bufferedBytes, unconsumedBytes int
+	state                                        sessionState
+
+	// Info describes the node.
+	Info wire.NodeInfo
+	// version is the negotiated peer protocol version.
+	version int
+
+	manager  *Manager
+	conn     stream.Conn
+	isDialer bool
+	// isDown is set by SetDownBrokers.
+	isDown bool
+	// target is set if this node dialed, unless checkAnswer has released it.
+	target   *dialTarget
+	liveness liveness
+	paced    pacedQueue
+}
+
+// Buffer returns the tail of the send queue, as stream.Conn.Buffer does.
+func (p *Peer) Buffer(sizeHint int) []byte {
+	buffer := p.queue.Buffer(sizeHint)
+	p.bufferedBytes = len(buffer)
+	return buffer
+}
+
+// Commit queues whole frames, as stream.Conn.Commit does.
+func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
+	p.trafficBytes += len(buffer) - p.bufferedBytes
+	p.queue.Commit(buffer, urgency)
+}
+
+// Send queues a small frame for an immediate write. frame escapes to the heap, so the message path
+// uses Buffer and Commit.
+func (p *Peer) Send(frame Frame) { p.Commit(frame.Append(p.Buffer(0)), stream.Immediate) }
+
+// QueuedBytes returns the size of the send queue.
+func (p *Peer) QueuedBytes() int { return p.queue.QueuedBytes() }
+
+// GetMaxFrameAge bounds the time that the frame being dispatched has spent on the link.
+func (p *Peer) GetMaxFrameAge() time.Duration {
+	if p.conn == nil {
+		return 0
+	}
+	return p.clock.Now - p.liveness.echoedAt
+}
+
+// IsClosed reports whether the session has ended.
+func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
+
+func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
+	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil}
+	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.Now, m.clock.Now
+	peer.paced.peer = peer
+	m.sessions = append(m.sessions, peer)
+	if target == nil || !target.isMisdirected {
+		peer.sendHandshake()
+	}
+	return peer
+}
+
+func (p *Peer) sendHandshake() {
+	m := p.manager
+	p.Send(&wire.Handshake{
+		MinVersion: uint16(m.getMinVersion()), MaxVersion: wire.PeerProtocolVersion,
+		ClusterID: m.config.ClusterID, Node: m.config.Self,
+	})
+}
+
+// HandleData implements stream.Handler.
+func (p *Peer) HandleData(data []byte) int {
+	p.liveness.lastReceivedAt = p.clock.Now
+	if age := p.GetMaxFrameAge(); age > wire.MaxLinkAge {
+		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
+	}
+	// A large frame counts while it arrives, since it delays the heartbeats behind it meanwhile.
+	p.trafficBytes += len(data) - p.unconsumedBytes
+	consumedBytes, unprefetchedBytes := 0, len(data)
+	for p.state != sessionClosed {
+		if len(data)-consumedBytes <= unprefetchedBytes {
+			unprefetchedBytes = p.manager.prefetchFrames(data[consumedBytes:])
+		}
+		limitBytes := wire.MaxPeerBodyBytes
+		if p.state == sessionHandshaking {
+			limitBytes = maxHandshakeBytes
+		}
+		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], limitBytes)
+		if err == nil && frameBytes == 0 {
+			p.unconsumedBytes = len(data) - consumedBytes
+			return consumedBytes
+		}
+		if err == nil {
+			err = p.dispatchFrame(frameType, body)
+		}
+		if err != nil {
+			p.reject(err)
+		}
+		consumedBytes += frameBytes
+	}
+	return len(data)
+}
+
+func (p *Peer) dispatchFrame(frameType wire.Type, body []byte) error {
+	if p.state == sessionHandshaking {
+		return p.handleHandshake(frameType, body)
+	}
+	if handler := p.manager.handlers[frameType]; handler != nil {
+		return handler(p, body)
+	}
+	return nil
+}
+
+// HandleDrain implements stream.Handler.
+func (p *Peer) HandleDrain() {}
+
+// HandleClose implements stream.Handler.
+func (p *Peer) HandleClose(err error) { p.close(err) }
+
+func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
+	m := p.manager
+	if frameType != wire.TypeHandshake {
+		return fmt.Errorf("first frame has type %d, expected a handshake (%d)", frameType, wire.TypeHandshake)
+	}
+	var handshake wire.Handshake
+	if err := handshake.Decode(body); err != nil {
+		return err
+	}
+	p.Info = handshake.Node
+	if p.isDialer {
+		isHandshakeWithheld := p.target.isMisdirected
+		// A node of another cluster goes on to the rejection, which both ends log.
+		if handshake.ClusterID == m.config.ClusterID && !m.checkAnswer(p) {
+			p.close(errOtherNode)
+			return nil
+		}
+		if isHandshakeWithheld {
+			p.sendHandshake()
+		}
+	}
+	p.isDown = slices.Contains(m.hostTable.downBrokers, p.Info.ID)
+	version, err := wire.NegotiateVersion(m.getMinVersion(), int(handshake.MinVersion), int(handshake.MaxVersion))
+	switch {
+	case err != nil:
+		return err
+	case handshake.ClusterID != m.config.ClusterID:
+		return fmt.Errorf("the node belongs to cluster %016x, and this node to cluster %016x", handshake.ClusterID, m.config.ClusterID)
+	case p.Info.ID == 0:
+		return errors.New("the node's ID is 0")
+	}
+	p.version = version
+	if existing := m.peers[p.Info.ID]; existing != nil {
+		if !p.supersedes(existing) {
+			p.close(errDuplicateSession)
+			return nil
+		}
+		existing.close(errDuplicateSession)
+	}
+	m.config.Logger.Debug("peer linked", "peer", p.Info.Name, "peer_id", p.Info.ID)
+	m.detector.notePeerReturn(p.Info.ID, m.clock.Now)
+	m.sendHeartbeat(p)
+	if m.isFinalized {
+		p.sendFinalized()
+	}
+	m.addPeer(p)
+	return nil
+}
+
+// supersedes decides between two sessions with one node, alike at both ends: a redial replaces the
+// dialer's earlier session, and of two crossed dials the one by the lower NodeID stays.
+func (p *Peer) supersedes(existing *Peer) bool {
+	self := p.manager.config.Self.ID
+	if p.Info.ID == self {
+		return false
+	}
+	return p.isDialer == existing.isDialer || p.isDialer == (self < p.Info.ID)
+}
+
+func (p *Peer) reject(err error) {
+	p.manager.statistics.RejectionCount++
+	p.manager.config.Logger.Error("peer rejected", "peer", p.Info.Name, "address", p.conn.RemoteAddress(), "error", err)
+	p.close(err)
+}
+
+func (p *Peer) close(cause error) {
+	previousState := p.state
+	if previousState == sessionClosed {
+		return
+	}
+	p.state = sessionClosed
+	if previousState == sessionEstablished {
+		cause = p.addSocketState(cause)
+	}
+	p.conn.Close()
+	if p.target != nil {
+		p.manager.endDial(p.target, previousState == sessionEstablished)
+	}
+	if previousState == sessionEstablished {
+		p.manager.config.Logger.Info("peer lost", "peer", p.Info.Name, "peer_id", p.Info.ID, "cause", cause)
+		p.manager.removePeer(p)
+	}
+}
+
+// addSocketState appends what shows where the bytes of a silent link were. If the other end has closed the
+// socket, the driver has done so already.
+func (p *Peer) addSocketState(cause error) error {
+	describer, hasSocket := p.conn.(stream.SocketDescriber)
+	if !hasSocket {
+		return cause
+	}
+	if description := describer.DescribeSocket(); description != "" {
+		cause = fmt.Errorf("%w [%s]", cause, description)
+	}
+	return fmt.Errorf("%w [paced_bytes=%d]", cause, len(p.paced.held))
+}

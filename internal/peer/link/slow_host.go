@@ -1,0 +1,242 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Each node compares its round trips to the brokers on other hosts. A round trip includes both directions,
+// the send queues and the broker's event loop. A host is slow if its round trip is far above the median,
+// so congestion of the whole network, or of this node, makes no host slow (journal/slow-nodes.md).
+//
+// A slow host is suspected at once, and quarantined if it stays slow. Both are opinions of this node:
+// they select routes, and a majority of a group must share them to replace its leader.
+
+const (
+	// A round trip is slow above failover.SlowRoundTrip plus slowFactor times the median host's recent peak.
+	slowFactor = 3
+	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
+	// one link at a time, and only the peaks show that it affects all hosts alike.
+	peakMemory = time.Second
+	// maxRememberedPeak is about a TCP retransmission. A node that was slow itself has measured seconds to every
+	// host, and would not recognize the next slow host until those had decayed.
+	maxRememberedPeak = 250 * time.Millisecond
+	// minSaturatedBytes per peakMemory is about 4 Mbit/s. Less traffic never excuses the first host that is slow.
+	minSaturatedBytes = 512 << 10
+	// A host's slowTime falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
+	recoveryDivisor = 4
+	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
+	// doubles each time, until the host has been out of quarantine for maxQuarantineDuration.
+	minQuarantineDuration = 30 * time.Second
+	maxQuarantineDuration = 8 * time.Minute
+)
+
+// roundTripMeter measures one session.
+type roundTripMeter struct {
+	// latest and previous are the round trips of the last two echoes.
+	latest, previous time.Duration
+	// startedAt is the end of the handshake or of this node's last pause. Earlier heartbeats are not measured.
+	startedAt time.Duration
+}
+
+func (r *roundTripMeter) addEcho(now time.Duration, heartbeat *wire.Heartbeat) {
+	if heartbeat.Echo >= r.startedAt {
+		r.previous = r.latest
+		r.latest = now - heartbeat.Echo - heartbeat.EchoDelay
+	}
+}
+
+// getRoundTrip grows while an echo is overdue, so a blocked link is slow before its next heartbeat arrives.
+func (p *Peer) getRoundTrip() time.Duration {
+	meter := &p.liveness.roundTrip
+	echoAge := p.clock.Now - max(p.liveness.echoedAt, meter.startedAt)
+	// A clock waits for up to one heartbeat period before it is sent, and again before it is echoed.
+	overdue := echoAge - 2*p.manager.selectTiming(p).heartbeatPeriod
+	return max(min(meter.latest, meter.previous), overdue, 0)
+}
+
+// host is the state of the brokers with one machine label. It outlives their sessions.
+type host struct {
+	machine string
+	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
+	roundTrip, peak, measuredAt time.Duration
+	// recentBytes is the traffic with the host. It decays like peak. provenBytes is its maximum while the host was fast.
+	recentBytes, provenBytes int
+	// slowTime has been above 0 since slowSince. At confirmationDelay, the host is quarantined.
+	slowTime, slowSince, confirmationDelay time.Duration
+	suspectedUntil                         time.Duration
+	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
+	quarantineDuration, quarantinedUntil time.Duration
+}
+
+// hasNewLoad reports whether the host has far more traffic than the median host, and than it ever had while it
+// was fast. Another host might then be as slow with that load.
+func (h *host) hasNewLoad(medianBytes int) bool {
+	return h.recentBytes > 2*h.provenBytes+slowFactor*medianBytes
+}
+
+type hostTable struct {
+	hosts []*host
+	// quarantined is nil or the one host in quarantine, which began at quarantinedAt.
+	quarantined   *host
+	quarantinedAt time.Duration
+	// isLoadBound is set if another host became slow as soon as it had taken over the quarantined one's
+	// leaderships. The cause is then the load, and another election would only move it again.
+	isLoadBound bool
+	// downBrokers is set by SetDownBrokers.
+	downBrokers []wire.NodeID
+	observers   []func()
+	// peaks and byteCounts are scratch space.
+	peaks      []time.Duration
+	byteCounts []int
+}
+
+// IsSuspected reports whether the peer is a broker whose host was slow within failover.SuspicionDuration, or that is down.
+func (p *Peer) IsSuspected() bool {
+	return p.isDown || p.liveness.host != nil && p.clock.Now < p.liveness.host.suspectedUntil
+}
+
+// IsQuarantined reports whether the peer is a broker that no delivery should wait for, if another can serve it.
+func (p *Peer) IsQuarantined() bool {
+	return p.isDown || p.liveness.host != nil && p.liveness.host == p.manager.hostTable.quarantined
+}
+
+// IsRecovering reports whether the latest quarantine of the peer's host has time left. That holds even after
+// another host has replaced it in the quarantine, so that its leaderships do not return early.
+func (p *Peer) IsRecovering() bool {
+	return p.liveness.host != nil && p.clock.Now < p.liveness.host.quarantinedUntil
+}
+
+// ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
+func (m *Manager) ObserveQuarantine(observer func()) {
+	m.hostTable.observers = append(m.hostTable.observers, observer)
+}
+
+// findHost returns nil for a peer that is not compared. Peer protocol 2 has no Heartbeat.EchoDelay.
+func (m *Manager) findHost(peer *Peer) *host {
+	machine, table := peer.Info.Machine, &m.hostTable
+	if !peer.Info.Roles.Has(wire.RoleBroker) || machine == m.config.Self.Machine || peer.version < wire.PeerProtocolVersion {
+		return nil
+	}
+	index := slices.IndexFunc(table.hosts, func(h *host) bool { return h.machine == machine })
+	if index < 0 {
+		index = len(table.hosts)
+		table.hosts = append(table.hosts, &host{machine: machine})
+	}
+	return table.hosts[index]
+}
+
+// compareHosts runs once per tickInterval.
+func (m *Manager) compareHosts(tickInterval time.Duration) {
+	now, table := m.clock.Now, &m.hostTable
+	median, medianBytes := m.measureHosts(tickInterval)
+	for _, h := range table.hosts {
+		hasNewLoad := h.hasNewLoad(medianBytes)
+		isSaturated := hasNewLoad && h.recentBytes > minSaturatedBytes && h != table.quarantined
+		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !isSaturated {
+			m.noteSlowHost(h, tickInterval, median, hasNewLoad)
+		} else {
+			h.slowTime = max(h.slowTime-tickInterval/recoveryDivisor, 0)
+		}
+	}
+	if h := table.quarantined; h != nil && now >= h.quarantinedUntil {
+		m.setQuarantinedHost(nil)
+	}
+	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return now-h.measuredAt > 2*maxQuarantineDuration })
+}
+
+// measureHosts updates the hosts that have a session, and returns the medians of their peak and recentBytes.
+func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Duration, medianBytes int) {
+	now, table := m.clock.Now, &m.hostTable
+	for _, peer := range m.sessions {
+		h := peer.liveness.host
+		if h == nil || peer.IsClosed() {
+			continue
+		}
+		if h.measuredAt != now {
+			h.roundTrip, h.measuredAt = 0, now
+			// A single pause that lasts this long ends the session instead.
+			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
+		}
+		h.roundTrip = max(h.roundTrip, peer.getRoundTrip())
+		h.recentBytes += peer.trafficBytes
+		peer.trafficBytes = 0
+	}
+	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
+	decayDivisor := peakMemory / tickInterval
+	for _, h := range table.hosts {
+		h.peak = min(h.peak-h.peak/decayDivisor, maxRememberedPeak)
+		h.recentBytes -= h.recentBytes / int(decayDivisor)
+		if h.measuredAt == now {
+			h.peak = max(h.peak, h.roundTrip)
+			if h.peak < failover.SlowRoundTrip/2 {
+				h.provenBytes = max(h.provenBytes, h.recentBytes)
+			}
+			table.peaks = append(table.peaks, h.peak)
+			table.byteCounts = append(table.byteCounts, h.recentBytes)
+		}
+	}
+	return findMedian(table.peaks), findMedian(table.byteCounts)
+}
+
+// findMedian sorts values and returns the lower median, so that one of two hosts can be slow. It returns 0 for none.
+func findMedian[T ~int | ~int64](values []T) T {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration, hasNewLoad bool) {
+	now, table := m.clock.Now, &m.hostTable
+	if h.slowTime == 0 {
+		h.slowSince = now
+	}
+	h.slowTime = min(h.slowTime+tickInterval, h.confirmationDelay)
+	h.suspectedUntil = now + failover.SuspicionDuration
+	if h.slowTime < h.confirmationDelay {
+		return
+	}
+	switch other := table.quarantined; {
+	case other == nil:
+		m.quarantineHost(h, median)
+	case other == h:
+		h.quarantinedUntil = now + h.quarantineDuration
+	case h.slowSince < table.quarantinedAt+failover.MaxPause:
+		table.isLoadBound = true
+	case !table.isLoadBound && !hasNewLoad && now >= other.suspectedUntil:
+		// The quarantined host has recovered, and h has a fault of its own.
+		m.quarantineHost(h, median)
+	}
+}
+
+func (m *Manager) quarantineHost(h *host, median time.Duration) {
+	if m.clock.Now-h.quarantinedUntil > maxQuarantineDuration {
+		h.quarantineDuration = 0
+	}
+	h.quarantineDuration = min(max(2*h.quarantineDuration, minQuarantineDuration), maxQuarantineDuration)
+	h.quarantinedUntil = m.clock.Now + h.quarantineDuration
+	m.statistics.QuarantineCount++
+	m.setQuarantinedHost(h)
+	m.config.Logger.Warn("slow host quarantined", "machine", h.machine,
+		"round_trip", h.roundTrip, "median_round_trip", median, "duration", h.quarantineDuration)
+}
+
+func (m *Manager) setQuarantinedHost(h *host) {
+	table := &m.hostTable
+	if table.quarantined != nil {
+		m.config.Logger.Info("quarantine ended", "machine", table.quarantined.machine)
+	}
+	table.quarantined, table.quarantinedAt, table.isLoadBound = h, m.clock.Now, false
+	table.notifyObservers()
+}
+
+func (t *hostTable) notifyObservers() {
+	for _, observer := range t.observers {
+		observer()
+	}
+}

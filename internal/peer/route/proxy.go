@@ -1,0 +1,118 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// proxyTable finds followers that forward proposals to the leaders that this node has no link to.
+type proxyTable struct {
+	// offers has, by shard, the followers of the route's leader while that leader is unlinked.
+	offers [][]*link.Peer
+	// unlinked is the result of the last check, and announced the list that the brokers have.
+	unlinked, announced []wire.NodeID
+	isAnnouncementStale bool
+	nextCheckAt         time.Duration
+}
+
+// Poll announces changes of the missing links. A broker is announced as unlinked if two searches in a row
+// find it so, which is after the elections that follow its crash. Poll needs no wake-up besides the link's ticks.
+func (t *Table) Poll(now time.Duration) {
+	p := &t.proxies
+	if now < p.nextCheckAt {
+		return
+	}
+	p.nextCheckAt = now + failover.LinkCheckInterval
+	brokers := t.links.GetDirectory().Brokers
+	var unlinked, confirmed []wire.NodeID
+	for index := range brokers {
+		if id := brokers[index].ID; t.links.GetPeer(id) == nil {
+			if unlinked = append(unlinked, id); slices.Contains(p.unlinked, id) {
+				confirmed = append(confirmed, id)
+			}
+		}
+	}
+	if p.unlinked = unlinked; !p.isAnnouncementStale && slices.Equal(confirmed, p.announced) {
+		return
+	}
+	p.announced, p.isAnnouncementStale = confirmed, false
+	for index := range brokers {
+		if peer := t.links.GetPeer(brokers[index].ID); peer != nil {
+			peer.Send(&wire.UnlinkedBrokers{Nodes: confirmed})
+		}
+	}
+}
+
+func (p *proxyTable) handlePeerUp(peer *link.Peer) {
+	switch {
+	case slices.Contains(p.announced, peer.Info.ID):
+		// The link discards the offers, so they must be requested again even if it ends before the next check.
+		p.isAnnouncementStale = true
+	case len(p.announced) > 0 && peer.Info.Roles.Has(wire.RoleBroker):
+		peer.Send(&wire.UnlinkedBrokers{Nodes: p.announced})
+	}
+}
+
+func (t *Table) handleProxyRoute(follower *link.Peer, body []byte) error {
+	if err := t.decodeRoute(body); err != nil {
+		return err
+	}
+	next := &t.spare
+	shard, current := next.Shard, &t.routes[next.Shard]
+	order := compareTerms(next, current)
+	if next.Leader == 0 || order < 0 || order == 0 && t.links.GetPeer(current.Leader) != nil {
+		if slices.Contains(t.proxies.offers[shard], follower) {
+			t.publishChange(Change{Shard: shard, IsInterruption: t.removeOffer(shard, follower)})
+		}
+		return nil
+	}
+	if order == 0 {
+		next.CommitPoints = append(next.CommitPoints, current.CommitPoints...)
+	}
+	// The route's Version is 0, so the leader's next announcement replaces it.
+	change := t.adoptRoute()
+	if !slices.Contains(t.proxies.offers[shard], follower) {
+		t.proxies.offers[shard] = append(t.proxies.offers[shard], follower)
+	}
+	t.publishChange(change)
+	return nil
+}
+
+// GetProxyOffers returns the followers that have a link to the shard's leader while this node has none. The
+// caller must not modify the list.
+func (t *Table) GetProxyOffers(shard wire.ShardID) []*link.Peer { return t.proxies.offers[shard] }
+
+// removeOffer reports whether follower was the shard's proxy.
+func (t *Table) removeOffer(shard wire.ShardID, follower *link.Peer) (wasProxy bool) {
+	offers := t.proxies.offers[shard]
+	wasProxy = len(offers) > 0 && offers[0] == follower
+	t.proxies.offers[shard] = slices.DeleteFunc(offers, func(peer *link.Peer) bool { return peer == follower })
+	return wasProxy
+}
+
+// replaceQuarantinedProxy reports whether it has made another follower the shard's proxy.
+func (t *Table) replaceQuarantinedProxy(shard wire.ShardID) bool {
+	offers := t.proxies.offers[shard]
+	index := slices.IndexFunc(offers, func(peer *link.Peer) bool { return !peer.IsQuarantined() })
+	if index <= 0 {
+		return false
+	}
+	offers[0], offers[index] = offers[index], offers[0]
+	return true
+}
+
+// resolveLeader returns the session with the route's leader, or else with a proxy, or nil.
+func (t *Table) resolveLeader(shard wire.ShardID) *link.Peer {
+	leader := t.links.GetPeer(t.routes[shard].Leader)
+	switch offers := t.proxies.offers[shard]; {
+	case leader != nil:
+		t.proxies.offers[shard] = nil
+	case len(offers) > 0:
+		return offers[0]
+	}
+	return leader
+}

@@ -1,0 +1,240 @@
+// Package route is a gateway's view of who serves each shard. It keeps the latest route that the
+// brokers announced, resolves its nodes to link sessions, and tells ingress and egress of changes.
+//
+// A route affects speed only: a stale one costs a retry, never a wrong answer. The package is
+// sans-I/O and runs on the driver's goroutine.
+package route
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Change describes what happened to one shard.
+type Change struct {
+	Shard wire.ShardID
+	// IsInterruption is set if an outstanding request may never be answered: the term or the leader
+	// changed, a commit point left the route, or the session with one of them ended, or a replica was quarantined.
+	IsInterruption bool
+	// IsNewTerm is set if the term or the leader changed.
+	IsNewTerm bool
+	// IsSessionEnd is set if the interruption is the end of a session, which loses the frames in transit.
+	IsSessionEnd bool
+}
+
+// Observer is told after a shard's route, or the session with one of its nodes, has changed.
+type Observer interface {
+	HandleRouteChange(change Change)
+}
+
+// Statistics are a Table's counters.
+type Statistics struct {
+	// LeaderlessShardCount is the number of shards without a reachable leader.
+	LeaderlessShardCount int
+}
+
+// Table holds the latest route of every shard.
+type Table struct {
+	links   *link.Manager
+	cluster wire.Cluster
+	// leaders is apart from routes, so that the publish path reads 8 bytes per shard.
+	leaders   []*link.Peer
+	routes    []wire.Route
+	proxies   proxyTable
+	observers []Observer
+	// spare lends its lists to the decoder.
+	spare           wire.Route
+	leaderlessCount int
+	// timeoutCount is the links' count when the latest session ended.
+	timeoutCount uint64
+	hasTimedOut  bool
+}
+
+// New returns a Table that learns its routes from links.
+func New(links *link.Manager, cluster wire.Cluster) *Table {
+	t := &Table{
+		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount,
+		leaders: make([]*link.Peer, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
+		proxies: proxyTable{offers: make([][]*link.Peer, cluster.ShardCount)},
+	}
+	links.Handle(wire.TypeProxyRoute, t.handleProxyRoute)
+	links.Handle(wire.TypeRoute, t.handleRoute)
+	links.Observe(t)
+	links.ObserveQuarantine(t.handleQuarantineChange)
+	return t
+}
+
+// Observe adds an observer.
+func (t *Table) Observe(observer Observer) { t.observers = append(t.observers, observer) }
+
+// GetCluster returns the cluster's settings.
+func (t *Table) GetCluster() wire.Cluster { return t.cluster }
+
+// FindShard returns the shard that holds topic.
+func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(topic, len(t.routes)) }
+
+// GetRoute returns a shard's route, which is empty until the first announcement. The caller must not
+// modify it, or keep its lists beyond the next change.
+func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shard] }
+
+// GetLeader returns the session that takes a shard's proposals: with its leader, or else with a follower
+// that is a proxy for it. It returns nil if the shard has no reachable leader.
+func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
+
+func (t *Table) isQuarantined(id wire.NodeID) bool {
+	peer := t.links.GetPeer(id)
+	return peer != nil && peer.IsQuarantined()
+}
+
+// handleQuarantineChange makes the observers choose their brokers again.
+func (t *Table) handleQuarantineChange() {
+	for shard := range t.routes {
+		t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: slices.ContainsFunc(t.routes[shard].Replicas, t.isQuarantined)})
+	}
+}
+
+// GetStatistics returns the current counters.
+func (t *Table) GetStatistics() Statistics {
+	return Statistics{LeaderlessShardCount: t.leaderlessCount}
+}
+
+// IsIsolated reports whether most shards have no reachable leader and at most half of the brokers are
+// reachable. Either those brokers are down, or this node is cut off and another would serve its clients.
+func (t *Table) IsIsolated() bool {
+	if 2*t.leaderlessCount <= len(t.leaders) {
+		return false
+	}
+	brokers, linkedCount := t.links.GetDirectory().Brokers, 0
+	for index := range brokers {
+		if t.links.GetPeer(brokers[index].ID) != nil {
+			linkedCount++
+		}
+	}
+	return 2*linkedCount <= len(brokers)
+}
+
+// AreMostBrokersSlowerThan is link.Manager.AreMostBrokersSlowerThan.
+func (t *Table) AreMostBrokersSlowerThan(limit time.Duration) bool {
+	return t.links.AreMostBrokersSlowerThan(limit)
+}
+
+func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
+	if err := t.decodeRoute(body); err != nil || !t.supersedes(&t.spare, peer.Info.ID) {
+		return err
+	}
+	if t.spare.Leader == 0 {
+		mergeLeaderlessRoute(&t.spare, &t.routes[t.spare.Shard])
+	}
+	t.publishChange(t.adoptRoute())
+	return nil
+}
+
+// decodeRoute parses body into spare.
+func (t *Table) decodeRoute(body []byte) error {
+	if err := t.spare.Decode(body); err != nil {
+		return err
+	}
+	if int(t.spare.Shard) >= len(t.routes) {
+		return fmt.Errorf("route names shard %d, expected one below %d", t.spare.Shard, len(t.routes))
+	}
+	return nil
+}
+
+// adoptRoute makes spare its shard's route.
+func (t *Table) adoptRoute() Change {
+	shard := t.spare.Shard
+	t.routes[shard], t.spare = t.spare, t.routes[shard]
+	change := describeChange(&t.routes[shard], &t.spare)
+	if change.IsNewTerm {
+		t.proxies.offers[shard] = nil
+	}
+	return change
+}
+
+func compareTerms(a, b *wire.Route) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term))
+}
+
+func (t *Table) supersedes(next *wire.Route, sender wire.NodeID) bool {
+	current := &t.routes[next.Shard]
+	order := compareTerms(next, current)
+	switch {
+	case next.Leader == 0 && next.Generation == current.Generation:
+		return order >= 0 && (current.Leader == sender || t.leaders[next.Shard] == nil)
+	case order != 0:
+		return order > 0
+	}
+	return current.Leader == 0 || next.Version > current.Version
+}
+
+// mergeLeaderlessRoute keeps a route without a leader from hiding anything. Its sender may be a removed
+// member, whose term the group never reaches and whose list of replicas is out of date.
+func mergeLeaderlessRoute(next, current *wire.Route) {
+	next.Term = 0
+	if next.Generation != current.Generation {
+		return
+	}
+	next.Term = current.Term
+	for _, id := range current.Replicas {
+		if !slices.Contains(next.Replicas, id) {
+			next.Replicas = append(next.Replicas, id)
+		}
+	}
+}
+
+func describeChange(next, previous *wire.Route) Change {
+	isNewTerm := next.Leader != previous.Leader || compareTerms(next, previous) != 0
+	// A leader that stops being the commit point still answers what it has appended.
+	hasLostCommitPoint := slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool {
+		return id != next.Leader && !slices.Contains(next.CommitPoints, id)
+	})
+	return Change{Shard: next.Shard, IsInterruption: isNewTerm || hasLostCommitPoint, IsNewTerm: isNewTerm}
+}
+
+// HandlePeerUp implements link.Observer.
+func (t *Table) HandlePeerUp(peer *link.Peer) {
+	t.proxies.handlePeerUp(peer)
+	t.refreshShardsOf(peer)
+}
+
+// HandlePeerDown implements link.Observer.
+func (t *Table) HandlePeerDown(peer *link.Peer) {
+	timeoutCount := t.links.GetStatistics().TimeoutCount
+	t.hasTimedOut, t.timeoutCount = timeoutCount != t.timeoutCount, timeoutCount
+	t.refreshShardsOf(peer)
+}
+
+// HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
+func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }
+
+func (t *Table) refreshShardsOf(peer *link.Peer) {
+	id := peer.Info.ID
+	for shard := range t.routes {
+		route := &t.routes[shard]
+		isOnPath := t.removeOffer(wire.ShardID(shard), peer) || route.Leader == id || slices.Contains(route.CommitPoints, id)
+		if isOnPath || slices.Contains(route.Replicas, id) {
+			isSessionEnd := isOnPath && peer.IsClosed()
+			t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: isSessionEnd, IsSessionEnd: isSessionEnd})
+		}
+	}
+}
+
+func (t *Table) publishChange(change Change) {
+	if t.replaceQuarantinedProxy(change.Shard) {
+		change.IsInterruption = true
+	}
+	if t.leaders[change.Shard] == nil {
+		t.leaderlessCount--
+	}
+	if t.leaders[change.Shard] = t.resolveLeader(change.Shard); t.leaders[change.Shard] == nil {
+		t.leaderlessCount++
+	}
+	for _, observer := range t.observers {
+		observer.HandleRouteChange(change)
+	}
+}

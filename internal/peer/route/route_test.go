@@ -1,0 +1,98 @@
+package route_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/peer/route"
+	"github.com/hivelane/hivelane/internal/peer/route/routetest"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+type changeLog []route.Change
+
+func (l *changeLog) HandleRouteChange(change route.Change) { *l = append(*l, change) }
+
+func TestRouteOrder(t *testing.T) {
+	both, ignored, adopted, interrupted := []wire.NodeID{2, 3}, changeLog(nil), changeLog{{}}, changeLog{{IsInterruption: true, IsNewTerm: true}}
+	for _, test := range []struct {
+		name     string
+		sender   wire.NodeID
+		next     wire.Route
+		expected changeLog
+	}{
+		{"same version", 1, wire.Route{Generation: 5, Term: 5, Version: 5, Leader: 1}, ignored},
+		{"earlier term", 2, wire.Route{Generation: 5, Term: 4, Version: 9, Leader: 2}, ignored},
+		{"earlier generation", 2, wire.Route{Generation: 4, Term: 9, Version: 9, Leader: 2}, ignored},
+		{"later version", 1, wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: both}, adopted},
+		{"commit point leaves", 1, wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: both[:1]}, changeLog{{IsInterruption: true}}},
+		{"same leader in a later term", 1, wire.Route{Generation: 5, Term: 6, Version: 1, Leader: 1, CommitPoints: both}, interrupted},
+		{"later generation", 2, wire.Route{Generation: 6, Term: 1, Version: 1, Leader: 2}, interrupted},
+		{"follower has no leader", 2, wire.Route{Generation: 5, Term: 5}, ignored},
+		{"leader resigns", 1, wire.Route{Generation: 5, Term: 5}, interrupted},
+		{"later term has no leader", 2, wire.Route{Generation: 5, Term: 6}, ignored},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			cluster := routetest.NewCluster(t, 3, 1)
+			routes := cluster.AddGateway().Routes
+			cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: 5, Term: 5, Version: 5, Leader: 1, CommitPoints: both})
+			var changes changeLog
+			routes.Observe(&changes)
+			cluster.SendFrames(cluster.Brokers[test.sender-1], &test.next)
+			if !slices.Equal(changes, test.expected) {
+				t.Fatalf("changes = %v, expected %v", changes, test.expected)
+			}
+			if len(changes) > 0 && routes.GetRoute(0).Leader != test.next.Leader {
+				t.Fatalf("leader = %d, expected %d", routes.GetRoute(0).Leader, test.next.Leader)
+			}
+		})
+	}
+}
+
+func TestLeaderlessRouteDoesNotHideALeaderOfAnEarlierTerm(t *testing.T) {
+	cluster := routetest.NewCluster(t, 3, 1)
+	routes := cluster.AddGateway().Routes
+	for _, generation := range []wire.Generation{5, 6} {
+		cluster.SendFrames(cluster.Brokers[2], &wire.Route{Generation: generation, Term: 3, Replicas: []wire.NodeID{3}})
+		cluster.SendFrames(cluster.Brokers[1], &wire.Route{Generation: generation, Term: 4, Replicas: []wire.NodeID{2}})
+		if replicas := routes.GetRoute(0).Replicas; !slices.Equal(replicas, []wire.NodeID{2, 3}) {
+			t.Fatalf("replicas = %v, expected those of both routes", replicas)
+		}
+		cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: generation, Term: 2, Version: 1, Leader: 1})
+		if routes.GetLeader(0) == nil {
+			t.Fatalf("generation %d has no leader, expected broker 1", generation)
+		}
+	}
+}
+
+func TestLeaderFollowsItsSession(t *testing.T) {
+	cluster := routetest.NewCluster(t, 3, 4)
+	routes := cluster.AddGateway().Routes
+	cluster.AnnounceRoutes(1, 2, 3)
+	cluster.Brokers[0].Pause()
+	cluster.WaitUntil(2*time.Second, "no leader", func() bool { return routes.GetStatistics().LeaderlessShardCount == 4 })
+	cluster.Brokers[0].Resume()
+	cluster.WaitUntil(5*time.Second, "the leader's new session", func() bool { return routes.GetLeader(3) != nil && !routes.GetLeader(3).IsClosed() })
+}
+
+func TestUnknownShardEndsTheSession(t *testing.T) {
+	cluster := routetest.NewCluster(t, 1, 4)
+	gateway := cluster.AddGateway()
+	cluster.SendFrames(cluster.Brokers[0], &wire.Route{Shard: 4, Generation: 1, Leader: 1})
+	if count := gateway.Links.GetStatistics().RejectionCount; count != 1 {
+		t.Fatalf("RejectionCount = %d, expected 1", count)
+	}
+}
+
+func TestLeaderThatStopsBeingTheCommitPointInterruptsNothing(t *testing.T) {
+	cluster := routetest.NewCluster(t, 3, 1)
+	routes := cluster.AddGateway().Routes
+	cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: 5, Term: 5, Version: 5, Leader: 1, CommitPoints: []wire.NodeID{1}})
+	var changes changeLog
+	routes.Observe(&changes)
+	cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: []wire.NodeID{2}})
+	if expected := (changeLog{{}}); !slices.Equal(changes, expected) {
+		t.Fatalf("changes = %v, expected %v", changes, expected)
+	}
+}

@@ -1,0 +1,117 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+)
+
+// A long keepalive saves pings on an idle connection, and must not delay the failover of a request.
+// So a connection that has an unanswered request and receives nothing runs a probe:
+//
+//  1. After probePingDelay it pings. A gateway answers that even if the request's shard has no leader.
+//  2. If the ping times out too, the connection is suspected, and the client dials a replacement.
+//  3. The client moves only if the replacement completes its handshake first. On a slow or interrupted
+//     client link, the pong arrives before that, and cancels the dial.
+const (
+	probePingDelay      = failover.ProbePingDelay
+	minProbePingTimeout = failover.ProbePingTimeout
+	maxProbePingTimeout = 6 * time.Second
+)
+
+var errReplaced = errors.New("no answer to a request and a ping, while another connection answered")
+
+type probeState uint8
+
+const (
+	probeIdle probeState = iota
+	probeAwaitingAnswer
+	probeAwaitingPong
+	probeSuspected
+)
+
+type probe struct {
+	state probeState
+	// startedAt is the time at which state was entered.
+	startedAt time.Duration
+	// answerDelay is the longest recent wait for input after a probe's ping, and at first the wait for
+	// the welcome. It lengthens the ping's timeout, so that a slow link does not cause a dial per request.
+	// It shrinks by a quarter with each answer.
+	answerDelay time.Duration
+}
+
+// getDeadline returns the time of the next change of state, and whether there is one.
+func (p *probe) getDeadline() (deadline time.Duration, found bool) {
+	switch p.state {
+	case probeAwaitingAnswer:
+		return p.startedAt + probePingDelay, true
+	case probeAwaitingPong:
+		return p.startedAt + min(max(minProbePingTimeout, 2*p.answerDelay), maxProbePingTimeout), true
+	default:
+		return 0, false
+	}
+}
+
+func (c *Connection) hasUnansweredRequest() bool {
+	core := c.core
+	return c.silentProbeCount > 0 || core.ingress == c && core.producer.CountUnresolved() > 0 ||
+		core.egress == c && core.unansweredSubscribeCount+len(core.checkpointSaves) > 0
+}
+
+// pollProbe starts a probe or advances it. With a short keepalive, the keepalive's own timeout comes first.
+func (c *Connection) pollProbe(now time.Duration) {
+	p := &c.probe
+	if c.state != stateEstablished || c.core.config.Keepalive <= DefaultKeepalive {
+		return
+	}
+	if p.state == probeIdle && c.hasUnansweredRequest() {
+		p.state, p.startedAt = probeAwaitingAnswer, now
+	}
+	if deadline, found := p.getDeadline(); !found || now < deadline {
+		return
+	}
+	switch {
+	case c.core.config.Driver.IsReadPaused(c):
+		p.state, p.startedAt = probeAwaitingAnswer, now
+	case p.state == probeAwaitingAnswer:
+		p.state, p.startedAt = probeAwaitingPong, now
+		c.isPingDue = true
+	default:
+		// startedAt stays the time of the ping, for answerDelay.
+		p.state = probeSuspected
+		c.core.selector.moveToEnd(c.server)
+	}
+}
+
+// endProbe is called for any input, which shows that the server runs.
+func (c *Connection) endProbe(now time.Duration) {
+	p := &c.probe
+	state := p.state
+	if state == probeIdle {
+		return
+	}
+	p.state = probeIdle
+	p.answerDelay = min(p.answerDelay, maxProbePingTimeout/2) * 3 / 4
+	if state != probeAwaitingAnswer {
+		p.answerDelay = max(p.answerDelay, now-p.startedAt)
+	}
+	if state == probeSuspected {
+		c.core.cancelSurplusDials()
+	}
+}
+
+// isUsable reports whether a role's connection exists and is not suspected.
+func (c *Connection) isUsable() bool { return c != nil && c.probe.state != probeSuspected }
+
+// closeReplacedConnections closes the suspected connections that have one of replacement's roles.
+func (c *Core) closeReplacedConnections(now time.Duration, replacement *Connection) {
+	for _, connection := range slices.Clone(c.connections) {
+		if !connection.isUsable() && connection.server.roles.Has(replacement.server.roles) {
+			// The cause may have been the client's own link, which the replacement shares.
+			replacement.probe.answerDelay = max(replacement.probe.answerDelay, now-connection.probe.startedAt)
+			connection.HandleClose(now, errReplaced)
+		}
+	}
+}

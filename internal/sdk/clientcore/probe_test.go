@@ -1,0 +1,55 @@
+package clientcore
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+type countingDriver struct {
+	nullDriver
+	dialCount int
+}
+
+func (d *countingDriver) Dial(*Connection) { d.dialCount++ }
+
+// The link is fast during the handshake, and then has a constant round trip.
+func TestSlowLinkCausesAtMostOneDial(t *testing.T) {
+	for roundTrip, expectedDialCount := range map[time.Duration]int{300 * time.Millisecond: 0, time.Second: 0, 1500 * time.Millisecond: 1, 5 * time.Second: 1} {
+		driver := new(countingDriver)
+		core := New(Config{Servers: []string{"a"}, Keepalive: time.Minute, Driver: driver, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+		connection, now := completeHandshake(core), time.Duration(0)
+		driver.dialCount = 0
+		for range 20 {
+			counter, err := core.Publish(now, &producer.Request{Topic: []byte("a")})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for answerAt := now + roundTrip; now < answerAt; now = min(core.Poll(now), answerAt) {
+				core.Poll(now)
+				connection.AppendOutput(now, nil)
+			}
+			connection.HandleData(now, (&wire.PublishResult{Counter: counter, Attempt: 1}).Append(nil))
+		}
+		if connections := core.GetConnections(); driver.dialCount != expectedDialCount || len(connections) != 1 || connections[0] != connection {
+			t.Errorf("round trip %v: %d dials and %d connections, expected %d and the first connection", roundTrip, driver.dialCount, len(connections), expectedDialCount)
+		}
+	}
+}
+
+func TestIdleConnectionPingsOncePerKeepalive(t *testing.T) {
+	core := New(Config{Servers: []string{"a", "b"}, Keepalive: time.Minute, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+	connection := completeHandshake(core)
+	if _, err := core.Subscribe("a", wire.StartNext, wire.Position{}, nil); err != nil {
+		t.Fatal(err)
+	}
+	connection.AppendOutput(0, nil)
+	core.Poll(0)
+	connection.HandleData(0, (&wire.Subscribed{ID: 1, Cursor: wire.Position{Epoch: 1}}).Append(nil))
+	if deadline := core.Poll(0); deadline != time.Minute {
+		t.Errorf("deadline after the answer = %v, expected the keepalive", deadline)
+	}
+}

@@ -1,0 +1,170 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	initialRedialDelay = 20 * time.Millisecond
+	maxRedialDelay     = time.Second
+	// stableConnectionAge is the lifetime after which a connection's loss is not a repeated failure.
+	stableConnectionAge = time.Second
+
+	// A paused server accepts connections and never answers. So when a handshake takes three times as
+	// long as the previous one did, the next server is dialed as well, and the first to answer is used.
+	// A client with a long keepalive also waits a fraction of that: when thousands reconnect at once, every
+	// handshake is slow, and their second dials would multiply the load.
+	hedgesPerKeepalive     = 20
+	maxKeepaliveHedgeDelay = 1500 * time.Millisecond
+	initialHedgeDelay      = 250 * time.Millisecond
+	minHedgeDelay          = 30 * time.Millisecond
+	maxHedgeDelay          = 400 * time.Millisecond
+)
+
+// GetLastFailure returns the latest failure of a connection since the last handshake, or nil.
+func (c *Core) GetLastFailure() error { return c.selector.lastErr }
+
+// findMissingRoles returns the roles of which a new connection must have one to be useful.
+func (c *Core) findMissingRoles() (missing wire.Roles) {
+	if !c.ingress.isUsable() {
+		missing |= wire.RoleIngress
+	}
+	if !c.egress.isUsable() {
+		missing |= wire.RoleEgress
+	}
+	if missing == wire.RoleIngress|wire.RoleEgress && c.neededRoles == 0 {
+		return missing
+	}
+	return missing & c.neededRoles
+}
+
+// dialMissingRoles starts a connection if one is needed, and returns when to check again.
+func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
+	if c.findMissingRoles() != 0 {
+		c.failUnavailableRoles(now)
+	}
+	if c.findMissingRoles() == 0 {
+		return stream.Never
+	}
+	pendingCount := 0
+	for _, connection := range c.connections {
+		if connection.state != stateEstablished {
+			pendingCount++
+		}
+	}
+	if pendingCount > 0 && now < c.selector.hedgeAt {
+		return c.selector.hedgeAt
+	}
+	selected, retryAt := c.selector.takeServer(now, c.findMissingRoles(), c.connections)
+	if selected == nil {
+		return retryAt
+	}
+	connection := &Connection{Address: selected.listedAddress, core: c, server: selected, startedAt: now}
+	c.connections = append(c.connections, connection)
+	c.selector.hedgeAt = now + max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))<<min(pendingCount, 8)
+	c.config.Driver.Dial(connection)
+	return c.selector.hedgeAt
+}
+
+// failUnavailableRoles ends the requests for a role that no listed server has.
+func (c *Core) failUnavailableRoles(now time.Duration) {
+	isAbsent := func(role wire.Roles) bool {
+		return c.neededRoles.Has(role) &&
+			c.selector.matchAll(func(candidate *server) bool { return candidate.roles != 0 && !candidate.roles.Has(role) })
+	}
+	if isAbsent(wire.RoleIngress) {
+		c.neededRoles &^= wire.RoleIngress
+		c.producer.AbandonAll(now, &StatusError{Status: wire.StatusWrongRole, Detail: "no listed server has the ingress role"})
+	}
+	if isAbsent(wire.RoleEgress) {
+		c.neededRoles &^= wire.RoleEgress
+		c.endAllSubscriptions(&StatusError{Status: wire.StatusWrongRole, Detail: "no listed server has the egress role"})
+	}
+}
+
+// adoptConnection gives a connection that completed its handshake the roles that lack one.
+func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcome *wire.Welcome) error {
+	selected := connection.server
+	// Another ID at an address that had the current one means that the cluster was re-created.
+	if c.clusterID != 0 && welcome.ClusterID != c.clusterID && selected.clusterID != c.clusterID {
+		return fmt.Errorf("it belongs to cluster %016x, expected cluster %016x", welcome.ClusterID, c.clusterID)
+	}
+	selected.roles = welcome.Roles
+	c.selector.setClusterID(selected.listedAddress, welcome.ClusterID)
+	if !welcome.Roles.Has(c.findMissingRoles()) {
+		return &StatusError{Status: wire.StatusWrongRole}
+	}
+	selected.isRefusing = false
+	c.closeReplacedConnections(now, connection)
+	selected.err, c.selector.lastErr = nil, nil
+	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
+	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
+	connection.state, connection.startedAt = stateEstablished, now
+	c.assignRoles()
+	c.cancelSurplusDials()
+	c.config.Logger.Info("connected", "server", selected.String(), "node", welcome.NodeName)
+	c.config.HandleEvent(Event{Kind: EventConnected})
+	return nil
+}
+
+// cancelSurplusDials closes the connections that are not established, unless a role still needs one.
+func (c *Core) cancelSurplusDials() {
+	if c.findMissingRoles() != 0 {
+		return
+	}
+	for _, connection := range slices.Clone(c.connections) {
+		if connection.state != stateEstablished {
+			connection.release()
+		}
+	}
+}
+
+// assignRoles gives each role without a connection to an established one that has it.
+func (c *Core) assignRoles() {
+	for _, connection := range c.connections {
+		if connection.state != stateEstablished {
+			continue
+		}
+		if c.ingress == nil && connection.server.roles.Has(wire.RoleIngress) {
+			c.ingress = connection
+		}
+		if c.egress == nil && connection.server.roles.Has(wire.RoleEgress) {
+			c.egress = connection
+			c.queueAllSubscribes()
+		}
+	}
+}
+
+// recordFailure schedules the next dial of a server, and closes the Core if no dial can succeed.
+func (c *Core) recordFailure(now time.Duration, connection *Connection, wasEstablished bool, cause error) {
+	failed := connection.server
+	failed.err = fmt.Errorf("server %s: %w", failed, cause)
+	c.selector.lastErr = failed.err
+	if wasEstablished {
+		c.config.Logger.Warn("connection lost", "server", failed.String(), "error", cause)
+	} else {
+		c.config.Logger.Debug("connection attempt failed", "server", failed.String(), "error", cause)
+	}
+	if wasEstablished && now-connection.startedAt >= stableConnectionAge {
+		failed.failureCount, failed.retryAt = 0, now
+	} else {
+		failed.retryAt = now + timer.ComputeBackoff(initialRedialDelay, maxRedialDelay, failed.failureCount, c.producerID+uint64(now))
+		failed.failureCount++
+	}
+
+	isUnreachable := func(candidate *server) bool {
+		statusErr, isStatus := errors.AsType[*StatusError](candidate.err)
+		return candidate.err != nil && (!isStatus || !statusErr.Status.IsTransient())
+	}
+	if c.selector.matchAll(func(candidate *server) bool { return candidate.isRefusing }) ||
+		c.config.FailIfUnreachable && c.shardCount == 0 && c.selector.matchAll(isUnreachable) {
+		c.Close(now, c.selector.joinErrors())
+	}
+}

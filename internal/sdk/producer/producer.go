@@ -1,0 +1,322 @@
+// Package producer turns publishes into attempts, and the answers to those attempts into outcomes.
+// It makes pipelined publishes idempotent and keeps each topic's publishes in order across failures.
+//
+// Every attempt names its topic's previous unresolved publish, so a shard accepts none out of order.
+// When an attempt fails, its topic is sent again from that publish on (go-back-N); other topics are
+// unaffected. A publish is Refused only if every attempt was answered as having had no effect.
+//
+// The package is sans-I/O and a Producer is not safe for concurrent use. After any call, the caller
+// sends what TakeAttempt yields and calls Poll by GetDeadline. It passes each attempt's single answer
+// to HandleResult, or calls HandleDisconnect if the answers will not come.
+package producer
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// DefaultTimeout outlasts several failovers in a row.
+	DefaultTimeout = 30 * time.Second
+	// DefaultMaxBufferedBytes holds about 50,000 publishes of 200 bytes.
+	DefaultMaxBufferedBytes = 16 << 20
+	// overheadBytes is charged per publish, so that the byte limit also bounds their number.
+	overheadBytes = 128
+
+	// failoverWindow is a topic's window after an interruption; it halves with each repetition.
+	failoverWindow    int32 = 128
+	initialRetryDelay       = time.Millisecond
+	// maxRetryDelay is short because it adds to the pause of a failover.
+	maxRetryDelay = 40 * time.Millisecond
+	maxBusyDelay  = 500 * time.Millisecond
+	// expiryScansPerTimeout bounds both the cost of expiry scans and the lateness of a timeout.
+	expiryScansPerTimeout = 64
+)
+
+var (
+	// ErrTimeout is the Outcome.Err of a publish that was unresolved for Config.Timeout.
+	ErrTimeout = errors.New("no acknowledgment within the publish timeout")
+	// ErrBufferFull means that Config.MaxBufferedBytes is reached. The next outcome frees space.
+	ErrBufferFull = errors.New("the buffer of unresolved publishes is full")
+	// ErrCounterInUse means that Request.Counter names a publish that is still unresolved.
+	ErrCounterInUse = errors.New("a publish with the same counter is unresolved")
+	// ErrRetryTooLate means that the cluster may have forgotten the first attempt.
+	ErrRetryTooLate = errors.New("the first attempt is older than the retry limit of " + wire.MaxRetryAge.String())
+)
+
+// Config configures a Producer.
+type Config struct {
+	// Timeout bounds the time from Add to the outcome. The default is DefaultTimeout, and the limit is
+	// wire.MaxRetryAge.
+	Timeout time.Duration
+	// MaxBufferedBytes bounds the unresolved publishes; Add rejects more. One publish may exceed it.
+	// The default is DefaultMaxBufferedBytes.
+	MaxBufferedBytes int
+	// HandleOutcome is called exactly once for each added publish. It must not call the Producer.
+	HandleOutcome func(outcome Outcome)
+}
+
+// Producer holds the unresolved publishes of one producer ID.
+type Producer struct {
+	config        Config
+	lastCounter   uint64
+	bufferedBytes int
+	unresolved    list[publish]
+	byCounter     table[publish]
+	topics        table[topicQueue]
+	ready         list[topicQueue]
+	// delayed holds the hashes of the topics that wait for their backoff.
+	delayed        timer.Queue[uint64]
+	nextExpiryScan time.Duration
+}
+
+// New returns an empty Producer.
+func New(config Config) *Producer {
+	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), wire.MaxRetryAge)
+	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, DefaultMaxBufferedBytes)
+	return &Producer{config: config, nextExpiryScan: stream.Never}
+}
+
+// Add copies and queues a publish and returns its counter. After an error there is no outcome.
+func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err error) {
+	switch {
+	case p.IsFull():
+		return 0, ErrBufferFull
+	case request.RetryAge >= wire.MaxRetryAge:
+		return 0, ErrRetryTooLate
+	case request.Counter != 0 && p.byCounter.find(request.Counter) != nil:
+		return 0, ErrCounterInUse
+	}
+	counter = cmp.Or(request.Counter, p.lastCounter+1)
+	p.lastCounter = max(p.lastCounter, counter)
+	entry := newPublish(request, counter)
+	entry.deadline = now + min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
+	entry.firstSentAt, entry.isAmbiguous = now-request.RetryAge, request.RetryAge > 0
+	p.nextExpiryScan = min(p.nextExpiryScan, entry.deadline)
+	p.bufferedBytes += len(entry.data) + overheadBytes
+	p.byCounter.insert(&entry.byCounter)
+	insertInOrder(&p.unresolved, &entry.inProducer)
+
+	topic := p.findOrCreateTopic(request.Topic)
+	entry.topic = topic
+	insertInOrder(&topic.publishes, &entry.inTopic)
+	if topic.nextUnsent == nil || counter < topic.nextUnsent.getCounter() {
+		topic.rewind(entry.inTopic.next.getOwner())
+		topic.nextUnsent = entry
+	}
+	p.updateTopic(topic)
+	return counter, nil
+}
+
+// IsFull reports whether Add would return ErrBufferFull.
+func (p *Producer) IsFull() bool { return p.bufferedBytes >= p.config.MaxBufferedBytes }
+
+// CountUnresolved returns the number of publishes without an outcome.
+func (p *Producer) CountUnresolved() int { return p.byCounter.count }
+
+// GetLastCounter returns the highest counter that Add has returned.
+func (p *Producer) GetLastCounter() uint64 { return p.lastCounter }
+
+// GetLowestCounter returns the counter below which every publish is resolved.
+func (p *Producer) GetLowestCounter() uint64 {
+	if p.unresolved.head == nil {
+		return p.lastCounter + 1
+	}
+	return p.unresolved.head.owner.getCounter()
+}
+
+// HasAttempt reports whether a publish waits for TakeAttempt.
+func (p *Producer) HasAttempt() bool { return p.ready.head != nil }
+
+// TakeAttempt fills frame, except SentAtMillis, with the next attempt and reports whether there was
+// one. Topics take turns. The frame's slices are valid until the next call to the Producer.
+func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
+	for p.ready.head != nil {
+		topic := p.ready.head.owner
+		entry := topic.nextUnsent
+		// Poll may be late, and no attempt may be older than wire.MaxRetryAge.
+		if now >= entry.deadline {
+			p.resolveWithError(now, entry, ErrTimeout)
+			continue
+		}
+		frame.PublishHeader = wire.PublishHeader{Counter: entry.getCounter(), LowestCounter: p.GetLowestCounter(), Flags: entry.flags}
+		if previous := entry.inTopic.previous; previous != nil {
+			frame.PreviousCounter = previous.owner.getCounter()
+		}
+		if entry.mayHaveEffect() {
+			frame.RetryAgeMillis = uint32((now-entry.firstSentAt)/time.Millisecond) + 1
+		} else {
+			entry.firstSentAt = now
+		}
+		entry.attempt++
+		entry.unansweredCount++
+		entry.isInFlight = true
+		frame.Attempt = entry.attempt
+		frame.Topic, frame.Headers, frame.Payload = entry.splitData()
+
+		topic.inFlightCount++
+		topic.nextUnsent = entry.inTopic.next.getOwner()
+		p.ready.remove(&topic.inReady)
+		topic.isReady = false
+		p.updateTopic(topic)
+		return true
+	}
+	return false
+}
+
+// HandleResult processes the answer to an attempt. It ignores answers for resolved publishes.
+func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
+	entry := p.byCounter.find(result.Counter)
+	if entry == nil || entry.unansweredCount == 0 {
+		return
+	}
+	entry.unansweredCount--
+	entry.status = result.Status
+	// A status that this build does not know promises nothing.
+	hadNoEffect := result.Status.IsTransient() || result.Status.IsRefusal()
+	entry.isAmbiguous = entry.isAmbiguous || !hadNoEffect
+	// While another attempt is unanswered, it can still be acknowledged.
+	isFinal := entry.unansweredCount == 0 && (result.Status.IsRefusal() || result.Status == wire.StatusUnknown)
+	topic := entry.topic
+	switch {
+	case result.Status == wire.StatusAcknowledged || isFinal:
+		topic.failureCount = 0
+		if topic.window < unlimitedWindow {
+			topic.window++
+		}
+		p.resolve(now, entry, result.Position, result.Detail, nil)
+	case entry.isInFlight && result.Attempt == entry.attempt:
+		topic.rewind(entry)
+		topic.window = selectRestartWindow(result.Status, topic.failureCount)
+		p.delayTopic(now, topic, result)
+		p.updateTopic(topic)
+	}
+}
+
+// selectRestartWindow lets a topic's backlog follow a failover in few round trips. It starts at 1 if
+// the attempts behind the first would probably fail again.
+func selectRestartWindow(status wire.Status, failureCount int32) int32 {
+	if status != wire.StatusRetry && status != wire.StatusNotLeader {
+		return 1
+	}
+	return max(failoverWindow>>failureCount, 1)
+}
+
+// delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.
+func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire.PublishResult) {
+	topic.failureCount++
+	limit := maxRetryDelay
+	if result.Status == wire.StatusBusy {
+		limit = maxBusyDelay
+	} else if topic.failureCount == 1 {
+		return
+	}
+	if !topic.isDelayed {
+		topic.isDelayed = true
+		entropy := topic.byHash.key + result.Counter + uint64(now)
+		p.delayed.Add(now+timer.ComputeBackoff(initialRetryDelay, limit, int(topic.failureCount), entropy), topic.byHash.key)
+	}
+}
+
+// HandleDisconnect declares that no attempt taken so far will be answered. All are taken again,
+// without their backoff: an isolated gateway answers StatusBusy just before it sends its clients away.
+func (p *Producer) HandleDisconnect() {
+	p.delayed = timer.Queue[uint64]{}
+	for link := p.unresolved.head; link != nil; link = link.next {
+		entry := link.owner
+		entry.isAmbiguous, entry.unansweredCount = entry.mayHaveEffect(), 0
+		if topic := entry.topic; entry.inTopic.previous == nil {
+			topic.rewind(entry)
+			topic.isDelayed, topic.failureCount = false, 0
+			p.updateTopic(topic)
+		}
+	}
+}
+
+// Abandon resolves a publish now, as Refused or Unknown with err, unless it is resolved already.
+func (p *Producer) Abandon(now time.Duration, counter uint64, err error) {
+	if entry := p.byCounter.find(counter); entry != nil {
+		p.resolveWithError(now, entry, err)
+	}
+}
+
+// AbandonAll abandons every unresolved publish, in counter order.
+func (p *Producer) AbandonAll(now time.Duration, err error) {
+	for p.unresolved.head != nil {
+		p.resolveWithError(now, p.unresolved.head.owner, err)
+	}
+}
+
+// Poll runs the timers that are due.
+func (p *Producer) Poll(now time.Duration) {
+	for hash, found := p.delayed.TakeExpired(now); found; hash, found = p.delayed.TakeExpired(now) {
+		if topic := p.topics.find(hash); topic != nil {
+			topic.isDelayed = false
+			p.updateTopic(topic)
+		}
+	}
+	if now < p.nextExpiryScan {
+		return
+	}
+	earliestDeadline := stream.Never
+	for link := p.unresolved.head; link != nil; {
+		entry := link.owner
+		link = link.next
+		if now >= entry.deadline {
+			p.resolveWithError(now, entry, ErrTimeout)
+		} else {
+			earliestDeadline = min(earliestDeadline, entry.deadline)
+		}
+	}
+	p.nextExpiryScan = max(earliestDeadline, now+p.config.Timeout/expiryScansPerTimeout)
+}
+
+// GetDeadline returns the time of the next Poll, or stream.Never while nothing is unresolved.
+func (p *Producer) GetDeadline() time.Duration {
+	if p.unresolved.head == nil {
+		return stream.Never
+	}
+	return min(p.nextExpiryScan, p.delayed.GetDeadline())
+}
+
+// Trim releases the indexes that a burst has grown, if nothing is unresolved.
+func (p *Producer) Trim() {
+	if p.unresolved.head == nil {
+		p.byCounter, p.topics, p.delayed = table[publish]{}, table[topicQueue]{}, timer.Queue[uint64]{}
+	}
+}
+
+func (p *Producer) resolveWithError(now time.Duration, entry *publish, err error) {
+	p.resolve(now, entry, wire.Position{}, nil, err)
+}
+
+func (p *Producer) resolve(now time.Duration, entry *publish, position wire.Position, detail []byte, err error) {
+	topic := entry.topic
+	if entry.isInFlight {
+		topic.inFlightCount--
+	} else if topic.nextUnsent == entry {
+		topic.nextUnsent = entry.inTopic.next.getOwner()
+	}
+	topic.publishes.remove(&entry.inTopic)
+	p.updateTopic(topic)
+	p.unresolved.remove(&entry.inProducer)
+	p.byCounter.remove(&entry.byCounter)
+	p.bufferedBytes -= len(entry.data) + overheadBytes
+
+	outcome := Outcome{Kind: Refused, Status: entry.status, Detail: detail, Err: err}
+	request := &outcome.Request
+	request.Topic, request.Headers, request.Payload = entry.splitData()
+	request.Flags, request.Context, request.Counter = entry.flags, entry.context, entry.getCounter()
+	if err == nil && entry.status == wire.StatusAcknowledged {
+		outcome.Kind, outcome.Position = Acknowledged, position
+	} else if entry.mayHaveEffect() {
+		outcome.Kind, request.RetryAge = Unknown, max(now-entry.firstSentAt, 1)
+	}
+	p.config.HandleOutcome(outcome)
+	releasePublish(entry)
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
+)
+
+const (
+	// A ramp adds rampStep per rampInterval, which is too little for any link to fall silent.
+	rampStep     = 10 * time.Millisecond
+	rampInterval = 50 * time.Millisecond
+	// megabit is 1 Mbit/s in bytes per second.
+	megabit = 125_000
+)
+
+// bottleneck describes a slow node.
+type bottleneck struct {
+	isInput, isRamp bool
+	delay           time.Duration
+	bytesPerSecond  int
+	// peerAddress, if set, selects one link of the node.
+	peerAddress string
+}
+
+func (s *Simulation) startRandomBottleneck(kind FaultKind, n *node) (undo func()) {
+	b := bottleneck{isInput: s.random.IntN(2) == 0}
+	if kind == FaultCap {
+		b.bytesPerSecond = chooseOne(s.random, 1, 2, 4) * megabit
+	} else {
+		b.isRamp = s.random.IntN(2) == 0
+		b.delay = s.world.DrawDuration(chooseOne(s.random, 500*time.Millisecond, 3*time.Second))
+	}
+	return s.startBottleneck(n, b)
+}
+
+func (s *Simulation) startBottleneck(n *node, b bottleneck) (undo func()) {
+	s.logger.Info("bottleneck", "node", n.info.Name, "input", b.isInput, "ramp", b.isRamp, "delay", b.delay, "bytes_per_second", b.bytesPerSecond)
+	state, isActive := &n.process.Output, true
+	if b.isInput {
+		state = &n.process.Input
+	}
+	*state = simnet.Bottleneck{BytesPerSecond: b.bytesPerSecond, PeerAddress: b.peerAddress}
+	if !b.isRamp {
+		state.Delay = b.delay
+	}
+	var raiseDelay func()
+	raiseDelay = func() {
+		if isActive && state.Delay < b.delay {
+			state.Delay += rampStep
+			s.world.Schedule(rampInterval, raiseDelay)
+		}
+	}
+	raiseDelay()
+	return func() { *state, isActive = simnet.Bottleneck{}, false }
+}

@@ -1,0 +1,251 @@
+package simnet
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	maxSegmentBytes = 64 << 10
+	// maxWriteDelay is how long bytes of less than Immediate urgency may stay in the send queue.
+	maxWriteDelay = 2 * time.Millisecond
+	// releasedByte overwrites bytes that a handler must no longer refer to.
+	releasedByte = 0xdb
+)
+
+// segment is a run of bytes in transit; one without bytes ends the stream.
+type segment struct {
+	byteCount int
+	arrivesAt time.Duration
+}
+
+// conn is one end of a connection. It implements stream.Conn.
+type conn struct {
+	process *Process
+	peer    *conn
+	handler stream.Handler
+
+	// queue holds the bytes that the kernel has not accepted; they are written from flushAt on.
+	queue        []byte
+	urgency      stream.Urgency
+	flushAt      time.Duration
+	notifyDrain  bool
+	hasSentEnd   bool
+	isClosed     bool
+	isReleased   bool
+	isReadPaused bool
+	// unacknowledgedBytes were committed and have not reached an open connection.
+	unacknowledgedBytes int
+
+	// input holds, in this order, bytes offered but not consumed, bytes that arrived, and segments.
+	input                      []byte
+	offeredBytes, arrivedBytes int
+	segments                   []segment
+	isReceiving                bool
+	mustOfferAgain             bool
+	hasReceivedEnd             bool
+	// receive is receiveSegment, bound once.
+	receive func()
+}
+
+func (c *conn) open(accept stream.Acceptor) {
+	c.receive = c.receiveSegment
+	c.process.conns = append(c.process.conns, c)
+	c.process.Call(func() { c.handler = accept(c) })
+}
+
+func (c *conn) Buffer(sizeHint int) []byte { return slices.Grow(c.queue, sizeHint+256) }
+
+func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
+	if c.isClosed {
+		return
+	}
+	w := c.process.world
+	if len(c.queue) == 0 {
+		c.urgency, c.flushAt = urgency, w.now
+		if urgency != stream.Immediate && w.random.IntN(4) == 0 {
+			c.flushAt += w.DrawDuration(maxWriteDelay)
+		}
+	}
+	if c.urgency = max(c.urgency, urgency); c.urgency == stream.Immediate {
+		c.flushAt = w.now
+	}
+	c.unacknowledgedBytes += len(buffer) - len(c.queue)
+	c.queue = buffer
+}
+
+func (c *conn) QueuedBytes() int { return len(c.queue) }
+
+func (c *conn) UnacknowledgedBytes() int { return c.unacknowledgedBytes }
+
+func (c *conn) NotifyWhenDrained() {
+	c.notifyDrain = true
+	c.process.wake(0)
+}
+
+func (c *conn) SetReadPaused(paused bool) {
+	if c.isReadPaused && !paused {
+		c.mustOfferAgain = true
+		c.process.wake(0)
+	}
+	c.isReadPaused = paused
+}
+
+func (c *conn) Close() {
+	if !c.isClosed {
+		c.flush()
+		c.sendEnd()
+		c.isClosed, c.queue = true, nil
+		c.process.wake(0)
+	}
+}
+
+func (c *conn) RemoteAddress() string { return c.peer.process.Address }
+
+// dispatchEvents calls the handler and reports whether it consumed bytes.
+func (c *conn) dispatchEvents() (hasConsumed bool) {
+	if !c.isClosed && !c.isReadPaused && (c.arrivedBytes > c.offeredBytes || c.mustOfferAgain && c.arrivedBytes > 0) {
+		c.mustOfferAgain = false
+		consumed := c.handler.HandleData(c.input[:c.arrivedBytes:c.arrivedBytes])
+		c.releaseInput(consumed)
+		hasConsumed = consumed > 0
+		if len(c.peer.queue) > 0 {
+			c.peer.process.wake(0)
+		}
+	}
+	switch {
+	case c.isClosed:
+		c.isReleased = true
+		c.handler.HandleClose(nil)
+	case c.hasReceivedEnd && (!c.isReadPaused || len(c.queue) > 0):
+		c.sendEnd()
+		c.isClosed, c.isReleased, c.queue = true, true, nil
+		c.handler.HandleClose(io.EOF)
+	case c.notifyDrain && len(c.queue) == 0:
+		c.notifyDrain = false
+		c.handler.HandleDrain()
+	}
+	return hasConsumed
+}
+
+func (c *conn) releaseInput(consumedBytes int) {
+	c.arrivedBytes -= consumedBytes
+	c.offeredBytes = c.arrivedBytes
+	if consumedBytes == 0 {
+		return
+	}
+	remainingBytes := copy(c.input, c.input[consumedBytes:])
+	released := c.input[remainingBytes:]
+	released[0] = releasedByte
+	for filled := 1; filled < len(released); filled *= 2 {
+		copy(released[filled:], released[:filled])
+	}
+	c.input = c.input[:remainingBytes]
+}
+
+func (c *conn) getFreeWindow() int {
+	return c.process.world.Conditions.WindowBytes - (len(c.peer.input) - c.peer.offeredBytes)
+}
+
+func (c *conn) flushIfDue() (hasWritten bool) {
+	if len(c.queue) == 0 {
+		return false
+	}
+	if delay := c.flushAt - c.process.world.now; delay > 0 {
+		c.process.wake(delay)
+		return false
+	}
+	hasWritten = c.flush()
+	if len(c.queue) == 0 && (c.notifyDrain || c.urgency == stream.Normal) {
+		// A tier may be waiting for HandleDrain or for a lower PendingWriteCount.
+		c.process.wake(0)
+	}
+	return hasWritten
+}
+
+func (c *conn) flush() (hasWritten bool) {
+	p, w := c.process, c.process.world
+	writtenBytes := min(len(c.queue), c.getFreeWindow())
+	if writtenBytes <= 0 || c.hasSentEnd {
+		return false
+	}
+	w.addToTrace(c.queue[:writtenBytes])
+	c.peer.input = append(c.peer.input, c.queue[:writtenBytes]...)
+	if writtenBytes == len(c.queue) {
+		c.queue = c.queue[:0]
+	} else {
+		c.queue = c.queue[writtenBytes:]
+	}
+	for remainingBytes := writtenBytes; remainingBytes > 0; {
+		byteCount := min(remainingBytes, maxSegmentBytes)
+		if w.random.Float64() < w.Conditions.SplitProbability {
+			byteCount = 1 + w.random.IntN(byteCount)
+		}
+		p.sendableAt = max(p.sendableAt, w.now)
+		if rate := w.Conditions.BytesPerSecond; rate > 0 {
+			p.sendableAt += time.Duration(byteCount) * time.Second / time.Duration(rate)
+		}
+		delay := w.drawDelay()
+		if maxDelay := p.MaxQueueingDelay + c.peer.process.MaxQueueingDelay; maxDelay > 0 {
+			delay += w.DrawDuration(maxDelay)
+		}
+		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: c.passBottlenecks(p.sendableAt, byteCount) + delay})
+		remainingBytes -= byteCount
+	}
+	return true
+}
+
+func (c *conn) sendEnd() {
+	if w := c.process.world; !c.hasSentEnd {
+		c.hasSentEnd = true
+		c.peer.addSegment(segment{arrivesAt: w.now + w.drawDelay()})
+	}
+}
+
+func (c *conn) addSegment(s segment) {
+	c.segments = append(c.segments, s)
+	if w := c.process.world; !c.isReceiving {
+		c.isReceiving = true
+		w.Schedule(s.arrivesAt-w.now, c.receive)
+	}
+}
+
+// dropSegments loses a random suffix of the bytes that are in transit to c.
+func (c *conn) dropSegments() {
+	c.segments = c.segments[:c.process.world.random.IntN(len(c.segments)+1)]
+	keptBytes := c.arrivedBytes
+	for _, s := range c.segments {
+		keptBytes += s.byteCount
+	}
+	c.input = c.input[:keptBytes]
+	c.peer.hasSentEnd = false
+}
+
+// receiveSegment runs while isReceiving, each time that the first segment is due.
+func (c *conn) receiveSegment() {
+	p, w := c.process, c.process.world
+	if len(c.segments) > 0 && w.IsBlocked(c.peer.process.Address, p.Address) {
+		w.stalled = append(w.stalled, c)
+		return
+	}
+	count := 0
+	for ; count < len(c.segments) && c.segments[count].arrivesAt <= w.now; count++ {
+		c.arrivedBytes += c.segments[count].byteCount
+		if !c.isClosed && !c.peer.isClosed {
+			c.peer.unacknowledgedBytes -= c.segments[count].byteCount
+		}
+		c.hasReceivedEnd = c.hasReceivedEnd || c.segments[count].byteCount == 0
+	}
+	c.segments = slices.Delete(c.segments, 0, count)
+	if c.isReceiving = len(c.segments) > 0; c.isReceiving {
+		w.Schedule(c.segments[0].arrivesAt-w.now, c.receive)
+	}
+	if !c.isClosed {
+		p.wake(0)
+	} else if !w.processes[p.Address].isPoweredOff {
+		c.sendEnd()
+	}
+}

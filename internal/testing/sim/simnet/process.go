@@ -1,0 +1,212 @@
+package simnet
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	// maxWakeDelay is how late a loop iteration may start, so that one iteration sees several events.
+	maxWakeDelay = 200 * time.Microsecond
+	// maxBusyPolls is the number of consecutive iterations without input or output, each asking for
+	// another at once, that counts as a busy loop.
+	maxBusyPolls = 20_000
+)
+
+var (
+	errRefused     = errors.New("connection refused")
+	errDialTimeout = errors.New("dial timed out")
+)
+
+// Process is one process start. It implements stream.Network. The caller sets Machine, and the
+// acceptors of a server, before the World runs again.
+type Process struct {
+	Address                  string
+	Clock                    stream.Clock
+	Machine                  stream.Machine
+	AcceptPeer, AcceptClient stream.Acceptor
+	// MaxQueueingDelay adds up to that much to each segment from or to the process, as a saturated machine does.
+	MaxQueueingDelay time.Duration
+	// Output and Input slow the traffic between the process and other servers.
+	Output, Input Bottleneck
+
+	world     *World
+	startedAt time.Duration
+	// wallClockOffset is the error of the wall clock.
+	wallClockOffset time.Duration
+	pauseCount      int
+	isDead          bool
+	// isPoweredOff makes a dead process silent: its machine sends no resets.
+	isPoweredOff  bool
+	wakeAt        time.Duration
+	sendableAt    time.Duration
+	busyPollCount int
+	calls         []func()
+	conns         []*conn
+	// iterate is runIteration, bound once.
+	iterate func()
+}
+
+// StartProcess starts a process, which replaces a dead one at the same address.
+func (w *World) StartProcess(address string) *Process {
+	p := &Process{Address: address, world: w, startedAt: w.now, wakeAt: stream.Never}
+	p.iterate = p.runIteration
+	p.readClock()
+	w.processes[address] = p
+	p.wake(0)
+	return p
+}
+
+// IsDead reports whether the process has crashed.
+func (p *Process) IsDead() bool { return p.isDead }
+
+// IsRunning reports whether the process is neither dead nor paused.
+func (p *Process) IsRunning() bool { return !p.isDead && p.pauseCount == 0 }
+
+// Call runs action in the process's next loop iteration, or never if it crashes first.
+func (p *Process) Call(action func()) {
+	p.calls = append(p.calls, action)
+	p.wake(0)
+}
+
+// Pause stops the process until a matching call of Resume. Its machine still accepts bytes.
+func (p *Process) Pause() { p.pauseCount++ }
+
+// Resume undoes one call of Pause.
+func (p *Process) Resume() {
+	p.pauseCount--
+	p.wake(0)
+}
+
+// StepWallClock moves the process's wall clock.
+func (p *Process) StepWallClock(step time.Duration) { p.wallClockOffset += step }
+
+// Kill ends the process. Each connection loses a random suffix of its bytes in transit and is reset.
+func (p *Process) Kill() { p.crash(false) }
+
+// PowerOff is Kill without resets: peers notice only by a timeout, or once the address is used again.
+func (p *Process) PowerOff() { p.crash(true) }
+
+func (p *Process) crash(isSilent bool) {
+	p.isDead, p.isPoweredOff = true, isSilent
+	for _, c := range p.conns {
+		c.peer.dropSegments()
+		if !isSilent {
+			c.sendEnd()
+		}
+		c.isClosed, c.handler = true, nil
+	}
+	p.conns, p.calls, p.Machine, p.AcceptPeer, p.AcceptClient = nil, nil, nil, nil, nil
+}
+
+// ResetConnections resets each connection with the given probability, as a middlebox would.
+func (p *Process) ResetConnections(probability float64) {
+	for _, c := range p.conns {
+		if p.world.random.Float64() < probability {
+			for _, end := range [...]*conn{c, c.peer} {
+				end.dropSegments()
+				end.peer.sendEnd()
+			}
+		}
+	}
+}
+
+// DialPeer implements stream.Network.
+func (p *Process) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
+	p.dial(address, func(server *Process) stream.Acceptor { return server.AcceptPeer }, accept, fail)
+}
+
+// DialClient is DialPeer for the client port.
+func (p *Process) DialClient(address string, accept stream.Acceptor, fail func(error)) {
+	p.dial(address, func(server *Process) stream.Acceptor { return server.AcceptClient }, accept, fail)
+}
+
+func (p *Process) dial(address string, getListener func(*Process) stream.Acceptor, accept stream.Acceptor, fail func(error)) {
+	w := p.world
+	w.Schedule(2*w.drawDelay(), func() {
+		server := w.processes[address]
+		switch {
+		case p.isDead:
+		case w.IsBlocked(p.Address, address) || w.IsBlocked(address, p.Address) || server != nil && server.isPoweredOff:
+			w.Schedule(w.Conditions.DialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
+		case server == nil || getListener(server) == nil:
+			p.Call(func() { fail(errRefused) })
+		default:
+			local, remote := &conn{process: p}, &conn{process: server}
+			local.peer, remote.peer = remote, local
+			local.open(accept)
+			remote.open(getListener(server))
+		}
+	})
+}
+
+// Offload implements stream.Network.
+func (p *Process) Offload(work, done func()) {
+	p.world.Schedule(p.world.DrawDuration(2*time.Millisecond), func() {
+		work()
+		p.Call(done)
+	})
+}
+
+// PendingWriteCount implements stream.Network.
+func (p *Process) PendingWriteCount() (count int) {
+	for _, c := range p.conns {
+		if len(c.queue) > 0 && c.urgency == stream.Normal && c.getFreeWindow() > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *Process) readClock() {
+	p.Clock = stream.Clock{Now: p.world.now - p.startedAt, UnixMicro: p.world.GetUnixMicro() + p.wallClockOffset.Microseconds()}
+}
+
+// wake schedules a loop iteration after delay, unless an earlier one is scheduled.
+func (p *Process) wake(delay time.Duration) {
+	w := p.world
+	if p.isDead || p.wakeAt <= w.now+delay+maxWakeDelay {
+		return
+	}
+	delay += time.Microsecond + w.DrawDuration(maxWakeDelay-time.Microsecond)
+	p.wakeAt = w.now + delay
+	w.Schedule(delay, p.iterate)
+}
+
+func (p *Process) runIteration() {
+	if p.wakeAt != p.world.now {
+		return
+	}
+	p.wakeAt = stream.Never
+	if !p.IsRunning() {
+		return
+	}
+	p.readClock()
+	calls := p.calls
+	p.calls = nil
+	for _, call := range calls {
+		call()
+	}
+	// The order in which a driver reads its sockets is arbitrary.
+	hadTraffic := false
+	for index, offset := 0, p.world.random.IntN(len(p.conns)+1); index < len(p.conns); index++ {
+		hadTraffic = p.conns[(index+offset)%len(p.conns)].dispatchEvents() || hadTraffic
+	}
+	p.conns = slices.DeleteFunc(p.conns, func(c *conn) bool { return c.isReleased })
+	deadline := p.Machine.Poll()
+	for _, c := range p.conns {
+		hadTraffic = c.flushIfDue() || hadTraffic
+	}
+	if p.busyPollCount++; hadTraffic || deadline > p.Clock.Now {
+		p.busyPollCount = 0
+	} else if p.busyPollCount > maxBusyPolls {
+		invariant.Panicf("%s asked for %d consecutive polls without input or output", p.Address, p.busyPollCount)
+	}
+	if deadline != stream.Never {
+		p.wake(max(deadline-p.Clock.Now, 0))
+	}
+}

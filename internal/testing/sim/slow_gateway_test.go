@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+)
+
+func TestClientsLeaveAGatewayWithSlowLinks(t *testing.T) {
+	for name, b := range map[string]bottleneck{
+		"input-1mbit":  {isInput: true, bytesPerSecond: megabit},
+		"input-2mbit":  {isInput: true, bytesPerSecond: 2 * megabit},
+		"output-1mbit": {bytesPerSecond: megabit},
+		"ramp-3s":      {delay: 3 * time.Second, isRamp: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testScenario(t, configureSlowBroker, func(s *Simulation) {
+				s.startEvenLoad()
+				gateway := s.getGateway(0)
+				undo := s.startBottleneck(gateway, b)
+				for range 15 {
+					s.runFor(time.Second)
+					if gateway.engine.Links.AreMostBrokersSlowerThan(failover.MaxPause) && gateway.engine.Egress.GetStatistics().SubscriptionCount > 0 {
+						s.abortf("%s has subscribers although its round trip exceeds %s", gateway.info.Name, failover.MaxPause)
+					}
+				}
+				undo()
+			})
+		})
+	}
+}
