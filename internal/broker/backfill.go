@@ -30,7 +30,7 @@ type backfill struct {
 type backfillTask struct {
 	shard *shard
 	// source is set while request awaits its reply.
-	source  *link.Peer
+	source  link.Session
 	request wire.BackfillRequest
 	sentAt  time.Duration
 	members []wire.Member
@@ -115,7 +115,7 @@ func (b *Broker) advanceTask(task *backfillTask) bool {
 	return isLost
 }
 
-func (b *Broker) handleBackfillRequest(peer *link.Peer, body []byte) error {
+func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 	var request wire.BackfillRequest
 	if err := request.Decode(body); err != nil {
 		return err
@@ -136,7 +136,7 @@ func (b *Broker) handleBackfillRequest(peer *link.Peer, body []byte) error {
 	return nil
 }
 
-func (b *Broker) handleBackfillReply(peer *link.Peer, body []byte) error {
+func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 	var reply wire.BackfillReply
 	if err := reply.Decode(body); err != nil {
 		return err
@@ -146,16 +146,16 @@ func (b *Broker) handleBackfillReply(peer *link.Peer, body []byte) error {
 			continue
 		}
 		task.source = nil
-		b.backfill.pace.recordRoundTrip(peer.Info.ID, len(reply.Data), b.clock.Now-task.sentAt)
+		b.backfill.pace.recordRoundTrip(peer.GetInfo().ID, len(reply.Data), b.clock.Now-task.sentAt)
 		switch {
 		case b.shards[task.shard.id] != task.shard:
 		case len(reply.Data) > 0:
 			task.shard.state.WriteRaw(reply.DataOffset, reply.Data)
 			b.statistics.BackfilledBytes += uint64(len(reply.Data))
 		case reply.IsLagging:
-			task.deferred = append(task.deferred, peer.Info.ID)
+			task.deferred = append(task.deferred, peer.GetInfo().ID)
 		default:
-			task.lacking = append(task.lacking, peer.Info.ID)
+			task.lacking = append(task.lacking, peer.GetInfo().ID)
 		}
 	}
 	return nil

@@ -35,7 +35,7 @@ func (b *Broker) updateBacklog() {
 		account.queuedBytes += int64(peer.QueuedBytes())
 	}
 	for _, peer := range b.gateways {
-		if account.sizes = append(account.sizes, peer.QueuedBytes()); !peer.Info.Roles.Has(wire.RoleBroker) {
+		if account.sizes = append(account.sizes, peer.QueuedBytes()); !peer.GetInfo().Roles.Has(wire.RoleBroker) {
 			account.queuedBytes += int64(peer.QueuedBytes())
 		}
 	}

@@ -75,9 +75,9 @@ type Broker struct {
 	tableVersion  uint64
 
 	// gateways and brokers are the open sessions by role.
-	gateways, brokers []*link.Peer
+	gateways, brokers []link.Session
 	// unlinkedBrokers has, by gateway, the leaders for which it needs a proxy.
-	unlinkedBrokers map[*link.Peer][]wire.NodeID
+	unlinkedBrokers map[link.Session][]wire.NodeID
 	// isCreditStale is set when gateways changes. The sweep announces it, so that a storm sends few frames.
 	isCreditStale bool
 
@@ -110,7 +110,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		pool:   retention.NewPool(!config.OnHeap),
 		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
 		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
-		unlinkedBrokers: make(map[*link.Peer][]wire.NodeID),
+		unlinkedBrokers: make(map[link.Session][]wire.NodeID),
 		confirmations:   confirmations{feeds: make(map[feedKey]*confirmation)},
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
@@ -120,7 +120,9 @@ func New(dependencies Dependencies, config Config) *Broker {
 		b.pool.SetOffload(dependencies.Network.Offload)
 	}
 	for _, frameType := range replica.FrameTypes {
-		links.Handle(frameType, func(peer *link.Peer, body []byte) error { return b.groups.HandleFrame(peer.Info.ID, frameType, body) })
+		links.Handle(frameType, func(peer link.Session, body []byte) error {
+			return b.groups.HandleFrame(peer.GetInfo().ID, frameType, body)
+		})
 	}
 	links.Handle(wire.TypePropose, b.handlePropose)
 	links.Handle(wire.TypeProxiedPropose, b.handleProxiedPropose)
@@ -142,27 +144,27 @@ func New(dependencies Dependencies, config Config) *Broker {
 }
 
 // HandlePeerUp implements link.Observer.
-func (b *Broker) HandlePeerUp(peer *link.Peer) {
-	if peer.Info.Roles.Has(wire.RoleBroker) && peer.Info.ID != b.self {
+func (b *Broker) HandlePeerUp(peer link.Session) {
+	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetInfo().ID != b.self {
 		b.brokers = append(b.brokers, peer)
 		peer.Send(b.getCredit())
-		b.groups.HandlePeerUp(peer.Info.ID, peer)
+		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
 	}
-	if peer.Info.Roles.Has(wire.RoleIngress | wire.RoleEgress) {
+	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.sendAllRoutes(peer)
 	}
 }
 
 // HandlePeerDown implements link.Observer. The session's feeds are removed by the next sweeps.
-func (b *Broker) HandlePeerDown(peer *link.Peer) {
-	isPeer := func(other *link.Peer) bool { return other == peer }
+func (b *Broker) HandlePeerDown(peer link.Session) {
+	isPeer := func(other link.Session) bool { return other == peer }
 	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
 	delete(b.unlinkedBrokers, peer)
-	if peer.Info.Roles.Has(wire.RoleBroker) {
+	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
-		b.setCredit(peer.Info.ID, wire.Credit{})
-		b.groups.HandlePeerDown(peer.Info.ID)
+		b.setCredit(peer.GetInfo().ID, wire.Credit{})
+		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 // arrived, is applied here. The topic then has a record, and its head is no older than the request.
 type confirmation struct {
 	// peer is nil once the request is cancelled.
-	peer *link.Peer
+	peer link.Session
 	// Exactly one of feed and fetch is set.
 	feed       *wire.OpenFeed
 	fetch      *wire.Fetch
@@ -30,7 +30,7 @@ type confirmation struct {
 }
 
 type feedKey struct {
-	peer  *link.Peer
+	peer  link.Session
 	topic string
 }
 
@@ -43,7 +43,7 @@ type confirmations struct {
 	command []byte
 }
 
-func (s *shard) confirmFeed(peer *link.Peer, request *wire.OpenFeed) {
+func (s *shard) confirmFeed(peer link.Session, request *wire.OpenFeed) {
 	retained := *request
 	retained.Topic = bytes.Clone(request.Topic)
 	c := &confirmation{peer: peer, feed: &retained, topic: retained.Topic}
@@ -51,7 +51,7 @@ func (s *shard) confirmFeed(peer *link.Peer, request *wire.OpenFeed) {
 	s.awaitConfirmation(c)
 }
 
-func (s *shard) confirmFetch(peer *link.Peer, request *wire.Fetch) {
+func (s *shard) confirmFetch(peer link.Session, request *wire.Fetch) {
 	retained := *request
 	retained.Topic = bytes.Clone(request.Topic)
 	s.awaitConfirmation(&confirmation{peer: peer, fetch: &retained, topic: retained.Topic})
@@ -89,7 +89,7 @@ func (s *shard) repeatConfirmations() {
 	}
 }
 
-func (s *shard) cancelConfirmation(peer *link.Peer, name []byte) {
+func (s *shard) cancelConfirmation(peer link.Session, name []byte) {
 	if len(s.awaited) == 0 {
 		return
 	}

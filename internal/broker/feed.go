@@ -64,7 +64,7 @@ func (s *shard) closeAllFeeds() {
 	}
 }
 
-func (b *Broker) handleOpenFeed(peer *link.Peer, body []byte) error {
+func (b *Broker) handleOpenFeed(peer link.Session, body []byte) error {
 	var request wire.OpenFeed
 	if err := request.Decode(body); err != nil {
 		return err
@@ -88,7 +88,7 @@ func (b *Broker) handleOpenFeed(peer *link.Peer, body []byte) error {
 	return nil
 }
 
-func (b *Broker) handleCloseFeed(peer *link.Peer, body []byte) error {
+func (b *Broker) handleCloseFeed(peer link.Session, body []byte) error {
 	var request wire.CloseFeed
 	if err := request.Decode(body); err != nil {
 		return err
@@ -98,7 +98,7 @@ func (b *Broker) handleCloseFeed(peer *link.Peer, body []byte) error {
 }
 
 // dropFeed forgets a session's open or pending feed of a topic, and returns the topic's shard or nil.
-func (b *Broker) dropFeed(peer *link.Peer, name []byte) *shard {
+func (b *Broker) dropFeed(peer link.Session, name []byte) *shard {
 	s := b.shards[wire.FindShard(name, len(b.shards))]
 	if s == nil {
 		return nil
@@ -110,7 +110,7 @@ func (b *Broker) dropFeed(peer *link.Peer, name []byte) *shard {
 	return s
 }
 
-func (s *shard) openFeed(peer *link.Peer, request *wire.OpenFeed, info topic.Info) {
+func (s *shard) openFeed(peer link.Session, request *wire.OpenFeed, info topic.Info) {
 	b, tag := s.broker, info.Tag
 	if tag == 0 {
 		tag = s.addTopic(request.Topic)
@@ -118,7 +118,7 @@ func (s *shard) openFeed(peer *link.Peer, request *wire.OpenFeed, info topic.Inf
 	entry := b.feeds.get(tag)
 	if len(entry.feeds) >= b.config.RelayFanOut && !request.Direct {
 		if relay := entry.pickRelay(); relay != nil {
-			peer.Send(&wire.FeedClosed{Feed: request.Feed, Relay: relay.Info.ID, RelayAddress: relay.Info.Address})
+			peer.Send(&wire.FeedClosed{Feed: request.Feed, Relay: relay.GetInfo().ID, RelayAddress: relay.GetInfo().Address})
 			return
 		}
 	}
@@ -137,10 +137,10 @@ func (s *shard) openFeed(peer *link.Peer, request *wire.OpenFeed, info topic.Inf
 
 // pickRelay returns the next egress node that can relay the topic, or nil. A node that is also a
 // broker cannot, because its broker tier takes the OpenFeed frames.
-func (t *topicFeeds) pickRelay() *link.Peer {
+func (t *topicFeeds) pickRelay() link.Session {
 	for range t.feeds {
 		t.nextRelayIndex = (t.nextRelayIndex + 1) % uint32(len(t.feeds))
-		if peer := t.feeds[t.nextRelayIndex].peer; !peer.IsClosed() && !peer.Info.Roles.Has(wire.RoleBroker) {
+		if peer := t.feeds[t.nextRelayIndex].peer; !peer.IsClosed() && !peer.GetInfo().Roles.Has(wire.RoleBroker) {
 			return peer
 		}
 	}

@@ -10,7 +10,7 @@ const feedPageSize = 1024
 
 // feed is one egress node's subscription to a topic.
 type feed struct {
-	peer *link.Peer
+	peer link.Session
 	id   uint64
 }
 

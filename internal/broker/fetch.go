@@ -28,7 +28,7 @@ func (b *Broker) readTopic(state *topic.Shard, name []byte, after wire.Position,
 	return result
 }
 
-func (b *Broker) handleFetch(peer *link.Peer, body []byte) error {
+func (b *Broker) handleFetch(peer link.Session, body []byte) error {
 	var request wire.Fetch
 	if err := request.Decode(body); err != nil {
 		return err
@@ -42,7 +42,7 @@ func (b *Broker) handleFetch(peer *link.Peer, body []byte) error {
 }
 
 // answerFetch serves a read. isConfirmed means that a quorum confirmed the head after the request.
-func (b *Broker) answerFetch(peer *link.Peer, request *wire.Fetch, isConfirmed bool) {
+func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed bool) {
 	if peer.QueuedBytes() > b.backlog.gatewayLimitBytes/readBacklogDivisor {
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
@@ -78,12 +78,12 @@ func (b *Broker) answerFetch(peer *link.Peer, request *wire.Fetch, isConfirmed b
 	}
 }
 
-func sendFetchStatus(peer *link.Peer, request *wire.Fetch, status wire.FetchStatus) {
+func sendFetchStatus(peer link.Session, request *wire.Fetch, status wire.FetchStatus) {
 	frame := wire.FetchResult{Request: request.Request, Status: status}
 	peer.Commit(frame.Append(peer.Buffer(0)), stream.Immediate)
 }
 
-func sendFetchResult(peer *link.Peer, request *wire.Fetch, result *topic.ReadResult) {
+func sendFetchResult(peer link.Session, request *wire.Fetch, result *topic.ReadResult) {
 	size := 0
 	for _, content := range result.Contents {
 		size += 4 + len(content)

@@ -28,7 +28,7 @@ const (
 )
 
 type filterFeedKey struct {
-	peer *link.Peer
+	peer link.Session
 	id   uint32
 }
 
@@ -105,7 +105,7 @@ func (s *shard) sendToFilters(message *topic.Message) {
 	}
 }
 
-func (b *Broker) handleUpdateFilterFeed(peer *link.Peer, body []byte) error {
+func (b *Broker) handleUpdateFilterFeed(peer link.Session, body []byte) error {
 	var request wire.UpdateFilterFeed
 	if err := request.Decode(body); err != nil {
 		return err
@@ -221,7 +221,7 @@ func (b *Broker) sendWatermarks() time.Duration {
 	return stream.Never
 }
 
-func (b *Broker) handleScan(peer *link.Peer, body []byte) error {
+func (b *Broker) handleScan(peer link.Session, body []byte) error {
 	var request wire.Scan
 	if err := request.Decode(body); err != nil {
 		return err

@@ -130,13 +130,13 @@ func (f *fixture) addBroker() *testNode {
 
 func (f *fixture) startGateway(id int) *testNode {
 	n := f.startNode(id, wire.RoleIngress|wire.RoleEgress)
-	n.links.Handle(wire.TypeRoute, func(_ *link.Peer, body []byte) error {
+	n.links.Handle(wire.TypeRoute, func(_ link.Session, body []byte) error {
 		var route wire.Route
 		err := route.Decode(body)
 		f.routes[route.Shard] = route
 		return err
 	})
-	n.links.Handle(wire.TypeResult, func(_ *link.Peer, body []byte) error {
+	n.links.Handle(wire.TypeResult, func(_ link.Session, body []byte) error {
 		var result wire.Result
 		err := result.Decode(body)
 		if f.results != nil {
@@ -145,7 +145,7 @@ func (f *fixture) startGateway(id int) *testNode {
 		return err
 	})
 	for _, frameType := range []wire.Type{wire.TypeFeedOpened, wire.TypeFeedMessage, wire.TypeFeedClosed, wire.TypeFetchResult} {
-		n.links.Handle(frameType, func(_ *link.Peer, body []byte) error {
+		n.links.Handle(frameType, func(_ link.Session, body []byte) error {
 			if f.results != nil {
 				f.events = append(f.events, describeFrame(frameType, body))
 			}

@@ -12,10 +12,10 @@ import (
 func (b *Broker) listHeardBrokers(unlinkedBrokers []wire.NodeID) []wire.NodeID {
 	heard := make([]wire.NodeID, 0, len(b.brokers))
 	for _, peer := range b.brokers {
-		heard = append(heard, peer.Info.ID)
+		heard = append(heard, peer.GetInfo().ID)
 	}
 	for _, id := range unlinkedBrokers {
-		if slices.ContainsFunc(b.gateways, func(gateway *link.Peer) bool { return !slices.Contains(b.unlinkedBrokers[gateway], id) }) {
+		if slices.ContainsFunc(b.gateways, func(gateway link.Session) bool { return !slices.Contains(b.unlinkedBrokers[gateway], id) }) {
 			heard = append(heard, id)
 		}
 	}

@@ -36,7 +36,7 @@ type inheritance struct {
 	offer  wire.InheritanceReply
 
 	// peer is set while the request with requestID awaits its reply.
-	peer      *link.Peer
+	peer      link.Session
 	requestID uint64
 	// pendingBytes is the size of the part that is requested, or appended at pendingIndex.
 	pendingBytes int
@@ -119,7 +119,7 @@ func (a *inheritance) advance() {
 	}
 }
 
-func (a *inheritance) sendRequest(peer *link.Peer, firstEntry, maxBytes uint32) {
+func (a *inheritance) sendRequest(peer link.Session, firstEntry, maxBytes uint32) {
 	s := a.shard
 	s.broker.inheritances.lastRequestID++
 	a.peer, a.requestID, a.pendingBytes = peer, s.broker.inheritances.lastRequestID, max(int(maxBytes), minPendingPartBytes)
@@ -139,7 +139,7 @@ func compareOffers(a, b *wire.InheritanceReply) int {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.CommitIndex, b.CommitIndex))
 }
 
-func (b *Broker) handleInheritanceReply(peer *link.Peer, body []byte) error {
+func (b *Broker) handleInheritanceReply(peer link.Session, body []byte) error {
 	var reply wire.InheritanceReply
 	if err := reply.Decode(body); err != nil {
 		return err
@@ -152,9 +152,9 @@ func (b *Broker) handleInheritanceReply(peer *link.Peer, body []byte) error {
 	a.peer, reply.Part.Entries = nil, nil
 	switch order := compareOffers(&reply, &a.offer); {
 	case len(a.unasked) > 0:
-		a.unasked = slices.DeleteFunc(a.unasked, func(survivor wire.NodeID) bool { return survivor == peer.Info.ID })
+		a.unasked = slices.DeleteFunc(a.unasked, func(survivor wire.NodeID) bool { return survivor == peer.GetInfo().ID })
 		if order > 0 {
-			a.source, a.offer = peer.Info.ID, reply
+			a.source, a.offer = peer.GetInfo().ID, reply
 		}
 	case order != 0:
 		// The source's archive has expired.
@@ -166,7 +166,7 @@ func (b *Broker) handleInheritanceReply(peer *link.Peer, body []byte) error {
 	return nil
 }
 
-func (b *Broker) handleInheritanceRequest(peer *link.Peer, body []byte) error {
+func (b *Broker) handleInheritanceRequest(peer link.Session, body []byte) error {
 	var request wire.InheritanceRequest
 	if err := request.Decode(body); err != nil {
 		return err

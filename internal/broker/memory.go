@@ -62,12 +62,12 @@ func (b *Broker) announceCredit() {
 	}
 }
 
-func (b *Broker) handleCredit(peer *link.Peer, body []byte) error {
+func (b *Broker) handleCredit(peer link.Session, body []byte) error {
 	var credit wire.Credit
 	if err := credit.Decode(body); err != nil {
 		return err
 	}
-	b.setCredit(peer.Info.ID, credit)
+	b.setCredit(peer.GetInfo().ID, credit)
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 // maxCommandBytes admits the largest client frame with the fields that ingress adds.
 const maxCommandBytes = wire.MaxClientBodyBytes + 4<<10
 
-func (b *Broker) handlePropose(peer *link.Peer, body []byte) error {
+func (b *Broker) handlePropose(peer link.Session, body []byte) error {
 	var propose wire.Propose
 	if err := propose.Decode(body); err != nil {
 		return err
@@ -21,7 +21,7 @@ func (b *Broker) handlePropose(peer *link.Peer, body []byte) error {
 		return err
 	}
 	// A broker repeats its touch when the leader changes, so only ingress needs a proxy or a refusal.
-	status := b.appendProposal(peer.Info.ID, &propose, kind)
+	status := b.appendProposal(peer.GetInfo().ID, &propose, kind)
 	if status == wire.StatusNotLeader && kind != wire.CommandTouch {
 		status = b.forwardProposal(peer, &propose)
 	}
@@ -58,11 +58,11 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	return s.propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
 }
 
-func sendResult(origin *link.Peer, result *wire.Result) {
+func sendResult(origin link.Session, result *wire.Result) {
 	origin.Commit(result.Append(origin.Buffer(len(result.Value))), stream.Deferred)
 }
 
-func (b *Broker) handleRelayedResult(_ *link.Peer, body []byte) error {
+func (b *Broker) handleRelayedResult(_ link.Session, body []byte) error {
 	var relayed wire.RelayedResult
 	if err := relayed.Decode(body); err != nil {
 		return err

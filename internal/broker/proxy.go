@@ -11,7 +11,7 @@ import (
 // maxProxyBacklogBytes bounds the queue to a leader. Above it, a proposal for that leader is answered StatusBusy.
 const maxProxyBacklogBytes = 4 << 20
 
-func (b *Broker) handleUnlinkedBrokers(gateway *link.Peer, body []byte) error {
+func (b *Broker) handleUnlinkedBrokers(gateway link.Session, body []byte) error {
 	var unlinked wire.UnlinkedBrokers
 	if err := unlinked.Decode(body); err != nil {
 		return err
@@ -47,7 +47,7 @@ func (s *shard) updateOffer() {
 }
 
 // forwardProposal passes a gateway's proposal to the leader, and returns StatusAcknowledged if it did.
-func (b *Broker) forwardProposal(gateway *link.Peer, propose *wire.Propose) wire.Status {
+func (b *Broker) forwardProposal(gateway link.Session, propose *wire.Propose) wire.Status {
 	s := b.findShard(propose.Shard, propose.Generation)
 	if s == nil || s.group.IsLeader() {
 		return wire.StatusNotLeader
@@ -59,12 +59,12 @@ func (b *Broker) forwardProposal(gateway *link.Peer, propose *wire.Propose) wire
 	case leader.QueuedBytes() > maxProxyBacklogBytes:
 		return wire.StatusBusy
 	}
-	proxied := wire.ProxiedPropose{Origin: gateway.Info.ID, Age: gateway.GetMaxFrameAge(), Propose: *propose}
+	proxied := wire.ProxiedPropose{Origin: gateway.GetInfo().ID, Age: gateway.GetMaxFrameAge(), Propose: *propose}
 	leader.Commit(proxied.Append(leader.Buffer(len(propose.Command))), stream.Immediate)
 	return wire.StatusAcknowledged
 }
 
-func (b *Broker) handleProxiedPropose(proxy *link.Peer, body []byte) error {
+func (b *Broker) handleProxiedPropose(proxy link.Session, body []byte) error {
 	var proxied wire.ProxiedPropose
 	if err := proxied.Decode(body); err != nil {
 		return err

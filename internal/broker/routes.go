@@ -46,7 +46,7 @@ func (s *shard) listReplicas() []wire.NodeID {
 	return slices.Compact(nodes)
 }
 
-func (b *Broker) sendAllRoutes(gateway *link.Peer) {
+func (b *Broker) sendAllRoutes(gateway link.Session) {
 	for _, s := range b.shards {
 		if s != nil && s.route.Generation != 0 {
 			gateway.Send(&s.route)

@@ -26,8 +26,8 @@ func (s *shard) proposeUpgrade() {
 // BuildUpgradeReport lists the versions of the linked gateways and counts the replicas that are not upgraded.
 func (b *Broker) BuildUpgradeReport() (report assignment.UpgradeReport) {
 	for _, peer := range b.gateways {
-		if !peer.Info.Roles.Has(wire.RoleBroker) {
-			report.Gateways = append(report.Gateways, assignment.LinkedGateway{Info: peer.Info, Version: peer.GetVersion()})
+		if !peer.GetInfo().Roles.Has(wire.RoleBroker) {
+			report.Gateways = append(report.Gateways, assignment.LinkedGateway{Info: *peer.GetInfo(), Version: peer.GetVersion()})
 		}
 	}
 	for _, s := range b.shards {

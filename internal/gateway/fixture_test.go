@@ -60,7 +60,7 @@ func (f *fixture) getHead() wire.Position {
 	return wire.Position{Epoch: testEpoch, Sequence: uint64(len(f.log))}
 }
 
-func (f *fixture) handlePropose(peer *link.Peer, body []byte) error {
+func (f *fixture) handlePropose(peer link.Session, body []byte) error {
 	var propose wire.Propose
 	var command wire.PublishCommand
 	if err := propose.Decode(bytes.Clone(body)); err != nil || wire.CommandKind(propose.Command[0]) != wire.CommandPublish {
@@ -75,7 +75,7 @@ func (f *fixture) handlePropose(peer *link.Peer, body []byte) error {
 	return err
 }
 
-func (f *fixture) handleOpenFeed(peer *link.Peer, body []byte) error {
+func (f *fixture) handleOpenFeed(peer link.Session, body []byte) error {
 	var open wire.OpenFeed
 	err := open.Decode(body)
 	f.feeds = append(f.feeds, open.Feed)
@@ -83,7 +83,7 @@ func (f *fixture) handleOpenFeed(peer *link.Peer, body []byte) error {
 	return err
 }
 
-func (f *fixture) handleFetch(peer *link.Peer, body []byte) error {
+func (f *fixture) handleFetch(peer link.Session, body []byte) error {
 	var fetch wire.Fetch
 	err := fetch.Decode(body)
 	result := wire.FetchResult{Request: fetch.Request, Cursor: fetch.After}

@@ -46,7 +46,7 @@ func (s *localSink) DeliverMessage(*Subscription, uint64, []byte) bool {
 func newLocalFixture() *localFixture {
 	f := &localFixture{LocalNode: routetest.NewLocalNode(), content: make([]byte, 200)}
 	f.egress = New(Config{Clock: &f.Clock, Links: f.Links, Routes: f.Routes, Network: f})
-	f.Links.Handle(wire.TypeOpenFeed, func(peer *link.Peer, body []byte) error {
+	f.Links.Handle(wire.TypeOpenFeed, func(peer link.Session, body []byte) error {
 		var open wire.OpenFeed
 		err := open.Decode(body)
 		f.feeds, f.heads = append(f.feeds, open.Feed), append(f.heads, 0)

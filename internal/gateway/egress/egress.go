@@ -120,10 +120,10 @@ func (e *Egress) GetStatistics() Statistics {
 }
 
 // HandlePeerUp implements link.Observer.
-func (e *Egress) HandlePeerUp(*link.Peer) { e.relays.checkAt = e.clock.Now }
+func (e *Egress) HandlePeerUp(link.Session) { e.relays.checkAt = e.clock.Now }
 
 // HandlePeerDown implements link.Observer. The loss of a broker also arrives as route changes.
-func (e *Egress) HandlePeerDown(peer *link.Peer) {
+func (e *Egress) HandlePeerDown(peer link.Session) {
 	e.abandonFetches(func(f *fetch) bool { return f.round.Peer == peer })
 	e.relays.checkAt = e.clock.Now
 }

@@ -17,7 +17,7 @@ func (e *Egress) openFeedAtBroker(t *topic, after wire.Position) {
 	}
 }
 
-func (e *Egress) openFeed(t *topic, source *link.Peer, after wire.Position) {
+func (e *Egress) openFeed(t *topic, source link.Session, after wire.Position) {
 	e.closeFeed(t)
 	e.topics.assignFeed(t)
 	t.source = source
@@ -41,7 +41,7 @@ func (e *Egress) forgetFeed(t *topic) {
 	t.feed, t.source, t.isOpen = uint64(t.getSlot()), nil, false
 }
 
-func (e *Egress) handleFeedOpened(peer *link.Peer, body []byte) error {
+func (e *Egress) handleFeedOpened(peer link.Session, body []byte) error {
 	var opened wire.FeedOpened
 	if err := opened.Decode(body); err != nil {
 		return err
@@ -68,7 +68,7 @@ func (e *Egress) handleFeedOpened(peer *link.Peer, body []byte) error {
 	return nil
 }
 
-func (e *Egress) handleFeedClosed(peer *link.Peer, body []byte) error {
+func (e *Egress) handleFeedClosed(peer link.Session, body []byte) error {
 	var closed wire.FeedClosed
 	if err := closed.Decode(body); err != nil {
 		return err
@@ -84,7 +84,7 @@ func (e *Egress) handleFeedClosed(peer *link.Peer, body []byte) error {
 	return nil
 }
 
-func (e *Egress) retryFeed(t *topic, failedSource *link.Peer) {
+func (e *Egress) retryFeed(t *topic, failedSource link.Session) {
 	if t.hasParent() {
 		e.leaveParent(t)
 	} else {
@@ -92,7 +92,7 @@ func (e *Egress) retryFeed(t *topic, failedSource *link.Peer) {
 	}
 }
 
-func (e *Egress) handleFeedMessage(peer *link.Peer, body []byte) error {
+func (e *Egress) handleFeedMessage(peer link.Session, body []byte) error {
 	var message wire.FeedMessage
 	if err := message.Decode(body); err != nil {
 		return err
@@ -101,7 +101,7 @@ func (e *Egress) handleFeedMessage(peer *link.Peer, body []byte) error {
 	switch {
 	case t == nil:
 	case !t.isOpen || message.Sequence != t.sourceSequence+1:
-		e.logger.Warn("feed out of sequence", "topic", t.name, "source", peer.Info.Name, "sequence", message.Sequence, "expected", t.sourceSequence+1)
+		e.logger.Warn("feed out of sequence", "topic", t.name, "source", peer.GetInfo().Name, "sequence", message.Sequence, "expected", t.sourceSequence+1)
 		e.closeFeed(t)
 		e.retryFeed(t, peer)
 	default:

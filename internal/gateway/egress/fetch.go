@@ -179,7 +179,7 @@ func (e *Egress) abandonFetches(isAbandoned func(*fetch) bool) {
 	}
 }
 
-func (e *Egress) handleFetchResult(_ *link.Peer, body []byte) error {
+func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	var result wire.FetchResult
 	if err := result.Decode(body); err != nil {
 		return err

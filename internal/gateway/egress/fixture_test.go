@@ -24,7 +24,7 @@ func makeContent(topic string, sequence uint64) []byte {
 }
 
 type mockFeed struct {
-	peer *link.Peer
+	peer link.Session
 	id   uint64
 }
 
@@ -84,11 +84,11 @@ func (b *mockBroker) countFeeds() (count int) {
 	return count
 }
 
-func (b *mockBroker) removeFeed(peer *link.Peer, topic string) {
+func (b *mockBroker) removeFeed(peer link.Session, topic string) {
 	b.feeds[topic] = slices.DeleteFunc(b.feeds[topic], func(feed mockFeed) bool { return feed.peer == peer || feed.peer.IsClosed() })
 }
 
-func (b *mockBroker) handleOpenFeed(peer *link.Peer, body []byte) error {
+func (b *mockBroker) handleOpenFeed(peer link.Session, body []byte) error {
 	var open wire.OpenFeed
 	err := open.Decode(body)
 	topic := string(open.Topic)
@@ -98,7 +98,7 @@ func (b *mockBroker) handleOpenFeed(peer *link.Peer, body []byte) error {
 	case b.refusesFeeds:
 		peer.Send(&wire.FeedClosed{Feed: open.Feed})
 	case len(feeds) >= b.fixture.relayFanOut && !open.Direct:
-		relay := feeds[b.openCount%len(feeds)].peer.Info
+		relay := feeds[b.openCount%len(feeds)].peer.GetInfo()
 		peer.Send(&wire.FeedClosed{Feed: open.Feed, Relay: relay.ID, RelayAddress: relay.Address})
 	default:
 		b.feeds[topic] = append(feeds, mockFeed{peer, open.Feed})
@@ -108,14 +108,14 @@ func (b *mockBroker) handleOpenFeed(peer *link.Peer, body []byte) error {
 	return err
 }
 
-func (b *mockBroker) handleCloseFeed(peer *link.Peer, body []byte) error {
+func (b *mockBroker) handleCloseFeed(peer link.Session, body []byte) error {
 	var closing wire.CloseFeed
 	err := closing.Decode(body)
 	b.removeFeed(peer, string(closing.Topic))
 	return err
 }
 
-func (b *mockBroker) handleFetch(peer *link.Peer, body []byte) error {
+func (b *mockBroker) handleFetch(peer link.Session, body []byte) error {
 	var request wire.Fetch
 	err := request.Decode(body)
 	b.fetchCount++

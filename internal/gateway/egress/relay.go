@@ -26,7 +26,7 @@ const (
 )
 
 type relayChild struct {
-	peer *link.Peer
+	peer link.Session
 	feed uint64
 }
 
@@ -154,7 +154,7 @@ func (t *topic) closeChildren(shouldClose func(relayChild) bool) {
 	})
 }
 
-func (t *topic) removeChild(peer *link.Peer) {
+func (t *topic) removeChild(peer link.Session) {
 	if t.relay != nil {
 		t.relay.children = slices.DeleteFunc(t.relay.children, func(child relayChild) bool { return child.peer == peer })
 	}
@@ -186,7 +186,7 @@ func (e *Egress) relayMessage(t *topic, content []byte) {
 	})
 }
 
-func (e *Egress) handleOpenFeed(peer *link.Peer, body []byte) error {
+func (e *Egress) handleOpenFeed(peer link.Session, body []byte) error {
 	var open wire.OpenFeed
 	if err := open.Decode(body); err != nil {
 		return err
@@ -203,7 +203,7 @@ func (e *Egress) handleOpenFeed(peer *link.Peer, body []byte) error {
 	if len(relay.children) >= maxChildCount && !open.Direct {
 		for range relay.children {
 			relay.nextRedirection = (relay.nextRedirection + 1) % len(relay.children)
-			if info := &relay.children[relay.nextRedirection].peer.Info; !info.Roles.Has(wire.RoleBroker) {
+			if info := relay.children[relay.nextRedirection].peer.GetInfo(); !info.Roles.Has(wire.RoleBroker) {
 				peer.Send(&wire.FeedClosed{Feed: open.Feed, Relay: info.ID, RelayAddress: info.Address})
 				return nil
 			}
@@ -215,7 +215,7 @@ func (e *Egress) handleOpenFeed(peer *link.Peer, body []byte) error {
 	return nil
 }
 
-func (e *Egress) handleCloseFeed(peer *link.Peer, body []byte) error {
+func (e *Egress) handleCloseFeed(peer link.Session, body []byte) error {
 	var closing wire.CloseFeed
 	if err := closing.Decode(body); err != nil {
 		return err

@@ -114,7 +114,7 @@ func (e *Egress) HandleRouteChange(change route.Change) {
 
 // noteRefusal schedules the reopening of a shard's closed feeds. A broker closes them all at once, so
 // only the first refusal counts as a failure.
-func (e *Egress) noteRefusal(shard wire.ShardID, refuser *link.Peer) {
+func (e *Egress) noteRefusal(shard wire.ShardID, refuser link.Session) {
 	state, now := &e.sources.shards[shard], e.clock.Now
 	if state.repairAt != stream.Never {
 		return

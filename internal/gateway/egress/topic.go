@@ -33,7 +33,7 @@ type topic struct {
 	// history is nil unless the topic is hot or has lagging subscriptions.
 	history *history
 	relay   *relayState
-	source  *link.Peer
+	source  link.Session
 
 	// announcedSequence is the source's head when the feed opened. A backlog leads up to it.
 	announcedSequence uint64

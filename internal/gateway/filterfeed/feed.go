@@ -19,7 +19,7 @@ type feedKey struct {
 // feedShard is one shard of a feed. It is packed because a feed has one for every shard.
 type feedShard struct {
 	// source is the broker that was asked for the shard, or nil.
-	source *link.Peer
+	source link.Session
 	// offset and generation are the furthest cursor that any source has reported.
 	offset     uint64
 	generation wire.Generation
@@ -81,9 +81,9 @@ func (f *feed) markChanged() {
 func (f *feed) reconcile() {
 	f.isChanged = false
 	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *Subscription) bool { return s.isClosed })
-	var peers []*link.Peer
-	updates := make(map[*link.Peer]*wire.UpdateFilterFeed)
-	getUpdate := func(peer *link.Peer) *wire.UpdateFilterFeed {
+	var peers []link.Session
+	updates := make(map[link.Session]*wire.UpdateFilterFeed)
+	getUpdate := func(peer link.Session) *wire.UpdateFilterFeed {
 		if updates[peer] == nil {
 			peers, updates[peer] = append(peers, peer), &wire.UpdateFilterFeed{ID: f.id, Filter: []byte(f.filter)}
 		}
@@ -91,7 +91,7 @@ func (f *feed) reconcile() {
 	}
 	for index := range f.shards {
 		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
-		var source *link.Peer
+		var source link.Session
 		if len(f.subscriptions) > 0 {
 			source = f.tier.reader.GetSource(span.Shard)
 		}
@@ -140,7 +140,7 @@ func (f *feed) recordSpan(span wire.Span) (index int, err error) {
 	return index, nil
 }
 
-func (t *Feeds) handleMessage(_ *link.Peer, body []byte) error {
+func (t *Feeds) handleMessage(_ link.Session, body []byte) error {
 	message := &t.message
 	if err := message.Decode(body); err != nil {
 		return err
@@ -161,7 +161,7 @@ func (t *Feeds) handleMessage(_ *link.Peer, body []byte) error {
 	return nil
 }
 
-func (t *Feeds) handleProgress(peer *link.Peer, body []byte) error {
+func (t *Feeds) handleProgress(peer link.Session, body []byte) error {
 	var progress wire.FilterProgress
 	if err := progress.Decode(body); err != nil {
 		return err

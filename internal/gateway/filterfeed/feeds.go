@@ -64,7 +64,7 @@ type Feeds struct {
 	// changedFeeds await reconciliation; hasRouteChanged adds all feeds at the next Poll.
 	changedFeeds    fifo.Queue[*feed]
 	hasRouteChanged bool
-	scanQueues      map[*link.Peer]*scanQueue
+	scanQueues      map[link.Session]*scanQueue
 	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
 	interruptedShards map[wire.ShardID]bool
 	// settleAt has the time for reader.Settle of each shard whose source has closed a feed.
@@ -85,7 +85,7 @@ func New(config Config) *Feeds {
 		clock: config.Clock, links: config.Links, routes: config.Routes, ingress: config.Ingress,
 		reader:     reader.New(config.Clock, config.Links, config.Routes),
 		shardCount: config.Routes.GetCluster().ShardCount,
-		feedsByKey: make(map[feedKey]*feed), feedsByID: make(map[uint32]*feed), scanQueues: make(map[*link.Peer]*scanQueue),
+		feedsByKey: make(map[feedKey]*feed), feedsByID: make(map[uint32]*feed), scanQueues: make(map[link.Session]*scanQueue),
 		interruptedShards: make(map[wire.ShardID]bool), settleAt: make(map[wire.ShardID]time.Duration),
 	}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
@@ -108,11 +108,11 @@ func (t *Feeds) HandleRouteChange(change route.Change) {
 }
 
 // HandlePeerUp implements link.Observer.
-func (t *Feeds) HandlePeerUp(*link.Peer) {}
+func (t *Feeds) HandlePeerUp(link.Session) {}
 
 // HandlePeerDown implements link.Observer.
-func (t *Feeds) HandlePeerDown(peer *link.Peer) {
-	t.hasRouteChanged = t.hasRouteChanged || peer.Info.Roles.Has(wire.RoleBroker)
+func (t *Feeds) HandlePeerDown(peer link.Session) {
+	t.hasRouteChanged = t.hasRouteChanged || peer.GetInfo().Roles.Has(wire.RoleBroker)
 	t.abortScans(peer)
 }
 

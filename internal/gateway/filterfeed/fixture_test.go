@@ -25,7 +25,7 @@ type mockBroker struct {
 	*routetest.Node
 	fixture *fixture
 	// feedPeer is nil unless the feed is open.
-	feedPeer *link.Peer
+	feedPeer link.Session
 	feedID   uint32
 	// The messages up to missingCount are not on this replica.
 	missingCount uint64
@@ -61,7 +61,7 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (b *mockBroker) handleUpdate(peer *link.Peer, body []byte) error {
+func (b *mockBroker) handleUpdate(peer link.Session, body []byte) error {
 	var update wire.UpdateFilterFeed
 	err := update.Decode(body)
 	b.feedPeer = nil
@@ -82,7 +82,7 @@ func (b *mockBroker) closeFeed() {
 	b.feedPeer = nil
 }
 
-func (b *mockBroker) handleScan(peer *link.Peer, body []byte) error {
+func (b *mockBroker) handleScan(peer link.Session, body []byte) error {
 	var request wire.Scan
 	err := request.Decode(body)
 	start := max(request.Cursor.Offset, b.missingCount)

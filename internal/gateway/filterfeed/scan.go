@@ -127,7 +127,7 @@ func (c *scan) estimateCost() int {
 }
 
 // selectReplica returns nil at the end of a round.
-func (c *scan) selectReplica() *link.Peer {
+func (c *scan) selectReplica() link.Session {
 	s, t := c.subscription, c.subscription.feed.tier
 	if !c.round.IsStarted() {
 		t.reader.StartRound(&c.round, s.feed.partition.GetShard(c.shardIndex), s.cursors[c.shardIndex].generation)
@@ -153,7 +153,7 @@ func (c *scan) finishRound() {
 	c.roundCount++
 }
 
-func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
+func (t *Feeds) sendScans(peer link.Session, queue *scanQueue) {
 	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
 		c := queue.waiting.Pop()
 		s := c.subscription
@@ -169,7 +169,7 @@ func (t *Feeds) sendScans(peer *link.Peer, queue *scanQueue) {
 	}
 }
 
-func (t *Feeds) abortScans(peer *link.Peer) {
+func (t *Feeds) abortScans(peer link.Session) {
 	queue := t.scanQueues[peer]
 	if queue == nil {
 		return
@@ -199,7 +199,7 @@ func (t *Feeds) restartStalledScans() {
 
 func (t *Feeds) restartScansIf(predicate func(*scan) bool) {
 	var taken []*scan
-	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b *link.Peer) int { return cmp.Compare(a.Info.ID, b.Info.ID) }) {
+	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b link.Session) int { return cmp.Compare(a.GetInfo().ID, b.GetInfo().ID) }) {
 		taken = append(taken, t.scanQueues[peer].takeScans(func(c *scan) bool { return !c.subscription.isClosed && predicate(c) })...)
 	}
 	restartScans(taken)
@@ -223,7 +223,7 @@ func (c *scan) requeue() {
 	}
 }
 
-func (t *Feeds) handleScanResult(peer *link.Peer, body []byte) error {
+func (t *Feeds) handleScanResult(peer link.Session, body []byte) error {
 	var result wire.ScanResult
 	if err := result.Decode(body); err != nil {
 		return err

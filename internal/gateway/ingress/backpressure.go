@@ -22,14 +22,14 @@ const (
 
 // congestedLink is a leader's link that was found above maxLinkQueuedBytes.
 type congestedLink struct {
-	peer *link.Peer
+	peer link.Session
 	// fullSince is the last time that the link had room.
 	fullSince time.Duration
 	waiters   *fifo.Queue[Sink]
 }
 
 // admitProposal returns the leader to forward to. Otherwise sink must wait, or the proposal is held.
-func (i *Ingress) admitProposal(sink Sink, shard wire.ShardID) (leader *link.Peer, mustWait bool) {
+func (i *Ingress) admitProposal(sink Sink, shard wire.ShardID) (leader link.Session, mustWait bool) {
 	leader = i.routes.GetLeader(shard)
 	waiters := &i.pendingWaiters
 	switch {
@@ -52,7 +52,7 @@ func (i *Ingress) admitProposal(sink Sink, shard wire.ShardID) (leader *link.Pee
 	return nil, true
 }
 
-func (i *Ingress) ensureCongestedLink(peer *link.Peer) congestedLink {
+func (i *Ingress) ensureCongestedLink(peer link.Session) congestedLink {
 	for _, congested := range i.congestedLinks {
 		if congested.peer == peer {
 			return congested
@@ -63,7 +63,7 @@ func (i *Ingress) ensureCongestedLink(peer *link.Peer) congestedLink {
 	return congested
 }
 
-func hasCapacity(peer *link.Peer) bool {
+func hasCapacity(peer link.Session) bool {
 	return peer.IsClosed() || peer.QueuedBytes() <= maxLinkQueuedBytes
 }
 

@@ -41,7 +41,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Cluster: routetest.NewCluster(t, 3, 2), test: t}
 	for _, broker := range f.Brokers {
-		broker.Links.Handle(wire.TypePropose, func(_ *link.Peer, body []byte) error {
+		broker.Links.Handle(wire.TypePropose, func(_ link.Session, body []byte) error {
 			var propose wire.Propose
 			err := propose.Decode(body)
 			f.proposals = append(f.proposals, proposal{broker.Info.ID, propose.Cookie, bytes.Clone(propose.Command)})
@@ -299,7 +299,7 @@ func newRoundTrip(batchSize int) (roundTrip func(), sink *countingSink) {
 	node, publish := routetest.NewLocalNode(), newPublish(1)
 	publish.Payload, sink = make([]byte, 200), new(countingSink)
 	ingress := New(Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes})
-	node.Links.Handle(wire.TypePropose, func(peer *link.Peer, body []byte) error {
+	node.Links.Handle(wire.TypePropose, func(peer link.Session, body []byte) error {
 		var propose wire.Propose
 		err := propose.Decode(body)
 		answer := wire.Result{Cookie: propose.Cookie}

@@ -103,7 +103,7 @@ func (t *pendingTable) remove(list *pendingList, entry *pendingEntry) (Sink, Tag
 	return sink, entry.tag
 }
 
-func (i *Ingress) handleResult(_ *link.Peer, body []byte) error {
+func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 	var result wire.Result
 	if err := result.Decode(body); err != nil {
 		return err

@@ -108,7 +108,7 @@ func (i *Ingress) Propose(sink Sink, tag Tag, shard wire.ShardID, command []byte
 	return true
 }
 
-func (i *Ingress) forwardCommand(leader *link.Peer, shard wire.ShardID, sink Sink, tag Tag, command []byte) {
+func (i *Ingress) forwardCommand(leader link.Session, shard wire.ShardID, sink Sink, tag Tag, command []byte) {
 	buffer, start := i.beginProposal(leader.Buffer(len(command)), shard, sink, tag)
 	leader.Commit(wire.EndFrame(append(buffer, command...), start), stream.Immediate)
 }

@@ -42,10 +42,10 @@ func New(clock *stream.Clock, links *link.Manager, routes *route.Table) *Reader 
 }
 
 // HandlePeerUp implements link.Observer.
-func (r *Reader) HandlePeerUp(peer *link.Peer) { delete(r.unreachableSince, peer.Info.ID) }
+func (r *Reader) HandlePeerUp(peer link.Session) { delete(r.unreachableSince, peer.GetInfo().ID) }
 
 // HandlePeerDown implements link.Observer.
-func (r *Reader) HandlePeerDown(peer *link.Peer) {
-	delete(r.roundTrips, peer.Info.ID)
-	r.noteUnreachable(peer.Info.ID)
+func (r *Reader) HandlePeerDown(peer link.Session) {
+	delete(r.roundTrips, peer.GetInfo().ID)
+	r.noteUnreachable(peer.GetInfo().ID)
 }

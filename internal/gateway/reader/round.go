@@ -22,7 +22,7 @@ const (
 // Round asks each replica of a shard once for the messages after one cursor. The zero value is not started.
 type Round struct {
 	// Peer is the replica that was asked last.
-	Peer *link.Peer
+	Peer link.Session
 
 	shard     wire.ShardID
 	replicas  []wire.NodeID
@@ -48,7 +48,7 @@ func (round *Round) Reset() { *round = Round{replicas: round.replicas[:0]} }
 func (round *Round) Repeat() { round.nextIndex = 0 }
 
 // IsSlow reports whether peer is slow or silent, compared with the other brokers.
-func IsSlow(peer *link.Peer) bool { return peer.IsSuspected() || peer.IsQuarantined() }
+func IsSlow(peer link.Session) bool { return peer.IsSuspected() || peer.IsQuarantined() }
 
 // StartRound lists the replicas for a cursor of generation. The source is first: its answer is ordered
 // with the feed, so a reader that reaches its head has caught up. Slow or silent replicas are last.
@@ -58,7 +58,7 @@ func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Ge
 	round.shard, round.changeCount, round.isStarted = shard, state.changeCount, true
 	round.IsEarlierGeneration = generation < shardRoute.Generation
 	if state.source != nil {
-		round.replicas = append(round.replicas, state.source.Info.ID)
+		round.replicas = append(round.replicas, state.source.GetInfo().ID)
 	}
 	for _, id := range shardRoute.Replicas {
 		if !slices.Contains(round.replicas, id) {

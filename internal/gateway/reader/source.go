@@ -33,7 +33,7 @@ const (
 )
 
 type shardState struct {
-	source *link.Peer
+	source link.Session
 	// refusedBy has the brokers that have closed a feed since the last route change. They are chosen last.
 	refusedBy    []wire.NodeID
 	refusalCount int
@@ -44,7 +44,7 @@ type shardState struct {
 
 // GetSource returns the session on which the shard's feeds should be opened, or nil if no replica is
 // reachable. A route change follows when one is.
-func (r *Reader) GetSource(shard wire.ShardID) *link.Peer { return r.shards[shard].source }
+func (r *Reader) GetSource(shard wire.ShardID) link.Session { return r.shards[shard].source }
 
 // HandleRouteChange implements route.Observer.
 func (r *Reader) HandleRouteChange(change route.Change) {
@@ -62,15 +62,15 @@ func (r *Reader) Settle(shard wire.ShardID) {
 
 // NoteRefusal records that peer has closed a feed of the shard, and returns the delay before it is opened again.
 // Only the source's refusal counts: a broker closes all its feeds at once, and the first closure replaces it.
-func (r *Reader) NoteRefusal(shard wire.ShardID, peer *link.Peer, isLeaderless bool) (delay time.Duration) {
+func (r *Reader) NoteRefusal(shard wire.ShardID, peer link.Session, isLeaderless bool) (delay time.Duration) {
 	state := &r.shards[shard]
 	if peer != state.source {
 		return 0
 	}
-	if slices.Contains(state.refusedBy, peer.Info.ID) {
+	if slices.Contains(state.refusedBy, peer.GetInfo().ID) {
 		state.refusedBy = state.refusedBy[:0] // Every reachable replica has refused, so their turns start again.
 	}
-	state.refusedBy = append(state.refusedBy, peer.Info.ID)
+	state.refusedBy = append(state.refusedBy, peer.GetInfo().ID)
 	state.source = r.chooseSource(shard)
 	maxBackoff := maxFeedBackoff
 	if isLeaderless {
@@ -83,7 +83,7 @@ func (r *Reader) NoteRefusal(shard wire.ShardID, peer *link.Peer, isLeaderless b
 
 // IsBypassed reports whether peer may stay silent about the shard while the source does not. Its feeds must
 // move at once, and after a route's interruption its requests too.
-func (r *Reader) IsBypassed(shard wire.ShardID, peer *link.Peer) bool {
+func (r *Reader) IsBypassed(shard wire.ShardID, peer link.Session) bool {
 	source := r.shards[shard].source
 	switch {
 	case source == nil:
@@ -91,7 +91,7 @@ func (r *Reader) IsBypassed(shard wire.ShardID, peer *link.Peer) bool {
 	case peer.IsQuarantined() != source.IsQuarantined():
 		return peer.IsQuarantined()
 	}
-	return r.rankBroker(shard, peer.Info.ID) < rankLeader && r.rankBroker(shard, source.Info.ID) >= rankLeader
+	return r.rankBroker(shard, peer.GetInfo().ID) < rankLeader && r.rankBroker(shard, source.GetInfo().ID) >= rankLeader
 }
 
 func (r *Reader) rankBroker(shard wire.ShardID, id wire.NodeID) rank {
@@ -100,7 +100,7 @@ func (r *Reader) rankBroker(shard wire.ShardID, id wire.NodeID) rank {
 	// Without a link to the leader, the route's commit points are out of date, and one of them may have lost
 	// the leader too. The followers that offer to be a proxy still have it.
 	if offers := r.routes.GetProxyOffers(shard); len(offers) > 0 {
-		isCommitPoint = slices.ContainsFunc(offers, func(follower *link.Peer) bool { return follower.Info.ID == id })
+		isCommitPoint = slices.ContainsFunc(offers, func(follower link.Session) bool { return follower.GetInfo().ID == id })
 	}
 	switch {
 	case isCommitPoint:
@@ -113,7 +113,7 @@ func (r *Reader) rankBroker(shard wire.ShardID, id wire.NodeID) rank {
 	return rankUnlisted
 }
 
-func (r *Reader) chooseSource(shard wire.ShardID) (best *link.Peer) {
+func (r *Reader) chooseSource(shard wire.ShardID) (best link.Session) {
 	shardRoute, bestScore := r.routes.GetRoute(shard), uint64(0)
 	for _, ids := range [...][]wire.NodeID{shardRoute.CommitPoints, {shardRoute.Leader}, shardRoute.Replicas} {
 		for _, id := range ids {
@@ -130,8 +130,8 @@ func (r *Reader) chooseSource(shard wire.ShardID) (best *link.Peer) {
 }
 
 // scoreSource packs the criteria for a source, of which the first is the most significant.
-func (r *Reader) scoreSource(shard wire.ShardID, peer *link.Peer) (score uint64) {
-	id := peer.Info.ID
+func (r *Reader) scoreSource(shard wire.ShardID, peer link.Session) (score uint64) {
+	id := peer.GetInfo().ID
 	brokerRank := r.rankBroker(shard, id)
 	for _, isMet := range [...]bool{
 		!slices.Contains(r.shards[shard].refusedBy, id),

@@ -24,16 +24,16 @@ const (
 type roundTrip struct{ duration, expiresAt time.Duration }
 
 // ScaleCost returns the bytes of a window that a result of estimatedBytes from peer uses, which are at least a sixteenth.
-func (r *Reader) ScaleCost(peer *link.Peer, estimatedBytes int) int {
-	distanceDivisor := min(r.roundTrips[peer.Info.ID].duration/distanceUnit, maxDivisor)
+func (r *Reader) ScaleCost(peer link.Session, estimatedBytes int) int {
+	distanceDivisor := min(r.roundTrips[peer.GetInfo().ID].duration/distanceUnit, maxDivisor)
 	congestionDivisor := min(1+r.links.GetRoundTripMargin()/congestionUnit, maxCongestionDivisor)
 	return estimatedBytes / int(max(distanceDivisor, congestionDivisor))
 }
 
 // RecordRoundTrip notes the answer to a request that was sent to peer at sentAt.
-func (r *Reader) RecordRoundTrip(peer *link.Peer, sentAt time.Duration) {
-	now, shortest := r.clock.Now, r.roundTrips[peer.Info.ID]
+func (r *Reader) RecordRoundTrip(peer link.Session, sentAt time.Duration) {
+	now, shortest := r.clock.Now, r.roundTrips[peer.GetInfo().ID]
 	if now-sentAt <= shortest.duration || now >= shortest.expiresAt {
-		r.roundTrips[peer.Info.ID] = roundTrip{duration: now - sentAt, expiresAt: now + roundTripMemory}
+		r.roundTrips[peer.GetInfo().ID] = roundTrip{duration: now - sentAt, expiresAt: now + roundTripMemory}
 	}
 }

@@ -24,7 +24,7 @@ func (q *holdingQueue) Commit(buffer []byte, urgency stream.Urgency) {
 
 func TestFramesThatWaitDoNotSuppressHeartbeats(t *testing.T) {
 	f, first, second := startLinkedBrokers(t)
-	peer := first.manager.GetPeer(2)
+	peer := first.manager.peers[2]
 	queue := &holdingQueue{conn: peer.conn}
 	for range 300 {
 		first.Call(func() {

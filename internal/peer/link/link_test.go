@@ -21,12 +21,12 @@ type testNode struct {
 	proposeCount int
 }
 
-func (n *testNode) HandlePeerUp(peer *Peer)   { n.record("up", peer) }
-func (n *testNode) HandlePeerDown(peer *Peer) { n.record("down", peer) }
+func (n *testNode) HandlePeerUp(peer Session)   { n.record("up", peer) }
+func (n *testNode) HandlePeerDown(peer Session) { n.record("down", peer) }
 
-func (n *testNode) record(event string, peer *Peer) {
-	if peer.Info.ID != n.manager.Self().ID {
-		n.events = append(n.events, fmt.Sprintf("%s %d", event, peer.Info.ID))
+func (n *testNode) record(event string, peer Session) {
+	if peer.GetInfo().ID != n.manager.Self().ID {
+		n.events = append(n.events, fmt.Sprintf("%s %d", event, peer.GetInfo().ID))
 	}
 }
 
@@ -64,7 +64,7 @@ func (f fixture) startNode(id int, roles wire.Roles, clusterID uint64, directory
 		Clock: &n.Clock, Network: n.Process, Random: rand.New(rand.NewPCG(uint64(id), 1)), Logger: slog.New(slog.DiscardHandler),
 	})
 	n.manager.Observe(n)
-	n.manager.Handle(wire.TypePropose, func(*Peer, []byte) error { n.proposeCount++; return nil })
+	n.manager.Handle(wire.TypePropose, func(Session, []byte) error { n.proposeCount++; return nil })
 	n.Machine, n.AcceptPeer = n.manager, n.manager.Accept
 	return n
 }

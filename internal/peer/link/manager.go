@@ -34,12 +34,12 @@ type Config struct {
 
 // Observer is told when a session starts and ends. A session ends before its successor starts.
 type Observer interface {
-	HandlePeerUp(peer *Peer)
-	HandlePeerDown(peer *Peer)
+	HandlePeerUp(peer Session)
+	HandlePeerDown(peer Session)
 }
 
 // FrameHandler processes one frame. body is valid only during the call. An error ends the session.
-type FrameHandler func(peer *Peer, body []byte) error
+type FrameHandler func(peer Session, body []byte) error
 
 // Statistics are a Manager's counters.
 type Statistics struct {
@@ -86,10 +86,10 @@ func New(config Config) *Manager {
 	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer), isFinalized: !config.IsUpgrading}
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
 	m.detector.nextTickAt = m.clock.Now
-	m.Handle(wire.TypeHeartbeat, m.handleHeartbeat)
-	m.Handle(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
-	m.Handle(wire.TypeDirectory, m.handleDirectory)
-	m.Handle(wire.TypeFinalized, m.handleFinalized)
+	m.handleLinkFrame(wire.TypeHeartbeat, m.handleHeartbeat)
+	m.handleLinkFrame(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
+	m.handleLinkFrame(wire.TypeDirectory, m.handleDirectory)
+	m.handleLinkFrame(wire.TypeFinalized, m.handleFinalized)
 	// A broker gets its directory from the catalog, and would only cross its peers' dials.
 	if !config.Self.Roles.Has(wire.RoleBroker) {
 		for _, address := range config.Seeds {
@@ -112,11 +112,21 @@ func (m *Manager) Handle(frameType wire.Type, handler FrameHandler) {
 	m.handlers[frameType] = handler
 }
 
+// handleLinkFrame registers the handler of one of this package's own frame types.
+func (m *Manager) handleLinkFrame(frameType wire.Type, handler func(peer *Peer, body []byte) error) {
+	m.Handle(frameType, func(session Session, body []byte) error { return handler(session.(*Peer), body) })
+}
+
 // Observe adds an observer. Observers are called in the order in which they were added.
 func (m *Manager) Observe(observer Observer) { m.observers = append(m.observers, observer) }
 
 // GetPeer returns the session with a node, or nil.
-func (m *Manager) GetPeer(id wire.NodeID) *Peer { return m.peers[id] }
+func (m *Manager) GetPeer(id wire.NodeID) Session {
+	if peer := m.peers[id]; peer != nil {
+		return peer
+	}
+	return nil
+}
 
 // GetStatistics returns the current counters.
 func (m *Manager) GetStatistics() Statistics {

@@ -17,7 +17,7 @@ type sender struct {
 }
 
 func (s *sender) Poll() time.Duration {
-	deadline, peer := s.manager.Poll(), s.manager.GetPeer(2)
+	deadline, peer := s.manager.Poll(), s.manager.peers[2]
 	if peer == nil {
 		return deadline
 	}

@@ -33,12 +33,7 @@ type sendQueue interface {
 	QueuedBytes() int
 }
 
-// Frame is anything that appends itself to a buffer as a whole frame.
-type Frame interface {
-	Append(buffer []byte) []byte
-}
-
-// Peer is one session with a node. Once it is closed, writes are discarded.
+// Peer implements Session over a stream.Conn, or in memory for the session of a node with itself.
 type Peer struct {
 	queue sendQueue
 	clock *stream.Clock
@@ -63,27 +58,29 @@ type Peer struct {
 	paced    pacedQueue
 }
 
-// Buffer returns the tail of the send queue, as stream.Conn.Buffer does.
+// GetInfo implements Session.
+func (p *Peer) GetInfo() *wire.NodeInfo { return &p.Info }
+
+// Buffer implements Session.
 func (p *Peer) Buffer(sizeHint int) []byte {
 	buffer := p.queue.Buffer(sizeHint)
 	p.bufferedBytes = len(buffer)
 	return buffer
 }
 
-// Commit queues whole frames, as stream.Conn.Commit does.
+// Commit implements Session.
 func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
 	p.trafficBytes += len(buffer) - p.bufferedBytes
 	p.queue.Commit(buffer, urgency)
 }
 
-// Send queues a small frame for an immediate write. frame escapes to the heap, so the message path
-// uses Buffer and Commit.
+// Send implements Session.
 func (p *Peer) Send(frame Frame) { p.Commit(frame.Append(p.Buffer(0)), stream.Immediate) }
 
-// QueuedBytes returns the size of the send queue.
+// QueuedBytes implements Session.
 func (p *Peer) QueuedBytes() int { return p.queue.QueuedBytes() }
 
-// GetMaxFrameAge bounds the time that the frame being dispatched has spent on the link.
+// GetMaxFrameAge implements Session.
 func (p *Peer) GetMaxFrameAge() time.Duration {
 	if p.conn == nil {
 		return 0
@@ -91,7 +88,7 @@ func (p *Peer) GetMaxFrameAge() time.Duration {
 	return p.clock.Now - p.liveness.echoedAt
 }
 
-// IsClosed reports whether the session has ended.
+// IsClosed implements Session.
 func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 
 func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {

@@ -43,7 +43,7 @@ func TestPeersLearnOfTheFinalizationBeforeTheNextFrame(t *testing.T) {
 	broker, gateway := f.startUpgradingNode(1, wire.RoleBroker, makeDirectory(1)), f.startUpgradingNode(8, wire.RoleIngress, wire.Directory{})
 	f.run(time.Second)
 	wasFinalized := false
-	broker.manager.Handle(wire.TypeFetch, func(*Peer, []byte) error {
+	broker.manager.Handle(wire.TypeFetch, func(Session, []byte) error {
 		wasFinalized = broker.manager.IsFinalized()
 		return nil
 	})

@@ -12,7 +12,7 @@ import (
 // proxyTable finds followers that forward proposals to the leaders that this node has no link to.
 type proxyTable struct {
 	// offers has, by shard, the followers of the route's leader while that leader is unlinked.
-	offers [][]*link.Peer
+	offers [][]link.Session
 	// unlinked is the result of the last check, and announced the list that the brokers have.
 	unlinked, announced []wire.NodeID
 	isAnnouncementStale bool
@@ -47,17 +47,17 @@ func (t *Table) Poll(now time.Duration) {
 	}
 }
 
-func (p *proxyTable) handlePeerUp(peer *link.Peer) {
+func (p *proxyTable) handlePeerUp(peer link.Session) {
 	switch {
-	case slices.Contains(p.announced, peer.Info.ID):
+	case slices.Contains(p.announced, peer.GetInfo().ID):
 		// The link discards the offers, so they must be requested again even if it ends before the next check.
 		p.isAnnouncementStale = true
-	case len(p.announced) > 0 && peer.Info.Roles.Has(wire.RoleBroker):
+	case len(p.announced) > 0 && peer.GetInfo().Roles.Has(wire.RoleBroker):
 		peer.Send(&wire.UnlinkedBrokers{Nodes: p.announced})
 	}
 }
 
-func (t *Table) handleProxyRoute(follower *link.Peer, body []byte) error {
+func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {
 	if err := t.decodeRoute(body); err != nil {
 		return err
 	}
@@ -84,20 +84,20 @@ func (t *Table) handleProxyRoute(follower *link.Peer, body []byte) error {
 
 // GetProxyOffers returns the followers that have a link to the shard's leader while this node has none. The
 // caller must not modify the list.
-func (t *Table) GetProxyOffers(shard wire.ShardID) []*link.Peer { return t.proxies.offers[shard] }
+func (t *Table) GetProxyOffers(shard wire.ShardID) []link.Session { return t.proxies.offers[shard] }
 
 // removeOffer reports whether follower was the shard's proxy.
-func (t *Table) removeOffer(shard wire.ShardID, follower *link.Peer) (wasProxy bool) {
+func (t *Table) removeOffer(shard wire.ShardID, follower link.Session) (wasProxy bool) {
 	offers := t.proxies.offers[shard]
 	wasProxy = len(offers) > 0 && offers[0] == follower
-	t.proxies.offers[shard] = slices.DeleteFunc(offers, func(peer *link.Peer) bool { return peer == follower })
+	t.proxies.offers[shard] = slices.DeleteFunc(offers, func(peer link.Session) bool { return peer == follower })
 	return wasProxy
 }
 
 // replaceQuarantinedProxy reports whether it has made another follower the shard's proxy.
 func (t *Table) replaceQuarantinedProxy(shard wire.ShardID) bool {
 	offers := t.proxies.offers[shard]
-	index := slices.IndexFunc(offers, func(peer *link.Peer) bool { return !peer.IsQuarantined() })
+	index := slices.IndexFunc(offers, func(peer link.Session) bool { return !peer.IsQuarantined() })
 	if index <= 0 {
 		return false
 	}
@@ -106,7 +106,7 @@ func (t *Table) replaceQuarantinedProxy(shard wire.ShardID) bool {
 }
 
 // resolveLeader returns the session with the route's leader, or else with a proxy, or nil.
-func (t *Table) resolveLeader(shard wire.ShardID) *link.Peer {
+func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
 	leader := t.links.GetPeer(t.routes[shard].Leader)
 	switch offers := t.proxies.offers[shard]; {
 	case leader != nil:

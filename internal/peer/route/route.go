@@ -43,7 +43,7 @@ type Table struct {
 	links   *link.Manager
 	cluster wire.Cluster
 	// leaders is apart from routes, so that the publish path reads 8 bytes per shard.
-	leaders   []*link.Peer
+	leaders   []link.Session
 	routes    []wire.Route
 	proxies   proxyTable
 	observers []Observer
@@ -59,8 +59,8 @@ type Table struct {
 func New(links *link.Manager, cluster wire.Cluster) *Table {
 	t := &Table{
 		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount,
-		leaders: make([]*link.Peer, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
-		proxies: proxyTable{offers: make([][]*link.Peer, cluster.ShardCount)},
+		leaders: make([]link.Session, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
+		proxies: proxyTable{offers: make([][]link.Session, cluster.ShardCount)},
 	}
 	links.Handle(wire.TypeProxyRoute, t.handleProxyRoute)
 	links.Handle(wire.TypeRoute, t.handleRoute)
@@ -84,7 +84,7 @@ func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shar
 
 // GetLeader returns the session that takes a shard's proposals: with its leader, or else with a follower
 // that is a proxy for it. It returns nil if the shard has no reachable leader.
-func (t *Table) GetLeader(shard wire.ShardID) *link.Peer { return t.leaders[shard] }
+func (t *Table) GetLeader(shard wire.ShardID) link.Session { return t.leaders[shard] }
 
 func (t *Table) isQuarantined(id wire.NodeID) bool {
 	peer := t.links.GetPeer(id)
@@ -123,8 +123,8 @@ func (t *Table) AreMostBrokersSlowerThan(limit time.Duration) bool {
 	return t.links.AreMostBrokersSlowerThan(limit)
 }
 
-func (t *Table) handleRoute(peer *link.Peer, body []byte) error {
-	if err := t.decodeRoute(body); err != nil || !t.supersedes(&t.spare, peer.Info.ID) {
+func (t *Table) handleRoute(peer link.Session, body []byte) error {
+	if err := t.decodeRoute(body); err != nil || !t.supersedes(&t.spare, peer.GetInfo().ID) {
 		return err
 	}
 	if t.spare.Leader == 0 {
@@ -197,13 +197,13 @@ func describeChange(next, previous *wire.Route) Change {
 }
 
 // HandlePeerUp implements link.Observer.
-func (t *Table) HandlePeerUp(peer *link.Peer) {
+func (t *Table) HandlePeerUp(peer link.Session) {
 	t.proxies.handlePeerUp(peer)
 	t.refreshShardsOf(peer)
 }
 
 // HandlePeerDown implements link.Observer.
-func (t *Table) HandlePeerDown(peer *link.Peer) {
+func (t *Table) HandlePeerDown(peer link.Session) {
 	timeoutCount := t.links.GetStatistics().TimeoutCount
 	t.hasTimedOut, t.timeoutCount = timeoutCount != t.timeoutCount, timeoutCount
 	t.refreshShardsOf(peer)
@@ -212,8 +212,8 @@ func (t *Table) HandlePeerDown(peer *link.Peer) {
 // HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
 func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }
 
-func (t *Table) refreshShardsOf(peer *link.Peer) {
-	id := peer.Info.ID
+func (t *Table) refreshShardsOf(peer link.Session) {
+	id := peer.GetInfo().ID
 	for shard := range t.routes {
 		route := &t.routes[shard]
 		isOnPath := t.removeOffer(wire.ShardID(shard), peer) || route.Leader == id || slices.Contains(route.CommitPoints, id)

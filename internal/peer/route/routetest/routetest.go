@@ -155,7 +155,7 @@ type LocalNode struct {
 	Links  *link.Manager
 	Routes *route.Table
 	// Self is the node's session with itself. Its frames arrive in Links.DeliverLocalFrames.
-	Self *link.Peer
+	Self link.Session
 }
 
 // NewLocalNode returns a LocalNode whose route arrives with the first frames.

@@ -1,0 +1,44 @@
+package link
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Session is all that a tier sees of another node, whatever carries the bytes. It delivers frames in
+// order and without loss until it ends, and both ends notice its end. After that, writes are discarded.
+//
+// A new session with the same node is a different value, so tiers compare Sessions and use them as map keys.
+type Session interface {
+	// GetInfo describes the node at the other end. The caller must not modify the result.
+	GetInfo() *wire.NodeInfo
+	// GetVersion returns the peer protocol version that both ends speak.
+	GetVersion() int
+
+	// Buffer returns the tail of the send queue, as stream.Conn.Buffer does.
+	Buffer(sizeHint int) []byte
+	// Commit queues the whole frames that the caller appended to the result of Buffer.
+	Commit(buffer []byte, urgency stream.Urgency)
+	// Send queues a small frame for an immediate write. frame escapes to the heap, so the message path
+	// uses Buffer and Commit.
+	Send(frame Frame)
+	// QueuedBytes returns the size of the send queue. The queue has no limit, so each sender checks it.
+	QueuedBytes() int
+
+	// GetMaxFrameAge bounds the time that the frame being dispatched has spent in transit.
+	GetMaxFrameAge() time.Duration
+	// IsClosed reports whether the session has ended.
+	IsClosed() bool
+
+	// IsSuspected, IsQuarantined and IsRecovering give the slow-host verdict on the node's host (slow_host.go).
+	IsSuspected() bool
+	IsQuarantined() bool
+	IsRecovering() bool
+}
+
+// Frame is anything that appends itself to a buffer as a whole frame.
+type Frame interface {
+	Append(buffer []byte) []byte
+}
