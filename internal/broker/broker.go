@@ -168,9 +168,9 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	}
 }
 
-// HandOverLeadership gives up every leadership for good and lets the feeds move to other replicas.
+// TransferLeaderships transfers every leadership permanently and lets the feeds move to other replicas.
 // Statistics.LeaderCount falls to 0, except for groups that have no other member to lead them.
-func (b *Broker) HandOverLeadership() { b.groups.Leave() }
+func (b *Broker) TransferLeaderships() { b.groups.Leave() }
 
 // Poll runs the timers, sends what has accumulated, and returns the next deadline.
 func (b *Broker) Poll() time.Duration {

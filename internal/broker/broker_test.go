@@ -88,7 +88,7 @@ func TestLeadershipWaitsUntilTheSuccessorHasItsGateways(t *testing.T) {
 	f.table.Shards[0].Target, f.table.Shards[0].TargetVersion = makeMembers(2, 1, 3), 1
 	f.publishTable()
 	if f.brokers[0].broker.GetStatistics().LeaderCount != 1 {
-		t.Fatal("broker 1 handed over to a broker that the gateway cannot reach, expected it to lead")
+		t.Fatal("broker 1 transferred leadership to a broker that the gateway cannot reach, expected it to lead")
 	}
 	f.world.Unblock("node-100", "node-2")
 	f.run(10 * time.Second)

@@ -245,7 +245,7 @@ func (a *Agent) getFailure() error {
 	return a.connectError
 }
 
-// Close hands over the catalog's leadership, if this node has it, and releases everything.
+// Close transfers the catalog's leadership, if this node has it, and releases everything.
 func (a *Agent) Close() {
 	a.closeOnce.Do(func() {
 		a.mutex.Lock()

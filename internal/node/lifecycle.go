@@ -20,10 +20,10 @@ const (
 	routeTimeout = 5 * time.Second
 	// drainGracePeriod is how long the last client may take to leave after it was asked to.
 	drainGracePeriod = 2 * time.Second
-	// handOverTimeout limits the wait for groups that have no member in sync to take over.
-	handOverTimeout = 2 * time.Second
-	// handOverLinger lets the new leaders' routes reach the gateways while this broker still answers.
-	handOverLinger = 50 * time.Millisecond
+	// transferTimeout limits the wait for groups that have no member in sync to take over.
+	transferTimeout = 2 * time.Second
+	// transferLinger lets the new leaders' routes reach the gateways while this broker still answers.
+	transferLinger = 50 * time.Millisecond
 )
 
 // CheckHealth implements admin.Node.
@@ -94,9 +94,9 @@ func (n *node) announceReadiness(ctx context.Context) {
 	}
 }
 
-// handOverWork moves the clients and the leaderships to other nodes. What remains at the timeout is
+// drainNode moves the clients and the leaderships to other nodes. What remains at the timeout is
 // recovered as after a crash.
-func (n *node) handOverWork(ctx context.Context) {
+func (n *node) drainNode(ctx context.Context) {
 	n.isStopping.Store(true)
 	n.logger.Info("node stopping")
 	start := time.Now()
@@ -112,7 +112,7 @@ func (n *node) handOverWork(ctx context.Context) {
 	}
 	if n.config.isBroker() {
 		tiers.Go(func() {
-			if err := n.handOverLeadership(ctx); err != nil {
+			if err := n.transferLeaderships(ctx); err != nil {
 				n.logger.Warn("some shards found no new leader in time", "error", err)
 			}
 		})
@@ -143,13 +143,13 @@ func (n *node) drainClients(ctx context.Context) error {
 	})
 }
 
-func (n *node) handOverLeadership(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+func (n *node) transferLeaderships(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	if err := n.callEngine(ctx, func(e *engine.Engine) { e.Broker.HandOverLeadership() }); err != nil {
+	if err := n.callEngine(ctx, func(e *engine.Engine) { e.Broker.TransferLeaderships() }); err != nil {
 		return err
 	}
-	defer time.Sleep(handOverLinger)
+	defer time.Sleep(transferLinger)
 	return n.waitForEngine(ctx, func(e *engine.Engine) bool { return e.Broker.GetStatistics().LeaderCount == 0 })
 }
 

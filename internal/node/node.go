@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	cluster, directory, err := n.agent.WaitForCluster(ctx)
 	if err != nil {
 		if ctx.Err() != nil {
-			return nil // A node that has not joined has nothing to hand over.
+			return nil // A node that has not joined has nothing to drain.
 		}
 		return err
 	}
@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 		if err := n.waitForSafeStop(lifetime); err != nil {
 			return err
 		}
-		n.handOverWork(lifetime)
+		n.drainNode(lifetime)
 		return nil
 	}
 }

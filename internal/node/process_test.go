@@ -85,7 +85,7 @@ func TestRollingRestartLosesNothing(t *testing.T) {
 		run.MarkFault("restart " + node.Name)
 		requireSuccess(t, node.Terminate(ctx))
 		if log := node.ReadLogTail(); strings.Contains(log, "in time") {
-			t.Errorf("node %s did not hand over its work:\n%s", node.Name, log)
+			t.Errorf("node %s did not drain:\n%s", node.Name, log)
 		}
 		requireSuccess(t, node.Start())
 		requireSuccess(t, node.WaitUntilReady(ctx))

@@ -9,7 +9,7 @@ const (
 	TypeVoteReply
 	// TypeStepDown has only the header. The sender no longer leads the receiver in the header's term.
 	TypeStepDown
-	// TypeCampaignNow has only the header. The leader hands over to the receiver, which has its whole log.
+	// TypeCampaignNow has only the header. The leader transfers leadership to the receiver, which has its whole log.
 	TypeCampaignNow
 	TypeSnapshotChunk
 )

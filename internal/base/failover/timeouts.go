@@ -49,8 +49,8 @@ const (
 	MaxCampaignTimeout = MaxPause / 5
 	// DeferredPreVoteLifetime covers the spread between two members' detections of one failure.
 	DeferredPreVoteLifetime = MaxPause / 2
-	// HandOverTimeout ends a leadership transfer that the successor did not complete. Proposals wait meanwhile.
-	HandOverTimeout = MaxPause / 10
+	// TransferTimeout ends a leadership transfer that the successor did not complete. Proposals wait meanwhile.
+	TransferTimeout = MaxPause / 10
 	// BypassDelay is the lag after which a leader takes a follower out of its chains.
 	BypassDelay = MaxPause / 4
 	// LeaderlessDelay outlasts a normal election. After it, a replica without a leader closes its feeds,

@@ -31,7 +31,7 @@ func TestFailoversEndWithinMaxPause(t *testing.T) {
 		"broken link from gateway to leader":   MaxGatewayLinkTimeout + tickInterval + 2*LinkCheckInterval + resumeTime,
 		"silent relay, then a silent leader":   RelayLinkTimeout + tickInterval + resumeTime + brokerFailoverTime,
 		"slow leader, one failed challenge":    slowDetectionTime + ChallengeInterval + electionTime + resumeTime,
-		"failed transfer to a slow successor":  HandOverTimeout + slowDetectionTime + electionTime + resumeTime,
+		"failed transfer to a slow successor":  TransferTimeout + slowDetectionTime + electionTime + resumeTime,
 		"lost result after a failover":         brokerFailoverTime + ResultTimeout + tickInterval + resumeTime,
 		"lost touch after a failover":          brokerFailoverTime + ConfirmationTimeout + BypassDelay + resumeTime,
 	} {
@@ -53,7 +53,7 @@ func TestTimeoutsOutlastWhatTheyCover(t *testing.T) {
 		{"a deferred pre-vote outlasts the spread of the detections", DeferredPreVoteLifetime, MaxBrokerLinkTimeout - BrokerLinkTimeout},
 		{"a voter still suspects the leader when the challenge arrives", SuspicionDuration, 2*ChallengeInterval + RankDelay},
 		{"a gateway under backpressure is not suspected", ProbePingDelay + ProbePingTimeout, ClientHeartbeatInterval + tickInterval},
-		{"a transfer completes unless the successor is suspected", HandOverTimeout, SlowRoundTrip},
+		{"a transfer completes unless the successor is suspected", TransferTimeout, SlowRoundTrip},
 	} {
 		if test.longer <= test.shorter {
 			t.Errorf("%s: %s does not exceed %s", test.name, test.longer, test.shorter)

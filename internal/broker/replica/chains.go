@@ -62,7 +62,7 @@ func (g *Group) planChains() {
 	if g.commitIndex < l.sentIndex {
 		g.requestBroadcast()
 	}
-	g.requestSupervision()
+	g.requestTick()
 	g.machine.HandleGroupChange()
 }
 

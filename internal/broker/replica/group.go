@@ -213,7 +213,7 @@ func (g *Group) commitThrough(index uint64) {
 func (g *Group) handleTimer() {
 	switch {
 	case g.role == roleLeader:
-		g.superviseFollowers()
+		g.tickLeader()
 	case g.role == roleFenced:
 	case g.leader.ID == 0:
 		g.startPreVote()

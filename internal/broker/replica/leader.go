@@ -35,15 +35,15 @@ type leadership struct {
 	noOpIndex uint64
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
-	// stallCount is the number of supervisions that have waited for awaitedIndex to commit.
-	stallCount                     int
-	awaitedIndex                   uint64
-	urgentUntil, nextSupervisionAt time.Duration
-	// isUnsent and isSupervised say that the group is in Set.unsent and has a timer.
-	isUnsent, isSupervised bool
-	// hasBroadcast is cleared at each supervision, to recognize an idle group.
+	// stallCount is the number of ticks that have waited for awaitedIndex to commit.
+	stallCount              int
+	awaitedIndex            uint64
+	urgentUntil, nextTickAt time.Duration
+	// isUnsent and hasTimer say that the group is in Set.unsent and has a timer.
+	isUnsent, hasTimer bool
+	// hasBroadcast is cleared at each tick, to recognize an idle group.
 	hasBroadcast bool
-	handOver     handOver
+	transfer     leadershipTransfer
 }
 
 func (g *Group) becomeLeader() {
@@ -70,7 +70,7 @@ func (g *Group) resign() {
 // entry is sent in the next Set.Poll. Control commands are exempt from backpressure.
 func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
 	switch {
-	case g.role != roleLeader || g.leadership.handOver.successor != nil:
+	case g.role != roleLeader || g.leadership.transfer.successor != nil:
 		return wire.StatusNotLeader
 	case !isControl && !g.leadership.isUnsent && g.isCongested():
 		return wire.StatusBusy
@@ -122,7 +122,7 @@ func (g *Group) broadcast() {
 	l.isUnsent, l.hasBroadcast = false, true
 	l.announcedCommitIndex, l.announcedCompactIndex = g.commitIndex, g.log.baseIndex
 	var flags wire.AppendFlags
-	if l.handOver.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
+	if l.transfer.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
 		flags = wire.AppendReportNow
 	}
 	afterIndex := l.sentIndex
@@ -136,7 +136,7 @@ func (g *Group) broadcast() {
 	if flags != 0 || afterIndex == l.sentIndex || l.secondary.hasReaders || l.secondary.unsentBytes >= maxBatchedBytes {
 		g.sendToSecondaries(flags)
 	}
-	g.requestSupervision()
+	g.requestTick()
 	if l.commitChainCount == 0 {
 		g.acknowledgeIndex = g.log.lastIndex
 		g.advanceCommit()

@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// handOverInterval spaces a broker's transfers, and leavingHandOverInterval those of one that stops.
-	handOverInterval        = 5 * time.Millisecond
-	leavingHandOverInterval = time.Millisecond
+	// transferInterval spaces a broker's transfers, and leavingTransferInterval those of one that stops.
+	transferInterval        = 5 * time.Millisecond
+	leavingTransferInterval = time.Millisecond
 	// minSuccessorUptime keeps leadership off a member that has just returned: it may fail again.
 	minSuccessorUptime = 2 * time.Second
 )
 
-// handOver is a leadership transfer in progress.
-type handOver struct {
+// leadershipTransfer is a leadership transfer in progress.
+type leadershipTransfer struct {
 	successor *follower
 	deadline  time.Duration
 	// turnAt is the time that the Set's pacing gave to this group's next transfer, or 0.
@@ -32,7 +32,7 @@ func (g *Group) isConfigurationCommitted() bool {
 
 // advanceMembership appends the next configuration on the way to the catalog's target.
 func (g *Group) advanceMembership() {
-	if !g.isConfigurationCommitted() || g.leadership.handOver.successor != nil {
+	if !g.isConfigurationCommitted() || g.leadership.transfer.successor != nil {
 		return
 	}
 	latest, target := g.configurations.getLatest(), g.record.Target
@@ -105,37 +105,37 @@ func (g *Group) countPreferredMembers() int {
 // balanceLeadership moves leadership to a preferred member. It reports whether none is reachable.
 func (g *Group) balanceLeadership() bool {
 	l, now := g.leadership, g.set.clock.Now
-	if l.handOver.successor != nil {
-		if now >= l.handOver.deadline {
-			l.handOver.successor.streamingSince, l.handOver = now, handOver{}
+	if l.transfer.successor != nil {
+		if now >= l.transfer.deadline {
+			l.transfer.successor.streamingSince, l.transfer = now, leadershipTransfer{}
 		}
 		return false
 	}
 	successor := g.findSuccessor()
 	if successor == nil || !g.isConfigurationCommitted() {
-		l.handOver.turnAt = 0
+		l.transfer.turnAt = 0
 		return !g.set.isLeaving && !slices.ContainsFunc(l.followers[:g.countPreferredMembers()], (*follower).isResponsive)
 	}
-	if l.handOver.turnAt == 0 {
-		interval := handOverInterval
+	if l.transfer.turnAt == 0 {
+		interval := transferInterval
 		if g.set.isLeaving {
-			interval = leavingHandOverInterval
+			interval = leavingTransferInterval
 		}
-		l.handOver.turnAt = max(now, g.set.nextHandOverAt)
-		g.set.nextHandOverAt = l.handOver.turnAt + interval
+		l.transfer.turnAt = max(now, g.set.nextTransferAt)
+		g.set.nextTransferAt = l.transfer.turnAt + interval
 	}
-	if now < l.handOver.turnAt {
-		g.set.schedule(g, l.handOver.turnAt)
+	if now < l.transfer.turnAt {
+		g.set.schedule(g, l.transfer.turnAt)
 		return false
 	}
-	l.handOver = handOver{successor: successor, deadline: now + failover.HandOverTimeout + 2*g.set.roundTripMargin}
+	l.transfer = leadershipTransfer{successor: successor, deadline: now + failover.TransferTimeout + 2*g.set.roundTripMargin}
 	g.requestBroadcast()
 	return false
 }
 
-// completeHandOver starts the successor's campaign once it has the whole log.
-func (g *Group) completeHandOver() {
-	if successor := g.leadership.handOver.successor; successor.matchIndex == g.log.lastIndex {
+// completeTransfer starts the successor's campaign once it has the whole log.
+func (g *Group) completeTransfer() {
+	if successor := g.leadership.transfer.successor; successor.matchIndex == g.log.lastIndex {
 		g.sendSignal(successor.link, successor.ID, wire.TypeCampaignNow)
 	}
 }

@@ -9,16 +9,16 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A leader supervises its followers while one of them is behind. Delays are counted in supervisions
+// A leader checks its followers at each tick while one of them is behind. Delays are counted in ticks
 // rather than in time, so that the leader's own pause is not attributed to them.
 const (
-	supervisionInterval = 100 * time.Millisecond
-	// maxLagCount supervisions without the awaited progress make the leader route around a follower.
-	maxLagCount = int(failover.BypassDelay / supervisionInterval)
-	// maxStallCount supervisions without the awaited commit make the leader answer StatusBusy. On a
+	tickInterval = 100 * time.Millisecond
+	// maxLagCount ticks without the awaited progress make the leader route around a follower.
+	maxLagCount = int(failover.BypassDelay / tickInterval)
+	// maxStallCount ticks without the awaited commit make the leader answer StatusBusy. On a
 	// slow link, retries would otherwise be appended faster than the log commits.
 	maxStallCount = 3
-	// A member that does not exist is probed at each supervision at first, and then less often.
+	// A member that does not exist is probed at each tick at first, and then less often.
 	eagerProbeCount = 10
 	// bypassDuration keeps a follower that lagged out of the chains, so that routes do not flap.
 	bypassDuration = 3 * time.Second
@@ -33,7 +33,7 @@ const (
 	followerUnreachable followerState = iota
 	// followerProbing waits for the follower to say how much of the log it has.
 	followerProbing
-	// followerCatchingUp sends a snapshot or old entries, paced by the Set's transfer queue.
+	// followerCatchingUp sends a snapshot or old entries, paced by the Set's catch-up queue.
 	followerCatchingUp
 	// followerStreaming receives every broadcast.
 	followerStreaming
@@ -56,10 +56,10 @@ type follower struct {
 	snapshot      *outgoingSnapshot
 	// snapshotBytes is the size of the latest snapshot until the follower has caught up.
 	snapshotBytes int
-	// isQueued is set while the follower is in the transfer queue.
+	// isQueued is set while the follower is in the catch-up queue.
 	isQueued bool
 
-	// lagCount is the number of supervisions that have waited for awaitedIndex or a probe reply.
+	// lagCount is the number of ticks that have waited for awaitedIndex or a probe reply.
 	awaitedIndex   uint64
 	lagCount       int
 	bypassedUntil  time.Duration
@@ -229,8 +229,8 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 		g.advanceMembership()
 	}
 	g.advanceCommit()
-	if l.handOver.successor == f {
-		g.completeHandOver()
+	if l.transfer.successor == f {
+		g.completeTransfer()
 	}
 	return nil
 }
@@ -259,8 +259,8 @@ func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
 	}
 }
 
-// countMarginSupervisions returns the number of supervisions that congestion can add to a round trip.
-func (s *Set) countMarginSupervisions() int { return int(s.roundTripMargin / supervisionInterval) }
+// countMarginTicks returns the number of ticks that congestion can add to a round trip.
+func (s *Set) countMarginTicks() int { return int(s.roundTripMargin / tickInterval) }
 
 // hasStalled reports whether the leader has waited for a commit for longer than the network explains.
 func (g *Group) hasStalled() bool {
@@ -269,24 +269,24 @@ func (g *Group) hasStalled() bool {
 		// A follower with a shorter log rejects the no-op, is probed, and then catches up.
 		roundTripCount = 3
 	}
-	return g.leadership.stallCount >= maxStallCount+roundTripCount*g.set.countMarginSupervisions()
+	return g.leadership.stallCount >= maxStallCount+roundTripCount*g.set.countMarginTicks()
 }
 
-// requestSupervision aligns the groups' timers, so that they share a wake-up and their frames a packet.
-func (g *Group) requestSupervision() {
-	if !g.leadership.isSupervised {
-		g.leadership.isSupervised = true
-		g.set.schedule(g, g.set.clock.Now.Truncate(supervisionInterval)+supervisionInterval)
+// requestTick aligns the groups' timers, so that they share a wake-up and their frames a packet.
+func (g *Group) requestTick() {
+	if !g.leadership.hasTimer {
+		g.leadership.hasTimer = true
+		g.set.schedule(g, g.set.clock.Now.Truncate(tickInterval)+tickInterval)
 	}
 }
 
-func (g *Group) superviseFollowers() {
+func (g *Group) tickLeader() {
 	l, now := g.leadership, g.set.clock.Now
-	isPeriodic := now >= l.nextSupervisionAt
-	l.isSupervised = false
+	isPeriodic := now >= l.nextTickAt
+	l.hasTimer = false
 	isSettled := isPeriodic
 	if isPeriodic {
-		l.nextSupervisionAt = now.Truncate(supervisionInterval) + supervisionInterval
+		l.nextTickAt = now.Truncate(tickInterval) + tickInterval
 		if l.stallCount++; g.commitIndex >= l.awaitedIndex {
 			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
 		} else if l.stallCount%maxStallCount == 0 {
@@ -294,7 +294,7 @@ func (g *Group) superviseFollowers() {
 			g.requestBroadcast()
 		}
 		for _, f := range l.followers {
-			isSettled = g.superviseFollower(f) && isSettled
+			isSettled = g.checkFollower(f) && isSettled
 		}
 		if l.stallCount > 0 {
 			g.flushSecondaries(l.sentIndex)
@@ -310,13 +310,13 @@ func (g *Group) superviseFollowers() {
 	}
 	g.advanceMembership()
 	if isBalanced := g.balanceLeadership(); !isBalanced || !isSettled {
-		g.requestSupervision()
+		g.requestTick()
 	}
 	g.checkQuorum()
 }
 
-// superviseFollower reports whether the follower needs no further supervision.
-func (g *Group) superviseFollower(f *follower) bool {
+// checkFollower reports whether the follower needs no further tick.
+func (g *Group) checkFollower(f *follower) bool {
 	now := g.set.clock.Now
 	if f.bypassedUntil != 0 && now >= f.bypassedUntil {
 		f.bypassedUntil = 0
@@ -330,7 +330,7 @@ func (g *Group) superviseFollower(f *follower) bool {
 	case f.state == followerProbing:
 		// A backlog on the link means that the last probe may still be in it.
 		f.lagCount++
-		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && f.link.QueuedBytes() < transferBacklogBytes {
+		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && f.link.QueuedBytes() < catchUpBacklogBytes {
 			g.sendProbe(f)
 		}
 		return false

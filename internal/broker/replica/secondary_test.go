@@ -62,7 +62,7 @@ func TestSecondaryFollowerCommitsWhileTheFirstIsSilent(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.propose(1, "a")
 	for range 2 {
-		c.clock.Now += supervisionInterval
+		c.clock.Now += tickInterval
 		c.getNode(1).set.Poll()
 	}
 	for c.deliverFrame(1, 3) {

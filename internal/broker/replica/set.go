@@ -61,11 +61,11 @@ type Set struct {
 	earliestDeadline time.Duration
 
 	// unsent lists the leaders with something to broadcast.
-	unsent    []*Group
-	reports   reportQueue
-	transfers transferQueue
-	// nextHandOverAt paces leadership transfers, each of which moves a shard's feeds.
-	nextHandOverAt  time.Duration
+	unsent   []*Group
+	reports  reportQueue
+	catchUps catchUpQueue
+	// nextTransferAt paces leadership transfers, each of which moves a shard's feeds.
+	nextTransferAt  time.Duration
 	isLeaving       bool
 	roundTripMargin time.Duration
 	// runningTime is the result of getRunningTime at polledAt.
@@ -148,7 +148,7 @@ func (s *Set) notifyGroups(node wire.NodeID, link Link) {
 	}
 }
 
-// Leave hands over every leadership, and asks the other leaders to route around this broker.
+// Leave transfers every leadership, and asks the other leaders to route around this broker.
 func (s *Set) Leave() {
 	s.isLeaving = true
 	for _, g := range s.groups {
@@ -224,7 +224,7 @@ func (s *Set) Poll() time.Duration {
 		s.unsent[index].broadcast()
 	}
 	s.unsent = s.unsent[:0]
-	return min(s.sendDueReports(), s.continueTransfers(), s.earliestDeadline)
+	return min(s.sendDueReports(), s.continueCatchUps(), s.earliestDeadline)
 }
 
 func (s *Set) runTimers() {

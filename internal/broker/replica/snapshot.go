@@ -25,7 +25,7 @@ type SnapshotReader interface {
 	Discard()
 }
 
-// outgoingSnapshot is encoded at the pace of the transfer queue, and only then sent at that of the link.
+// outgoingSnapshot is encoded at the pace of the catch-up queue, and only then sent at that of the link.
 type outgoingSnapshot struct {
 	writer SnapshotWriter
 	// header starts the first part, since a receiver takes it from one chunk.
@@ -53,25 +53,25 @@ func (g *Group) startSnapshot(f *follower) {
 	header = g.log.terms.truncateAfter(g.commitIndex).encode(header)
 	f.snapshot = &outgoingSnapshot{writer: g.machine.NewSnapshotWriter(), header: header}
 	f.snapshotIndex, f.snapshotBytes, f.sentIndex = g.commitIndex, 0, g.commitIndex
-	g.set.transfers.encoding = transfer{group: g, follower: f}
+	g.set.catchUps.encoding = catchUp{group: g, follower: f}
 }
 
 // isEncodingSnapshot reports whether the leader must not apply entries. The commit points still do.
 func (g *Group) isEncodingSnapshot() bool {
-	encoding := g.set.transfers.encoding
+	encoding := g.set.catchUps.encoding
 	return encoding.group == g && encoding.follower.snapshot != nil
 }
 
 // continueEncoding encodes one part, unless the transfer was abandoned, and returns its size.
 func (g *Group) continueEncoding(f *follower) (partBytes int) {
 	if snapshot := f.snapshot; snapshot != nil {
-		part, isDone := snapshot.writer.AppendPart(snapshot.header, transferSliceBytes)
+		part, isDone := snapshot.writer.AppendPart(snapshot.header, catchUpSliceBytes)
 		snapshot.header, snapshot.parts, partBytes = nil, append(snapshot.parts, part), len(part)
 		if f.snapshotBytes += partBytes; !isDone {
 			return partBytes
 		}
 	}
-	if g.set.transfers.encoding = (transfer{}); g.role == roleLeader {
+	if g.set.catchUps.encoding = (catchUp{}); g.role == roleLeader {
 		g.advanceCommit()
 	}
 	return partBytes

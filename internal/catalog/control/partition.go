@@ -58,7 +58,7 @@ func (c *Controller) listBrokenLinks(brokers []Broker) map[wire.NodeID][]wire.No
 func (c *Controller) coverBrokenLinks(now time.Duration, state *State) (cover []Broker) {
 	remaining := slices.DeleteFunc(slices.Clone(state.Brokers), func(broker Broker) bool { return broker.Down || !c.isLive(now, broker.Info.ID) })
 	brokenLinks := c.listBrokenLinks(remaining)
-	// Of two brokers that lack equally many links, the catalog's leader stays, or its handover would delay the repair.
+	// Of two brokers that lack equally many links, the catalog's leader stays, or the transfer would delay the repair.
 	getRank := func(broker Broker) int {
 		return 2*len(brokenLinks[broker.Info.ID]) - countIf(broker.DirectoryID == c.leader)
 	}

@@ -56,7 +56,7 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 		case broker == nil || voter != c.leader && (broker.Down || c.hasFailedDisk(now, broker.Info.ID)):
 			dead = append(dead, voter)
 			continue
-		// A partitioned leader goes on replacing dead voters, and then hands over to a voter that removes it.
+		// A partitioned leader goes on replacing dead voters, and then transfers leadership to a voter that removes it.
 		case broker.isExcluded() || machines[broker.Info.Machine]:
 			surplus = append(surplus, voter)
 		default:

@@ -76,14 +76,14 @@ func needsFetch(s *Subscription) bool {
 	t := s.topic
 	switch {
 	case s.cursor.IsZero():
-		return t.isOrphaned && s.start == wire.StartEarliest
+		return t.isLeaderless && s.start == wire.StartEarliest
 	case s.cursor.Before(t.head):
 		return true
 	case t.isOpen:
 		// Either the source lags or the client has invented its cursor.
 		return !s.isConfirmed && t.getNewestPosition().Before(s.cursor)
 	}
-	return t.isOrphaned && !s.isAtReplicaHead
+	return t.isLeaderless && !s.isAtReplicaHead
 }
 
 // applyPage handles what a fetch says besides its messages. It returns false if that ends the subscription.

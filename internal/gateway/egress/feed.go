@@ -55,7 +55,7 @@ func (e *Egress) handleFeedOpened(peer link.Session, body []byte) error {
 		e.retryFeed(t, peer)
 		return nil
 	}
-	t.isOpen, t.isOrphaned = true, false
+	t.isOpen, t.isLeaderless = true, false
 	t.sourceSequence, t.announcedSequence = opened.Cursor.Sequence, opened.Head.Sequence
 	hasJumped := t.head.Before(opened.Cursor)
 	if hasJumped {

@@ -24,10 +24,10 @@ const (
 
 // shardFeeds is one shard's topics, and when their feeds are reopened.
 type shardFeeds struct {
-	topics     []*topic
-	isOrphaned bool
+	topics       []*topic
+	isLeaderless bool
 	// Each time is stream.Never unless it is scheduled. timerAt is the valid entry in sourceTable.timers.
-	repairAt, settleAt, orphanAt, timerAt time.Duration
+	repairAt, settleAt, leaderlessAt, timerAt time.Duration
 }
 
 // shardScanner visits the topics of the scheduled shards over many Polls.
@@ -69,7 +69,7 @@ type sourceTable struct {
 }
 
 func newSourceTable(shardCount int) sourceTable {
-	idle := shardFeeds{repairAt: stream.Never, settleAt: stream.Never, orphanAt: stream.Never, timerAt: stream.Never}
+	idle := shardFeeds{repairAt: stream.Never, settleAt: stream.Never, leaderlessAt: stream.Never, timerAt: stream.Never}
 	return sourceTable{
 		shards:     slices.Repeat([]shardFeeds{idle}, shardCount),
 		repairs:    shardScanner{remainingCounts: make([]int, shardCount)},
@@ -89,7 +89,7 @@ func (table *sourceTable) getDeadline() time.Duration {
 
 func (table *sourceTable) armTimer(shard wire.ShardID) {
 	state := &table.shards[shard]
-	if deadline := min(state.repairAt, state.settleAt, state.orphanAt); deadline < state.timerAt {
+	if deadline := min(state.repairAt, state.settleAt, state.leaderlessAt); deadline < state.timerAt {
 		state.timerAt = deadline
 		table.timers.Add(deadline, shard)
 	}
@@ -100,9 +100,9 @@ func (e *Egress) HandleRouteChange(change route.Change) {
 	state, now := &e.sources.shards[change.Shard], e.clock.Now
 	state.repairAt, state.settleAt = now, now+reader.SettleDelay
 	if e.routes.GetLeader(change.Shard) != nil {
-		state.isOrphaned, state.orphanAt = false, stream.Never
-	} else if !state.isOrphaned {
-		state.orphanAt = min(state.orphanAt, now+failover.LeaderlessDelay)
+		state.isLeaderless, state.leaderlessAt = false, stream.Never
+	} else if !state.isLeaderless {
+		state.leaderlessAt = min(state.leaderlessAt, now+failover.LeaderlessDelay)
 	}
 	e.sources.armTimer(change.Shard)
 	if change.IsInterruption {
@@ -114,12 +114,12 @@ func (e *Egress) HandleRouteChange(change route.Change) {
 
 // noteRefusal schedules the reopening of a shard's closed feeds. A broker closes them all at once, so
 // only the first refusal counts as a failure.
-func (e *Egress) noteRefusal(shard wire.ShardID, refuser link.Session) {
+func (e *Egress) noteRefusal(shard wire.ShardID, replica link.Session) {
 	state, now := &e.sources.shards[shard], e.clock.Now
 	if state.repairAt != stream.Never {
 		return
 	}
-	state.repairAt = now + e.reader.NoteRefusal(shard, refuser, state.isOrphaned)
+	state.repairAt = now + e.reader.NoteRefusal(shard, replica, state.isLeaderless)
 	state.settleAt = state.repairAt + reader.SettleDelay
 	e.sources.armTimer(shard)
 }
@@ -152,8 +152,8 @@ func (e *Egress) runShardTimers(shard wire.ShardID) {
 	if now < state.timerAt {
 		return
 	}
-	if now >= state.orphanAt {
-		state.isOrphaned, state.orphanAt, state.repairAt = true, stream.Never, now
+	if now >= state.leaderlessAt {
+		state.isLeaderless, state.leaderlessAt, state.repairAt = true, stream.Never, now
 	}
 	if now >= state.settleAt {
 		state.settleAt = stream.Never
@@ -176,8 +176,8 @@ func (e *Egress) repairFeed(t *topic) {
 		e.closeFeed(t)
 		e.openFeedAtBroker(t, t.head)
 	}
-	if isOrphaned := e.sources.shards[t.shard].isOrphaned && !t.isOpen; isOrphaned != t.isOrphaned {
-		t.isOrphaned = isOrphaned
+	if isLeaderless := e.sources.shards[t.shard].isLeaderless && !t.isOpen; isLeaderless != t.isLeaderless {
+		t.isLeaderless = isLeaderless
 		e.visitTopic(t)
 	}
 }

@@ -23,9 +23,9 @@ type topic struct {
 	subscriptions []*Subscription
 	laggingCount  int32
 	isOpen        bool
-	// isOrphaned is set while the topic has no feed and its shard no leader, so that only fetches help.
-	isOrphaned bool
-	isSweeping bool
+	// isLeaderless is set while the topic has no feed and its shard no leader, so that only fetches help.
+	isLeaderless bool
+	isSweeping   bool
 	// needsAnotherSweep is set if the head moved after the current sweep began.
 	needsAnotherSweep bool
 	// inlinePointers backs subscriptions in the usual case of a driver and a rider.
@@ -127,7 +127,7 @@ func (e *Egress) createTopic(name []byte) *topic {
 	t := e.topics.allocate(string(name))
 	t.shard = e.routes.FindShard(name)
 	shard := &e.sources.shards[t.shard]
-	t.shardIndex, t.isOrphaned = int32(len(shard.topics)), shard.isOrphaned
+	t.shardIndex, t.isLeaderless = int32(len(shard.topics)), shard.isLeaderless
 	shard.topics = append(shard.topics, t)
 	return t
 }

@@ -26,10 +26,10 @@ func makeCheckpointKey(subject string, filter, name []byte) []byte {
 }
 
 // proposeRecord answers backpressure as StatusBusy, since both of its callers repeat failures.
-func (t *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command *wire.RecordCommand) {
+func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command *wire.RecordCommand) {
 	tag := ingress.Tag{Counter: uint64(shard)}
-	t.command = command.Append(t.command[:0])
-	if !t.ingress.Propose(sink, tag, shard, t.command) {
+	feeds.command = command.Append(feeds.command[:0])
+	if !feeds.ingress.Propose(sink, tag, shard, feeds.command) {
 		sink.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
 	}
 }
@@ -156,11 +156,11 @@ type checkpointSave struct {
 // SaveCheckpoint stores cursors for the identity subject, whose permission the caller has checked.
 // Unless it returns an error, it calls done once, possibly before it returns. A delayed write can
 // move a cursor back, which repeats messages and skips none.
-func (t *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, done func(status wire.Status)) *RequestError {
+func (feeds *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, done func(status wire.Status)) *RequestError {
 	if len(request.Checkpoint) == 0 {
 		return newInvalidError(errors.New("the checkpoint name is empty"))
 	}
-	if err := t.validateCursors(request.Filter, request.Checkpoint, request.Cursors); err != nil {
+	if err := feeds.validateCursors(request.Filter, request.Checkpoint, request.Cursors); err != nil {
 		return newInvalidError(err)
 	}
 	// The extra count keeps an immediate result from completing the save early.
@@ -175,7 +175,7 @@ func (t *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, don
 	for span := range request.Cursors.All() {
 		save.pendingCount++
 		command.Value = wire.Spans(command.Value[:0]).Add(span)
-		t.proposeRecord(save, span.Shard, &command)
+		feeds.proposeRecord(save, span.Shard, &command)
 	}
 	save.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
 	return nil

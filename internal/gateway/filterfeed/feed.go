@@ -46,27 +46,27 @@ type feed struct {
 	isChanged bool
 }
 
-func (t *Feeds) findOrCreateFeed(key feedKey) *feed {
-	if f := t.feedsByKey[key]; f != nil {
+func (feeds *Feeds) findOrCreateFeed(key feedKey) *feed {
+	if f := feeds.feedsByKey[key]; f != nil {
 		return f
 	}
-	t.lastFeedID++
-	for t.feedsByID[t.lastFeedID] != nil {
-		t.lastFeedID++
+	feeds.lastFeedID++
+	for feeds.feedsByID[feeds.lastFeedID] != nil {
+		feeds.lastFeedID++
 	}
-	count := key.partition.CountShards(t.shardCount)
-	f := &feed{feedKey: key, tier: t, id: t.lastFeedID, indexInTier: len(t.feeds), shards: make([]feedShard, count), unknownHeadCount: count}
-	t.feeds, t.feedsByKey[key], t.feedsByID[f.id] = append(t.feeds, f), f, f
+	count := key.partition.CountShards(feeds.shardCount)
+	f := &feed{feedKey: key, tier: feeds, id: feeds.lastFeedID, indexInTier: len(feeds.feeds), shards: make([]feedShard, count), unknownHeadCount: count}
+	feeds.feeds, feeds.feedsByKey[key], feeds.feedsByID[f.id] = append(feeds.feeds, f), f, f
 	return f
 }
 
-func (t *Feeds) removeFeed(f *feed) {
-	lastIndex := len(t.feeds) - 1
-	t.feeds[f.indexInTier] = t.feeds[lastIndex]
-	t.feeds[f.indexInTier].indexInTier = f.indexInTier
-	t.feeds = slices.Delete(t.feeds, lastIndex, lastIndex+1)
-	delete(t.feedsByKey, f.feedKey)
-	delete(t.feedsByID, f.id)
+func (feeds *Feeds) removeFeed(f *feed) {
+	lastIndex := len(feeds.feeds) - 1
+	feeds.feeds[f.indexInTier] = feeds.feeds[lastIndex]
+	feeds.feeds[f.indexInTier].indexInTier = f.indexInTier
+	feeds.feeds = slices.Delete(feeds.feeds, lastIndex, lastIndex+1)
+	delete(feeds.feedsByKey, f.feedKey)
+	delete(feeds.feedsByID, f.id)
 }
 
 func (f *feed) markChanged() {
@@ -140,12 +140,12 @@ func (f *feed) recordSpan(span wire.Span) (index int, err error) {
 	return index, nil
 }
 
-func (t *Feeds) handleMessage(_ link.Session, body []byte) error {
-	message := &t.message
+func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
+	message := &feeds.message
 	if err := message.Decode(body); err != nil {
 		return err
 	}
-	f := t.feedsByID[message.ID]
+	f := feeds.feedsByID[message.ID]
 	if f == nil {
 		return nil
 	}
@@ -161,12 +161,12 @@ func (t *Feeds) handleMessage(_ link.Session, body []byte) error {
 	return nil
 }
 
-func (t *Feeds) handleProgress(peer link.Session, body []byte) error {
+func (feeds *Feeds) handleProgress(peer link.Session, body []byte) error {
 	var progress wire.FilterProgress
 	if err := progress.Decode(body); err != nil {
 		return err
 	}
-	f := t.feedsByID[progress.ID]
+	f := feeds.feedsByID[progress.ID]
 	if f == nil {
 		return nil
 	}
@@ -204,22 +204,22 @@ func (f *feed) handleClosure(id wire.ShardID, shard *feedShard) {
 }
 
 // scheduleSettling returns a shard's feeds to its best broker, unless another closure comes within delay.
-func (t *Feeds) scheduleSettling(id wire.ShardID, delay time.Duration) {
-	_, hasTimer := t.settleAt[id]
-	t.settleAt[id] = t.clock.Now + delay
+func (feeds *Feeds) scheduleSettling(id wire.ShardID, delay time.Duration) {
+	_, hasTimer := feeds.settleAt[id]
+	feeds.settleAt[id] = feeds.clock.Now + delay
 	if !hasTimer {
-		t.schedule(delay, func() { t.settleShard(id) })
+		feeds.schedule(delay, func() { feeds.settleShard(id) })
 	}
 }
 
-func (t *Feeds) settleShard(id wire.ShardID) {
-	if remaining := t.settleAt[id] - t.clock.Now; remaining > 0 {
-		t.schedule(remaining, func() { t.settleShard(id) })
+func (feeds *Feeds) settleShard(id wire.ShardID) {
+	if remaining := feeds.settleAt[id] - feeds.clock.Now; remaining > 0 {
+		feeds.schedule(remaining, func() { feeds.settleShard(id) })
 		return
 	}
-	delete(t.settleAt, id)
-	if t.routes.GetLeader(id) != nil {
-		t.reader.Settle(id)
-		t.hasRouteChanged = true
+	delete(feeds.settleAt, id)
+	if feeds.routes.GetLeader(id) != nil {
+		feeds.reader.Settle(id)
+		feeds.hasRouteChanged = true
 	}
 }

@@ -97,58 +97,60 @@ func New(config Config) *Feeds {
 }
 
 // GetStatistics returns the current counters.
-func (t *Feeds) GetStatistics() Statistics { return t.statistics }
+func (feeds *Feeds) GetStatistics() Statistics { return feeds.statistics }
 
 // HandleRouteChange implements route.Observer.
-func (t *Feeds) HandleRouteChange(change route.Change) {
-	t.hasRouteChanged = true
+func (feeds *Feeds) HandleRouteChange(change route.Change) {
+	feeds.hasRouteChanged = true
 	if change.IsInterruption {
-		t.interruptedShards[change.Shard] = true
+		feeds.interruptedShards[change.Shard] = true
 	}
 }
 
 // HandlePeerUp implements link.Observer.
-func (t *Feeds) HandlePeerUp(link.Session) {}
+func (feeds *Feeds) HandlePeerUp(link.Session) {}
 
 // HandlePeerDown implements link.Observer.
-func (t *Feeds) HandlePeerDown(peer link.Session) {
-	t.hasRouteChanged = t.hasRouteChanged || peer.GetInfo().Roles.Has(wire.RoleBroker)
-	t.abortScans(peer)
+func (feeds *Feeds) HandlePeerDown(peer link.Session) {
+	feeds.hasRouteChanged = feeds.hasRouteChanged || peer.GetInfo().Roles.Has(wire.RoleBroker)
+	feeds.abortScans(peer)
 }
 
 // Poll opens and moves feeds, runs the timers, and returns the next deadline. The engine calls it
 // after the tiers that call Subscribe.
-func (t *Feeds) Poll() time.Duration {
-	if t.hasRouteChanged {
-		t.hasRouteChanged = false
-		for _, f := range t.feeds {
+func (feeds *Feeds) Poll() time.Duration {
+	if feeds.hasRouteChanged {
+		feeds.hasRouteChanged = false
+		for _, f := range feeds.feeds {
 			f.markChanged()
 		}
 	}
-	if t.reader.IsStallCheckDue() {
-		t.restartStalledScans()
+	if feeds.reader.IsStallCheckDue() {
+		feeds.restartStalledScans()
 	}
 	for range tasksPerPoll {
-		task, isDue := t.timers.TakeExpired(t.clock.Now)
+		task, isDue := feeds.timers.TakeExpired(feeds.clock.Now)
 		if isDue {
 			task()
 		}
 		switch {
-		case t.changedFeeds.Len() > 0:
-			t.changedFeeds.Pop().reconcile()
-		case len(t.interruptedShards) > 0:
-			t.moveInterruptedScans()
+		case feeds.changedFeeds.Len() > 0:
+			feeds.changedFeeds.Pop().reconcile()
+		case len(feeds.interruptedShards) > 0:
+			feeds.moveInterruptedScans()
 		case !isDue:
-			if t.hasRouteChanged {
-				return t.clock.Now
+			if feeds.hasRouteChanged {
+				return feeds.clock.Now
 			}
-			return t.timers.GetDeadline()
+			return feeds.timers.GetDeadline()
 		}
 	}
-	return t.clock.Now
+	return feeds.clock.Now
 }
 
-func (t *Feeds) schedule(delay time.Duration, task func()) { t.timers.Add(t.clock.Now+delay, task) }
+func (feeds *Feeds) schedule(delay time.Duration, task func()) {
+	feeds.timers.Add(feeds.clock.Now+delay, task)
+}
 
 // RequestError is the refusal of a subscription or a checkpoint.
 type RequestError struct {

@@ -71,10 +71,10 @@ func (q *scanQueue) takeScans(predicate func(*scan) bool) (taken []*scan) {
 		}
 	}
 	for range q.waiting.Len() {
-		if c := q.waiting.Pop(); predicate(c) {
-			taken = append(taken, c)
+		if sc := q.waiting.Pop(); predicate(sc) {
+			taken = append(taken, sc)
 		} else {
-			q.waiting.Push(c)
+			q.waiting.Push(sc)
 		}
 	}
 	return taken
@@ -94,14 +94,14 @@ func (s *selectivity) estimateResultBytes(costBytes int) int {
 
 func (s *Subscription) startScans() {
 	for s.canDeliver() && s.awaitedResultBytes < maxSubscriptionResultBytes && s.waitingScans.Len() > 0 {
-		c, t := s.waitingScans.Pop(), s.feed.tier
-		if !s.isBehind(c.shardIndex) {
-			s.cursors[c.shardIndex].state = cursorLive
+		sc, t := s.waitingScans.Pop(), s.feed.tier
+		if !s.isBehind(sc.shardIndex) {
+			s.cursors[sc.shardIndex].state = cursorLive
 			continue
 		}
-		peer := c.selectReplica()
+		peer := sc.selectReplica()
 		if peer == nil {
-			c.finishRound()
+			sc.finishRound()
 			continue
 		}
 		queue := t.scanQueues[peer]
@@ -109,17 +109,17 @@ func (s *Subscription) startScans() {
 			queue = new(scanQueue)
 			t.scanQueues[peer] = queue
 		}
-		scannedBytes := c.estimateCost()
-		c.costBytes = t.reader.ScaleCost(peer, scannedBytes)
-		c.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
-		s.awaitedResultBytes += c.resultBytes
-		queue.waiting.Push(c)
+		scannedBytes := sc.estimateCost()
+		sc.costBytes = t.reader.ScaleCost(peer, scannedBytes)
+		sc.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
+		s.awaitedResultBytes += sc.resultBytes
+		queue.waiting.Push(sc)
 		t.sendScans(peer, queue)
 	}
 }
 
-func (c *scan) estimateCost() int {
-	cursor, head := c.subscription.cursors[c.shardIndex], &c.subscription.feed.shards[c.shardIndex]
+func (sc *scan) estimateCost() int {
+	cursor, head := sc.subscription.cursors[sc.shardIndex], &sc.subscription.feed.shards[sc.shardIndex]
 	if cursor.generation != 0 && cursor.generation != head.generation {
 		return maxScanCostBytes
 	}
@@ -127,143 +127,143 @@ func (c *scan) estimateCost() int {
 }
 
 // selectReplica returns nil at the end of a round.
-func (c *scan) selectReplica() link.Session {
-	s, t := c.subscription, c.subscription.feed.tier
-	if !c.round.IsStarted() {
-		t.reader.StartRound(&c.round, s.feed.partition.GetShard(c.shardIndex), s.cursors[c.shardIndex].generation)
+func (sc *scan) selectReplica() link.Session {
+	s, t := sc.subscription, sc.subscription.feed.tier
+	if !sc.round.IsStarted() {
+		t.reader.StartRound(&sc.round, s.feed.partition.GetShard(sc.shardIndex), s.cursors[sc.shardIndex].generation)
 	}
-	if !t.reader.SelectNextReplica(&c.round) {
+	if !t.reader.SelectNextReplica(&sc.round) {
 		return nil
 	}
-	return c.round.Peer
+	return sc.round.Peer
 }
 
 // finishRound schedules the next round. Meanwhile the scan leaves its slot to other shards.
-func (c *scan) finishRound() {
-	s, t := c.subscription, c.subscription.feed.tier
-	c.acceptLoss = t.reader.ProvesLoss(&c.round, s.feed.shards[c.shardIndex].isOpen)
-	c.lossLimit, c.smallestLoss = c.smallestLoss, wire.ShardCursor{}
-	c.round.Reset()
-	t.schedule(timer.ComputeBackoff(minRoundBackoff, maxRoundBackoff, c.roundCount, uint64(c.shardIndex)), func() {
+func (sc *scan) finishRound() {
+	s, t := sc.subscription, sc.subscription.feed.tier
+	sc.acceptLoss = t.reader.ProvesLoss(&sc.round, s.feed.shards[sc.shardIndex].isOpen)
+	sc.lossLimit, sc.smallestLoss = sc.smallestLoss, wire.ShardCursor{}
+	sc.round.Reset()
+	t.schedule(timer.ComputeBackoff(minRoundBackoff, maxRoundBackoff, sc.roundCount, uint64(sc.shardIndex)), func() {
 		if !s.isClosed {
-			s.waitingScans.Push(c)
+			s.waitingScans.Push(sc)
 			s.startScans()
 		}
 	})
-	c.roundCount++
+	sc.roundCount++
 }
 
-func (t *Feeds) sendScans(peer link.Session, queue *scanQueue) {
+func (feeds *Feeds) sendScans(peer link.Session, queue *scanQueue) {
 	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
-		c := queue.waiting.Pop()
-		s := c.subscription
+		sc := queue.waiting.Pop()
+		s := sc.subscription
 		if s.isClosed {
 			continue
 		}
-		c.requested = s.cursors[c.shardIndex].get()
-		request := wire.Scan{Shard: s.feed.partition.GetShard(c.shardIndex), Cursor: c.requested, AcceptLoss: c.acceptLoss, Filter: []byte(s.feed.filter)}
+		sc.requested = s.cursors[sc.shardIndex].get()
+		request := wire.Scan{Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss, Filter: []byte(s.feed.filter)}
 		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
-		queue.sent.Push(sentScan{scan: c, costBytes: c.costBytes, sentAt: t.clock.Now})
-		queue.sentBytes += c.costBytes
-		t.statistics.ScanCount++
+		queue.sent.Push(sentScan{scan: sc, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
+		queue.sentBytes += sc.costBytes
+		feeds.statistics.ScanCount++
 	}
 }
 
-func (t *Feeds) abortScans(peer link.Session) {
-	queue := t.scanQueues[peer]
+func (feeds *Feeds) abortScans(peer link.Session) {
+	queue := feeds.scanQueues[peer]
 	if queue == nil {
 		return
 	}
-	delete(t.scanQueues, peer)
+	delete(feeds.scanQueues, peer)
 	restartScans(queue.takeScans(func(*scan) bool { return true }))
 }
 
 // moveInterruptedScans stops waiting for the brokers that the new routes bypass. The route of a silent
 // broker's shard changes within 500 ms, while its link to this node lasts for a second or more.
-func (t *Feeds) moveInterruptedScans() {
-	t.restartScansIf(func(c *scan) bool {
-		shard := c.subscription.feed.partition.GetShard(c.shardIndex)
-		return t.interruptedShards[shard] && t.reader.IsBypassed(shard, c.round.Peer)
+func (feeds *Feeds) moveInterruptedScans() {
+	feeds.restartScansIf(func(sc *scan) bool {
+		shard := sc.subscription.feed.partition.GetShard(sc.shardIndex)
+		return feeds.interruptedShards[shard] && feeds.reader.IsBypassed(shard, sc.round.Peer)
 	})
-	clear(t.interruptedShards)
+	clear(feeds.interruptedShards)
 }
 
-func (t *Feeds) restartStalledScans() {
-	for peer, queue := range t.scanQueues {
+func (feeds *Feeds) restartStalledScans() {
+	for peer, queue := range feeds.scanQueues {
 		if queue.sent.Len() > 0 && reader.IsSlow(peer) {
-			t.restartScansIf(func(c *scan) bool { return c.round.IsStalled() })
+			feeds.restartScansIf(func(sc *scan) bool { return sc.round.IsStalled() })
 			return
 		}
 	}
 }
 
-func (t *Feeds) restartScansIf(predicate func(*scan) bool) {
+func (feeds *Feeds) restartScansIf(predicate func(*scan) bool) {
 	var taken []*scan
-	for _, peer := range slices.SortedFunc(maps.Keys(t.scanQueues), func(a, b link.Session) int { return cmp.Compare(a.GetInfo().ID, b.GetInfo().ID) }) {
-		taken = append(taken, t.scanQueues[peer].takeScans(func(c *scan) bool { return !c.subscription.isClosed && predicate(c) })...)
+	for _, peer := range slices.SortedFunc(maps.Keys(feeds.scanQueues), func(a, b link.Session) int { return cmp.Compare(a.GetInfo().ID, b.GetInfo().ID) }) {
+		taken = append(taken, feeds.scanQueues[peer].takeScans(func(sc *scan) bool { return !sc.subscription.isClosed && predicate(sc) })...)
 	}
 	restartScans(taken)
 }
 
 // restartScans starts new rounds. The losses that a part of the replicas offered may not be the smallest.
 func restartScans(scans []*scan) {
-	for _, c := range scans {
-		c.round.Reset()
-		c.acceptLoss, c.smallestLoss, c.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
-		c.requeue()
+	for _, sc := range scans {
+		sc.round.Reset()
+		sc.acceptLoss, sc.smallestLoss, sc.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
+		sc.requeue()
 	}
 }
 
 // requeue gives the scan's slot to the subscription's next scan.
-func (c *scan) requeue() {
-	if s := c.subscription; !s.isClosed {
-		s.awaitedResultBytes -= c.resultBytes
-		s.waitingScans.Push(c)
+func (sc *scan) requeue() {
+	if s := sc.subscription; !s.isClosed {
+		s.awaitedResultBytes -= sc.resultBytes
+		s.waitingScans.Push(sc)
 		s.startScans()
 	}
 }
 
-func (t *Feeds) handleScanResult(peer link.Session, body []byte) error {
+func (feeds *Feeds) handleScanResult(peer link.Session, body []byte) error {
 	var result wire.ScanResult
 	if err := result.Decode(body); err != nil {
 		return err
 	}
-	queue := t.scanQueues[peer]
+	queue := feeds.scanQueues[peer]
 	if queue == nil || queue.sent.Len() == 0 {
 		return fmt.Errorf("%w scan result: no scan is outstanding", wire.ErrMalformed)
 	}
 	sent := queue.sent.Pop()
 	queue.sentBytes -= sent.costBytes
-	t.reader.RecordRoundTrip(peer, sent.sentAt)
+	feeds.reader.RecordRoundTrip(peer, sent.sentAt)
 	var err error
 	if sent.scan != nil {
 		err = sent.scan.applyResult(&result)
 		sent.scan.requeue()
 	}
-	t.sendScans(peer, queue)
+	feeds.sendScans(peer, queue)
 	return err
 }
 
-func (c *scan) applyResult(result *wire.ScanResult) error {
-	s, index := c.subscription, c.shardIndex
+func (sc *scan) applyResult(result *wire.ScanResult) error {
+	s, index := sc.subscription, sc.shardIndex
 	if s.isClosed {
 		return nil
 	}
 	// A live span may have moved the cursor, which makes a gap or a failure obsolete.
-	isCurrent := s.cursors[index].get() == c.requested
+	isCurrent := s.cursors[index].get() == sc.requested
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:
 		s.failCursor(index, "is not at the start of a message")
 		return nil
-	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(c.requested) <= 0:
-		c.round.IsInconclusive = c.round.IsInconclusive || result.Status != wire.FetchNotHere
+	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(sc.requested) <= 0:
+		sc.round.IsInconclusive = sc.round.IsInconclusive || result.Status != wire.FetchNotHere
 		return nil
 	case result.Range.Shard != s.feed.partition.GetShard(index):
 		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, s.feed.partition.GetShard(index))
-	case result.Gap == wire.GapLost && result.Range.GetStart().Compare(c.lossLimit) > 0:
-		if start := result.Range.GetStart(); c.smallestLoss.Generation == 0 || start.Compare(c.smallestLoss) < 0 {
-			c.smallestLoss = start
+	case result.Gap == wire.GapLost && result.Range.GetStart().Compare(sc.lossLimit) > 0:
+		if start := result.Range.GetStart(); sc.smallestLoss.Generation == 0 || start.Compare(sc.smallestLoss) < 0 {
+			sc.smallestLoss = start
 		}
 		return nil
 	default:
@@ -272,8 +272,8 @@ func (c *scan) applyResult(result *wire.ScanResult) error {
 			return err
 		}
 	}
-	c.round.Reset()
-	*c = scan{subscription: s, shardIndex: index, resultBytes: c.resultBytes, round: c.round}
+	sc.round.Reset()
+	*sc = scan{subscription: s, shardIndex: index, resultBytes: sc.resultBytes, round: sc.round}
 	return nil
 }
 

@@ -85,19 +85,19 @@ type Subscription struct {
 
 // Subscribe opens a subscription for the identity subject, whose permission the caller has checked.
 // It does not retain request.
-func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilter) (*Subscription, *RequestError) {
-	if err := t.validateSubscribe(request); err != nil {
+func (feeds *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilter) (*Subscription, *RequestError) {
+	if err := feeds.validateSubscribe(request); err != nil {
 		return nil, newInvalidError(err)
 	}
-	count := request.Partition.CountShards(t.shardCount)
-	if t.cursorCount+count > maxCursorCount {
-		detail := fmt.Sprintf("the node has %d filter subscriptions, which is its limit", t.statistics.SubscriptionCount)
+	count := request.Partition.CountShards(feeds.shardCount)
+	if feeds.cursorCount+count > maxCursorCount {
+		detail := fmt.Sprintf("the node has %d filter subscriptions, which is its limit", feeds.statistics.SubscriptionCount)
 		return nil, &RequestError{Status: wire.StatusRateLimit, Detail: detail}
 	}
-	t.cursorCount += count
-	t.statistics.SubscriptionCount++
-	f := t.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition})
-	s := &Subscription{feed: f, sink: sink, cursors: make([]shardCursor, count), start: request.Start, openedAt: t.clock.Now}
+	feeds.cursorCount += count
+	feeds.statistics.SubscriptionCount++
+	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition})
+	s := &Subscription{feed: f, sink: sink, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
 	f.subscriptions = append(f.subscriptions, s)
 	f.markChanged()
 	for span := range request.Cursors.All() {
@@ -117,33 +117,33 @@ func (t *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilt
 	}
 	s.resumePastEnds(request.Cursors)
 	if s.start == wire.StartNext {
-		t.schedule(maxStartDelay, s.confirm)
+		feeds.schedule(maxStartDelay, s.confirm)
 	} else {
-		t.schedule(0, s.confirm)
+		feeds.schedule(0, s.confirm)
 	}
 	return s, nil
 }
 
-func (t *Feeds) validateSubscribe(request *wire.SubscribeFilter) error {
+func (feeds *Feeds) validateSubscribe(request *wire.SubscribeFilter) error {
 	if request.Start != wire.StartEarliest && (request.Start != wire.StartNext && request.Start != wire.StartRetained || len(request.Checkpoint) > 0) {
 		return fmt.Errorf("start is %d, expected %d (earliest), or %d (next) or %d (retained) without a checkpoint",
 			request.Start, wire.StartEarliest, wire.StartNext, wire.StartRetained)
 	}
-	if err := request.Partition.Validate(t.shardCount); err != nil {
+	if err := request.Partition.Validate(feeds.shardCount); err != nil {
 		return err
 	}
-	return t.validateCursors(request.Filter, request.Checkpoint, request.Cursors)
+	return feeds.validateCursors(request.Filter, request.Checkpoint, request.Cursors)
 }
 
-func (t *Feeds) validateCursors(pattern, checkpoint []byte, cursors wire.Spans) error {
+func (feeds *Feeds) validateCursors(pattern, checkpoint []byte, cursors wire.Spans) error {
 	if len(checkpoint) > wire.MaxCheckpointNameBytes {
 		return fmt.Errorf("checkpoint name has %d bytes, above the limit of %d bytes", len(checkpoint), wire.MaxCheckpointNameBytes)
 	}
 	previousShard := -1
 	for span := range cursors.All() {
-		if int(span.Shard) <= previousShard || int(span.Shard) >= t.shardCount || span.Generation == 0 {
+		if int(span.Shard) <= previousShard || int(span.Shard) >= feeds.shardCount || span.Generation == 0 {
 			return fmt.Errorf("cursor has shard %d and generation %d, expected ascending shards below %d and generations above 0",
-				span.Shard, span.Generation, t.shardCount)
+				span.Shard, span.Generation, feeds.shardCount)
 		}
 		previousShard = int(span.Shard)
 	}

@@ -29,9 +29,9 @@ type handshake struct {
 	// willContent is nil without a will.
 	willContent *wire.Content
 
-	// noticedOwner is the last connection that was asked to release the session by handoverDeadline.
-	noticedOwner     uint64
-	handoverDeadline time.Duration
+	// noticedOwner is the last connection that was asked to release the session by releaseDeadline.
+	noticedOwner    uint64
+	releaseDeadline time.Duration
 }
 
 func (c *connection) handleConnect(body []byte) *packet.Error {

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// handoverTimeout is how long a client waits for its previous connection to settle its will and save
+	// releaseTimeout is how long a client waits for its previous connection to settle its will and save
 	// its latest cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
-	handoverTimeout      = 250 * time.Millisecond
-	handoverPollInterval = 5 * time.Millisecond
+	releaseTimeout      = 250 * time.Millisecond
+	releasePollInterval = 5 * time.Millisecond
 	// disconnectReadDelay lets a replaced connection with a will read a DISCONNECT that the next CONNECT overtook.
 	disconnectReadDelay = 20 * time.Millisecond
 	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
@@ -61,7 +61,7 @@ func (h *handshake) prepareTakeover(current result) {
 		h.abort("claim the session", wire.StatusRetry)
 	case stored == nil:
 		h.claimSession(current.position, nil)
-	case h.needsHandover(stored) && h.awaitHandover(stored):
+	case h.needsRelease(stored) && h.awaitRelease(stored):
 	case stored.willToken == 0:
 		h.claimSession(current.position, stored)
 	default:
@@ -77,24 +77,24 @@ func (h *handshake) prepareTakeover(current result) {
 	}
 }
 
-// needsHandover reports whether the owner of stored knows something that the record may lack: its latest
+// needsRelease reports whether the owner of stored knows something that the record may lack: its latest
 // cursors, or that it has received a DISCONNECT and must not have its will published.
-func (h *handshake) needsHandover(stored *sessionRecord) bool {
+func (h *handshake) needsRelease(stored *sessionRecord) bool {
 	return stored.owner != 0 && (stored.willToken != 0 || stored.isResumable && !h.cleanStart)
 }
 
-// awaitHandover reads the record again after a delay, unless its owner has had its time.
-func (h *handshake) awaitHandover(stored *sessionRecord) (isWaiting bool) {
+// awaitRelease reads the record again after a delay, unless its owner has had its time.
+func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
 	s := h.server
 	if stored.owner != h.noticedOwner {
-		h.noticedOwner, h.handoverDeadline = stored.owner, s.clock.Now+handoverTimeout
+		h.noticedOwner, h.releaseDeadline = stored.owner, s.clock.Now+releaseTimeout
 		s.sendTakeoverNotice(stored)
 	}
-	remaining := h.handoverDeadline - s.clock.Now
+	remaining := h.releaseDeadline - s.clock.Now
 	if remaining <= 0 {
 		return false
 	}
-	s.schedule(min(remaining, handoverPollInterval+handoverTimeout-remaining), func() {
+	s.schedule(min(remaining, releasePollInterval+releaseTimeout-remaining), func() {
 		s.proposeRecord(h.session.shard, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}, func(answer result) {
 			if answer.isAcknowledged() {
 				h.prepareTakeover(answer)
@@ -166,7 +166,7 @@ func (s *Server) closeReplacedConnection(token uint64) {
 		c.closeAfterTakeover()
 	}
 	// Its accepted publishes go on meanwhile: a client that reconnects at once expects none to be dropped.
-	s.schedule(handoverTimeout/2, c.abandonPublishes)
+	s.schedule(releaseTimeout/2, c.abandonPublishes)
 }
 
 func (c *connection) closeAfterTakeover() {

@@ -60,10 +60,10 @@ const (
 	maxQueuedBytes = 512 << 20
 	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
 	jitterMemory = 30 * time.Second
-	// A peer that links again within falseAlarmWindow of its timeout was only delayed. Each such false
-	// alarm extends every timeout by falseAlarmPenalty.
-	falseAlarmWindow  = 500 * time.Millisecond
-	falseAlarmPenalty = 150 * time.Millisecond
+	// A peer that links again within falsePositiveWindow of its timeout was only delayed. Each such false
+	// positive extends every timeout by falsePositivePenalty.
+	falsePositiveWindow  = 500 * time.Millisecond
+	falsePositivePenalty = 150 * time.Millisecond
 	// marginGain times the round trip's congestion margin raises the limit of a timeout above quietTimeout.
 	marginGain = 10
 )
@@ -94,8 +94,8 @@ type detector struct {
 }
 
 func (d *detector) notePeerReturn(id wire.NodeID, now time.Duration) {
-	if id == d.lastTimedOut && now-d.lastTimeoutAt < falseAlarmWindow {
-		d.penalty = min(d.penalty+falseAlarmPenalty, betweenBrokers.maxTimeout)
+	if id == d.lastTimedOut && now-d.lastTimeoutAt < falsePositiveWindow {
+		d.penalty = min(d.penalty+falsePositivePenalty, betweenBrokers.maxTimeout)
 		d.lastTimedOut = 0
 	}
 }

@@ -247,10 +247,10 @@ func (s *Simulation) crashNode(n *node, isSilent bool) (restart func()) {
 
 func (s *Simulation) stopGracefully(n *node, duration time.Duration) (undo func()) {
 	process := n.process
-	process.Call(func() { n.engine.Broker.HandOverLeadership() })
+	process.Call(func() { n.engine.Broker.TransferLeaderships() })
 	var restart func()
 	s.world.Schedule(s.world.DrawDuration(min(duration/2, 50*time.Millisecond)), func() {
-		// A broker that has handed over must stop, even if another crash came first and this one exceeds f.
+		// A broker that has transferred its leaderships must stop, even if another crash came first and this one exceeds f.
 		if !process.IsDead() {
 			restart = s.crashNode(n, false)
 		}

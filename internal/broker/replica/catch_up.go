@@ -8,57 +8,57 @@ import (
 )
 
 const (
-	// transferBacklogBytes is the link backlog above which catch-up traffic waits for live traffic.
-	transferBacklogBytes = 256 << 10
-	// Catch-up sends transferSliceBytes per transferInterval, about 500 MB/s, in one slice that is
+	// catchUpBacklogBytes is the link backlog above which catch-up traffic waits for live traffic.
+	catchUpBacklogBytes = 256 << 10
+	// Catch-up sends catchUpSliceBytes per catchUpInterval, about 500 MB/s, in one slice that is
 	// short enough not to delay deliveries at either end.
-	transferSliceBytes = 256 << 10
-	transferInterval   = 500 * time.Microsecond
+	catchUpSliceBytes = 256 << 10
+	catchUpInterval   = 500 * time.Microsecond
 	// snapshotCostBytes charges a slice for the fixed cost of taking and restoring a snapshot.
 	snapshotCostBytes = 32 << 10
 )
 
-type transfer struct {
+type catchUp struct {
 	group    *Group
 	follower *follower
 }
 
-// transferQueue lists the followers that are catching up. The first ones finish first.
-type transferQueue struct {
-	items []transfer
+// catchUpQueue lists the followers that are catching up. The first ones finish first.
+type catchUpQueue struct {
+	items []catchUp
 	// encoding is the item whose snapshot is being encoded. It goes first, because its group applies nothing meanwhile.
-	encoding    transfer
+	encoding    catchUp
 	nextSliceAt time.Duration
 }
 
 func (g *Group) startCatchUp(f *follower) {
 	f.state, f.sentIndex, f.lagCount, f.snapshotIndex = followerCatchingUp, f.matchIndex, 0, 0
 	// A failover waits for the few entries that a follower lacks, so those skip the queue.
-	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= transferSliceBytes {
+	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= catchUpSliceBytes {
 		g.continueCatchUp(f)
 	}
 	if f.state == followerCatchingUp && !f.isQueued {
 		f.isQueued = true
-		g.set.transfers.items = append(g.set.transfers.items, transfer{group: g, follower: f})
+		g.set.catchUps.items = append(g.set.catchUps.items, catchUp{group: g, follower: f})
 	}
 }
 
-func (s *Set) continueTransfers() time.Duration {
-	q := &s.transfers
+func (s *Set) continueCatchUps() time.Duration {
+	q := &s.catchUps
 	if len(q.items) == 0 {
 		return stream.Never
 	}
 	if s.clock.Now < q.nextSliceAt {
 		return q.nextSliceAt
 	}
-	q.nextSliceAt = s.clock.Now + transferInterval
-	budgetBytes, unfinished := transferSliceBytes, q.items[:0]
+	q.nextSliceAt = s.clock.Now + catchUpInterval
+	budgetBytes, unfinished := catchUpSliceBytes, q.items[:0]
 	if q.encoding.group != nil {
 		budgetBytes -= q.encoding.group.continueEncoding(q.encoding.follower)
 	}
 	for _, item := range q.items {
 		f := item.follower
-		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.QueuedBytes() < transferBacklogBytes {
+		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.QueuedBytes() < catchUpBacklogBytes {
 			budgetBytes -= item.group.continueCatchUp(f)
 		}
 		if f.isQueued = f.state == followerCatchingUp; f.isQueued {
