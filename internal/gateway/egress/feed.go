@@ -2,6 +2,7 @@ package egress
 
 import (
 	"time"
+	"unique"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -20,15 +21,15 @@ func (e *Egress) openFeedAtBroker(t *topic, after wire.Position) {
 func (e *Egress) openFeed(t *topic, source link.Session, after wire.Position) {
 	e.closeFeed(t)
 	e.topics.assignFeed(t)
-	t.source = source
+	t.source = unique.Make(source)
 	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t)}
 	source.Commit(frame.Append(source.Buffer(len(t.name))), stream.Immediate)
 }
 
 func (e *Egress) closeFeed(t *topic) {
-	if t.source != nil && !t.source.IsClosed() {
+	if t.getSource() != nil && !t.getSource().IsClosed() {
 		frame := wire.CloseFeed{Topic: e.borrowName(t)}
-		t.source.Commit(frame.Append(t.source.Buffer(len(t.name))), stream.Immediate)
+		t.getSource().Commit(frame.Append(t.getSource().Buffer(len(t.name))), stream.Immediate)
 	}
 	e.forgetFeed(t)
 }
@@ -38,7 +39,8 @@ func (e *Egress) forgetFeed(t *topic) {
 	if t.isOpen && t.relay != nil {
 		e.noteRelayOutage(t)
 	}
-	t.feed, t.source, t.isOpen = uint64(t.getSlot()), nil, false
+	t.feed, t.isOpen = uint64(t.getSlot()), false
+	t.source = unique.Handle[link.Session]{}
 }
 
 func (e *Egress) handleFeedOpened(peer link.Session, body []byte) error {

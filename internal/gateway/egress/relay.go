@@ -105,9 +105,9 @@ func (e *Egress) leaveParent(t *topic) {
 func (e *Egress) checkParent(t *topic) {
 	relay := t.relay
 	switch peer := e.links.GetPeer(relay.parent); {
-	case t.source == nil && peer != nil:
+	case t.getSource() == nil && peer != nil:
 		e.openFeed(t, peer, t.head)
-	case t.source == nil && e.clock.Now-relay.waitingSince >= relayTimeout, t.source != nil && t.source.IsClosed():
+	case t.getSource() == nil && e.clock.Now-relay.waitingSince >= relayTimeout, t.getSource() != nil && t.getSource().IsClosed():
 		e.logger.Debug("relay lost", "topic", t.name, "relay_id", relay.parent)
 		e.leaveParent(t)
 		return

@@ -172,7 +172,7 @@ func (e *Egress) repairFeed(t *topic) {
 	if t.hasParent() {
 		return
 	}
-	if t.source == nil || t.source.IsClosed() || e.reader.IsBypassed(t.shard, t.source) {
+	if t.getSource() == nil || t.getSource().IsClosed() || e.reader.IsBypassed(t.shard, t.getSource()) {
 		e.closeFeed(t)
 		e.openFeedAtBroker(t, t.head)
 	}
@@ -191,7 +191,7 @@ func (e *Egress) rebalanceFeeds() {
 		}
 		source := e.reader.GetSource(t.shard)
 		isSettled := table.shards[t.shard].settleAt == stream.Never && source != nil && e.routes.GetLeader(t.shard) != nil
-		if isSettled && t.source != source && !t.hasParent() {
+		if isSettled && t.getSource() != source && !t.hasParent() {
 			e.openFeed(t, source, t.head)
 			moveCount++
 		}

@@ -1,6 +1,8 @@
 package egress
 
 import (
+	"unique"
+
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -33,7 +35,8 @@ type topic struct {
 	// history is nil unless the topic is hot or has lagging subscriptions.
 	history *history
 	relay   *relayState
-	source  link.Session
+	// source is a handle, which has half the size of the interface. It is zero without a feed.
+	source unique.Handle[link.Session]
 
 	// announcedSequence is the source's head when the feed opened. A backlog leads up to it.
 	announcedSequence uint64
@@ -51,6 +54,14 @@ type topic struct {
 }
 
 func (t *topic) getSlot() uint32 { return uint32(t.feed) }
+
+// getSource returns the session on which the feed was opened, or nil.
+func (t *topic) getSource() link.Session {
+	if t.source == (unique.Handle[link.Session]{}) {
+		return nil
+	}
+	return t.source.Value()
+}
 
 func (t *topic) isHot() bool { return len(t.subscriptions) >= hotSubscriptionCount }
 
