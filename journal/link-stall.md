@@ -54,6 +54,9 @@ The new faults follow each other within seconds, which the simulator's scenarios
 | e67163c, which fixes that | The same | **2,004 ms** | The same broker was still 1.5 s late. It led no shard, and the proxy's cap lets light connections pass, which probably hid the queue from it. |
 | A voter's suspicion is enough once the leader is 4 s old; not kept | The same | **6,854 ms** | That fault fell to 1,495 ms, but later ones failed, and so did a seed of `TestElectionWithALargeLogOnSlowLinksEnds`. |
 | e67163c | All faults, 200 s (3835909021) | **6,830 ms** | Four faults failed. Some nodes no longer quarantined any host. |
-| Without the flag that stops quarantines under load | The same | **5,348 ms** | Two faults failed, both inbound caps of 2 Mbit/s. Not traced. |
+| Without the flag that stops quarantines under load | The same | **5,348 ms** | Two faults failed, both inbound caps of 2 Mbit/s. Not traced to a cause. |
 
-No run lost, repeated or reordered a message.
+No run had a gap notice. The verdict lists only the first violations, which were all pauses.
+
+A lead for the last row: in the second failure no node quarantined the capped broker, and in the first only two brokers and one gateway did.
+The proxy shares a cap fairly between connections, so only the heaviest link queues. If that is a gateway's, the followers see a fast leader.
