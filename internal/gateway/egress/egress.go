@@ -134,7 +134,7 @@ func (e *Egress) Poll() time.Duration {
 	e.checkRelays()
 	e.maintainFeeds()
 	if e.reader.IsStallCheckDue() {
-		e.abandonFetches(func(f *fetch) bool { return f.round.IsStalled() })
+		e.restartStalledFetches()
 	}
 	e.runBulkWork()
 	e.sendFetches()

@@ -179,6 +179,16 @@ func (e *Egress) abandonFetches(isAbandoned func(*fetch) bool) {
 	}
 }
 
+func (e *Egress) restartStalledFetches() {
+	for index, f := range slices.Backward(e.fetches.outstanding) {
+		if f.round.CheckStall() {
+			// The losses that a part of the replicas offered may not be the smallest.
+			f.acceptsLoss, f.fallback = false, nil
+			e.fetches.ready.Push(e.fetches.takeOutstanding(index))
+		}
+	}
+}
+
 func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	var result wire.FetchResult
 	if err := result.Decode(body); err != nil {
@@ -199,6 +209,7 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	}
 	f := e.fetches.takeOutstanding(index)
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
+	f.round.NoteAnswer()
 	if e.recordAnswer(f, result.Status, answer) {
 		e.finishFetch(f, answer)
 	} else {

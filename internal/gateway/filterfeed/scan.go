@@ -191,7 +191,7 @@ func (feeds *Feeds) moveInterruptedScans() {
 func (feeds *Feeds) restartStalledScans() {
 	for peer, queue := range feeds.scanQueues {
 		if queue.sent.Len() > 0 && reader.IsSlow(peer) {
-			feeds.restartScansIf(func(sc *scan) bool { return sc.round.IsStalled() })
+			feeds.restartScansIf(func(sc *scan) bool { return sc.round.CheckStall() })
 			return
 		}
 	}
@@ -237,6 +237,7 @@ func (feeds *Feeds) handleScanResult(peer link.Session, body []byte) error {
 	feeds.reader.RecordRoundTrip(peer, sent.sentAt)
 	var err error
 	if sent.scan != nil {
+		sent.scan.round.NoteAnswer()
 		err = sent.scan.applyResult(&result)
 		sent.scan.requeue()
 	}

@@ -36,13 +36,17 @@ type Round struct {
 	IsInconclusive bool
 	// wasPeerSlow is IsSlow(Peer) at the time of the request.
 	wasPeerSlow bool
+	// hasStalled is set from a stall to the next answer, across rounds.
+	hasStalled bool
 }
 
 // IsStarted reports whether StartRound was called since the last Reset.
 func (round *Round) IsStarted() bool { return round.isStarted }
 
 // Reset ends the round, and keeps its memory for the next.
-func (round *Round) Reset() { *round = Round{replicas: round.replicas[:0]} }
+func (round *Round) Reset() {
+	*round = Round{replicas: round.replicas[:0], hasStalled: round.hasStalled}
+}
 
 // Repeat asks the same replicas again.
 func (round *Round) Repeat() { round.nextIndex = 0 }
@@ -119,9 +123,19 @@ func (r *Reader) IsStallCheckDue() bool {
 	return true
 }
 
-// IsStalled reports whether round.Peer has become slow or silent since its request. A new round asks it last, and
-// then waits for its answer, so a replica that alone has the messages is still heard.
-func (round *Round) IsStalled() bool { return !round.wasPeerSlow && IsSlow(round.Peer) }
+// CheckStall reports whether round.Peer has become slow or silent since its request. The tier then starts the round
+// again, which asks that replica last. The repeated request never stalls: on a slow network, a large answer makes
+// each replica in turn look slow, and none would be waited for.
+func (round *Round) CheckStall() bool {
+	if round.hasStalled || round.wasPeerSlow || !IsSlow(round.Peer) {
+		return false
+	}
+	round.hasStalled = true
+	return true
+}
+
+// NoteAnswer lets the next request stall again.
+func (round *Round) NoteAnswer() { round.hasStalled = false }
 
 // noteUnreachable returns how long the node has been unreachable.
 func (r *Reader) noteUnreachable(id wire.NodeID) time.Duration {
