@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
@@ -46,7 +47,7 @@ type session struct {
 
 // runSessions keeps a session open until the agent stops.
 func (a *Agent) runSessions() {
-	delay, warnedAt := minRetryDelay, time.Now().Add(control.SilenceTimeout-warningInterval)
+	failureCount, warnedAt := 0, time.Now().Add(control.SilenceTimeout-warningInterval)
 	var retryingSince time.Time
 	for {
 		address, err := a.findLeaderAddress()
@@ -77,14 +78,14 @@ func (a *Agent) runSessions() {
 		a.mutex.Unlock()
 		if wasOpen {
 			a.logger.Info("catalog session closed", "leader_address", address, "error", err)
-			delay, warnedAt = minRetryDelay, time.Now().Add(control.SilenceTimeout-warningInterval)
+			failureCount, warnedAt = 0, time.Now().Add(control.SilenceTimeout-warningInterval)
 		} else if time.Since(warnedAt) > warningInterval {
 			a.logger.Warn("waiting for the catalog", "error", err)
 			warnedAt = time.Now()
 		}
-		delay = max(delay, fleetDelay)
-		waitForSignal(a.ctx, delay/2+rand.N(delay/2), a.connectSignal)
-		delay = min(delay*5/4, maxRetryDelay)
+		delay := timer.ComputeBackoff(max(minRetryDelay, fleetDelay), max(maxRetryDelay, fleetDelay), failureCount, rand.Uint64())
+		waitForSignal(a.ctx, delay, a.connectSignal)
+		failureCount++
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -29,15 +30,16 @@ type dialTarget struct {
 	isMisdirected bool
 
 	// isActive is set from the dial to the end of its session.
-	isActive   bool
-	session    *Peer
-	backoff    time.Duration
-	nextDialAt time.Duration
+	isActive bool
+	session  *Peer
+	// failureCount is the number of dials since the last established session.
+	failureCount int
+	nextDialAt   time.Duration
 }
 
 func (t *dialTarget) setNode(node wire.NodeID) {
 	if t.node != node {
-		t.node, t.backoff, t.nextDialAt = node, 0, 0
+		t.node, t.failureCount, t.nextDialAt = node, 0, 0
 	}
 }
 
@@ -100,9 +102,9 @@ func (m *Manager) dialIfDue(target *dialTarget) {
 
 func (m *Manager) endDial(target *dialTarget, wasEstablished bool) {
 	target.isActive, target.session = false, nil
-	target.backoff = min(max(2*target.backoff, minDialBackoff), maxDialBackoff)
 	if wasEstablished {
-		target.backoff = minDialBackoff
+		target.failureCount = 0
 	}
-	target.nextDialAt = m.clock.Now + target.backoff/2 + time.Duration(m.config.Random.Int64N(int64(target.backoff)))
+	target.nextDialAt = m.clock.Now + timer.ComputeBackoff(minDialBackoff, maxDialBackoff, target.failureCount, m.config.Random.Uint64())
+	target.failureCount++
 }
