@@ -41,7 +41,8 @@ type Client struct {
 	publisher []byte
 	// publishTokensFullAt is the time at which the rate limit's token bucket is full again.
 	publishTokensFullAt time.Duration
-	lastReceivedAt      time.Duration
+	// lastReceivedAt is a running time, because a pause of this node is no silence of the client.
+	lastReceivedAt time.Duration
 
 	pauseReasons pauseReason
 	isActive     bool
@@ -63,7 +64,7 @@ type Client struct {
 // Register starts the handshake timeout of a new connection.
 func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 	now := g.Clock.Now
-	*c = Client{Conn: conn, gateway: g, protocol: protocol, lastReceivedAt: now, closeAt: now + g.config.HandshakeTimeout, expiresAt: stream.Never}
+	*c = Client{Conn: conn, gateway: g, protocol: protocol, lastReceivedAt: g.Clock.GetRunningTime(), closeAt: now + g.config.HandshakeTimeout, expiresAt: stream.Never}
 	c.checkAt = roundDeadline(c.closeAt)
 	heap.Push(&g.clients, c)
 	g.statistics.AcceptedCount++

@@ -13,8 +13,6 @@ import (
 const (
 	// Deadlines are rounded up to deadlineGranularity, so that the checks share wake-ups.
 	deadlineGranularity = 50 * time.Millisecond
-	// A check that is later than maxLateness means that this node was paused or overloaded.
-	maxLateness = time.Second
 	// maxHeartbeatInterval is below the time after which an SDK client with an unanswered request suspects
 	// a silent gateway, whatever its keepalive.
 	maxHeartbeatInterval = failover.ClientHeartbeatInterval
@@ -64,11 +62,10 @@ func (c *Client) getIdleDeadline() time.Duration {
 	if c.idleTimeout == 0 {
 		return stream.Never
 	}
-	silentSince := c.lastReceivedAt
 	if c.pauseReasons&^pausedForSendQueue != 0 {
-		silentSince = c.gateway.Clock.Now
+		return c.gateway.Clock.Now + c.idleTimeout
 	}
-	return max(silentSince+c.idleTimeout, c.gateway.timeoutsSuspendedUntil)
+	return c.lastReceivedAt + c.gateway.Clock.PausedTime + c.idleTimeout
 }
 
 func (c *Client) needsHeartbeat() bool {
@@ -95,9 +92,6 @@ func (g *Gateway) checkDeadlines() {
 	now := g.Clock.Now
 	for budget := clientsPerPoll; budget > 0 && g.clients.getDeadline() <= now; budget-- {
 		c := g.clients[0]
-		if now-c.checkAt > maxLateness {
-			g.timeoutsSuspendedUntil = now + maxLateness
-		}
 		switch {
 		case now >= c.closeAt && c.isMoving:
 			c.rejectConnection()

@@ -4,7 +4,6 @@ import "github.com/hivelane/hivelane/internal/node/auth"
 
 // The tests speak the native protocol, whose package imports this one, so they are external and need these names.
 const (
-	MaxLateness            = maxLateness
 	MaxHeartbeatInterval   = maxHeartbeatInterval
 	MaxAnswerQueueBytes    = maxAnswerQueueBytes
 	MaxAdmissionWriteCount = maxAdmissionWriteCount

@@ -38,7 +38,7 @@ func (c *Client) CanDeliver(subscriptionCount int) bool {
 // NoteData is the first call of HandleData. It restarts the idle timeout, and pauses the reads of a
 // client that does not read its answers.
 func (c *Client) NoteData(subscriptionCount int) {
-	c.lastReceivedAt = c.gateway.Clock.Now
+	c.lastReceivedAt = c.gateway.Clock.GetRunningTime()
 	if c.Conn.QueuedBytes() >= computeDeliveryLimit(subscriptionCount)+maxAnswerQueueBytes {
 		c.pauseReads(pausedForSendQueue)
 		c.Conn.NotifyWhenDrained()
@@ -81,7 +81,7 @@ func (c *Client) resumeReads(reason pauseReason) {
 		return
 	}
 	c.pauseReasons &^= reason
-	c.lastReceivedAt = c.gateway.Clock.Now
+	c.lastReceivedAt = c.gateway.Clock.GetRunningTime()
 	if c.CanRead() {
 		c.Conn.SetReadPaused(false)
 	}

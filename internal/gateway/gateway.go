@@ -59,9 +59,7 @@ type Gateway struct {
 	publishInterval time.Duration
 	// clients has every open connection.
 	clients deadlineHeap
-	// timeoutsSuspendedUntil lets this node read its sockets after it was paused itself.
-	timeoutsSuspendedUntil time.Duration
-	yielded                fifo.Queue[*Client]
+	yielded fifo.Queue[*Client]
 
 	admissions admissionQueue
 	mover      mover

@@ -117,7 +117,7 @@ func TestSilentConnectionsAreReleased(t *testing.T) {
 	f.node.Pause()
 	f.RunFor(2 * native.MinIdleTimeout)
 	f.node.Resume()
-	f.RunFor(gateway.MaxLateness / 2)
+	f.RunFor(500 * time.Millisecond)
 	pinging.send(pingFrame)
 	if f.RunFor(native.MinIdleTimeout / 2); pinging.isClosed {
 		t.Fatal("the pinging client was closed after the gateway's pause")

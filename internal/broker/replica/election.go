@@ -66,7 +66,7 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	if leader.ID != 0 {
 		g.election.timeout = 0
 	}
-	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.getRunningTime()
+	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
 	g.leader = leader
 	g.following.leaderLink, g.following.hasRejected = link, false
 	if g.hasQuarantinedLeader() {

@@ -122,7 +122,7 @@ func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
 		}
 		g.log.data = append(g.log.data, encoded...)
 		g.log.finishAppend(entry.Term)
-		g.storedLogTime, g.storedAt = entry.LogTime, g.set.getRunningTime()
+		g.storedLogTime, g.storedAt = entry.LogTime, g.set.clock.GetRunningTime()
 	}
 	return index, nil
 }

@@ -56,7 +56,7 @@ type Group struct {
 	commitIndex uint64
 	// acknowledgeIndex is the index up to which this replica answers the proposals that it applies.
 	acknowledgeIndex uint64
-	// Log time is storedLogTime plus the Set's running time since storedAt.
+	// Log time is storedLogTime plus the node's running time since storedAt.
 	storedLogTime, storedAt time.Duration
 	configurations          configurationHistory
 
@@ -99,7 +99,7 @@ func (g *Group) GetLogTime() time.Duration {
 	if g.leader.ID == 0 {
 		return g.storedLogTime
 	}
-	return g.storedLogTime + g.set.getRunningTime() - g.storedAt
+	return g.storedLogTime + g.set.clock.GetRunningTime() - g.storedAt
 }
 
 // SetHasReaders says whether deliveries wait for this replica. It then gets the entries and

@@ -141,7 +141,7 @@ func TestLogTimeStandsStillWithoutLeader(t *testing.T) {
 func TestLogTimeSkipsAPauseOfTheProcess(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	limit := c.getNode(1).group.GetLogTime() + time.Second
-	c.clock.Now += time.Hour
+	c.clock.Advance(c.clock.Now+time.Hour, 0, 0)
 	if actual := c.getNode(1).group.GetLogTime(); actual > limit {
 		t.Fatalf("log time = %s, expected at most %s", actual, limit)
 	}

@@ -11,12 +11,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// timerResolution is the shortest time between two scans of the groups' deadlines.
-	timerResolution = 2 * time.Millisecond
-	// maxPollInterval is the longest time between two calls of Poll in a process that is not paused.
-	maxPollInterval = 500 * time.Millisecond
-)
+// timerResolution is the shortest time between two scans of the groups' deadlines.
+const timerResolution = 2 * time.Millisecond
 
 // Link is a session with another broker. stream.Conn describes its send queue.
 type Link interface {
@@ -68,8 +64,6 @@ type Set struct {
 	nextTransferAt  time.Duration
 	isLeaving       bool
 	roundTripMargin time.Duration
-	// runningTime is the result of getRunningTime at polledAt.
-	runningTime, polledAt time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 
@@ -196,11 +190,6 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 	}
 }
 
-// getRunningTime returns a clock that skips the pauses of this process, during which it refreshed no topic.
-func (s *Set) getRunningTime() time.Duration {
-	return s.runningTime + min(s.clock.Now-s.polledAt, maxPollInterval)
-}
-
 // schedule makes sure that g.handleTimer runs by deadline.
 func (s *Set) schedule(g *Group, deadline time.Duration) {
 	s.deadlines[g.shard] = min(s.deadlines[g.shard], deadline)
@@ -215,7 +204,6 @@ func (s *Set) reschedule(g *Group, deadline time.Duration) {
 
 // Poll runs the timers, sends what the groups have accumulated, and returns the next deadline.
 func (s *Set) Poll() time.Duration {
-	s.runningTime, s.polledAt = s.getRunningTime(), s.clock.Now
 	if s.clock.Now >= s.earliestDeadline {
 		s.runTimers()
 	}

@@ -163,7 +163,7 @@ func (g *Group) installSnapshot(snapshot *incomingSnapshot) error {
 	g.log.reset(index, snapshot.term)
 	g.log.terms = snapshot.terms
 	g.commitIndex, g.following.matchIndex, g.configurations = index, index, configurationHistory{snapshot.configuration}
-	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.getRunningTime()
+	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.clock.GetRunningTime()
 	g.machine.HandleGroupChange()
 	return nil
 }

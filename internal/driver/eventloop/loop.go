@@ -191,14 +191,17 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 	}
 	l.poller.wait(timeout, l.load.level)
 	l.waiting.Store(false)
-	l.updateClock()
+	l.advanceClock(now + timeout)
 }
 
 func (l *Loop) readTime() time.Duration { return time.Since(l.start) }
 
-func (l *Loop) updateClock() {
+func (l *Loop) updateClock() { l.advanceClock(0) }
+
+// advanceClock reads the time after a sleep that was to end by deadline.
+func (l *Loop) advanceClock(deadline time.Duration) {
 	now := time.Now()
-	l.clock = stream.Clock{Now: now.Sub(l.start), UnixMicro: now.UnixMicro()}
+	l.clock.Advance(now.Sub(l.start), deadline, now.UnixMicro())
 }
 
 // watch hands descriptor to the poller, which closes it if that fails.

@@ -13,14 +13,6 @@ import (
 // Never is the deadline of a Machine that has no timer.
 const Never time.Duration = math.MaxInt64
 
-// Clock is the time as the driver last read it. Tiers share one Clock and only read it.
-type Clock struct {
-	// Now is monotonic and starts near zero with the process.
-	Now time.Duration
-	// UnixMicro is the wall clock. It can step, so it only labels messages and orders nothing.
-	UnixMicro int64
-}
-
 // Urgency tells the driver how long queued bytes may wait for more bytes to share their packet.
 // Bytes on one connection always leave in order, at the highest urgency among them.
 type Urgency uint8

@@ -70,6 +70,7 @@ const (
 
 // liveness is the detector's state for one session.
 type liveness struct {
+	// lastReceivedAt is a running time, because a pause of this node is no silence of the peer.
 	lastReceivedAt  time.Duration
 	lastHeartbeatAt time.Duration
 	// longestSilence is a decaying maximum of the silences that ended without a timeout.
@@ -106,8 +107,6 @@ func (m *Manager) checkSessions() {
 	if isBroker {
 		tickInterval = brokerTickInterval
 	}
-	// While this node was paused or overloaded it could not listen, so that time is not silence.
-	lateness := now - m.detector.nextTickAt
 	m.detector.nextTickAt = now + tickInterval
 	if isBroker {
 		// Brokers tick in step with the wall clock, so that an idle one receives its peers' heartbeats
@@ -119,16 +118,13 @@ func (m *Manager) checkSessions() {
 
 	for _, peer := range m.sessions {
 		state := &peer.liveness
-		state.lastReceivedAt = min(state.lastReceivedAt+lateness, now)
-		silence := now - state.lastReceivedAt
+		silence := m.clock.GetRunningTime() - state.lastReceivedAt
 		state.longestSilence -= state.longestSilence / decayDivisor
 		if silence < state.currentSilence {
 			state.longestSilence = max(state.longestSilence, state.currentSilence)
 		}
 		state.currentSilence = silence
-		if lateness > tickInterval {
-			state.roundTrip.startedAt = now
-		}
+		state.roundTrip.startedAt = max(state.roundTrip.startedAt, m.clock.ResumedAt)
 
 		switch peer.state {
 		case sessionHandshaking:

@@ -93,7 +93,7 @@ func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 
 func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
 	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil}
-	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.Now, m.clock.Now
+	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.GetRunningTime(), m.clock.Now
 	peer.paced.peer = peer
 	m.sessions = append(m.sessions, peer)
 	if target == nil || !target.isMisdirected {
@@ -112,7 +112,7 @@ func (p *Peer) sendHandshake() {
 
 // HandleData implements stream.Handler.
 func (p *Peer) HandleData(data []byte) int {
-	p.liveness.lastReceivedAt = p.clock.Now
+	p.liveness.lastReceivedAt = p.clock.GetRunningTime()
 	if age := p.GetMaxFrameAge(); age > wire.MaxLinkAge {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}

@@ -41,9 +41,11 @@ type Process struct {
 	pauseCount      int
 	isDead          bool
 	// isPoweredOff makes a dead process silent: its machine sends no resets.
-	isPoweredOff  bool
-	wakeAt        time.Duration
-	sendableAt    time.Duration
+	isPoweredOff bool
+	wakeAt       time.Duration
+	sendableAt   time.Duration
+	// pollDeadline is the result of the last Poll.
+	pollDeadline  time.Duration
 	busyPollCount int
 	calls         []func()
 	conns         []*conn
@@ -163,7 +165,7 @@ func (p *Process) PendingWriteCount() (count int) {
 }
 
 func (p *Process) readClock() {
-	p.Clock = stream.Clock{Now: p.world.now - p.startedAt, UnixMicro: p.world.GetUnixMicro() + p.wallClockOffset.Microseconds()}
+	p.Clock.Advance(p.world.now-p.startedAt, p.pollDeadline, p.world.GetUnixMicro()+p.wallClockOffset.Microseconds())
 }
 
 // wake schedules a loop iteration after delay, unless an earlier one is scheduled.
@@ -198,6 +200,7 @@ func (p *Process) runIteration() {
 	}
 	p.conns = slices.DeleteFunc(p.conns, func(c *conn) bool { return c.isReleased })
 	deadline := p.Machine.Poll()
+	p.pollDeadline = deadline
 	for _, c := range p.conns {
 		hadTraffic = c.flushIfDue() || hadTraffic
 	}

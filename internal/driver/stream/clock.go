@@ -1,0 +1,31 @@
+package stream
+
+import "time"
+
+// minPause is the shortest delay of a node that counts as a pause. Shorter ones are ordinary jitter.
+const minPause = 50 * time.Millisecond
+
+// Clock is the time as the driver last read it. Tiers share one Clock and only read it.
+type Clock struct {
+	// Now is monotonic and starts near zero with the process.
+	Now time.Duration
+	// UnixMicro is the wall clock. It can step, so it only labels messages and orders nothing.
+	UnixMicro int64
+	// PausedTime is the part of Now for which the node should have run and did not: it was stopped, or had no CPU.
+	PausedTime time.Duration
+	// ResumedAt is the value of Now at the end of the latest pause.
+	ResumedAt time.Duration
+}
+
+// GetRunningTime returns Now without the node's own pauses. A paused node reads nothing and refreshes
+// nothing, so a timeout that judges another party, or expires its data, uses this time.
+func (c *Clock) GetRunningTime() time.Duration { return c.Now - c.PausedTime }
+
+// Advance is how a driver sets the clock. deadline is the time until which the driver meant to sleep, or 0.
+func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
+	if delay := now - max(c.Now, deadline); delay > minPause {
+		c.PausedTime += delay
+		c.ResumedAt = now
+	}
+	c.Now, c.UnixMicro = now, unixMicro
+}
