@@ -83,9 +83,6 @@ type hostTable struct {
 	// quarantined is nil or the one host in quarantine, which began at quarantinedAt.
 	quarantined   *host
 	quarantinedAt time.Duration
-	// isLoadBound is set if another host became slow as soon as it had taken over the quarantined one's
-	// leaderships. The cause is then the load, and another election would only move it again.
-	isLoadBound bool
 	// downBrokers is set by SetDownBrokers.
 	downBrokers []wire.NodeID
 	observers   []func()
@@ -206,9 +203,11 @@ func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration, hasN
 		m.quarantineHost(h, median)
 	case other == h:
 		h.quarantinedUntil = now + h.quarantineDuration
-	case h.slowSince < table.quarantinedAt+failover.MaxPause:
-		table.isLoadBound = true
-	case !table.isLoadBound && !hasNewLoad && now >= other.suspectedUntil:
+	case now < other.suspectedUntil:
+	case hasNewLoad || now < h.quarantinedUntil && h.slowSince < table.quarantinedAt+failover.MaxPause:
+		// The load is new to h, or h is slow again as soon as the leaderships have come back to it. So the
+		// slowness follows the load, and another election would only move it again.
+	default:
 		// The quarantined host has recovered, and h has a fault of its own.
 		m.quarantineHost(h, median)
 	}
@@ -231,7 +230,7 @@ func (m *Manager) setQuarantinedHost(h *host) {
 	if table.quarantined != nil {
 		m.config.Logger.Info("quarantine ended", "machine", table.quarantined.machine)
 	}
-	table.quarantined, table.quarantinedAt, table.isLoadBound = h, m.clock.Now, false
+	table.quarantined, table.quarantinedAt = h, m.clock.Now
 	table.notifyObservers()
 }
 

@@ -69,6 +69,25 @@ func TestOneHostIsQuarantinedAtATime(t *testing.T) {
 	}
 }
 
+func TestQuarantineFollowsANewFaultButDoesNotAlternate(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f")
+	for _, step := range []struct {
+		slowIndex int
+		duration  time.Duration
+		expected  string
+	}{
+		{4, 800 * time.Millisecond, "e"},
+		{5, 1600 * time.Millisecond, "f"},
+		{4, 5 * time.Second, "f"},
+	} {
+		nodes[step.slowIndex].Output = slowOutput
+		f.run(step.duration)
+		expectQuarantined(t, nodes[:1], step.expected)
+		nodes[step.slowIndex].Output = simnet.Bottleneck{}
+	}
+}
+
 func TestSlowHostAddsNoRoundTripMargin(t *testing.T) {
 	f := newFixture()
 	nodes := f.startBrokersOn("a", "b", "c")
