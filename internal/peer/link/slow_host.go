@@ -31,7 +31,7 @@ const (
 	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
 	// doubles each time, until the host has been out of quarantine for maxQuarantineDuration.
 	minQuarantineDuration = 30 * time.Second
-	maxQuarantineDuration = 8 * time.Minute
+	maxQuarantineDuration = 2 * time.Minute
 )
 
 // roundTripMeter measures one session.
