@@ -214,10 +214,14 @@ func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration, hasN
 }
 
 func (m *Manager) quarantineHost(h *host, median time.Duration) {
-	if m.clock.Now-h.quarantinedUntil > maxQuarantineDuration {
-		h.quarantineDuration = 0
+	switch sinceEnd := m.clock.Now - h.quarantinedUntil; {
+	case h.quarantineDuration == 0 || sinceEnd > maxQuarantineDuration:
+		h.quarantineDuration = minQuarantineDuration
+	case sinceEnd >= 0:
+		h.quarantineDuration = min(2*h.quarantineDuration, maxQuarantineDuration)
+	default:
+		// Another host had replaced h in the quarantine. Its leaderships never returned, so this is no relapse.
 	}
-	h.quarantineDuration = min(max(2*h.quarantineDuration, minQuarantineDuration), maxQuarantineDuration)
 	h.quarantinedUntil = m.clock.Now + h.quarantineDuration
 	m.statistics.QuarantineCount++
 	m.setQuarantinedHost(h)
