@@ -100,6 +100,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 func (n *node) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) {
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
+		ConnState: new(eventloop.IdleSet).TrackHTTPState,
 		// These are errors of single clients, such as a failed TLS handshake.
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
 	}

@@ -17,11 +17,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
-const (
-	// maxPeerHandshakes limits the connections that have not sent their preamble. Others wait in the backlog.
-	maxPeerHandshakes = 256
-	acceptRetryDelay  = 50 * time.Millisecond
-)
+const acceptRetryDelay = 50 * time.Millisecond
 
 // PeerPort accepts the connections of other nodes and routes each by its preamble byte.
 // It closes a connection to a service that nothing serves.
@@ -33,6 +29,8 @@ type PeerPort struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// unidentified has the connections that have not sent their preamble.
+	unidentified IdleSet
 
 	mutex    sync.Mutex // Guards handlers.
 	handlers map[Service]func(*peerConn)
@@ -89,7 +87,6 @@ func (p *PeerPort) setHandler(service Service, handler func(*peerConn)) {
 }
 
 func (p *PeerPort) acceptConnections() {
-	slots := make(chan struct{}, maxPeerHandshakes)
 	for {
 		socket, err := p.listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -100,9 +97,8 @@ func (p *PeerPort) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		slots <- struct{}{}
+		p.unidentified.admit(socket)
 		p.goroutines.Go(func() {
-			defer func() { <-slots }()
 			// Port probes connect and close without a byte.
 			if err := p.routeConnection(socket); err != nil && !errors.Is(err, io.EOF) && p.lifetime.Err() == nil {
 				p.logFailure(socket.RemoteAddr(), err)
@@ -124,6 +120,7 @@ func (p *PeerPort) routeConnection(socket *net.TCPConn) error {
 		}
 		return nil
 	})
+	p.unidentified.remove(socket)
 	if err != nil {
 		return err
 	}
