@@ -3,6 +3,8 @@ package eventloop
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
 const (
@@ -18,6 +20,8 @@ type chunk struct {
 	data   []byte
 	offset int
 	next   *chunk
+	// shared is set if data is not the chunk's own.
+	shared *sharedPayload
 }
 
 var chunkPools [maxChunkShift + 1]sync.Pool
@@ -65,26 +69,56 @@ type sendQueue struct {
 	// expectedBytes is the size of the last write. A chunk with twice that room usually holds the whole
 	// next one, which makes its system call cheaper.
 	expectedBytes int
+	// owner is charged for the chunks, unless it is nil.
+	owner stream.BufferOwner
+}
+
+func (q *sendQueue) charge(heldBytes, allocatedBytes int) {
+	if q.owner != nil {
+		q.owner.ChargeBuffers(heldBytes, allocatedBytes)
+	}
+}
+
+// setOwner charges owner, which may be nil, for a queue that has no owner and no shared payload yet.
+func (q *sendQueue) setOwner(owner stream.BufferOwner) {
+	q.owner = owner
+	for c := q.head; c != nil; c = c.next {
+		q.charge(cap(c.data), cap(c.data))
+	}
+}
+
+func (q *sendQueue) hasCapacity(size int) bool {
+	return q.tail != nil && cap(q.tail.data)-len(q.tail.data) >= size
 }
 
 // reserve returns the last chunk's data, with room for at least size more bytes.
 func (q *sendQueue) reserve(size int) []byte {
-	if q.tail != nil && cap(q.tail.data)-len(q.tail.data) >= size {
-		return q.tail.data
+	if !q.hasCapacity(size) {
+		q.appendChunk(acquireChunk(max(size+2*q.expectedBytes, min(3*q.byteCount, maxGrowthBytes))))
 	}
-	added := acquireChunk(max(size+2*q.expectedBytes, min(3*q.byteCount, maxGrowthBytes)))
+	return q.tail.data
+}
+
+func (q *sendQueue) appendChunk(added *chunk) {
+	q.linkChunk(added)
+	q.charge(cap(added.data), cap(added.data))
+}
+
+func (q *sendQueue) linkChunk(added *chunk) {
 	if q.tail == nil {
 		q.head = added
 	} else {
 		q.tail.next = added
 	}
 	q.tail = added
-	return added.data
 }
 
 // commit queues what the caller appended to the result of reserve.
 func (q *sendQueue) commit(buffer []byte) {
 	q.byteCount += len(buffer) - len(q.tail.data)
+	if growth := cap(buffer) - cap(q.tail.data); growth != 0 {
+		q.charge(growth, growth)
+	}
 	q.tail.data = buffer
 }
 
@@ -115,9 +149,18 @@ func (q *sendQueue) discard(byteCount int) {
 		}
 		byteCount -= size
 		q.head = first.next
-		releaseChunk(first)
+		q.freeChunk(first)
 	}
 	q.tail = nil
+}
+
+func (q *sendQueue) freeChunk(c *chunk) {
+	if c.shared != nil {
+		q.charge(-cap(c.data), -c.shared.removeReference())
+		return
+	}
+	q.charge(-cap(c.data), -cap(c.data))
+	releaseChunk(c)
 }
 
 func (q *sendQueue) clear() { q.discard(q.byteCount) }

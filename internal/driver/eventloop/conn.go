@@ -17,6 +17,8 @@ type conn struct {
 	queue   sendQueue
 	// unconsumed holds received bytes that the handler has not consumed, or is nil.
 	unconsumed *chunk
+	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
+	chargedInputBytes int
 	// codec is nil unless the connection uses TLS or WebSocket.
 	codec      *codec
 	closeErr   error
@@ -51,7 +53,10 @@ type conn struct {
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.
 func (l *Loop) startConnection(c *conn, accept stream.Acceptor) {
 	c.handler = accept(c)
+	owner, _ := c.handler.(stream.BufferOwner)
+	c.queue.setOwner(owner)
 	if c.codec != nil {
+		c.codec.encoded.setOwner(owner)
 		// The handshake may have read past its end, and no event announces those bytes.
 		c.receive(c.codec.takeReadAhead())
 	}
@@ -187,7 +192,7 @@ func (c *conn) release() {
 	c.queue.clear()
 	if c.unconsumed != nil {
 		releaseChunk(c.unconsumed)
-		c.unconsumed = nil
+		c.setUnconsumed(nil)
 	}
 	if !c.isPeer {
 		c.loop.statistics.ClientConnectionCount--

@@ -29,6 +29,11 @@ func CheckConnectionLimit(maxClientConnections int) error {
 	return err
 }
 
+// LowerConnectionLimit reduces the limit of client connections to at most maxCount. It must precede Run.
+func (l *Loop) LowerConnectionLimit(maxCount int) {
+	l.statistics.MaxClientConnections = min(l.statistics.MaxClientConnections, maxCount)
+}
+
 // divideFileLimit returns the limit of client connections, which is requested or for 0 the highest
 // possible, and the number of descriptors that are kept from clients.
 func divideFileLimit(requested int) (connectionLimit, reserved int, err error) {

@@ -88,6 +88,7 @@ type Loop struct {
 	writer     writer
 	handshakes handshakeScheduler
 	offloads   offloadScheduler
+	payloads   payloadTable
 	// notified holds the connections whose handlers are owed a drain, resume or close.
 	notified fifo.Queue[*conn]
 	// acceptable holds the listeners that may have connections in their backlogs.

@@ -105,11 +105,11 @@ func (c *conn) deliver(data []byte) {
 	switch {
 	case c.closing || len(data) == 0:
 	case c.unconsumed != nil || c.paused:
-		c.unconsumed = appendToChunk(c.unconsumed, data)
+		c.setUnconsumed(appendToChunk(c.unconsumed, data))
 		c.offerUnconsumed()
 	default:
 		if rest := data[c.handler.HandleData(data):]; len(rest) > 0 {
-			c.unconsumed = appendToChunk(nil, rest)
+			c.setUnconsumed(appendToChunk(nil, rest))
 		}
 	}
 }
@@ -121,8 +121,19 @@ func (c *conn) offerUnconsumed() {
 	c.unconsumed.offset += c.handler.HandleData(c.unconsumed.getBytes())
 	if len(c.unconsumed.getBytes()) == 0 {
 		releaseChunk(c.unconsumed)
-		c.unconsumed = nil
+		c.setUnconsumed(nil)
 	}
+}
+
+// setUnconsumed replaces unconsumed, which the caller has released, and charges the difference.
+func (c *conn) setUnconsumed(replacement *chunk) {
+	c.unconsumed = replacement
+	growth := -c.chargedInputBytes
+	if replacement != nil {
+		growth += cap(replacement.data)
+	}
+	c.chargedInputBytes += growth
+	c.queue.charge(growth, growth)
 }
 
 // closeIfInputEnded closes a connection whose TLS or WebSocket stream has ended, unless the handler
