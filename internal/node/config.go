@@ -55,6 +55,7 @@ type Config struct {
 	ClientListen, AdminListen, MQTTListen, WebSocketListen string
 	PeerSource                                             net.IP
 	ProxyProtocol, ReusePort                               bool
+	UseRings                                               bool
 	WebSocketOrigins                                       []string
 
 	// Auth is in use if its Directory is set.

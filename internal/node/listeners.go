@@ -14,6 +14,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/peer/ring"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -33,6 +34,9 @@ type clientListener struct {
 func (n *node) bindPorts() (err error) {
 	config := &n.config
 	config.Loop.Logger, config.Loop.PeerDialer, config.Loop.HandshakeTimeout = n.logger, n.dialer, config.Gateway.HandshakeTimeout
+	if config.UseRings && ring.IsSupported {
+		config.Loop.Rings = &ring.Host{Machine: config.Machine, TLS: n.credentials.PeerTLS}
+	}
 	if n.loop, err = eventloop.NewLoop(config.Loop); err != nil {
 		return err
 	}
@@ -60,6 +64,16 @@ func (n *node) bindPorts() (err error) {
 		n.bindClientPort("mqtt", eventloop.ListenerConfig{Address: config.MQTTListen}, getMQTTAcceptor),
 		n.bindClientPort("websocket", eventloop.ListenerConfig{Address: config.WebSocketListen, WebSocket: webSocket}, getMQTTAcceptor),
 	)
+}
+
+// listenForRings needs the advertised address. Any local process can take the socket's name, so that is no reason to stop.
+func (n *node) listenForRings() {
+	if n.config.Loop.Rings == nil {
+		return
+	}
+	if err := n.peerPort.ListenRings(n.config.Loop.Rings, n.self.Address); err != nil {
+		n.logger.Warn("the nodes of this machine will dial the peer port instead of using rings", "error", err)
+	}
 }
 
 func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, getAcceptor func(*engine.Engine) stream.Acceptor) error {

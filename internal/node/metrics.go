@@ -131,6 +131,11 @@ func (w metricWriter) writeProcessMetrics(s *statistics) {
 	w.writeCounter("socket_calls_total", callHelp, float64(s.loop.WriteCount), "direction", "write")
 	w.writeCounter("socket_bytes_total", byteHelp, float64(s.loop.ReadBytes), "direction", "read")
 	w.writeCounter("socket_bytes_total", byteHelp, float64(s.loop.WrittenBytes), "direction", "write")
+	const ringHelp = "Bytes that passed through shared memory."
+	w.writeGauge("rings", "Links in shared memory with other nodes of the machine.", float64(s.loop.RingCount))
+	w.writeCounter("ring_bytes_total", ringHelp, float64(s.loop.RingReadBytes), "direction", "read")
+	w.writeCounter("ring_bytes_total", ringHelp, float64(s.loop.RingWrittenBytes), "direction", "write")
+	w.writeCounter("ring_wakeups_total", "System calls that woke a sleeping node of the machine.", float64(s.loop.RingWakeUpCount))
 	w.writeGauge("links", "Open links to other nodes.", float64(s.links.PeerCount))
 	w.writeGauge("link_queueing_delay_seconds", "Upper quartile of the time that frames from other nodes wait in queues.", s.links.QueueingDelay.Seconds())
 	w.writeGauge("link_flush_interval_seconds", "Shortest time between two writes of a link; 0 without congestion.", s.links.FlushInterval.Seconds())

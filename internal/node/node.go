@@ -138,6 +138,7 @@ func (n *node) startAgent() (err error) {
 		ID: wire.NodeID(1 + rand.Uint64N(math.MaxUint64)), Name: config.Name, Roles: config.Roles, Machine: config.Machine, Zone: config.Zone,
 		Address: fillBoundAddress(config.Advertise, n.peerPort.Address()),
 	}
+	n.listenForRings()
 	if n.adminListener != nil {
 		n.self.AdminAddress = getAdvertisedAddress(fillBoundAddress(config.AdminListen, n.adminListener.Addr().String()), n.self.Address)
 	}

@@ -20,7 +20,9 @@ type conn struct {
 	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
 	chargedInputBytes int
 	// codec is nil unless the connection uses TLS or WebSocket.
-	codec      *codec
+	codec *codec
+	// ring is nil unless the connection is a link within the host.
+	ring       *ringEnd
 	closeErr   error
 	remote     netip.AddrPort
 	descriptor int
@@ -89,6 +91,9 @@ func (c *conn) UnacknowledgedBytes() int {
 	if c.closed {
 		return c.abandonedBytes
 	}
+	if c.ring != nil {
+		return c.QueuedBytes() + c.ring.CountUnreadBytes()
+	}
 	return c.abandonedBytes + c.QueuedBytes() + countKernelSendBytes(c.descriptor)
 }
 
@@ -109,7 +114,12 @@ func (c *conn) SetReadPaused(paused bool) {
 
 func (c *conn) Close() { c.closeWithError(nil) }
 
-func (c *conn) RemoteAddress() string { return c.remote.String() }
+func (c *conn) RemoteAddress() string {
+	if c.ring != nil {
+		return "ring"
+	}
+	return c.remote.String()
+}
 
 func (c *conn) shutDown() { c.closeWithError(ErrLoopStopped) }
 
@@ -189,6 +199,9 @@ func (c *conn) release() {
 		discardInput(c.descriptor, c.loop.reader.buffer[:])
 	}
 	c.loop.closeDescriptor(c.descriptor)
+	if c.ring != nil {
+		c.ring.release()
+	}
 	c.queue.clear()
 	if c.unconsumed != nil {
 		releaseChunk(c.unconsumed)

@@ -9,6 +9,8 @@
 // Handshakes (PROXY protocol, TLS, WebSocket) run on other goroutines, in steps that the loop paces.
 // After them, the loop decrypts and unframes by itself, and the machine sees a plain stream.Conn.
 //
+// A link to a node of the same host is a pair of rings in shared memory (ring.go), and otherwise like any other.
+//
 // A PeerPort shares one address between peer links and the catalog's services.
 //
 // Methods of Loop must be called on the loop (from the machine, a handler or a posted task) unless

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/ring"
 )
 
 const (
@@ -30,6 +31,8 @@ type Config struct {
 	Logger *slog.Logger
 	// PeerDialer opens the connections of DialPeer.
 	PeerDialer PeerDialer
+	// Rings, if set, makes DialPeer use shared memory for the nodes of this host.
+	Rings *ring.Host
 	// IOModel defaults to the fastest one of the operating system.
 	IOModel IOModel
 	// Spin defaults to SpinAuto.
@@ -41,7 +44,7 @@ type Config struct {
 	HandshakeTimeout time.Duration
 }
 
-// Statistics holds a Loop's counters. All but ClientConnectionCount only grow.
+// Statistics holds a Loop's counters. All but RingCount and ClientConnectionCount only grow.
 type Statistics struct {
 	PollCount    uint64 // Loop iterations.
 	ReadCount    uint64 // Read system calls.
@@ -49,6 +52,10 @@ type Statistics struct {
 	ReadBytes    uint64
 	WrittenBytes uint64
 	BusyTime     time.Duration // Time spent outside of waits.
+
+	RingCount                       int // Open links in shared memory.
+	RingReadBytes, RingWrittenBytes uint64
+	RingWakeUpCount                 uint64 // System calls that woke the other end of a ring.
 
 	AcceptedCount         uint64 // Client connections accepted.
 	RefusedCount          uint64 // Client connections refused at the connection or file limit.
@@ -86,6 +93,7 @@ type Loop struct {
 
 	reader     reader
 	writer     writer
+	rings      ringPoller
 	handshakes handshakeScheduler
 	offloads   offloadScheduler
 	payloads   payloadTable
@@ -128,6 +136,7 @@ func NewLoop(config Config) (*Loop, error) {
 	if l.poller, err = newPoller(cmp.Or(config.IOModel, defaultIOModel), cmp.Or(config.Spin, SpinAuto), l.dispatchEvents); err != nil {
 		return nil, err
 	}
+	l.rings = ringPoller{poll: l.pollRings, wakeUp: [1][]byte{{0}}}
 	l.spareDescriptor = openSpareDescriptor()
 	growDescriptorTable(l.spareDescriptor, connectionLimit+reservedDescriptors)
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
@@ -190,7 +199,7 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 			timeout = min(deadline-now, maxWait)
 		}
 	}
-	l.poller.wait(timeout, l.load.level)
+	l.waitForEvents(timeout)
 	l.waiting.Store(false)
 	l.advanceClock(now + timeout)
 }
@@ -207,7 +216,11 @@ func (l *Loop) advanceClock(deadline time.Duration) {
 
 // watch hands descriptor to the poller, which closes it if that fails.
 func (l *Loop) watch(descriptor int, owner watcher) error {
-	if err := l.poller.add(descriptor); err != nil {
+	return l.watchFor(eventReadable|eventWritable, descriptor, owner)
+}
+
+func (l *Loop) watchFor(interest events, descriptor int, owner watcher) error {
+	if err := l.poller.add(descriptor, interest); err != nil {
 		return err
 	}
 	for len(l.watchers) <= descriptor {

@@ -122,6 +122,9 @@ func (d PeerDialer) dialRecord(ctx context.Context, address string, service Serv
 // DialPeer implements stream.Network.
 func (l *Loop) DialPeer(address string, accept stream.Acceptor, fail func(err error)) {
 	l.goroutines.Go(func() {
+		if l.dialRing(address, accept, fail) {
+			return
+		}
 		p, err := l.config.PeerDialer.dial(l.lifetime, address, serviceLink)
 		if err != nil {
 			l.Post(func() { fail(err) })

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/ring"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
@@ -29,6 +30,9 @@ type PeerPort struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	// ringHost and ringListener are set by ListenRings.
+	ringHost     *ring.Host
+	ringListener net.Listener
 	// unidentified has the connections that have not sent their preamble.
 	unidentified IdleSet
 
@@ -50,7 +54,7 @@ func ListenPeers(address string, peerTLS PeerTLS, logger *slog.Logger) (*PeerPor
 		handlers:   make(map[Service]func(*peerConn)),
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
-	p.goroutines.Go(p.acceptConnections)
+	p.goroutines.Go(func() { p.acceptConnections(listener, p.routeConnection) })
 	return p, nil
 }
 
@@ -62,6 +66,9 @@ func (p *PeerPort) ServeLinks(loop *Loop, accept stream.Acceptor) {
 	p.setHandler(serviceLink, func(conn *peerConn) {
 		loop.adoptPeer(conn, accept, func(err error) { p.logFailure(conn.RemoteAddr(), err) })
 	})
+	if p.ringListener != nil {
+		p.goroutines.Go(func() { p.serveRings(loop, accept) })
+	}
 }
 
 // Listener returns a listener for the connections of service. It replaces any earlier one.
@@ -76,6 +83,9 @@ func (p *PeerPort) Listener(service Service) net.Listener {
 func (p *PeerPort) Close() error {
 	p.cancel()
 	err := p.listener.Close()
+	if p.ringListener != nil {
+		err = errors.Join(err, p.ringListener.Close())
+	}
 	p.goroutines.Wait()
 	return err
 }
@@ -86,9 +96,10 @@ func (p *PeerPort) setHandler(service Service, handler func(*peerConn)) {
 	p.handlers[service] = handler
 }
 
-func (p *PeerPort) acceptConnections() {
+// acceptConnections runs negotiate for each connection, on its own goroutine and within peerHandshakeTimeout.
+func (p *PeerPort) acceptConnections(listener net.Listener, negotiate func(context.Context, net.Conn) error) {
 	for {
-		socket, err := p.listener.AcceptTCP()
+		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -99,19 +110,19 @@ func (p *PeerPort) acceptConnections() {
 		}
 		p.unidentified.admit(socket)
 		p.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(p.lifetime, peerHandshakeTimeout)
+			defer cancel()
 			// Port probes connect and close without a byte.
-			if err := p.routeConnection(socket); err != nil && !errors.Is(err, io.EOF) && p.lifetime.Err() == nil {
+			if err := negotiate(ctx, socket); err != nil && !errors.Is(err, io.EOF) && p.lifetime.Err() == nil {
 				p.logFailure(socket.RemoteAddr(), err)
 			}
 		})
 	}
 }
 
-func (p *PeerPort) routeConnection(socket *net.TCPConn) error {
-	ctx, cancel := context.WithTimeout(p.lifetime, peerHandshakeTimeout)
-	defer cancel()
+func (p *PeerPort) routeConnection(ctx context.Context, socket net.Conn) error {
 	var preamble [1]byte
-	conn, err := negotiatePeer(ctx, socket, p.peerTLS, tls.Server, func(conn net.Conn) error {
+	conn, err := negotiatePeer(ctx, socket.(*net.TCPConn), p.peerTLS, tls.Server, func(conn net.Conn) error {
 		if _, err := io.ReadFull(conn, preamble[:]); err != nil {
 			return err
 		}

@@ -45,12 +45,14 @@ const (
 
 // poller reports the readiness of non-blocking sockets. Only wake may be called off the loop.
 type poller interface {
-	// add starts to watch descriptor and takes ownership of it, also if it fails.
-	add(descriptor int) error
+	// add starts to watch descriptor and takes ownership of it, also if it fails. interest includes eventReadable.
+	add(descriptor int, interest events) error
 	// remove closes descriptor.
 	remove(descriptor int)
 	// wait dispatches events, and waits up to timeout for the first one.
 	wait(timeout time.Duration, load loadLevel)
+	// trySpin is wait by polling the sockets and hasEvent. It returns false at once if the loop should sleep instead.
+	trySpin(timeout time.Duration, load loadLevel, hasEvent func() bool) bool
 	// yield lets the process's other goroutines run, including those that wait for the network.
 	yield(now time.Duration)
 	// wake ends the current or the next wait.

@@ -35,7 +35,7 @@ func newGoroutinePoller(dispatch func(descriptor int, ready events)) *goroutineP
 	}
 }
 
-func (p *goroutinePoller) add(descriptor int) error {
+func (p *goroutinePoller) add(descriptor int, interest events) error {
 	file := os.NewFile(uintptr(descriptor), "socket")
 	raw, err := file.SyscallConn()
 	if err != nil {
@@ -45,7 +45,9 @@ func (p *goroutinePoller) add(descriptor int) error {
 	p.files[descriptor] = file
 	// The runtime does not tell a hang-up from data.
 	p.watchers.Go(func() { p.forwardEvents(raw.Read, socketEvent{descriptor, eventReadable | eventHangUp}) })
-	p.watchers.Go(func() { p.forwardEvents(raw.Write, socketEvent{descriptor, eventWritable}) })
+	if interest&eventWritable != 0 {
+		p.watchers.Go(func() { p.forwardEvents(raw.Write, socketEvent{descriptor, eventWritable}) })
+	}
 	return nil
 }
 
@@ -84,6 +86,8 @@ func (p *goroutinePoller) wait(timeout time.Duration, _ loadLevel) {
 	}
 	p.spare = batch
 }
+
+func (*goroutinePoller) trySpin(time.Duration, loadLevel, func() bool) bool { return false }
 
 func (p *goroutinePoller) yield(time.Duration) { runtime.Gosched() }
 

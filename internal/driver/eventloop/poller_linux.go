@@ -106,8 +106,12 @@ func controlEpoll(epoll, operation, descriptor int, mask uint32) error {
 	return nil
 }
 
-func (p *epollPoller) add(descriptor int) error {
-	err := controlEpoll(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
+func (p *epollPoller) add(descriptor int, interest events) error {
+	var mask uint32 = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+	if interest&eventWritable != 0 {
+		mask |= unix.EPOLLOUT
+	}
+	err := controlEpoll(p.descriptor, unix.EPOLL_CTL_ADD, descriptor, mask)
 	if err != nil {
 		closeSocket(descriptor)
 	}
@@ -117,10 +121,6 @@ func (p *epollPoller) add(descriptor int) error {
 func (p *epollPoller) remove(descriptor int) { closeSocket(descriptor) }
 
 func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
-	if p.maySpin && load >= loadModerate && timeout > 0 {
-		p.spin(min(timeout, maxSpin))
-		return
-	}
 	isIdle := load == loadIdle
 	if timeout <= maxDirectWait && (!isIdle || timeout <= parkResolution) {
 		p.waitDirectly(timeout)
@@ -136,9 +136,17 @@ func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
 	p.waitDirectly(0)
 }
 
+func (p *epollPoller) trySpin(timeout time.Duration, load loadLevel, hasEvent func() bool) bool {
+	if !p.maySpin || load < loadModerate {
+		return false
+	}
+	p.spin(min(timeout, maxSpin), hasEvent)
+	return true
+}
+
 // spin returns on an event or after timeout.
-func (p *epollPoller) spin(timeout time.Duration) {
-	for start := time.Now(); !p.waitDirectly(0) && time.Since(start) < timeout; {
+func (p *epollPoller) spin(timeout time.Duration, hasEvent func() bool) {
+	for start := time.Now(); !p.waitDirectly(0) && !hasEvent() && time.Since(start) < timeout; {
 		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // In case the core is shared after all.
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
+func hasNoEvent() bool { return false }
+
 func TestEpollParkSeesEventThatPrecedesIt(t *testing.T) {
 	for _, millisecondTimeouts := range []bool{false, true} {
 		eventCount := 0
@@ -22,7 +24,7 @@ func TestEpollParkSeesEventThatPrecedesIt(t *testing.T) {
 			for range 100 {
 				p.wake()
 				p.park(time.Time{}, p.isParkOver)
-				p.wait(time.Microsecond, loadModerate)
+				p.trySpin(time.Microsecond, loadModerate, hasNoEvent)
 				p.park(time.Time{}, p.isYieldOver)
 				p.wait(0, loadIdle)
 			}
@@ -40,11 +42,11 @@ func TestSpinEndsAtEventOrTimeout(t *testing.T) {
 	requireNoError(t, err)
 	p := created.(*epollPoller)
 	defer p.close()
-	if p.spin(time.Microsecond); eventCount != 0 {
+	if p.spin(time.Microsecond, hasNoEvent); eventCount != 0 {
 		t.Errorf("spin dispatched %d events, expected a timeout", eventCount)
 	}
 	p.wake()
-	if p.spin(testTimeout); eventCount != 1 {
+	if p.spin(testTimeout, hasNoEvent); eventCount != 1 {
 		t.Errorf("spin dispatched %d events, expected 1", eventCount)
 	}
 }

@@ -55,6 +55,7 @@ func (l *Loop) readConnections() {
 		// A peer that became readable during the slice would otherwise wait for a whole iteration.
 		l.poller.wait(0, l.load.level)
 	}
+	l.pollRings()
 	for remaining := r.peers.Len(); remaining > 0; remaining-- {
 		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])
 	}
@@ -66,9 +67,7 @@ func (c *conn) read(buffer []byte) {
 	if c.paused || c.resumed || c.closing {
 		return
 	}
-	byteCount, err := readSocket(c.descriptor, buffer)
-	c.loop.statistics.ReadCount++
-	c.loop.statistics.ReadBytes += uint64(byteCount)
+	byteCount, err := c.readBytes(buffer)
 	switch {
 	case isRetryable(err):
 		c.readable = false

@@ -192,10 +192,8 @@ func (c *conn) write() {
 		return
 	}
 	queue.expectedBytes = min(byteCount, maxGrowthBytes)
-	writtenBytes, err := writeSocket(c.descriptor, vectors)
+	writtenBytes, err := c.writeVectors(vectors)
 	c.writtenAt = c.loop.clock.Now
-	c.loop.statistics.WriteCount++
-	c.loop.statistics.WrittenBytes += uint64(writtenBytes)
 	queue.discard(writtenBytes)
 	// After a short write the kernel reports when there is room again.
 	c.blocked = writtenBytes < byteCount

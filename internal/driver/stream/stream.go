@@ -57,6 +57,18 @@ type SocketDescriber interface {
 	DescribeSocket() string
 }
 
+// LocalityReporter is a Conn that may stay within the host.
+type LocalityReporter interface {
+	// IsLocal reports whether the bytes pass through shared memory instead of the network.
+	IsLocal() bool
+}
+
+// IsLocal reports whether conn stays within the host.
+func IsLocal(conn Conn) bool {
+	reporter, canReport := conn.(LocalityReporter)
+	return canReport && reporter.IsLocal()
+}
+
 // Handler receives the events of one Conn.
 type Handler interface {
 	// HandleData receives all unconsumed bytes and returns how many it consumed; the rest is offered

@@ -189,7 +189,8 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
 	peer.liveness.roundTrip.addEcho(m.clock.Now, &heartbeat)
 	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
-	if !peer.IsSuspected() && !peer.IsQuarantined() {
+	// A ring does not show the network's queues, and would hide them.
+	if !peer.isLocal && !peer.IsSuspected() && !peer.IsQuarantined() {
 		m.queueing.addSample(&peer.liveness.delay, m.clock.Now, &heartbeat)
 	}
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)

@@ -6,12 +6,12 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// AreMostBrokersSlowerThan reports whether the round trip to more than half of the linked brokers exceeds limit.
+// AreMostBrokersSlowerThan reports whether the round trip to more than half of the brokers across the network exceeds limit.
 // No host is then slow in comparison: the bottleneck is this node's network, or the whole cluster's.
 func (m *Manager) AreMostBrokersSlowerThan(limit time.Duration) bool {
 	brokerCount, slowCount := 0, 0
 	for _, peer := range m.sessions {
-		if peer.state != sessionEstablished || !peer.Info.Roles.Has(wire.RoleBroker) {
+		if peer.state != sessionEstablished || peer.isLocal || !peer.Info.Roles.Has(wire.RoleBroker) {
 			continue
 		}
 		brokerCount++

@@ -26,7 +26,7 @@ func (l *loopback) Commit(buffer []byte, _ stream.Urgency) { l.queued = buffer }
 func (l *loopback) QueuedBytes() int { return len(l.queued) }
 
 func (m *Manager) openLoopback() {
-	m.loopback.peer = &Peer{queue: &m.loopback, clock: m.clock, manager: m, Info: m.config.Self, version: wire.PeerProtocolVersion}
+	m.loopback.peer = &Peer{queue: &m.loopback, clock: m.clock, manager: m, Info: m.config.Self, version: wire.PeerProtocolVersion, isLocal: true}
 	m.addPeer(m.loopback.peer)
 }
 

@@ -77,14 +77,21 @@ func (q *pacedQueue) flush() {
 
 // adaptFlushInterval lowers the interval more slowly than it raises it, since pacing removes its own signal.
 func (m *Manager) adaptFlushInterval() {
-	limit := min(time.Duration(len(m.sessions))*maxFlushIntervalPerLink, maxFlushInterval)
+	linkCount := 0
+	for _, peer := range m.sessions {
+		if !peer.isLocal {
+			linkCount++
+		}
+	}
+	limit := min(time.Duration(linkCount)*maxFlushIntervalPerLink, maxFlushInterval)
 	target := min(max(flushIntervalGain*(m.queueing.delay-toleratedQueueingDelay), 0), limit)
 	p := &m.pacer
 	if p.interval += max((target-p.interval)/2, (target-p.interval)/4); p.interval < minFlushInterval {
 		p.interval = 0
 	}
 	for _, peer := range m.sessions {
-		if peer.queue = &peer.paced; p.interval == 0 {
+		peer.queue = &peer.paced
+		if p.interval == 0 || peer.isLocal {
 			peer.paced.flush()
 			peer.queue = peer.conn
 		}

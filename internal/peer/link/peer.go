@@ -50,6 +50,7 @@ type Peer struct {
 	manager  *Manager
 	conn     stream.Conn
 	isDialer bool
+	isLocal  bool
 	// isDown is set by SetDownBrokers.
 	isDown bool
 	// target is set if this node dialed, unless checkAnswer has released it.
@@ -91,8 +92,11 @@ func (p *Peer) GetMaxFrameAge() time.Duration {
 // IsClosed implements Session.
 func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 
+// IsLocal implements Session.
+func (p *Peer) IsLocal() bool { return p.isLocal }
+
 func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
-	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil}
+	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil, isLocal: stream.IsLocal(conn)}
 	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.GetRunningTime(), m.clock.Now
 	peer.paced.peer = peer
 	m.sessions = append(m.sessions, peer)
@@ -208,12 +212,15 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 	return nil
 }
 
-// supersedes decides between two sessions with one node, alike at both ends: a redial replaces the
-// dialer's earlier session, and of two crossed dials the one by the lower NodeID stays.
+// supersedes decides between two sessions with one node, alike at both ends: a ring wins over TCP, a redial
+// replaces the dialer's earlier session, and of two crossed dials the one by the lower NodeID stays.
 func (p *Peer) supersedes(existing *Peer) bool {
 	self := p.manager.config.Self.ID
 	if p.Info.ID == self {
 		return false
+	}
+	if p.isLocal != existing.isLocal {
+		return p.isLocal // A seed can be another name of a broker on this host.
 	}
 	return p.isDialer == existing.isDialer || p.isDialer == (self < p.Info.ID)
 }

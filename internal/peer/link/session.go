@@ -31,6 +31,9 @@ type Session interface {
 	GetMaxFrameAge() time.Duration
 	// IsClosed reports whether the session has ended.
 	IsClosed() bool
+	// IsLocal reports whether the session is with this node itself, or passes through shared memory. Its
+	// frames then cost no packet.
+	IsLocal() bool
 
 	// IsSuspected, IsQuarantined and IsRecovering give the slow-host verdict on the node's host (slow_host.go).
 	IsSuspected() bool
