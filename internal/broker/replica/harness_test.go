@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -111,6 +112,8 @@ type testCluster struct {
 	record    *assignment.Shard
 	committed map[uint64]committedEntry
 	leaders   map[uint64]wire.MemberID
+	// trace receives a line for each delivered frame, unless it is nil.
+	trace *strings.Builder
 }
 
 func makeMembers(ids ...int) (members []wire.Member) {
@@ -210,6 +213,9 @@ func (c *testCluster) deliverFrame(from, to int) bool {
 	frameType, body, frameBytes, err := wire.SplitFrame(link.queue, wire.MaxPeerBodyBytes)
 	link.queue = link.queue[frameBytes:]
 	receiver := c.getNode(to)
+	if c.trace != nil {
+		fmt.Fprintf(c.trace, "%d->%d %s\n", from, to, describeFrame(frameType, body))
+	}
 	if err == nil {
 		err = receiver.set.HandleFrame(wire.NodeID(from), frameType, body)
 	}
