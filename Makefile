@@ -11,7 +11,7 @@ SINGLE_THREADED := /internal/(testing/sim|broker/replica/model)$$
 
 test:
 	go test -race $$(go list ./... | grep -vE '$(SINGLE_THREADED)')
-	go test $$(go list ./... | grep -E '$(SINGLE_THREADED)')
+	go test -tags invariants $$(go list ./... | grep -E '$(SINGLE_THREADED)')
 	go test -C bench -race ./...
 
 # Needs golangci-lint, flake8, mypy, shellcheck, promtool and `npm ci`; .ci/run installs them.

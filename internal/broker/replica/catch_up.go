@@ -58,10 +58,14 @@ func (s *Set) continueCatchUps() time.Duration {
 	}
 	for _, item := range q.items {
 		f := item.follower
+		if item.group.isHalted {
+			continue // Its state must not reach a snapshot.
+		}
 		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.QueuedBytes() < catchUpBacklogBytes {
 			budgetBytes -= item.group.continueCatchUp(f)
 		}
-		if f.isQueued = f.state == followerCatchingUp; f.isQueued {
+		f.isQueued = f.state == followerCatchingUp
+		if f.isQueued {
 			unfinished = append(unfinished, item)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -55,6 +56,9 @@ func (g *Group) becomeFollower(term uint64) {
 }
 
 func (g *Group) enterTerm(term uint64) {
+	if term <= g.term {
+		invariant.Panicf("shard %d: term=%d does not follow term=%d", g.shard, term, g.term)
+	}
 	g.term, g.election.votedFor = term, 0
 	g.following.matchIndex = g.commitIndex
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -105,9 +106,16 @@ func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
 		encoded := entries[:size]
 		entries, index = entries[size:], index+1
 		entry.Load(encoded)
+		if entry.Term > g.term || index > g.log.lastIndex && entry.Term < g.log.lastTerm {
+			return 0, fmt.Errorf("%w entry at index %d: term=%d is outside [%d, %d]", wire.ErrMalformed, index, entry.Term, g.log.lastTerm, g.term)
+		}
 		if index <= g.log.lastIndex {
-			if index <= g.commitIndex || g.log.getTerm(index) == entry.Term {
+			// An entry before baseIndex is committed and discarded, so its term cannot be compared.
+			if index < g.log.baseIndex || g.log.getTerm(index) == entry.Term {
 				continue
+			}
+			if index <= g.commitIndex {
+				invariant.Panicf("shard %d: term=%d conflicts with term=%d at index=%d, commitIndex=%d", g.shard, entry.Term, g.log.getTerm(index), index, g.commitIndex)
 			}
 			g.log.truncateAfter(index - 1)
 			g.configurations = g.configurations.truncateAfter(index - 1)

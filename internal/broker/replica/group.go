@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -64,6 +63,8 @@ type Group struct {
 	leader wire.Member
 	// hasReaders is set while a delivery may wait for this replica to learn of a commit.
 	hasReaders bool
+	// isHalted is set after a panic in Apply, which may have left the state inconsistent.
+	isHalted bool
 
 	following  following
 	leadership *leadership
@@ -106,7 +107,8 @@ func (g *Group) GetLogTime() time.Duration {
 // the commit index at once rather than with later traffic.
 func (g *Group) SetHasReaders(hasReaders bool) {
 	hadReaders := g.hasReaders
-	if g.hasReaders = hasReaders; hasReaders && !hadReaders {
+	g.hasReaders = hasReaders
+	if hasReaders && !hadReaders {
 		g.sendProgress(0, stream.Deferred)
 	}
 }
@@ -192,26 +194,11 @@ func (g *Group) sendSignal(link Link, to wire.MemberID, frameType wire.Type) {
 	link.Commit(wire.EndFrame(header.Begin(link.Buffer(0), frameType)), stream.Immediate)
 }
 
-// commitThrough applies the entries up to index.
-func (g *Group) commitThrough(index uint64) {
-	if index > g.log.lastIndex {
-		invariant.Panicf("shard %d: commitIndex=%d exceeds lastIndex=%d", g.shard, index, g.log.lastIndex)
-	}
-	entry := &g.set.appliedEntry
-	for g.commitIndex < index {
-		entry.Load(g.log.getBytes(g.commitIndex, g.commitIndex+1))
-		g.commitIndex++
-		g.set.statistics.CommittedEntryCount++
-		g.machine.Apply(entry, g.commitIndex <= g.acknowledgeIndex)
-	}
-	if len(g.configurations) > 1 {
-		g.configurations = g.configurations.commitThrough(g.commitIndex)
-	}
-}
-
 // handleTimer runs when the deadline given to Set.schedule has passed.
 func (g *Group) handleTimer() {
 	switch {
+	case g.isHalted:
+		g.fence()
 	case g.role == roleLeader:
 		g.tickLeader()
 	case g.role == roleFenced:

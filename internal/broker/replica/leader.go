@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -47,6 +48,9 @@ type leadership struct {
 }
 
 func (g *Group) becomeLeader() {
+	if g.role != roleCandidate || g.election.votedFor != g.self.ID {
+		invariant.Panicf("shard %d: member %d wins term=%d with role=%d and votedFor=%d", g.shard, g.self.ID, g.term, g.role, g.election.votedFor)
+	}
 	g.role, g.leadership = roleLeader, &leadership{sentIndex: g.log.lastIndex, noOpIndex: g.log.lastIndex + 1}
 	g.setLeader(g.self, nil)
 	g.set.statistics.ElectionCount++

@@ -70,7 +70,11 @@ func (l *log) findBatchEnd(afterIndex, limitIndex uint64, maxBytes int) uint64 {
 // finishAppend records the entry that the caller has just added to data.
 func (l *log) finishAppend(term uint64) {
 	l.bounds = append(l.bounds, len(l.data))
-	if l.lastIndex++; term != l.lastTerm {
+	l.lastIndex++
+	if term != l.lastTerm {
+		if term < l.lastTerm {
+			invariant.Panicf("term=%d at index=%d follows term=%d", term, l.lastIndex, l.lastTerm)
+		}
 		l.lastTerm, l.lastTermIndex = term, l.lastIndex
 		l.terms = l.terms.add(termStart{term: term, index: l.lastIndex})
 	}
@@ -78,6 +82,9 @@ func (l *log) finishAppend(term uint64) {
 }
 
 func (l *log) truncateAfter(index uint64) {
+	if index < l.baseIndex || index > l.lastIndex {
+		invariant.Panicf("truncation index=%d is outside [%d, %d]", index, l.baseIndex, l.lastIndex)
+	}
 	l.lastTerm, l.terms = l.getTerm(index), l.terms.truncateAfter(index)
 	l.lastIndex, l.lastTermIndex = index, index
 	l.data, l.bounds = l.data[:l.getEnd(index)], l.bounds[:l.first+int(index-l.baseIndex)+1]

@@ -172,6 +172,9 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 		}
 		return nil
 	}
+	if invariant.IsEnabled {
+		defer g.checkInvariants()
+	}
 	from := wire.Member{ID: header.From, Node: sender}
 	switch frameType {
 	case wire.TypeAppend:
@@ -196,9 +199,11 @@ func (s *Set) schedule(g *Group, deadline time.Duration) {
 	s.earliestDeadline = min(s.earliestDeadline, deadline)
 }
 
-// reschedule replaces the group's deadline.
+// reschedule replaces the group's deadline, unless that is the one that fences a halted group.
 func (s *Set) reschedule(g *Group, deadline time.Duration) {
-	s.deadlines[g.shard] = stream.Never
+	if !g.isHalted {
+		s.deadlines[g.shard] = stream.Never
+	}
 	s.schedule(g, deadline)
 }
 

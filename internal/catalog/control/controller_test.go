@@ -326,7 +326,8 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 	// Members 1 and 2 survive; 3, 4 and 5 are gone.
 	old := assignment.ReplicaReport{Voters: []wire.MemberID{1, 2, 3}, LastTerm: 2, LastIndex: 10}
 	joint := assignment.ReplicaReport{OldVoters: old.Voters, Voters: []wire.MemberID{2, 4, 5}, LastTerm: 2, LastIndex: 11}
-	laterTerm, led := old, joint
+	laterTerm, led, halted := old, joint, old
+	halted.Fenced = true
 	laterTerm.LastTerm, led.Leader = 3, 3
 	for _, test := range []struct {
 		name              string
@@ -336,6 +337,7 @@ func TestQuorumProofUsesConfigurationsAndLogs(t *testing.T) {
 		areGoneDeleted bool
 	}{
 		{name: "the old configuration has a quorum", first: old, second: old},
+		{name: "a survivor has halted", first: old, second: halted, expected: true},
 		{name: "the new half is lost", first: joint, second: joint, expected: true},
 		{name: "the old configuration has the shorter log", first: old, second: joint, expected: true},
 		{name: "the old configuration has the later term", first: laterTerm, second: joint},

@@ -88,8 +88,14 @@ func (v *View) isElectable(id wire.ShardID, candidate *assignment.ReplicaReport)
 		if v.nodes[member.Node].isGone {
 			return false
 		}
-		voter := v.findReplica(id, member)
-		return voter == nil || voter.LastTerm < candidate.LastTerm || voter.LastTerm == candidate.LastTerm && voter.LastIndex <= candidate.LastIndex
+		switch voter := v.findReplica(id, member); {
+		case voter == nil:
+			return true
+		case voter.Fenced: // The replica has halted, and never votes again.
+			return false
+		default:
+			return voter.LastTerm < candidate.LastTerm || voter.LastTerm == candidate.LastTerm && voter.LastIndex <= candidate.LastIndex
+		}
 	})
 }
 

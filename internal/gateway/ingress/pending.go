@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -86,6 +87,10 @@ func (t *pendingTable) getOldest(list pendingList) *pendingEntry {
 }
 
 func (t *pendingTable) remove(list *pendingList, entry *pendingEntry) (Sink, Tag) {
+	slot := uint32(entry.cookie & slotMask)
+	if slot == 0 || (entry.previous == 0) != (list.first == slot) || (entry.next == 0) != (list.last == slot) {
+		invariant.Panicf("proposal with cookie=%d of shard %d is not in the list from slot %d to slot %d", entry.cookie, entry.shard, list.first, list.last)
+	}
 	if entry.previous == 0 {
 		list.first = entry.next
 	} else {
@@ -97,7 +102,7 @@ func (t *pendingTable) remove(list *pendingList, entry *pendingEntry) (Sink, Tag
 		t.entries[entry.next].previous = entry.previous
 	}
 	sink := entry.sink
-	entry.next, t.firstFree = t.firstFree, uint32(entry.cookie&slotMask)
+	entry.next, t.firstFree = t.firstFree, slot
 	entry.cookie, entry.sink = 0, nil
 	t.count--
 	return sink, entry.tag
