@@ -97,7 +97,8 @@ func WithCursor(cursors ...Cursor) SubscribeOption {
 func WithCheckpoint(name string) SubscribeOption {
 	return func(s *subscribeSettings) {
 		s.setStart(wire.StartEarliest)
-		if s.isFilter, s.checkpoint = true, name; name == "" || len(name) > wire.MaxCheckpointNameBytes {
+		s.isFilter, s.checkpoint = true, name
+		if name == "" || len(name) > wire.MaxCheckpointNameBytes {
 			s.err = fmt.Errorf("checkpoint name has %d bytes, expected 1 to %d", len(name), wire.MaxCheckpointNameBytes)
 		}
 	}

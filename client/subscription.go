@@ -107,7 +107,8 @@ func (s *Subscription) handleEvent(event *clientcore.Event) {
 		return
 	}
 	// The first event is the confirmation or the end.
-	if s.startPosition = event.Position; s.progress != nil && event.Err == nil {
+	s.startPosition = event.Position
+	if s.progress != nil && event.Err == nil {
 		s.progress.advance(wire.Span{}, event.Content)
 		s.startSaving()
 	}

@@ -54,7 +54,8 @@ func (w *batchWriter) writeQueued() {
 		batch, err := w.queued, w.err
 		w.queued, w.spare = w.spare[:0], batch
 		w.changed.Broadcast()
-		if w.mutex.Unlock(); err == nil {
+		w.mutex.Unlock()
+		if err == nil {
 			_, err = w.output.Write(batch)
 		}
 		w.mutex.Lock()

@@ -42,7 +42,8 @@ func readLines(input io.Reader, maxLineBytes int, handle func(line []byte, err e
 		if size := skippedBytes + len(line); size > maxLineBytes {
 			line, lineErr = nil, fmt.Errorf("the line has %d bytes, above the payload limit of %d bytes", size, maxLineBytes)
 		}
-		if skippedBytes = 0; !handle(line, lineErr) || err != nil {
+		skippedBytes = 0
+		if !handle(line, lineErr) || err != nil {
 			return nil //nolint:nilerr // err is nil or io.EOF.
 		}
 	}

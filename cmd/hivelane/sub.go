@@ -136,7 +136,8 @@ func (o *subOptions) buildSources(topics []string) ([]*messageSource, error) {
 		// A topic may contain "=", and a position may not.
 		source, separatorIndex := sources[0], strings.LastIndexByte(after, '=')
 		if separatorIndex >= 0 {
-			if source = byTopic[after[:separatorIndex]]; source == nil {
+			source = byTopic[after[:separatorIndex]]
+			if source == nil {
 				return nil, fmt.Errorf("--after %.200q names a topic that is not an argument", after)
 			}
 		} else if len(sources) > 1 {

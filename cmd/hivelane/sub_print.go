@@ -132,7 +132,8 @@ func (p *messagePrinter) handleMessage(source *messageSource, message *client.Me
 	if err == nil {
 		p.line = p.options.appendLine(p.line[:0], message)
 		_, err = p.output.Write(p.line)
-		if p.messageCount++; err == nil && p.messageCount == p.options.count {
+		p.messageCount++
+		if err == nil && p.messageCount == p.options.count {
 			err = errCountReached
 		}
 	} else if gap, isGap := errors.AsType[*client.GapError](err); isGap {

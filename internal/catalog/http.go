@@ -110,7 +110,8 @@ func decodeBody(r *http.Request, body any, names *[]string) error {
 	if err := decoder.Decode(body); err != nil {
 		return badRequestError{fmt.Errorf("decode the request body: %w", err)}
 	}
-	if *names = removeDuplicates(*names); len(*names) == 0 {
+	*names = removeDuplicates(*names)
+	if len(*names) == 0 {
 		return badRequestError{errors.New(`the request's "nodes" names no node`)}
 	}
 	return nil

@@ -83,7 +83,8 @@ func (l *leader) pollUntilConclusive() (result pollResult) {
 	for pollCount := 1; ; pollCount++ {
 		earlier := result.view
 		result.unresponsive = l.pollBrokers()
-		if result.view = l.buildView(result.unresponsive); earlier != nil {
+		result.view = l.buildView(result.unresponsive)
+		if earlier != nil {
 			result.view.Include(earlier)
 		}
 		if pollCount == maxPollCount || time.Since(startedAt) > pollTimeout || !result.view.IsInconclusive() || !waitForSignal(l.ctx, pollInterval, nil) {

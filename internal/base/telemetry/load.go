@@ -47,7 +47,8 @@ func (s *LoadSampler) drawWeight(messageCount int) int {
 		return 0
 	}
 	weight := max(messageCount, s.stride)
-	if s.sampleCount++; s.sampleCount%samplesPerStride == 0 {
+	s.sampleCount++
+	if s.sampleCount%samplesPerStride == 0 {
 		s.stride *= 2
 	}
 	return weight

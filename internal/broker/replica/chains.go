@@ -39,7 +39,8 @@ func (g *Group) planChains() {
 	l.chains = nil
 	holders, start := []wire.MemberID{g.self.ID}, 0
 	for index, f := range candidates {
-		if holders = append(holders, f.ID); latest.isQuorum(holders) {
+		holders = append(holders, f.ID)
+		if latest.isQuorum(holders) {
 			next := chain{head: candidates[start].Member, link: candidates[start].link}
 			for _, member := range candidates[start+1 : index+1] {
 				next.tail = append(next.tail, member.Member)

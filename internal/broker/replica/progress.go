@@ -205,7 +205,8 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 	if f == nil || f.link == nil || f.Node != from.Node {
 		return nil
 	}
-	if f.isMissing = progress.Flags&wire.ProgressNoMember != 0; f.isMissing {
+	f.isMissing = progress.Flags&wire.ProgressNoMember != 0
+	if f.isMissing {
 		if f.state != followerProbing {
 			g.probe(f)
 		}
@@ -287,7 +288,8 @@ func (g *Group) tickLeader() {
 	isSettled := isPeriodic
 	if isPeriodic {
 		l.nextTickAt = now.Truncate(tickInterval) + tickInterval
-		if l.stallCount++; g.commitIndex >= l.awaitedIndex {
+		l.stallCount++
+		if g.commitIndex >= l.awaitedIndex {
 			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
 		} else if l.stallCount%maxStallCount == 0 {
 			// An append may have been lost on a chain, which only another append reveals.

@@ -67,11 +67,13 @@ func (g *Group) continueEncoding(f *follower) (partBytes int) {
 	if snapshot := f.snapshot; snapshot != nil {
 		part, isDone := snapshot.writer.AppendPart(snapshot.header, catchUpSliceBytes)
 		snapshot.header, snapshot.parts, partBytes = nil, append(snapshot.parts, part), len(part)
-		if f.snapshotBytes += partBytes; !isDone {
+		f.snapshotBytes += partBytes
+		if !isDone {
 			return partBytes
 		}
 	}
-	if g.set.catchUps.encoding = (catchUp{}); g.role == roleLeader {
+	g.set.catchUps.encoding = (catchUp{})
+	if g.role == roleLeader {
 		g.advanceCommit()
 	}
 	return partBytes
@@ -87,10 +89,12 @@ func (g *Group) sendSnapshotChunk(f *follower) int {
 	snapshot := f.snapshot
 	// A part exceeds its limit by up to one entry of any size.
 	chunk := wire.SnapshotChunk{Offset: snapshot.sentBytes, Data: snapshot.parts[0][:min(len(snapshot.parts[0]), 2*maxBatchBytes)]}
-	if snapshot.parts[0] = snapshot.parts[0][len(chunk.Data):]; len(snapshot.parts[0]) == 0 {
+	snapshot.parts[0] = snapshot.parts[0][len(chunk.Data):]
+	if len(snapshot.parts[0]) == 0 {
 		snapshot.parts[0], snapshot.parts = nil, snapshot.parts[1:]
 	}
-	if chunk.IsLast = len(snapshot.parts) == 0; chunk.IsLast {
+	chunk.IsLast = len(snapshot.parts) == 0
+	if chunk.IsLast {
 		f.snapshot = nil
 	}
 	snapshot.sentBytes += uint64(len(chunk.Data))

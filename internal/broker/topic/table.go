@@ -96,7 +96,8 @@ func (t *table[Record]) insert(pool *retention.Pool, slot int, hash uint32) *Rec
 		t.pages = append(t.pages, page{})
 	}
 	target := &t.pages[pageIndex]
-	if target.recordCount++; target.recordCount == 1 {
+	target.recordCount++
+	if target.recordCount == 1 {
 		target.id, target.chunk = pool.AllocatePage()
 		t.pageCount++
 	}
@@ -141,7 +142,8 @@ func (t *table[Record]) remove(pool *retention.Pool, slot int, hash uint32) {
 		t.resizeIndex(len(t.buckets) / 2)
 	}
 	target := &t.pages[uint(slot)/t.getRecordsPerPage()]
-	if target.recordCount--; target.recordCount == 0 {
+	target.recordCount--
+	if target.recordCount == 0 {
 		pool.FreePage(target.id)
 		*target = page{}
 		t.pageCount--

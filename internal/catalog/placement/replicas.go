@@ -62,7 +62,8 @@ func (p *planner) fillGroups() {
 				if cost >= bestCost || !p.canJoin(shard, broker, -1, p.zoneLimit) {
 					continue
 				}
-				if cost += p.getSharingCost(shard, broker, -1); cost < bestCost {
+				cost += p.getSharingCost(shard, broker, -1)
+				if cost < bestCost {
 					best, bestCost = broker, cost
 				}
 			}

@@ -98,7 +98,8 @@ func (p *boltParser) visitElements(page []byte, visit func(key, value []byte) er
 			err = p.visitPage(byteOrder.Uint64(element[8:]), visit)
 		} else {
 			pair, keyBytes, valueBytes := element[byteOrder.Uint32(element[4:]):], byteOrder.Uint32(element[8:]), byteOrder.Uint32(element[12:])
-			if remainingBytes -= int(keyBytes) + int(valueBytes); remainingBytes < 0 {
+			remainingBytes -= int(keyBytes) + int(valueBytes)
+			if remainingBytes < 0 {
 				return errors.New("a page's values exceed its size")
 			}
 			err = visit(pair[:keyBytes], pair[keyBytes:][:valueBytes:valueBytes])

@@ -128,7 +128,8 @@ func (l *Loop) acceptConnections() {
 		s := l.acceptable.Pop()
 		s.queued = !s.closed
 		for sliceEnd := l.readTime() + acceptSlice; s.queued; {
-			if s.queued = s.acceptConnection(); l.readTime() >= sliceEnd {
+			s.queued = s.acceptConnection()
+			if l.readTime() >= sliceEnd {
 				break
 			}
 		}

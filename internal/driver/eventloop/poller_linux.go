@@ -222,7 +222,8 @@ func (p *epollPoller) yield(now time.Duration) {
 	// The runtime polls the network only when it has nothing to run, or from its monitor thread,
 	// which raw system calls do not wake.
 	if !p.parkedSinceYield {
-		if p.singleProcessor = runtime.GOMAXPROCS(0) == 1; p.singleProcessor {
+		p.singleProcessor = runtime.GOMAXPROCS(0) == 1
+		if p.singleProcessor {
 			p.park(time.Time{}, p.isYieldOver)
 		} else {
 			runtime.Gosched() // Starts an idle thread, which ends up waiting for the network.

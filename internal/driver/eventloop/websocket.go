@@ -155,7 +155,8 @@ func (d *websocketDecoder) decode(data []byte, k *codec) ([]byte, error) {
 			payload = append(payload, piece...)
 			continue
 		}
-		if d.partial = append(d.partial, piece...); d.remainingBytes > 0 {
+		d.partial = append(d.partial, piece...)
+		if d.remainingBytes > 0 {
 			continue
 		}
 		if d.header.OpCode == ws.OpClose {

@@ -199,7 +199,8 @@ func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
 	if content, found = h.recent.findMessage(&e.cache, s.cursor); found || s.lag == nil {
 		return content, found
 	}
-	if s.lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now); s.lag.page == nil {
+	s.lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now)
+	if s.lag.page == nil {
 		return nil, false
 	}
 	return s.lag.page.findMessage(&e.cache, s.cursor)

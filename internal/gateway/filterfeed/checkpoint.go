@@ -184,7 +184,8 @@ func (feeds *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint,
 // HandleResult implements ingress.Sink.
 func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.Position, _ []byte) {
 	s.status = max(s.status, status)
-	if s.pendingCount--; s.pendingCount == 0 {
+	s.pendingCount--
+	if s.pendingCount == 0 {
 		s.done(s.status)
 	}
 }

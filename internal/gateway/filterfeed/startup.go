@@ -181,7 +181,8 @@ func (p *shardStartup) releaseSlot() {
 
 func (p *shardStartup) park() {
 	u := p.startup
-	if u.parked.Push(p); u.parked.Len() > 1 {
+	u.parked.Push(p)
+	if u.parked.Len() > 1 {
 		return
 	}
 	u.subscription.feed.tier.schedule(startupRetryDelay, func() {

@@ -178,7 +178,8 @@ func (v *headerVerdict) appendProperty(properties packet.Properties, id packet.P
 
 // appendPosition adds the user property "position", which is empty for the zero position.
 func (s *Server) appendPosition(properties packet.Properties, position wire.Position) packet.Properties {
-	if s.text = s.text[:0]; !position.IsZero() {
+	s.text = s.text[:0]
+	if !position.IsZero() {
 		s.text = wire.AppendPositionText(s.text, position)
 	}
 	return properties.AddUser([]byte(propertyPosition), s.text)

@@ -147,7 +147,8 @@ func (c *connection) resumeDeliveries() {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
 			waiting.byteCount -= waiting.deliveries.Pop().countBytes()
 		}
-		if c.continueRetainedScans(); !o.hasBacklog() && len(waiting.scans) == 0 {
+		c.continueRetainedScans()
+		if !o.hasBacklog() && len(waiting.scans) == 0 {
 			o.backlog = nil
 		}
 	}
@@ -230,7 +231,8 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 	s := c.server
 	properties := s.properties[:0]
 	if c.sendsPositions && !next.position.IsZero() {
-		if properties = s.appendPosition(properties, next.position); len(content.Publisher) > 0 {
+		properties = s.appendPosition(properties, next.position)
+		if len(content.Publisher) > 0 {
 			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
 		}
 	}
@@ -278,7 +280,8 @@ func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason,
 		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
 		return false
 	}
-	if target.gapCount++; target.gapCount == 1 {
+	target.gapCount++
+	if target.gapCount == 1 {
 		target.cursorsBeforeGap = slices.Clone(target.cursors)
 	}
 	c.queueDelivery(makeGapNotice(origin{subscription: target, kind: kindGapNotice}, target.filter, reason.String(), position))
@@ -289,7 +292,8 @@ func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason,
 // completeDelivery follows a PUBACK, or the end of the transit at QoS 0.
 func (c *connection) completeDelivery(completed *origin) {
 	if target := completed.subscription; completed.kind == kindGapNotice {
-		if target.gapCount--; target.gapCount == 0 {
+		target.gapCount--
+		if target.gapCount == 0 {
 			target.cursorsBeforeGap = nil
 		}
 		c.countCursorChange()

@@ -138,7 +138,8 @@ func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 
 // reservePacketIDs continues the identifiers of a stored session.
 func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
-	if o.lastPooledID = stored.lastPooledID; stored.owner != 0 {
+	o.lastPooledID = stored.lastPooledID
+	if stored.owner != 0 {
 		o.lastPooledID = (o.lastPooledID + unsavedIDCount) % pooledIDCount
 	}
 	if len(stored.packetIDs) == 0 {

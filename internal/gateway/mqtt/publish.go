@@ -124,10 +124,12 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 
 // preparePublish checks a publish, and sets the headers and the client's own counter in message.
 func (c *connection) preparePublish(request *packet.Publish, message *producer.Request) (target *publisher, refusal *packet.Error) {
-	if refusal = validateTopic(request.Topic); refusal != nil {
+	refusal = validateTopic(request.Topic)
+	if refusal != nil {
 		return nil, refusal
 	}
-	if refusal = translateRefusal(c.CheckPublish(request.Topic, len(request.Payload))); refusal != nil {
+	refusal = translateRefusal(c.CheckPublish(request.Topic, len(request.Payload)))
+	if refusal != nil {
 		return nil, refusal
 	}
 	if message.Headers, refusal = appendHeaders(c.server.headers[:0], request.Properties); refusal != nil {
@@ -262,7 +264,8 @@ func (c *connection) sendDueAcks() {
 			answer.Properties = s.properties
 		}
 		c.sendAnswer(&answer, detail, stream.Deferred)
-		if *ack = (pendingAck{}); len(s.spareAcks) < maxSpareAckCount {
+		*ack = (pendingAck{})
+		if len(s.spareAcks) < maxSpareAckCount {
 			s.spareAcks = append(s.spareAcks, ack)
 		}
 	}

@@ -93,7 +93,8 @@ func (c *connection) scheduleSessionSave() {
 	s := c.server
 	interval := s.getSaveInterval()
 	s.schedulePeriodic(interval, func() {
-		if c.checkSessionLease(); c.IsClosed() {
+		c.checkSessionLease()
+		if c.IsClosed() {
 			return
 		}
 		c.trimInFlight()
@@ -107,7 +108,8 @@ func (c *connection) scheduleSessionSave() {
 
 // countCursorChange notes that the saved cursors are behind.
 func (c *connection) countCursorChange() {
-	if c.session.changeCount++; c.session.changeCount == saveDeliveryCount && c.isPersistent() {
+	c.session.changeCount++
+	if c.session.changeCount == saveDeliveryCount && c.isPersistent() {
 		// The delay keeps a fast subscriber from writing its record continuously.
 		c.server.schedule(minSaveInterval, c.saveSessionLazily)
 	}
@@ -139,7 +141,8 @@ func (c *connection) requireSavedSession(next func()) {
 
 // saveSession starts its write from Poll, so that the requests of one read share it.
 func (c *connection) saveSession(done func(isSaved bool)) {
-	if c.session.waiters = append(c.session.waiters, done); !c.session.isWriting {
+	c.session.waiters = append(c.session.waiters, done)
+	if !c.session.isWriting {
 		c.session.isWriting = true
 		c.server.schedule(0, c.writeSession)
 	}
@@ -153,7 +156,8 @@ func (c *connection) writeSession() {
 		for _, done := range waiters {
 			done(isSaved)
 		}
-		if state.isWriting = len(state.waiters) > 0; state.isWriting {
+		state.isWriting = len(state.waiters) > 0
+		if state.isWriting {
 			c.writeSession()
 		}
 	}
@@ -185,7 +189,8 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	timeToLive := state.expiry + s.getSessionLease()
 	if isReleased {
 		// Without an expiry, the record stays only to pass its producer to the next connection.
-		if timeToLive = state.expiry; !c.isPersistent() {
+		timeToLive = state.expiry
+		if !c.isPersistent() {
 			timeToLive = leaseMargin
 		}
 		if c.will.isPending && !c.will.isDelayed {

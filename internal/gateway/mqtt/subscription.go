@@ -190,7 +190,8 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 		}
 	}
 	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.GetPublisher()), &request)
-	if opened.feed = feed; failure != nil {
+	opened.feed = feed
+	if failure != nil {
 		return &packet.Error{Reason: translateStatus(failure.Status), Detail: failure.Detail}
 	}
 	return nil

@@ -39,7 +39,8 @@ func (c *connection) addInTransit(sent *origin) {
 	if o.transit == nil {
 		o.transit = &transit{checkAtCount: minTransitCheckCount}
 	}
-	if o.transit.deliveries.Push(transitDelivery{*sent, o.writtenBytes}); o.transit.deliveries.Len() >= o.transit.checkAtCount {
+	o.transit.deliveries.Push(transitDelivery{*sent, o.writtenBytes})
+	if o.transit.deliveries.Len() >= o.transit.checkAtCount {
 		c.confirmTransit()
 	}
 }
@@ -83,7 +84,8 @@ func (c *connection) hasTransitCapacity() bool {
 
 // settleTransit precedes a save, and asks for another one if deliveries are still in transit.
 func (c *connection) settleTransit() {
-	if c.confirmTransit(); c.outbox.transit != nil && c.outbox.transit.deliveries.Len() > 0 {
+	c.confirmTransit()
+	if c.outbox.transit != nil && c.outbox.transit.deliveries.Len() > 0 {
 		c.session.changeCount++
 	} else {
 		c.outbox.transit = nil

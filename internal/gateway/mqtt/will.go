@@ -82,7 +82,8 @@ func (h *handshake) storeWill() {
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}, func(answer result) {
-		if h.will.version = answer.position; answer.isAcknowledged() {
+		h.will.version = answer.position
+		if answer.isAcknowledged() {
 			h.accept()
 		} else {
 			h.abort("store the will", answer.status)

@@ -55,7 +55,8 @@ func (q *pacedQueue) Commit(buffer []byte, urgency stream.Urgency) {
 		q.flushAt = flushAt.Truncate(p.interval / flushSlotCount)
 		p.deadline = min(p.deadline, q.flushAt)
 	}
-	if q.held = buffer; len(buffer) >= maxHeldBytes {
+	q.held = buffer
+	if len(buffer) >= maxHeldBytes {
 		q.flush()
 	} else if !q.isListed {
 		q.isListed, p.holding = true, append(p.holding, q)
@@ -70,7 +71,8 @@ func (q *pacedQueue) flush() {
 	}
 	conn := q.peer.conn
 	conn.Commit(append(conn.Buffer(len(q.held)), q.held...), stream.Immediate)
-	if q.held, q.flushedAt = q.held[:0], q.peer.clock.Now; cap(q.held) > 2*maxHeldBytes {
+	q.held, q.flushedAt = q.held[:0], q.peer.clock.Now
+	if cap(q.held) > 2*maxHeldBytes {
 		q.held = nil
 	}
 }
@@ -86,7 +88,8 @@ func (m *Manager) adaptFlushInterval() {
 	limit := min(time.Duration(linkCount)*maxFlushIntervalPerLink, maxFlushInterval)
 	target := min(max(flushIntervalGain*(m.queueing.delay-toleratedQueueingDelay), 0), limit)
 	p := &m.pacer
-	if p.interval += max((target-p.interval)/2, (target-p.interval)/4); p.interval < minFlushInterval {
+	p.interval += max((target-p.interval)/2, (target-p.interval)/4)
+	if p.interval < minFlushInterval {
 		p.interval = 0
 	}
 	for _, peer := range m.sessions {
@@ -111,7 +114,8 @@ func (m *Manager) FlushDueFrames() time.Duration {
 		if q.flushAt <= m.clock.Now {
 			q.flush()
 		}
-		if q.isListed = len(q.held) > 0; q.isListed {
+		q.isListed = len(q.held) > 0
+		if q.isListed {
 			remaining, p.deadline = append(remaining, q), min(p.deadline, q.flushAt)
 		}
 	}

@@ -31,12 +31,14 @@ func (t *Table) Poll(now time.Duration) {
 	var unlinked, confirmed []wire.NodeID
 	for index := range brokers {
 		if id := brokers[index].ID; t.links.GetPeer(id) == nil {
-			if unlinked = append(unlinked, id); slices.Contains(p.unlinked, id) {
+			unlinked = append(unlinked, id)
+			if slices.Contains(p.unlinked, id) {
 				confirmed = append(confirmed, id)
 			}
 		}
 	}
-	if p.unlinked = unlinked; !p.isAnnouncementStale && slices.Equal(confirmed, p.announced) {
+	p.unlinked = unlinked
+	if !p.isAnnouncementStale && slices.Equal(confirmed, p.announced) {
 		return
 	}
 	p.announced, p.isAnnouncementStale = confirmed, false

@@ -231,7 +231,8 @@ func (t *Table) publishChange(change Change) {
 	if t.leaders[change.Shard] == nil {
 		t.leaderlessCount--
 	}
-	if t.leaders[change.Shard] = t.resolveLeader(change.Shard); t.leaders[change.Shard] == nil {
+	t.leaders[change.Shard] = t.resolveLeader(change.Shard)
+	if t.leaders[change.Shard] == nil {
 		t.leaderlessCount++
 	}
 	for _, observer := range t.observers {

@@ -151,7 +151,8 @@ func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) 
 	}
 	c.lastCheckpointRequest++
 	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest, Filter: []byte(s.topic), Checkpoint: []byte(s.filter.checkpoint), Cursors: cursors}
-	if c.checkpointSaves = append(c.checkpointSaves, checkpointSave{frame, context}); len(c.checkpointSaves) <= maxSentSaveCount {
+	c.checkpointSaves = append(c.checkpointSaves, checkpointSave{frame, context})
+	if len(c.checkpointSaves) <= maxSentSaveCount {
 		c.egress.control = frame.Append(c.egress.control)
 	}
 	return nil
@@ -170,7 +171,8 @@ func (c *Core) handleCheckpointResult(body []byte) error {
 	if frame.Status != wire.StatusAcknowledged {
 		event.Err = &StatusError{Status: frame.Status, Detail: frame.Detail}
 	}
-	if c.checkpointSaves = slices.Delete(c.checkpointSaves, index, index+1); len(c.checkpointSaves) >= maxSentSaveCount {
+	c.checkpointSaves = slices.Delete(c.checkpointSaves, index, index+1)
+	if len(c.checkpointSaves) >= maxSentSaveCount {
 		c.egress.control = c.checkpointSaves[maxSentSaveCount-1].Append(c.egress.control)
 	}
 	c.config.HandleEvent(event)

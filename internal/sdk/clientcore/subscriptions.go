@@ -69,7 +69,8 @@ func (c *Core) SetPaused(s *Subscription, isPaused bool) {
 	if s.id == 0 || s.isPaused == isPaused {
 		return
 	}
-	if s.isPaused = isPaused; isPaused {
+	s.isPaused = isPaused
+	if isPaused {
 		c.Unsubscribe(s)
 		c.assignID(s)
 	} else {
@@ -189,7 +190,8 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 			return err
 		}
 		event.Kind, event.Position = EventSubscribed, frame.Cursor
-		if verdict = s.cursor.Confirm(frame.Cursor); verdict == subscription.Accepted && s.isConfirmed {
+		verdict = s.cursor.Confirm(frame.Cursor)
+		if verdict == subscription.Accepted && s.isConfirmed {
 			verdict = subscription.Duplicate
 		}
 	case wire.TypeGap:

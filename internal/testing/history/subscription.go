@@ -109,7 +109,8 @@ func (c *Checker) deliverMessage(s *subscription, position wire.Position, messag
 
 func (c *Checker) skipGap(s *subscription, cursor wire.Position, reason wire.GapReason) {
 	c.report.GapCount++
-	if s.advancedAt = c.now; cursor.IsZero() {
+	s.advancedAt = c.now
+	if cursor.IsZero() {
 		s.announcedGap = max(s.announcedGap, reason)
 		c.checkLoss(s, reason)
 		return

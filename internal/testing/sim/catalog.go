@@ -62,7 +62,8 @@ func (c *catalog) startOutage() {
 }
 
 func (c *catalog) endOutage() {
-	if c.outageCount--; c.outageCount == 0 {
+	c.outageCount--
+	if c.outageCount == 0 {
 		c.electLeader()
 	}
 }
@@ -89,7 +90,8 @@ func (c *catalog) register(session *catalogSession) {
 	change, err := c.controller.Register(c.sim.world.Now(), c.state, control.Registration{
 		Info: session.info, DirectoryID: session.node.directoryID, StartCount: session.node.startCount,
 	})
-	if session.isRegistered = err == nil; err != nil && !errors.Is(err, control.ErrRetry) {
+	session.isRegistered = err == nil
+	if err != nil && !errors.Is(err, control.ErrRetry) {
 		c.sim.failf("register %s: %v", session.info.Name, err)
 	}
 	c.commit(change)

@@ -119,7 +119,8 @@ func (c *client) handleOutcome(pending *pendingPublish, position wire.Position, 
 	pending.isRetried = true
 	retry := func() {
 		request, retryErr := c.core.BuildRetry(c.process.Clock.Now, err)
-		if request.Context = pending; retryErr == nil {
+		request.Context = pending
+		if retryErr == nil {
 			_, retryErr = c.core.Publish(c.process.Clock.Now, &request)
 		}
 		if retryErr != nil {
@@ -188,7 +189,8 @@ func (sub *subscription) handleEvent(event *clientcore.Event) {
 		recorded.Kind, sub.isConfirmed = history.Confirmed, true
 	case clientcore.EventMessage:
 		var content wire.Content
-		if recorded.Kind = history.Delivered; content.Decode(event.Content) == nil {
+		recorded.Kind = history.Delivered
+		if content.Decode(event.Content) == nil {
 			recorded.Message = history.ParsePayload(content.Payload)
 			s.workload.deliveredBytes += len(event.Content)
 		}

@@ -30,7 +30,8 @@ func (d *clientDriver) Dial(connection *clientcore.Connection) {
 	socket := &clientSocket{driver: d, connection: connection}
 	connection.DriverState, d.sockets = socket, append(d.sockets, socket)
 	d.process.DialClient(connection.Address, func(conn stream.Conn) stream.Handler {
-		if socket.conn = conn; socket.isClosed {
+		socket.conn = conn
+		if socket.isClosed {
 			conn.Close()
 		}
 		conn.SetReadPaused(d.readPauseCount > 0)
@@ -42,7 +43,8 @@ func (d *clientDriver) Dial(connection *clientcore.Connection) {
 func (d *clientDriver) Close(connection *clientcore.Connection) {
 	socket := connection.DriverState.(*clientSocket)
 	d.sockets = slices.DeleteFunc(d.sockets, func(other *clientSocket) bool { return other == socket })
-	if socket.isClosed = true; socket.conn != nil {
+	socket.isClosed = true
+	if socket.conn != nil {
 		socket.conn.Close()
 		d.closedCount++
 	}

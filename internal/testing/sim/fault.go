@@ -159,7 +159,8 @@ func (s *Simulation) injectFault(kind FaultKind, n *node, onEnd func()) {
 			s.logger.Info("fault ended", "kind", kind, "node", n.info.Name)
 			undo()
 		}
-		if s.faults.activeCount--; onEnd != nil {
+		s.faults.activeCount--
+		if onEnd != nil {
 			onEnd()
 		}
 	})
@@ -293,7 +294,8 @@ func (s *Simulation) blockTraffic(senders, receivers []string, isOneWay bool) (h
 	visitDirections := func(visit func(from, to string)) {
 		for _, from := range senders {
 			for _, to := range receivers {
-				if visit(from, to); !isOneWay {
+				visit(from, to)
+				if !isOneWay {
 					visit(to, from)
 				}
 			}

@@ -96,7 +96,8 @@ func (n *node) Poll() time.Duration {
 		return deadline
 	}
 	previous, replicas := n.replicas, n.engine.Broker.BuildReport().Replicas
-	if n.replicas = replicas; slices.EqualFunc(replicas, previous, control.AreReplicasEquivalent) {
+	n.replicas = replicas
+	if slices.EqualFunc(replicas, previous, control.AreReplicasEquivalent) {
 		return deadline
 	}
 	if n.sim.logOutput != nil {

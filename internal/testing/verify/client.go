@@ -149,7 +149,8 @@ func (s *Subscription) recordEvent(event history.Event) {
 	}
 	event.Subscription = s.id
 	s.run.recorder.add(event)
-	if s.isClosed = event.Kind == history.Failed || event.Kind == history.Unsubscribed; !event.Position.IsZero() {
+	s.isClosed = event.Kind == history.Failed || event.Kind == history.Unsubscribed
+	if !event.Position.IsZero() {
 		s.cursor = event.Position
 	}
 	if event.Kind == history.Gap {

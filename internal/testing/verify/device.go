@@ -121,7 +121,8 @@ func (d *device) runConnection() error {
 		hasSession = d.isPersistent
 	case !answer.SessionPresent:
 		// A session expires with the retention window, which a long fault can outlast.
-		if hasSession = false; !d.run.isLossPermitted.Load() && config.Limits.Retention > 2*MaxOutage {
+		hasSession = false
+		if !d.run.isLossPermitted.Load() && config.Limits.Retention > 2*MaxOutage {
 			subscription.handleEvent(history.Event{Kind: history.Failed, Detail: "the MQTT session was lost"})
 		}
 		return nil
@@ -182,7 +183,8 @@ func (d *device) publishUntilReconnect(mqtt *paho.Client) error {
 		if err == nil {
 			position = parsePositionProperty(answer.Properties.User)
 		}
-		if d.run.recorder.add(history.BuildOutcome(message, position, err, answer == nil)); answer == nil {
+		d.run.recorder.add(history.BuildOutcome(message, position, err, answer == nil))
+		if answer == nil {
 			return err
 		}
 	}

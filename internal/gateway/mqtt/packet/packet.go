@@ -137,7 +137,8 @@ type reader struct {
 }
 
 func (r *reader) fail(reason Reason, format string, arguments ...any) {
-	if r.data = nil; r.err == nil {
+	r.data = nil
+	if r.err == nil {
 		r.err = NewError(reason, format, arguments...)
 	}
 }
@@ -171,7 +172,8 @@ func (r *reader) readInteger(byteCount int) (value uint32) {
 
 func (r *reader) readVarint() uint32 {
 	value, byteCount := binary.Uvarint(r.data[:min(len(r.data), maxVarintBytes)])
-	if r.data = r.data[byteCount:]; byteCount == 0 {
+	r.data = r.data[byteCount:]
+	if byteCount == 0 {
 		r.fail(ReasonMalformed, "a variable byte integer is truncated or has more than %d bytes", maxVarintBytes)
 	}
 	return uint32(value)

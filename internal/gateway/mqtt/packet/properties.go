@@ -161,7 +161,8 @@ func (p Properties) FindUser(name string) (value []byte, found bool) {
 
 // AddInteger appends an integer property.
 func (p Properties) AddInteger(id PropertyID, value uint32) Properties {
-	if p = append(p, byte(id)); id == SubscriptionID {
+	p = append(p, byte(id))
+	if id == SubscriptionID {
 		return binary.AppendUvarint(p, uint64(value))
 	}
 	for shift := 8 * (id.countIntegerBytes() - 1); shift >= 0; shift -= 8 {

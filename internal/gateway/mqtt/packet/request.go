@@ -107,7 +107,8 @@ func (s *Subscribe) Decode(request Packet, version Version) *Error {
 		if next.Options.GetQoS() > 2 || next.Options >= OptionRetainedIfNew|OptionNoRetained || version == Version311 && next.Options > OptionQoSMask {
 			r.fail(ReasonMalformed, "filter %.64q has the invalid options %#x", next.Text, next.Options)
 		}
-		if s.Filters = append(s.Filters, next); len(s.Filters) > maxFilterCount {
+		s.Filters = append(s.Filters, next)
+		if len(s.Filters) > maxFilterCount {
 			r.fail(ReasonQuotaExceeded, "there are more than %d filters", maxFilterCount)
 		}
 	}
@@ -134,7 +135,8 @@ func DecodeDisconnect(body []byte, version Version) (reason Reason, properties P
 
 func (r *reader) readOptionalReason(version Version, allowed uint64) (reason Reason, properties Properties) {
 	if version == Version5 && len(r.data) > 0 {
-		if reason = Reason(r.readInteger(1)); len(r.data) > 0 {
+		reason = Reason(r.readInteger(1))
+		if len(r.data) > 0 {
 			properties = r.readProperties(version, allowed)
 		}
 	}
