@@ -14,6 +14,7 @@ type clientDriver struct {
 	sockets []*clientSocket
 	// readPauseCount is positive while the application blocks in a handler.
 	readPauseCount int
+	dialCount      int
 	closedCount    int
 }
 
@@ -27,6 +28,7 @@ type clientSocket struct {
 }
 
 func (d *clientDriver) Dial(connection *clientcore.Connection) {
+	d.dialCount++
 	socket := &clientSocket{driver: d, connection: connection}
 	connection.DriverState, d.sockets = socket, append(d.sockets, socket)
 	d.process.DialClient(connection.Address, func(conn stream.Conn) stream.Handler {

@@ -59,7 +59,7 @@ func TestPhoneKeepsItsGatewayWhileItsShardHasNoLeader(t *testing.T) {
 	configure := func(config *Config) { config.Keepalive, config.BrokerCount = phoneKeepalive, 7 }
 	testScenario(t, configure, func(s *Simulation) {
 		phone, _ := s.addPhone()
-		closedCount, paused := phone.sockets.closedCount, s.listMembers()[:2]
+		dialCount, paused := phone.sockets.dialCount, s.listMembers()[:2]
 		s.expectSameConnection(phone, func() {
 			for _, n := range paused {
 				n.process.Pause()
@@ -72,25 +72,27 @@ func TestPhoneKeepsItsGatewayWhileItsShardHasNoLeader(t *testing.T) {
 				n.process.Resume()
 			}
 		})
-		if phone.sockets.closedCount != closedCount {
-			s.abortf("the phone dialed %d times, expected no dial", phone.sockets.closedCount-closedCount)
+		if phone.sockets.dialCount != dialCount {
+			s.abortf("the phone dialed %d times, expected no dial", phone.sockets.dialCount-dialCount)
 		}
 	})
 }
 
-// After a stall, a new connection may answer before the old one has retransmitted, and then a move is right.
 func TestPhoneRarelyDialsWhileItsOwnLinkStalls(t *testing.T) {
 	const stallCount, maxDialCount = 10, 2
 	testScenario(t, usePhoneKeepalive, func(s *Simulation) {
 		phone, _ := s.addPhone()
-		closedCount := phone.sockets.closedCount
+		dialCount, closedCount := phone.sockets.dialCount, phone.sockets.closedCount
 		for range stallCount {
 			s.world.Schedule(2*time.Second, s.blockTraffic([]string{phone.process.Address}, listAddresses(s.selectNodes(wire.RoleEgress)...), false))
 			s.mustPublish(phone, s.topics[0])
 			s.runFor(time.Second)
 		}
-		if count := phone.sockets.closedCount - closedCount; count > maxDialCount {
-			s.abortf("%d stalls caused %d connections, expected at most %d", stallCount, count, maxDialCount)
+		if count := phone.sockets.dialCount - dialCount; count > maxDialCount {
+			s.abortf("%d stalls caused %d dials, expected at most %d", stallCount, count, maxDialCount)
+		}
+		if count := phone.sockets.closedCount - closedCount; count > 0 {
+			s.abortf("%d stalls closed %d connections, expected none", stallCount, count)
 		}
 	})
 }
