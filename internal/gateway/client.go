@@ -48,9 +48,7 @@ type Client struct {
 	isActive     bool
 	isClosed     bool
 	isMoving     bool
-	// isAdmitted is set from the end of a wait in the admission queue until the request runs.
-	isAdmitted bool
-	heapIndex  int32
+	heapIndex    int32
 
 	protocol Protocol
 	name     string

@@ -6,14 +6,12 @@ import "github.com/hivelane/hivelane/internal/node/auth"
 const (
 	MaxHeartbeatInterval   = maxHeartbeatInterval
 	MaxAnswerQueueBytes    = maxAnswerQueueBytes
-	MaxAdmissionWriteCount = maxAdmissionWriteCount
 	GoAwayTimeout          = goAwayTimeout
 	IsolationDelay         = isolationDelay
 	TimedOutIsolationDelay = timedOutIsolationDelay
 )
 
 func (g *Gateway) GetFirstClient() *Client            { return g.clients[0] }
-func (g *Gateway) CountWaitingClients() int           { return g.admissions.clients.Len() }
 func (g *Gateway) SetVerifier(verifier auth.Verifier) { g.config.Verifier = verifier }
 
 var ComputeDeliveryLimit = computeDeliveryLimit

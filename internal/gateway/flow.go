@@ -19,7 +19,6 @@ const (
 	pausedForIngress
 	pausedForSendQueue
 	pausedToYield
-	pausedForAdmission
 )
 
 func computeDeliveryLimit(subscriptionCount int) int {

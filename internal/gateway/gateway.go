@@ -61,7 +61,6 @@ type Gateway struct {
 	clients deadlineHeap
 	yielded fifo.Queue[*Client]
 
-	admissions admissionQueue
 	mover      mover
 	statistics Statistics
 }
@@ -97,5 +96,5 @@ func (g *Gateway) Poll() time.Duration {
 	}
 	moveDeadline := g.moveClients()
 	g.checkDeadlines()
-	return min(moveDeadline, g.admitClients(), g.clients.getDeadline())
+	return min(moveDeadline, g.clients.getDeadline())
 }

@@ -180,11 +180,6 @@ func TestBackpressureKeepsEveryPublishOnce(t *testing.T) {
 	}
 }
 
-// saturatedNetwork always has a long write queue.
-type saturatedNetwork struct{ stream.Network }
-
-func (saturatedNetwork) PendingWriteCount() int { return gateway.MaxAdmissionWriteCount }
-
 func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
 	const clientCount = 400
 	f := newFixture(t, gateway.Config{})
@@ -194,14 +189,13 @@ func TestReconnectStormIsPacedButConnectedClientsAreNot(t *testing.T) {
 	for range clientCount {
 		clients = append(clients, f.dial())
 	}
-	f.gateway.Network = saturatedNetwork{f.gateway.Network}
 	f.RunOn(f.clients, func() {
 		for _, c := range clients {
-			c.conn.Commit((&wire.Subscribe{Topic: []byte("a")}).Append(newHello("").Append(c.conn.Buffer(0))), stream.Normal)
+			c.conn.Commit((&wire.Subscribe{Topic: []byte("a")}).Append(newHello("").Append(c.conn.Buffer(0))), stream.Immediate)
 		}
 	})
 	connected.subscribe(2, "a")
-	if count := f.gateway.CountWaitingClients(); count < clientCount/2 {
+	if count := clientCount + 2 - f.gateway.Egress.GetStatistics().SubscriptionCount; count < clientCount/2 {
 		t.Fatalf("%d clients wait when the connected client has its answer, expected most of %d", count, clientCount)
 	}
 	for _, c := range clients {

@@ -105,8 +105,7 @@ func (k *codec) decode(c *conn, data []byte) {
 	if k.encoded.byteCount > maxEncodedBytes {
 		c.closeWithError(fmt.Errorf("%d bytes of control replies are unread, the limit is %d", k.encoded.byteCount, maxEncodedBytes))
 	} else if k.encoded.byteCount > encodedBytes {
-		c.urgency = max(c.urgency, stream.Normal)
-		c.scheduleWrite()
+		c.loop.scheduler.ScheduleWrite(&c.flow, stream.Normal)
 	}
 }
 

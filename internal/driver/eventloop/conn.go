@@ -4,21 +4,21 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
 // bufferSlack is the room beyond sizeHint that stream.Conn.Buffer promises.
 const bufferSlack = 256
 
-// conn is an established connection. It implements stream.Conn.
+// conn is an established connection. It implements stream.Conn and scheduler.Socket.
 type conn struct {
 	loop    *Loop
 	handler stream.Handler
 	queue   sendQueue
+	flow    scheduler.Flow
 	// unconsumed holds received bytes that the handler has not consumed, or is nil.
 	unconsumed *chunk
-	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
-	chargedInputBytes int
 	// codec is nil unless the connection uses TLS or WebSocket.
 	codec *codec
 	// ring is nil unless the connection is a link within the host.
@@ -29,31 +29,28 @@ type conn struct {
 	writtenAt  time.Duration
 	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
 	abandonedBytes int
-	isPeer         bool
+	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
+	chargedInputBytes int32
+	isPeer            bool
 	// isReset is set once a write has found that the client is gone. Later writes discard their bytes.
 	isReset bool
 
-	// readable is set while the socket may hold bytes, and blocked while it has no room for more.
-	readable, blocked bool
-	hungUp            bool
-	paused            bool
+	// readable is set while the socket may hold bytes.
+	readable bool
+	hungUp   bool
+	paused   bool
 	// closing is set from the decision to close on, and closed once the descriptor is released.
 	closing, closed bool
-	// isDrainRequested and resumed are what the handler is owed, besides HandleClose.
+	// isDrainRequested means that a HandleDrain call is pending; resumed, that HandleData must be called with unconsumed.
 	isDrainRequested, resumed bool
 
 	// The connection is in each of the loop's queues at most once.
 	inReadQueue, inNotifyQueue bool
-	inWriteQueue               [stream.Immediate + 1]bool
-	// urgency is the highest among the queued bytes.
-	urgency stream.Urgency
-	// deferralCount counts the waits of the queued bytes in the Deferred queue, and hasNewInput a read during the last.
-	deferralCount uint8
-	hasNewInput   bool
 }
 
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.
 func (l *Loop) startConnection(c *conn, accept stream.Acceptor) {
+	c.flow.Socket = c
 	c.handler = accept(c)
 	owner, _ := c.handler.(stream.BufferOwner)
 	c.queue.setOwner(owner)
@@ -76,8 +73,7 @@ func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 		return
 	}
 	c.queue.commit(buffer)
-	c.urgency = max(c.urgency, urgency)
-	c.scheduleWrite()
+	c.loop.scheduler.ScheduleWrite(&c.flow, urgency)
 }
 
 func (c *conn) QueuedBytes() int {
@@ -131,9 +127,8 @@ func (c *conn) closeWithError(err error) {
 }
 
 func (c *conn) handleEvents(ready events) {
-	if ready&eventWritable != 0 && c.blocked {
-		c.blocked = false
-		c.scheduleWrite()
+	if ready&eventWritable != 0 {
+		c.loop.scheduler.Unblock(&c.flow)
 	}
 	if ready&eventReadable != 0 {
 		c.readable = true

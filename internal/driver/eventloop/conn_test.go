@@ -85,7 +85,7 @@ func TestDrainFollowsBlockedWrite(t *testing.T) {
 			server.NotifyWhenDrained()
 			return &testHandler{onDrain: func() { drained <- server.QueuedBytes() }}
 		})
-		waitUntil(t, loop, func() bool { return server != nil && server.blocked && loop.PendingWriteCount() == 0 })
+		waitUntil(t, loop, func() bool { return server != nil && server.flow.IsBlocked && !server.flow.IsQueued() })
 		if len(drained) > 0 {
 			t.Fatal("HandleDrain was called before the client read")
 		}
@@ -172,7 +172,7 @@ func TestResetOfBlockedConnectionClosesIt(t *testing.T) {
 			queueBytes(server, make([]byte, 16<<20), stream.Normal)
 			return &testHandler{onClose: func(err error) { closed <- err }}
 		})
-		waitUntil(t, loop, func() bool { return server != nil && server.blocked })
+		waitUntil(t, loop, func() bool { return server != nil && server.flow.IsBlocked })
 		requireNoError(t, client.Close())
 		if err := receiveValue(t, closed); err == nil {
 			t.Error("HandleClose(nil), expected the write error")
@@ -265,7 +265,7 @@ func TestUnacknowledgedBytesOutliveAReset(t *testing.T) {
 			if server.QueuedBytes() == 0 {
 				queueBytes(server, []byte(data), stream.Normal)
 			}
-			return server.blocked
+			return server.flow.IsBlocked
 		})
 		callOnLoop(t, loop, server.queue.clear)
 		requireNoError(t, client.Close())

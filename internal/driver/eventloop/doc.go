@@ -2,7 +2,7 @@
 // one event loop and connects it to sockets.
 //
 // One iteration of a Loop waits for sockets, runs posted tasks, reads clients for one time slice,
-// reads peer links, polls the machine, writes peer links, and writes clients for one time slice. A
+// reads peer links, polls the machine, and runs one round of the scheduler's writes and jobs. A
 // connection is read once per iteration, and all that is queued for it leaves in one system call.
 // Buffers are shared or pooled, so an idle connection holds none and steady traffic allocates nothing.
 //

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/ring"
 )
@@ -91,13 +92,14 @@ type Loop struct {
 	load       loadMeter
 	watchers   []watcher // Indexed by descriptor.
 
+	scheduler  *scheduler.Scheduler
 	reader     reader
 	writer     writer
 	rings      ringPoller
 	handshakes handshakeScheduler
 	offloads   offloadScheduler
 	payloads   payloadTable
-	// notified holds the connections whose handlers are owed a drain, resume or close.
+	// notified holds the connections that have a pending HandleDrain, HandleData or HandleClose call.
 	notified fifo.Queue[*conn]
 	// acceptable holds the listeners that may have connections in their backlogs.
 	acceptable fifo.Queue[*Listener]
@@ -128,6 +130,7 @@ func NewLoop(config Config) (*Loop, error) {
 	}
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
+	l.scheduler = scheduler.New(&l.clock, l.readTime)
 	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)
 	if err != nil {
 		return nil, err
@@ -183,7 +186,7 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.notifyHandlers()
 	l.updateClock()
 	deadline := machine.Poll()
-	deadline = min(deadline, l.writeConnections(), l.runHandshakes(), l.startOffloads())
+	deadline = min(deadline, l.runSchedulerRound(), l.runHandshakes(), l.startOffloads())
 	if l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() {
 		return 0
 	}

@@ -160,7 +160,7 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 		// The clock stands still within a task.
 		expectQueuedBytes := func(data string, urgency stream.Urgency, expected int) {
 			queueBytes(server, []byte(data), urgency)
-			if loop.writeConnections(); server.QueuedBytes() != expected {
+			if loop.runSchedulerRound(); server.QueuedBytes() != expected {
 				t.Errorf("after %q with load level %d: QueuedBytes() = %d, expected %d", data, loop.load.level, server.QueuedBytes(), expected)
 			}
 		}
@@ -172,59 +172,6 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 		expectQueuedBytes("d", stream.Deferred, 1)
 	})
 	expectBytes(t, client, "abcd")
-}
-
-func TestSaturatedLoopDefersOnlyClientsThatKeepSending(t *testing.T) {
-	for _, test := range []struct {
-		isSaturated, isSending bool
-		expectedCount          int
-	}{{true, true, maxDeferralCount}, {true, false, 1}, {false, true, 1}} {
-		loop := startLoop(t, Config{})
-		accepted := make(chan *conn, 1)
-		client := protocolStack{}.connect(t, loop, func(server stream.Conn) stream.Handler {
-			accepted <- server.(*conn)
-			return &testHandler{}
-		})
-		server, deferralCount := receiveValue(t, accepted), 0
-		callOnLoop(t, loop, func() {
-			if test.isSaturated {
-				loop.writer.queues[stream.Normal].Push(server)
-			}
-			for queueBytes(server, []byte("a"), stream.Deferred); server.QueuedBytes() > 0; deferralCount++ {
-				server.hasNewInput, loop.writer.dueCount = test.isSending, 1
-				loop.writer.serveDeferred()
-			}
-		})
-		if expectBytes(t, client, "a"); deferralCount != test.expectedCount {
-			t.Errorf("%+v: the write followed %d deferrals", test, deferralCount)
-		}
-	}
-}
-
-func TestSparseConnectionsTakeTurnsWithTheOthers(t *testing.T) {
-	loop := startLoop(t, Config{})
-	accepted := make(chan *conn, 1)
-	var servers []*conn
-	for range 5 {
-		protocolStack{}.connect(t, loop, func(server stream.Conn) stream.Handler {
-			accepted <- server.(*conn)
-			return &testHandler{}
-		})
-		servers = append(servers, receiveValue(t, accepted))
-	}
-	callOnLoop(t, loop, func() {
-		for index, server := range servers {
-			if server.writtenAt = loop.clock.Now; index >= 3 {
-				server.writtenAt -= sparseInterval
-			}
-			queueBytes(server, []byte("a"), stream.Normal)
-		}
-		for _, expected := range []int{3, 0, 4, 1, 2} {
-			if loop.writer.serveNormal(); servers[expected].QueuedBytes() != 0 {
-				t.Errorf("connection %d was not written in its turn", expected)
-			}
-		}
-	})
 }
 
 func TestNewLoopRejectsInvalidConfig(t *testing.T) {

@@ -63,7 +63,8 @@ func TestPeerBytesThatArriveDuringClientReadsAreReadInTheSameIteration(t *testin
 		}}
 	})
 	peerSocket := []unix.PollFd{{Fd: int32(receiveValue(t, peerDescriptors)), Events: unix.POLLIN}}
-	client := protocolStack{}.connect(t, loop, func(stream.Conn) stream.Handler {
+	client := protocolStack{}.connect(t, loop, func(server stream.Conn) stream.Handler {
+		server.(*conn).flow.RecordClientRead(true) // Ends the opening.
 		return &testHandler{onData: func(data []byte) int {
 			iterations <- loop.statistics.PollCount
 			sendBytes(t, peer, "b")

@@ -34,9 +34,12 @@ func (c *conn) scheduleRead() {
 		return
 	}
 	c.inReadQueue = true
-	if c.isPeer {
+	switch {
+	case c.isPeer:
 		c.loop.reader.peers.Push(c)
-	} else {
+	case c.flow.IsOpening():
+		c.loop.scheduler.ScheduleRead(&c.flow)
+	default:
 		c.loop.reader.clients.Push(c)
 	}
 }
@@ -49,7 +52,7 @@ func (l *Loop) readConnections() {
 	if r.clients.Len() > 0 {
 		startedAt := l.readTime()
 		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
-			r.clients.Pop().read(r.buffer[:maxClientReadBytes])
+			r.clients.Pop().ReadOnce()
 			r.clientDuration = l.readTime() - startedAt
 		}
 		// A peer that became readable during the slice would otherwise wait for a whole iteration.
@@ -57,15 +60,20 @@ func (l *Loop) readConnections() {
 	}
 	l.pollRings()
 	for remaining := r.peers.Len(); remaining > 0; remaining-- {
-		r.peers.Pop().read(r.buffer[:maxPeerReadBytes])
+		r.peers.Pop().ReadOnce()
 	}
 }
 
-func (c *conn) read(buffer []byte) {
+// ReadOnce implements scheduler.Socket.
+func (c *conn) ReadOnce() {
 	c.inReadQueue = false
 	// After a resume, the unconsumed bytes come first: the socket may hold only the end of the stream.
 	if c.paused || c.resumed || c.closing {
 		return
+	}
+	buffer := c.loop.reader.buffer[:]
+	if !c.isPeer {
+		buffer = buffer[:maxClientReadBytes]
 	}
 	byteCount, err := c.readBytes(buffer)
 	switch {
@@ -78,11 +86,12 @@ func (c *conn) read(buffer []byte) {
 	default:
 		// A short read emptied the socket, which saves the call that would confirm it.
 		c.readable = byteCount == len(buffer) || c.hungUp
-		c.hasNewInput = true
 		if c.isPeer {
 			// A link derives the age and the queueing delay of frames from the clock. After a pause of
 			// this process, an earlier reading would precede the time at which they were sent.
 			c.loop.updateClock()
+		} else {
+			c.flow.RecordClientRead(c.readable)
 		}
 		c.receive(buffer[:byteCount])
 		c.scheduleRead()
@@ -127,11 +136,11 @@ func (c *conn) offerUnconsumed() {
 // setUnconsumed replaces unconsumed, which the caller has released, and charges the difference.
 func (c *conn) setUnconsumed(replacement *chunk) {
 	c.unconsumed = replacement
-	growth := -c.chargedInputBytes
+	growth := -int(c.chargedInputBytes)
 	if replacement != nil {
 		growth += cap(replacement.data)
 	}
-	c.chargedInputBytes += growth
+	c.chargedInputBytes += int32(growth)
 	c.queue.charge(growth, growth)
 }
 

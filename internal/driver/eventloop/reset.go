@@ -23,7 +23,7 @@ func (c *conn) hasPendingInput() bool {
 // handleReset leaves the close to the read that reaches the end of the input. A client that closes
 // with unread deliveries resets the connection, and its last requests may still be in the socket.
 func (c *conn) handleReset() {
-	c.isReset, c.blocked = true, false
+	c.isReset, c.flow.IsBlocked = true, false
 	c.discardOutput()
 	c.handleEvents(eventReadable | eventHangUp)
 }

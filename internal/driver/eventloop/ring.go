@@ -75,7 +75,7 @@ func (r *ringEnd) getInterest() (interest ring.Interest) {
 	if !r.conn.readable {
 		interest |= ring.Readable
 	}
-	if r.conn.blocked {
+	if r.conn.flow.IsBlocked {
 		interest |= ring.Writable
 	}
 	return interest

@@ -1,7 +1,7 @@
 // Package stream is the boundary between the sans-I/O tiers and their driver: the socket event loop
 // in production, the simulator in tests.
 //
-// A driver calls every Handler and Machine method from one goroutine, never from inside a Conn or
+// A driver calls every Handler, Machine and Job method from one goroutine, never from inside a Conn or
 // Network method, so a tier needs no lock and is never re-entered.
 package stream
 
@@ -21,7 +21,7 @@ const (
 	// Deferred is for bytes that no delivery waits for, such as acknowledgments. They leave at once
 	// on an idle node and may wait a few milliseconds on a busy one.
 	Deferred Urgency = iota
-	// Normal is for deliveries to clients. The driver writes them in short slices between reads.
+	// Normal is for deliveries to clients. They belong to the Class of the Job that commits them, or to Delivery.
 	Normal
 	// Immediate is for peer links. They are written first in each loop iteration.
 	Immediate
@@ -90,9 +90,8 @@ type Network interface {
 	DialPeer(address string, accept Acceptor, fail func(err error))
 	// Offload runs work on another goroutine and then done on the driver's.
 	Offload(work, done func())
-	// PendingWriteCount returns the number of writable connections that wait for a write of Normal
-	// urgency. Bulk producers, such as a hot topic's fan-out, wait while it is high.
-	PendingWriteCount() int
+	// Schedule runs the steps of job until one reports no more work. It does nothing if job is scheduled.
+	Schedule(job *Job)
 }
 
 // Machine is the state machine that a driver runs.

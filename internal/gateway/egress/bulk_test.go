@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 	"unsafe"
 
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route/routetest"
@@ -20,15 +22,19 @@ type localFixture struct {
 	content []byte
 	// feeds and heads are indexed by the order in which the topics were subscribed.
 	feeds, heads []uint64
-	// unwritten has the sinks that wait for a write.
-	unwritten []*localSink
+	scheduler    *scheduler.Scheduler
+	// written has the sinks of the latest iteration's writes, each of which takes writeCost.
+	written []*localSink
 }
+
+const writeCost = 25 * time.Microsecond
 
 type localSink struct {
 	Subscriber
+	scheduler.Socket
+	flow                       scheduler.Flow
 	fixture                    *localFixture
 	deliveredCount, writeCount int
-	isUnwritten                bool
 }
 
 func (*localSink) ConfirmSubscription(*Subscription)                   {}
@@ -37,14 +43,20 @@ func (*localSink) FailSubscription(*Subscription, wire.Status, string) {}
 
 func (s *localSink) DeliverMessage(*Subscription, uint64, []byte) bool {
 	s.deliveredCount++
-	if !s.isUnwritten {
-		s.isUnwritten, s.fixture.unwritten = true, append(s.fixture.unwritten, s)
-	}
+	s.fixture.scheduler.ScheduleWrite(&s.flow, stream.Normal)
 	return true
+}
+
+func (s *localSink) WriteOnce() bool {
+	s.writeCount++
+	s.fixture.written = append(s.fixture.written, s)
+	s.fixture.Clock.Now += writeCost
+	return false
 }
 
 func newLocalFixture() *localFixture {
 	f := &localFixture{LocalNode: routetest.NewLocalNode(), content: make([]byte, 200)}
+	f.scheduler = scheduler.New(&f.Clock, func() time.Duration { return f.Clock.Now })
 	f.egress = New(Config{Clock: &f.Clock, Links: f.Links, Routes: f.Routes, Network: f})
 	f.Links.Handle(wire.TypeOpenFeed, func(peer link.Session, body []byte) error {
 		var open wire.OpenFeed
@@ -57,13 +69,13 @@ func newLocalFixture() *localFixture {
 	return f
 }
 
-func (f *localFixture) PendingWriteCount() int { return len(f.unwritten) }
+func (f *localFixture) Schedule(job *stream.Job) { f.scheduler.Schedule(job) }
 
 func (f *localFixture) newSinks(count int) []*localSink {
 	sinks := make([]*localSink, count)
 	for index := range sinks {
 		sinks[index] = &localSink{fixture: f}
-		sinks[index].Sink = sinks[index]
+		sinks[index].Sink, sinks[index].flow.Socket = sinks[index], sinks[index]
 	}
 	return sinks
 }
@@ -87,13 +99,9 @@ func (f *localFixture) publish(topicIndex int) {
 
 func (f *localFixture) runIteration() (isIdle bool) {
 	f.Links.DeliverLocalFrames()
-	isIdle = f.egress.Poll() > f.Clock.Now
-	for _, sink := range f.unwritten {
-		sink.isUnwritten = false
-		sink.writeCount++
-	}
-	f.unwritten = f.unwritten[:0]
-	return isIdle
+	f.written = f.written[:0]
+	deadline := min(f.egress.Poll(), f.scheduler.RunRound(scheduler.Load{}))
+	return deadline > f.Clock.Now
 }
 
 func (f *localFixture) runUntilIdle() {
@@ -110,12 +118,10 @@ func TestHotTopicYieldsToSmallTopicsAndCoalesces(t *testing.T) {
 	for range messageCount {
 		f.publish(0)
 		f.publish(1)
-		f.Links.DeliverLocalFrames()
-		f.egress.Poll()
-		if len(f.unwritten) > maxPendingWriteCount+visitsPerSlice || f.unwritten[0] != smallSink {
-			t.Fatalf("%d pending writes, expected the small topic's first among at most %d", len(f.unwritten), maxPendingWriteCount+visitsPerSlice)
-		}
 		f.runIteration()
+		if len(f.written) > 12 || f.written[0] != smallSink {
+			t.Fatalf("%d writes in one iteration, expected the small topic's first among at most 12", len(f.written))
+		}
 	}
 	f.runUntilIdle()
 	for _, sink := range hotSinks {
@@ -125,19 +131,28 @@ func TestHotTopicYieldsToSmallTopicsAndCoalesces(t *testing.T) {
 	}
 }
 
-func TestHotTopicIsNotStarved(t *testing.T) {
+// The small topic alone asks for more writes than an iteration makes.
+func TestHotTopicAndSaturatingSmallTopicBothProgress(t *testing.T) {
 	f := newLocalFixture()
-	sinks := f.newSinks(100)
-	f.subscribe(t, "hot", sinks...)
-	f.unwritten = f.newSinks(maxPendingWriteCount)
+	hotSinks, smallSinks := f.newSinks(100), f.newSinks(stream.MaxInlineFanOut)
+	f.subscribe(t, "hot", hotSinks...)
+	f.subscribe(t, "small", smallSinks...)
 	f.publish(0)
-	f.Links.DeliverLocalFrames()
-	for range sinks {
-		f.Clock.Now += starvationTimeout
-		f.egress.Poll()
+	for range hotSinks {
+		f.publish(1)
+		if f.runIteration() {
+			t.Fatal("the driver is idle, expected a backlog of writes")
+		}
 	}
-	if count := f.egress.GetStatistics().DeliveredCount; count != 100 {
-		t.Fatalf("%d deliveries, expected 100", count)
+	for index, sink := range hotSinks {
+		if sink.deliveredCount != 1 || sink.writeCount != 1 {
+			t.Fatalf("hot sink %d has %d messages in %d writes, expected 1 in 1", index, sink.deliveredCount, sink.writeCount)
+		}
+	}
+	for index, sink := range smallSinks {
+		if sink.writeCount < 5 {
+			t.Fatalf("small sink %d has %d writes, expected at least 5", index, sink.writeCount)
+		}
 	}
 }
 

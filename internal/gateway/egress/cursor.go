@@ -6,6 +6,13 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+const (
+	// maxTurnBytes is the most that one subscription receives before the next one's turn. Each message
+	// counts messageOverheadBytes more, which take as long to copy as a delivery takes.
+	maxTurnBytes         = 64 << 10
+	messageOverheadBytes = 512
+)
+
 // progress says why advanceCursor stopped.
 type progress uint8
 
@@ -31,7 +38,7 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 			}
 		}
 	}
-	for turnEnd := e.bulk.spentCost + costPerTurn; e.bulk.spentCost < turnEnd; {
+	for turnBytes := 0; turnBytes < maxTurnBytes; {
 		content, found := e.findMessage(s)
 		if !found {
 			if needsFetch(s) {
@@ -43,7 +50,7 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 		if !e.deliverMessage(s, content) {
 			break
 		}
-		e.bulk.spentCost += 1 + len(content)/bytesPerCost
+		turnBytes += messageOverheadBytes + len(content)
 	}
 	return progressInterrupted
 }

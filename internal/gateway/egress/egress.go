@@ -6,8 +6,8 @@
 // because the feed broke, it reads from a bounded cache or fetches from a replica. No message is
 // therefore queued per subscriber, and losing any state here costs only time.
 //
-// Topics with few subscribers are delivered as their messages arrive. All other work runs in Poll, in
-// short slices. The package is sans-I/O and runs on the driver's goroutine.
+// Topics with few subscribers are delivered as their messages arrive. Hot topics and catch-up are
+// jobs of the driver. The package is sans-I/O and runs on the driver's goroutine.
 package egress
 
 import (
@@ -75,7 +75,7 @@ type Egress struct {
 	sources sourceTable
 	fetches fetchTable
 	relays  relayTable
-	bulk    bulkScheduler
+	bulk    bulkWork
 	// removing has the closed subscribers that still have subscriptions.
 	removing fifo.Queue[*Subscriber]
 
@@ -95,6 +95,8 @@ func New(config Config) *Egress {
 		topics: newTopicTable(), cache: newCache(cluster.Retention),
 		sources: newSourceTable(cluster.ShardCount), fetches: newFetchTable(),
 	}
+	e.bulk.sweepJob = stream.Job{Class: stream.FanOut, RunStep: e.runSweepStep}
+	e.bulk.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: e.runCatchUpStep}
 	e.links.Handle(wire.TypeFeedOpened, e.handleFeedOpened)
 	e.links.Handle(wire.TypeFeedMessage, e.handleFeedMessage)
 	e.links.Handle(wire.TypeFeedClosed, e.handleFeedClosed)
@@ -128,7 +130,7 @@ func (e *Egress) HandlePeerDown(peer link.Session) {
 	e.relays.checkAt = e.clock.Now
 }
 
-// Poll runs one slice of each kind of background work and returns the next deadline.
+// Poll maintains the feeds, sends the fetches and returns the next deadline.
 func (e *Egress) Poll() time.Duration {
 	e.removeSubscriptions()
 	e.checkRelays()
@@ -136,10 +138,9 @@ func (e *Egress) Poll() time.Duration {
 	if e.reader.IsStallCheckDue() {
 		e.restartStalledFetches()
 	}
-	e.runBulkWork()
 	e.sendFetches()
 	e.cache.expire(e.clock.Now)
-	if e.removing.Len() > 0 || e.bulk.hasWork() || e.fetches.canSend() {
+	if e.removing.Len() > 0 || e.fetches.canSend() {
 		return e.clock.Now
 	}
 	return min(e.sources.getDeadline(), e.relays.getDeadline(), e.fetches.deferred.GetDeadline(), e.cache.getDeadline())

@@ -137,7 +137,7 @@ func (e *Egress) distributeMessage(t *topic, content []byte) {
 	}
 	if t.isHot() {
 		e.recordMessage(t, previousHead, content)
-		e.bulk.scheduleSweep(t, e.clock.Now)
+		e.scheduleSweep(t)
 		return
 	}
 	for _, s := range t.subscriptions {

@@ -163,6 +163,7 @@ func (e *Egress) finishFetch(f *fetch, outcome *page) {
 	delete(e.fetches.byKey, f.fetchKey)
 	if f.waiters.first != nil {
 		e.bulk.finishedFetches.Push(f)
+		e.network.Schedule(&e.bulk.catchUpJob)
 		if outcome != nil && outcome.addresses.Len() > 0 {
 			f.topic.ensureHistory().addPage(&e.cache, outcome)
 		}

@@ -53,7 +53,7 @@ func (e *Egress) beginLag(s *Subscription) {
 	s.topic.laggingCount++
 	e.statistics.LaggingCount++
 	s.subscriber.runnable.pushBack(s.lag)
-	e.bulk.scheduleSubscriber(s.subscriber)
+	e.scheduleSubscriber(s.subscriber)
 }
 
 func (e *Egress) endLag(s *Subscription) {
@@ -76,7 +76,7 @@ func (e *Egress) leaveFetch(lag *lagState) {
 	lag.fetch.waiters.remove(lag)
 	lag.fetch, lag.costBytes = nil, 0
 	subscriber.runnable.pushFront(lag)
-	e.bulk.scheduleSubscriber(subscriber)
+	e.scheduleSubscriber(subscriber)
 }
 
 // runSubscriber gives one turn to a Subscriber's first runnable subscription.
@@ -101,7 +101,7 @@ func (e *Egress) runSubscriber(subscriber *Subscriber) {
 		subscriber.runnable.remove(lag)
 		e.joinFetch(lag)
 	}
-	e.bulk.scheduleSubscriber(subscriber)
+	e.scheduleSubscriber(subscriber)
 }
 
 // finishWaiter hands the outcome of a finished fetch to its first waiter.

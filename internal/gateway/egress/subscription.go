@@ -35,7 +35,7 @@ type Subscriber struct {
 	// isBlocked is set from a refused message to ResumeSubscriber, and after removal.
 	isBlocked bool
 	isRemoved bool
-	// isScheduled is set while the Subscriber is in bulkScheduler.subscribers.
+	// isScheduled is set while the Subscriber is in bulkWork.subscribers.
 	isScheduled bool
 	// fetchingBytes is the sum of its subscriptions' lagState.costBytes.
 	fetchingBytes int32
@@ -167,7 +167,7 @@ func (e *Egress) RevokeSubscriptions(subscriber *Subscriber, isPermitted func(to
 // ResumeSubscriber restarts delivery to a sink that has refused a message.
 func (e *Egress) ResumeSubscriber(subscriber *Subscriber) {
 	subscriber.isBlocked = subscriber.isRemoved
-	e.bulk.scheduleSubscriber(subscriber)
+	e.scheduleSubscriber(subscriber)
 }
 
 // RemoveSubscriber ends all subscriptions. The sink gets no further call.

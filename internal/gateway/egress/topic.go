@@ -3,14 +3,14 @@ package egress
 import (
 	"unique"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// hotSubscriptionCount is the fan-out from which a topic is delivered in slices. Below it, the
-	// writes of one message delay the other topics by at most about 1 ms.
-	hotSubscriptionCount = 65
+	// hotSubscriptionCount is the fan-out from which a topic is delivered by sweeps.
+	hotSubscriptionCount = stream.MaxInlineFanOut + 1
 	topicsPerBlock       = 256
 )
 

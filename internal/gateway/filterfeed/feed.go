@@ -41,6 +41,7 @@ type feed struct {
 	unknownHeadCount int
 	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
 	subscriptions []*Subscription
+	sweeper       sweeper
 	// retryAt is the time of the latest timer that reopens closed shards.
 	retryAt   time.Duration
 	isChanged bool
@@ -56,6 +57,7 @@ func (feeds *Feeds) findOrCreateFeed(key feedKey) *feed {
 	}
 	count := key.partition.CountShards(feeds.shardCount)
 	f := &feed{feedKey: key, tier: feeds, id: feeds.lastFeedID, indexInTier: len(feeds.feeds), shards: make([]feedShard, count), unknownHeadCount: count}
+	f.sweeper.job = stream.Job{Class: stream.FanOut, RunStep: f.runSweepStep}
 	feeds.feeds, feeds.feedsByKey[key], feeds.feedsByID[f.id] = append(feeds.feeds, f), f, f
 	return f
 }
@@ -149,14 +151,15 @@ func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
 	if f == nil {
 		return nil
 	}
-	index, err := f.recordSpan(message.Span)
-	if err != nil {
+	if _, err := f.recordSpan(message.Span); err != nil {
 		return err
 	}
+	if f.needsSweep() {
+		f.scheduleSweep(message)
+		return nil
+	}
 	for _, s := range f.subscriptions {
-		if !s.deliverMessage(index, message) {
-			s.catchUp(index)
-		}
+		s.receiveMessage(message)
 	}
 	return nil
 }
@@ -182,8 +185,12 @@ func (feeds *Feeds) handleProgress(peer link.Session, body []byte) error {
 			}
 		}
 	}
-	for _, s := range f.subscriptions {
-		s.deliverWatermarks(progress.Spans)
+	if f.needsSweep() {
+		f.scheduleSweep(&wire.FilterProgress{Spans: progress.Spans})
+	} else {
+		for _, s := range f.subscriptions {
+			s.receiveWatermarks(progress.Spans)
+		}
 	}
 	f.confirmSubscriptions()
 	return nil

@@ -4,7 +4,9 @@
 // broker and is shared by all subscriptions. A subscription is a cursor per shard. Whatever a broker
 // sends is a wire.Span: if it contains the cursor it is delivered, and if it starts later, the
 // subscription scans that shard until it has caught up. A resume, a slow consumer and a failover are
-// all that one case, and shards never wait for each other.
+// all that one case, and a shard's live messages never wait for another shard.
+//
+// Scans, and the live messages of a feed with many subscriptions, are delivered by jobs of the driver.
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package filterfeed
@@ -32,9 +34,10 @@ const (
 
 // Config holds the dependencies of a Feeds.
 type Config struct {
-	Clock  *stream.Clock
-	Links  *link.Manager
-	Routes *route.Table
+	Clock   *stream.Clock
+	Links   *link.Manager
+	Routes  *route.Table
+	Network stream.Network
 	// Ingress reads and writes checkpoints.
 	Ingress *ingress.Ingress
 }
@@ -50,6 +53,7 @@ type Feeds struct {
 	clock      *stream.Clock
 	links      *link.Manager
 	routes     *route.Table
+	network    stream.Network
 	reader     *reader.Reader
 	ingress    *ingress.Ingress
 	shardCount int
@@ -65,6 +69,11 @@ type Feeds struct {
 	changedFeeds    fifo.Queue[*feed]
 	hasRouteChanged bool
 	scanQueues      map[link.Session]*scanQueue
+	// catchUpJob serves runnable, whose subscriptions may start a scan, and answered, which has a queue
+	// once for each of its undelivered results.
+	catchUpJob stream.Job
+	runnable   fifo.Queue[*Subscription]
+	answered   fifo.Queue[*scanQueue]
 	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
 	interruptedShards map[wire.ShardID]bool
 	// settleAt has the time for reader.Settle of each shard whose source has closed a feed.
@@ -82,12 +91,13 @@ type Feeds struct {
 // New returns a Feeds and registers its frame handlers.
 func New(config Config) *Feeds {
 	t := &Feeds{
-		clock: config.Clock, links: config.Links, routes: config.Routes, ingress: config.Ingress,
+		clock: config.Clock, links: config.Links, routes: config.Routes, network: config.Network, ingress: config.Ingress,
 		reader:     reader.New(config.Clock, config.Links, config.Routes),
 		shardCount: config.Routes.GetCluster().ShardCount,
 		feedsByKey: make(map[feedKey]*feed), feedsByID: make(map[uint32]*feed), scanQueues: make(map[link.Session]*scanQueue),
 		interruptedShards: make(map[wire.ShardID]bool), settleAt: make(map[wire.ShardID]time.Duration),
 	}
+	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
 	config.Links.Handle(wire.TypeScanResult, t.handleScanResult)

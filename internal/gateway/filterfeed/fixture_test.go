@@ -53,7 +53,7 @@ func newFixture(t *testing.T) *fixture {
 		f.brokers = append(f.brokers, broker)
 	}
 	f.gateway = f.AddGateway()
-	f.feeds = New(Config{Clock: &f.gateway.Clock, Links: f.gateway.Links, Routes: f.gateway.Routes})
+	f.feeds = New(Config{Clock: &f.gateway.Clock, Links: f.gateway.Links, Routes: f.gateway.Routes, Network: f.gateway.Process})
 	f.gateway.Tiers = append(f.gateway.Tiers, f.feeds)
 	f.RunFor(100 * time.Millisecond)
 	f.AnnounceRoutes(1, 2)

@@ -1,6 +1,7 @@
 package filterfeed
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -31,7 +32,7 @@ const (
 	maxRoundBackoff = 250 * time.Millisecond
 )
 
-// scan reads one shard for a subscription until its cursor has reached the feed's head.
+// scan asks the replicas of one shard for the messages after a subscription's cursor, until one has them.
 type scan struct {
 	subscription *Subscription
 	shardIndex   int
@@ -40,7 +41,7 @@ type scan struct {
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
 
-	// The remaining fields describe the failures since the last progress.
+	// The remaining fields describe the failures so far.
 	round      reader.Round
 	roundCount int
 	acceptLoss bool
@@ -51,16 +52,23 @@ type scan struct {
 
 // scanQueue holds the scans for one broker, which answers in order.
 type scanQueue struct {
-	waiting   fifo.Queue[*scan]
+	peer link.Session
+	// waiting has at most one scan of each subscription.
+	waiting fifo.Queue[*scan]
+	// sent keeps a request until its result has been delivered, so maxBrokerScanBytes bounds results too.
 	sent      fifo.Queue[sentScan]
 	sentBytes int
+	// results has the bodies that answer the first answeredCount of sent.
+	results       bytes.Buffer
+	answeredCount int
 }
 
 // sentScan is an outstanding request. scan is nil if it has moved to another broker.
 type sentScan struct {
-	scan      *scan
-	costBytes int
-	sentAt    time.Duration
+	scan                 *scan
+	shard                wire.ShardID
+	costBytes, bodyBytes int
+	sentAt               time.Duration
 }
 
 // takeScans removes and returns the scans that satisfy predicate. The results of the sent ones will be discarded.
@@ -92,30 +100,26 @@ func (s *selectivity) estimateResultBytes(costBytes int) int {
 	return max(costBytes*(s.matchedBytes+1)/(s.scannedBytes+1), minResultBytes)
 }
 
-func (s *Subscription) startScans() {
-	for s.canDeliver() && s.awaitedResultBytes < maxSubscriptionResultBytes && s.waitingScans.Len() > 0 {
-		sc, t := s.waitingScans.Pop(), s.feed.tier
-		if !s.isBehind(sc.shardIndex) {
-			s.cursors[sc.shardIndex].state = cursorLive
-			continue
-		}
-		peer := sc.selectReplica()
-		if peer == nil {
-			sc.finishRound()
-			continue
-		}
-		queue := t.scanQueues[peer]
-		if queue == nil {
-			queue = new(scanQueue)
-			t.scanQueues[peer] = queue
-		}
-		scannedBytes := sc.estimateCost()
-		sc.costBytes = t.reader.ScaleCost(peer, scannedBytes)
-		sc.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
-		s.awaitedResultBytes += sc.resultBytes
-		queue.waiting.Push(sc)
-		t.sendScans(peer, queue)
+// start queues the scan for the next replica of its round.
+func (sc *scan) start() {
+	s, t := sc.subscription, sc.subscription.feed.tier
+	peer := sc.selectReplica()
+	if peer == nil {
+		sc.finishRound()
+		return
 	}
+	queue := t.scanQueues[peer]
+	if queue == nil {
+		queue = &scanQueue{peer: peer}
+		t.scanQueues[peer] = queue
+	}
+	scannedBytes := sc.estimateCost()
+	sc.costBytes = t.reader.ScaleCost(peer, scannedBytes)
+	sc.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
+	s.awaitedResultBytes += sc.resultBytes
+	s.unsent = sc
+	queue.waiting.Push(sc)
+	t.sendScans(queue)
 }
 
 func (sc *scan) estimateCost() int {
@@ -146,14 +150,14 @@ func (sc *scan) finishRound() {
 	sc.round.Reset()
 	t.schedule(timer.ComputeBackoff(minRoundBackoff, maxRoundBackoff, sc.roundCount, uint64(sc.shardIndex)), func() {
 		if !s.isClosed {
-			s.waitingScans.Push(sc)
-			s.startScans()
+			s.retries.Push(sc)
+			s.scheduleScan()
 		}
 	})
 	sc.roundCount++
 }
 
-func (feeds *Feeds) sendScans(peer link.Session, queue *scanQueue) {
+func (feeds *Feeds) sendScans(queue *scanQueue) {
 	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
 		sc := queue.waiting.Pop()
 		s := sc.subscription
@@ -162,10 +166,12 @@ func (feeds *Feeds) sendScans(peer link.Session, queue *scanQueue) {
 		}
 		sc.requested = s.cursors[sc.shardIndex].get()
 		request := wire.Scan{Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss, Filter: []byte(s.feed.filter)}
-		peer.Commit(request.Append(peer.Buffer(len(request.Filter))), stream.Immediate)
-		queue.sent.Push(sentScan{scan: sc, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
+		queue.peer.Commit(request.Append(queue.peer.Buffer(len(request.Filter))), stream.Immediate)
+		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
 		queue.sentBytes += sc.costBytes
 		feeds.statistics.ScanCount++
+		s.unsent = nil
+		s.scheduleScan()
 	}
 }
 
@@ -210,76 +216,109 @@ func restartScans(scans []*scan) {
 	for _, sc := range scans {
 		sc.round.Reset()
 		sc.acceptLoss, sc.smallestLoss, sc.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
-		sc.requeue()
+		sc.finish(true)
 	}
 }
 
-// requeue gives the scan's slot to the subscription's next scan.
-func (sc *scan) requeue() {
-	if s := sc.subscription; !s.isClosed {
-		s.awaitedResultBytes -= sc.resultBytes
-		s.waitingScans.Push(sc)
-		s.startScans()
+// finish releases the scan's share of the subscription's limit. Without a retry, the shard gets its next
+// scan after the other shards.
+func (sc *scan) finish(needsRetry bool) {
+	s := sc.subscription
+	if s.isClosed {
+		return
 	}
+	s.awaitedResultBytes -= sc.resultBytes
+	if s.unsent == sc {
+		s.unsent = nil
+	}
+	if needsRetry {
+		s.retries.Push(sc)
+	} else {
+		s.cursors[sc.shardIndex].state = cursorLive
+		s.catchUp(sc.shardIndex)
+	}
+	s.scheduleScan()
 }
 
+// handleScanResult validates a result and leaves its delivery to catchUpJob.
 func (feeds *Feeds) handleScanResult(peer link.Session, body []byte) error {
-	var result wire.ScanResult
-	if err := result.Decode(body); err != nil {
-		return err
-	}
 	queue := feeds.scanQueues[peer]
-	if queue == nil || queue.sent.Len() == 0 {
+	if queue == nil || queue.answeredCount == queue.sent.Len() {
 		return fmt.Errorf("%w scan result: no scan is outstanding", wire.ErrMalformed)
 	}
-	sent := queue.sent.Pop()
-	queue.sentBytes -= sent.costBytes
-	feeds.reader.RecordRoundTrip(peer, sent.sentAt)
-	var err error
-	if sent.scan != nil {
-		sent.scan.round.NoteAnswer()
-		err = sent.scan.applyResult(&result)
-		sent.scan.requeue()
+	sent := queue.sent.GetPointer(queue.answeredCount)
+	if err := feeds.validateScanResult(body, sent.shard); err != nil {
+		return err
 	}
-	feeds.sendScans(peer, queue)
+	feeds.reader.RecordRoundTrip(peer, sent.sentAt)
+	sent.bodyBytes, _ = queue.results.Write(body)
+	queue.answeredCount++
+	feeds.answered.Push(queue)
+	feeds.network.Schedule(&feeds.catchUpJob)
+	return nil
+}
+
+func (feeds *Feeds) validateScanResult(body []byte, shard wire.ShardID) error {
+	var result wire.ScanResult
+	err := result.Decode(body)
+	if err == nil && result.Status == wire.FetchServed && result.Range.Generation != 0 && result.Range.Shard != shard {
+		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, shard)
+	}
+	for frames := result.Messages; err == nil && len(frames) > 0; {
+		frames, err = feeds.decodeNextMessage(frames)
+	}
 	return err
 }
 
-func (sc *scan) applyResult(result *wire.ScanResult) error {
-	s, index := sc.subscription, sc.shardIndex
-	if s.isClosed {
-		return nil
+// decodeNextMessage decodes the first of frames into feeds.message, and returns the others.
+func (feeds *Feeds) decodeNextMessage(frames []byte) (remaining []byte, err error) {
+	_, body, frameBytes, err := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
+	if err != nil {
+		return nil, err
 	}
+	return frames[frameBytes:], feeds.message.Decode(body)
+}
+
+func (feeds *Feeds) applyNextResult(queue *scanQueue) {
+	sent := queue.sent.Pop()
+	queue.answeredCount--
+	queue.sentBytes -= sent.costBytes
+	var result wire.ScanResult
+	_ = result.Decode(queue.results.Next(sent.bodyBytes)) // handleScanResult has validated it.
+	if sc := sent.scan; sc != nil && !sc.subscription.isClosed {
+		sc.finish(sc.applyResult(&result))
+	}
+	feeds.sendScans(queue)
+	if queue.sent.Len() == 0 {
+		queue.results = bytes.Buffer{}
+	}
+}
+
+func (sc *scan) applyResult(result *wire.ScanResult) (needsRetry bool) {
+	s, index := sc.subscription, sc.shardIndex
 	// A live span may have moved the cursor, which makes a gap or a failure obsolete.
 	isCurrent := s.cursors[index].get() == sc.requested
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:
 		s.failCursor(index, "is not at the start of a message")
-		return nil
 	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(sc.requested) <= 0:
 		sc.round.IsInconclusive = sc.round.IsInconclusive || result.Status != wire.FetchNotHere
-		return nil
-	case result.Range.Shard != s.feed.partition.GetShard(index):
-		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, s.feed.partition.GetShard(index))
+		return true
 	case result.Gap == wire.GapLost && result.Range.GetStart().Compare(sc.lossLimit) > 0:
 		if start := result.Range.GetStart(); sc.smallestLoss.Generation == 0 || start.Compare(sc.smallestLoss) < 0 {
 			sc.smallestLoss = start
 		}
-		return nil
+		return true
 	default:
 		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
-		if err := s.deliverRange(index, result); err != nil {
-			return err
-		}
+		s.deliverRange(index, result)
 	}
-	sc.round.Reset()
-	*sc = scan{subscription: s, shardIndex: index, resultBytes: sc.resultBytes, round: sc.round}
-	return nil
+	return false
 }
 
 // deliverRange delivers as much of a result as the sink takes.
-func (s *Subscription) deliverRange(index int, result *wire.ScanResult) error {
+func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
 	t, rest := s.feed.tier, result.Range
 	// A cursor at "the oldest retained message" that waited for a whole window has skipped new ones.
 	if s.cursors[index].generation == 0 && rest.StartOffset > 0 && t.clock.Now-s.openedAt >= t.routes.GetCluster().Retention {
@@ -292,25 +331,21 @@ func (s *Subscription) deliverRange(index int, result *wire.ScanResult) error {
 			progress.Kind = wire.ProgressGap
 		}
 		if !s.deliverProgress(progress) {
-			return nil
+			return
 		}
 		if result.Gap != wire.GapNone {
 			t.statistics.GapCount++
 		}
 	}
 	for frames := result.Messages; len(frames) > 0; {
-		_, body, frameBytes, err := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
-		if err == nil {
-			err = t.message.Decode(body)
+		frames, _ = t.decodeNextMessage(frames) // handleScanResult has validated them.
+		if !s.deliverMessage(index, &t.message) {
+			return
 		}
-		if err != nil || !s.deliverMessage(index, &t.message) {
-			return err
-		}
-		frames, rest.StartOffset = frames[frameBytes:], t.message.Span.EndOffset
+		rest.StartOffset = t.message.Span.EndOffset
 	}
 	if rest.StartOffset < rest.EndOffset {
 		t.spans = t.spans[:0].Add(rest)
 		s.deliverProgress(wire.FilterProgress{Spans: t.spans})
 	}
-	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -75,10 +74,7 @@ type Subscription struct {
 	checkpoint *checkpointLoad
 	// startup is nil once no shard is held.
 	startup *startup
-	// waitingScans are ready. awaitedResultBytes is the estimate for those that a broker has or will get.
-	waitingScans       fifo.Queue[*scan]
-	awaitedResultBytes int
-	selectivity        selectivity
+	catchUpState
 
 	isConfirmed, isBlocked, isClosed bool
 }
@@ -176,7 +172,7 @@ func (s *Subscription) Resume() {
 		if s.startup != nil {
 			s.startup.scheduleAdvance()
 		}
-		s.startScans()
+		s.scheduleScan()
 	}
 }
 
@@ -293,8 +289,15 @@ func (s *Subscription) deliverProgress(progress wire.FilterProgress) bool {
 	return isAccepted
 }
 
-// deliverWatermarks takes spans that a feed has recorded.
-func (s *Subscription) deliverWatermarks(spans wire.Spans) {
+// receiveMessage takes a live message that the feed has recorded.
+func (s *Subscription) receiveMessage(message *wire.FilterMessage) {
+	if s.isConfirmed && !s.deliverMessage(s.feed.partition.GetShardIndex(message.Span.Shard), message) {
+		s.catchUpTo(message.Span)
+	}
+}
+
+// receiveWatermarks takes spans that the feed has recorded.
+func (s *Subscription) receiveWatermarks(spans wire.Spans) {
 	if !s.isConfirmed {
 		return
 	}
@@ -310,19 +313,6 @@ func (s *Subscription) deliverWatermarks(spans wire.Spans) {
 		s.deliverProgress(wire.FilterProgress{Spans: t.spans})
 	}
 	for span := range spans.All() {
-		s.catchUp(partition.GetShardIndex(span.Shard))
-	}
-}
-
-func (s *Subscription) isBehind(index int) bool {
-	return !s.cursors[index].isHeld && s.cursors[index].get().Compare(s.feed.shards[index].getHead()) < 0
-}
-
-// catchUp starts a scan of a shard whose cursor is behind the feed, unless it has one.
-func (s *Subscription) catchUp(index int) {
-	if s.isConfirmed && s.cursors[index].state == cursorLive && s.isBehind(index) {
-		s.cursors[index].state = cursorScanning
-		s.waitingScans.Push(&scan{subscription: s, shardIndex: index})
-		s.startScans()
+		s.catchUpTo(span)
 	}
 }

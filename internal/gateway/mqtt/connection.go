@@ -49,8 +49,7 @@ type connection struct {
 	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
 	// isClosing is set from HandleClose until the release of the session begins.
-	isClosing     bool
-	hasSubscribed bool
+	isClosing bool
 }
 
 // HandleData implements stream.Handler.
@@ -92,10 +91,6 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 	request, packetBytes, err := packet.Split(data, limitBytes)
 	if packetBytes == 0 {
 		return 0, err
-	}
-	// Every reconnecting client sends these, so they are paced. Later requests never wait.
-	if (c.phase == phaseNew || request.Type == packet.TypeSubscribe && !c.hasSubscribed) && !c.AdmitRequest() {
-		return 0, nil
 	}
 	isHandled, err := c.handlePacket(request)
 	if !isHandled {

@@ -21,13 +21,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// These bound the work of one Poll, so that a reconnect storm does not delay deliveries. A task may write
-// an answer, which later deliveries queue behind, so few run while maxPendingWriteCount writes wait.
-const (
-	minTasksPerPoll      = 4
-	maxTasksPerPoll      = 64
-	maxPendingWriteCount = 16
-)
+// maxTimersPerPoll keeps a mass expiry from delaying deliveries.
+const maxTimersPerPoll = 64
 
 // Statistics are a Server's counters.
 type Statistics struct {
@@ -52,8 +47,10 @@ type Server struct {
 	// maxPacketBytes limits a client's packet after its CONNECT.
 	maxPacketBytes int
 
-	tasks  fifo.Queue[func()]
-	timers timer.Queue[func()]
+	// taskJob runs tasks.
+	taskJob stream.Job
+	tasks   fifo.Queue[func()]
+	timers  timer.Queue[func()]
 	// connections is indexed by token, from the CONNECT until the session has been released.
 	connections map[uint64]*connection
 	notices     noticeSink
@@ -72,10 +69,12 @@ type Server struct {
 
 // New returns a Server on a gateway that has both ingress and egress.
 func New(host *gateway.Gateway, random *rand.Rand) *Server {
-	return &Server{
+	s := &Server{
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
 		maxPacketBytes: host.GetMaxRequestBytes(),
 	}
+	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
+	return s
 }
 
 // GetStatistics returns the current counters.
@@ -89,33 +88,30 @@ func (s *Server) Accept(conn stream.Conn) stream.Handler {
 	return c
 }
 
-// Poll runs deferred work and returns the next deadline. It runs after the other tiers, whose callbacks
-// defer that work. The work calls those tiers in turn, so it asks for another round after doing any.
+// Poll runs the timers and returns the next deadline. They call the tiers that were polled before this
+// one, so it asks for another Poll after running any.
 func (s *Server) Poll() time.Duration {
-	timerCount, taskCount := 0, 0
-	for ; timerCount < maxTasksPerPoll; timerCount++ {
+	deadline := s.timers.GetDeadline()
+	for range maxTimersPerPoll {
 		task, isDue := s.timers.TakeExpired(s.clock.Now)
 		if !isDue {
 			break
 		}
 		task()
 	}
-	for ; s.tasks.Len() > 0 && taskCount < maxTasksPerPoll; taskCount++ {
-		if taskCount >= minTasksPerPoll && s.gateway.Network.PendingWriteCount() >= maxPendingWriteCount {
-			break
-		}
-		s.tasks.Pop()()
-	}
-	if timerCount+taskCount == 0 {
-		return s.timers.GetDeadline()
-	}
-	return s.clock.Now
+	return deadline
 }
 
-// schedule runs task in Poll after delay.
+func (s *Server) runNextTask() (hasMoreWork bool) {
+	s.tasks.Pop()()
+	return s.tasks.Len() > 0
+}
+
+// schedule runs task after delay, and never inside the call of another tier.
 func (s *Server) schedule(delay time.Duration, task func()) {
 	if delay <= 0 {
 		s.tasks.Push(task)
+		s.gateway.Network.Schedule(&s.taskJob)
 	} else {
 		s.timers.Add(s.clock.Now+delay, task)
 	}

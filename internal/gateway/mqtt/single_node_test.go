@@ -14,6 +14,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
@@ -24,11 +25,12 @@ import (
 // singleNode has all roles and no network, so that it is fast and its driver allocates nothing.
 type singleNode struct {
 	stream.Network
-	engine *engine.Engine
-	clock  stream.Clock
+	engine    *engine.Engine
+	clock     stream.Clock
+	scheduler *scheduler.Scheduler
 }
 
-func (*singleNode) PendingWriteCount() int { return 0 }
+func (n *singleNode) Schedule(job *stream.Job) { n.scheduler.Schedule(job) }
 
 func (*singleNode) Offload(work, done func()) {
 	work()
@@ -37,6 +39,7 @@ func (*singleNode) Offload(work, done func()) {
 
 func newSingleNode(config gateway.Config) *singleNode {
 	n := &singleNode{}
+	n.scheduler = scheduler.New(&n.clock, func() time.Duration { return n.clock.Now })
 	self := wire.NodeInfo{ID: 1, Name: "node", Roles: wire.RoleBroker | wire.RoleIngress | wire.RoleEgress}
 	members := []wire.Member{{ID: 1, Node: 1}}
 	table := assignment.Table{
@@ -53,9 +56,13 @@ func newSingleNode(config gateway.Config) *singleNode {
 	return n
 }
 
+func (n *singleNode) runIteration() (deadline time.Duration) {
+	return min(n.engine.Poll(), n.scheduler.RunRound(scheduler.Load{}))
+}
+
 func (n *singleNode) run(duration time.Duration) {
 	end := n.clock.Now + duration
-	for deadline := n.engine.Poll(); deadline <= end; deadline = n.engine.Poll() {
+	for deadline := n.runIteration(); deadline <= end; deadline = n.runIteration() {
 		n.clock.Now = max(n.clock.Now+time.Microsecond, deadline)
 	}
 	n.clock.Now = max(n.clock.Now, end)

@@ -89,7 +89,6 @@ func (c *connection) handleSubscribe(raw packet.Packet) (isHandled bool, err *pa
 		next.entries = append(next.entries, &entry{Filter: requested, identifier: identifier, isUnsubscribe: raw.Type == packet.TypeUnsubscribe})
 	}
 	if raw.Type == packet.TypeSubscribe {
-		c.hasSubscribed = true
 		c.checkEntries(next.entries, decoded.Properties)
 	}
 	c.queueRequest(next)

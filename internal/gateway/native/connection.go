@@ -30,11 +30,10 @@ const (
 type connection struct {
 	subscriber egress.Subscriber
 	gateway.Client
-	gateway       *gateway.Gateway
-	producer      uint64
-	hasSubscribed bool
-	lastPongAt    time.Duration
-	filters       *filterSet
+	gateway    *gateway.Gateway
+	producer   uint64
+	lastPongAt time.Duration
+	filters    *filterSet
 }
 
 // Accept starts to serve conn, a new connection of g.
@@ -63,8 +62,6 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		case requestCount == requestsPerTurn:
 			c.Yield()
 			return consumedBytes
-		case c.isOpeningRequest(frameType) && !c.AdmitRequest():
-			return consumedBytes
 		default:
 			requestCount++
 			err = c.handleRequest(frameType, body)
@@ -80,12 +77,6 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		return len(data)
 	}
 	return consumedBytes
-}
-
-// isOpeningRequest reports whether a frame is one that every reconnecting client sends. Later requests
-// never wait, so that a storm does not stop a connected service.
-func (c *connection) isOpeningRequest(frameType wire.Type) bool {
-	return frameType == wire.TypeHello || frameType == wire.TypeSubscribe && !c.hasSubscribed
 }
 
 func (c *connection) splitFrame(data []byte) (frameType wire.Type, body []byte, frameBytes int, err error) {

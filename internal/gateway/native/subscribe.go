@@ -7,7 +7,6 @@ import (
 )
 
 func (c *connection) handleSubscribe(body []byte) error {
-	c.hasSubscribed = true
 	var request wire.Subscribe
 	if err := request.Decode(body); err != nil {
 		return err

@@ -86,7 +86,7 @@ func New(config Config) *Engine {
 			Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Random: config.Random, Logger: logger,
 			CanRelay: e.Broker == nil,
 		})
-		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Ingress: proposer})
+		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Ingress: proposer})
 		e.tiers = append(e.tiers, e.Egress, e.Filters)
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{

@@ -25,7 +25,7 @@ var layers = []struct {
 	isSansIO bool
 	packages []string
 }{
-	{"foundation", true, []string{"base", "catalog/assignment", "driver/stream", "wire"}},
+	{"foundation", true, []string{"base", "catalog/assignment", "driver/scheduler", "driver/stream", "wire"}},
 	{"core", true, []string{"broker/replica", "broker/retention", "broker/topic", "catalog/control", "catalog/placement", "sdk"}},
 	{"SDK", false, []string{"client", "sdk/hostaddress"}},
 	{"credentials and files", false, []string{"base/textfile", "node/auth"}},

@@ -63,7 +63,7 @@ func NewDefaultConfig(seed uint64) Config {
 	return Config{
 		Seed: seed, ReplicaCount: 3, ShardCount: 2, BrokerCount: 4, GatewayCount: 2, Retention: 10 * time.Minute,
 		Broker: broker.Config{OnHeap: true}, Controller: control.DefaultOptions(), CatalogDelay: time.Millisecond,
-		Network:     simnet.Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, DialTimeout: time.Second, WindowBytes: 256 << 10},
+		Network:     simnet.NewFastConditions(),
 		ClientCount: 3, TopicCount: 4, ActionInterval: 20 * time.Millisecond, MaxPayloadBytes: 200,
 	}
 }
@@ -180,6 +180,9 @@ func drawHostileConfig(random *rand.Rand, c *Config) {
 	c.Network.Jitter = chooseOne(random, 100*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	c.Network.StallProbability, c.Network.MaxStall = chooseOne(random, 0, 0.002, 0.02), 200*time.Millisecond
 	c.Network.WindowBytes = chooseOne(random, 2<<10, 32<<10, 256<<10)
+	if c.Seed%5 == 0 {
+		c.Network.WriteCost = 300 * time.Microsecond // Exceeds every quantum, so bytes stay queued across iterations.
+	}
 	if random.IntN(4) > 0 {
 		delay := chooseOne(random, 200*time.Millisecond, time.Second)
 		c.Controller = control.Options{RepairDelay: delay, MassFailureDelay: 3 * delay, RebalanceDelay: delay / 2, MaxRebalanceDelay: 2 * delay}

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
 const (
 	maxSegmentBytes = 64 << 10
-	// maxWriteDelay is how long bytes of less than Immediate urgency may stay in the send queue.
-	maxWriteDelay = 2 * time.Millisecond
 	// releasedByte overwrites bytes that a handler must no longer refer to.
 	releasedByte = 0xdb
 )
@@ -22,16 +21,17 @@ type segment struct {
 	arrivesAt time.Duration
 }
 
-// conn is one end of a connection. It implements stream.Conn.
+// conn is one end of a connection. It implements stream.Conn and scheduler.Socket.
 type conn struct {
 	process *Process
 	peer    *conn
 	handler stream.Handler
+	flow    scheduler.Flow
+	// isFromClient marks the server's end of a client's connection.
+	isFromClient bool
 
-	// queue holds the bytes that the kernel has not accepted; they are written from flushAt on.
+	// queue holds the bytes that the kernel has not accepted.
 	queue        []byte
-	urgency      stream.Urgency
-	flushAt      time.Duration
 	notifyDrain  bool
 	hasSentEnd   bool
 	isClosed     bool
@@ -47,12 +47,13 @@ type conn struct {
 	isReceiving                bool
 	mustOfferAgain             bool
 	hasReceivedEnd             bool
+	isReadScheduled            bool
 	// receive is receiveSegment, bound once.
 	receive func()
 }
 
 func (c *conn) open(accept stream.Acceptor) {
-	c.receive = c.receiveSegment
+	c.receive, c.flow.Socket = c.receiveSegment, c
 	c.process.conns = append(c.process.conns, c)
 	c.process.Call(func() { c.handler = accept(c) })
 }
@@ -63,18 +64,9 @@ func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	if c.isClosed {
 		return
 	}
-	w := c.process.world
-	if len(c.queue) == 0 {
-		c.urgency, c.flushAt = urgency, w.now
-		if urgency != stream.Immediate && w.random.IntN(4) == 0 {
-			c.flushAt += w.DrawDuration(maxWriteDelay)
-		}
-	}
-	if c.urgency = max(c.urgency, urgency); c.urgency == stream.Immediate {
-		c.flushAt = w.now
-	}
 	c.unacknowledgedBytes += len(buffer) - len(c.queue)
 	c.queue = buffer
+	c.process.scheduler.ScheduleWrite(&c.flow, urgency)
 }
 
 func (c *conn) QueuedBytes() int { return len(c.queue) }
@@ -105,17 +97,39 @@ func (c *conn) Close() {
 
 func (c *conn) RemoteAddress() string { return c.peer.process.Address }
 
-// dispatchEvents calls the handler and reports whether it consumed bytes.
-func (c *conn) dispatchEvents() (hasConsumed bool) {
-	if !c.isClosed && !c.isReadPaused && (c.arrivedBytes > c.offeredBytes || c.mustOfferAgain && c.arrivedBytes > 0) {
-		c.mustOfferAgain = false
-		consumed := c.handler.HandleData(c.input[:c.arrivedBytes:c.arrivedBytes])
-		c.releaseInput(consumed)
-		hasConsumed = consumed > 0
-		if len(c.peer.queue) > 0 {
-			c.peer.process.wake(0)
-		}
+func (c *conn) hasInput() bool {
+	hasBytesToOffer := c.arrivedBytes > c.offeredBytes || c.mustOfferAgain && c.arrivedBytes > 0
+	return hasBytesToOffer && !c.isClosed && !c.isReadPaused
+}
+
+// ReadOnce implements scheduler.Socket.
+func (c *conn) ReadOnce() {
+	c.isReadScheduled = false
+	if !c.hasInput() {
+		return
 	}
+	if c.isFromClient {
+		c.flow.RecordClientRead(false)
+	}
+	c.mustOfferAgain = false
+	c.releaseInput(c.handler.HandleData(c.input[:c.arrivedBytes:c.arrivedBytes]))
+	if sender := c.peer; sender.flow.IsBlocked {
+		sender.process.scheduler.Unblock(&sender.flow)
+		sender.process.wake(0)
+	}
+}
+
+// dispatchEvents calls the handler.
+func (c *conn) dispatchEvents() {
+	if c.isReadScheduled {
+		return
+	}
+	if c.isFromClient && c.flow.IsOpening() && c.hasInput() {
+		c.isReadScheduled = true
+		c.process.scheduler.ScheduleRead(&c.flow)
+		return
+	}
+	c.ReadOnce()
 	switch {
 	case c.isClosed:
 		c.isReleased = true
@@ -128,7 +142,6 @@ func (c *conn) dispatchEvents() (hasConsumed bool) {
 		c.notifyDrain = false
 		c.handler.HandleDrain()
 	}
-	return hasConsumed
 }
 
 func (c *conn) releaseInput(consumedBytes int) {
@@ -137,6 +150,7 @@ func (c *conn) releaseInput(consumedBytes int) {
 	if consumedBytes == 0 {
 		return
 	}
+	c.process.busyPollCount = 0
 	remainingBytes := copy(c.input, c.input[consumedBytes:])
 	released := c.input[remainingBytes:]
 	released[0] = releasedByte
@@ -150,28 +164,24 @@ func (c *conn) getFreeWindow() int {
 	return c.process.world.Conditions.WindowBytes - (len(c.peer.input) - c.peer.offeredBytes)
 }
 
-func (c *conn) flushIfDue() (hasWritten bool) {
-	if len(c.queue) == 0 {
-		return false
-	}
-	if delay := c.flushAt - c.process.world.now; delay > 0 {
-		c.process.wake(delay)
-		return false
-	}
-	hasWritten = c.flush()
-	if len(c.queue) == 0 && (c.notifyDrain || c.urgency == stream.Normal) {
-		// A tier may be waiting for HandleDrain or for a lower PendingWriteCount.
+// WriteOnce implements scheduler.Socket.
+func (c *conn) WriteOnce() (hasQueuedBytes bool) {
+	c.flush()
+	c.flow.IsBlocked = len(c.queue) > 0
+	if c.notifyDrain && len(c.queue) == 0 {
 		c.process.wake(0)
 	}
-	return hasWritten
+	return len(c.queue) > 0
 }
 
-func (c *conn) flush() (hasWritten bool) {
+func (c *conn) flush() {
 	p, w := c.process, c.process.world
 	writtenBytes := min(len(c.queue), c.getFreeWindow())
 	if writtenBytes <= 0 || c.hasSentEnd {
-		return false
+		return
 	}
+	p.busyPollCount = 0
+	writtenAt := p.spendTime(w.Conditions.WriteCost)
 	w.addToTrace(c.queue[:writtenBytes])
 	c.peer.input = append(c.peer.input, c.queue[:writtenBytes]...)
 	if writtenBytes == len(c.queue) {
@@ -184,7 +194,7 @@ func (c *conn) flush() (hasWritten bool) {
 		if w.random.Float64() < w.Conditions.SplitProbability {
 			byteCount = 1 + w.random.IntN(byteCount)
 		}
-		p.sendableAt = max(p.sendableAt, w.now)
+		p.sendableAt = max(p.sendableAt, writtenAt)
 		if rate := w.Conditions.BytesPerSecond; rate > 0 {
 			p.sendableAt += time.Duration(byteCount) * time.Second / time.Duration(rate)
 		}
@@ -195,7 +205,6 @@ func (c *conn) flush() (hasWritten bool) {
 		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: c.passBottlenecks(p.sendableAt, byteCount) + delay})
 		remainingBytes -= byteCount
 	}
-	return true
 }
 
 func (c *conn) sendEnd() {

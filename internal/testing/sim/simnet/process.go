@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
 const (
 	// maxWakeDelay is how late a loop iteration may start, so that one iteration sees several events.
 	maxWakeDelay = 200 * time.Microsecond
+	// stepCost is the time between two of the scheduler's readings of the clock, apart from writes.
+	stepCost = time.Microsecond
 	// maxBusyPolls is the number of consecutive iterations without input or output, each asking for
 	// another at once, that counts as a busy loop.
 	maxBusyPolls = 20_000
@@ -35,6 +38,9 @@ type Process struct {
 	Output, Input Bottleneck
 
 	world     *World
+	scheduler *scheduler.Scheduler
+	// busyUntil is the World's time at which the writes and steps so far have ended.
+	busyUntil time.Duration
 	startedAt time.Duration
 	// wallClockOffset is the error of the wall clock.
 	wallClockOffset time.Duration
@@ -45,7 +51,8 @@ type Process struct {
 	wakeAt       time.Duration
 	sendableAt   time.Duration
 	// pollDeadline is the result of the last Poll.
-	pollDeadline  time.Duration
+	pollDeadline time.Duration
+	// busyPollCount counts the iterations since the last input or output that asked for another at once.
 	busyPollCount int
 	calls         []func()
 	conns         []*conn
@@ -57,6 +64,7 @@ type Process struct {
 func (w *World) StartProcess(address string) *Process {
 	p := &Process{Address: address, world: w, startedAt: w.now, wakeAt: stream.Never}
 	p.iterate = p.runIteration
+	p.scheduler = scheduler.New(&p.Clock, func() time.Duration { return p.spendTime(stepCost) - p.startedAt })
 	p.readClock()
 	w.processes[address] = p
 	p.wake(0)
@@ -119,15 +127,22 @@ func (p *Process) ResetConnections(probability float64) {
 
 // DialPeer implements stream.Network.
 func (p *Process) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
-	p.dial(address, func(server *Process) stream.Acceptor { return server.AcceptPeer }, accept, fail)
+	p.dial(address, false, accept, fail)
 }
 
 // DialClient is DialPeer for the client port.
 func (p *Process) DialClient(address string, accept stream.Acceptor, fail func(error)) {
-	p.dial(address, func(server *Process) stream.Acceptor { return server.AcceptClient }, accept, fail)
+	p.dial(address, true, accept, fail)
 }
 
-func (p *Process) dial(address string, getListener func(*Process) stream.Acceptor, accept stream.Acceptor, fail func(error)) {
+func (p *Process) getAcceptor(isClient bool) stream.Acceptor {
+	if isClient {
+		return p.AcceptClient
+	}
+	return p.AcceptPeer
+}
+
+func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fail func(error)) {
 	w := p.world
 	w.Schedule(2*w.drawDelay(), func() {
 		server := w.processes[address]
@@ -135,13 +150,13 @@ func (p *Process) dial(address string, getListener func(*Process) stream.Accepto
 		case p.isDead:
 		case w.IsBlocked(p.Address, address) || w.IsBlocked(address, p.Address) || server != nil && server.isPoweredOff:
 			w.Schedule(w.Conditions.DialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
-		case server == nil || getListener(server) == nil:
+		case server == nil || server.getAcceptor(isClient) == nil:
 			p.Call(func() { fail(errRefused) })
 		default:
-			local, remote := &conn{process: p}, &conn{process: server}
+			local, remote := &conn{process: p}, &conn{isFromClient: isClient, process: server}
 			local.peer, remote.peer = remote, local
 			local.open(accept)
-			remote.open(getListener(server))
+			remote.open(server.getAcceptor(isClient))
 		}
 	})
 }
@@ -154,14 +169,13 @@ func (p *Process) Offload(work, done func()) {
 	})
 }
 
-// PendingWriteCount implements stream.Network.
-func (p *Process) PendingWriteCount() (count int) {
-	for _, c := range p.conns {
-		if len(c.queue) > 0 && c.urgency == stream.Normal && c.getFreeWindow() > 0 {
-			count++
-		}
-	}
-	return count
+// Schedule implements stream.Network.
+func (p *Process) Schedule(job *stream.Job) { p.scheduler.Schedule(job) }
+
+// spendTime extends the current iteration, and returns the World's time at its new end.
+func (p *Process) spendTime(duration time.Duration) time.Duration {
+	p.busyUntil = max(p.busyUntil, p.world.now) + duration
+	return p.busyUntil
 }
 
 func (p *Process) readClock() {
@@ -187,6 +201,10 @@ func (p *Process) runIteration() {
 	if !p.IsRunning() {
 		return
 	}
+	if p.busyUntil > p.world.now {
+		p.wake(p.busyUntil - p.world.now)
+		return
+	}
 	p.readClock()
 	calls := p.calls
 	p.calls = nil
@@ -194,17 +212,15 @@ func (p *Process) runIteration() {
 		call()
 	}
 	// The order in which a driver reads its sockets is arbitrary.
-	hadTraffic := false
 	for index, offset := 0, p.world.random.IntN(len(p.conns)+1); index < len(p.conns); index++ {
-		hadTraffic = p.conns[(index+offset)%len(p.conns)].dispatchEvents() || hadTraffic
+		p.conns[(index+offset)%len(p.conns)].dispatchEvents()
 	}
 	p.conns = slices.DeleteFunc(p.conns, func(c *conn) bool { return c.isReleased })
 	deadline := p.Machine.Poll()
 	p.pollDeadline = deadline
-	for _, c := range p.conns {
-		hadTraffic = c.flushIfDue() || hadTraffic
-	}
-	if p.busyPollCount++; hadTraffic || deadline > p.Clock.Now {
+	deadline = min(deadline, p.scheduler.RunRound(scheduler.Load{IsBusy: p.world.random.IntN(4) == 0}))
+	p.busyPollCount++
+	if deadline > p.Clock.Now {
 		p.busyPollCount = 0
 	} else if p.busyPollCount > maxBusyPolls {
 		invariant.Panicf("%s asked for %d consecutive polls without input or output", p.Address, p.busyPollCount)

@@ -4,6 +4,7 @@
 // Everything runs on the caller's goroutine, and a run depends only on the random source and on the
 // caller's calls. The driver is as hostile as the contract of package stream allows: it splits
 // writes at any byte, delays them, and overwrites a buffer as soon as its owner has released it.
+// Writes and jobs go through the production scheduler, and take simulated time.
 package simnet
 
 import (
@@ -34,6 +35,16 @@ type Conditions struct {
 	WindowBytes int
 	// BytesPerSecond limits what one process sends; 0 is no limit.
 	BytesPerSecond int
+	// WriteCost is the time that a process spends on each write.
+	WriteCost time.Duration
+}
+
+// NewFastConditions describes a fast and reliable network.
+func NewFastConditions() Conditions {
+	return Conditions{
+		Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, DialTimeout: time.Second, WindowBytes: 256 << 10,
+		WriteCost: 15 * time.Microsecond,
+	}
 }
 
 // World is the clock and the network.
@@ -53,10 +64,10 @@ type World struct {
 
 type direction struct{ from, to string }
 
-// NewWorld returns a World at time 0 with a fast and reliable network.
+// NewWorld returns a World at time 0 with NewFastConditions.
 func NewWorld(random *rand.Rand) *World {
 	return &World{
-		Conditions: Conditions{Latency: 100 * time.Microsecond, Jitter: 100 * time.Microsecond, DialTimeout: time.Second, WindowBytes: 256 << 10},
+		Conditions: NewFastConditions(),
 		random:     random,
 		processes:  map[string]*Process{},
 		blocked:    map[direction]int{},

@@ -1,0 +1,127 @@
+package scheduler
+
+import "github.com/hivelane/hivelane/internal/driver/stream"
+
+// openingReadCount covers what every reconnecting client sends: its hello or CONNECT, and its first requests.
+const openingReadCount = 2
+
+// Socket is the driver's side of a Flow.
+type Socket interface {
+	// WriteOnce makes at most one write, and reports whether bytes remain queued. It sets Flow.IsBlocked
+	// if the socket has no room for them.
+	WriteOnce() (hasQueuedBytes bool)
+	// ReadOnce makes the read that ScheduleRead requested.
+	ReadOnce()
+}
+
+// Flow is the scheduler's state of one connection. The driver sets Socket.
+type Flow struct {
+	Socket Socket
+	// IsBlocked keeps the flow out of the queues until Unblock.
+	IsBlocked bool
+	// class is the most urgent one among the queued bytes. It is valid while hasQueuedBytes.
+	class          stream.Class
+	hasQueuedBytes bool
+	// queueMask has bit c set while the flow is in the queue of class c. A flow that was promoted to a
+	// more urgent class stays in its earlier queue too.
+	queueMask uint8
+	// deferralCount counts the queued bytes' waits of deferralDelay, and hasNewInput means a read during the last.
+	deferralCount uint8
+	hasNewInput   bool
+	// readCount stops at openingReadCount.
+	readCount uint8
+}
+
+// RecordClientRead must follow each read that returned bytes from a client. One with more input than a
+// read takes is past its opening requests.
+func (f *Flow) RecordClientRead(hasMoreInput bool) {
+	f.hasNewInput = true
+	f.readCount = min(f.readCount+1, openingReadCount)
+	if hasMoreInput {
+		f.readCount = openingReadCount
+	}
+}
+
+// IsOpening reports whether a client's next read belongs to stream.Handshake, and so needs ScheduleRead.
+func (f *Flow) IsOpening() bool { return f.readCount < openingReadCount }
+
+// IsQueued reports whether the flow waits for a write.
+func (f *Flow) IsQueued() bool { return f.queueMask != 0 }
+
+// canDeferAgain reports whether the flow has only acknowledgments, for a client that does not wait for them.
+func (f *Flow) canDeferAgain() bool {
+	hasOnlyAcknowledgments := f.hasQueuedBytes && f.class == stream.Acknowledgment
+	return hasOnlyAcknowledgments && f.hasNewInput && f.deferralCount < maxDeferralCount
+}
+
+// ScheduleRead requests one call of flow.Socket.ReadOnce in a turn of stream.Handshake. The requests and
+// answers of a reconnect storm thus wait in no queue of the connected clients.
+func (s *Scheduler) ScheduleRead(flow *Flow) {
+	s.opening.Push(flow)
+	s.Schedule(&s.readJob)
+}
+
+func (s *Scheduler) readNextFlow() (hasMoreWork bool) {
+	s.opening.Pop().Socket.ReadOnce()
+	return s.opening.Len() > 0
+}
+
+// ScheduleWrite follows the addition of bytes to the flow's send queue.
+func (s *Scheduler) ScheduleWrite(flow *Flow, urgency stream.Urgency) {
+	class := s.normalClass
+	switch urgency {
+	case stream.Immediate:
+		class = stream.Peer
+	case stream.Deferred:
+		class = stream.Acknowledgment
+	}
+	if !flow.hasQueuedBytes || class < flow.class {
+		flow.class, flow.hasQueuedBytes = class, true
+		s.enqueue(flow)
+	}
+}
+
+// Unblock follows the event that the flow's socket has room again.
+func (s *Scheduler) Unblock(flow *Flow) {
+	flow.IsBlocked = false
+	if flow.hasQueuedBytes {
+		s.enqueue(flow)
+	}
+}
+
+func (s *Scheduler) enqueue(flow *Flow) {
+	if flow.IsBlocked || flow.queueMask&(1<<flow.class) != 0 {
+		return
+	}
+	if flow.class == stream.Acknowledgment {
+		s.dueTimes.Push(s.clock.Now + deferralDelay)
+		flow.hasNewInput = false
+		flow.deferralCount++
+	}
+	flow.queueMask |= 1 << flow.class
+	s.queues[flow.class].flows.Push(flow)
+}
+
+func (s *Scheduler) dequeue(class stream.Class) *Flow {
+	if class == stream.Acknowledgment {
+		s.dueTimes.Pop()
+	}
+	flow := s.queues[class].flows.Pop()
+	flow.queueMask &^= 1 << class
+	return flow
+}
+
+func (s *Scheduler) writeNextFlow(class stream.Class) {
+	flow := s.dequeue(class)
+	if !flow.hasQueuedBytes || flow.IsBlocked {
+		return
+	}
+	flow.hasQueuedBytes, flow.deferralCount = flow.Socket.WriteOnce(), 0
+	if !flow.hasQueuedBytes {
+		return
+	}
+	if flow.class == stream.Acknowledgment {
+		flow.class = stream.Delivery // The remaining bytes have waited already.
+	}
+	s.enqueue(flow)
+}

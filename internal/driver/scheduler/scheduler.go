@@ -1,0 +1,162 @@
+// Package scheduler divides a driver's time between the traffic classes of stream.Class. It is sans-I/O:
+// the event loop and the simulator run the same code.
+//
+// The driver calls RunRound once per iteration. A round writes every peer, and then gives each other
+// class a turn of at most one quantum, as deficit round robin does with time as the cost. A class without
+// work takes no time, so any class can use the whole loop, and none waits for another's backlog. A turn
+// that overruns leaves no deficit, because a measured time includes any preemption of the process.
+//
+// Every queue is bounded. A Flow is in each class's queue at most once, and jobs run only after their
+// class's queue has drained, until it has maxBatchFlowCount flows.
+package scheduler
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	// minQuantum and maxQuantum limit the turns of stream.Delivery and stream.Acknowledgment. A class of
+	// jobs gets half of that.
+	minQuantum = 100 * time.Microsecond
+	maxQuantum = 250 * time.Microsecond
+	// maxBatchFlowCount is the number of flows that jobs fill before the first is written, so that the
+	// steps for one connection share a write.
+	maxBatchFlowCount = 8
+	// deferralDelay is how long a busy driver lets acknowledgments wait for other bytes. While deliveries
+	// wait too, a client that keeps sending waits up to maxDeferralCount times (journal/node-time-budget.md).
+	deferralDelay    = 2 * time.Millisecond
+	maxDeferralCount = 4
+)
+
+// Load describes the driver's current iteration.
+type Load struct {
+	// IsBusy makes acknowledgments wait for deferralDelay.
+	IsBusy bool
+	// ClientReadDuration is the time that the iteration has spent reading from clients.
+	ClientReadDuration time.Duration
+}
+
+// classQueue holds the work of one class.
+type classQueue struct {
+	flows fifo.Queue[*Flow]
+	jobs  fifo.Queue[*stream.Job]
+}
+
+func (q *classQueue) hasWork() bool { return q.flows.Len()+q.jobs.Len() > 0 }
+
+// Scheduler holds a driver's pending writes and jobs. Only the driver's goroutine may use it.
+type Scheduler struct {
+	clock    *stream.Clock
+	readTime func() time.Duration
+	queues   [stream.Acknowledgment + 1]classQueue
+	// dueTimes has the end of the wait of each flow in the queue of stream.Acknowledgment.
+	dueTimes fifo.Queue[time.Duration]
+	// normalClass is the class of bytes of stream.Normal urgency: that of the running job, or stream.Delivery.
+	normalClass stream.Class
+	// mustPoll means that a job ran in this round, so that the machine's deadline is outdated.
+	mustPoll bool
+
+	// opening holds the flows that readJob reads.
+	opening fifo.Queue[*Flow]
+	readJob stream.Job
+}
+
+// New returns a Scheduler. readTime returns the current time on the scale of clock.Now, which stands
+// still during a round.
+func New(clock *stream.Clock, readTime func() time.Duration) *Scheduler {
+	s := &Scheduler{clock: clock, readTime: readTime, normalClass: stream.Delivery}
+	s.readJob = stream.Job{Class: stream.Handshake, RunStep: s.readNextFlow}
+	return s
+}
+
+// Schedule implements that method of stream.Network.
+func (s *Scheduler) Schedule(job *stream.Job) {
+	if !job.IsScheduled {
+		job.IsScheduled = true
+		s.queues[job.Class].jobs.Push(job)
+	}
+}
+
+// RunRound gives each class its turn, and returns the time by which the next iteration must start.
+func (s *Scheduler) RunRound(load Load) time.Duration {
+	s.mustPoll = false
+	startedAt := s.readTime()
+	for range s.queues[stream.Peer].flows.Len() {
+		s.writeNextFlow(stream.Peer)
+	}
+	now := s.readTime()
+	quantum := computeQuantum(now-startedAt, load.ClientReadDuration)
+	now = s.runTurn(stream.Delivery, now, quantum)
+	for class := stream.Handshake; class <= stream.CatchUp; class++ {
+		now = s.runTurn(class, now, quantum/2)
+	}
+	s.writeAcknowledgments(now, quantum, load.IsBusy)
+	return s.getDeadline(load.IsBusy)
+}
+
+// computeQuantum weighs the wait of each peer hop, which a short round reduces, against the peer writes,
+// which it repeats more often (journal/node-time-budget.md). It is at least clientReadDuration, so that
+// publishers get no more of an overloaded loop than subscribers.
+func computeQuantum(peerWriteDuration, clientReadDuration time.Duration) time.Duration {
+	return min(max(minQuantum+peerWriteDuration, clientReadDuration), maxQuantum)
+}
+
+// runTurn alternates between draining the class's flows and filling a batch of them from its jobs. It
+// returns the time at its end.
+func (s *Scheduler) runTurn(class stream.Class, now, quantum time.Duration) time.Duration {
+	queue, turnEnd := &s.queues[class], now+quantum
+	for queue.hasWork() && now < turnEnd {
+		for queue.flows.Len() > 0 && now < turnEnd {
+			s.writeNextFlow(class)
+			now = s.readTime()
+		}
+		for queue.jobs.Len() > 0 && queue.flows.Len() < maxBatchFlowCount && now < turnEnd {
+			s.runStep(queue.jobs.Pop())
+			now = s.readTime()
+		}
+	}
+	return now
+}
+
+func (s *Scheduler) runStep(job *stream.Job) {
+	job.IsScheduled = false
+	s.normalClass, s.mustPoll = job.Class, true
+	if job.RunStep() {
+		s.Schedule(job)
+	}
+	s.normalClass = stream.Delivery
+}
+
+// getAcknowledgmentDeadline returns the time at which the first acknowledgment is due.
+func (s *Scheduler) getAcknowledgmentDeadline(isBusy bool) time.Duration {
+	switch {
+	case s.dueTimes.Len() == 0:
+		return stream.Never
+	case isBusy:
+		return s.dueTimes.Get(0)
+	}
+	return 0
+}
+
+func (s *Scheduler) writeAcknowledgments(now, quantum time.Duration, isBusy bool) {
+	isSaturated := isBusy && s.queues[stream.Delivery].hasWork()
+	for turnEnd := now + quantum; now < turnEnd && s.getAcknowledgmentDeadline(isBusy) <= s.clock.Now; now = s.readTime() {
+		if isSaturated && s.queues[stream.Acknowledgment].flows.Get(0).canDeferAgain() {
+			s.enqueue(s.dequeue(stream.Acknowledgment))
+		} else {
+			s.writeNextFlow(stream.Acknowledgment)
+		}
+	}
+}
+
+func (s *Scheduler) getDeadline(isBusy bool) time.Duration {
+	for class := range stream.Acknowledgment {
+		if s.mustPoll || s.queues[class].hasWork() {
+			return 0
+		}
+	}
+	return s.getAcknowledgmentDeadline(isBusy)
+}

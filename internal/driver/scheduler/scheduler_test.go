@@ -1,0 +1,188 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const writeCost = 10 * time.Microsecond
+
+// fixture is a driver in which only writes and job steps take time.
+type fixture struct {
+	*Scheduler
+	clock stream.Clock
+	now   time.Duration
+	// written has the socket names of all writes, in order.
+	written []string
+}
+
+type mockSocket struct {
+	fixture *fixture
+	flow    Flow
+	name    string
+	// partialWriteCount writes leave bytes queued. With isFull they also block the flow.
+	partialWriteCount int
+	isFull            bool
+}
+
+func (s *mockSocket) WriteOnce() bool {
+	s.fixture.now += writeCost
+	s.fixture.written = append(s.fixture.written, s.name)
+	s.partialWriteCount--
+	s.flow.IsBlocked = s.isFull
+	return s.partialWriteCount >= 0
+}
+
+func (s *mockSocket) ReadOnce() {
+	s.flow.RecordClientRead(false)
+	s.fixture.ScheduleWrite(&s.flow, stream.Normal)
+}
+
+func newFixture() *fixture {
+	f := new(fixture)
+	f.Scheduler = New(&f.clock, func() time.Duration { return f.now })
+	return f
+}
+
+func (f *fixture) newSocket(name string) *mockSocket {
+	s := &mockSocket{fixture: f, name: name}
+	s.flow.Socket = s
+	return s
+}
+
+func (f *fixture) commit(name string, urgency stream.Urgency) *mockSocket {
+	s := f.newSocket(name)
+	f.ScheduleWrite(&s.flow, urgency)
+	return s
+}
+
+func (f *fixture) runRound(load Load) time.Duration {
+	f.clock.Now = f.now
+	return f.RunRound(load)
+}
+
+func (f *fixture) startEndlessJob(class stream.Class, step func()) {
+	f.Schedule(&stream.Job{Class: class, RunStep: func() bool {
+		step()
+		return true
+	}})
+}
+
+func (f *fixture) expectWrites(t *testing.T, expected ...string) {
+	t.Helper()
+	if !slices.Equal(f.written, expected) {
+		t.Fatalf("writes = %q, expected %q", f.written, expected)
+	}
+	f.written = nil
+}
+
+func TestRoundServesClassesInOrder(t *testing.T) {
+	f := newFixture()
+	f.commit("acknowledgment", stream.Deferred)
+	for class, name := range map[stream.Class]string{stream.CatchUp: "catch-up", stream.FanOut: "fan-out"} {
+		f.Schedule(&stream.Job{Class: class, RunStep: func() bool { return f.commit(name, stream.Normal) == nil }})
+	}
+	f.ScheduleRead(&f.newSocket("handshake").flow)
+	f.commit("delivery", stream.Normal)
+	f.commit("peer", stream.Immediate)
+	if deadline := f.runRound(Load{}); deadline != 0 {
+		t.Errorf("deadline = %s after a job's step, expected another Poll at once", deadline)
+	}
+	f.expectWrites(t, "peer", "delivery", "handshake", "fan-out", "catch-up", "acknowledgment")
+	if deadline := f.runRound(Load{}); deadline != stream.Never {
+		t.Errorf("deadline = %s without work, expected Never", deadline)
+	}
+}
+
+func TestSaturatedClassesGetTheirSharesAndQueuesStayBounded(t *testing.T) {
+	const roundCount = 1000
+	f, catchUpTime := newFixture(), time.Duration(0)
+	f.commit("delivery", stream.Normal).partialWriteCount = 1 << 30
+	f.startEndlessJob(stream.FanOut, func() { f.commit("fan-out", stream.Normal) })
+	f.startEndlessJob(stream.CatchUp, func() {
+		f.now += time.Microsecond
+		catchUpTime += time.Microsecond
+	})
+	for range roundCount {
+		f.runRound(Load{})
+		if count := f.queues[stream.FanOut].flows.Len(); count > maxBatchFlowCount {
+			t.Fatalf("%d flows wait in the fan-out's queue, expected at most %d", count, maxBatchFlowCount)
+		}
+	}
+	writeTimes := map[string]time.Duration{}
+	for _, name := range f.written {
+		writeTimes[name] += writeCost
+	}
+	actual := []time.Duration{writeTimes["delivery"], writeTimes["fan-out"], catchUpTime}
+	expected := []time.Duration{roundCount * minQuantum, roundCount * minQuantum / 2, roundCount * minQuantum / 2}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("times of delivery, fan-out and catch-up = %v, expected %v", actual, expected)
+	}
+}
+
+func TestDeliveryPromotesAFlowThatAJobFilled(t *testing.T) {
+	f := newFixture()
+	var sockets []*mockSocket
+	f.startEndlessJob(stream.FanOut, func() { sockets = append(sockets, f.commit("fan-out", stream.Normal)) })
+	f.runRound(Load{})
+	last := sockets[len(sockets)-1]
+	last.name, f.written = "promoted", nil
+	f.ScheduleWrite(&last.flow, stream.Normal)
+	f.runRound(Load{})
+	if slices.Index(f.written, "promoted") != 0 || slices.Contains(f.written[1:], "promoted") {
+		t.Fatalf("writes = %q, expected the promoted flow once, and first", f.written)
+	}
+}
+
+func TestBlockedFlowWaitsForUnblockAndStopsNoJob(t *testing.T) {
+	f, stepCount := newFixture(), 0
+	full := f.newSocket("full")
+	full.partialWriteCount, full.isFull = 1, true
+	f.Schedule(&stream.Job{Class: stream.FanOut, RunStep: func() bool {
+		f.ScheduleWrite(&full.flow, stream.Normal)
+		f.now += minQuantum
+		stepCount++
+		return stepCount < 5
+	}})
+	for f.runRound(Load{}) == 0 {
+	}
+	f.expectWrites(t, "full")
+	if stepCount != 5 {
+		t.Fatalf("%d steps, expected 5", stepCount)
+	}
+	f.Unblock(&full.flow)
+	f.runRound(Load{})
+	f.expectWrites(t, "full")
+}
+
+func TestAcknowledgmentDelay(t *testing.T) {
+	for _, test := range []struct {
+		name                           string
+		isBusy, isSaturated, isSending bool
+		expectedDeferralCount          time.Duration
+	}{
+		{"idle driver", false, false, true, 0},
+		{"busy driver", true, false, true, 1},
+		{"saturated driver, waiting client", true, true, false, 1},
+		{"saturated driver, sending client", true, true, true, maxDeferralCount},
+	} {
+		f := newFixture()
+		if test.isSaturated {
+			f.commit("delivery", stream.Normal).partialWriteCount = 1 << 30
+		}
+		client := f.commit("client", stream.Deferred)
+		for !slices.Contains(f.written, "client") {
+			if test.isSending {
+				client.flow.RecordClientRead(false)
+			}
+			f.runRound(Load{IsBusy: test.isBusy})
+			f.now += writeCost
+		}
+		if count := f.clock.Now / deferralDelay; count != test.expectedDeferralCount {
+			t.Errorf("%s: written after %s, expected %s", test.name, f.clock.Now, test.expectedDeferralCount*deferralDelay)
+		}
+	}
+}

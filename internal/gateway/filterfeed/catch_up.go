@@ -1,0 +1,113 @@
+package filterfeed
+
+import (
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// catchUpState is what a Subscription needs to find and scan the shards in which it is behind. A scan
+// exists only from its turn until its result, so a subscription that is behind in every shard holds few.
+type catchUpState struct {
+	// The uncheckedCount shards from nextIndex on, cyclically, may need a scan.
+	nextIndex, uncheckedCount int
+	// retries have failed at a replica, and are ready for the next.
+	retries fifo.Queue[*scan]
+	// unsent waits for room at its broker. The subscription starts no other meanwhile, so the
+	// subscriptions take turns there.
+	unsent *scan
+	// awaitedResultBytes is the estimate for the scans that a broker has or will get.
+	awaitedResultBytes int
+	selectivity        selectivity
+	// isScheduled is set while the subscription is in Feeds.runnable.
+	isScheduled bool
+}
+
+func (s *Subscription) isBehind(index int) bool {
+	return !s.cursors[index].isHeld && s.cursors[index].get().Compare(s.feed.shards[index].getHead()) < 0
+}
+
+func (s *Subscription) needsScan(index int) bool {
+	return s.cursors[index].state == cursorLive && s.isBehind(index)
+}
+
+// catchUp leads to a scan of a shard whose cursor is behind the feed, unless it has one.
+func (s *Subscription) catchUp(index int) {
+	if s.isConfirmed && s.needsScan(index) {
+		s.checkAllShards()
+	}
+}
+
+// catchUpTo is catchUp for a cursor that has missed a live span. One that has passed the span may be behind
+// the head too, but only by frames that the next sweep delivers.
+func (s *Subscription) catchUpTo(span wire.Span) {
+	if s.isClosed {
+		return
+	}
+	index := s.feed.partition.GetShardIndex(span.Shard)
+	if s.cursors[index].get().Compare(span.GetEnd()) < 0 {
+		s.catchUp(index)
+	}
+}
+
+// checkAllShards is catchUp for every shard, in constant time.
+func (s *Subscription) checkAllShards() {
+	s.uncheckedCount = len(s.cursors)
+	s.scheduleScan()
+}
+
+func (s *Subscription) canStartScan() bool {
+	hasRoom := s.unsent == nil && s.awaitedResultBytes < maxSubscriptionResultBytes
+	return hasRoom && s.canDeliver() && s.retries.Len()+s.uncheckedCount > 0
+}
+
+func (s *Subscription) scheduleScan() {
+	if !s.isScheduled && s.canStartScan() {
+		t := s.feed.tier
+		s.isScheduled = true
+		t.runnable.Push(s)
+		t.network.Schedule(&t.catchUpJob)
+	}
+}
+
+// takeNextScan returns nil if no shard needs a scan.
+func (s *Subscription) takeNextScan() *scan {
+	for s.retries.Len() > 0 {
+		sc := s.retries.Pop()
+		if s.isBehind(sc.shardIndex) {
+			return sc
+		}
+		s.cursors[sc.shardIndex].state = cursorLive
+	}
+	for s.uncheckedCount > 0 {
+		index := s.nextIndex
+		s.uncheckedCount--
+		s.nextIndex = (index + 1) % len(s.cursors)
+		if s.needsScan(index) {
+			s.cursors[index].state = cursorScanning
+			return &scan{subscription: s, shardIndex: index}
+		}
+	}
+	return nil
+}
+
+// runCatchUpStep delivers one scan's result, and lets one subscription start a scan.
+func (feeds *Feeds) runCatchUpStep() (hasMoreWork bool) {
+	if feeds.answered.Len() > 0 {
+		feeds.applyNextResult(feeds.answered.Pop())
+	}
+	if feeds.runnable.Len() > 0 {
+		feeds.runnable.Pop().startNextScan()
+	}
+	return feeds.answered.Len()+feeds.runnable.Len() > 0
+}
+
+func (s *Subscription) startNextScan() {
+	s.isScheduled = false
+	if !s.canStartScan() {
+		return
+	}
+	if sc := s.takeNextScan(); sc != nil {
+		sc.start()
+	}
+	s.scheduleScan()
+}
