@@ -52,6 +52,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.StringArrayVar(&serverOptions.NATSConfigLines, "nats-config", nil, "append a `LINE` to the configuration file of every NATS server; repeatable")
 	flags.IntVar(&serverOptions.Target.StreamCount, "nats-streams", 0, "JetStream streams over which the topics are spread (default: one per server)")
 	flags.BoolVar(&serverOptions.Target.PhonesUseSDK, "phone-sdk", false, "each of Hivelane's phones has a whole SDK connection, instead of the SDK's protocol core on a shared event loop")
+	flags.BoolVar(&serverOptions.Target.ServicesUseSDK, "service-sdk", false, "the same for Hivelane's services")
 	flags.BoolVar(&serverOptions.Target.PhonesUseMQTT, "mqtt", false, "Hivelane's phones use MQTT 5 instead of the SDK")
 	flags.Uint8Var(&serverOptions.Target.QoS, "mqtt-qos", 1, "QoS of MQTT publishes and subscriptions: 0 or 1")
 	flags.BoolVar(&serverOptions.UsesTLS, "tls", false, "start Hivelane or Mosquitto with TLS and generated credentials")

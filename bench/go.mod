@@ -7,7 +7,6 @@ replace github.com/hivelane/hivelane => ..
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/cespare/xxhash/v2 v2.3.0
-	github.com/eclipse/paho.golang v0.24.0
 	github.com/hivelane/hivelane v0.0.0-00010101000000-000000000000
 	github.com/nats-io/nats-server/v2 v2.15.3
 	github.com/nats-io/nats.go v1.56.0

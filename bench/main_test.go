@@ -107,13 +107,14 @@ func checkDeliveries(t *testing.T, result *report.Report) {
 
 func TestTargets(t *testing.T) {
 	for name, flags := range map[string][]string{
-		"hivelane with MQTT and TLS": append(listHivelaneFlags(t), "--mqtt", "--tls"),
-		"hivelane with MQTT QoS 0":   append(listHivelaneFlags(t), "--mqtt", "--mqtt-qos=0", "--combined=3"),
-		"hivelane with SDK phones":   append(listHivelaneFlags(t), "--phone-sdk"),
-		"nats-core":                  {"--target=nats-core", "--nats-servers=2"},
-		"nats-jetstream":             {"--target=nats-jetstream", "--nats-servers=3"},
-		"null":                       {"--target=null"},
-		"mosquitto":                  {"--target=mosquitto", "--tls"},
+		"hivelane with MQTT and TLS":  append(listHivelaneFlags(t), "--mqtt", "--tls"),
+		"hivelane with MQTT QoS 0":    append(listHivelaneFlags(t), "--mqtt", "--mqtt-qos=0", "--combined=3"),
+		"hivelane with TLS":           append(listHivelaneFlags(t), "--tls"),
+		"hivelane with the whole SDK": append(listHivelaneFlags(t), "--phone-sdk", "--service-sdk", "--tls"),
+		"nats-core":                   {"--target=nats-core", "--nats-servers=2"},
+		"nats-jetstream":              {"--target=nats-jetstream", "--nats-servers=3"},
+		"null":                        {"--target=null"},
+		"mosquitto":                   {"--target=mosquitto", "--tls"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

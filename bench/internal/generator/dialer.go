@@ -3,6 +3,7 @@ package generator
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -29,11 +30,12 @@ const (
 
 // dialer opens one client connection.
 type dialer struct {
-	generator *Generator
-	number    int
-	addresses []string
-	isPhone   bool
-	gate      *gate // nil unless the workload interferes with the socket
+	generator   *Generator
+	number      int
+	addresses   []string
+	isPhone     bool
+	gate        *gate                  // nil unless the workload interferes with the socket
+	tlsSessions tls.ClientSessionCache // nil without TLS
 	// recordReceiveLag is nil unless the connection is in the sample.
 	recordReceiveLag func(lag time.Duration)
 }
@@ -63,7 +65,11 @@ func (g *Generator) newDialer(doubled []string, owned share, index int, isPhone 
 	if g.weightedIndexes != nil {
 		first = g.weightedIndexes[first]
 	}
-	return &dialer{generator: g, number: number, addresses: doubled[first:][:count:count], isPhone: isPhone}
+	d := &dialer{generator: g, number: number, addresses: doubled[first:][:count:count], isPhone: isPhone}
+	if len(g.config.Target.CACertificate) > 0 {
+		d.tlsSessions = tls.NewLRUClientSessionCache(1)
+	}
+	return d
 }
 
 // connect retries until it succeeds, and returns nil if ctx ends first. It calls reportFailure once if the
@@ -71,7 +77,7 @@ func (g *Generator) newDialer(doubled []string, owned share, index int, isPhone 
 func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFailure func(error)) target.Connection {
 	g := d.generator
 	defer g.acquireSetupSlot(scheduled, g.connectSlots)()
-	options := target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, IsPhone: d.isPhone}
+	options := target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, IsPhone: d.isPhone, TLSSessions: d.tlsSessions}
 	if d.isPhone {
 		options.Keepalive = g.config.PhoneKeepalive
 	}

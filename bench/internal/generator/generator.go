@@ -1,6 +1,6 @@
 // Package generator drives one process's share of the clients of a workload, open loop.
 //
-// One goroutine, the pacer, fires every scheduled event from a heap; no client has a timer or a goroutine
+// One goroutine, the pacer, fires every scheduled event from one queue; no client has a timer or a goroutine
 // beyond those of its library. A process is meant to run with GOMAXPROCS=1: its goroutines then hand work
 // to each other without waking a thread, and one mutex for all state costs nothing. That mutex is never
 // held during a call into a client library. The path of a message allocates nothing outside the library.
@@ -20,6 +20,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 )
 
 const (
@@ -63,7 +64,7 @@ type Generator struct {
 
 	// These belong to the pacer's goroutine once it runs.
 	timer        *host.Timer
-	events       eventQueue
+	events       *eventQueue
 	dueConnects  fifo.Queue[action]
 	encoder      *payloadEncoder
 	setupActions []func(scheduled time.Duration)
@@ -97,7 +98,7 @@ func New(config Config, client target.Client) (*Generator, error) {
 	g := &Generator{
 		config: config, plan: plan, weightedIndexes: weightedIndexes, client: client, guarantees: client.GetGuarantees(),
 		connectSlots: make(chan struct{}, maxSetupConnects), subscribeSlots: make(chan struct{}, maxSetupSubscribes),
-		encoder: newPayloadEncoder(plan.Seed), statistics: NewStatistics(plan),
+		events: newEventQueue(plan.Begin), encoder: newPayloadEncoder(plan.Seed), statistics: NewStatistics(plan),
 	}
 	if g.timer, err = host.NewTimer(config.WaitMode); err != nil {
 		return nil, err
@@ -165,6 +166,11 @@ func allocateLog(expectedCount float64, bytesPerRecord int) []byte {
 	records := make([]byte, int(expectedCount*1.2+8)*bytesPerRecord)
 	host.TouchPages(records)
 	return records[:0]
+}
+
+// prefetchTail starts to load the end of a log.
+func prefetchTail(records []byte) {
+	prefetch.Slice(records[max(len(records)-1, 0):])
 }
 
 // Connect performs the setup: it returns once the initial clients are connected and subscribed, or at the first failure.

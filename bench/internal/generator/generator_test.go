@@ -178,17 +178,22 @@ func TestMessagePathAllocatesNothing(t *testing.T) {
 }
 
 func TestEventQueueSorts(t *testing.T) {
-	var queue eventQueue
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 1000 {
-		queue.push(time.Duration(random.IntN(300)), nil)
+	const start, eventCount = -2 * time.Second, 5000
+	queue, random := newEventQueue(start), rand.New(rand.NewPCG(1, 2))
+	// The delays range from within a slot to several turns of the wheel.
+	drawDelay := func() time.Duration { return time.Duration(random.Int64N(1 << random.IntN(34))) }
+	for range eventCount / 2 {
+		queue.push(start+drawDelay(), nil)
 	}
 	var times []time.Duration
-	for len(queue) > 0 {
+	for queue.getNextTime() != workload.Never {
 		times = append(times, queue.pop().time)
+		if len(times) <= eventCount/2 {
+			queue.push(times[len(times)-1]+drawDelay(), nil)
+		}
 	}
-	if len(times) != 1000 || !slices.IsSorted(times) {
-		t.Errorf("popped times = %v, expected 1000 in ascending order", times)
+	if len(times) != eventCount || !slices.IsSorted(times) {
+		t.Errorf("popped times = %v, expected %d in ascending order", times, eventCount)
 	}
 }
 

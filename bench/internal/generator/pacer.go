@@ -40,43 +40,6 @@ func (a action) fire(_, _ time.Duration) time.Duration {
 	return workload.Never
 }
 
-type event struct {
-	time   time.Duration
-	source eventSource
-}
-
-// eventQueue is a binary min-heap. container/heap would allocate per push and call through an interface per level.
-type eventQueue []event
-
-func (q *eventQueue) push(t time.Duration, source eventSource) {
-	if t == workload.Never {
-		return
-	}
-	*q = append(*q, event{})
-	events, index := *q, len(*q)-1
-	for ; index > 0 && events[(index-1)/2].time > t; index = (index - 1) / 2 {
-		events[index] = events[(index-1)/2]
-	}
-	events[index] = event{t, source}
-}
-
-func (q *eventQueue) pop() event {
-	first, last := (*q)[0], (*q)[len(*q)-1]
-	events, index := (*q)[:len(*q)-1], 0
-	for child := 1; child < len(events); child = 2*index + 1 {
-		if child+1 < len(events) && events[child+1].time < events[child].time {
-			child++
-		}
-		if events[child].time >= last.time {
-			break
-		}
-		events[index], index = events[child], child
-	}
-	(*q)[index] = last
-	*q = events
-	return first
-}
-
 // scheduleAction must be called before the start or on the pacer's goroutine.
 func (g *Generator) scheduleAction(t time.Duration, run func()) {
 	g.events.push(t, action{g, run})
@@ -89,9 +52,9 @@ func (g *Generator) scheduleConnect(t time.Duration, run func()) {
 
 // runPacer fires every event at its time. It returns after the last event, or once the timer is closed.
 func (g *Generator) runPacer() {
-	for len(g.events)+g.dueConnects.Len() > 0 {
+	for g.events.count+g.dueConnects.Len() > 0 {
 		now := g.readTime()
-		for batchEnd := now + maxBatchDuration; len(g.events) > 0 && g.events[0].time <= now && now < batchEnd; now = g.readTime() {
+		for batchEnd := now + maxBatchDuration; g.events.getNextTime() <= now && now < batchEnd; now = g.readTime() {
 			next := g.events.pop()
 			g.events.push(next.source.fire(next.time, now), next.source)
 		}
@@ -99,8 +62,8 @@ func (g *Generator) runPacer() {
 			g.dueConnects.Pop().fire(now, now)
 		}
 		deadline := now + minSleep
-		if g.dueConnects.Len() == 0 && len(g.events) > 0 {
-			deadline = max(deadline, g.events[0].time)
+		if g.dueConnects.Len() == 0 && g.events.count > 0 {
+			deadline = max(deadline, g.events.getNextTime())
 		}
 		if g.timer.WaitUntil(g.getOrigin()+deadline) != nil {
 			return

@@ -2,10 +2,12 @@ package generator
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/bench/internal/audit"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 )
 
 type publisherConnection struct {
@@ -111,6 +113,14 @@ func (p *publisher) selectTopic(t time.Duration) {
 	p.topicName = p.class.FormatTopic(p.getTopic(), p.generation)
 }
 
+func (p *publisher) prefetchFields() {
+	prefetch.Value(p)
+}
+
+func (p *publisher) prefetchTopicName() {
+	prefetch.Value(unsafe.StringData(p.topicName))
+}
+
 func (p *publisher) fire(scheduled, now time.Duration) time.Duration {
 	if scheduled >= p.generationEnd {
 		p.selectTopic(scheduled)
@@ -146,6 +156,21 @@ func (p *publisher) fire(scheduled, now time.Duration) time.Duration {
 		client.Publish(g.ctx, p.topicName, payload, pending)
 	}
 	return p.schedule.Time
+}
+
+// Prefetch implements target.Prefetcher. It takes no lock: a stale pointer only loads memory in vain.
+//
+//go:norace
+func (pending *pendingPublish) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.Value(pending)
+	case pending.publisher == nil:
+	case depth == 1:
+		prefetch.Value(pending.publisher)
+	default:
+		prefetchTail(pending.publisher.log.Records)
+	}
 }
 
 // Complete implements target.Completion.

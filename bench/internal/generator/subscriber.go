@@ -252,13 +252,20 @@ func (s *subscription) advance(position target.Position) bool {
 	return true
 }
 
-// Prefetch implements target.Handler. It takes no lock: a stale pointer only loads memory in vain.
+// Prefetch implements target.Prefetcher. It takes no lock: a stale pointer only loads memory in vain.
 //
 //go:norace
-func (a *attachment) Prefetch() {
-	prefetch.Value(a.subscriber)
-	prefetch.Value(a.connection)
-	prefetch.Value(a.subscription)
+func (a *attachment) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.Value(a)
+	case depth == 1:
+		prefetch.Value(a.subscriber)
+		prefetch.Value(a.connection)
+		prefetch.Value(a.subscription)
+	case a.subscription != nil:
+		prefetchTail(a.subscription.log.Records)
+	}
 }
 
 // HandleMessage implements target.Handler.

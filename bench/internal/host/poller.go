@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// eventsPerWait bounds the time between two turns of the other goroutines to about half a millisecond.
-const eventsPerWait = 64
+// EventsPerWait bounds the time between two turns of the other goroutines to about half a millisecond.
+const EventsPerWait = 64
 
 // Poller watches many sockets for one goroutine, with an edge-triggered epoll instance.
 type Poller struct {
@@ -20,7 +20,7 @@ type Poller struct {
 	connection syscall.RawConn
 	// yield parks until the scheduler has polled the network, which Gosched would not wait for.
 	yield      *Timer
-	events     [eventsPerWait]unix.EpollEvent
+	events     [EventsPerWait]unix.EpollEvent
 	eventCount int
 	takeEvents func(uintptr) bool
 }
@@ -33,7 +33,7 @@ func NewPoller() (*Poller, error) {
 	}
 	p := &Poller{descriptor: descriptor}
 	p.takeEvents = func(uintptr) bool {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), eventsPerWait, 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&p.events)), EventsPerWait, 0, 0, 0)
 		p.eventCount = max(int(count), 0)
 		return p.eventCount > 0 || errno == unix.EINTR
 	}
@@ -45,12 +45,16 @@ func NewPoller() (*Poller, error) {
 }
 
 // WaitForEvents lets the other goroutines run, and returns events that are valid until the next call.
-func (p *Poller) WaitForEvents() ([]unix.EpollEvent, error) {
-	err := errors.Join(p.yield.WaitUntil(0), p.connection.Read(p.takeEvents))
+// With mayBlock, it returns at least one.
+func (p *Poller) WaitForEvents(mayBlock bool) ([]unix.EpollEvent, error) {
+	if err := p.yield.WaitUntil(0); err != nil || !mayBlock {
+		return p.TakeEvents(), err
+	}
+	err := p.connection.Read(p.takeEvents)
 	return p.events[:p.eventCount], err
 }
 
-// TakeEvents is WaitForEvents without the wait.
+// TakeEvents returns the events that are ready, without letting other goroutines run.
 func (p *Poller) TakeEvents() []unix.EpollEvent {
 	p.takeEvents(0)
 	return p.events[:p.eventCount]

@@ -1,7 +1,6 @@
 package target
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -11,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/hivelane/hivelane/internal/base/textfile"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
 // The names of the targets.
@@ -33,9 +33,9 @@ type Config struct {
 	Name string
 	// StreamCount is the number of JetStream streams over which the topics are spread.
 	StreamCount int
-	// PhonesUseSDK gives each of Hivelane's phones a client.Conn instead of a share of an event loop. It doubles
-	// the generator's cost per message, so it is for measuring the SDK (journal/benchmark-generator.md).
-	PhonesUseSDK bool
+	// PhonesUseSDK and ServicesUseSDK give each of those clients a client.Conn instead of a share of an event loop.
+	// That doubles the generator's cost per message, so they are for measuring the SDK (journal/benchmark-generator.md).
+	PhonesUseSDK, ServicesUseSDK bool
 	// PhonesUseMQTT makes Hivelane's phones use MQTT 5 instead of the SDK.
 	PhonesUseMQTT bool
 	QoS           uint8
@@ -68,21 +68,21 @@ func NewClient(config Config) (Client, error) {
 			return nil, errors.New("the CA file has no PEM certificate")
 		}
 	}
+	native := hivelaneClient{tlsConfig, config.Token, config.PhonesUseSDK, config.ServicesUseSDK}
 	switch config.Name {
 	case Hivelane:
-		sdk := hivelaneClient{tlsConfig, config.Token, config.PhonesUseSDK}
 		if config.PhonesUseMQTT {
-			return mixedClient{mqttClient{tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: config.QoS > 0}, sdk}, nil
+			return mixedClient{&mqttClient{version: packet.Version5, tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: true}, native}, nil
 		}
-		return sdk, nil
+		return native, nil
 	case Null:
-		return nullClient{hivelaneClient{phonesUseSDK: config.PhonesUseSDK}}, nil
+		return nullClient{native}, nil
 	case NATSCore:
 		return natsClient{}, nil
 	case NATSJetStream:
 		return jetStreamClient{config.StreamCount}, nil
 	case Mosquitto:
-		return mqttClient{tlsConfig: tlsConfig, qos: config.QoS}, nil
+		return &mqttClient{version: packet.Version5, tlsConfig: tlsConfig, qos: config.QoS}, nil
 	case Floor:
 		return floorClient{}, nil
 	}
@@ -113,14 +113,8 @@ func (c mixedClient) GetGuarantees() Guarantees {
 	return c.phones.GetGuarantees()
 }
 
-// dialSecurely adds TLS to dial unless config is nil. The handshake happens with the first read or write.
-func dialSecurely(ctx context.Context, dial DialFunc, address string, config *tls.Config) (net.Conn, error) {
-	socket, err := dial(ctx, address)
-	if err != nil || config == nil {
-		return socket, err
-	}
-	hostName, _, _ := net.SplitHostPort(address) // The dial has parsed it.
+func addServerName(config *tls.Config, address string) *tls.Config {
 	config = config.Clone()
-	config.ServerName = cmp.Or(config.ServerName, hostName)
-	return tls.Client(socket, config), nil
+	config.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed it.
+	return config
 }

@@ -35,13 +35,13 @@ type floorConnection struct {
 func (c *floorConnection) Publish(_ context.Context, topic string, payload []byte, completion Completion) {
 	c.frame = append(floor.AppendHeader(c.frame[:0], topic, len(payload)), payload...)
 	c.output.waitForSpace()
-	_, _ = c.output.Write(c.frame)
+	c.output.queueBytes(c.frame)
 	completion.Complete(Acknowledged, Position{})
 }
 
 func (c *floorConnection) Subscribe(ctx context.Context, topic string, _ *Position, handler Handler) (Subscription, error) {
 	defer context.AfterFunc(ctx, c.Close)()
-	_, _ = c.output.Write(floor.AppendHeader(nil, topic, 0))
+	c.output.queueBytes(floor.AppendHeader(nil, topic, 0))
 	scanner := floor.NewScanner(c.socket, floorBufferBytes)
 	if !scanner.Scan() {
 		return Subscription{}, errors.Join(errors.New("the writer did not confirm"), scanner.Err())

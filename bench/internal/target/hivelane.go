@@ -12,9 +12,9 @@ import (
 )
 
 type hivelaneClient struct {
-	tlsConfig    *tls.Config
-	token        string
-	phonesUseSDK bool
+	tlsConfig                    *tls.Config
+	token                        string
+	phonesUseSDK, servicesUseSDK bool
 }
 
 func (hivelaneClient) GetGuarantees() Guarantees {
@@ -22,10 +22,14 @@ func (hivelaneClient) GetGuarantees() Guarantees {
 }
 
 func (c hivelaneClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
-	if options.IsPhone && options.DialPolled != nil && c.tlsConfig == nil && !c.phonesUseSDK {
-		return connectPhone(ctx, options, c.token)
+	tlsConfig, usesSDK := options.addTLSSessions(c.tlsConfig), c.servicesUseSDK
+	if options.IsPhone {
+		usesSDK = c.phonesUseSDK
 	}
-	settings := []client.Option{client.WithDialer(preferFirstAddress(options)), client.WithTLS(c.tlsConfig), client.WithToken(c.token)}
+	if !usesSDK && options.DialPolled != nil {
+		return connectCoreClient(ctx, options, tlsConfig, c.token)
+	}
+	settings := []client.Option{client.WithDialer(preferFirstAddress(options)), client.WithTLS(tlsConfig), client.WithToken(c.token)}
 	if options.Keepalive > 0 {
 		settings = append(settings, client.WithKeepalive(options.Keepalive))
 	}

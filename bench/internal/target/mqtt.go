@@ -1,22 +1,19 @@
 package target
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
+	"unsafe"
 
-	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
@@ -24,58 +21,72 @@ const (
 	mqttDefaultKeepalive = 30 * time.Second
 	mqttConnectTimeout   = 5 * time.Second
 	mqttReconnectWait    = 50 * time.Millisecond
-	mqttPhoneBufferBytes = 2 << 10
-	mqttBufferBytes      = 64 << 10
-	// mqttRetainNever asks for no retained message on subscribe.
-	mqttRetainNever = 2
-	mqttGapTopic    = "$hivelane/gap"
+	mqttGapTopic         = "$hivelane/gap"
 )
 
-// mqttClient is an MQTT 5 client. Paho's own client reports the outcome of a publish only by blocking its
-// caller, which would either close the loop or reorder a publisher's messages. Paho's codec allocates so
-// much that it would limit the run, so it encodes only the requests that are not per message.
+// mqttClient is an MQTT client on the eventLoop. Paho's client reports the outcome of a publish only by blocking
+// its caller, which would either close the loop or reorder a publisher's messages, and its codec allocates so
+// much that it would limit the run.
 //
 // Sessions are clean. A publish that is in flight when the connection fails is unknown. With Hivelane's
 // positions, each subscription then resumes after its last message.
 type mqttClient struct {
+	version      packet.Version
 	tlsConfig    *tls.Config
 	token        string
 	qos          uint8
 	hasPositions bool
+	// mapTopic, if set, returns the name that the server gets for a topic.
+	mapTopic func(topic string) string
 }
 
-func (c mqttClient) GetGuarantees() Guarantees {
-	if c.hasPositions {
+// GetGuarantees ignores the positions of QoS 0, since a publisher learns none to compare them with.
+func (c *mqttClient) GetGuarantees() Guarantees {
+	if c.hasPositions && c.qos > 0 {
 		return Guarantees{Numbering: Consecutive, CanResume: true}
 	}
 	return Guarantees{Numbering: Unnumbered}
 }
 
-type mqttConnection struct {
-	mqttClient
-	options ConnectOptions
-	// clientID is the same after a reconnect, since a server orders publishes per client ID.
-	clientID string
-	ctx      context.Context
-	cancel   context.CancelFunc
-	// hasReceived is cleared by each ping.
-	hasReceived atomic.Bool
+// mqttStream is a loopSocket or a dialedStream.
+type mqttStream interface {
+	isWritable() bool
+	write(data []byte)
+	getError() error
+	close()
+}
 
-	mutex         sync.Mutex   // Guards the fields below and the subscriptions.
-	output        *outputQueue // nil while reconnecting
-	canPublish    sync.Cond    // signals a free slot or a failure
+type mqttConnection struct {
+	loopEntry
+	settings *mqttClient
+	// stream is nil between two attempts, and isEstablished is true from its CONNACK on.
+	stream        mqttStream
+	isEstablished bool
+	isClosed      bool
+	// hasReceived is cleared by each ping.
+	hasReceived bool
+	// timerDeadline is that of the next attempt, of the CONNACK or of the next ping.
+	timerDeadline time.Duration
+	output        []byte
+	// deferredBytes is the size of output if it has only a phone's PUBACKs.
+	deferredBytes int
+
 	maxInFlight   int
 	lastPacketID  uint16
 	publishes     map[uint16]Completion
 	subscribes    map[uint16]*mqttSubscription
 	subscriptions map[string]*mqttSubscription
-	// lastDelivered saves a phone the cache misses of a lookup in subscriptions.
-	lastDelivered *mqttSubscription
-}
+	// latest saves a phone the cache misses of a lookup in subscriptions. latestRoute is its route.
+	latest      *mqttSubscription
+	latestRoute messageRoute
 
-type mqttSocket struct {
-	output  *outputQueue
-	scanner *bufio.Scanner
+	options   ConnectOptions
+	tlsConfig *tls.Config
+	// clientID is the same after a reconnect, since a server orders publishes per client ID.
+	clientID     string
+	attemptCount int
+	// connected receives the result of Connect, and is nil afterwards.
+	connected chan error
 }
 
 type mqttSubscription struct {
@@ -87,122 +98,91 @@ type mqttSubscription struct {
 	start     Position
 }
 
-func (c mqttClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
+func (c *mqttClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
 	options.Keepalive = min(max(cmp.Or(options.Keepalive, mqttDefaultKeepalive), time.Second), math.MaxUint16*time.Second)
+	connected := make(chan error, 1)
 	m := &mqttConnection{
-		mqttClient: c, options: options, clientID: rand.Text(), publishes: map[uint16]Completion{},
-		subscribes: map[uint16]*mqttSubscription{}, subscriptions: map[string]*mqttSubscription{},
+		settings: c, options: options, tlsConfig: options.addTLSSessions(c.tlsConfig), clientID: rand.Text(), connected: connected,
+		publishes: map[uint16]Completion{}, subscribes: map[uint16]*mqttSubscription{}, subscriptions: map[string]*mqttSubscription{},
 	}
-	m.canPublish.L = &m.mutex
 	var err error
-	for index, address := range options.Addresses {
-		var socket mqttSocket
-		if socket, err = m.openSocket(ctx, address); err == nil {
-			m.ctx, m.cancel = context.WithCancel(context.Background())
-			go m.serveSockets(socket, index)
-			return m, nil
-		}
+	if m.loopEntry, err = newLoopEntry(m); err != nil {
+		return nil, err
 	}
-	return nil, err
+	m.callClient(func(time.Duration) {})
+	if err := waitForResult(ctx, connected); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
 }
 
-// openSocket connects, and repeats the subscribes.
-func (m *mqttConnection) openSocket(ctx context.Context, address string) (mqttSocket, error) {
-	ctx, cancel := context.WithTimeout(ctx, mqttConnectTimeout)
-	defer cancel()
-	socket, err := dialSecurely(ctx, m.options.Dial, address, m.tlsConfig)
-	if err != nil {
-		return mqttSocket{}, err
-	}
-	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	connect := &packets.Connect{
-		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: m.clientID, CleanStart: true, KeepAlive: uint16(m.options.Keepalive / time.Second),
-		PasswordFlag: m.token != "", Password: []byte(m.token), Properties: &packets.Properties{},
-	}
-	if m.hasPositions {
-		connect.Properties.User = []packets.User{{Key: "positions", Value: "true"}}
-	}
-	output := newOutputQueue(socket)
-	sendPacket(output, connect)
-	scanner, bufferBytes := bufio.NewScanner(socket), mqttBufferBytes
-	if m.options.IsPhone {
-		bufferBytes = mqttPhoneBufferBytes
-	}
-	scanner.Buffer(make([]byte, bufferBytes), math.MaxInt32)
-	scanner.Split(splitPacket)
-	reply, _ := readPacket(scanner)
-	if reply.Type != packet.TypeConnack || len(reply.Body) < 2 || packet.Reason(reply.Body[1]).IsFailure() {
-		socket.Close()
-		return mqttSocket{}, errors.Join(fmt.Errorf("CONNECT was answered with packet type %d and body %q", reply.Type, reply.Body), scanner.Err())
-	}
-	properties, _ := splitProperties(reply.Body, 2)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	// Half of the packet identifiers stay free for subscribes.
-	m.output, m.maxInFlight = output, int(min(properties.GetInteger(packet.ReceiveMaximum, math.MaxUint16), math.MaxUint16/2))
-	for _, s := range m.subscriptions {
-		m.sendSubscribe(s)
-	}
-	return mqttSocket{output, scanner}, nil
+func (m *mqttConnection) prefetchState() {
+	prefetch.Value(m)
 }
 
-// sendPacket closes the socket if the packet cannot be encoded.
-func sendPacket(output *outputQueue, request io.WriterTo) {
-	if _, err := request.WriteTo(output); err != nil {
-		output.socket.Close()
+func (m *mqttConnection) poll(now time.Duration) time.Duration {
+	if m.isClosed {
+		return stream.Never
+	}
+	if now >= m.timerDeadline {
+		m.handleTimer(now)
+	}
+	if m.stream == nil {
+		return m.timerDeadline
+	}
+	isDeferred := m.isQueued && len(m.output) == m.deferredBytes
+	if len(m.output) > 0 && !isDeferred && m.stream.isWritable() {
+		m.stream.write(m.output)
+		m.output, m.deferredBytes = m.output[:0], 0
+	}
+	if err := m.stream.getError(); err != nil {
+		m.handleFailure(now, err)
+	}
+	return m.timerDeadline
+}
+
+func (m *mqttConnection) handleTimer(now time.Duration) {
+	switch {
+	case m.stream == nil:
+		m.openStream(now)
+	case !m.isEstablished:
+		m.handleFailure(now, fmt.Errorf("no CONNACK within %v", mqttConnectTimeout))
+	case !m.hasReceived:
+		m.handleFailure(now, fmt.Errorf("no answer to a ping within %v", m.options.Keepalive))
+	default:
+		m.hasReceived, m.timerDeadline = false, now+m.options.Keepalive
+		m.output = appendPacket(m.output, packet.TypePingreq, 0, nil)
 	}
 }
 
-func (m *mqttConnection) serveSockets(socket mqttSocket, addressIndex int) {
-	for {
-		m.serveSocket(socket)
-		m.failPublishes()
-		for socket.output = nil; socket.output == nil; {
-			select {
-			case <-m.ctx.Done():
-				return
-			case <-time.After(mqttReconnectWait):
-			}
-			addressIndex = (addressIndex + 1) % len(m.options.Addresses)
-			socket, _ = m.openSocket(m.ctx, m.options.Addresses[addressIndex]) // The report shows the outage as a pause.
-		}
+func (m *mqttConnection) openStream(now time.Duration) {
+	address := m.options.Addresses[m.attemptCount%len(m.options.Addresses)]
+	m.attemptCount++
+	m.timerDeadline, m.output = now+mqttConnectTimeout, m.appendConnect(nil)
+	if m.options.DialPolled == nil {
+		m.stream = startDialedStream(m, address)
+		return
 	}
+	socket := &loopSocket{owner: &m.loopEntry, handler: m}
+	m.stream = socket
+	socket.open(m.options.DialPolled, address, m.tlsConfig)
 }
 
-// serveSocket returns when the socket fails, or when nothing answers a ping within the keepalive.
-func (m *mqttConnection) serveSocket(socket mqttSocket) {
-	output, keepalive := socket.output, m.options.Keepalive
-	defer output.socket.Close()
-	defer context.AfterFunc(m.ctx, func() { output.socket.Close() })()
-	var pinger *time.Timer
-	m.hasReceived.Store(true)
-	m.mutex.Lock()
-	pinger = time.AfterFunc(keepalive, func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		switch {
-		case m.output != output:
-		case !m.hasReceived.Swap(false):
-			go output.socket.Close() // Closing a TLS stream can block.
-		default:
-			sendPacket(output, &packets.Pingreq{})
-			pinger.Reset(keepalive)
-		}
-	})
-	m.mutex.Unlock()
-	defer pinger.Stop()
-	m.readPackets(socket.scanner)
-}
-
-func (m *mqttConnection) failPublishes() {
-	m.mutex.Lock()
-	publishes := m.publishes
-	m.output, m.publishes = nil, map[uint16]Completion{}
-	clear(m.subscribes)
-	m.canPublish.Broadcast()
-	m.mutex.Unlock()
-	for _, completion := range publishes {
+// handleFailure ends Connect once every address has failed. Later, the report shows the outage as a pause.
+func (m *mqttConnection) handleFailure(now time.Duration, err error) {
+	if m.stream != nil {
+		m.stream.close()
+	}
+	m.stream, m.isEstablished, m.output, m.deferredBytes, m.timerDeadline = nil, false, nil, 0, now+mqttReconnectWait
+	for _, completion := range m.publishes {
 		completion.Complete(Unknown, Position{})
+	}
+	clear(m.publishes)
+	clear(m.subscribes)
+	if m.connected != nil && m.attemptCount >= len(m.options.Addresses) {
+		m.connected <- err
+		m.connected, m.isClosed = nil, true
 	}
 }
 
@@ -215,80 +195,76 @@ func (m *mqttConnection) allocatePacketID() uint16 {
 	}
 }
 
+func (c *mqttClient) getServerTopic(topic string) string {
+	if c.mapTopic == nil {
+		return topic
+	}
+	return c.mapTopic(topic)
+}
+
 // Publish counts a QoS 0 publish as acknowledged once it is queued.
 func (m *mqttConnection) Publish(_ context.Context, topic string, payload []byte, completion Completion) {
-	m.mutex.Lock()
-	for len(m.publishes) >= m.maxInFlight {
-		m.canPublish.Wait()
+	m.loop.mutex.Lock()
+	defer m.loop.mutex.Unlock()
+	for m.isEstablished && (len(m.publishes) >= m.maxInFlight || len(m.output) > maxQueuedBytes) {
+		m.loop.hasPolled.Wait()
 	}
-	output := m.output
-	if output != nil {
-		request := packet.Publish{Topic: []byte(topic), Payload: payload, QoS: m.qos}
-		if m.qos > 0 {
-			request.PacketID = m.allocatePacketID()
-			m.publishes[request.PacketID] = completion
-		}
-		output.append(func(buffer []byte) []byte { return request.Append(buffer, packet.Version5) })
-	}
-	m.mutex.Unlock()
-	if output == nil {
+	if !m.isEstablished {
 		completion.Complete(Refused, Position{})
-	} else if m.qos == 0 {
-		output.waitForSpace()
+		return
+	}
+	topic = m.settings.getServerTopic(topic)
+	request := packet.Publish{Topic: unsafe.Slice(unsafe.StringData(topic), len(topic)), Payload: payload, QoS: m.settings.qos}
+	if request.QoS > 0 {
+		request.PacketID = m.allocatePacketID()
+		m.publishes[request.PacketID] = completion
+	} else {
 		completion.Complete(Acknowledged, Position{})
+	}
+	m.output = request.Append(m.output, m.settings.version)
+	if m.options.IsPhone {
+		m.pollClient(host.ReadClock())
+	} else {
+		m.queuePoll()
 	}
 }
 
 func (m *mqttConnection) Subscribe(ctx context.Context, topic string, after *Position, handler Handler) (Subscription, error) {
 	confirmed := make(chan error, 1)
-	s := &mqttSubscription{topic: topic, handler: handler, confirmed: confirmed}
+	s := &mqttSubscription{topic: m.settings.getServerTopic(topic), handler: handler, confirmed: confirmed}
 	if after != nil {
 		s.cursor = *after
 	}
-	m.mutex.Lock()
-	m.subscriptions[topic], m.lastDelivered = s, nil
-	if m.output != nil {
-		m.sendSubscribe(s)
+	m.callClient(func(time.Duration) {
+		m.subscriptions[s.topic], m.latest, m.latestRoute = s, s, messageRoute{receiver: handler}
+		if m.isEstablished {
+			m.queueSubscribe(s)
+		}
+	})
+	unsubscribe := func() { m.callClient(func(time.Duration) { m.unsubscribe(s) }) }
+	if err := waitForResult(ctx, confirmed); err != nil {
+		unsubscribe()
+		return Subscription{}, fmt.Errorf("wait for SUBACK: %w", err)
 	}
-	m.mutex.Unlock()
-	var err error
-	select {
-	case err = <-confirmed:
-	case <-ctx.Done():
-		err = fmt.Errorf("wait for SUBACK: %w", ctx.Err())
-	}
-	if err != nil {
-		m.unsubscribe(s)
-		return Subscription{}, err
-	}
-	return Subscription{Start: s.start, Close: func() { m.unsubscribe(s) }}, nil
-}
-
-func (m *mqttConnection) sendSubscribe(s *mqttSubscription) {
-	request := &packets.Subscribe{
-		PacketID: m.allocatePacketID(), Properties: &packets.Properties{},
-		Subscriptions: []packets.SubOptions{{Topic: s.topic, QoS: m.qos, RetainHandling: mqttRetainNever}},
-	}
-	if s.cursor != (Position{}) {
-		request.Properties.User = []packets.User{{Key: "after", Value: client.Position(s.cursor).String()}}
-	}
-	m.subscribes[request.PacketID] = s
-	sendPacket(m.output, request)
+	return Subscription{Start: s.start, Close: unsubscribe}, nil
 }
 
 func (m *mqttConnection) unsubscribe(s *mqttSubscription) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	if m.subscriptions[s.topic] != s {
 		return
 	}
 	delete(m.subscriptions, s.topic)
-	m.lastDelivered = nil
-	if m.output != nil {
-		sendPacket(m.output, &packets.Unsubscribe{PacketID: m.allocatePacketID(), Topics: []string{s.topic}, Properties: &packets.Properties{}})
+	if m.latest == s {
+		m.latest = nil
+	}
+	if m.isEstablished {
+		m.queueUnsubscribe(s)
 	}
 }
 
 func (m *mqttConnection) Close() {
-	m.cancel()
+	m.callClient(func(now time.Duration) {
+		m.handleFailure(now, errors.New("the connection was closed"))
+		m.isClosed = true
+	})
 }

@@ -1,40 +1,24 @@
 package target
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
-// splitPacket is a bufio.SplitFunc.
-func splitPacket(data []byte, _ bool) (advance int, token []byte, err error) {
-	_, packetBytes, failure := packet.Split(data, math.MaxInt32)
-	if failure != nil {
-		return 0, nil, failure
-	}
-	if packetBytes == 0 {
-		return 0, nil, nil
-	}
-	return packetBytes, data[:packetBytes], nil
-}
-
-// readPacket returns a packet that is valid until the next call.
-func readPacket(scanner *bufio.Scanner) (next packet.Packet, isRead bool) {
-	if isRead = scanner.Scan(); isRead {
-		next, _, _ = packet.Split(scanner.Bytes(), math.MaxInt32) // splitPacket has checked it.
-	}
-	return next, isRead
-}
-
 // splitProperties returns the properties that start at offset, and the bytes after them. A short packet has neither.
-func splitProperties(body []byte, offset int) (properties packet.Properties, rest []byte) {
+func (c *mqttClient) splitProperties(body []byte, offset int) (properties packet.Properties, rest []byte) {
 	rest = body[min(offset, len(body)):]
+	if c.version != packet.Version5 {
+		return nil, rest
+	}
 	length, lengthBytes := binary.Uvarint(rest)
 	if lengthBytes <= 0 || length > uint64(len(rest)-lengthBytes) {
 		return nil, nil
@@ -60,28 +44,69 @@ func findPosition(properties packet.Properties) (position Position) {
 	return position
 }
 
-// readPackets returns when the socket fails or a packet is malformed.
-func (m *mqttConnection) readPackets(scanner *bufio.Scanner) {
-	var delivery packet.Publish
+func (m *mqttConnection) appendRoutes(routes []*messageRoute, _ []byte) []*messageRoute {
+	prefetch.Value(m.latest)
+	prefetch.Slice(m.output[:min(cap(m.output), 1)])
+	return append(routes, &m.latestRoute)
+}
+
+func (m *mqttConnection) handleData(now time.Duration, data []byte) (consumedBytes int) {
+	m.hasReceived = true
 	for {
-		next, isRead := readPacket(scanner)
-		if !isRead {
-			return
-		}
-		m.hasReceived.Store(true)
+		next, packetBytes, malformed := packet.Split(data[consumedBytes:], math.MaxInt32)
+		var err error
 		switch {
-		case next.Type == packet.TypePublish:
-			if delivery.Decode(next, packet.Version5) != nil {
-				return
-			}
-			m.handleDelivery(&delivery)
-		case len(next.Body) < 2:
-		case next.Type == packet.TypePuback:
-			m.handleAcknowledgment(next.Body)
-		case next.Type == packet.TypeSuback:
-			m.handleConfirmation(next.Body)
+		case malformed != nil:
+			err = malformed
+		case packetBytes == 0:
+			return consumedBytes
+		default:
+			err = m.handlePacket(now, next)
 		}
+		if err != nil {
+			m.handleFailure(now, err)
+			return len(data)
+		}
+		consumedBytes += packetBytes
 	}
+}
+
+func (m *mqttConnection) handlePacket(now time.Duration, next packet.Packet) error {
+	switch {
+	case !m.isEstablished:
+		return m.handleConnack(now, next)
+	case next.Type == packet.TypePublish:
+		var delivery packet.Publish
+		if malformed := delivery.Decode(next, m.settings.version); malformed != nil {
+			return malformed
+		}
+		m.handleDelivery(&delivery)
+	case len(next.Body) < 2:
+	case next.Type == packet.TypePuback:
+		m.handleAcknowledgment(next.Body)
+	case next.Type == packet.TypeSuback:
+		m.handleConfirmation(next.Body)
+	}
+	return nil
+}
+
+// handleConnack repeats the subscribes.
+func (m *mqttConnection) handleConnack(now time.Duration, reply packet.Packet) error {
+	if reply.Type != packet.TypeConnack || len(reply.Body) < 2 || packet.Reason(reply.Body[1]) != packet.ReasonSuccess {
+		return fmt.Errorf("CONNECT was answered with packet type %d and body %q", reply.Type, reply.Body)
+	}
+	properties, _ := m.settings.splitProperties(reply.Body, 2)
+	// Half of the packet identifiers stay free for subscribes.
+	m.maxInFlight = int(min(properties.GetInteger(packet.ReceiveMaximum, math.MaxUint16), math.MaxUint16/2))
+	m.isEstablished, m.timerDeadline = true, now+m.options.Keepalive
+	for _, s := range m.subscriptions {
+		m.queueSubscribe(s)
+	}
+	if m.connected != nil {
+		m.connected <- nil
+		m.connected = nil
+	}
+	return nil
 }
 
 func (m *mqttConnection) handleAcknowledgment(body []byte) {
@@ -89,15 +114,12 @@ func (m *mqttConnection) handleAcknowledgment(body []byte) {
 	if len(body) > 2 {
 		reason = packet.Reason(body[2])
 	}
-	m.mutex.Lock()
 	completion := m.publishes[packetID]
 	delete(m.publishes, packetID)
-	m.canPublish.Signal()
-	m.mutex.Unlock()
 	switch {
 	case completion == nil:
 	case !reason.IsFailure():
-		properties, _ := splitProperties(body, 3)
+		properties, _ := m.settings.splitProperties(body, 3)
 		completion.Complete(Acknowledged, findPosition(properties))
 	case reason == packet.ReasonUnspecified:
 		completion.Complete(Unknown, Position{})
@@ -109,11 +131,10 @@ func (m *mqttConnection) handleAcknowledgment(body []byte) {
 func (m *mqttConnection) handleConfirmation(body []byte) {
 	var err error
 	packetID := binary.BigEndian.Uint16(body)
-	properties, reasons := splitProperties(body, 2)
+	properties, reasons := m.settings.splitProperties(body, 2)
 	if len(reasons) != 1 || packet.Reason(reasons[0]).IsFailure() {
 		err = fmt.Errorf("SUBACK has reason codes %#x", reasons)
 	}
-	m.mutex.Lock()
 	s := m.subscribes[packetID]
 	delete(m.subscribes, packetID)
 	if s != nil && s.confirmed != nil {
@@ -121,7 +142,6 @@ func (m *mqttConnection) handleConfirmation(body []byte) {
 		s.confirmed <- err
 		s.cursor, s.confirmed, err = s.start, nil, nil
 	}
-	m.mutex.Unlock()
 	if s != nil && err != nil {
 		s.handler.HandleFailure(err)
 	}
@@ -141,25 +161,19 @@ func (m *mqttConnection) handleDelivery(delivery *packet.Publish) {
 	if isGap {
 		topic, position = parseGapNotice(delivery.Payload)
 	}
-	m.mutex.Lock()
 	if delivery.QoS > 0 {
-		m.output.append(func(buffer []byte) []byte {
-			return (&packet.Answer{Type: packet.TypePuback, PacketID: delivery.PacketID}).Append(buffer, packet.Version5)
-		})
+		m.queueAcknowledgment(delivery.PacketID)
 	}
-	s := m.lastDelivered
+	s := m.latest
 	if s == nil || s.topic != string(topic) {
 		s = m.subscriptions[string(topic)]
-		m.lastDelivered = s
 	}
 	// A message that precedes the SUBACK belongs to an earlier subscription to the topic.
 	if s == nil || s.confirmed != nil {
-		m.mutex.Unlock()
 		return
 	}
 	previous := s.cursor
 	s.cursor = position
-	m.mutex.Unlock()
 	if isGap {
 		s.handler.HandleNotice(previous, Position{Epoch: position.Epoch, Sequence: position.Sequence + 1})
 	} else {

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// maxQueuedBytes is the size of an outputQueue above which waitForSpace blocks.
+// maxQueuedBytes is the size of unsent output above which a publish waits.
 const maxQueuedBytes = 16 << 20
 
 // outputQueue coalesces the writes to a socket as the client libraries do: a goroutine exists only while
@@ -35,17 +35,11 @@ func (q *outputQueue) waitForSpace() {
 	}
 }
 
-// Write neither blocks nor fails.
-func (q *outputQueue) Write(data []byte) (int, error) {
-	q.append(func(buffer []byte) []byte { return append(buffer, data...) })
-	return len(data), nil
-}
-
-// append queues the bytes that encode appends to buffer.
-func (q *outputQueue) append(encode func(buffer []byte) []byte) {
+// queueBytes neither blocks nor fails.
+func (q *outputQueue) queueBytes(data []byte) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.queued = encode(q.queued)
+	q.queued = append(q.queued, data...)
 	if !q.isWriting {
 		q.isWriting = true
 		go q.runWriter()

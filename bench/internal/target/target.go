@@ -5,6 +5,7 @@ package target
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
@@ -56,6 +57,7 @@ const (
 // Completion receives the outcome of one publish, on any goroutine.
 type Completion interface {
 	Complete(outcome Outcome, position Position)
+	Prefetcher
 }
 
 // Handler receives the events of one subscription, one at a time and possibly before Subscribe returns.
@@ -66,9 +68,17 @@ type Handler interface {
 	HandleNotice(after, next Position)
 	// HandleFailure reports that the product ended the subscription.
 	HandleFailure(err error)
-	// Prefetch starts to load the memory that HandleMessage needs.
-	Prefetch()
+	Prefetcher
 }
+
+// Prefetcher is a receiver whose memory is probably out of the cache.
+type Prefetcher interface {
+	// Prefetch starts to load the memory that the next event reaches through depth pointers. It is called for
+	// each depth below prefetchDepthCount in turn, and dereferences only what the earlier calls have loaded.
+	Prefetch(depth int)
+}
+
+const prefetchDepthCount = 3
 
 // Subscription is a confirmed subscription.
 type Subscription struct {
@@ -111,6 +121,16 @@ type ConnectOptions struct {
 	IsPhone    bool
 	// Keepalive is 0 for the library's default.
 	Keepalive time.Duration
+	// TLSSessions, if set, lets the connection resume the TLS session of the same client's previous one.
+	TLSSessions tls.ClientSessionCache
+}
+
+// addTLSSessions returns nil if config is nil.
+func (o *ConnectOptions) addTLSSessions(config *tls.Config) *tls.Config {
+	if config = config.Clone(); config != nil {
+		config.ClientSessionCache = o.TLSSessions
+	}
+	return config
 }
 
 // Client opens connections to one product.

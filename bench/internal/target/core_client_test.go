@@ -15,21 +15,21 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func newPhoneOptions(address string) ConnectOptions {
+func newLoopOptions(address string) ConnectOptions {
 	return ConnectOptions{Addresses: []string{address}, Keepalive: time.Hour, DialPolled: func(poller *host.Poller, address string) (host.PolledSocket, error) {
 		return poller.Connect(netip.MustParseAddrPort(address), host.DialOptions{})
 	}}
 }
 
-func TestPhoneReportsARefusedConnection(t *testing.T) {
+func TestCoreClientReportsARefusedConnection(t *testing.T) {
 	port, reservation, err := devcluster.ReservePort()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer reservation.Close()
 	address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(port)).String()
-	if _, err := connectPhone(t.Context(), newPhoneOptions(address), ""); !errors.Is(err, syscall.ECONNREFUSED) {
-		t.Errorf("connectPhone() returned %v, expected %v", err, syscall.ECONNREFUSED)
+	if _, err := connectCoreClient(t.Context(), newLoopOptions(address), nil, ""); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("connectCoreClient() returned %v, expected %v", err, syscall.ECONNREFUSED)
 	}
 }
 
@@ -37,7 +37,9 @@ type outcomeChannel chan Outcome
 
 func (c outcomeChannel) Complete(outcome Outcome, _ Position) { c <- outcome }
 
-func TestPhoneWritesMoreThanTheKernelBuffers(t *testing.T) {
+func (outcomeChannel) Prefetch(int) {}
+
+func TestCoreClientWritesMoreThanTheKernelBuffers(t *testing.T) {
 	const publishCount = 12
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -51,7 +53,7 @@ func TestPhoneWritesMoreThanTheKernelBuffers(t *testing.T) {
 			accepted <- server
 		}
 	}()
-	phone, err := connectPhone(t.Context(), newPhoneOptions(listener.Addr().String()), "")
+	phone, err := connectCoreClient(t.Context(), newLoopOptions(listener.Addr().String()), nil, "")
 	if err != nil {
 		t.Fatal(err)
 	}
