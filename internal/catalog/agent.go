@@ -101,6 +101,9 @@ type Agent struct {
 	// earlier process left on disk. Either may be nil.
 	state, savedState *control.State
 	directory         wire.Directory
+	// bans is the newest list that the node has seen. applyBans may be nil.
+	bans      control.BanList
+	applyBans func(subjects []string)
 	// peerAddresses maps a data directory to the address at which its broker has been seen. It is needed
 	// when brokers restart on new addresses while there is no leader to record them.
 	peerAddresses map[uint64]string
@@ -179,7 +182,7 @@ func (a *Agent) open() (err error) {
 		a.savedState = nil
 	}
 	if a.savedState != nil {
-		a.directory = a.savedState.BuildDirectory()
+		a.directory, a.bans = a.savedState.BuildDirectory(), a.savedState.Bans
 	}
 	return nil
 }
@@ -303,6 +306,7 @@ func (a *Agent) acceptState(state *control.State) error {
 		return nil
 	}
 	a.state = state
+	a.adoptBans(&state.Bans)
 	if state.IsFinalized() {
 		a.markFinalized()
 	}

@@ -33,6 +33,8 @@ type description struct {
 	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
 	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
 	IsFinalized        bool   `json:"is_finalized,omitempty"`
+	// Bans is set if it is more recent than the requester's.
+	Bans *control.BanList `json:"bans,omitempty"`
 	// Upgrade is set if the request has NeedsUpgradeReport.
 	Upgrade assignment.UpgradeReport `json:"upgrade,omitzero"`
 }
@@ -59,6 +61,9 @@ func (a *Agent) buildDescription(message *request) description {
 	}
 	if directory := a.directory; directory.Version > message.DirectoryVersion {
 		answer.Directory = &directory
+	}
+	if message.BanVersion != nil {
+		answer.Bans = selectNewerBans(a.bans, *message.BanVersion)
 	}
 	if state := cmp.Or(a.state, a.savedState); state != nil {
 		if broker := state.FindBrokerByDirectory(message.Sender.DirectoryID); broker != nil && broker.Info.ID != message.Sender.Node.ID {
@@ -104,7 +109,7 @@ func callAll[T any](ctx context.Context, a *Agent, addresses []string, message r
 
 func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough func(*reply[description]) bool) []reply[description] {
 	a.mutex.Lock()
-	message := request{Kind: kindDescribe, DirectoryVersion: a.directory.Version}
+	message := request{Kind: kindDescribe, DirectoryVersion: a.directory.Version, BanVersion: new(a.bans.Version)}
 	if a.state != nil {
 		message.StateVersion = a.state.Version
 	}
@@ -298,6 +303,7 @@ func (a *Agent) enterCluster(members []description) error {
 		if member.IsFinalized && member.Cluster.ID == next.Cluster.ID {
 			a.markFinalized()
 		}
+		a.adoptBans(member.Bans)
 		if member.Directory != nil && member.Directory.Version > a.directory.Version {
 			a.directory = *member.Directory
 		}

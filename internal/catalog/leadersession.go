@@ -49,7 +49,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 	stream := newMessageStream(conn, current.isBroker)
 	l.agent.goroutines.Go(func() {
 		defer cancel()
-		l.sendUpdates(ctx, current, stream, message.StateVersion)
+		l.sendUpdates(ctx, current, stream, message.StateVersion, message.BanVersion)
 	})
 	var report assignment.Report
 	for {
@@ -143,7 +143,7 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 	return true
 }
 
-func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream *messageStream, version uint64) {
+func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream *messageStream, version uint64, banVersion *uint64) {
 	for {
 		select {
 		case <-current.sendSignal:
@@ -159,6 +159,9 @@ func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream
 			if message.Updates, version, err = l.node.fsm.getUpdatesAfter(version); err != nil {
 				return
 			}
+		} else if banVersion != nil {
+			bans := l.node.fsm.getState().Bans
+			message.Bans, banVersion = selectNewerBans(bans, *banVersion), &bans.Version
 		}
 		if stream.send(&message) != nil {
 			return

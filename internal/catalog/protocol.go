@@ -65,6 +65,8 @@ type request struct {
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// NeedsUpgradeReport makes a kindDescribe also return the broker's assignment.UpgradeReport.
 	NeedsUpgradeReport bool `json:"needs_upgrade_report,omitempty"`
+	// BanVersion is that of the sender's bans. If it is set, a kindDescribe or a gateway's kindSession returns newer ones.
+	BanVersion *uint64 `json:"ban_version,omitempty"`
 	// Term is the sender's Raft term, for kindAnnounce.
 	Term uint64 `json:"term,omitempty"`
 	// StateVersion is that of the sender's state, for kindDescribe, kindSession and kindInspect.
@@ -272,6 +274,8 @@ type leaderMessage struct {
 	Updates [][]byte
 	// PollNumber, when it increases, asks for a report that is built after this message has arrived.
 	PollNumber uint64
+	// Bans is set for a gateway whose list is outdated.
+	Bans *control.BanList
 }
 
 // nodeMessage is a node's heartbeat. A broker's also holds the difference from its previous report in

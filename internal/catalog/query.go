@@ -37,6 +37,9 @@ const (
 	operationRecover      operation = "recover"
 	operationRebuild      operation = "rebuild"
 	operationFinalize     operation = "finalize"
+	operationBan          operation = "ban"
+	operationUnban        operation = "unban"
+	operationListBans     operation = "list_bans"
 )
 
 // query is an operator's request. Each operation reads only its own fields.
@@ -45,6 +48,7 @@ type query struct {
 	Names     []string    `json:"names,omitempty"`
 	Zone      string      `json:"zone,omitempty"`
 	Topic     string      `json:"topic,omitempty"`
+	Subject   string      `json:"subject,omitempty"`
 	Node      wire.NodeID `json:"node,omitempty"`
 	DryRun    bool        `json:"dry_run,omitempty"`
 }
@@ -197,6 +201,10 @@ func (l *leader) answerQuery(q query) (any, error) {
 		return nil, l.changeBrokers(q)
 	case operationFinalize:
 		return nil, l.finalize()
+	case operationBan, operationUnban:
+		return l.changeBan(q)
+	case operationListBans:
+		return l.node.fsm.getState().Bans, nil
 	case operationCachedStatus:
 		if view := l.getRecentView(); !view.IsInconclusive() {
 			return l.buildStatus(view), nil

@@ -134,6 +134,7 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 		message.Registration.RetryDuration = time.Since(retryingSince)
 	}
 	state := a.state
+	message.BanVersion = new(a.bans.Version)
 	a.pendingSession = current
 	a.mutex.Unlock()
 	if state != nil {
@@ -189,6 +190,9 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 		if err != nil {
 			return err
 		}
+		a.mutex.Lock()
+		a.adoptBans(message.Bans)
+		a.mutex.Unlock()
 		for _, encoded := range message.Updates {
 			if state, err = applyUpdate(state, encoded); err != nil {
 				return err

@@ -48,6 +48,7 @@ type State struct {
 	NextMemberID wire.MemberID
 	// Shards is empty until the first placement.
 	Shards []assignment.Shard
+	Bans   BanList
 }
 
 // Incarnation identifies one process start of a broker.
@@ -96,6 +97,8 @@ type Change struct {
 	RemovedBrokers []string
 	// FinalizedVersion raises State.FinalizedVersion unless it is 0.
 	FinalizedVersion int
+	// BannedSubject is added to State.Bans and UnbannedSubject removed, unless they are empty.
+	BannedSubject, UnbannedSubject string
 	// HasLoss advances State.LossVersion.
 	HasLoss      bool
 	NextMemberID wire.MemberID
@@ -137,6 +140,7 @@ func (s *State) Apply(change *Change) (*State, error) {
 		next.LossVersion = change.Version
 	}
 	next.applyBrokers(change)
+	next.applyBans(change)
 	if len(change.Shards) > 0 {
 		next.Shards = make([]assignment.Shard, s.Cluster.ShardCount)
 		copy(next.Shards, s.Shards)
@@ -242,7 +246,7 @@ func (s *State) Rebuild(epoch uint64, lostNames []string) (*State, error) {
 	}
 	base := *s
 	base.Version = epoch << epochShift
-	base.DirectoryVersion = base.Version
+	base.DirectoryVersion, base.Bans.Version = base.Version, base.Version
 	base.NextMemberID = wire.MemberID(base.Version)
 	change := base.newChange()
 	for _, name := range lostNames {

@@ -1,13 +1,14 @@
 package auth
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
+	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
@@ -32,6 +33,7 @@ type Permissions struct {
 	// Filter lists the filters that the client may subscribe to, along with all narrower ones.
 	// Subscribe does not imply it, because a filter costs work on every shard.
 	Filter []string `json:"filter,omitempty"`
+	Limits Limits   `json:"limits,omitzero"`
 }
 
 // IsEmpty reports whether nothing is permitted.
@@ -42,6 +44,7 @@ func (p *Permissions) IsEmpty() bool { return len(p.Publish)+len(p.Subscribe)+le
 type Identity struct {
 	Subject   string
 	ExpiresAt time.Time
+	Limits    Limits
 
 	publish, subscribe, filter patternSet
 	// isKeyRemoved is nil unless the identity is from a token.
@@ -50,10 +53,10 @@ type Identity struct {
 
 // NewIdentity validates permissions and substitutes subject into their patterns.
 func NewIdentity(subject string, expiresAt time.Time, permissions Permissions) (*Identity, error) {
-	if subject == "" || len(subject) > MaxSubjectBytes || !utf8.ValidString(subject) || strings.Contains(subject, "\x00") {
-		return nil, fmt.Errorf("subject %.64q must be 1 to %d bytes of UTF-8 without NUL", subject, MaxSubjectBytes)
+	if err := cmp.Or(wire.ValidateSubject(subject), permissions.Limits.validate()); err != nil {
+		return nil, err
 	}
-	identity := &Identity{Subject: subject, ExpiresAt: expiresAt}
+	identity := &Identity{Subject: subject, ExpiresAt: expiresAt, Limits: permissions.Limits}
 	var err error
 	if identity.publish, err = compilePatterns(permissions.Publish, subject); err != nil {
 		return nil, fmt.Errorf("publish permission: %w", err)
@@ -66,9 +69,6 @@ func NewIdentity(subject string, expiresAt time.Time, permissions Permissions) (
 	}
 	return identity, nil
 }
-
-// MaxSubjectBytes limits a subject, which is stored with every message that it publishes.
-const MaxSubjectBytes = 255
 
 // IsRevoked reports whether the key that signed the client's token has been removed.
 func (i *Identity) IsRevoked() bool {

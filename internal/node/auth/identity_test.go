@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -60,7 +62,7 @@ func TestPermissionsAreIndependentAndAllocateNothing(t *testing.T) {
 }
 
 func TestNewIdentityRejectsInvalidInput(t *testing.T) {
-	for _, subject := range []string{"", "+", "#", "ann/inbox", "$system", "a\x00", "\xff", strings.Repeat("a", MaxSubjectBytes+1)} {
+	for _, subject := range []string{"", "+", "#", "ann/inbox", "$system", "a\x00", "\xff", strings.Repeat("a", wire.MaxSubjectBytes+1)} {
 		_, err := NewIdentity(subject, time.Time{}, Permissions{Publish: []string{"{sub}/#"}})
 		expectError(t, subject, err, "subject")
 	}

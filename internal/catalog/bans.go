@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// BansPath answers GET with a control.BanList. PUT ?subject=SUBJECT bans a subject and DELETE ends its ban;
+// both answer with a BanResponse.
+const BansPath = PathPrefix + "bans"
+
+// BanResponse is the result of a ban or its end.
+type BanResponse struct {
+	Subject string `json:"subject"`
+	Banned  bool   `json:"banned"`
+	// Changed is false if that was the case already.
+	Changed bool `json:"changed"`
+}
+
+// AttachBanListener calls applyBans with the sorted banned subjects, now and at each change. It must not block.
+//
+// A broker learns them with the catalog's state. A gateway gets them in its session, and before it first
+// serves clients from any broker, so they also hold while the catalog has no leader.
+func (a *Agent) AttachBanListener(applyBans func(subjects []string)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.applyBans = applyBans
+	applyBans(a.bans.Subjects)
+}
+
+// adoptBans ignores a list that is nil or not newer. The caller holds the mutex.
+func (a *Agent) adoptBans(bans *control.BanList) {
+	if bans == nil || bans.Version <= a.bans.Version {
+		return
+	}
+	a.bans = *bans
+	a.saveSignal.notify()
+	if a.applyBans != nil {
+		a.applyBans(bans.Subjects)
+	}
+}
+
+// selectNewerBans returns nil unless bans is newer than version.
+func selectNewerBans(bans control.BanList, version uint64) *control.BanList {
+	if bans.Version <= version {
+		return nil
+	}
+	return &bans
+}
+
+func (a *Agent) addBanHandlers(mux *http.ServeMux) {
+	mux.Handle("GET "+BansPath, serveJSON(func(r *http.Request) (any, error) {
+		bans := control.BanList{}
+		err := a.queryLeaderWithRetry(r.Context(), query{Operation: operationListBans}, &bans)
+		bans.Subjects = append([]string{}, bans.Subjects...)
+		return bans, err
+	}))
+	for method, kind := range map[string]operation{http.MethodPut: operationBan, http.MethodDelete: operationUnban} {
+		mux.Handle(method+" "+BansPath, serveJSON(func(r *http.Request) (any, error) {
+			subject := r.URL.Query().Get("subject")
+			if err := wire.ValidateSubject(subject); err != nil {
+				return nil, badRequestError{err}
+			}
+			var response BanResponse
+			return &response, a.queryLeaderWithRetry(r.Context(), query{Operation: kind, Subject: subject}, &response)
+		}))
+	}
+}
+
+func (l *leader) changeBan(q query) (*BanResponse, error) {
+	response := &BanResponse{Subject: q.Subject, Banned: q.Operation == operationBan}
+	var err error
+	response.Changed, err = l.commit(func(_ time.Duration, state *control.State) (*control.Change, error) {
+		return state.SetBanned(q.Subject, response.Banned)
+	})
+	if !response.Changed {
+		return response, err
+	}
+	l.agent.logger.Info("ban changed", "subject", q.Subject, "banned", response.Banned)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, current := range l.sessions {
+		current.sendSignal.notify()
+	}
+	return response, nil
+}

@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (n *testNode) waitForBans(expected ...string) {
+	n.cluster.t.Helper()
+	var latest atomic.Pointer[[]string]
+	n.AttachBanListener(func(subjects []string) { latest.Store(&subjects) })
+	waitUntil(n.cluster.t, func() error {
+		if subjects := *latest.Load(); !slices.Equal(subjects, expected) {
+			return fmt.Errorf("%s has the bans %q, expected %q", n.config.Self.Name, subjects, expected)
+		}
+		return nil
+	})
+}
+
+func TestBansReachEveryNodeAndSurviveRestartsWithoutALeader(t *testing.T) {
+	c := startTestCluster(t, 3)
+	gateway := c.newNode("gateway", wire.RoleEgress).start()
+	gateway.waitUntilSettled()
+	check := func(method, query string, expectedCode int, expectedText string) {
+		t.Helper()
+		recorder := httptest.NewRecorder()
+		gateway.NewHandler().ServeHTTP(recorder, httptest.NewRequest(method, BansPath+query, nil))
+		if recorder.Code != expectedCode || !strings.Contains(recorder.Body.String(), expectedText) {
+			t.Fatalf("%s %s = %d %s, expected %d with %s", method, query, recorder.Code, recorder.Body, expectedCode, expectedText)
+		}
+	}
+	check(http.MethodGet, "", http.StatusOK, `"subjects":[]`)
+	check(http.MethodPut, "?subject=", http.StatusBadRequest, "must be 1 to 255 bytes")
+	for _, subject := range []string{"eve", "ann", "bob"} {
+		check(http.MethodPut, "?subject="+subject, http.StatusOK, `"changed":true`)
+	}
+	check(http.MethodPut, "?subject=eve", http.StatusOK, `"changed":false`)
+	check(http.MethodDelete, "?subject=bob", http.StatusOK, `"changed":true`)
+	check(http.MethodGet, "", http.StatusOK, `"subjects":["ann","eve"]`)
+	for _, node := range append(c.brokers, gateway) {
+		node.waitForBans("ann", "eve")
+	}
+
+	survivor := c.brokers[1]
+	waitUntil(t, func() error {
+		if saved, err := survivor.dataDirectory.loadState(); err != nil || saved == nil || !slices.Equal(saved.Bans.Subjects, []string{"ann", "eve"}) {
+			return fmt.Errorf("the saved state is %+v: %w", saved, err)
+		}
+		return nil
+	})
+	for _, node := range append(c.brokers, gateway) {
+		node.kill()
+	}
+	survivor.start()
+	if _, _, err := gateway.start().WaitForCluster(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	// The gateway starts to serve clients now.
+	gateway.AttachBanListener(func(subjects []string) {
+		if !slices.Equal(subjects, []string{"ann", "eve"}) {
+			t.Errorf("the restarted gateway has the bans %q, expected ann and eve", subjects)
+		}
+	})
+}
+
+func TestBanNeedsAFinalizedCluster(t *testing.T) {
+	state := control.NewState(wire.Cluster{}, 1)
+	state.FinalizedVersion = 0
+	if change, err := state.SetBanned("eve", true); change != nil || err == nil {
+		t.Errorf("SetBanned() = %+v, %v, expected an error", change, err)
+	}
+}
