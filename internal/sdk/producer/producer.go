@@ -116,6 +116,9 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 // IsFull reports whether Add would return ErrBufferFull.
 func (p *Producer) IsFull() bool { return p.bufferedBytes >= p.config.MaxBufferedBytes }
 
+// CountBufferedBytes returns the size of the publishes without an outcome.
+func (p *Producer) CountBufferedBytes() int { return p.bufferedBytes }
+
 // CountUnresolved returns the number of publishes without an outcome.
 func (p *Producer) CountUnresolved() int { return p.byCounter.count }
 
