@@ -71,3 +71,11 @@ death. libmosquitto stores a repeated PUBLISH a second time and counts both agai
 | Save before the PUBREL | The same, 9 of 10 |
 | Wait for earlier QoS 1 deliveries | `TestQoS2ReleaseWaitsForEarlierQoS1Deliveries` |
 | A PUBREC completes the QoS 0 deliveries before it | Nothing: it matters only with TLS or WebSocket framing, which the simulator lacks |
+
+### libmosquitto's second copies
+
+An independent check restarted the gateway of `mosquitto_sub -c -q 2` five times under 160 messages/s. In MQTT 5 it exited halfway in 2 of 2 runs,
+since the copies are never freed. In 3.1.1 it printed an old message in place of a new one in 1 of 2. bc64e2f had granted QoS 1, so this was a regression.
+
+A second PUBREL for each repeated PUBLISH frees the copy. In two runs the client stayed alive, skipped nothing and repeated up to 25 messages; Paho Python and
+MQTT.js stayed exact. In MQTT 5 it fell behind on a loaded machine, with five deliveries in flight. Two deaths during one delivery still leave a copy.

@@ -48,6 +48,8 @@ type sentDelivery struct {
 	// order increases with each delivery of the connection.
 	order uint64
 	stage deliveryStage
+	// isRepeated is set if an earlier connection may have sent the PUBLISH.
+	isRepeated bool
 }
 
 // deliveryKey names a delivery across connections.
@@ -103,7 +105,7 @@ func (o *outbox) addInFlight(next *delivery, qos uint8) (packetID uint16, isRepe
 		o.inFlight = make(map[uint16]sentDelivery)
 	}
 	o.lastOrder++
-	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback}
+	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback, isRepeated: isRepeated}
 	if qos == 2 {
 		sent.stage = stageAwaitsPubrec
 	}

@@ -17,7 +17,7 @@ import (
 const maxHeldBytes = 256 << 10
 
 // exactlyOnceWindowDivisor limits the unreleased deliveries to a quarter of the client's Receive Maximum.
-// libmosquitto counts each repetition against that maximum for good, and exits when it is reached.
+// libmosquitto counts each repetition against that maximum too, and exits when it is exceeded.
 const exactlyOnceWindowDivisor = 4
 
 // exactlyOnceQueue is the state of a connection's QoS 2 deliveries.
@@ -132,7 +132,14 @@ func (c *connection) releaseDelivery(packetID uint16) {
 	sent := c.outbox.inFlight[packetID]
 	sent.origin, sent.stage = origin{}, stageAwaitsPubcomp
 	c.outbox.inFlight[packetID] = sent
-	c.requireSavedSession(func() { c.sendPubrel(packetID) })
+	c.requireSavedSession(func() {
+		c.sendPubrel(packetID)
+		// libmosquitto 2.0 stores a repeated PUBLISH a second time, and would deliver that copy in place of the next
+		// message with packetID. A second PUBREL removes it. Other clients only answer with another PUBCOMP.
+		if sent.isRepeated {
+			c.sendPubrel(packetID)
+		}
+	})
 }
 
 // repeatReleases follows the CONNACK of a resumed session.
