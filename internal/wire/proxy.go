@@ -49,6 +49,9 @@ func (f *ProxiedPropose) Append(buffer []byte) []byte {
 	return EndFrame(f.Propose.Append(AppendUint64(AppendUint64(buffer, uint64(f.Origin)), uint64(f.Age))), start)
 }
 
+// PeekProxiedPropose returns the body of the Propose inside a ProxiedPropose's body. It is empty if body is too short.
+func PeekProxiedPropose(body []byte) []byte { return body[min(16+HeaderBytes, len(body)):] }
+
 // Decode parses the frame's body.
 func (f *ProxiedPropose) Decode(body []byte) error {
 	r := NewReader(body)

@@ -55,6 +55,9 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefet
 
 func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher) {
 	for _, frame := range frames {
+		if frame.Type == wire.TypeProxiedPropose {
+			frame = wire.RawFrame{Type: wire.TypePropose, Body: wire.PeekProxiedPropose(frame.Body)}
+		}
 		if frame.Type != wire.TypePropose && frame.Type != wire.TypeAppend && frame.Type != wire.TypeProgress || len(frame.Body) < 2 {
 			continue
 		}

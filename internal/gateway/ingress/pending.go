@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A cookie is a serial number above the index of its entry. 46 bits last two years at 1,000,000
+	// A cookie is a serial number above the index of its entry. 45 bits last a year at 1,000,000
 	// proposals/s; they then wrap, which only makes one round of timeouts early or late.
 	slotBits = 18
 	slotMask = 1<<slotBits - 1
@@ -58,7 +58,7 @@ func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag
 	entry := &t.entries[slot]
 	t.firstFree = entry.next
 	t.count++
-	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits | uint64(slot)
+	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits&^wire.CookieAnswerLocally | uint64(slot)
 	entry.cookie, entry.sink, entry.tag, entry.forwardedAt = t.lastCookie, sink, tag, now
 	entry.previous, entry.next, entry.shard = list.last, 0, shard
 	if list.last == 0 {
@@ -113,6 +113,7 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 	if err := result.Decode(body); err != nil {
 		return err
 	}
+	result.Cookie &^= wire.CookieAnswerLocally
 	entry := i.pending.find(result.Cookie)
 	if entry == nil {
 		return nil

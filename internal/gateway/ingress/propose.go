@@ -117,5 +117,8 @@ func (i *Ingress) beginProposal(buffer []byte, shard wire.ShardID, sink Sink, ta
 	state := &i.shards[shard]
 	propose := wire.Propose{Shard: shard, Generation: state.generation}
 	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, i.clock.Now)
+	if i.routes.IsAnsweredLocally(shard) {
+		propose.Cookie |= wire.CookieAnswerLocally
+	}
 	return propose.Begin(buffer)
 }

@@ -136,6 +136,8 @@ func (r *Reader) scoreSource(shard wire.ShardID, peer link.Session) (score uint6
 	for _, isMet := range [...]bool{
 		!slices.Contains(r.shards[shard].refusedBy, id),
 		!peer.IsQuarantined(),
+		// A message has already crossed the network to the replica on this host.
+		brokerRank >= rankLeader && peer.IsLocal(),
 		brokerRank >= rankCommitPoint,
 		brokerRank >= rankLeader,
 		brokerRank >= rankReplica,

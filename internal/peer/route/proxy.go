@@ -22,6 +22,7 @@ type proxyTable struct {
 // Poll announces changes of the missing links. A broker is announced as unlinked if two searches in a row
 // find it so, which is after the elections that follow its crash. Poll needs no wake-up besides the link's ticks.
 func (t *Table) Poll(now time.Duration) {
+	t.adoptFinalization()
 	p := &t.proxies
 	if now < p.nextCheckAt {
 		return
@@ -107,12 +108,15 @@ func (t *Table) replaceQuarantinedProxy(shard wire.ShardID) bool {
 	return true
 }
 
-// resolveLeader returns the session with the route's leader, or else with a proxy, or nil.
+// resolveLeader returns the session with the route's leader or with a proxy, or nil.
 func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
 	leader := t.links.GetPeer(t.routes[shard].Leader)
 	switch offers := t.proxies.offers[shard]; {
 	case leader != nil:
 		t.proxies.offers[shard] = nil
+		if proxy := t.findLocalProxy(shard); proxy != nil {
+			return proxy
+		}
 	case len(offers) > 0:
 		return offers[0]
 	}

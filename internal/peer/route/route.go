@@ -50,6 +50,8 @@ type Table struct {
 	// spare lends its lists to the decoder.
 	spare           wire.Route
 	leaderlessCount int
+	// isFinalized follows the links, and leaders was resolved with it.
+	isFinalized bool
 	// timeoutCount is the links' count when the latest session ended.
 	timeoutCount uint64
 	hasTimedOut  bool
@@ -58,7 +60,7 @@ type Table struct {
 // New returns a Table that learns its routes from links.
 func New(links *link.Manager, cluster wire.Cluster) *Table {
 	t := &Table{
-		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount,
+		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount, isFinalized: links.IsFinalized(),
 		leaders: make([]link.Session, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
 		proxies: proxyTable{offers: make([][]link.Session, cluster.ShardCount)},
 	}
@@ -82,8 +84,8 @@ func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(top
 // modify it, or keep its lists beyond the next change.
 func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shard] }
 
-// GetLeader returns the session that takes a shard's proposals: with its leader, or else with a follower
-// that is a proxy for it. It returns nil if the shard has no reachable leader.
+// GetLeader returns the session that takes a shard's proposals: with its leader, or with a follower that is
+// a proxy for it, because it is on this host or the leader is unlinked. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) link.Session { return t.leaders[shard] }
 
 func (t *Table) isQuarantined(id wire.NodeID) bool {
