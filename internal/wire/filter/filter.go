@@ -7,7 +7,6 @@ package filter
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -59,78 +58,4 @@ func Match(filter, topic []byte) bool {
 		}
 		filter, topic = filterRest, topicRest
 	}
-}
-
-// Trie maps valid filters to values. The time to add or remove a filter, or to match a topic, does
-// not depend on the other filters, except those that match a prefix of the topic. The zero Trie is empty.
-type Trie[T comparable] struct {
-	// anyLevel and anySuffix are the children "+" and "#". They are also in children.
-	anyLevel, anySuffix *Trie[T]
-	children            map[string]*Trie[T]
-	values              []T
-}
-
-// Add adds value under filter.
-func (t *Trie[T]) Add(filter string, value T) {
-	for level := range strings.SplitSeq(filter, "/") {
-		if t.children[level] == nil {
-			if t.children == nil {
-				t.children = make(map[string]*Trie[T])
-			}
-			t.children[level] = new(Trie[T])
-			t.updateWildcards()
-		}
-		t = t.children[level]
-	}
-	t.values = append(t.values, value)
-}
-
-func (t *Trie[T]) updateWildcards() { t.anyLevel, t.anySuffix = t.children["+"], t.children["#"] }
-
-// Remove removes value from under filter, and the nodes that become empty.
-func (t *Trie[T]) Remove(filter string, value T) {
-	level, rest, hasMore := strings.Cut(filter, "/")
-	child := t.children[level]
-	switch {
-	case child == nil:
-		return
-	case hasMore:
-		child.Remove(rest, value)
-	default:
-		child.values = slices.DeleteFunc(child.values, func(other T) bool { return other == value })
-	}
-	if child.IsEmpty() {
-		delete(t.children, level)
-		t.updateWildcards()
-	}
-}
-
-// IsEmpty reports whether the trie has no value.
-func (t *Trie[T]) IsEmpty() bool { return len(t.values) == 0 && len(t.children) == 0 }
-
-// AppendMatches appends the values of the filters that match topic, a name without wildcards.
-func (t *Trie[T]) AppendMatches(matches []T, topic []byte) []T {
-	if isReserved(topic) {
-		return matches
-	}
-	return t.appendMatchesBelow(matches, topic)
-}
-
-func (t *Trie[T]) appendMatchesBelow(matches []T, topic []byte) []T {
-	if t.anySuffix != nil {
-		matches = append(matches, t.anySuffix.values...)
-	}
-	level, rest, hasMore := cutLevel(topic)
-	for _, child := range [...]*Trie[T]{t.children[string(level)], t.anyLevel} {
-		switch {
-		case child == nil:
-		case hasMore:
-			matches = child.appendMatchesBelow(matches, rest)
-		default:
-			if matches = append(matches, child.values...); child.anySuffix != nil {
-				matches = append(matches, child.anySuffix.values...)
-			}
-		}
-	}
-	return matches
 }
