@@ -72,7 +72,7 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 	s := &shard{broker: b, id: id, generation: record.Generation, member: member.ID, leaderlessSince: b.clock.Now}
 	s.state = *topic.New(topic.Config{
 		Generation: record.Generation, Recreated: record.Recreated, Inherits: record.Inherits,
-		Retention: b.cluster.Retention, Pool: b.pool, Observer: s,
+		Retention: b.cluster.Retention, Pool: b.pool, Ledger: &b.memory.ledger, Observer: s,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
 	b.shards[id] = s
@@ -89,7 +89,8 @@ func (b *Broker) destroyShard(s *shard) {
 	s.failConfirmations(stream.Never)
 	b.shards[s.id] = nil
 	b.statistics.ReplicaCount--
-	b.memory.tableBytes -= s.accountedBytes
+	b.memory.overheadBytes -= s.accountedBytes
+	s.addPendingBytes(-s.pendingBytes)
 }
 
 func (s *shard) buildArchive(expiresAt time.Duration) *archive {

@@ -102,7 +102,7 @@ func (b *Broker) advanceTask(task *backfillTask) bool {
 		}
 		isLost = false
 		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) {
-			task.source, task.sentAt = peer, b.clock.Now
+			task.source, task.sentAt, task.request.PurgeCount = peer, b.clock.Now, s.state.CountPurges()
 			peer.Send(&task.request)
 			return true
 		}
@@ -125,8 +125,12 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 	if s != nil {
 		// An expired range is not lost: the requester has yet to apply the entry that expired it.
 		isApplyPending := request.Offset < s.state.StartOffset() || s.state.EndOffset() < request.Offset+uint64(request.Length)
-		reply.IsLagging = isApplyPending && !s.group.GetRecord().Fenced
-		reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), backfillRequestBytes))
+		// The requester would serve the erased contents of a purge that it has not applied.
+		isPurgePending := request.PurgeCount < s.state.CountPurges()
+		reply.IsLagging = (isApplyPending || isPurgePending) && !s.group.GetRecord().Fenced
+		if !isPurgePending {
+			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), backfillRequestBytes))
+		}
 	}
 	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))
 	if heldBytes > 0 {

@@ -23,7 +23,7 @@ import (
 
 // Config holds a broker's settings. A zero field selects its default.
 type Config struct {
-	// MemoryLimitBytes bounds retained messages, tables, logs and send queues. The default is 1 GiB.
+	// MemoryLimitBytes bounds messages, tables, logs, feeds, snapshots and send queues. The default is 1 GiB.
 	MemoryLimitBytes int64
 	// TopicQuotaBytes bounds one topic's retained messages. The default is a quarter of the smallest
 	// memory limit in the topic's group.
@@ -33,6 +33,8 @@ type Config struct {
 	RelayFanOut int
 	// OnHeap keeps retained messages on the Go heap, for simulations that never close their brokers.
 	OnHeap bool
+	// LimitHeap, if set, receives the part of MemoryLimitBytes that is left for the Go heap whenever that changes.
+	LimitHeap func(limitBytes int64)
 }
 
 // Dependencies are what a broker uses of its node.
@@ -84,7 +86,7 @@ type Broker struct {
 	feeds         feedTable
 	filters       filterTable
 	confirmations confirmations
-	memory        memoryAccount
+	erasure       erasure
 	backlog       backlogAccount
 	backfill      backfill
 	inheritances  inheritances
@@ -93,6 +95,8 @@ type Broker struct {
 	contents [][]byte
 
 	statistics Statistics
+	// memory is last because its ledger is large.
+	memory memoryAccount
 }
 
 // New returns a broker without replicas and registers its frame handlers.
@@ -116,6 +120,9 @@ func New(dependencies Dependencies, config Config) *Broker {
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
 	b.updateBacklog()
+	if config.LimitHeap != nil {
+		config.LimitHeap(config.MemoryLimitBytes)
+	}
 	if !config.OnHeap {
 		b.pool.SetOffload(dependencies.Network.Offload)
 	}
@@ -147,7 +154,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 func (b *Broker) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetInfo().ID != b.self {
 		b.brokers = append(b.brokers, peer)
-		peer.Send(b.getCredit())
+		b.sendCredit(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
@@ -176,9 +183,10 @@ func (b *Broker) TransferLeaderships() { b.groups.Leave() }
 func (b *Broker) Poll() time.Duration {
 	b.groups.SetRoundTripMargin(b.links.GetRoundTripMargin())
 	b.updateCredit()
+	b.updateHeapLimit()
 	b.continueSweep()
 	b.continueInheritances()
-	deadline := min(b.sendWatermarks(), b.continueBackfill(), b.groups.Poll())
+	deadline := min(b.sendWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline
 	}

@@ -109,8 +109,8 @@ func TestRunawayTopicIsRefusedBeforeOthers(t *testing.T) {
 	for _, topic := range []string{"a", "b", "c", "d"} {
 		statuses = append(statuses, fillTopic(topic))
 	}
-	if statuses[0] != wire.StatusTopicQuota || statuses[1] != wire.StatusTopicQuota || statuses[3] != wire.StatusMemoryLimit {
-		t.Fatalf("refusals = %q, expected the topic quota first and the memory limit last", statuses)
+	if statuses[0] != wire.StatusTopicQuota || statuses[1] != wire.StatusTopicQuota || statuses[3] != wire.StatusSubjectQuota {
+		t.Fatalf("refusals = %q, expected the topic quota first and the connection's share last", statuses)
 	}
 	f.run(2 * f.cluster.Retention)
 	if status := f.publish("a", 10); status != wire.StatusAcknowledged {
@@ -207,7 +207,7 @@ func TestFullBrokerAcceptsTheRemovalOfARetainedMessage(t *testing.T) {
 		f.run(2 * f.cluster.Retention)
 		return f.results[f.lastCounter]
 	}
-	for index := 0; retain(index, 1<<20) != wire.StatusMemoryLimit; index++ {
+	for index := 0; retain(index, 1<<20) != wire.StatusSubjectQuota; index++ {
 	}
 	for index := range 2 {
 		if status := retain(index, 0); status != wire.StatusAcknowledged {

@@ -14,6 +14,8 @@ const (
 	maxConfirmationCount = 1 << 18
 	// confirmationTimeout covers a touch that was lost without a change of leader.
 	confirmationTimeout = failover.ConfirmationTimeout
+	// confirmationOverheadBytes estimates a confirmation with its request and its map entry, besides their names.
+	confirmationOverheadBytes = 320
 )
 
 // confirmation is a request that waits until a touch of its topic, proposed after the request
@@ -22,11 +24,17 @@ type confirmation struct {
 	// peer is nil once the request is cancelled.
 	peer link.Session
 	// Exactly one of feed and fetch is set.
-	feed       *wire.OpenFeed
-	fetch      *wire.Fetch
-	topic      []byte
+	feed  *wire.OpenFeed
+	fetch *wire.Fetch
+	topic []byte
+	// principal is encoded, or empty.
+	principal  []byte
 	cookie     uint64
 	proposedAt time.Duration
+}
+
+func (c *confirmation) countBytes() int64 {
+	return int64(confirmationOverheadBytes + 2*len(c.topic) + len(c.principal))
 }
 
 type feedKey struct {
@@ -44,9 +52,13 @@ type confirmations struct {
 }
 
 func (s *shard) confirmFeed(peer link.Session, request *wire.OpenFeed) {
+	if refused := s.admitSubscribe(request); refused.status != wire.StatusAcknowledged {
+		peer.Send(&wire.FeedClosed{Feed: request.Feed, Refusal: refused.status, Principal: request.Principal, Detail: string(refused.detail)})
+		return
+	}
 	retained := *request
-	retained.Topic = bytes.Clone(request.Topic)
-	c := &confirmation{peer: peer, feed: &retained, topic: retained.Topic}
+	retained.Topic, retained.Principal = bytes.Clone(request.Topic), bytes.Clone(request.Principal)
+	c := &confirmation{peer: peer, feed: &retained, topic: retained.Topic, principal: retained.Principal}
 	s.broker.confirmations.feeds[feedKey{peer, string(c.topic)}] = c
 	s.awaitConfirmation(c)
 }
@@ -60,6 +72,7 @@ func (s *shard) confirmFetch(peer link.Session, request *wire.Fetch) {
 func (s *shard) awaitConfirmation(c *confirmation) {
 	b := s.broker
 	b.confirmations.count++
+	b.memory.readerBytes += c.countBytes()
 	if b.confirmations.count > maxConfirmationCount || b.isReserveExhausted() {
 		s.finishConfirmation(c, false)
 		return
@@ -70,16 +83,26 @@ func (s *shard) awaitConfirmation(c *confirmation) {
 }
 
 func (s *shard) proposeConfirmation(c *confirmation) {
-	c.cookie, c.proposedAt = s.proposeTouch(c.topic), s.broker.clock.Now
+	c.cookie, c.proposedAt = s.proposeTouch(c.topic, c.principal), s.broker.clock.Now
 }
 
-// proposeTouch returns the touch's cookie: the local time in nanoseconds, raised to make it unique.
-func (s *shard) proposeTouch(name []byte) (cookie uint64) {
+// drawCookie returns the local time in nanoseconds, raised to make it unique.
+func (c *confirmations) drawCookie(now time.Duration) uint64 {
+	c.lastCookie = max(c.lastCookie+1, uint64(now))
+	return c.lastCookie
+}
+
+// proposeTouch charges a new record to an encoded principal, unless that is empty.
+func (s *shard) proposeTouch(name, principal []byte) (cookie uint64) {
 	table := &s.broker.confirmations
-	table.lastCookie = max(table.lastCookie+1, uint64(s.broker.clock.Now))
-	table.command = wire.AppendTouchCommand(table.command[:0], name)
-	s.proposeControl(table.lastCookie, table.command)
-	return table.lastCookie
+	if len(principal) > 0 && s.broker.links.IsFinalized() {
+		table.command = wire.AppendChargedTouchCommand(table.command[:0], principal, name)
+	} else {
+		table.command = wire.AppendTouchCommand(table.command[:0], name)
+	}
+	cookie = table.drawCookie(s.broker.clock.Now)
+	s.proposeControl(cookie, table.command)
+	return cookie
 }
 
 // repeatConfirmations proposes the touches again, since the previous leader may have lost them.
@@ -128,6 +151,7 @@ func (s *shard) popConfirmation() *confirmation {
 func (s *shard) finishConfirmation(c *confirmation, isConfirmed bool) {
 	b := s.broker
 	b.confirmations.count--
+	b.memory.readerBytes -= c.countBytes()
 	switch {
 	case c.peer == nil:
 	case c.fetch != nil && isConfirmed:

@@ -6,7 +6,11 @@ import (
 	"github.com/hivelane/hivelane/internal/peer/link"
 )
 
-const feedPageSize = 1024
+const (
+	feedPageSize = 1024
+	// feedEntryBytes is a topic's part of a feedPage and of the lists of tags. A page is never freed.
+	feedEntryBytes = 96
+)
 
 // feed is one egress node's subscription to a topic.
 type feed struct {
@@ -56,9 +60,11 @@ func (s *shard) addTopic(name []byte) (tag uint32) {
 		t.lastTag++
 		if tag = t.lastTag; int(tag/feedPageSize) == len(t.pages) {
 			t.pages = append(t.pages, feedPage{make([]topicFeeds, feedPageSize), make([]string, feedPageSize)})
+			s.broker.memory.readerBytes += feedPageSize * feedEntryBytes
 		}
 	}
 	t.pages[tag/feedPageSize].names[tag%feedPageSize] = string(name)
+	s.broker.memory.readerBytes += int64(len(name))
 	entry := t.get(tag)
 	entry.feeds, entry.listIndex = entry.inline[:0], uint32(len(s.feedTags))
 	s.feedTags = append(s.feedTags, tag)
@@ -81,6 +87,7 @@ func (s *shard) removeFeeds(tag uint32, predicate func(feed) bool) (isTagRemoved
 	s.feedTags[entry.listIndex], t.get(movedTag).listIndex = movedTag, entry.listIndex
 	s.feedTags = s.feedTags[:len(s.feedTags)-1]
 	s.state.SetTag([]byte(t.getName(tag)), 0)
+	s.broker.memory.readerBytes -= int64(len(t.getName(tag)))
 	*entry, t.pages[tag/feedPageSize].names[tag%feedPageSize] = topicFeeds{}, ""
 	t.freeTags = append(t.freeTags, tag)
 	s.updateReaders()

@@ -21,10 +21,9 @@ const (
 	maxWatermarkInterval = 5 * time.Second
 	watermarksPerPoll    = 16
 
-	// A scan proceeds in steps until it has read maxScanBytes, about 100 µs, or matched maxScanResultBytes.
-	scanStepBytes      = 32 << 10
-	maxScanBytes       = 512 << 10
-	maxScanResultBytes = 64 << 10
+	// These estimate a feed with its nodes in the trie, besides its filter, and each of its shards.
+	filterFeedBytes  = 640
+	filterShardBytes = 24
 )
 
 type filterFeedKey struct {
@@ -64,6 +63,8 @@ func (b *Broker) registerFilterHandlers() {
 	b.links.Handle(wire.TypeScan, b.handleScan)
 }
 
+func (f *filterFeed) countBytes() int64 { return int64(filterFeedBytes + 2*len(f.filter)) }
+
 func (f *filterFeed) findShard(id wire.ShardID) (index int, found bool) {
 	return slices.BinarySearchFunc(f.shards, id, func(entry filterShard, id wire.ShardID) int { return cmp.Compare(entry.shard.id, id) })
 }
@@ -95,13 +96,15 @@ func (s *shard) sendToFilters(message *topic.Message) {
 		if !found {
 			continue
 		}
+		// Each matching feed gets a copy, so the limit is checked before it and not after.
+		if f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes {
+			s.closeFilterFeed(f)
+			continue
+		}
 		frame := wire.FilterMessage{
 			ID: f.id, Span: f.shards[index].takeSpan(message.EndOffset), Position: message.Position, Topic: message.Topic, Content: message.Content,
 		}
 		f.peer.Commit(frame.Append(f.peer.Buffer(len(message.Topic)+len(message.Content))), stream.Immediate)
-		if f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes {
-			s.closeFilterFeed(f)
-		}
 	}
 }
 
@@ -134,7 +137,7 @@ func (b *Broker) handleUpdateFilterFeed(peer link.Session, body []byte) error {
 		switch s := b.shards[span.Shard]; {
 		case s == nil || !s.group.HasState():
 			refused = refused.Add(wire.Span{Shard: span.Shard})
-		case !s.isLive() || peer.QueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor:
+		case !s.isLive() || b.isReserveExhausted() || peer.QueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor:
 			refused = refused.Add(s.getHeadSpan())
 		default:
 			s.addToFilterFeed(f)
@@ -151,11 +154,13 @@ func (s *shard) addToFilterFeed(f *filterFeed) {
 	if len(f.shards) == 0 {
 		b.filters.byKey[f.filterFeedKey] = f
 		b.filters.trie.Add(f.filter, f)
+		b.memory.readerBytes += f.countBytes()
 		b.scheduleWatermark(f)
 	}
 	if index, found := f.findShard(s.id); !found {
 		f.shards = slices.Insert(f.shards, index, filterShard{shard: s, sentOffset: s.state.EndOffset()})
 		s.filterFeedCount++
+		b.memory.readerBytes += filterShardBytes
 		s.updateReaders()
 	}
 }
@@ -168,11 +173,13 @@ func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
 	}
 	s := f.shards[index].shard
 	s.filterFeedCount--
+	b.memory.readerBytes -= filterShardBytes
 	s.updateReaders()
 	if f.shards = slices.Delete(f.shards, index, index+1); len(f.shards) == 0 {
 		f.shards = nil
 		delete(b.filters.byKey, f.filterFeedKey)
 		b.filters.trie.Remove(f.filter, f)
+		b.memory.readerBytes -= f.countBytes()
 	}
 	return true
 }
@@ -219,85 +226,4 @@ func (b *Broker) sendWatermarks() time.Duration {
 		}
 	}
 	return stream.Never
-}
-
-func (b *Broker) handleScan(peer link.Session, body []byte) error {
-	var request wire.Scan
-	if err := request.Decode(body); err != nil {
-		return err
-	}
-	if int(request.Shard) >= len(b.shards) {
-		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, request.Shard, len(b.shards))
-	}
-	b.statistics.FetchCount++
-	result := wire.ScanResult{Status: wire.FetchUnavailable}
-	if peer.QueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
-		result = b.scanShard(&request)
-	}
-	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)
-	return nil
-}
-
-// scanShard serves what survived of an earlier generation before it reports the loss of the rest.
-func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
-	s, cursor := b.shards[request.Shard], request.Cursor
-	hasState := s != nil && s.group.HasState()
-	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
-		if result := b.scanState(archived, cursor, request); result.Status == wire.FetchServed && result.Range.EndOffset > cursor.Offset {
-			return result
-		}
-	}
-	switch {
-	case !hasState || cursor.Generation > s.generation:
-	case cursor.Generation == s.generation:
-		return s.scanCurrentState(cursor, request)
-	case cursor.Generation == 0 || request.AcceptLoss:
-		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: s.state.StartOffset()}, request)
-		if cursor.Generation != 0 {
-			result.Gap = wire.GapLost
-		}
-		return result
-	}
-	return wire.ScanResult{Status: wire.FetchNotHere}
-}
-
-// scanCurrentState reports no loss before backfill has given up, since backfill also asks former
-// members, which are in no route.
-func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	result := s.broker.scanState(&s.state, cursor, request)
-	if result.Gap == wire.GapLost && s.state.MissingBytes() > 0 {
-		return wire.ScanResult{Status: wire.FetchUnavailable}
-	}
-	return result
-}
-
-var scanStatuses = [...]wire.FetchStatus{
-	topic.ReadServed: wire.FetchServed, topic.ReadMissing: wire.FetchNotHere,
-	topic.ReadAhead: wire.FetchUnavailable, topic.ReadInvalid: wire.FetchBeyondHead,
-}
-
-func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
-	frames, span := b.filters.frames[:0], wire.Span{Shard: request.Shard, Generation: cursor.Generation}
-	appendMatch := func(message *topic.Message) {
-		if filter.Match(request.Filter, message.Topic) {
-			span.StartOffset, span.EndOffset = span.EndOffset, message.EndOffset
-			frames = (&wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(frames)
-		}
-	}
-	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, appendMatch)
-	endOffset := first.EndOffset
-	for first.Status == topic.ReadServed && endOffset-first.Offset < maxScanBytes && len(frames) < maxScanResultBytes {
-		next := state.Scan(endOffset, scanStepBytes, false, appendMatch)
-		if next.EndOffset == endOffset {
-			break
-		}
-		endOffset = next.EndOffset
-	}
-	b.filters.frames = frames
-	span.StartOffset, span.EndOffset = first.Offset, endOffset
-	if first.Gap == wire.GapExpired && !state.MayHaveExpiredMatch(request.Filter, cursor.Offset) {
-		span.StartOffset, first.Gap = cursor.Offset, wire.GapNone
-	}
-	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Range: span, Messages: frames}
 }

@@ -33,6 +33,6 @@ func (s *shard) getSpareLifetime(info topic.Info) time.Duration {
 func (s *shard) calibrateLogTime() {
 	b := s.broker
 	if s.state.TopicCount() > 0 && (s.timeBound.measuredAt == 0 || b.clock.Now-s.timeBound.measuredAt > calibrationIntervalCount*b.sweep.refreshInterval) {
-		s.proposeTouch(nil)
+		s.proposeTouch(nil, nil)
 	}
 }

@@ -1,12 +1,14 @@
 package broker
 
 import (
+	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// Publishes are refused from refusalPercent of the limit until the use falls below resumePercent.
+	// Clients share refusalPercent of the limit. From there, every publish is refused until the use falls below resumePercent.
 	// The rest is reserved for entries in flight, control entries and the replicas of a failed broker.
 	refusalPercent = 80
 	resumePercent  = 78
@@ -15,19 +17,48 @@ const (
 	backfillPercent = 92
 	// defaultQuotaDivisor makes a runaway topic reach its quota long before its brokers are full.
 	defaultQuotaDivisor = 4
+	// The pool keeps free chunks of up to 1/spareDivisor of the limit, since expiry frees in steps what publishing refills.
+	spareDivisor       = 16
+	heapLimitStepBytes = 4 << 20
 )
 
 // memoryAccount tracks this broker's memory and the credit of its peers.
 type memoryAccount struct {
-	// tableBytes is the size of the shards' tables and logs, as of each one's last sweep.
-	tableBytes  int64
+	// overheadBytes is what the shards' tables and logs take besides their charges, as of each one's last sweep.
+	overheadBytes int64
+	// pendingBytes is the size of the commands that this broker's leaders have appended and not applied.
+	pendingBytes int64
+	// readerBytes is the size of the feeds, the filter feeds and the confirmations.
+	readerBytes int64
+	// snapshotBytes is the size of the outgoing snapshots at the last sweep step. Incoming ones are in the ledger.
+	snapshotBytes int64
+	foreignBytes  int64
+
 	isExhausted bool
-	credits     map[wire.NodeID]wire.Credit
+	// announcedBytes is the Credit.UsedBytes that the other brokers have.
+	announcedBytes int64
+	credits        map[wire.NodeID]wire.Credit
+	// scarcePeerCount is the number of credits that may limit a principal.
+	scarcePeerCount int
+	// residentBytes is the pool's size at the last call of Config.LimitHeap.
+	residentBytes int64
+
+	refusals fairshare.Refusals
+	// detail is scratch space.
+	detail []byte
+	ledger topic.Ledger
 }
 
-func (b *Broker) getMemoryBytes() int64 {
-	return b.pool.UsedBytes() + b.memory.tableBytes + b.backlog.queuedBytes
+// GetOwnMemoryBytes returns the memory of the broker tier alone.
+func (b *Broker) GetOwnMemoryBytes() int64 {
+	m := &b.memory
+	return b.pool.UsedBytes() + m.ledger.TableBytes + m.overheadBytes + m.pendingBytes + m.readerBytes + m.snapshotBytes + b.backlog.queuedBytes
 }
+
+// SetForeignMemoryBytes makes the memory of the node's other tiers count toward the limit.
+func (b *Broker) SetForeignMemoryBytes(byteCount int64) { b.memory.foreignBytes = byteCount }
+
+func (b *Broker) getMemoryBytes() int64 { return b.GetOwnMemoryBytes() + b.memory.foreignBytes }
 
 func (b *Broker) isReserveExhausted() bool { return b.getMemoryBytes() >= b.config.MemoryLimitBytes }
 
@@ -35,30 +66,94 @@ func (b *Broker) hasBackfillMemory() bool {
 	return b.getMemoryBytes() < b.config.MemoryLimitBytes/100*backfillPercent
 }
 
-func (b *Broker) getCredit() *wire.Credit {
-	return &wire.Credit{IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes, GatewayCount: uint32(len(b.gateways))}
+// makeClientPool returns the part of a broker's memory that clients share.
+func makeClientPool(limitBytes, usedBytes int64, isExhausted bool) fairshare.Pool {
+	pool := fairshare.Pool{Capacity: limitBytes / 100 * refusalPercent, Used: usedBytes}
+	if isExhausted {
+		pool.Used = pool.Capacity
+	}
+	return pool
+}
+
+func (b *Broker) getClientPool() fairshare.Pool {
+	return makeClientPool(b.config.MemoryLimitBytes, b.getMemoryBytes(), b.memory.isExhausted)
+}
+
+func isScarce(credit wire.Credit) bool { return credit.IsExhausted || credit.UsedBytes != 0 }
+
+// findFullestPool returns the pool with the lowest threshold among the brokers of the shard's members.
+func (s *shard) findFullestPool() fairshare.Pool {
+	b := s.broker
+	fullest := b.getClientPool()
+	if b.memory.scarcePeerCount == 0 {
+		return fullest
+	}
+	for _, member := range s.group.GetRecord().Members {
+		credit := b.memory.credits[member.Node]
+		pool := makeClientPool(credit.LimitBytes, credit.UsedBytes, credit.IsExhausted)
+		if isScarce(credit) && pool.ComputeThreshold() < fullest.ComputeThreshold() {
+			fullest = pool
+		}
+	}
+	return fullest
+}
+
+func (b *Broker) sendCredit(peer link.Session) {
+	credit := wire.Credit{IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes, GatewayCount: uint32(len(b.gateways))}
+	if peer.GetVersion() >= wire.PeerProtocolVersion {
+		credit.UsedBytes = b.memory.announcedBytes
+	}
+	peer.Send(&credit)
+}
+
+// selectAnnouncedBytes changes only in steps that matter to a threshold, since every broker is told.
+func (b *Broker) selectAnnouncedBytes() int64 {
+	pool, announcedBytes := makeClientPool(b.config.MemoryLimitBytes, b.getMemoryBytes(), false), b.memory.announcedBytes
+	// The margins announce the use before a threshold depends on it, and keep it from flapping.
+	marginBytes := pool.Capacity / 32
+	if announcedBytes != 0 {
+		marginBytes *= 2
+	}
+	stepBytes := max(max(pool.Capacity-pool.Used, pool.Used-pool.Capacity)/8, pool.Capacity/1024)
+	switch {
+	case pool.AdmitsAnyone(marginBytes):
+		return 0
+	case max(pool.Used-announcedBytes, announcedBytes-pool.Used) < stepBytes:
+		return announcedBytes
+	}
+	return pool.Used
 }
 
 func (b *Broker) updateCredit() {
-	thresholdPercent := int64(refusalPercent)
-	if b.memory.isExhausted {
+	m, thresholdPercent := &b.memory, int64(refusalPercent)
+	if m.isExhausted {
 		thresholdPercent = resumePercent
 	}
-	isExhausted := b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*thresholdPercent
-	if isExhausted == b.memory.isExhausted {
+	isExhausted, announcedBytes := b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*thresholdPercent, b.selectAnnouncedBytes()
+	if isExhausted == m.isExhausted && announcedBytes == m.announcedBytes {
 		return
 	}
-	b.memory.isExhausted = isExhausted
-	b.logger.Warn("memory credit changed", "refusing_publishes", isExhausted,
-		"memory_bytes", b.getMemoryBytes(), "memory_limit_bytes", b.config.MemoryLimitBytes)
+	if isUnderPressure := announcedBytes != 0; isExhausted != m.isExhausted || isUnderPressure != (m.announcedBytes != 0) {
+		b.logger.Warn("memory credit changed", "under_pressure", isUnderPressure, "refusing_publishes", isExhausted,
+			"memory_bytes", b.getMemoryBytes(), "memory_limit_bytes", b.config.MemoryLimitBytes)
+	}
+	m.isExhausted, m.announcedBytes = isExhausted, announcedBytes
 	b.announceCredit()
-	b.updateMemoryStates()
 }
 
 func (b *Broker) announceCredit() {
 	b.isCreditStale = false
 	for _, peer := range b.brokers {
-		peer.Send(b.getCredit())
+		b.sendCredit(peer)
+	}
+}
+
+// updateHeapLimit leaves the garbage collector what the pool does not occupy of the memory limit.
+func (b *Broker) updateHeapLimit() {
+	residentBytes := b.pool.ResidentBytes()
+	if b.config.LimitHeap != nil && residentBytes/heapLimitStepBytes != b.memory.residentBytes/heapLimitStepBytes {
+		b.memory.residentBytes = residentBytes
+		b.config.LimitHeap(b.config.MemoryLimitBytes - residentBytes)
 	}
 }
 
@@ -73,34 +168,28 @@ func (b *Broker) handleCredit(peer link.Session, body []byte) error {
 
 // setCredit records a peer's credit, or forgets it if credit is zero.
 func (b *Broker) setCredit(node wire.NodeID, credit wire.Credit) {
-	previous := b.memory.credits[node]
-	if b.memory.credits[node] = credit; credit == (wire.Credit{}) {
-		delete(b.memory.credits, node)
+	m := &b.memory
+	if isScarce(m.credits[node]) {
+		m.scarcePeerCount--
 	}
-	if previous.IsExhausted != credit.IsExhausted {
-		b.updateMemoryStates()
+	if isScarce(credit) {
+		m.scarcePeerCount++
 	}
-}
-
-func (b *Broker) updateMemoryStates() {
-	for _, s := range b.shards {
-		if s != nil {
-			s.updateMemoryState()
-		}
+	m.credits[node] = credit
+	if credit == (wire.Credit{}) {
+		delete(m.credits, node)
 	}
 }
 
-// updateMemoryState derives a leader's refusals and per-topic quota from its members' credit.
-func (s *shard) updateMemoryState() {
+// updateTopicQuota derives a leader's per-topic quota from its members' credit.
+func (s *shard) updateTopicQuota() {
 	if !s.group.IsLeader() {
 		return
 	}
 	b := s.broker
-	s.isOutOfMemory = b.memory.isExhausted
 	limitBytes := b.config.MemoryLimitBytes
 	for _, member := range s.group.GetRecord().Members {
 		if credit, found := b.memory.credits[member.Node]; found {
-			s.isOutOfMemory = s.isOutOfMemory || credit.IsExhausted
 			limitBytes = min(limitBytes, credit.LimitBytes)
 		}
 	}

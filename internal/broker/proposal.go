@@ -21,12 +21,12 @@ func (b *Broker) handlePropose(peer link.Session, body []byte) error {
 		return err
 	}
 	// A broker repeats its touch when the leader changes, so only ingress needs a proxy or a refusal.
-	status := b.appendProposal(peer.GetInfo().ID, &propose, kind)
-	if status == wire.StatusNotLeader && kind != wire.CommandTouch {
+	status, detail := b.appendProposal(peer.GetInfo().ID, &propose, kind)
+	if status == wire.StatusNotLeader && !kind.IsTouch() {
 		status = b.forwardProposal(peer, &propose)
 	}
-	if status != wire.StatusAcknowledged && propose.Cookie != 0 && kind != wire.CommandTouch {
-		sendResult(peer, &wire.Result{Cookie: propose.Cookie, Status: status})
+	if status != wire.StatusAcknowledged && propose.Cookie != 0 && !kind.IsTouch() {
+		sendResult(peer, &wire.Result{Cookie: propose.Cookie, Status: status, Value: detail})
 	}
 	return nil
 }
@@ -36,26 +36,28 @@ func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
 		return 0, fmt.Errorf("%w proposal: the command has %d bytes, expected 1 to %d", wire.ErrMalformed, len(propose.Command), maxCommandBytes)
 	}
 	kind := wire.CommandKind(propose.Command[0])
-	if kind != wire.CommandPublish && kind != wire.CommandTouch && kind != wire.CommandRecord {
+	if kind != wire.CommandPublish && !kind.IsTouch() && kind != wire.CommandRecord {
 		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
 	}
 	return kind, nil
 }
 
-func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind wire.CommandKind) wire.Status {
+// appendProposal may explain a refusal in detail, which is valid until the next one.
+func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind wire.CommandKind) (status wire.Status, detail []byte) {
 	s := b.findShard(propose.Shard, propose.Generation)
 	switch {
 	case s == nil || !s.group.IsLeader():
-		return wire.StatusNotLeader
-	case s.state.IsInheriting() && kind != wire.CommandTouch:
-		return wire.StatusBusy
-	// Retained messages may never expire, so refusing their removal could make the refusals permanent.
-	case kind == wire.CommandPublish && s.isOutOfMemory && !s.state.RemovesRetainedMessage(propose.Command),
-		// Sessions and checkpoints may use the reserve, so that subscribers can still resume.
-		kind == wire.CommandRecord && b.isReserveExhausted() && isRecordWrite(propose.Command):
-		return wire.StatusMemoryLimit
+		return wire.StatusNotLeader, nil
+	case kind.IsTouch():
+		// The broker that proposes a touch has admitted it.
+		return s.propose(origin, propose.Cookie, propose.Command, true), nil
+	case s.state.IsInheriting():
+		return wire.StatusBusy, nil
 	}
-	return s.propose(origin, propose.Cookie, propose.Command, kind == wire.CommandTouch)
+	if refused := s.admitCommand(propose.Command, kind); refused.status != wire.StatusAcknowledged {
+		return refused.status, refused.detail
+	}
+	return s.propose(origin, propose.Cookie, propose.Command, false), nil
 }
 
 func sendResult(origin link.Session, result *wire.Result) {
@@ -71,9 +73,4 @@ func (b *Broker) handleRelayedResult(_ link.Session, body []byte) error {
 		sendResult(origin, &relayed.Result)
 	}
 	return nil
-}
-
-func isRecordWrite(command []byte) bool {
-	var record wire.RecordCommand
-	return record.Decode(command) == nil && (record.Operation == wire.RecordPut || record.Operation == wire.RecordSwap)
 }

@@ -73,12 +73,12 @@ func (b *Broker) handleProxiedPropose(proxy link.Session, body []byte) error {
 	if err != nil {
 		return err
 	}
-	status := wire.StatusTooOld
+	status, detail := wire.StatusTooOld, []byte(nil)
 	if proxied.Age <= wire.MaxLinkAge-proxy.GetMaxFrameAge() {
-		status = b.appendProposal(proxied.Origin, &proxied.Propose, kind)
+		status, detail = b.appendProposal(proxied.Origin, &proxied.Propose, kind)
 	}
 	if status != wire.StatusAcknowledged {
-		proxy.Send(&wire.RelayedResult{Origin: proxied.Origin, Result: wire.Result{Cookie: proxied.Propose.Cookie, Status: status}})
+		proxy.Send(&wire.RelayedResult{Origin: proxied.Origin, Result: wire.Result{Cookie: proxied.Propose.Cookie, Status: status, Value: detail}})
 	}
 	return nil
 }

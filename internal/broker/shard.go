@@ -16,9 +16,9 @@ type shard struct {
 	group      *replica.Group
 	id         wire.ShardID
 	generation wire.Generation
-	// isOutOfMemory is set while a member's broker has no credit.
-	isOutOfMemory bool
-	isChanged     bool
+	// pendingBytes is the shard's part of memoryAccount.pendingBytes.
+	pendingBytes int64
+	isChanged    bool
 	// filterFeedCount is the number of filter feeds that have this shard.
 	filterFeedCount int
 	endHistory      endHistory
@@ -37,9 +37,11 @@ type shard struct {
 	sweepIndex int
 	// awaited holds the requests that wait for a touch to commit, in order of cookie.
 	awaited []*confirmation
-	// accountedBytes is the shard's part of memoryAccount.tableBytes.
+	// accountedBytes is the shard's part of memoryAccount.overheadBytes.
 	accountedBytes int64
 	isBackfilling  bool
+	isErasing      bool
+	purge          *purgeRequest
 	timeBound      logTimeBound
 	// upgradeTerm is the term in which this replica last appended a CommandUpgrade.
 	upgradeTerm uint64
@@ -51,14 +53,22 @@ type shard struct {
 func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
 	s.endHistory.recordEnd(s.broker.clock.Now, s.state.EndOffset())
-	switch {
+	if s.pendingBytes > 0 {
+		s.addPendingBytes(-int64(len(entry.Command)))
+	}
+	switch kind := wire.CommandKind(entry.Command[0]); {
 	case entry.Cookie == 0:
-	case wire.CommandKind(entry.Command[0]) == wire.CommandTouch:
+	case kind == wire.CommandPurge:
+		s.completePurge(entry, status, position)
+	case kind.IsTouch():
 		if entry.Origin == s.broker.self {
 			s.timeBound = logTimeBound{logTime: entry.LogTime, measuredAt: time.Duration(entry.Cookie)}
 			s.completeConfirmations(entry.Cookie)
 		}
 	case acknowledge:
+		if status.IsRefusal() {
+			s.recordApplyRefusal(entry.Command, status)
+		}
 		result := wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
 		s.completePastEnd(entry.Command, &result)
 		if origin := s.broker.links.GetPeer(entry.Origin); origin != nil {
@@ -118,6 +128,7 @@ func (s *shard) reconcile() {
 	}
 	if leader := s.group.GetLeader(); leader != s.leader {
 		s.leader, s.leaderlessSince = leader, s.broker.clock.Now
+		s.addPendingBytes(-s.pendingBytes)
 		s.repeatConfirmations()
 	}
 	if !s.isLive() {
@@ -126,7 +137,7 @@ func (s *shard) reconcile() {
 	}
 	s.proposeUpgrade()
 	s.startInheritance()
-	s.updateMemoryState()
+	s.updateTopicQuota()
 	s.updateRoute()
 	s.updateOffer()
 	s.broker.requestBackfill(s)

@@ -29,6 +29,8 @@ func (b *Broker) continueSweep() {
 	}
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
 	b.updateBacklog()
+	b.memory.snapshotBytes = b.groups.CountOutgoingSnapshotBytes()
+	b.pool.TrimFreeChunks(b.config.MemoryLimitBytes / spareDivisor)
 	const stepCount = int(sweepPeriod / sweepStepInterval)
 	for range (len(b.shards) + stepCount - 1) / stepCount {
 		if w.nextShard == 0 && b.isCreditStale {
@@ -44,9 +46,10 @@ func (b *Broker) continueSweep() {
 
 func (s *shard) maintain() {
 	b := s.broker
-	usedBytes := s.state.MemoryBytes() + int64(s.group.TrimLog())
-	b.memory.tableBytes += usedBytes - s.accountedBytes
+	usedBytes := s.state.MemoryBytes() - s.state.ChargedTableBytes() + int64(s.group.TrimLog())
+	b.memory.overheadBytes += usedBytes - s.accountedBytes
 	s.accountedBytes = usedBytes
+	s.requestErasure()
 
 	if s.group.GetLeader().ID == 0 {
 		// The replica may have stopped being live.
@@ -57,7 +60,7 @@ func (s *shard) maintain() {
 	s.proposeUpgrade()
 	s.calibrateLogTime()
 	s.maintainFeeds()
-	s.updateMemoryState()
+	s.updateTopicQuota()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}
@@ -80,7 +83,7 @@ func (s *shard) maintainFeeds() {
 		b.sweep.name = append(b.sweep.name[:0], b.feeds.getName(tag)...)
 		// A touch is not repeated before the next visit, so the margin allows for several lost ones.
 		if info, _ := s.state.Lookup(b.sweep.name); s.getSpareLifetime(info) < 3*b.sweep.refreshInterval/2 {
-			s.proposeTouch(b.sweep.name)
+			s.proposeTouch(b.sweep.name, nil)
 		}
 	}
 }

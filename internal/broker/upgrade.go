@@ -9,7 +9,11 @@ import (
 // it has learned that the cluster is finalized is applied by an upgraded shard.
 func (s *shard) propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
 	s.proposeUpgrade()
-	return s.group.Propose(origin, cookie, command, isControl)
+	status := s.group.Propose(origin, cookie, command, isControl)
+	if status == wire.StatusAcknowledged {
+		s.addPendingBytes(int64(len(command)))
+	}
+	return status
 }
 
 // proposeUpgrade appends a CommandUpgrade if the cluster is finalized, the shard is not upgraded and

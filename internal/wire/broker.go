@@ -35,18 +35,29 @@ type Credit struct {
 	LimitBytes  int64
 	// GatewayCount is the number of ingress and egress nodes that the sender is linked to.
 	GatewayCount uint32
+	// UsedBytes is 0 while the sender has so much free memory that it limits no principal. It is then not
+	// encoded, as in peer protocol 2.
+	UsedBytes int64
 }
 
 // Append appends the frame.
 func (f *Credit) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeCredit)
-	return EndFrame(AppendUint32(AppendUint64(AppendBool(buffer, f.IsExhausted), uint64(f.LimitBytes)), f.GatewayCount), start)
+	buffer = AppendUint32(AppendUint64(AppendBool(buffer, f.IsExhausted), uint64(f.LimitBytes)), f.GatewayCount)
+	if f.UsedBytes != 0 {
+		buffer = AppendUint64(buffer, uint64(f.UsedBytes))
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *Credit) Decode(body []byte) error {
 	r := NewReader(body)
 	f.IsExhausted, f.LimitBytes, f.GatewayCount = r.ReadBool(), int64(r.ReadUint64()), r.ReadUint32()
+	f.UsedBytes = 0
+	if r.HasMore() {
+		f.UsedBytes = int64(r.ReadUint64())
+	}
 	return r.Finish("credit frame")
 }
 
@@ -69,18 +80,29 @@ func (s *RetentionRange) read(r *Reader) {
 // BackfillRequest asks a replica for a range. It is answered unless the session ends.
 type BackfillRequest struct {
 	RetentionRange
+	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0,
+	// as in peer protocol 2.
+	PurgeCount uint32
 }
 
 // Append appends the frame.
 func (f *BackfillRequest) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeBackfillRequest)
-	return EndFrame(f.append(buffer), start)
+	buffer = f.append(buffer)
+	if f.PurgeCount != 0 {
+		buffer = AppendUint32(buffer, f.PurgeCount)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *BackfillRequest) Decode(body []byte) error {
 	r := NewReader(body)
 	f.read(&r)
+	f.PurgeCount = 0
+	if r.HasMore() {
+		f.PurgeCount = r.ReadUint32()
+	}
 	return r.Finish("backfill request frame")
 }
 
@@ -89,7 +111,7 @@ type BackfillReply struct {
 	// RetentionRange repeats the request.
 	RetentionRange
 	// IsLagging means that absent bytes need not be lost: the replica has yet to apply their messages, or the
-	// requester their expiry.
+	// requester their expiry or a purge.
 	IsLagging bool
 	// DataOffset is the offset of Data, which is empty if the replica holds none of the range.
 	DataOffset uint64

@@ -37,7 +37,15 @@ const (
 	CommandUpgrade
 	// CommandInherit is an InheritCommand.
 	CommandInherit
+	// CommandChargedTouch is a CommandTouch with the encoded principal that a new record is charged to, as
+	// AppendBytes16, before the name.
+	CommandChargedTouch
+	// CommandPurge is a PurgeCommand.
+	CommandPurge
 )
+
+// IsTouch reports whether k is either kind of touch.
+func (k CommandKind) IsTouch() bool { return k == CommandTouch || k == CommandChargedTouch }
 
 // PublishFlags modify a publish.
 type PublishFlags uint8
@@ -127,6 +135,11 @@ var UpgradeCommand = []byte{byte(CommandUpgrade)}
 // AppendTouchCommand appends a CommandTouch.
 func AppendTouchCommand(buffer, topic []byte) []byte {
 	return append(append(buffer, byte(CommandTouch)), topic...)
+}
+
+// AppendChargedTouchCommand appends a CommandChargedTouch.
+func AppendChargedTouchCommand(buffer, principal, topic []byte) []byte {
+	return append(AppendBytes16(append(buffer, byte(CommandChargedTouch)), principal), topic...)
 }
 
 // AppendSetQuotaCommand appends a CommandSetQuota.

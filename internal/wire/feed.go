@@ -22,19 +22,30 @@ type OpenFeed struct {
 	// Direct forbids a redirection to a relay.
 	Direct bool
 	Topic  []byte
+	// Principal is the encoded fairshare.Principal that is charged if the topic has no record yet. Only then
+	// can the feed be refused. It is empty, and not encoded, until the cluster is finalized.
+	Principal []byte
 }
 
 // Append appends the frame.
 func (f *OpenFeed) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeOpenFeed)
 	buffer = AppendBool(AppendPosition(AppendUint64(buffer, f.Feed), f.After), f.Direct)
-	return EndFrame(AppendBytes16(buffer, f.Topic), start)
+	buffer = AppendBytes16(buffer, f.Topic)
+	if len(f.Principal) > 0 {
+		buffer = AppendBytes16(buffer, f.Principal)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *OpenFeed) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Feed, f.After, f.Direct, f.Topic = r.ReadUint64(), r.ReadPosition(), r.ReadBool(), r.ReadBytes16()
+	f.Principal = nil
+	if r.HasMore() {
+		f.Principal = r.ReadBytes16()
+	}
 	return r.Finish("open feed frame")
 }
 
@@ -90,18 +101,30 @@ type FeedClosed struct {
 	// Relay is an egress node that has the feed, named by a source that is at its fan-out limit.
 	Relay        NodeID
 	RelayAddress string
+	// Refusal, unless it is StatusAcknowledged, says that Principal, as in OpenFeed, may not create the topic's record.
+	Refusal   Status
+	Principal []byte
+	Detail    string
 }
 
 // Append appends the frame.
 func (f *FeedClosed) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeFeedClosed)
-	return EndFrame(AppendBytes16(AppendUint64(AppendUint64(buffer, f.Feed), uint64(f.Relay)), f.RelayAddress), start)
+	buffer = AppendBytes16(AppendUint64(AppendUint64(buffer, f.Feed), uint64(f.Relay)), f.RelayAddress)
+	if f.Refusal != StatusAcknowledged {
+		buffer = AppendBytes16(AppendBytes16(append(buffer, byte(f.Refusal)), f.Principal), f.Detail)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *FeedClosed) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Feed, f.Relay, f.RelayAddress = r.ReadUint64(), NodeID(r.ReadUint64()), r.ReadString()
+	f.Refusal, f.Principal, f.Detail = StatusAcknowledged, nil, ""
+	if r.HasMore() {
+		f.Refusal, f.Principal, f.Detail = Status(r.ReadUint8()), r.ReadBytes16(), r.ReadString()
+	}
 	return r.Finish("feed closed frame")
 }
 

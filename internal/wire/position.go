@@ -73,7 +73,17 @@ const (
 	// GapNoCheckpoint means that a checkpoint has no cursor for shards that no longer have their first
 	// messages. It is new, expired or lost, which the cluster cannot tell apart.
 	GapNoCheckpoint
+	// GapPurged means that an operator removed the messages.
+	GapPurged
 )
+
+// Merge returns the reason for two adjacent gaps. A loss prevails, since another replica may not have it.
+func (r GapReason) Merge(other GapReason) GapReason {
+	if r == GapLost || other == GapLost {
+		return GapLost
+	}
+	return max(r, other)
+}
 
 func (r GapReason) String() string {
 	switch r {
@@ -85,6 +95,8 @@ func (r GapReason) String() string {
 		return "lost"
 	case GapNoCheckpoint:
 		return "no_checkpoint"
+	case GapPurged:
+		return "purged"
 	}
 	return "reason_" + strconv.Itoa(int(r))
 }

@@ -66,8 +66,9 @@ type RecordCommand struct {
 	// TimeToLiveMillis counts from the write, in log time. 0 keeps a written record until it is deleted.
 	TimeToLiveMillis uint64
 	Key              []byte
-	// Owner is charged for the record, unless it is empty. A write gives StatusSubjectQuota if the owner
-	// would exceed its share of the shard's records, or a MaxOwnedCount that is not 0.
+	// Owner is a prefix, a "/" and an encoded fairshare.Principal, or empty. It is charged for what the
+	// command creates: a record, a pin or a topic's record. A write gives StatusSubjectQuota if the
+	// owner would exceed its share of the shard's records, or a MaxOwnedCount that is not 0.
 	Owner         []byte
 	MaxOwnedCount uint32
 	// WillTopic, a topic of the same shard, makes the record a will: when it expires, Value, an encoded

@@ -38,7 +38,7 @@ const (
 	StatusWrongRole
 	// StatusConflict means that the precondition of a record operation did not hold.
 	StatusConflict
-	// StatusSubjectQuota refuses a record of an owner that has too many.
+	// StatusSubjectQuota refuses a principal that has its share of a limit, while others are served.
 	StatusSubjectQuota
 )
 
@@ -64,7 +64,7 @@ var statusDescriptions = map[Status]string{
 	StatusRateLimit:          "the connection is above its rate limit",
 	StatusWrongRole:          "the node lacks the role for the request",
 	StatusConflict:           "the record was changed by another writer",
-	StatusSubjectQuota:       "the token's subject is at its quota of checkpoints or sessions",
+	StatusSubjectQuota:       "the token's subject, or the connection, is at its share of a limit",
 }
 
 func (s Status) String() string {

@@ -7,14 +7,33 @@ const (
 	populateChunkCount = 4
 	// minSpareSlabCount is the number of empty slabs that a shrinking arena keeps at least.
 	minSpareSlabCount = 8
+	// trimSlabCount is the number of slabs whose free chunks one call discards, in about a millisecond.
+	trimSlabCount = 8
 )
 
 type slab struct {
 	memory  []byte
 	mapping []byte
 	used    bitset.Set
-	// populatedCount is the number of leading chunks that are resident.
+	// The first populatedCount chunks are resident, except the free ones in discarded.
 	populatedCount int
+	discarded      bitset.Set
+}
+
+func (s *slab) countResident() int64 { return int64(s.populatedCount - s.discarded.Count()) }
+
+// discardFreeChunks makes one system call for each run of free chunks that are resident.
+func (s *slab) discardFreeChunks() {
+	for start := 0; start < s.populatedCount; start++ {
+		end := start
+		for ; end < s.populatedCount && !s.used.Contains(end) && !s.discarded.Contains(end); end++ {
+			s.discarded.Add(end)
+		}
+		if end > start {
+			discardPages(s.memory[start*ChunkBytes : end*ChunkBytes])
+		}
+		start = end
+	}
 }
 
 // arena allocates chunks from slabs of one kind. It prefers the slab with the lowest index, so that the
@@ -29,7 +48,8 @@ type arena struct {
 	// mapped has the slabs with memory, and unavailable those that are full or have no memory.
 	mapped, unavailable bitset.Set
 	emptySlabCount      int
-	chunkCount          int64
+	// chunkCount chunks are in use, of residentCount that occupy physical memory.
+	chunkCount, residentCount int64
 }
 
 func (a *arena) allocate() ChunkID {
@@ -49,7 +69,12 @@ func (a *arena) allocate() ChunkID {
 	}
 	if chunkIndex == target.populatedCount {
 		target.populatedCount += populateChunkCount
+		a.residentCount += populateChunkCount
 		populatePages(target.memory[chunkIndex*ChunkBytes : target.populatedCount*ChunkBytes])
+	}
+	if target.discarded.Contains(chunkIndex) {
+		target.discarded.Remove(chunkIndex)
+		a.residentCount++
 	}
 	return ChunkID(index<<a.slabShift|chunkIndex) + 1
 }
@@ -83,6 +108,7 @@ func (a *arena) addSlab() (index int) {
 		a.slabs = append(a.slabs, slab{})
 	}
 	a.slabs[index] = a.createSlab()
+	a.residentCount += a.slabs[index].countResident()
 	a.mapped.Add(index)
 	a.unavailable.Remove(index)
 	a.emptySlabCount++
@@ -96,10 +122,24 @@ func (a *arena) removeSpareSlabs() {
 			continue
 		}
 		a.release(a.slabs[index].mapping)
+		a.residentCount -= a.slabs[index].countResident()
 		a.slabs[index] = slab{}
 		a.mapped.Remove(index)
 		a.unavailable.Add(index)
 		a.emptySlabCount--
+	}
+}
+
+// trimFreeChunks starts with the slabs that allocate would use last.
+func (a *arena) trimFreeChunks(spareCount int64) {
+	trimmedCount := 0
+	for index := len(a.slabs) - 1; index >= 0 && trimmedCount < trimSlabCount && a.residentCount-a.chunkCount > spareCount; index-- {
+		target := &a.slabs[index]
+		if freeCount := target.countResident() - int64(target.used.Count()); target.mapping != nil && freeCount > 0 {
+			target.discardFreeChunks()
+			a.residentCount -= freeCount
+			trimmedCount++
+		}
 	}
 }
 

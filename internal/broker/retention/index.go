@@ -24,6 +24,10 @@ type indexEntry struct {
 	previous, skip uint64
 }
 
+func (e *indexEntry) precedes(sequence, offset uint64) bool {
+	return e.sequence < sequence || e.messageOffset < offset
+}
+
 // loadIndexEntry returns false if the entry has expired.
 func (s *Store) loadIndexEntry(address uint64) (entry indexEntry, found bool) {
 	if address < s.index.start || address > s.index.end-indexEntryBytes {
@@ -56,13 +60,14 @@ func (s *Store) appendIndexEntry(chain *Chain) {
 	s.index.append(encoded)
 }
 
-// findIndexEntry returns the topic's oldest unexpired entry whose sequence is at least sequence.
-func (s *Store) findIndexEntry(chain *Chain, sequence uint64) (oldest indexEntry, found bool) {
+// findIndexEntry returns the topic's oldest unexpired entry whose sequence is at least sequence, and
+// whose message does not precede purgedOffset.
+func (s *Store) findIndexEntry(chain *Chain, sequence, purgedOffset uint64) (oldest indexEntry, found bool) {
 	skip, previous := uint64(0), chain.headEntry
 	for {
 		entry, isLive := s.loadIndexEntry(skip)
-		if !isLive || entry.sequence < sequence {
-			if entry, isLive = s.loadIndexEntry(previous); !isLive || entry.sequence < sequence {
+		if !isLive || entry.precedes(sequence, purgedOffset) {
+			if entry, isLive = s.loadIndexEntry(previous); !isLive || entry.precedes(sequence, purgedOffset) {
 				return oldest, found
 			}
 		}

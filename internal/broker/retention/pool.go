@@ -17,6 +17,8 @@ type Pool struct {
 	// and are on small pages: a fault on a huge page that a hypervisor must back stalls the loop for 5 to
 	// 10 ms (journal/page-faults.md).
 	tables, streams arena
+	// packedBytes is the size of the packed chunks, which are on the heap.
+	packedBytes int64
 
 	// scratch holds the messages of the current read that cross a chunk boundary.
 	scratch []byte
@@ -43,10 +45,19 @@ func (p *Pool) SetOffload(offload func(work, done func())) {
 }
 
 // UsedBytes returns the size of the chunks that hold messages and their index, without table pages.
-func (p *Pool) UsedBytes() int64 { return p.streams.chunkCount * ChunkBytes }
+func (p *Pool) UsedBytes() int64 { return p.streams.chunkCount*ChunkBytes + p.packedBytes }
 
 // MappedBytes returns the size of all slabs, including their free chunks.
 func (p *Pool) MappedBytes() int64 { return p.tables.getMappedBytes() + p.streams.getMappedBytes() }
+
+// ResidentBytes returns the part of MappedBytes that occupies physical memory.
+func (p *Pool) ResidentBytes() int64 {
+	return (p.tables.residentCount + p.streams.residentCount) * ChunkBytes
+}
+
+// TrimFreeChunks returns some free chunks to the operating system if there are more than spareBytes. A few
+// used chunks can keep every slab mapped, while the heap needs the memory.
+func (p *Pool) TrimFreeChunks(spareBytes int64) { p.streams.trimFreeChunks(spareBytes / ChunkBytes) }
 
 // Close frees all memory. No shard of the pool may be used afterwards.
 func (p *Pool) Close() {

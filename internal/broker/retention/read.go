@@ -22,9 +22,9 @@ func (s *Store) locateMessage(offset uint64) (message location, found bool) {
 
 // findMessages returns, newest first, the messages from sequence to lastSequence, the end of its span.
 // If the back links end early, it returns the newer part and the reason.
-func (s *Store) findMessages(chain *Chain, sequence uint64) (messages []location, lastSequence uint64, gap wire.GapReason) {
+func (s *Store) findMessages(chain *Chain, sequence, purgedOffset uint64) (messages []location, lastSequence uint64, gap wire.GapReason) {
 	lastSequence, offset := chain.Sequence, chain.headOffset
-	if entry, found := s.findIndexEntry(chain, sequence); found && entry.sequence < lastSequence {
+	if entry, found := s.findIndexEntry(chain, sequence, purgedOffset); found && entry.sequence < lastSequence {
 		lastSequence, offset = entry.sequence, entry.messageOffset
 	}
 	pool := s.messages.pool
@@ -32,6 +32,9 @@ func (s *Store) findMessages(chain *Chain, sequence uint64) (messages []location
 	for expected := lastSequence; expected >= sequence; expected-- {
 		if offset < s.messages.start {
 			return pool.locations, lastSequence, wire.GapExpired
+		}
+		if offset < purgedOffset {
+			return pool.locations, lastSequence, wire.GapPurged
 		}
 		message, found := s.locateMessage(offset)
 		if !found || message.sequence != expected {
@@ -57,13 +60,13 @@ type ReadResult struct {
 // Read returns a topic's messages after the sequence after, up to maxBytes but at least one, in the
 // storage of contents. With acceptLoss, it skips missing messages, and with them the older ones of
 // their span, which only their back links lead to. Contents are valid until the next call on any
-// store of the pool.
-func (s *Store) Read(chain *Chain, after uint64, maxBytes int, acceptLoss bool, contents [][]byte) ReadResult {
+// store of the pool. The messages before purgedOffset are a gap.
+func (s *Store) Read(chain *Chain, after, purgedOffset uint64, maxBytes int, acceptLoss bool, contents [][]byte) ReadResult {
 	result := ReadResult{Cursor: after, Contents: contents[:0]}
 	pool := s.messages.pool
 	pool.scratch = pool.scratch[:0]
 	for after < chain.Sequence {
-		messages, lastSequence, gap := s.findMessages(chain, after+1)
+		messages, lastSequence, gap := s.findMessages(chain, after+1, purgedOffset)
 		switch {
 		case gap == wire.GapNone:
 		case len(result.Contents) > 0:
@@ -71,7 +74,7 @@ func (s *Store) Read(chain *Chain, after uint64, maxBytes int, acceptLoss bool, 
 		case gap == wire.GapLost && !acceptLoss:
 			return ReadResult{IsMissing: true, Contents: result.Contents}
 		default:
-			result.Gap, result.Cursor = max(result.Gap, gap), lastSequence-uint64(len(messages))
+			result.Gap, result.Cursor = result.Gap.Merge(gap), lastSequence-uint64(len(messages))
 		}
 		for index := len(messages) - 1; index >= 0; index-- {
 			if maxBytes -= int(messages[index].contentBytes); maxBytes < 0 && len(result.Contents) > 0 {
@@ -92,10 +95,15 @@ func (s *Store) viewContent(message *location) (content []byte) {
 
 // Message is one stored message.
 type Message struct {
-	TopicSlot, Sequence uint64
-	EndOffset           uint64
-	// Content is valid until the next call on any store of the pool.
-	Content []byte
+	TopicSlot, Sequence      uint64
+	contentOffset, EndOffset uint64
+}
+
+// ReadContent returns bytes that are valid until the next call on any store of the pool.
+func (s *Store) ReadContent(message *Message) (content []byte) {
+	pool := s.messages.pool
+	content, pool.scratch = s.messages.viewRange(pool.scratch[:0], message.contentOffset, int(message.EndOffset-message.contentOffset))
+	return content
 }
 
 // ReadMessage returns the message that starts at offset, or false if one of its bytes is absent.
@@ -104,14 +112,13 @@ func (s *Store) ReadMessage(offset uint64) (Message, bool) {
 	if !found {
 		return Message{}, false
 	}
-	s.messages.pool.scratch = s.messages.pool.scratch[:0]
-	return Message{message.topicSlot, message.sequence, message.getEndOffset(), s.viewContent(&message)}, true
+	return Message{message.topicSlot, message.sequence, message.contentOffset, message.getEndOffset()}, true
 }
 
 // FindOffset returns the offset of a topic's message, or why the back links do not reach it. sequence
 // is between 1 and chain.Sequence.
 func (s *Store) FindOffset(chain *Chain, sequence uint64) (offset uint64, gap wire.GapReason) {
-	messages, _, gap := s.findMessages(chain, sequence)
+	messages, _, gap := s.findMessages(chain, sequence, 0)
 	if gap != wire.GapNone {
 		return 0, gap
 	}

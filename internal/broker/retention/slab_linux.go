@@ -18,6 +18,13 @@ func requestHugePages(mapping []byte, isHuge bool) {
 
 func populatePages(memory []byte) { adviseKernel(memory, unix.MADV_POPULATE_WRITE) }
 
+// discardPages skips a system whose pages are larger than a chunk, where it would also zero the neighbors.
+func discardPages(memory []byte) {
+	if unix.Getpagesize() <= ChunkBytes {
+		adviseKernel(memory, unix.MADV_DONTNEED)
+	}
+}
+
 // adviseKernel makes a raw call, since an ordinary one wakes the runtime's monitor thread (journal/io-model.md).
 func adviseKernel(memory []byte, advice uintptr) {
 	_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), advice)

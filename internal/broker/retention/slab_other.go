@@ -7,3 +7,5 @@ package retention
 func requestHugePages([]byte, bool) {}
 
 func populatePages([]byte) {}
+
+func discardPages([]byte) {}

@@ -108,4 +108,5 @@ func (s *Store) TakeMessages(older *Store) {
 	}
 	s.restoredEnds = append(s.restoredEnds, older.restoredEnds...)
 	s.messages.chunks, older.messages.chunks, older.holes = older.messages.chunks, nil, nil
+	s.messages.packed, older.messages.packed = older.messages.packed, nil
 }

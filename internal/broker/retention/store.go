@@ -194,18 +194,19 @@ func (s *Store) SetQuota(quotaBytes uint64) {
 // HasQuota reports whether the topic may retain contentBytes more. Expired bytes are subtracted one
 // index span at a time, so a topic can be refused up to a sixteenth of the quota early, never late.
 func (s *Store) HasQuota(chain *Chain, contentBytes int) bool {
-	return s.quotaBytes == 0 || s.isWithinQuota(chain, contentBytes) || s.recountQuota(chain, contentBytes)
+	return s.quotaBytes == 0 || s.isWithinQuota(chain, contentBytes) || s.RecountQuota(chain, contentBytes, 0)
 }
 
 func (s *Store) isWithinQuota(chain *Chain, contentBytes int) bool {
 	return chain.totalBytes-chain.expiredBytes+uint64(contentBytes) <= s.quotaBytes
 }
 
-func (s *Store) recountQuota(chain *Chain, contentBytes int) bool {
+// RecountQuota is HasQuota for a topic whose messages before purgedOffset no longer count.
+func (s *Store) RecountQuota(chain *Chain, contentBytes int, purgedOffset uint64) bool {
 	expiredBytes := chain.totalBytes
-	if oldest, found := s.findIndexEntry(chain, 0); found {
+	if oldest, found := s.findIndexEntry(chain, 0, purgedOffset); found {
 		expiredBytes = oldest.bytesBefore
-	} else if chain.headOffset >= s.messages.start {
+	} else if chain.headOffset >= max(s.messages.start, purgedOffset) {
 		expiredBytes -= uint64(chain.spanBytes)
 	}
 	chain.expiredBytes = max(chain.expiredBytes, expiredBytes)

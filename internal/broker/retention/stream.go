@@ -8,8 +8,11 @@ type byteStream struct {
 	tail       []byte
 	start, end uint64
 	pool       *Pool
-	// chunks[0] holds the byte at start. An entry is zero, or absent at the end, until it is written.
+	// chunks[0] holds the byte at start. An entry is zero, or absent at the end, until it is written and
+	// while it is packed.
 	chunks []ChunkID
+	// packed has the packed chunks, by offset divided by ChunkBytes.
+	packed map[uint64][]byte
 }
 
 func (s *byteStream) append(data []byte) {
@@ -39,6 +42,9 @@ func (s *byteStream) getWritable(offset uint64) []byte {
 	}
 	if s.chunks[index] == 0 {
 		s.chunks[index] = s.pool.streams.allocate()
+		if packed, found := s.takePacked(offset / ChunkBytes); found {
+			unpackRange(s.pool.streams.getChunk(s.chunks[index]), packed, 0)
+		}
 	}
 	return s.getContiguous(offset)
 }
@@ -47,7 +53,11 @@ func (s *byteStream) getChunkIndex(offset uint64) int {
 	return int(offset/ChunkBytes - s.start/ChunkBytes)
 }
 
-// getContiguous returns the bytes from offset, which was written, to the end of its chunk.
+func (s *byteStream) isPacked(offset uint64) bool {
+	return s.packed != nil && s.chunks[s.getChunkIndex(offset)] == 0
+}
+
+// getContiguous returns the bytes from offset, which was written and is not packed, to the end of its chunk.
 func (s *byteStream) getContiguous(offset uint64) []byte {
 	return s.pool.streams.getChunk(s.chunks[s.getChunkIndex(offset)])[offset%ChunkBytes:]
 }
@@ -56,17 +66,21 @@ func (s *byteStream) getContiguous(offset uint64) []byte {
 func (s *byteStream) appendRange(buffer []byte, offset uint64, length int) []byte {
 	buffer = slices.Grow(buffer, length)
 	for length > 0 {
-		part := s.getContiguous(offset)
-		part = part[:min(len(part), length)]
-		buffer, offset, length = append(buffer, part...), offset+uint64(len(part)), length-len(part)
+		part := buffer[len(buffer):][:min(ChunkBytes-int(offset%ChunkBytes), length)]
+		if s.isPacked(offset) {
+			unpackRange(part, s.packed[offset/ChunkBytes], int(offset%ChunkBytes))
+		} else {
+			copy(part, s.getContiguous(offset))
+		}
+		buffer, offset, length = buffer[:len(buffer)+len(part)], offset+uint64(len(part)), length-len(part)
 	}
 	return buffer
 }
 
 // viewRange returns written bytes. It copies them to the end of scratch only if they cross a chunk
-// boundary, and returns the extended scratch.
+// boundary or are packed, and returns the extended scratch.
 func (s *byteStream) viewRange(scratch []byte, offset uint64, length int) (view, extended []byte) {
-	if length > 0 && offset%ChunkBytes+uint64(length) <= ChunkBytes {
+	if length > 0 && offset%ChunkBytes+uint64(length) <= ChunkBytes && !s.isPacked(offset) {
 		return s.getContiguous(offset)[:length:length], scratch
 	}
 	extended = s.appendRange(scratch, offset, length)
@@ -82,9 +96,11 @@ func (s *byteStream) discardBefore(offset uint64) {
 	if offset >= s.end {
 		chunkCount, s.end, s.tail = len(s.chunks), offset, nil
 	}
-	for _, id := range s.chunks[:chunkCount] {
+	for index, id := range s.chunks[:chunkCount] {
 		if id != 0 {
 			s.pool.streams.free(id)
+		} else {
+			s.takePacked(s.start/ChunkBytes + uint64(index))
 		}
 	}
 	s.start, s.chunks = offset, slices.Delete(s.chunks, 0, chunkCount)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/bitset"
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -26,6 +27,11 @@ type sweep struct {
 	earliestExpiry time.Duration
 }
 
+// noteEarlierExpiry follows a change that shortens a record's life.
+func (s *sweep) noteEarlierExpiry(expiresAt time.Duration) {
+	s.deadline, s.earliestExpiry = min(s.deadline, expiresAt), min(s.earliestExpiry, expiresAt)
+}
+
 // NextDeadline returns the log time at which the leader should append a tick, or stream.Never.
 func (s *Shard) NextDeadline() time.Duration { return s.deadline }
 
@@ -41,11 +47,13 @@ func (s *Shard) scheduleSweep(progress *sweep, lifetime time.Duration, phase uin
 // expire discards messages before topics, so that a stored message's topic slot is always in use.
 func (s *Shard) expire() {
 	s.store.Expire(s.now)
+	s.expireStreamCharges()
+	s.purges.removeRules(func(rule *purgeRule) bool { return rule.endOffset <= s.StartOffset() })
 	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
 		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)
 	if s.sweepTable(&s.producers.sweep, &s.producers.used, producerLifetime,
 		func(slot int) time.Duration { return s.producers.get(slot).latest.expiresAt },
-		func(slot int) { s.producers.delete(s.config.Pool, slot) }) {
+		s.expireProducer) {
 		s.producers.releaseSpareHistories()
 	}
 	s.retained.expire(s.now)
@@ -87,8 +95,16 @@ func (s *Shard) sweepTable(progress *sweep, used *bitset.Set, lifetime time.Dura
 	return false
 }
 
+func (s *Shard) expireProducer(slot int) {
+	record := s.producers.get(slot)
+	s.chargeRecord(fairshare.Principal{Key: record.principal}, -s.producers.countProducerBytes(record))
+	s.producers.delete(s.config.Pool, slot)
+}
+
 func (s *Shard) expireTopic(slot int) {
-	tag := s.topics.get(slot).tag
+	record := s.topics.get(slot)
+	tag := record.tag
+	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)
 	if tag != 0 && s.config.Observer != nil {
 		s.config.Observer.HandleTopicExpiry(tag)

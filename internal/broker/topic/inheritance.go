@@ -44,6 +44,7 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 		} else {
 			message := s.retained.messages[nextEntry]
 			part.Entries = appendTime(message.Append(part.Entries), shiftExpiry(message.expiresAt, -s.now))
+			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
 		}
 	}
 	part.IsFirst, part.IsLast = firstEntry == 0, nextEntry >= entryCount
@@ -65,7 +66,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 		return wire.StatusConflict
 	}
 	if part.IsFirst {
-		s.records, s.retained = recordSet{}, retainedSet{deadline: stream.Never}
+		s.clearRecordsAndRetained()
 	}
 	status := wire.StatusAcknowledged
 	for r := wire.NewReader(part.Entries); r.HasMore() && status == wire.StatusAcknowledged; {
@@ -91,11 +92,11 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		}
 		return isValid
 	}
-	message, lifetime := r.ReadRetainedMessage(), readTime(r)
+	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: shiftExpiry(readTime(r), s.now), principal: s.readPrincipal(r)}
 	if isTruncated(r) || !isValidName(message.Topic) {
 		return false
 	}
-	s.retained.put(message, shiftExpiry(lifetime, s.now))
+	s.retained.put(message)
 	return true
 }
 

@@ -17,15 +17,18 @@ const (
 	maxPinnedTopicCount = 65_536
 	// maxPinVisitCount bounds the topics that a new filter pin visits.
 	maxPinVisitCount = 16_384
-	// maxFilterPinBytes limits a shard's filter pins. Each is charged filterPinBytes, and trieLevelBytes per level.
+	// maxFilterPinBytes limits a shard's filter pins. Each is charged filterPinBytes besides its text.
 	maxFilterPinBytes = 1 << 20
-	filterPinBytes    = 384
-	trieLevelBytes    = 320
+	filterPinBytes    = 768
 )
+
+var filterPinLimit = usage{maxFilterPinBytes / filterPinBytes, maxFilterPinBytes}
 
 // filterPin records where a filter's matches are in the stream.
 type filterPin struct {
-	filter    string
+	filter string
+	// owner is the wire.RecordCommand.Owner that created the pin.
+	owner     string
 	expiresAt time.Duration
 	// firstOffset is the offset from which matchOffsets is complete.
 	firstOffset uint64
@@ -35,18 +38,23 @@ type filterPin struct {
 }
 
 func countPinBytes(pattern string) int64 {
-	return int64(filterPinBytes + len(pattern) + trieLevelBytes*(strings.Count(pattern, "/")+1))
+	return int64(filterPinBytes + 2*len(pattern))
 }
 
 type filterPinSet struct {
 	// pins is sorted by filter.
-	pins      []*filterPin
-	trie      filter.Trie[*filterPin]
-	usedBytes int64
+	pins []*filterPin
+	trie filter.Trie[*filterPin]
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
 	// matches is scratch space.
 	matches []*filterPin
+	usageAccount
+}
+
+// chargePin charges for a pin if sign is 1, and releases it if sign is -1.
+func (s *filterPinSet) chargePin(pin *filterPin, sign int64) {
+	s.charge(pin.owner, decodeOwner([]byte(pin.owner)), usage{sign, sign * countPinBytes(pin.filter)})
 }
 
 func (s *filterPinSet) find(pattern string) (index int, found bool) {
@@ -54,13 +62,13 @@ func (s *filterPinSet) find(pattern string) (index int, found bool) {
 }
 
 func (s *filterPinSet) canAdd(pattern string) bool {
-	return s.usedBytes+countPinBytes(pattern) <= maxFilterPinBytes
+	return s.isWithinLimit(usage{1, countPinBytes(pattern)}, filterPinLimit)
 }
 
 func (s *filterPinSet) add(index int, pin *filterPin) {
 	s.pins = slices.Insert(s.pins, index, pin)
 	s.trie.Add(pin.filter, pin)
-	s.usedBytes += countPinBytes(pin.filter)
+	s.chargePin(pin, 1)
 	s.deadline = min(s.deadline, pin.expiresAt)
 }
 
@@ -75,15 +83,16 @@ func (s *filterPinSet) expire(now time.Duration) {
 			return false
 		}
 		s.trie.Remove(pin.filter, pin)
-		s.usedBytes -= countPinBytes(pin.filter)
+		s.chargePin(pin, -1)
 		return true
 	})
 }
 
 // applyPin implements wire.RecordPin.
-func (s *Shard) applyPin(name []byte, lifetime time.Duration) wire.Status {
+func (s *Shard) applyPin(command *wire.RecordCommand) wire.Status {
+	name, lifetime := command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond
 	if pattern := string(name); filter.HasWildcard(pattern) {
-		return s.pinFilter(pattern, s.computeCoarseExpiry(lifetime))
+		return s.pinFilter(pattern, string(command.Owner), s.computeCoarseExpiry(lifetime))
 	}
 	// A record that was created now would have a new epoch, and so prove nothing about an earlier cursor.
 	_, record := s.topics.find(name)
@@ -97,7 +106,7 @@ func (s *Shard) applyPin(name []byte, lifetime time.Duration) wire.Status {
 	return wire.StatusAcknowledged
 }
 
-func (s *Shard) pinFilter(pattern string, expiresAt time.Duration) wire.Status {
+func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.Status {
 	set := &s.filterPins
 	switch index, found := set.find(pattern); {
 	case found:
@@ -106,8 +115,10 @@ func (s *Shard) pinFilter(pattern string, expiresAt time.Duration) wire.Status {
 		return wire.StatusInvalid
 	case !set.canAdd(pattern):
 		return wire.StatusMemoryLimit
+	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit):
+		return wire.StatusSubjectQuota
 	default:
-		set.add(index, &filterPin{filter: pattern, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})
+		set.add(index, &filterPin{filter: pattern, owner: owner, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})
 		s.updateDeadline()
 	}
 	return wire.StatusAcknowledged
@@ -162,7 +173,7 @@ var filterPinSnapshotSection = snapshotSection{
 
 func (s *Shard) appendFilterPin(buffer []byte, index int) []byte {
 	pin := s.filterPins.pins[index]
-	buffer = wire.AppendUint64(appendTime(wire.AppendBytes16(buffer, pin.filter), pin.expiresAt), pin.firstOffset)
+	buffer = wire.AppendUint64(appendTime(wire.AppendBytes16(wire.AppendBytes16(buffer, pin.filter), pin.owner), pin.expiresAt), pin.firstOffset)
 	buffer = wire.AppendUint16(buffer, uint16(len(pin.matchOffsets)))
 	for _, offset := range pin.matchOffsets {
 		buffer = wire.AppendUint64(buffer, offset)
@@ -171,7 +182,7 @@ func (s *Shard) appendFilterPin(buffer []byte, index int) []byte {
 }
 
 func (s *Shard) readFilterPin(r *wire.Reader) error {
-	pin := &filterPin{filter: r.ReadString(), expiresAt: readTime(r), firstOffset: r.ReadUint64()}
+	pin := &filterPin{filter: r.ReadString(), owner: r.ReadString(), expiresAt: readTime(r), firstOffset: r.ReadUint64()}
 	for range r.ReadUint16() {
 		pin.matchOffsets = append(pin.matchOffsets, r.ReadUint64())
 	}

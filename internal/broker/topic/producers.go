@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -56,7 +57,7 @@ type producerRecord struct {
 	lowestCounter uint64
 	// historyPlusOne locates the unresolved runs before latest. It is 0 in the common case of none.
 	historyPlusOne uint32
-	_              uint32
+	principal      fairshare.Key
 }
 
 var _ [64]byte = [unsafe.Sizeof(producerRecord{})]byte{}

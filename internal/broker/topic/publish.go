@@ -3,6 +3,7 @@ package topic
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -37,17 +38,24 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	}
 
 	if record == nil {
-		slot, record = s.findOrCreateTopic(publish.Topic)
+		slot, record = s.findOrCreateTopic(publish.Topic, s.findPublishPrincipal(&publish))
 	}
 	if record == nil || producer == nil && s.producers.isFull() {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
 	if producer == nil {
 		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), target.key)
+		principal := s.findPublishPrincipal(&publish)
+		producer.principal = principal.Key
+		s.chargeRecord(principal, producerChargeBytes)
 		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
 	}
 	accepted := run{publish.Counter, record.chain.Sequence + 1, s.now + producerLifetime, record.creation, 1}
+	previousBytes := s.producers.countProducerBytes(producer)
 	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)
+	if growthBytes := s.producers.countProducerBytes(producer) - previousBytes; growthBytes != 0 {
+		s.chargeRecord(fairshare.Principal{Key: producer.principal}, growthBytes)
+	}
 	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
 }
 
@@ -61,8 +69,9 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 	if record != nil {
 		chain = &record.chain
 	}
-	return s.store.HasQuota(chain, len(publish.Content)) &&
-		(publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(publish.Topic, publish.Content))
+	hasQuota := s.store.HasQuota(chain, len(publish.Content)) ||
+		len(s.purges.rules) > 0 && s.store.RecountQuota(chain, len(publish.Content), s.purges.findPurgedOffset(publish.Topic))
+	return hasQuota && (publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(s.makeRetainedEntry(publish, wire.Position{})))
 }
 
 func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {
@@ -70,10 +79,14 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	if offset == s.store.StartOffset() {
 		s.deadline = min(s.deadline, s.store.NextDeadline())
 	}
+	if chunkCount := countChunkStarts(offset, s.store.EndOffset()); chunkCount > 0 && s.isUpgraded {
+		principal := s.findPublishPrincipal(publish)
+		s.addStreamCharge(principal, streamCharge{offset, principal.Key, uint32(slot), uint32(chunkCount * retention.ChunkBytes)})
+	}
 	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
 	position := s.getHead(record)
 	if publish.Flags&wire.PublishRetain != 0 {
-		s.retained.put(wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content}, s.computeRetainedExpiry(publish.Content))
+		s.retained.put(s.makeRetainedEntry(publish, position))
 		s.deadline = min(s.deadline, s.retained.deadline)
 	}
 	if len(s.filterPins.pins) > 0 {

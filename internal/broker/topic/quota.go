@@ -1,23 +1,30 @@
 package topic
 
+import (
+	"github.com/hivelane/hivelane/internal/base/fairshare"
+)
+
 // smallShareDivisor defines a small owner, which uses at most this fraction of a limit.
 const smallShareDivisor = 1024
 
-// usage is an amount of keyed records or retained messages.
+// usage is an amount of keyed records, retained messages or pins.
 type usage struct{ count, bytes int64 }
 
 func (u usage) add(other usage) usage { return usage{u.count + other.count, u.bytes + other.bytes} }
 
 func (u usage) negate() usage { return usage{-u.count, -u.bytes} }
 
-// usageAccount tracks a shard's usage by owner. The empty owner stands for a cluster without authentication.
+// usageAccount tracks a shard's usage by owner, for the limits that bound its snapshot. The empty owner has no share.
 type usageAccount struct {
 	total   usage
 	byOwner map[string]usage
+	ledger  *Ledger
 }
 
-func (a *usageAccount) charge(owner string, change usage) {
-	if a.total = a.total.add(change); owner == "" {
+func (a *usageAccount) charge(owner string, principal fairshare.Principal, change usage) {
+	a.ledger.chargeTable(principal, change.bytes)
+	a.total = a.total.add(change)
+	if owner == "" {
 		return
 	}
 	if a.byOwner == nil {

@@ -1,6 +1,9 @@
 package topic
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // ReadStatus is the kind of a ReadResult or a ScanResult.
 type ReadStatus uint8
@@ -49,12 +52,12 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 			gap = wire.GapLost
 		}
 	}
-	stored := s.store.Read(&record.chain, sequence, maxBytes, acceptLoss, contents)
+	stored := s.store.Read(&record.chain, sequence, s.purges.findPurgedOffset(name), maxBytes, acceptLoss, contents)
 	if stored.IsMissing {
 		result.Status = ReadMissing
 		return result
 	}
-	return ReadResult{ReadServed, max(gap, stored.Gap), s.makePosition(record.creation, stored.Cursor), result.Head, stored.Contents}
+	return ReadResult{ReadServed, gap.Merge(stored.Gap), s.makePosition(record.creation, stored.Cursor), result.Head, stored.Contents}
 }
 
 // StartOffset returns the offset of the oldest retained message, or EndOffset if there is none.
@@ -62,6 +65,9 @@ func (s *Shard) StartOffset() uint64 { return s.store.StartOffset() }
 
 // EndOffset returns the offset that the next message will have.
 func (s *Shard) EndOffset() uint64 { return s.store.EndOffset() }
+
+// purgedMessageCostBytes is the content that takes as long to scan as a purged message.
+const purgedMessageCostBytes = 128
 
 // ScanResult is the answer of Scan.
 type ScanResult struct {
@@ -73,14 +79,21 @@ type ScanResult struct {
 }
 
 // Scan visits the messages of all topics in commit order from offset, until it has passed maxBytes
-// of the stream. A gap is always before the visited messages. offset may come from a client: Scan
+// of the stream, of which a purged message counts purgedMessageCostBytes. A gap is always before the visited messages. offset may come from a client: Scan
 // checks that a message starts there. message is valid only during the call of visit.
 func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(message *Message)) ScanResult {
 	result := s.findScanStart(offset, acceptLoss)
 	var message Message
-	for result.Status == ReadServed && result.EndOffset-result.Offset < uint64(max(maxBytes, 1)) {
-		if _, found := s.loadMessage(result.EndOffset, &message); !found {
+	for remainingBytes := max(maxBytes, 1); result.Status == ReadServed && remainingBytes > 0; {
+		stored, record := s.locateMessage(result.EndOffset, &message)
+		if record == nil {
 			break
+		}
+		if message.IsPurged {
+			remainingBytes -= purgedMessageCostBytes
+		} else {
+			message.Content = s.store.ReadContent(&stored)
+			remainingBytes -= int(message.EndOffset - message.Offset)
 		}
 		result.EndOffset = message.EndOffset
 		visit(&message)
@@ -113,7 +126,7 @@ func (s *Shard) findScanStart(requested uint64, acceptLoss bool) ScanResult {
 // claim the messages of other topics as its content.
 func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
 	var message Message
-	if record, found := s.loadMessage(offset, &message); found {
+	if _, record := s.locateMessage(offset, &message); record != nil {
 		if offset == s.StartOffset() || s.store.FindNextBoundary(offset-1) == offset {
 			return ReadServed
 		}
@@ -127,18 +140,24 @@ func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
 	return ReadInvalid
 }
 
-// loadMessage sets message to the message at offset and returns the record of its topic.
-func (s *Shard) loadMessage(offset uint64, message *Message) (record *topicRecord, found bool) {
+// locateMessage sets message to the message at offset, without its content. It returns the record of its
+// topic, or nil if there is no message.
+func (s *Shard) locateMessage(offset uint64, message *Message) (stored retention.Message, record *topicRecord) {
 	stored, found := s.store.ReadMessage(offset)
 	slot := int(stored.TopicSlot)
 	if !found || !s.topics.used.Contains(slot) {
-		return nil, false
+		return stored, nil
 	}
-	if record = s.topics.get(slot); stored.Sequence == 0 || stored.Sequence > record.chain.Sequence {
-		return nil, false
+	record = s.topics.get(slot)
+	if stored.Sequence == 0 || stored.Sequence > record.chain.Sequence {
+		return stored, nil
 	}
-	*message = Message{record.tag, s.topics.getName(slot, record), s.makePosition(record.creation, stored.Sequence), offset, stored.EndOffset, stored.Content}
-	return record, true
+	name := s.topics.getName(slot, record)
+	*message = Message{
+		Tag: record.tag, Topic: name, Position: s.makePosition(record.creation, stored.Sequence), Offset: offset, EndOffset: stored.EndOffset,
+		IsPurged: offset < s.purges.getEndOffset() && offset < s.purges.findPurgedOffset(name),
+	}
+	return stored, record
 }
 
 // MissingBytes returns the size of the ranges that await backfill.
@@ -155,7 +174,13 @@ func (s *Shard) AppendRaw(buffer []byte, offset uint64, length int) ([]byte, boo
 }
 
 // WriteRaw stores the result of AppendRaw on another replica. It ignores bytes that are not missing.
-func (s *Shard) WriteRaw(offset uint64, data []byte) { s.store.WriteRaw(offset, data) }
+func (s *Shard) WriteRaw(offset uint64, data []byte) {
+	s.store.WriteRaw(offset, data)
+	// The source may have erased purged messages, for which this replica may have no room either.
+	if offset < s.purges.getEndOffset() {
+		s.store.PackRange(offset, offset+uint64(len(data)))
+	}
+}
 
 // AbandonRange stops counting a range that no replica has as missing. Reads still report it.
 func (s *Shard) AbandonRange(offset uint64, length int64) { s.store.AbandonRange(offset, length) }

@@ -79,7 +79,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	}
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
-	s.charge(record.owner, record.getUsage())
+	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
 
 func (s *recordSet) remove(record *keyedRecord) {
@@ -88,7 +88,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	}
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
-	s.charge(record.owner, record.getUsage().negate())
+	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
 		s.byKey, s.queue = nil, nil
 	}
@@ -117,10 +117,10 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	}
 	switch command.Operation {
 	case wire.RecordGetRetained:
-		status, head := s.applyTouch(command.Key)
+		status, head := s.applyTouch(command.Key, decodeOwner(command.Owner))
 		if s.isUpgraded && command.TimeToLiveMillis > 0 {
 			// A subscription without its pin only has less exact gaps.
-			s.applyPin(command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond)
+			s.applyPin(&command)
 		}
 		return status, head, s.retained.encodeOne(command.Key)
 	case wire.RecordListRetained:
@@ -131,7 +131,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		// The broker replaces the offset, since it has the clock.
 		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
 	case wire.RecordPin:
-		return s.applyPin(command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond), wire.Position{}, nil
+		return s.applyPin(&command), wire.Position{}, nil
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
@@ -206,7 +206,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			key: string(command.Key), owner: string(command.Owner), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
 			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
 		}
-		// A key names its owner, so a replacement keeps it.
+		// A key names its subject, so a replacement changes the owner only between connections without tokens.
 		growth := written.getUsage().add(record.getUsage().negate())
 		if !s.records.isWithinLimit(growth, recordLimit) {
 			return wire.StatusMemoryLimit
@@ -245,10 +245,10 @@ func (s *Shard) expireRecord(record *keyedRecord) {
 	_ = content.Decode(record.value) // isValidRecord has decoded it.
 	content.UnixMicro += (s.now - record.writtenAt).Microseconds()
 	publish := wire.PublishCommand{Topic: record.willTopic, Content: content.Append(nil)}
-	if s.retained.hasQuota(publish.Topic, publish.Content) {
+	if s.retained.hasQuota(s.makeRetainedEntry(&publish, wire.Position{})) {
 		publish.Flags = record.willFlags
 	}
-	if slot, topic := s.findOrCreateTopic(publish.Topic); topic != nil {
+	if slot, topic := s.findOrCreateTopic(publish.Topic, s.findPublishPrincipal(&publish)); topic != nil {
 		s.appendMessage(slot, topic, &publish)
 	}
 }

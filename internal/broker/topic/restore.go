@@ -3,6 +3,7 @@ package topic
 import (
 	"fmt"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -99,18 +100,21 @@ func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 
 func (s *Shard) readTopic(r *wire.Reader) error {
 	slot, name, creation, expiresAt, chain := int(r.ReadUint32()), r.ReadBytes16(), r.ReadUint32(), readTime(r), retention.ReadChain(r)
+	principal := s.readPrincipal(r)
 	if _, duplicate := s.topics.find(name); isTruncated(r) || duplicate != nil || !isValidName(name) || slot >= maxSlotCount ||
 		s.topics.used.Contains(slot) || creation > s.creationCount {
 		return newSnapshotError("topic %q with slot=%d and creation=%d is a duplicate or out of range", name, slot, creation)
 	}
 	record := s.topics.add(s.config.Pool, slot, name)
-	record.creation, record.expiresAt, record.chain = creation, expiresAt, chain
+	record.creation, record.expiresAt, record.chain, record.principal = creation, expiresAt, chain, principal
+	s.chargeRecord(fairshare.Principal{Key: principal}, countTopicBytes(len(name)))
 	return nil
 }
 
 func (s *Shard) readProducer(r *wire.Reader) error {
 	slot, key, lowestCounter, latest := int(r.ReadUint32()), producerKey{r.ReadUint64(), r.ReadUint64()}, r.ReadUint64(), readRun(r)
 	history := wire.NewReader(r.ReadBytes(int(r.ReadUint32()) * encodedRunBytes))
+	principal := s.readPrincipal(r)
 	if isTruncated(r) || slot >= maxSlotCount || s.producers.used.Contains(slot) || s.producers.find(key, key.hash()) != nil {
 		return newSnapshotError("producer %d with slot=%d is a duplicate or out of range", key.producer, slot)
 	}
@@ -118,6 +122,8 @@ func (s *Shard) readProducer(r *wire.Reader) error {
 	for record.lowestCounter, record.latest = lowestCounter, latest; history.HasMore(); {
 		s.producers.pushHistory(record, readRun(&history))
 	}
+	record.principal = principal
+	s.chargeRecord(fairshare.Principal{Key: principal}, s.producers.countProducerBytes(record))
 	return nil
 }
 
@@ -141,14 +147,14 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 func (s *Shard) readRetained(r *wire.Reader) error {
 	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: stream.Never}
 	if s.isUpgraded {
-		message.expiresAt = readTime(r)
+		message.expiresAt, message.principal = readTime(r), s.readPrincipal(r)
 	}
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
 	_, used := getRetainedUsage(&message)
 	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, retainedLimit) {
 		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
 	}
-	s.retained.put(message.RetainedMessage, message.expiresAt)
+	s.retained.put(message)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -18,6 +19,16 @@ type retainedEntry struct {
 	wire.RetainedMessage
 	// expiresAt is in log time, or stream.Never.
 	expiresAt time.Duration
+	// principal is charged if the content has no publisher.
+	principal fairshare.Key
+}
+
+// makeRetainedEntry returns an entry that aliases publish.
+func (s *Shard) makeRetainedEntry(publish *wire.PublishCommand, position wire.Position) retainedEntry {
+	return retainedEntry{
+		RetainedMessage: wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content},
+		expiresAt:       s.computeRetainedExpiry(publish.Content), principal: s.findPublishPrincipal(publish).Key,
+	}
 }
 
 // retainedSet holds each topic's latest message with wire.PublishRetain. As in MQTT, such a message
@@ -36,12 +47,38 @@ func hasPayload(encodedContent []byte) bool {
 	return content.Decode(encodedContent) == nil && len(content.Payload) > 0
 }
 
+func countRetainedBytes(name, content []byte) int64 {
+	return int64(2*len(name)+len(content)) + entryOverheadBytes
+}
+
+// getRetainedUsage returns the publisher as an encoded principal.
 func getRetainedUsage(message *retainedEntry) (publisher string, used usage) {
 	var content wire.Content
 	if message == nil || content.Decode(message.Content) != nil || len(content.Payload) == 0 {
 		return "", usage{}
 	}
-	return string(content.Publisher), usage{1, int64(2*len(message.Topic)+len(message.Content)) + entryOverheadBytes}
+	principal := fairshare.Principal{Key: message.principal, Subject: content.Publisher}
+	return string(principal.Append(make([]byte, 0, 64))), usage{1, countRetainedBytes(message.Topic, message.Content)}
+}
+
+// chargeMessage charges for a message if sign is 1, and releases it if sign is -1.
+func (s *retainedSet) chargeMessage(message *retainedEntry, sign int64) {
+	publisher, used := getRetainedUsage(message)
+	s.charge(publisher, fairshare.DecodePrincipal([]byte(publisher)), usage{sign * used.count, sign * used.bytes})
+}
+
+// removeMessages removes the messages that satisfy predicate, and returns their size.
+func (s *retainedSet) removeMessages(predicate func(message *retainedEntry) bool) (removedBytes int64) {
+	previousBytes := s.total.bytes
+	s.messages = slices.DeleteFunc(s.messages, func(message *retainedEntry) bool {
+		isRemoved := predicate(message)
+		if isRemoved {
+			s.chargeMessage(message, -1)
+		}
+		return isRemoved
+	})
+	s.releaseSpareCapacity()
+	return previousBytes - s.total.bytes
 }
 
 // find returns the topic's message or nil, and the index that it has or would have.
@@ -53,10 +90,10 @@ func (s *retainedSet) find(name []byte) (index int, message *retainedEntry) {
 	return index, s.messages[index]
 }
 
-func (s *retainedSet) hasQuota(name, content []byte) bool {
-	_, stored := s.find(name)
+func (s *retainedSet) hasQuota(message retainedEntry) bool {
+	_, stored := s.find(message.Topic)
 	previousPublisher, previous := getRetainedUsage(stored)
-	publisher, added := getRetainedUsage(&retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: name, Content: content}})
+	publisher, added := getRetainedUsage(&message)
 	growth := added.add(previous.negate())
 	if publisher == previousPublisher {
 		added = growth
@@ -64,10 +101,9 @@ func (s *retainedSet) hasQuota(name, content []byte) bool {
 	return s.isWithinLimit(growth, retainedLimit) && s.isWithinShare(publisher, added, retainedLimit)
 }
 
-func (s *retainedSet) put(message wire.RetainedMessage, expiresAt time.Duration) {
+func (s *retainedSet) put(message retainedEntry) {
 	index, stored := s.find(message.Topic)
-	publisher, previous := getRetainedUsage(stored)
-	s.charge(publisher, previous.negate())
+	s.chargeMessage(stored, -1)
 	if !hasPayload(message.Content) {
 		if stored != nil {
 			s.messages = slices.Delete(s.messages, index, index+1)
@@ -79,29 +115,20 @@ func (s *retainedSet) put(message wire.RetainedMessage, expiresAt time.Duration)
 		stored = &retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: cloneBytes(message.Topic)}}
 		s.messages = slices.Insert(s.messages, index, stored)
 	}
-	if cap(stored.Content) > 2*len(message.Content) {
+	// Only the length is charged, so the capacity must stay close to it.
+	if spareBytes := cap(stored.Content) - len(message.Content); spareBytes < 0 || spareBytes > len(message.Content)/4+16 {
 		stored.Content = nil
 	}
 	stored.Position, stored.Content = message.Position, append(stored.Content[:0], message.Content...)
-	stored.expiresAt = expiresAt
-	s.deadline = min(s.deadline, expiresAt)
-	s.charge(getRetainedUsage(stored))
+	stored.expiresAt, stored.principal = message.expiresAt, message.principal
+	s.deadline = min(s.deadline, message.expiresAt)
+	s.chargeMessage(stored, 1)
 }
 
 func (s *retainedSet) releaseSpareCapacity() {
 	if len(s.messages) <= cap(s.messages)/4 {
 		s.messages = append([]*retainedEntry(nil), s.messages...)
 	}
-}
-
-// RemovesRetainedMessage reports whether a publish command would remove an existing retained message.
-func (s *Shard) RemovesRetainedMessage(command []byte) bool {
-	var publish wire.PublishCommand
-	if publish.Decode(command) != nil || publish.Flags&wire.PublishRetain == 0 || hasPayload(publish.Content) {
-		return false
-	}
-	_, stored := s.retained.find(publish.Topic)
-	return stored != nil
 }
 
 func (s *retainedSet) encodeOne(name []byte) []byte {

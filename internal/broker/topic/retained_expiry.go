@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -46,15 +45,12 @@ func (s *retainedSet) expire(now time.Duration) {
 	}
 	removedCount := 0
 	s.deadline = stream.Never
-	s.messages = slices.DeleteFunc(s.messages, func(entry *retainedEntry) bool {
+	s.removeMessages(func(entry *retainedEntry) bool {
 		if entry.expiresAt > now || removedCount == retainedExpiryBatchCount {
 			s.deadline = min(s.deadline, entry.expiresAt)
 			return false
 		}
-		publisher, used := getRetainedUsage(entry)
-		s.charge(publisher, used.negate())
 		removedCount++
 		return true
 	})
-	s.releaseSpareCapacity()
 }

@@ -2,8 +2,8 @@
 // positions, removes duplicate publishes, enforces quotas, keeps keyed records and expires all of it.
 //
 // Results and snapshots depend only on the commands and their log times, so they are equal on all
-// replicas. Two things are local to a replica and never affect the state: the tags of topics, and which
-// ranges of the message stream are missing. The latter can make a read answer "busy".
+// replicas. Three things are local to a replica and never affect the state: the tags of topics, how far a
+// purge has been erased, and which ranges of the message stream are missing. The last can make a read answer "busy".
 //
 // A Shard belongs to the goroutine of its retention.Pool. It retains no argument. Returned byte slices
 // are valid until the next call on any shard of the pool.
@@ -13,13 +13,15 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+	"unsafe"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Config holds a shard's settings. All but Pool and Observer are equal on its replicas.
+// Config holds a shard's settings. All but Pool, Ledger and Observer are equal on its replicas.
 type Config struct {
 	Generation wire.Generation
 	// Recreated means that an earlier generation may have accepted publishes.
@@ -28,7 +30,8 @@ type Config struct {
 	Inherits  bool
 	Retention time.Duration
 	Pool      *retention.Pool
-	// Observer may be nil.
+	// Ledger and Observer may be nil.
+	Ledger   *Ledger
 	Observer Observer
 }
 
@@ -48,8 +51,9 @@ type Message struct {
 	Position wire.Position
 	// Offset and EndOffset delimit the message in the shard's stream.
 	Offset, EndOffset uint64
-	// Content is an encoded wire.Content.
-	Content []byte
+	// Content is an encoded wire.Content. It is nil if IsPurged, which only Scan sets.
+	Content  []byte
+	IsPurged bool
 }
 
 // Shard is one replica's state. The fields that each publish uses come first.
@@ -70,10 +74,19 @@ type Shard struct {
 	creationCount uint32
 	records       recordSet
 	retained      retainedSet
+	purges        purgeSet
+	// streamCharges is in order of offset.
+	streamCharges []streamCharge
+	// recordChargeBytes is the sum of the charges for topics and producers.
+	recordChargeBytes int64
 }
 
 // New returns an empty shard that is not upgraded.
 func New(config Config) *Shard {
+	if config.Ledger == nil {
+		config.Ledger = new(Ledger)
+	}
+	account := usageAccount{ledger: config.Ledger}
 	return &Shard{
 		deadline:      stream.Never,
 		topicLifetime: config.Retention + 2*GetRefreshInterval(config.Retention),
@@ -82,8 +95,9 @@ func New(config Config) *Shard {
 		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
 		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
 		store:         retention.NewStore(config.Pool, config.Retention),
-		retained:      retainedSet{deadline: stream.Never},
-		filterPins:    filterPinSet{deadline: stream.Never},
+		retained:      retainedSet{deadline: stream.Never, usageAccount: account},
+		records:       recordSet{usageAccount: account},
+		filterPins:    filterPinSet{deadline: stream.Never, usageAccount: account},
 	}
 }
 
@@ -95,6 +109,7 @@ func GetRefreshInterval(retention time.Duration) time.Duration {
 
 // Release returns the shard's memory to the pool and leaves the shard as New does.
 func (s *Shard) Release() {
+	s.releaseCharges()
 	s.topics.release(s.config.Pool)
 	s.producers.release(s.config.Pool)
 	s.store.Release()
@@ -104,7 +119,8 @@ func (s *Shard) Release() {
 // MemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
 func (s *Shard) MemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
-		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.usedBytes
+		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
+		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{}))
 }
 
 // RetainedBytes returns the size of the unexpired message stream, including its missing ranges.
@@ -130,7 +146,13 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 	case wire.CommandPublish:
 		status, position = s.applyPublish(command)
 	case wire.CommandTouch:
-		status, position = s.applyTouch(command[1:])
+		status, position = s.applyTouch(command[1:], fairshare.Principal{})
+	case wire.CommandChargedTouch:
+		status, position = s.applyChargedTouch(command[1:])
+	case wire.CommandPurge:
+		var result wire.PurgeResult
+		status, result = s.applyPurge(command)
+		position = result.ConvertToPosition()
 	case wire.CommandRecord:
 		return s.applyRecord(command)
 	case wire.CommandSetQuota:
@@ -147,11 +169,20 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 	return status, position, nil
 }
 
-func (s *Shard) applyTouch(name []byte) (wire.Status, wire.Position) {
+func (s *Shard) applyChargedTouch(body []byte) (wire.Status, wire.Position) {
+	if !s.isUpgraded {
+		return wire.StatusInvalid, wire.Position{}
+	}
+	r := wire.NewReader(body)
+	principal := fairshare.DecodePrincipal(r.ReadBytes16())
+	return s.applyTouch(r.ReadRest(), principal)
+}
+
+func (s *Shard) applyTouch(name []byte, principal fairshare.Principal) (wire.Status, wire.Position) {
 	if !isValidName(name) {
 		return wire.StatusInvalid, wire.Position{}
 	}
-	_, record := s.findOrCreateTopic(name)
+	_, record := s.findOrCreateTopic(name, principal)
 	if record == nil {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}

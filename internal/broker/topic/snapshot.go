@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -25,7 +26,9 @@ type snapshotSection struct {
 }
 
 // upgradedSnapshotSections adds the state that only an upgraded shard has.
-var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{filterPinSnapshotSection, inheritanceSnapshotSection})
+var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{
+	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection,
+})
 
 // previousSnapshotSections is the previous release's format, which a shard writes until it is upgraded.
 var previousSnapshotSections = []snapshotSection{{
@@ -119,7 +122,22 @@ func (s *Shard) appendHeader(buffer []byte) []byte {
 func (s *Shard) appendTopic(buffer []byte, slot int) []byte {
 	record := s.topics.get(slot)
 	buffer = wire.AppendBytes16(wire.AppendUint32(buffer, uint32(slot)), s.topics.getName(slot, record))
-	return record.chain.Append(appendTime(wire.AppendUint32(buffer, record.creation), record.expiresAt))
+	return s.appendPrincipal(record.chain.Append(appendTime(wire.AppendUint32(buffer, record.creation), record.expiresAt)), record.principal)
+}
+
+// appendPrincipal appends nothing until the upgrade.
+func (s *Shard) appendPrincipal(buffer []byte, key fairshare.Key) []byte {
+	if !s.isUpgraded {
+		return buffer
+	}
+	return wire.AppendUint32(buffer, uint32(key))
+}
+
+func (s *Shard) readPrincipal(r *wire.Reader) fairshare.Key {
+	if !s.isUpgraded {
+		return 0
+	}
+	return fairshare.Key(r.ReadUint32())
 }
 
 func (s *Shard) appendProducer(buffer []byte, slot int) []byte {
@@ -130,7 +148,7 @@ func (s *Shard) appendProducer(buffer []byte, slot int) []byte {
 	for index := range runs {
 		buffer = runs[index].append(buffer)
 	}
-	return buffer
+	return s.appendPrincipal(buffer, record.principal)
 }
 
 func (s *Shard) appendRecord(buffer []byte, index int) []byte {
@@ -149,7 +167,7 @@ func (s *Shard) appendRetained(buffer []byte, index int) []byte {
 	if !s.isUpgraded {
 		return entry.Append(buffer)
 	}
-	return appendTime(entry.Append(buffer), entry.expiresAt)
+	return s.appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

@@ -8,12 +8,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	inlineNameBytes = 62
+	inlineNameBytes = 58
 	// longNameOverheadBytes estimates the heap cost of a long name besides its bytes.
 	longNameOverheadBytes = 64
 )
@@ -24,7 +25,9 @@ type topicRecord struct {
 	expiresAt time.Duration
 	tag       uint32
 	// creation is the low half of the record's epoch.
-	creation  uint32
+	creation uint32
+	// principal created the record and is charged for it.
+	principal fairshare.Key
 	nameBytes uint16
 	name      [inlineNameBytes]byte
 }
@@ -94,14 +97,18 @@ func (t *topicTable) delete(pool *retention.Pool, slot int) {
 
 // findOrCreateTopic returns a nil record if the shard has no slot or no epoch left. The caller sets
 // the record's expiry.
-func (s *Shard) findOrCreateTopic(name []byte) (slot int, record *topicRecord) {
+func (s *Shard) findOrCreateTopic(name []byte, principal fairshare.Principal) (slot int, record *topicRecord) {
 	if slot, record = s.topics.find(name); record != nil || s.topics.isFull() || s.creationCount == math.MaxUint32 {
 		return slot, record
 	}
 	s.creationCount++
 	slot = s.topics.used.FindFirstClear()
 	record = s.topics.add(s.config.Pool, slot, name)
-	record.creation = s.creationCount
+	if !s.isUpgraded {
+		principal = fairshare.Principal{}
+	}
+	record.creation, record.principal = s.creationCount, principal.Key
+	s.chargeRecord(principal, countTopicBytes(len(name)))
 	s.scheduleSweep(&s.topics.sweep, s.topicLifetime, xxhash.Sum64(name))
 	return slot, record
 }

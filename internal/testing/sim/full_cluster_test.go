@@ -19,9 +19,13 @@ func TestFullClusterLosesABroker(t *testing.T) {
 		config.Broker.MemoryLimitBytes, config.ShardCount, config.Retention = limitBytes, 16, time.Minute
 	}, func(s *Simulation) {
 		var firstPosition wire.Position
+		publisher := s.clients[0]
 		for index, refusalCount := 0, 0; refusalCount < 1000; index++ {
-			position, err := s.clients[0].publishAndWait(fmt.Sprint("load/", index%256), 32<<10)
-			if errors.Is(err, clientcore.ErrRefused) {
+			position, err := publisher.publishAndWait(fmt.Sprint("load/", index%256), 32<<10)
+			if errors.Is(err, &clientcore.StatusError{Status: wire.StatusSubjectQuota}) {
+				// One connection cannot fill a cluster.
+				publisher = s.newClient(s.selectNodes(wire.RoleIngress)...)
+			} else if errors.Is(err, clientcore.ErrRefused) {
 				refusalCount++
 				s.runFor(5 * time.Millisecond) // The logs release their capacity meanwhile.
 			} else if index == 0 {

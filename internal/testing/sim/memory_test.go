@@ -101,9 +101,10 @@ func TestRunawayPublisherIsRefusedBeforeOtherTopics(t *testing.T) {
 		config.Broker.MemoryLimitBytes, config.TopicCount, config.Retention = limitBytes, 8, 30*time.Second
 	}, func(s *Simulation) {
 		electionCount := s.countElections()
+		publisher := s.clients[0]
 		fillTopic := func(topic string) (status wire.Status) {
 			for {
-				_, err := s.clients[0].publishAndWait(topic, 64<<10)
+				_, err := publisher.publishAndWait(topic, 64<<10)
 				if refusal, isRefusal := errors.AsType[*clientcore.StatusError](err); isRefusal && errors.Is(err, clientcore.ErrRefused) {
 					return refusal.Status
 				} else if err != nil {
@@ -115,7 +116,13 @@ func TestRunawayPublisherIsRefusedBeforeOtherTopics(t *testing.T) {
 			s.abortf("the first topic was refused with %q, expected its quota", status)
 		}
 		s.mustPublish(s.clients[1], s.topics[1])
-		for index := 1; fillTopic(s.topics[index]) != wire.StatusMemoryLimit; index++ {
+		index := 1
+		for fillTopic(s.topics[index]) != wire.StatusSubjectQuota {
+			index++
+		}
+		s.mustPublish(s.clients[1], s.topics[index+1])
+		for fillTopic(s.topics[index+1]) != wire.StatusMemoryLimit {
+			publisher = s.newClient(s.selectNodes(wire.RoleIngress)...)
 		}
 		for _, n := range s.selectNodes(wire.RoleBroker) {
 			if usedBytes := n.engine.Broker.GetStatistics().MemoryBytes; usedBytes > limitBytes {

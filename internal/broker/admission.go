@@ -1,0 +1,117 @@
+package broker
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Free memory and the sums of the ledger are local, so they decide before the append and never in Apply.
+const (
+	// A principal that holds at most 1/reserveShareDivisor of what is free up to the memory limit may still
+	// subscribe and write records, so that light clients can connect and resume while publishes are refused.
+	reserveShareDivisor = 16
+	// The entries that a broker's leaders have appended and not applied may take 1/pendingDivisor of the
+	// memory limit. Each is also in the send queues and in the logs of the followers.
+	pendingDivisor          = 32
+	minPendingCapacityBytes = 8 << 20
+)
+
+// refusal is the answer to a request that is not admitted. detail is valid until the next refusal.
+type refusal struct {
+	status wire.Status
+	detail []byte
+}
+
+// admitCommand decides whether the leader appends a publish or a record command. Its status is
+// StatusAcknowledged if so.
+func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
+	b, commandBytes := s.broker, int64(len(command))
+	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}
+	if !pending.AdmitsAnyone(commandBytes) && !pending.Admits(s.pendingBytes, commandBytes) {
+		return refusal{status: wire.StatusBusy}
+	}
+	pool := s.findFullestPool()
+	if pool.AdmitsAnyone(commandBytes) {
+		return refusal{}
+	}
+	return s.admitDemand(pool, s.state.EstimateDemand(command), kind != wire.CommandPublish)
+}
+
+// admitSubscribe decides whether a feed may create its topic's record.
+func (s *shard) admitSubscribe(request *wire.OpenFeed) refusal {
+	if len(request.Principal) == 0 {
+		return refusal{}
+	}
+	demand := topic.Demand{Principal: fairshare.DecodePrincipal(request.Principal), ByteCount: s.state.EstimateTouchBytes(request.Topic)}
+	return s.admitDemand(s.findFullestPool(), demand, true)
+}
+
+func (s *shard) admitDemand(pool fairshare.Pool, demand topic.Demand, mayUseReserve bool) refusal {
+	b := s.broker
+	heldBytes := b.memory.ledger.Estimate(demand.Principal.Key)
+	if !s.state.IsUpgraded() {
+		// Until the upgrade, most of what is stored has no principal.
+		heldBytes = 0
+	}
+	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
+	if demand.ByteCount == 0 || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
+		return refusal{}
+	}
+	status, detail := wire.StatusMemoryLimit, b.memory.detail[:0]
+	if pool.IsHeavy(heldBytes) {
+		status = wire.StatusSubjectQuota
+		detail = fmt.Appendf(detail, "%s holds %d KiB on a broker, and its share of --memory-limit is now %d KiB",
+			demand.Principal, heldBytes>>10, pool.ComputeThreshold()>>10)
+	} else {
+		detail = fmt.Appendf(detail, "%d KiB are free for clients under --memory-limit", max(pool.Capacity-pool.Used, 0)>>10)
+	}
+	b.memory.detail = detail
+	b.recordRefusal(demand.Principal, status, status == wire.StatusSubjectQuota)
+	if demand.IsRetry {
+		// The first copy may be in a log, so "never delivered" could be false.
+		return refusal{status: wire.StatusBusy}
+	}
+	return refusal{status: status, detail: detail}
+}
+
+// recordRefusal reports a principal that is above its share of the memory, or was refused with status for another reason.
+func (b *Broker) recordRefusal(principal fairshare.Principal, status wire.Status, isAboveShare bool) {
+	limit := status.String()
+	if isAboveShare {
+		limit = "it holds its share of the brokers' memory; see `hivelane usage` and `hivelane purge`"
+	}
+	b.memory.refusals.Record(b.clock.Now, principal.Key, limit, func() string {
+		b.logger.Warn("client refused", "principal", principal.String(), "cause", limit, "held_bytes", b.memory.ledger.Estimate(principal.Key),
+			"memory_bytes", b.getMemoryBytes(), "memory_limit_bytes", b.config.MemoryLimitBytes)
+		return fmt.Sprintf("refusing %s: %s", principal, limit)
+	})
+}
+
+// recordApplyRefusal reports the limits of a topic or a shard, which are replicated state.
+func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
+	if status == wire.StatusTopicQuota || status == wire.StatusSubjectQuota || status == wire.StatusMemoryLimit {
+		s.broker.recordRefusal(s.state.EstimateDemand(command).Principal, status, false)
+	}
+}
+
+// ListProblems describes the broker's memory pressure and the refusals of the last minute.
+func (b *Broker) ListProblems() []string {
+	var problems []string
+	switch {
+	case b.memory.isExhausted:
+		problems = append(problems, fmt.Sprintf("memory is at %d%% of --memory-limit, so every publish to its shards is refused; see `hivelane usage`", refusalPercent))
+	case b.memory.announcedBytes != 0:
+		problems = append(problems, "memory is near the part of --memory-limit at which the heaviest clients are refused; see `hivelane usage`")
+	}
+	return append(problems, b.memory.refusals.List(b.clock.Now)...)
+}
+
+// addPendingBytes counts an appended command, or with a negative byteCount one that was applied or given up.
+func (s *shard) addPendingBytes(byteCount int64) {
+	byteCount = max(byteCount, -s.pendingBytes)
+	s.pendingBytes += byteCount
+	s.broker.memory.pendingBytes += byteCount
+}

@@ -1,0 +1,92 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// erasureInterval leaves most of the loop to messages, and erases about 1 GB/s.
+const erasureInterval = time.Millisecond
+
+// erasure frees the memory of purged messages, one shard at a time.
+type erasure struct {
+	waiting    []*shard
+	nextStepAt time.Duration
+}
+
+// purgeRequest waits until its command is applied here.
+type purgeRequest struct {
+	cookie uint64
+	done   func(status wire.Status, result wire.PurgeResult)
+}
+
+// ListLedShards returns the shards that this broker leads.
+func (b *Broker) ListLedShards() (ids []wire.ShardID) {
+	for _, s := range b.shards {
+		if s != nil && s.group.IsLeader() {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
+// VisitUsage passes samples of what this broker's replica of a shard stores. It returns false if there is none.
+func (b *Broker) VisitUsage(id wire.ShardID, visit func(sample topic.UsageSample)) bool {
+	if b.shards[id] == nil {
+		return false
+	}
+	b.shards[id].state.VisitUsage(visit)
+	return true
+}
+
+// ProposePurge appends command to a shard that this broker leads, in a finalized cluster. It calls done at
+// most once: not if the entry is lost with the leadership, or if another purge of the shard follows first.
+func (b *Broker) ProposePurge(id wire.ShardID, command *wire.PurgeCommand, done func(status wire.Status, result wire.PurgeResult)) {
+	s, status := b.shards[id], wire.StatusNotLeader
+	// An inheritance would bring the retained messages back.
+	if s != nil && !s.state.IsInheriting() {
+		s.purge = &purgeRequest{cookie: b.confirmations.drawCookie(b.clock.Now), done: done}
+		status = s.propose(b.self, s.purge.cookie, command.Append(nil), true)
+	}
+	if status != wire.StatusAcknowledged {
+		done(status, wire.PurgeResult{})
+	}
+}
+
+func (s *shard) completePurge(entry *wire.Entry, status wire.Status, position wire.Position) {
+	s.requestErasure()
+	if request := s.purge; request != nil && entry.Origin == s.broker.self && entry.Cookie == request.cookie {
+		s.purge = nil
+		request.done(status, wire.ConvertToPurgeResult(position))
+	}
+}
+
+func (s *shard) requestErasure() {
+	if !s.isErasing && s.state.NeedsErasure() {
+		s.isErasing = true
+		s.broker.erasure.waiting = append(s.broker.erasure.waiting, s)
+	}
+}
+
+// continueErasure returns the next deadline.
+func (b *Broker) continueErasure() time.Duration {
+	e := &b.erasure
+	if len(e.waiting) == 0 {
+		return stream.Never
+	}
+	if b.clock.Now < e.nextStepAt {
+		return e.nextStepAt
+	}
+	e.nextStepAt = b.clock.Now + erasureInterval
+	s := e.waiting[0]
+	if s.state.NeedsErasure() {
+		s.state.ContinueErasure()
+	}
+	if !s.state.NeedsErasure() {
+		s.isErasing, e.waiting = false, e.waiting[1:]
+	}
+	return e.nextStepAt
+}

@@ -1,0 +1,101 @@
+package retention
+
+import (
+	"encoding/binary"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Offsets are cursors, so the memory of a message in the middle of a stream cannot be freed by moving the
+// others. Instead its content is overwritten with zeros, and each chunk that has many is replaced by a
+// packed one on the heap, which omits them. Packing is local to a replica and changes no byte of the stream.
+//
+// A packed chunk is a series of extents: an offset within the chunk, and AppendBytes16 of the bytes there.
+const (
+	// Zeros are omitted in aligned words.
+	wordBytes = 8
+	// maxPackedBytes is the size above which packing gains too little.
+	maxPackedBytes = ChunkBytes * 7 / 8
+	// packedOverheadBytes estimates an entry of byteStream.packed.
+	packedOverheadBytes = 64
+)
+
+// appendExtents appends the packed form of chunk.
+func appendExtents(buffer, chunk []byte) []byte {
+	isZero := func(offset int) bool { return binary.LittleEndian.Uint64(chunk[offset:]) == 0 }
+	for start := 0; start < len(chunk); start += wordBytes {
+		end := start
+		for end < len(chunk) && !isZero(end) {
+			end += wordBytes
+		}
+		if end > start {
+			buffer = wire.AppendBytes16(wire.AppendUint16(buffer, uint16(start)), chunk[start:end])
+		}
+		start = end
+	}
+	return buffer
+}
+
+// unpackRange fills target with the bytes of a packed chunk from start on.
+func unpackRange(target, packed []byte, start int) {
+	clear(target)
+	for r := wire.NewReader(packed); r.HasMore(); {
+		extentStart, extent := int(r.ReadUint16()), r.ReadBytes16()
+		if extentStart >= start+len(target) {
+			return
+		}
+		if extentStart+len(extent) > start {
+			copy(target[max(extentStart-start, 0):], extent[max(start-extentStart, 0):])
+		}
+	}
+}
+
+// packRange packs the chunks that overlap a range, except the one that is being appended to.
+func (s *byteStream) packRange(start, end uint64) {
+	pool := s.pool
+	for number := max(start, s.start) / ChunkBytes; number*ChunkBytes < end && number < s.end/ChunkBytes; number++ {
+		index := s.getChunkIndex(number * ChunkBytes)
+		if index >= len(s.chunks) || s.chunks[index] == 0 {
+			continue
+		}
+		pool.scratch = appendExtents(pool.scratch[:0], pool.streams.getChunk(s.chunks[index]))
+		if len(pool.scratch) > maxPackedBytes {
+			continue
+		}
+		if s.packed == nil {
+			s.packed = make(map[uint64][]byte)
+		}
+		s.packed[number] = append([]byte(nil), pool.scratch...)
+		pool.packedBytes += int64(cap(s.packed[number])) + packedOverheadBytes
+		pool.streams.free(s.chunks[index])
+		s.chunks[index] = 0
+	}
+}
+
+// takePacked removes and returns a packed chunk.
+func (s *byteStream) takePacked(number uint64) (packed []byte, found bool) {
+	packed, found = s.packed[number]
+	if !found {
+		return nil, false
+	}
+	s.pool.packedBytes -= int64(cap(packed)) + packedOverheadBytes
+	delete(s.packed, number)
+	if len(s.packed) == 0 {
+		s.packed = nil
+	}
+	return packed, true
+}
+
+// EraseContent overwrites a message's content with zeros, which PackRange then frees. Its header stays, so
+// that scans can pass it. The caller makes sure that nobody reads the content again.
+func (s *Store) EraseContent(message *Message) {
+	for offset := message.contentOffset; offset < message.EndOffset; {
+		part := s.messages.getWritable(offset)
+		part = part[:min(uint64(len(part)), message.EndOffset-offset)]
+		clear(part)
+		offset += uint64(len(part))
+	}
+}
+
+// PackRange frees the memory of the erased contents in a range of the message stream.
+func (s *Store) PackRange(start, end uint64) { s.messages.packRange(start, end) }

@@ -1,0 +1,123 @@
+package broker
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A scan proceeds in steps until it has read maxScanStepCount of them, about 100 µs, or matched maxScanResultBytes.
+const (
+	scanStepBytes      = 32 << 10
+	maxScanStepCount   = 16
+	maxScanResultBytes = 64 << 10
+)
+
+func (b *Broker) handleScan(peer link.Session, body []byte) error {
+	var request wire.Scan
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	if int(request.Shard) >= len(b.shards) {
+		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, request.Shard, len(b.shards))
+	}
+	b.statistics.FetchCount++
+	result := wire.ScanResult{Status: wire.FetchUnavailable}
+	if peer.QueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
+		result = b.scanShard(&request)
+	}
+	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)
+	return nil
+}
+
+// scanShard serves what survived of an earlier generation before it reports the loss of the rest.
+func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
+	s, cursor := b.shards[request.Shard], request.Cursor
+	hasState := s != nil && s.group.HasState()
+	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
+		if result := b.scanState(archived, cursor, request); result.Status == wire.FetchServed && result.Range.EndOffset > cursor.Offset {
+			return result
+		}
+	}
+	switch {
+	case !hasState || cursor.Generation > s.generation:
+	case cursor.Generation == s.generation:
+		return s.scanCurrentState(cursor, request)
+	case cursor.Generation == 0 || request.AcceptLoss:
+		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: s.state.StartOffset()}, request)
+		if cursor.Generation != 0 {
+			result.Gap = wire.GapLost
+		}
+		return result
+	}
+	return wire.ScanResult{Status: wire.FetchNotHere}
+}
+
+// scanCurrentState reports no loss before backfill has given up, since backfill also asks former
+// members, which are in no route.
+func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+	result := s.broker.scanState(&s.state, cursor, request)
+	if result.Gap == wire.GapLost && s.state.MissingBytes() > 0 {
+		return wire.ScanResult{Status: wire.FetchUnavailable}
+	}
+	return result
+}
+
+var scanStatuses = [...]wire.FetchStatus{
+	topic.ReadServed: wire.FetchServed, topic.ReadMissing: wire.FetchNotHere,
+	topic.ReadAhead: wire.FetchUnavailable, topic.ReadInvalid: wire.FetchBeyondHead,
+}
+
+// scanMatches collects the messages that match a scan's filter. A result has a gap only before its
+// messages, so it ends at a purged match that follows one of them.
+type scanMatches struct {
+	pattern []byte
+	frames  []byte
+	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
+	span wire.Span
+	// purgedOffset is the end of the last purged match before the messages, or 0.
+	purgedOffset uint64
+	isComplete   bool
+}
+
+func (m *scanMatches) addMessage(message *topic.Message) {
+	switch {
+	case m.isComplete || !filter.Match(m.pattern, message.Topic):
+	case !message.IsPurged:
+		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
+		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
+	case len(m.frames) == 0:
+		m.purgedOffset = message.EndOffset
+	default:
+		m.isComplete = true
+	}
+}
+
+func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+	matches := scanMatches{pattern: request.Filter, frames: b.filters.frames[:0], span: wire.Span{Shard: request.Shard, Generation: cursor.Generation}}
+	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, matches.addMessage)
+	span := matches.span
+	span.StartOffset, span.EndOffset = first.Offset, first.EndOffset
+	for stepCount := 1; first.Status == topic.ReadServed && stepCount < maxScanStepCount && len(matches.frames) < maxScanResultBytes && !matches.isComplete; stepCount++ {
+		next := state.Scan(span.EndOffset, scanStepBytes, false, matches.addMessage)
+		if next.EndOffset == span.EndOffset {
+			break
+		}
+		span.EndOffset = next.EndOffset
+	}
+	b.filters.frames = matches.frames
+	if matches.isComplete {
+		span.EndOffset = matches.span.EndOffset
+	}
+	if first.Gap == wire.GapExpired && !state.MayHaveExpiredMatch(request.Filter, cursor.Offset) {
+		span.StartOffset, first.Gap = cursor.Offset, wire.GapNone
+	}
+	if matches.purgedOffset != 0 {
+		span.StartOffset, first.Gap = matches.purgedOffset, first.Gap.Merge(wire.GapPurged)
+	}
+	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Range: span, Messages: matches.frames}
+}

@@ -1,0 +1,148 @@
+package topic_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+func (f *fixture) purge(pattern string) (purgedBytes int64) {
+	f.t.Helper()
+	for command := (wire.PurgeCommand{Filter: []byte(pattern)}); ; {
+		status, position, _ := f.Apply(f.now, command.Append(nil))
+		checkEqual(f.t, "purge status", status, wire.StatusAcknowledged)
+		result := wire.ConvertToPurgeResult(position)
+		purgedBytes += result.PurgedBytes
+		if result.NextSlot == 0 {
+			return purgedBytes
+		}
+		command.FirstSlot = result.NextSlot
+	}
+}
+
+func eraseAll(shard *topic.Shard) {
+	for shard.NeedsErasure() {
+		shard.ContinueErasure()
+	}
+}
+
+// copyShard builds a replica from a snapshot and a backfill, newest range first.
+func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Shard {
+	config.Generation, config.Retention = testGeneration, testRetention
+	replica := topic.New(config)
+	checkEqual(t, "Restore error", replica.Restore(source.AppendSnapshot(nil)), nil)
+	for replica.MissingBytes() > 0 {
+		offset, length := replica.NextMissingRange()
+		partBytes := min(length, 20_000)
+		offset += uint64(length - partBytes)
+		data, _ := source.AppendRaw(nil, offset, int(partBytes))
+		replica.WriteRaw(offset, data)
+	}
+	return replica
+}
+
+// checkPurgedShard compares every read with expected, in which the purged messages have IsPurged.
+func checkPurgedShard(t *testing.T, shard *topic.Shard, expected []topic.Message) {
+	t.Helper()
+	expected = slices.DeleteFunc(slices.Clone(expected), func(message topic.Message) bool { return message.Offset < shard.StartOffset() })
+	index := 0
+	shard.Scan(shard.StartOffset(), 1<<30, false, func(message *topic.Message) {
+		checkEqual(t, "IsPurged", message.IsPurged, expected[index].IsPurged)
+		checkEqual(t, "content is intact", message.IsPurged || bytes.Equal(message.Content, expected[index].Content), true)
+		index++
+	})
+	checkEqual(t, "scanned message count", index, len(expected))
+	for _, message := range expected {
+		after := wire.Position{Epoch: message.Position.Epoch, Sequence: message.Position.Sequence - 1}
+		result := shard.Read(message.Topic, after, 1, false, nil)
+		if !message.IsPurged {
+			checkEqual(t, "gap", result.Gap, wire.GapNone)
+			checkEqual(t, "content is intact", bytes.Equal(result.Contents[0], message.Content), true)
+			continue
+		}
+		checkEqual(t, "gap", result.Gap, wire.GapPurged)
+		lastPurged := message.Position
+		for _, other := range expected {
+			if other.IsPurged && bytes.Equal(other.Topic, message.Topic) {
+				lastPurged = other.Position
+			}
+		}
+		checkEqual(t, "cursor after the gap", result.Cursor, lastPurged)
+	}
+}
+
+func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		f := newUpgradedFixture(t)
+		for step := range 600 {
+			switch choice := random.IntN(100); {
+			case choice < 2:
+				pattern := []string{"a/#", "+/1", "b/0", "#"}[random.IntN(4)]
+				f.purge(pattern)
+				for index := range f.messages {
+					message := &f.messages[index]
+					message.IsPurged = message.IsPurged || filter.Match([]byte(pattern), message.Topic)
+				}
+			case choice < 6 && f.NeedsErasure():
+				f.ContinueErasure()
+			case choice < 9:
+				f.advance(time.Duration(random.Int64N(int64(testRetention / 5))))
+			default:
+				payload := strings.Repeat(string(rune('A'+step%26)), random.IntN(1<<random.IntN(17)))
+				f.publish(fmt.Sprint([]string{"a/", "b/"}[random.IntN(2)], random.IntN(2)), encodeContent(payload))
+			}
+			if step%100 == 99 {
+				checkPurgedShard(t, f.Shard, f.messages)
+				replica := copyShard(t, f.Shard, topic.Config{Pool: f.pool})
+				eraseAll(replica)
+				checkPurgedShard(t, replica, f.messages)
+				checkEqual(t, "snapshots are equal", bytes.Equal(replica.AppendSnapshot(nil), f.AppendSnapshot(nil)), true)
+				replica.Release()
+			}
+		}
+		f.advance(time.Hour)
+		checkEqual(t, "UsedBytes()", f.pool.UsedBytes(), 0)
+	}
+}
+
+func TestPurgeFreesInterleavedMessagesRetainedMessagesAndTheQuota(t *testing.T) {
+	f := newUpgradedFixture(t)
+	f.Apply(0, wire.AppendSetQuotaCommand(nil, 3<<20))
+	flood, kept := encodeContent(strings.Repeat("x", 600)), encodeContent(strings.Repeat("y", 60))
+	for status := wire.StatusAcknowledged; status == wire.StatusAcknowledged; status, _ = f.tryPublish("flood/1", wire.PublishRetain, flood) {
+		f.publish("trip", kept)
+	}
+	f.retain("trip", "")
+	previousBytes := f.pool.UsedBytes()
+	purgedBytes := f.purge("flood/#")
+	eraseAll(f.Shard)
+	replicaPool := retention.NewPool(false)
+	copyShard(t, f.Shard, topic.Config{Pool: replicaPool})
+	if usedBytes := max(f.pool.UsedBytes(), replicaPool.UsedBytes()); usedBytes > previousBytes/4 || purgedBytes < previousBytes*3/4 {
+		t.Fatalf("%d of %d bytes are in use after a purge of %d, expected at most a quarter", usedBytes, previousBytes, purgedBytes)
+	}
+	f.checkRetained("[trip]")
+	f.publish("flood/1", flood)
+}
+
+func TestPurgeShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
+	f := newUpgradedFixture(t)
+	for index := range 20_000 {
+		f.Apply(0, wire.AppendTouchCommand(nil, fmt.Append(nil, "reply/", index)))
+	}
+	f.Apply(0, wire.AppendTouchCommand(nil, []byte("trip")))
+	f.publish("reply/0", encodeContent("in the stream"))
+	f.purge("reply/#")
+	f.advance(topic.GetRefreshInterval(testRetention))
+	checkEqual(t, "TopicCount()", f.TopicCount(), 2)
+}
