@@ -46,7 +46,7 @@ type Statistics struct {
 	PeerCount      int
 	TimeoutCount   uint64
 	RejectionCount uint64
-	// QuarantineCount is the number of quarantines so far. QuarantinedMachine names the host in quarantine, if any.
+	// QuarantineCount is the number of quarantines so far. QuarantinedMachine names the quarantined host that was slow last, if any.
 	QuarantineCount    uint64
 	QuarantinedMachine string
 	// QueueingDelay is the upper quartile of the time that frames from other nodes wait in queues, and FlushInterval the
@@ -133,7 +133,7 @@ func (m *Manager) GetStatistics() Statistics {
 	statistics := m.statistics
 	statistics.PeerCount = len(m.peers)
 	statistics.QueueingDelay, statistics.FlushInterval = m.queueing.delay, m.pacer.interval
-	if h := m.hostTable.quarantined; h != nil {
+	if h := m.hostTable.lastSlowHost; h != nil {
 		statistics.QuarantinedMachine = h.machine
 	}
 	return statistics

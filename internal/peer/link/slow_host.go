@@ -24,8 +24,10 @@ const (
 	// maxRememberedPeak is about a TCP retransmission. A node that was slow itself has measured seconds to every
 	// host, and would not recognize the next slow host until those had decayed.
 	maxRememberedPeak = 250 * time.Millisecond
-	// minSaturatedBytes per peakMemory is about 4 Mbit/s. Less traffic never excuses the first host that is slow.
+	// minSaturatedBytes per peakMemory is about 4 Mbit/s. Less traffic excuses a slow host only if it has a frame
+	// of largeFrameBytes, which no heartbeat can overtake.
 	minSaturatedBytes = 512 << 10
+	largeFrameBytes   = 16 << 10
 	// A host's slowTime falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
 	recoveryDivisor = 4
 	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
@@ -65,24 +67,27 @@ type host struct {
 	roundTrip, peak, measuredAt time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. provenBytes is its maximum while the host was fast.
 	recentBytes, provenBytes int
-	// slowTime has been above 0 since slowSince. At confirmationDelay, the host is quarantined.
-	slowTime, slowSince, confirmationDelay time.Duration
-	suspectedUntil                         time.Duration
+	// largeFrameUntil is peakMemory after the last tick at which largeFrameBytes of one frame had arrived.
+	largeFrameUntil time.Duration
+	// The host is quarantined when slowTime reaches confirmationDelay.
+	slowTime, confirmationDelay, suspectedUntil time.Duration
+	isQuarantined                               bool
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
 }
 
-// hasNewLoad reports whether the host has far more traffic than the median host, and than it ever had while it
+// isSaturated reports whether the host has far more traffic than the median host, and than it ever had while it
 // was fast. Another host might then be as slow with that load.
-func (h *host) hasNewLoad(medianBytes int) bool {
-	return h.recentBytes > 2*h.provenBytes+slowFactor*medianBytes
+func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
+	hasNewLoad := h.recentBytes > 2*h.provenBytes+slowFactor*medianBytes
+	return hasNewLoad && !h.isQuarantined && (h.recentBytes > minSaturatedBytes || now < h.largeFrameUntil)
 }
 
 type hostTable struct {
 	hosts []*host
-	// quarantined is nil or the one host in quarantine, which began at quarantinedAt.
-	quarantined   *host
-	quarantinedAt time.Duration
+	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
+	// soon as they are no longer suspected, so that a series of faults does not fill it with healthy hosts.
+	lastSlowHost *host
 	// downBrokers is set by SetDownBrokers.
 	downBrokers []wire.NodeID
 	observers   []func()
@@ -98,7 +103,7 @@ func (p *Peer) IsSuspected() bool {
 
 // IsQuarantined reports whether the peer is a broker that no delivery should wait for, if another can serve it.
 func (p *Peer) IsQuarantined() bool {
-	return p.isDown || p.liveness.host != nil && p.liveness.host == p.manager.hostTable.quarantined
+	return p.isDown || p.liveness.host != nil && p.liveness.host.isQuarantined
 }
 
 // IsRecovering reports whether the latest quarantine of the peer's host has time left. That holds even after
@@ -131,16 +136,15 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	median, medianBytes := m.measureHosts(tickInterval)
 	for _, h := range table.hosts {
-		hasNewLoad := h.hasNewLoad(medianBytes)
-		isSaturated := hasNewLoad && h.recentBytes > minSaturatedBytes && h != table.quarantined
-		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !isSaturated {
-			m.noteSlowHost(h, tickInterval, median, hasNewLoad)
+		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !h.isSaturated(now, medianBytes) {
+			m.noteSlowHost(h, tickInterval, median)
 		} else {
 			h.slowTime = max(h.slowTime-tickInterval/recoveryDivisor, 0)
 		}
-	}
-	if h := table.quarantined; h != nil && now >= h.quarantinedUntil {
-		m.setQuarantinedHost(nil)
+		isReplaced := h != table.lastSlowHost && now >= h.suspectedUntil
+		if h.isQuarantined && (isReplaced || now >= h.quarantinedUntil) {
+			m.endQuarantine(h)
+		}
 	}
 	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return now-h.measuredAt > 2*maxQuarantineDuration })
 }
@@ -161,6 +165,9 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Dura
 		h.roundTrip = max(h.roundTrip, peer.getRoundTrip())
 		h.recentBytes += peer.trafficBytes
 		peer.trafficBytes = 0
+		if peer.unconsumedBytes >= largeFrameBytes {
+			h.largeFrameUntil = now + peakMemory
+		}
 	}
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
 	decayDivisor := peakMemory / tickInterval
@@ -188,29 +195,17 @@ func findMedian[T ~int | ~int64](values []T) T {
 	return values[(len(values)-1)/2]
 }
 
-func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration, hasNewLoad bool) {
-	now, table := m.clock.Now, &m.hostTable
-	if h.slowTime == 0 {
-		h.slowSince = now
-	}
+func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration) {
 	h.slowTime = min(h.slowTime+tickInterval, h.confirmationDelay)
-	h.suspectedUntil = now + failover.SuspicionDuration
+	h.suspectedUntil = m.clock.Now + failover.SuspicionDuration
 	if h.slowTime < h.confirmationDelay {
 		return
 	}
-	switch other := table.quarantined; {
-	case other == nil:
-		m.quarantineHost(h, median)
-	case other == h:
-		h.quarantinedUntil = now + h.quarantineDuration
-	case now < other.suspectedUntil:
-	case hasNewLoad || now < h.quarantinedUntil && h.slowSince < table.quarantinedAt+failover.MaxPause:
-		// The load is new to h, or h is slow again as soon as the leaderships have come back to it. So the
-		// slowness follows the load, and another election would only move it again.
-	default:
-		// The quarantined host has recovered, and h has a fault of its own.
+	m.hostTable.lastSlowHost = h
+	if !h.isQuarantined {
 		m.quarantineHost(h, median)
 	}
+	h.quarantinedUntil = m.clock.Now + h.quarantineDuration
 }
 
 func (m *Manager) quarantineHost(h *host, median time.Duration) {
@@ -222,20 +217,20 @@ func (m *Manager) quarantineHost(h *host, median time.Duration) {
 	default:
 		// Another host had replaced h in the quarantine. Its leaderships never returned, so this is no relapse.
 	}
-	h.quarantinedUntil = m.clock.Now + h.quarantineDuration
+	h.isQuarantined = true
 	m.statistics.QuarantineCount++
-	m.setQuarantinedHost(h)
+	m.hostTable.notifyObservers()
 	m.config.Logger.Warn("slow host quarantined", "machine", h.machine,
 		"round_trip", h.roundTrip, "median_round_trip", median, "duration", h.quarantineDuration)
 }
 
-func (m *Manager) setQuarantinedHost(h *host) {
-	table := &m.hostTable
-	if table.quarantined != nil {
-		m.config.Logger.Info("quarantine ended", "machine", table.quarantined.machine)
+func (m *Manager) endQuarantine(h *host) {
+	m.config.Logger.Info("quarantine ended", "machine", h.machine)
+	h.isQuarantined = false
+	if m.hostTable.lastSlowHost == h {
+		m.hostTable.lastSlowHost = nil
 	}
-	table.quarantined, table.quarantinedAt = h, m.clock.Now
-	table.notifyObservers()
+	m.hostTable.notifyObservers()
 }
 
 func (t *hostTable) notifyObservers() {

@@ -52,39 +52,31 @@ func TestHostsAreComparedAndNotSessions(t *testing.T) {
 	}
 }
 
-func TestOneHostIsQuarantinedAtATime(t *testing.T) {
+func TestRecoveredHostLeavesTheQuarantineWhenAnotherIsSlow(t *testing.T) {
 	f := newFixture()
 	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f")
-	nodes[4].Output = slowOutput
-	f.run(5 * time.Second)
-	nodes[5].Output = slowOutput
-	f.run(5 * time.Second)
-	expectQuarantined(t, nodes[:1], "e")
-
-	nodes[4].Output = simnet.Bottleneck{}
-	f.run(2 * time.Second)
-	expectQuarantined(t, nodes[:1], "f")
-	if peer := nodes[0].manager.GetPeer(5); peer.IsQuarantined() || !peer.IsRecovering() {
-		t.Errorf("the replaced host has IsQuarantined=%t and IsRecovering=%t, expected false and true", peer.IsQuarantined(), peer.IsRecovering())
-	}
-}
-
-func TestQuarantineFollowsANewFaultButDoesNotAlternate(t *testing.T) {
-	f := newFixture()
-	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f")
-	for _, step := range []struct {
-		slowIndex int
-		duration  time.Duration
-		expected  string
-	}{
-		{4, 800 * time.Millisecond, "e"},
-		{5, 1600 * time.Millisecond, "f"},
-		{4, 5 * time.Second, "f"},
+	first, second := nodes[0].manager.GetPeer(5), nodes[0].manager.GetPeer(6)
+	for index, step := range []struct{ isFirstSlow, isSecondSlow, expectedFirst, expectedSecond bool }{
+		{isFirstSlow: true, expectedFirst: true},
+		{isFirstSlow: true, isSecondSlow: true, expectedFirst: true, expectedSecond: true},
+		{isSecondSlow: true, expectedSecond: true},
+		{isFirstSlow: true, expectedFirst: true},
+		{expectedFirst: true},
 	} {
-		nodes[step.slowIndex].Output = slowOutput
-		f.run(step.duration)
-		expectQuarantined(t, nodes[:1], step.expected)
-		nodes[step.slowIndex].Output = simnet.Bottleneck{}
+		nodes[4].Output, nodes[5].Output = simnet.Bottleneck{}, simnet.Bottleneck{}
+		if step.isFirstSlow {
+			nodes[4].Output = slowOutput
+		}
+		if step.isSecondSlow {
+			nodes[5].Output = slowOutput
+		}
+		f.run(1600 * time.Millisecond)
+		if first.IsQuarantined() != step.expectedFirst || second.IsQuarantined() != step.expectedSecond {
+			t.Errorf("step %+v: IsQuarantined() = %t and %t", step, first.IsQuarantined(), second.IsQuarantined())
+		}
+		if !first.IsRecovering() {
+			t.Errorf("step %d: the first host has IsRecovering() = false, expected true", index)
+		}
 	}
 }
 

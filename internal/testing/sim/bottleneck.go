@@ -16,9 +16,9 @@ const (
 
 // bottleneck describes a slow node.
 type bottleneck struct {
-	isInput, isRamp bool
-	delay           time.Duration
-	bytesPerSecond  int
+	isInput, isRamp, isFair bool
+	delay                   time.Duration
+	bytesPerSecond          int
 	// peerAddress, if set, selects one link of the node.
 	peerAddress string
 }
@@ -27,6 +27,7 @@ func (s *Simulation) startRandomBottleneck(kind FaultKind, n *node) (undo func()
 	b := bottleneck{isInput: s.random.IntN(2) == 0}
 	if kind == FaultCap {
 		b.bytesPerSecond = chooseOne(s.random, 1, 2, 4) * megabit
+		b.isFair = s.random.IntN(2) == 0
 	} else {
 		b.isRamp = s.random.IntN(2) == 0
 		b.delay = s.world.DrawDuration(chooseOne(s.random, 500*time.Millisecond, 3*time.Second))
@@ -35,12 +36,12 @@ func (s *Simulation) startRandomBottleneck(kind FaultKind, n *node) (undo func()
 }
 
 func (s *Simulation) startBottleneck(n *node, b bottleneck) (undo func()) {
-	s.logger.Info("bottleneck", "node", n.info.Name, "input", b.isInput, "ramp", b.isRamp, "delay", b.delay, "bytes_per_second", b.bytesPerSecond)
+	s.logger.Info("bottleneck", "node", n.info.Name, "input", b.isInput, "ramp", b.isRamp, "fair", b.isFair, "delay", b.delay, "bytes_per_second", b.bytesPerSecond)
 	state, isActive := &n.process.Output, true
 	if b.isInput {
 		state = &n.process.Input
 	}
-	*state = simnet.Bottleneck{BytesPerSecond: b.bytesPerSecond, PeerAddress: b.peerAddress}
+	*state = simnet.Bottleneck{BytesPerSecond: b.bytesPerSecond, IsFair: b.isFair, PeerAddress: b.peerAddress}
 	if !b.isRamp {
 		state.Delay = b.delay
 	}

@@ -24,11 +24,16 @@ func (s *Simulation) startEvenLoad() {
 	const period, payloadBytes = 125 * time.Millisecond, 3000
 	s.subscribeToAllTopics()
 	s.startSteadyWorkload()
+	s.publishEvenly(s.clients, period, payloadBytes)
+}
+
+// publishEvenly publishes on each topic once per period while the workload runs. It returns after 2 s.
+func (s *Simulation) publishEvenly(publishers []*client, period time.Duration, payloadBytes int) {
 	for index, topic := range s.topics {
 		var publishAgain func()
 		publishAgain = func() {
 			if s.workload.isRunning {
-				s.clients[index%len(s.clients)].publish(topic, payloadBytes, nil)
+				publishers[index%len(publishers)].publish(topic, payloadBytes, nil)
 				s.world.Schedule(period, publishAgain)
 			}
 		}
@@ -39,7 +44,11 @@ func (s *Simulation) startEvenLoad() {
 
 // expectLatency publishes on every topic, and fails unless each message is acknowledged and delivered within limit.
 func (s *Simulation) expectLatency(limit time.Duration) {
-	c := s.newClient(s.selectNodes(wire.RoleEgress)...)
+	s.expectLatencyThrough(limit, s.selectNodes(wire.RoleEgress)...)
+}
+
+func (s *Simulation) expectLatencyThrough(limit time.Duration, gateways ...*node) {
+	c := s.newClient(gateways...)
 	for _, topic := range s.topics {
 		sub := c.subscribeAndWait(subscribeRequest{topic: topic})
 		startedAt := s.world.Now()

@@ -6,12 +6,15 @@ import "time"
 type Bottleneck struct {
 	// Delay is added to each segment.
 	Delay time.Duration
-	// BytesPerSecond is shared by all connections, in one queue; 0 is no limit.
+	// BytesPerSecond is shared by all connections; 0 is no limit.
 	BytesPerSecond int
+	// IsFair gives each connection a queue of its own and an equal share, so only the heaviest ones are slow.
+	IsFair bool
 	// PeerAddress, if set, limits the bottleneck to the traffic with that process.
 	PeerAddress string
 
-	idleAt time.Duration
+	// idleAt has the time at which each queue is empty, by the peer if IsFair and otherwise under nil.
+	idleAt map[*Process]time.Duration
 }
 
 // pass returns the time at which a segment that enters at enteredAt leaves.
@@ -22,8 +25,21 @@ func (b *Bottleneck) pass(enteredAt time.Duration, byteCount int, peer *Process)
 	if b.BytesPerSecond == 0 {
 		return enteredAt + b.Delay
 	}
-	b.idleAt = max(b.idleAt, enteredAt) + time.Duration(byteCount)*time.Second/time.Duration(b.BytesPerSecond)
-	return b.idleAt + b.Delay
+	if !b.IsFair {
+		peer = nil
+	}
+	if b.idleAt == nil {
+		b.idleAt = make(map[*Process]time.Duration)
+	}
+	// The share is fixed when a segment enters, from the queues that are busy then.
+	shareCount := 1
+	for other, idleAt := range b.idleAt {
+		if other != peer && idleAt > enteredAt {
+			shareCount++
+		}
+	}
+	b.idleAt[peer] = max(b.idleAt[peer], enteredAt) + time.Duration(byteCount*shareCount)*time.Second/time.Duration(b.BytesPerSecond)
+	return b.idleAt[peer] + b.Delay
 }
 
 // passBottlenecks spares the connections of clients, which choose their gateway themselves.
