@@ -55,7 +55,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.BoolVar(&serverOptions.Target.ServicesUseSDK, "service-sdk", false, "the same for Hivelane's services")
 	flags.BoolVar(&serverOptions.Target.PhonesUseMQTT, "mqtt", false, "Hivelane's phones use MQTT 5 instead of the SDK")
 	flags.Uint8Var(&serverOptions.Target.QoS, "mqtt-qos", 1, "QoS of MQTT publishes and subscriptions: 0 or 1")
-	flags.BoolVar(&serverOptions.UsesTLS, "tls", false, "start Hivelane or Mosquitto with TLS and generated credentials")
+	flags.BoolVar(&serverOptions.UsesTLS, "tls", false, "start Hivelane, nats-mqtt or Mosquitto with TLS and generated credentials")
 	f.registerCommon(command)
 	flags.StringSliceVar(&options.Addresses.MQTT, "mqtt-server", nil, "with --server and --mqtt: the cluster's MQTT `ADDRS`")
 	flags.StringVar(&f.caPath, "tls-ca", "", "with --server: use TLS and trust the CA in this `FILE`")
@@ -118,6 +118,9 @@ func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text strin
 	if err := f.validate(); err != nil {
 		return options, nil, err
 	}
+	if options.Servers.Target.Name == target.NATSMQTT {
+		options.Servers.Target.PhonesUseMQTT = true
+	}
 	if err := options.Servers.Target.ReadCredentials(f.caPath, f.tokenPath); err != nil {
 		return options, nil, err
 	}
@@ -146,12 +149,12 @@ func (f *runFlags) validate() error {
 		return fmt.Errorf("--mqtt-qos=%d, expected 0 or 1", serverOptions.Target.QoS)
 	case name != target.Hivelane && (serverOptions.Target.PhonesUseMQTT || topology != (servers.Topology{})):
 		return fmt.Errorf("--mqtt and the counts of Hivelane nodes do not apply to --target=%s", name)
-	case name != target.Hivelane && name != target.Mosquitto && (serverOptions.UsesTLS || f.caPath != ""):
+	case name != target.Hivelane && name != target.Mosquitto && name != target.NATSMQTT && (serverOptions.UsesTLS || f.caPath != ""):
 		return fmt.Errorf("--tls and --tls-ca do not apply to --target=%s", name)
 	case isRunning && serverOptions.UsesTLS:
 		return errors.New("--tls generates credentials for new servers; with --server, use --tls-ca")
-	case isRunning && serverOptions.Target.PhonesUseMQTT && len(options.Addresses.MQTT) == 0:
-		return errors.New("--mqtt with --server requires --mqtt-server")
+	case isRunning && (serverOptions.Target.PhonesUseMQTT || name == target.NATSMQTT) && len(options.Addresses.MQTT) == 0:
+		return errors.New("--mqtt or --target=nats-mqtt with --server requires --mqtt-server")
 	case !isRunning && (len(options.Workers)+len(options.Addresses.Subscribe)+len(options.Addresses.MQTT)+len(f.caPath+f.tokenPath) > 0 || options.HasExternalFaults):
 		return errors.New("--workers, --subscribe-server, --mqtt-server, --tls-ca, --token-file and --external-faults require --server")
 	}

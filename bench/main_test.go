@@ -113,6 +113,7 @@ func TestTargets(t *testing.T) {
 		"hivelane with the whole SDK": append(listHivelaneFlags(t), "--phone-sdk", "--service-sdk", "--tls"),
 		"nats-core":                   {"--target=nats-core", "--nats-servers=2"},
 		"nats-jetstream":              {"--target=nats-jetstream", "--nats-servers=3"},
+		"nats-mqtt":                   {"--target=nats-mqtt", "--tls"},
 		"null":                        {"--target=null"},
 		"mosquitto":                   {"--target=mosquitto", "--tls"},
 	} {
@@ -215,12 +216,17 @@ at_s = 0.2
 action = "disconnect"
 target = "silent"
 duration_s = { uniform = [0.5, 0.8] }`)
-	groups := runForReport(t, 0, append([]string{"run", path}, listHivelaneFlags(t)...)...).SubscriberGroups
-	if slow := groups["slow"]; slow.DeliveredCount != 144 || slow.P99LimitMilliseconds != 0 || slow.Latency.Max < 1000 {
-		t.Errorf("slow = %+v, expected 144 messages, no limit, and most of them held until the drain", slow)
-	}
-	if silent := groups["silent"]; silent.DeliveredCount != 144 || silent.ResumeLatency.SampleCount != 4 {
-		t.Errorf("silent = %+v, expected 144 messages and 4 resumes", silent)
+	for _, protocolFlag := range []string{"--mqtt=false", "--mqtt"} {
+		t.Run(protocolFlag, func(t *testing.T) {
+			t.Parallel()
+			groups := runForReport(t, 0, append([]string{"run", path, protocolFlag}, listHivelaneFlags(t)...)...).SubscriberGroups
+			if slow := groups["slow"]; slow.DeliveredCount != 144 || slow.P99LimitMilliseconds != 0 || slow.Latency.Max < 1000 {
+				t.Errorf("slow = %+v, expected 144 messages, no limit, and most of them held until the drain", slow)
+			}
+			if silent := groups["silent"]; silent.DeliveredCount != 144 || silent.ResumeLatency.SampleCount != 4 {
+				t.Errorf("silent = %+v, expected 144 messages and 4 resumes", silent)
+			}
+		})
 	}
 }
 

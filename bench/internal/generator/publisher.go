@@ -59,8 +59,7 @@ func (g *Generator) addPublishers(class *workload.Class, owned share) {
 				random: g.plan.NewRandom(workload.PurposePayload, class.Index, client),
 				log:    audit.PublisherLog{Class: class.Index, Publisher: client},
 			}
-			rate := class.GetTopicRate(p.getTopic()) / float64(class.PublishersPerTopic)
-			p.log.Records = allocateLog(rate*(g.plan.End-g.plan.Begin).Seconds(), audit.BytesPerPublish)
+			p.log.Records = allocateLog(p.getRate()*(g.plan.End-g.plan.Begin).Seconds(), audit.BytesPerPublish)
 			p.selectTopic(g.plan.Begin)
 			g.publishers = append(g.publishers, p)
 			g.events.push(p.schedule.Time, p)
@@ -108,6 +107,10 @@ func (p *publisher) getTopic() int {
 	return p.log.Publisher / p.class.PublishersPerTopic
 }
 
+func (p *publisher) getRate() float64 {
+	return p.class.GetTopicRate(p.getTopic()) / float64(p.class.PublishersPerTopic)
+}
+
 func (p *publisher) selectTopic(t time.Duration) {
 	p.generation, p.generationEnd = p.class.GetGeneration(p.getTopic(), t)
 	p.topicName = p.class.FormatTopic(p.getTopic(), p.generation)
@@ -143,6 +146,7 @@ func (p *publisher) fire(scheduled, now time.Duration) time.Duration {
 		pending = &pendingPublish{}
 	}
 	g.freePublishes = pending.nextFree
+	prefetch.Value(g.freePublishes)
 	*pending = pendingPublish{publisher: p, scheduled: scheduled, counter: counter, generation: p.generation}
 	g.progress.PendingCount++
 	if client == nil {

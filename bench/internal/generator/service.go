@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/rpc"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/hivelane/hivelane/bench/internal/audit"
@@ -16,13 +14,9 @@ import (
 
 const (
 	serviceName = "Generator"
-	// maxGarbageBytes lets a library that allocates per message run for some tens of seconds between collections.
-	maxGarbageBytes = 1 << 30
-	// memoryShareDivisor limits the garbage of all the processes of a machine to a quarter of its free memory.
-	memoryShareDivisor = 4
-	// residentGarbageBytes of the heap are touched in advance, since a page fault can stall a virtual machine for 5 ms.
-	residentGarbageBytes = 128 << 20
-	clockProbeCount      = 32
+	// memoryShareDivisor limits the garbage of all the processes of a machine to half of its free memory.
+	memoryShareDivisor = 2
+	clockProbeCount    = 32
 )
 
 // service exposes a Generator through net/rpc. Its methods are the only requests that a generator process accepts.
@@ -49,6 +43,11 @@ func Serve(connection io.ReadWriteCloser) error {
 }
 
 func (s *service) Setup(request SetupRequest, _ *struct{}) error {
+	// This precedes the setup, at the end of which the neighbors take their shares.
+	availableBytes, err := host.ReadAvailableMemory()
+	if err != nil {
+		return err
+	}
 	client, err := target.NewClient(request.Config.Target)
 	if err != nil {
 		return err
@@ -59,20 +58,10 @@ func (s *service) Setup(request SetupRequest, _ *struct{}) error {
 	if err := s.generator.Connect(); err != nil {
 		return err
 	}
-	// With one thread, a collection competes with the messages. Collect now, and as rarely as memory allows afterwards.
-	runtime.GC()
-	available, err := host.ReadAvailableMemory()
-	if err != nil {
-		return err
-	}
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	garbageBytes := min(maxGarbageBytes, available/memoryShareDivisor/uint64(max(request.NeighborCount, 1)))
-	debug.SetGCPercent(max(100, int(100*garbageBytes/(memory.HeapAlloc+memory.StackInuse))))
-	host.TouchPages(make([]byte, min(residentGarbageBytes, garbageBytes/2)))
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	s.collectionsAtStart = int64(memory.NumGC)
+	ownBytes, meanBytes := s.generator.estimateGarbage()
+	meanLimitBytes := float64(availableBytes) / memoryShareDivisor / float64(max(request.NeighborCount, 1))
+	suspendCollector(uint64(ownBytes), uint64(meanLimitBytes*ownBytes/meanBytes))
+	s.collectionsAtStart = countCollections()
 	return nil
 }
 
@@ -98,9 +87,7 @@ func (s *service) GetWatermarks(_ struct{}, watermarks *Watermarks) error {
 
 func (s *service) Finish(partitionCount int, statistics *Statistics) error {
 	*statistics = *s.generator.Finish(partitionCount)
-	var collections debug.GCStats
-	debug.ReadGCStats(&collections)
-	statistics.CollectionCount = collections.NumGC - s.collectionsAtStart
+	statistics.CollectionCount = countCollections() - s.collectionsAtStart
 	return nil
 }
 

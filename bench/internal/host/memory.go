@@ -46,12 +46,11 @@ func ReserveMemory(sizeBytes uint64) (*MemoryReserve, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d pages: %w", pageCount, err)
 	}
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without huge pages, it only takes longer.
 	// Starting a server would otherwise copy the page tables.
 	_ = unix.Madvise(memory, unix.MADV_DONTFORK)
 	var writers sync.WaitGroup
 	for part := range slices.Chunk(memory, (pageCount/runtime.GOMAXPROCS(0)+1)*pageBytes) {
-		writers.Go(func() { TouchPages(part) })
+		writers.Go(func() { TouchHugePages(part) })
 	}
 	writers.Wait()
 	return &MemoryReserve{mapping: memory}, nil
@@ -68,6 +67,12 @@ func (r *MemoryReserve) Release(fraction float64) {
 
 // Close frees the rest. The reserve is unusable afterwards.
 func (r *MemoryReserve) Close() { _ = unix.Munmap(r.mapping) }
+
+// TouchHugePages is TouchPages for a large block that starts at a page boundary.
+func TouchHugePages(memory []byte) {
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Without huge pages, it only takes longer.
+	TouchPages(memory)
+}
 
 // TouchPages makes memory resident by overwriting a byte of each page.
 func TouchPages(memory []byte) {

@@ -25,8 +25,9 @@ type Poller struct {
 	takeEvents func(uintptr) bool
 }
 
-// NewPoller returns a Poller that lasts as long as the process.
-func NewPoller() (*Poller, error) {
+// NewBusyPoller returns a Poller that supports TakeEvents but not WaitForEvents. The runtime does not watch
+// it, so a writer to its sockets never wakes a thread. It lasts as long as the process.
+func NewBusyPoller() (*Poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -37,9 +38,18 @@ func NewPoller() (*Poller, error) {
 		p.eventCount = max(int(count), 0)
 		return p.eventCount > 0 || errno == unix.EINTR
 	}
-	nonblockErr := unix.SetNonblock(descriptor, true) // Makes os.NewFile register it with the runtime.
+	return p, nil
+}
+
+// NewPoller returns a Poller that lasts as long as the process.
+func NewPoller() (*Poller, error) {
+	p, err := NewBusyPoller()
+	if err != nil {
+		return nil, err
+	}
+	nonblockErr := unix.SetNonblock(p.descriptor, true) // Makes os.NewFile register it with the runtime.
 	var connectionErr, timerErr error
-	p.connection, connectionErr = os.NewFile(uintptr(descriptor), "epoll").SyscallConn()
+	p.connection, connectionErr = os.NewFile(uintptr(p.descriptor), "epoll").SyscallConn()
 	p.yield, timerErr = NewTimer(WaitSpin)
 	return p, errors.Join(nonblockErr, connectionErr, timerErr)
 }

@@ -49,7 +49,7 @@ type connection struct {
 }
 
 func newLoop(s *server) (*loop, error) {
-	poller, err := host.NewPoller()
+	poller, err := host.NewBusyPoller()
 	return &loop{server: s, poller: poller, byDescriptor: map[int32]*connection{}}, err
 }
 

@@ -57,8 +57,8 @@ func (r *Report) WriteText(output io.Writer) error {
 			servers.format(servers.CPUSeconds/r.DurationSeconds), servers.CPUMicrosecondsPerPublish, servers.PacketsPerPublish)
 	}
 	generator := r.Generator
-	fmt.Fprintf(table, "\ngenerator: %s, send lag p50 %.2f ms, p99 %.2f ms, max %.2f ms, %d garbage collections\n",
-		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max, generator.CollectionCount)
+	fmt.Fprintf(table, "\ngenerator: %s, send lag p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
+		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max)
 	fmt.Fprintln(table, r.FormatVerdict())
 	return table.Flush()
 }

@@ -37,6 +37,9 @@ func (r *run) finish(ctx context.Context) (*report.Report, error) {
 	if statistics.FirstError != "" {
 		r.printProgress("first client error: %s", statistics.FirstError)
 	}
+	if statistics.CollectionCount > 0 {
+		r.printProgress("the generator's garbage exceeded its memory, and %d collections delayed messages; lower --duration-s", statistics.CollectionCount)
+	}
 	if r.cluster != nil {
 		r.finalUsage = r.cluster.ReadUsage()
 		r.invalidate(r.cluster.CheckNodes())

@@ -151,6 +151,11 @@ func (c *Cluster) generateCredentials() (err error) {
 	return c.Target.ReadCredentials(filepath.Join(c.credentials, auth.ClientCAPath), filepath.Join(c.credentials, auth.ClientTokenPath))
 }
 
+func (c *Cluster) getServerKeyPair() (certificatePath, keyPath string) {
+	directory := filepath.Join(c.credentials, auth.NodeDirectory)
+	return filepath.Join(directory, "server-cert.pem"), filepath.Join(directory, "server-key.pem")
+}
+
 func (c *Cluster) startNodes(nodes []*devcluster.Node) error {
 	for _, n := range nodes {
 		c.nodes = append(c.nodes, &node{Node: n, faultEnd: workload.AtSetup})

@@ -6,10 +6,8 @@ import (
 	"net"
 	"os"
 	"os/user"
-	"path/filepath"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/node/auth"
 )
 
 // startMosquitto starts one server, because Mosquitto has no clustering. It uses one core.
@@ -27,8 +25,8 @@ func (c *Cluster) startMosquitto(ctx context.Context, plan *workload.Plan, optio
 	config := fmt.Sprintf("user %s\nallow_anonymous true\npersistence false\nconnection_messages false\nset_tcp_nodelay true\n"+
 		"max_inflight_messages 0\nmax_queued_messages 0\nlistener %s %s\n", currentUser.Username, port, hostName)
 	if c.credentials != "" {
-		directory := filepath.Join(c.credentials, auth.NodeDirectory)
-		config += fmt.Sprintf("certfile %s\nkeyfile %s\n", filepath.Join(directory, "server-cert.pem"), filepath.Join(directory, "server-key.pem"))
+		certificatePath, keyPath := c.getServerKeyPair()
+		config += fmt.Sprintf("certfile %s\nkeyfile %s\n", certificatePath, keyPath)
 	}
 	path := n.DataDirectory + ".conf"
 	if err := os.WriteFile(path, []byte(config), 0o600); err != nil {

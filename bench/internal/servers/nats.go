@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
+	"github.com/hivelane/hivelane/internal/node/auth"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
@@ -52,8 +55,13 @@ func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Op
 		return err
 	}
 	for _, n := range nodes {
+		if options.Target.Name == target.NATSMQTT {
+			if n.MQTTAddress, err = c.reserveAddress(); err != nil {
+				return err
+			}
+		}
 		path := n.DataDirectory + ".conf"
-		if err := os.WriteFile(path, []byte(formatNATSConfig(n, nodes, isJetStream)+strings.Join(options.NATSConfigLines, "\n")), 0o600); err != nil {
+		if err := os.WriteFile(path, []byte(c.formatNATSConfig(n, nodes, isJetStream)+strings.Join(options.NATSConfigLines, "\n")), 0o600); err != nil {
 			return err
 		}
 		n.Command = slices.Concat(options.NATSCommand, []string{"--config", path}, options.Arguments)
@@ -75,10 +83,33 @@ func (c *Cluster) startNATS(ctx context.Context, plan *workload.Plan, options Op
 		c.Target.StreamCount = cmp.Or(c.Target.StreamCount, len(nodes))
 		return c.createStreams(ctx, connection, c.Target.StreamCount, plan.Retention)
 	}
+	return c.waitForMQTTListeners(ctx)
+}
+
+// waitForMQTTListeners connects once to each. That succeeds when JetStream has a leader, and creates the listener's streams.
+func (c *Cluster) waitForMQTTListeners(ctx context.Context) error {
+	client, err := target.NewClient(c.Target)
+	if err != nil {
+		return err
+	}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	for _, address := range c.Addresses.MQTT {
+		if err := c.retryUntilSuccess(ctx, func(ctx context.Context) error {
+			connection, err := client.Connect(ctx, target.ConnectOptions{Addresses: []string{address}, Dial: dial, IsPhone: true})
+			if err == nil {
+				connection.Close()
+			}
+			return err
+		}); err != nil {
+			return fmt.Errorf("wait for the MQTT listener at %s: %w", address, err)
+		}
+	}
 	return nil
 }
 
-func formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node, isJetStream bool) string {
+func (c *Cluster) formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node, isJetStream bool) string {
 	// The subject cache has 1,024 entries. With more topics it only adds a write lock to each publish.
 	config := fmt.Sprintf("server_name: %q\nlisten: %q\nmax_payload: 2MB\nno_sublist_cache: true\n", n.Name, n.ClientAddress)
 	if len(nodes) > 1 {
@@ -88,18 +119,33 @@ func formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node, isJetStream 
 		}
 		config += fmt.Sprintf("cluster {\n name: bench\n listen: %q\n compression: off\n routes: [%s]\n}\n", n.PeerAddress, strings.Join(routes, ", "))
 	}
-	if isJetStream {
+	// The MQTT listener keeps its sessions and its QoS 1 messages in JetStream.
+	if isJetStream || n.MQTTAddress != "" {
 		config += fmt.Sprintf("jetstream {\n store_dir: %q\n}\n", n.DataDirectory)
 	}
+	var tlsConfig string
+	if c.credentials != "" {
+		certificatePath, keyPath := c.getServerKeyPair()
+		tlsConfig = fmt.Sprintf("tls {\n cert_file: %q\n key_file: %q\n timeout: 10\n}\n", certificatePath, keyPath)
+	}
+	if n.MQTTAddress != "" {
+		// One replica and consumers in memory are the listener's fastest settings.
+		config += fmt.Sprintf("mqtt {\n listen: %q\n stream_replicas: 1\n consumer_memory_storage: true\n%s}\n", n.MQTTAddress, tlsConfig)
+	}
+	config += tlsConfig
 	return config
 }
 
 // waitForNATSRoutes returns a connection once a request from each server has been answered on each other server.
 func (c *Cluster) waitForNATSRoutes(ctx context.Context) (*nats.Conn, error) {
+	var natsOptions []nats.Option
+	if c.credentials != "" {
+		natsOptions = append(natsOptions, nats.RootCAs(filepath.Join(c.credentials, auth.ClientCAPath)))
+	}
 	connections := make([]*nats.Conn, len(c.nodes))
 	for i, n := range c.nodes {
 		if err := c.retryUntilSuccess(ctx, func(context.Context) (err error) {
-			connections[i], err = nats.Connect(n.ClientAddress)
+			connections[i], err = nats.Connect(n.ClientAddress, natsOptions...)
 			return err
 		}); err != nil {
 			return nil, err
@@ -119,7 +165,7 @@ func (c *Cluster) waitForNATSRoutes(ctx context.Context) (*nats.Conn, error) {
 			}
 		}
 	}
-	return nats.Connect(strings.Join(c.Addresses.Publish, ","), nats.MaxReconnects(-1))
+	return nats.Connect(strings.Join(c.Addresses.Publish, ","), append(natsOptions, nats.MaxReconnects(-1))...)
 }
 
 func (c *Cluster) createStreams(ctx context.Context, connection *nats.Conn, streamCount int, retention time.Duration) error {

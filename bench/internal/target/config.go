@@ -18,7 +18,9 @@ const (
 	Hivelane      = "hivelane"
 	NATSCore      = "nats-core"
 	NATSJetStream = "nats-jetstream"
-	Mosquitto     = "mosquitto"
+	// NATSMQTT has the phones on NATS's MQTT listener, and the services on core NATS.
+	NATSMQTT  = "nats-mqtt"
+	Mosquitto = "mosquitto"
 	// Null speaks the client protocol and neither replicates nor retains. It measures the generator.
 	Null = "null"
 	// Floor is the do-nothing relay chain. It runs only the workloads that package floor writes.
@@ -26,7 +28,7 @@ const (
 )
 
 // Names lists the targets that run any workload.
-var Names = []string{Hivelane, NATSCore, NATSJetStream, Mosquitto, Null}
+var Names = []string{Hivelane, NATSCore, NATSJetStream, NATSMQTT, Mosquitto, Null}
 
 // Config selects a client library and its settings.
 type Config struct {
@@ -36,7 +38,7 @@ type Config struct {
 	// PhonesUseSDK and ServicesUseSDK give each of those clients a client.Conn instead of a share of an event loop.
 	// That doubles the generator's cost per message, so they are for measuring the SDK (journal/benchmark-generator.md).
 	PhonesUseSDK, ServicesUseSDK bool
-	// PhonesUseMQTT makes Hivelane's phones use MQTT 5 instead of the SDK.
+	// PhonesUseMQTT makes the phones connect to Addresses.MQTT. It is always true for NATSMQTT.
 	PhonesUseMQTT bool
 	QoS           uint8
 	// CACertificate, in PEM, turns TLS on. Token is a Hivelane client token.
@@ -72,13 +74,20 @@ func NewClient(config Config) (Client, error) {
 	switch config.Name {
 	case Hivelane:
 		if config.PhonesUseMQTT {
-			return mixedClient{&mqttClient{version: packet.Version5, tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: true}, native}, nil
+			phones := &mqttClient{version: packet.Version5, tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: true}
+			return mixedClient{phones, native, phones.GetGuarantees()}, nil
 		}
 		return native, nil
 	case Null:
 		return nullClient{native}, nil
 	case NATSCore:
-		return natsClient{}, nil
+		return natsClient{escaper: subjectEscaper}, nil
+	case NATSMQTT:
+		return mixedClient{
+			phones:     &mqttClient{version: packet.Version311, tlsConfig: tlsConfig, qos: config.QoS, mapTopic: mqttSubjectEscaper.Replace},
+			services:   natsClient{tlsConfig, mqttSubjectEscaper},
+			guarantees: natsClient{}.GetGuarantees(),
+		}, nil
 	case NATSJetStream:
 		return jetStreamClient{config.StreamCount}, nil
 	case Mosquitto:
@@ -97,9 +106,10 @@ func (nullClient) GetGuarantees() Guarantees {
 	return Guarantees{Numbering: Consecutive}
 }
 
-// mixedClient has the guarantees of its phones, which are the weaker ones.
 type mixedClient struct {
 	phones, services Client
+	// guarantees are those of the weaker one.
+	guarantees Guarantees
 }
 
 func (c mixedClient) Connect(ctx context.Context, options ConnectOptions) (Connection, error) {
@@ -110,7 +120,7 @@ func (c mixedClient) Connect(ctx context.Context, options ConnectOptions) (Conne
 }
 
 func (c mixedClient) GetGuarantees() Guarantees {
-	return c.phones.GetGuarantees()
+	return c.guarantees
 }
 
 func addServerName(config *tls.Config, address string) *tls.Config {

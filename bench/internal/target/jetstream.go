@@ -68,7 +68,7 @@ func (client jetStreamClient) Connect(_ context.Context, options ConnectOptions)
 	if err != nil {
 		return nil, err
 	}
-	c := &jetStreamConnection{natsConnection: natsConnection{connection}, streamCount: client.streamCount, pending: map[*nats.Msg]Completion{}}
+	c := &jetStreamConnection{natsConnection: natsConnection{connection, subjectEscaper}, streamCount: client.streamCount, pending: map[*nats.Msg]Completion{}}
 	c.publisher, err = jetstream.New(connection,
 		jetstream.WithPublishAsyncMaxPending(jetStreamMaxPending), jetstream.WithPublishAsyncTimeout(jetStreamPublishTimeout),
 		jetstream.WithPublishAsyncAckHandler(func(_ jetstream.JetStream, message *nats.Msg, acknowledgment *jetstream.PubAck) {

@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"strings"
@@ -18,11 +19,19 @@ const (
 )
 
 // subjectEscaper turns a topic into one subject token, so that the server's lookup is one hash probe.
-var subjectEscaper = strings.NewReplacer("%", "%25", ".", "%2E", " ", "%20", "*", "%2A", ">", "%3E", "$", "%24")
+// mqttSubjectEscaper does the same for the MQTT listener, which starts a new token at each "/".
+var (
+	subjectEscapes     = []string{"%", "%25", ".", "%2E", " ", "%20", "*", "%2A", ">", "%3E", "$", "%24"}
+	subjectEscaper     = strings.NewReplacer(subjectEscapes...)
+	mqttSubjectEscaper = strings.NewReplacer(append(subjectEscapes, "/", "%2F")...)
+)
 
 // natsClient is core NATS: no acknowledgment, no numbers and no history. A publish counts as acknowledged
 // once the library has accepted it.
-type natsClient struct{}
+type natsClient struct {
+	tlsConfig *tls.Config
+	escaper   *strings.Replacer
+}
 
 func (natsClient) GetGuarantees() Guarantees {
 	return Guarantees{Numbering: Unnumbered, ConfirmationDelay: natsInterestDelay}
@@ -45,20 +54,25 @@ func connectNATS(options ConnectOptions, extra ...nats.Option) (*nats.Conn, erro
 	return nats.Connect(strings.Join(options.Addresses, ","), extra...)
 }
 
-func (natsClient) Connect(_ context.Context, options ConnectOptions) (Connection, error) {
-	connection, err := connectNATS(options)
+func (c natsClient) Connect(_ context.Context, options ConnectOptions) (Connection, error) {
+	var extra []nats.Option
+	if c.tlsConfig != nil {
+		extra = append(extra, nats.Secure(c.tlsConfig))
+	}
+	connection, err := connectNATS(options, extra...)
 	if err != nil {
 		return nil, err
 	}
-	return natsConnection{connection}, nil
+	return natsConnection{connection, c.escaper}, nil
 }
 
 type natsConnection struct {
 	connection *nats.Conn
+	escaper    *strings.Replacer
 }
 
 func (c natsConnection) Publish(_ context.Context, topic string, payload []byte, completion Completion) {
-	if c.connection.Publish(subjectEscaper.Replace(topic), payload) != nil {
+	if c.connection.Publish(c.escaper.Replace(topic), payload) != nil {
 		completion.Complete(Unknown, Position{})
 		return
 	}
@@ -66,7 +80,7 @@ func (c natsConnection) Publish(_ context.Context, topic string, payload []byte,
 }
 
 func (c natsConnection) Subscribe(ctx context.Context, topic string, _ *Position, handler Handler) (Subscription, error) {
-	unsubscribe, err := subscribeNATS(ctx, c.connection, subjectEscaper.Replace(topic), func(message *nats.Msg) {
+	unsubscribe, err := subscribeNATS(ctx, c.connection, c.escaper.Replace(topic), func(message *nats.Msg) {
 		handler.HandleMessage(Position{}, message.Data)
 	})
 	return Subscription{Close: unsubscribe}, err
