@@ -18,7 +18,9 @@ type Config struct {
 	// CombinedCount of the brokers also have the ingress and egress roles.
 	BrokerCount, CombinedCount int
 	GatewayCount, EgressCount  int
-	// ZoneCount, if not 0, spreads the nodes over that many zones in turn.
+	// HostCount, if not 0, spreads the nodes over that many hosts in turn. Otherwise each has its own.
+	HostCount int
+	// ZoneCount, if not 0, spreads the hosts over that many zones in turn.
 	ZoneCount  int
 	Retention  time.Duration
 	Broker     broker.Config
@@ -73,6 +75,14 @@ func chooseOne[T any](random *rand.Rand, values ...T) T { return values[random.I
 // DrawConfig returns the Config of a seed. Each seed enables only some of the faults, because a run
 // with all of them rarely gets far enough with any one.
 func DrawConfig(seed uint64) Config {
+	c := drawShape(seed)
+	if seed%5 == 0 {
+		drawHosts(&c)
+	}
+	return c
+}
+
+func drawShape(seed uint64) Config {
 	random := rand.New(rand.NewPCG(seed, 0))
 	c := NewDefaultConfig(seed)
 	c.ReplicaCount, c.ShardCount = chooseOne(random, 3, 3, 5), chooseOne(random, 1, 1, 2, 3, 6)

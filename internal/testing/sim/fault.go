@@ -96,11 +96,9 @@ func (s *Simulation) waitUntilRouted() {
 // restartRequiredNodes leaves brokers dead if the others can take over their replicas.
 func (s *Simulation) restartRequiredNodes() {
 	brokers := s.selectNodes(wire.RoleBroker)
-	liveCount := len(slices.DeleteFunc(slices.Clone(brokers), (*node).isDead))
 	for _, n := range brokers {
-		if n.isDead() && (liveCount < s.config.ReplicaCount || len(s.catalog.state.Shards) == 0) {
+		if n.isDead() && (countLiveHosts(brokers) < s.config.ReplicaCount || len(s.catalog.state.Shards) == 0) {
 			n.start()
-			liveCount++
 		}
 	}
 }
@@ -169,10 +167,16 @@ func (s *Simulation) injectFault(kind FaultKind, n *node, onEnd func()) {
 // startFault returns the function that ends the fault, or nil.
 func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration) (undo func()) {
 	switch kind {
-	case FaultKill, FaultPowerOff:
+	case FaultKill:
 		if s.isCrashAllowed(n) {
-			return s.crashNode(n, kind == FaultPowerOff)
+			return s.crashNode(n, false)
 		}
+	case FaultKillHost, FaultPowerOff:
+		return s.crashHost(n, kind == FaultPowerOff)
+	case FaultKillInRingWrite:
+		return s.startInRingWrite(FaultKill, n, duration)
+	case FaultPauseInRingWrite:
+		return s.startInRingWrite(FaultPause, n, duration)
 	case FaultGracefulStop:
 		if n.isBroker() && s.isCrashAllowed(n) {
 			return s.stopGracefully(n, duration)
@@ -264,9 +268,11 @@ func (s *Simulation) stopGracefully(n *node, duration time.Duration) (undo func(
 }
 
 func (s *Simulation) startPartition(kind FaultKind, n *node) (heal func()) {
-	inside, outside := []string{n.info.Address}, []string{catalogAddress}
+	inside, outside := []string{}, []string{catalogAddress}
 	for _, other := range s.nodes {
-		if other != n {
+		if other.info.Machine == n.info.Machine {
+			inside = append(inside, other.info.Address)
+		} else {
 			outside = append(outside, other.info.Address)
 		}
 	}

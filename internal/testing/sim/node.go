@@ -29,13 +29,11 @@ type node struct {
 	replicas []assignment.ReplicaReport
 }
 
-// addNode adds a node on a machine of its own, and does not start it. Its name is also its address.
+// addNode adds a node, and does not start it. Its name is also its address.
 func (s *Simulation) addNode(prefix string, roles wire.Roles) *node {
 	name := fmt.Sprintf("%s-%d", prefix, len(s.nodes))
 	n := &node{sim: s, info: wire.NodeInfo{Name: name, Address: name, Machine: name, Roles: roles}, directoryID: s.random.Uint64()}
-	if s.config.ZoneCount > 0 {
-		n.info.Zone = fmt.Sprintf("zone-%d", len(s.nodes)%s.config.ZoneCount)
-	}
+	s.assignHost(n)
 	s.nodes = append(s.nodes, n)
 	return n
 }

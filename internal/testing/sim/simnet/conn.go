@@ -26,6 +26,7 @@ type conn struct {
 	process *Process
 	peer    *conn
 	handler stream.Handler
+	isRing  bool
 	flow    scheduler.Flow
 	// isFromClient marks the server's end of a client's connection.
 	isFromClient bool
@@ -161,7 +162,11 @@ func (c *conn) releaseInput(consumedBytes int) {
 }
 
 func (c *conn) getFreeWindow() int {
-	return c.process.world.Conditions.WindowBytes - (len(c.peer.input) - c.peer.offeredBytes)
+	windowBytes := c.process.world.Conditions.WindowBytes
+	if c.isRing {
+		windowBytes = min(windowBytes, ringBytes)
+	}
+	return windowBytes - (len(c.peer.input) - c.peer.offeredBytes)
 }
 
 // WriteOnce implements scheduler.Socket.
@@ -176,18 +181,26 @@ func (c *conn) WriteOnce() (hasQueuedBytes bool) {
 
 func (c *conn) flush() {
 	p, w := c.process, c.process.world
-	writtenBytes := min(len(c.queue), c.getFreeWindow())
+	writtenBytes := c.limitWrite(min(len(c.queue), c.getFreeWindow()))
 	if writtenBytes <= 0 || c.hasSentEnd {
 		return
 	}
 	p.busyPollCount = 0
-	writtenAt := p.spendTime(w.Conditions.WriteCost)
+	writeCost := w.Conditions.WriteCost
+	if c.isRing {
+		writeCost = min(writeCost, ringLatency)
+	}
+	writtenAt := p.spendTime(writeCost)
 	w.addToTrace(c.queue[:writtenBytes])
 	c.peer.input = append(c.peer.input, c.queue[:writtenBytes]...)
 	if writtenBytes == len(c.queue) {
 		c.queue = c.queue[:0]
 	} else {
 		c.queue = c.queue[writtenBytes:]
+	}
+	if c.isRing {
+		c.peer.addSegment(segment{byteCount: writtenBytes, arrivesAt: writtenAt + ringLatency})
+		return
 	}
 	for remainingBytes := writtenBytes; remainingBytes > 0; {
 		byteCount := min(remainingBytes, maxSegmentBytes)

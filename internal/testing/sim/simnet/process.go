@@ -54,8 +54,11 @@ type Process struct {
 	pollDeadline time.Duration
 	// busyPollCount counts the iterations since the last input or output that asked for another at once.
 	busyPollCount int
-	calls         []func()
-	conns         []*conn
+	// stopInRingWrite is set by InterruptRingWrite, and isInterrupted from that write to the end of its iteration.
+	stopInRingWrite func()
+	isInterrupted   bool
+	calls           []func()
+	conns           []*conn
 	// iterate is runIteration, bound once.
 	iterate func()
 }
@@ -105,7 +108,7 @@ func (p *Process) crash(isSilent bool) {
 	p.isDead, p.isPoweredOff = true, isSilent
 	for _, c := range p.conns {
 		c.peer.dropSegments()
-		if !isSilent {
+		if !isSilent || c.isRing {
 			c.sendEnd()
 		}
 		c.isClosed, c.handler = true, nil
@@ -116,7 +119,7 @@ func (p *Process) crash(isSilent bool) {
 // ResetConnections resets each connection with the given probability, as a middlebox would.
 func (p *Process) ResetConnections(probability float64) {
 	for _, c := range p.conns {
-		if p.world.random.Float64() < probability {
+		if !c.isRing && p.world.random.Float64() < probability {
 			for _, end := range [...]*conn{c, c.peer} {
 				end.dropSegments()
 				end.peer.sendEnd()
@@ -155,6 +158,8 @@ func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fa
 		default:
 			local, remote := &conn{process: p}, &conn{isFromClient: isClient, process: server}
 			local.peer, remote.peer = remote, local
+			local.isRing = w.shareHost(p.Address, address)
+			remote.isRing = local.isRing
 			local.open(accept)
 			remote.open(server.getAcceptor(isClient))
 		}

@@ -56,7 +56,9 @@ type World struct {
 	events timer.Queue[func()]
 	// processes holds the latest process of each address.
 	processes map[string]*Process
-	blocked   map[direction]int
+	// hosts maps an address to its host, if SetHost has named one.
+	hosts   map[string]string
+	blocked map[direction]int
 	// stalled holds the receivers whose next segment met a partition.
 	stalled []*conn
 	trace   *xxhash.Digest
@@ -70,6 +72,7 @@ func NewWorld(random *rand.Rand) *World {
 		Conditions: NewFastConditions(),
 		random:     random,
 		processes:  map[string]*Process{},
+		hosts:      map[string]string{},
 		blocked:    map[direction]int{},
 		trace:      xxhash.New(),
 	}
@@ -124,7 +127,7 @@ func (w *World) Unblock(from, to string) {
 
 // IsBlocked reports whether the traffic from one address to another is stalled.
 func (w *World) IsBlocked(from, to string) bool {
-	return len(w.blocked) > 0 && w.blocked[direction{from, to}] > 0
+	return len(w.blocked) > 0 && w.blocked[direction{from, to}] > 0 && !w.shareHost(from, to)
 }
 
 // GetTraceHash returns a hash of every byte sent so far and of its time.
