@@ -132,10 +132,10 @@ func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {
 }
 
 func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
-	flags.Var(newByteSize(&config.Broker.MemoryLimitBytes), "memory-limit", "a broker's memory for messages; publishes are refused from 80% of it (default 60% of the cgroup or host)")
+	flags.Var(newByteSize(&config.Broker.MemoryLimitBytes), "memory-limit", "memory of the node: a broker's messages, and a gateway's connections and buffers (default 60% of the cgroup or host)")
 	flags.Var(newByteSize(&config.Broker.TopicQuotaBytes), "topic-quota", "retained bytes of one topic (default a quarter of --memory-limit)")
 	flags.IntVar(&config.Broker.RelayFanOut, "relay-fan-out", 0, "egress nodes that a broker feeds with one topic before they relay to each other (default 16)")
-	flags.IntVar(&config.Loop.MaxClientConnections, "max-connections", 0, "client connections of a gateway (default the file limit less a reserve)")
+	flags.IntVar(&config.Loop.MaxClientConnections, "max-connections", 0, "client connections of a gateway (default as many as the file limit and --memory-limit allow)")
 	config.Gateway.MaxPayloadBytes = gateway.DefaultMaxPayloadBytes
 	flags.Var(newByteSize(&config.Gateway.MaxPayloadBytes), "max-payload", "largest payload that a client may publish")
 	flags.IntVar(&config.Gateway.MaxSubscriptionCount, "max-subscriptions", gateway.DefaultMaxSubscriptionCount, "subscriptions of one connection")
@@ -155,6 +155,9 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 		host.ExtendHeapHeadroom()
 	}
 	host.RequestHugePageHeap()
+	if !f.config.Roles.Has(wire.RoleBroker) {
+		host.LimitGatewayHeap(f.config.Gateway.MemoryLimitBytes)
+	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -50,6 +50,10 @@ In a pattern, + matches one level, a final # matches any number of levels, and {
 	flags.StringArrayVar(&request.Permissions.Publish, "publish", nil, "`pattern` of topics that the client may publish to (repeatable)")
 	flags.StringArrayVar(&request.Permissions.Subscribe, "subscribe", nil, "`pattern` of topics that the client may subscribe to (repeatable)")
 	flags.StringArrayVar(&request.Permissions.Filter, "filter", nil, "`pattern` of the widest filter that the client may subscribe to (repeatable)")
+	limits := &request.Permissions.Limits
+	flags.Int64Var(&limits.PublishesPerSecond, "max-publish-rate", 0, "publishes per second of the subject, over all its connections (default unlimited)")
+	flags.Var(newByteSize(&limits.BytesPerSecond), "max-byte-rate", "published payload bytes per second of the subject (default unlimited)")
+	flags.IntVar(&limits.Connections, "max-connections", 0, "connections of the subject, over all gateways (default unlimited)")
 	flags.DurationVar(&validity, "valid-for", time.Hour, "`duration` until the token expires")
 	flags.StringVar(&request.Issuer, "issuer", "", "`value` of the iss claim, for nodes with --token-issuer")
 	flags.StringVar(&request.Audience, "audience", "", "`value` of the aud claim, for nodes with --token-audience")

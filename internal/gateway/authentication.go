@@ -15,8 +15,8 @@ var errKeyRemoved = errors.New("the key that signed the token was removed")
 // Authenticate verifies the first token, or a later one for the same subject. Reads pause meanwhile.
 // done is called at once if authentication is off, and an error that it gets is final.
 //
-// done is not called if the connection closes first. If the token's key is unavailable, Authenticate closes
-// the connection with a transient status.
+// done is not called if the connection closes first. If the token's key is unavailable or its connections are
+// used up, Authenticate closes the connection with a transient status.
 func (c *Client) Authenticate(token string, done func(err error)) {
 	c.VerifyToken(token, func(err error) {
 		if errors.Is(err, auth.ErrKeysUnavailable) {
@@ -45,8 +45,15 @@ func (c *Client) VerifyToken(token string, done func(err error)) {
 		if err == nil {
 			err = c.adoptIdentity(identity)
 		}
-		done(err)
-		c.resumeReads(pausedForToken)
+		finish := func() {
+			done(err)
+			c.resumeReads(pausedForToken)
+		}
+		if err == nil {
+			c.joinQuota(finish)
+		} else {
+			finish()
+		}
 	})
 }
 
@@ -58,6 +65,12 @@ func (c *Client) adoptIdentity(identity *auth.Identity) error {
 	if identity.IsRevoked() {
 		return errKeyRemoved
 	}
+	if err := c.gateway.checkBan(identity.Subject); err != nil {
+		return err
+	}
+	if c.identity == nil {
+		c.joinAccount(identity.Subject)
+	}
 	const maxLifetime = 100 * 365 * 24 * time.Hour
 	clock := c.gateway.Clock
 	c.identity, c.publisher = identity, []byte(identity.Subject)
@@ -66,12 +79,16 @@ func (c *Client) adoptIdentity(identity *auth.Identity) error {
 	return nil
 }
 
-// CloseRevokedClients ends the tokens whose signing key was removed. Poll then closes their connections, as
-// it does at an expiry.
+// CloseRevokedClients ends the tokens whose signing key was removed.
 func (g *Gateway) CloseRevokedClients() {
+	g.endTokens(func(c *Client) bool { return c.identity.IsRevoked() })
+}
+
+// endTokens makes the tokens of the selected clients expire. Poll then closes their connections.
+func (g *Gateway) endTokens(isSelected func(*Client) bool) {
 	// scheduleCheck reorders g.clients.
 	for _, c := range slices.Clone(g.clients) {
-		if c.identity.IsRevoked() {
+		if isSelected(c) {
 			c.expiresAt = g.Clock.Now
 			c.scheduleCheck()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -23,6 +24,12 @@ type Protocol interface {
 	SendGoAway()
 	// SendHeartbeat shows the client that the gateway is alive while it does not read the client's pings.
 	SendHeartbeat()
+	// MeasureUsage returns what the protocol holds for the connection.
+	MeasureUsage() Usage
+	// GetProducerID names the principal of a connection without a token, as it does on the brokers.
+	GetProducerID() uint64
+	// GetProtocolName labels the connection for operators.
+	GetProtocolName() string
 }
 
 // Refusal says why a request is not allowed.
@@ -36,6 +43,15 @@ type Refusal struct {
 type Client struct {
 	Conn    stream.Conn
 	gateway *Gateway
+	// driverBytes and messageBytes are the buffers of the driver and of the protocol, which last shrank or
+	// were empty at progressedAt. charged is the connection's part of account.
+	driverBytes, messageBytes int64
+	progressedAt              time.Duration
+	charged                   holdings
+	account                   *account
+	// quota is nil unless the token has limits.
+	quota        *quota.Quota
+	publishCount uint64
 	// identity is nil without authentication. publisher is its subject.
 	identity  *auth.Identity
 	publisher []byte
@@ -49,21 +65,24 @@ type Client struct {
 	isClosed     bool
 	isMoving     bool
 	heapIndex    int32
+	// remainingTurnCost is the rest of the client's turn in the fairQueue.
+	remainingTurnCost int32
 
 	protocol Protocol
 	name     string
 	// idleTimeout and heartbeatInterval are 0 if they do not apply.
 	idleTimeout, heartbeatInterval time.Duration
 	// closeAt ends the handshake or the move to another gateway, and expiresAt the token's validity.
-	closeAt, expiresAt time.Duration
-	checkAt            time.Duration
+	closeAt, expiresAt   time.Duration
+	checkAt, connectedAt time.Duration
 }
 
 // Register starts the handshake timeout of a new connection.
 func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 	now := g.Clock.Now
 	*c = Client{Conn: conn, gateway: g, protocol: protocol, lastReceivedAt: g.Clock.GetRunningTime(), closeAt: now + g.config.HandshakeTimeout, expiresAt: stream.Never}
-	c.checkAt = roundDeadline(c.closeAt)
+	c.checkAt, c.connectedAt, c.account = roundDeadline(c.closeAt), now, &account{connectionCount: 1}
+	c.UpdateUsage()
 	heap.Push(&g.clients, c)
 	g.statistics.AcceptedCount++
 }
@@ -77,6 +96,10 @@ func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Durat
 		return false
 	}
 	c.name = strings.Clone(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
+	if refusal := c.CheckUsage(Usage{}); refusal != nil {
+		c.Disconnect(wire.StatusBusy, refusal.Detail)
+		return false
+	}
 	c.isActive, c.closeAt = true, stream.Never
 	c.idleTimeout, c.heartbeatInterval = idleTimeout, heartbeatInterval
 	c.scheduleCheck()
@@ -99,9 +122,16 @@ func (c *Client) IsClosed() bool { return c.isClosed }
 
 // Release forgets a closed connection.
 func (c *Client) Release() {
-	if !c.isClosed {
-		c.isClosed = true
-		heap.Remove(&c.gateway.clients, int(c.heapIndex))
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	heap.Remove(&c.gateway.clients, int(c.heapIndex))
+	c.UpdateUsage()
+	c.leaveAccount()
+	if c.quota != nil {
+		c.quota.RemoveConnection()
+		c.quota = nil
 	}
 }
 
@@ -133,7 +163,7 @@ func (c *Client) BindProducer(producer uint64) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// CheckPublish counts a publish against the rate limit. It returns nil if the publish is allowed.
+// CheckPublish counts a publish against the rate limits. It returns nil if the publish is allowed.
 func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
 	g := c.gateway
 	tokensFullAt := max(c.publishTokensFullAt, g.Clock.Now) + g.publishInterval
@@ -146,8 +176,14 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
 		return g.refuse(wire.StatusRateLimit, "the connection is above its limit of %d publishes per second", g.config.MaxPublishRate)
 	case !c.identity.CanPublish(topic):
 		return g.refuse(wire.StatusForbidden, "the token of subject %q does not permit publishing to topic %.256q", c.identity.Subject, string(topic))
+	case c.quota == nil || !c.isActive: // A will, which is checked in the handshake, is not yet a publish.
+	case c.quota.GetDelay() > 0:
+		return c.refuseTokenRate()
+	default:
+		c.quota.ChargePublish(payloadBytes, c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)
 	}
 	c.publishTokensFullAt = tokensFullAt
+	c.publishCount++
 	if weight := g.ClientLoad.Sample(1); weight > 0 {
 		g.ClientLoad.Add(c.formatLabel(), weight, payloadBytes)
 	}

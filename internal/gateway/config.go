@@ -25,10 +25,16 @@ const DefaultMaxSessionExpiry = 2 * time.Hour
 // maxSessionExpiryLimit keeps the time to live of a session's records within what a shard accepts.
 const maxSessionExpiryLimit = 10 * 365 * 24 * time.Hour
 
-// Config holds the limits of each client connection. A zero field has its default.
+// unlimitedMemoryBytes is the default of Config.MemoryLimitBytes.
+const unlimitedMemoryBytes = 1 << 50
+
+// Config holds the limits of a gateway and of each client connection. A zero field has its default.
 type Config struct {
 	// Verifier authenticates clients. Without one, every client may do everything.
 	Verifier auth.Verifier
+	// MemoryLimitBytes is the memory of the whole gateway. UsesTLS selects what a connection costs.
+	MemoryLimitBytes int64
+	UsesTLS          bool
 	// MaxPayloadBytes limits a publish's payload, and with it the size of a frame.
 	MaxPayloadBytes      int
 	MaxSubscriptionCount int
@@ -58,6 +64,7 @@ func (c Config) Validate() error {
 }
 
 func (c Config) applyDefaults() Config {
+	c.MemoryLimitBytes = cmp.Or(c.MemoryLimitBytes, unlimitedMemoryBytes)
 	c.MaxPayloadBytes = cmp.Or(c.MaxPayloadBytes, DefaultMaxPayloadBytes)
 	c.MaxSubscriptionCount = cmp.Or(c.MaxSubscriptionCount, DefaultMaxSubscriptionCount)
 	c.MaxPublishRate = cmp.Or(c.MaxPublishRate, DefaultMaxPublishRate)

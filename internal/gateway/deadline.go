@@ -69,7 +69,7 @@ func (c *Client) getIdleDeadline() time.Duration {
 }
 
 func (c *Client) needsHeartbeat() bool {
-	return c.pauseReasons&(pausedForIngress|pausedForToken) != 0 && c.heartbeatInterval > 0
+	return c.pauseReasons&(pausedForIngress|pausedForToken|pausedForTurn) != 0 && c.heartbeatInterval > 0
 }
 
 func (c *Client) computeCheckTime() time.Duration {
@@ -100,6 +100,8 @@ func (g *Gateway) checkDeadlines() {
 			c.Disconnect(wire.StatusTooOld, fmt.Sprintf("the handshake did not finish within %s", g.config.HandshakeTimeout))
 		case c.identity.IsRevoked():
 			c.Disconnect(wire.StatusForbidden, errKeyRemoved.Error())
+		case now >= c.expiresAt && g.checkBan(c.identity.Subject) != nil:
+			c.Disconnect(wire.StatusForbidden, g.checkBan(c.identity.Subject).Error())
 		case now >= c.expiresAt:
 			c.Disconnect(wire.StatusForbidden, "the token expired at "+c.identity.ExpiresAt.UTC().Format(time.RFC3339))
 		case now >= c.getIdleDeadline():

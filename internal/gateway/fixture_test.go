@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/native"
 	"github.com/hivelane/hivelane/internal/node/auth"
 	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route/routetest"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -42,9 +43,11 @@ func newFixture(tb testing.TB, config gateway.Config) *fixture {
 	f.Brokers[0].Links.Handle(wire.TypePropose, f.handlePropose)
 	f.Brokers[0].Links.Handle(wire.TypeOpenFeed, f.handleOpenFeed)
 	f.Brokers[0].Links.Handle(wire.TypeFetch, f.handleFetch)
+	f.Brokers[0].Tiers = []stream.Machine{quota.NewLedger(&f.Brokers[0].Clock, f.Brokers[0].Links)}
 	node := f.AddGateway()
 	f.node, f.gateway = node, gateway.New(gateway.Dependencies{
 		Clock: &node.Clock, Network: node.Process, Self: node.Info, Cluster: f.Settings, Routes: node.Routes, Logger: f.Logger,
+		Quotas:  quota.NewTable(&node.Clock, node.Links),
 		Ingress: ingress.New(ingress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: f.Logger}),
 		Egress:  egress.New(egress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger}),
 	}, config)

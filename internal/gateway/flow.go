@@ -19,6 +19,7 @@ const (
 	pausedForIngress
 	pausedForSendQueue
 	pausedToYield
+	pausedForTurn
 )
 
 func computeDeliveryLimit(subscriptionCount int) int {
@@ -27,7 +28,8 @@ func computeDeliveryLimit(subscriptionCount int) int {
 
 // CanDeliver reports whether the send queue has room for a message. If not, HandleDrain follows.
 func (c *Client) CanDeliver(subscriptionCount int) bool {
-	if c.Conn.QueuedBytes() < computeDeliveryLimit(subscriptionCount) {
+	queuedBytes := c.Conn.QueuedBytes()
+	if queuedBytes == 0 || queuedBytes < computeDeliveryLimit(subscriptionCount) && !c.isAboveBufferShare() {
 		return true
 	}
 	c.Conn.NotifyWhenDrained()
@@ -56,8 +58,10 @@ func (c *Client) PauseProposals() {
 	c.scheduleCheck()
 }
 
-// AreProposalsPaused reports whether PauseProposals is in effect.
-func (c *Client) AreProposalsPaused() bool { return c.pauseReasons&pausedForIngress != 0 }
+// AreProposalsPaused reports whether PauseProposals or a wait of AdmitPublish is in effect.
+func (c *Client) AreProposalsPaused() bool {
+	return c.pauseReasons&(pausedForIngress|pausedForTurn) != 0
+}
 
 // ResumeProposals implements that method of ingress.Sink.
 func (c *Client) ResumeProposals() { c.resumeReads(pausedForIngress) }

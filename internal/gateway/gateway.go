@@ -1,20 +1,23 @@
 // Package gateway holds what every client protocol needs: identity, limits, keepalive, flow control and
 // shutdown. Its subpackages native and mqtt are the protocols, and ingress, egress and filterfeed the tiers below them.
 //
-// A faulty client is refused or disconnected alone, and the memory that it can hold is bounded even if
-// it never reads. The package is sans-I/O and runs on the driver's goroutine.
+// What a client holds or publishes is charged to its principal (account.go). When memory (memory.go) or the
+// cluster's capacity (overload.go) runs short, the heaviest principals are refused or slowed first.
+// The package is sans-I/O and runs on the driver's goroutine.
 package gateway
 
 import (
 	"log/slog"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -29,6 +32,7 @@ type Dependencies struct {
 	Self    wire.NodeInfo
 	Cluster wire.Cluster
 	Routes  *route.Table
+	Quotas  *quota.Table
 	// Ingress and Egress are nil on a node without that role.
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
@@ -45,6 +49,12 @@ type Statistics struct {
 	RejectedCount uint64
 	// TimeoutCount counts the connections that were closed for silence.
 	TimeoutCount uint64
+	// EvictedCount counts those that were closed for the memory limit.
+	EvictedCount uint64
+	// ThrottledCount counts the waits of heavy publishers during overload.
+	ThrottledCount uint64
+	// MemoryBytes is what the clients hold of ClientLimitBytes, their part of the memory limit.
+	MemoryBytes, ClientLimitBytes int64
 	// RefusalCounts has the publishes and subscribes that a limit or a permission refused, by wire.Status.
 	RefusalCounts [256]uint64
 }
@@ -61,6 +71,15 @@ type Gateway struct {
 	clients deadlineHeap
 	yielded fifo.Queue[*Client]
 
+	// accounts has the connected subjects, and bannedSubjects is sorted.
+	accounts       map[string]*account
+	bannedSubjects []string
+	memory         memoryBudget
+	overload       fairQueue
+	refusals       fairshare.Refusals
+	// deliveryHeader is the scratch space of BeginDelivery.
+	deliveryHeader []byte
+
 	mover      mover
 	statistics Statistics
 }
@@ -68,10 +87,13 @@ type Gateway struct {
 // New returns a Gateway. config must be valid.
 func New(dependencies Dependencies, config Config) *Gateway {
 	config = config.applyDefaults()
-	return &Gateway{
+	g := &Gateway{
 		Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate),
-		mover: mover{isolatedAt: stream.Never},
+		mover: mover{isolatedAt: stream.Never}, accounts: make(map[string]*account), overload: fairQueue{publishWindow: newPublishWindow()},
 	}
+	g.memory.cursors.Capacity = maxCursorCount
+	g.SetMemoryLimit(config.MemoryLimitBytes)
+	return g
 }
 
 // GetConfig returns the limits, with their defaults applied.
@@ -86,6 +108,7 @@ func (g *Gateway) GetMaxRequestBytes() int {
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics
 	statistics.ConnectionCount = len(g.clients)
+	statistics.MemoryBytes, statistics.ClientLimitBytes = g.GetMemoryBytes(), g.memory.clientBytes
 	return statistics
 }
 
@@ -96,5 +119,6 @@ func (g *Gateway) Poll() time.Duration {
 	}
 	moveDeadline := g.moveClients()
 	g.checkDeadlines()
-	return min(moveDeadline, g.clients.getDeadline())
+	g.evictClients()
+	return min(moveDeadline, g.controlOverload(), g.Quotas.Poll(), g.clients.getDeadline())
 }

@@ -13,9 +13,14 @@ const MaxFilterCount = 10_000
 // CanPublish reports whether the client's token permits publishing to topic. Unlike CheckPublish, it counts nothing.
 func (c *Client) CanPublish(topic []byte) bool { return c.identity.CanPublish(topic) }
 
-// GetPublishDelay returns the time until CheckPublish no longer refuses a publish for the rate limit.
+// GetPublishDelay returns the time until CheckPublish no longer refuses a publish for a rate limit.
 func (c *Client) GetPublishDelay() time.Duration {
-	return max(c.publishTokensFullAt+c.gateway.publishInterval-c.gateway.Clock.Now-time.Second, 0)
+	delay := max(c.publishTokensFullAt+c.gateway.publishInterval-c.gateway.Clock.Now-time.Second, 0)
+	if c.quota != nil && c.quota.GetDelay() > delay {
+		c.reportTokenRate()
+		return c.quota.GetDelay()
+	}
+	return delay
 }
 
 // CheckFilter returns nil if a client that has filterCount filters among subscriptionCount

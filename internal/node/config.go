@@ -13,6 +13,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/node/host"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -156,10 +157,14 @@ func (c *Config) validateExposure() error {
 }
 
 func (c *Config) resolveLimits() (err error) {
-	if c.Broker.MemoryLimitBytes == 0 && c.isBroker() {
+	if c.Broker.MemoryLimitBytes == 0 {
 		if c.Broker.MemoryLimitBytes, err = host.GetDefaultMemoryLimit(); err != nil {
 			return fmt.Errorf("--memory-limit is required: %w", err)
 		}
+	}
+	c.Gateway.MemoryLimitBytes, c.Gateway.UsesTLS = c.Broker.MemoryLimitBytes, c.Auth.Directory != ""
+	if c.isBroker() {
+		c.Gateway.MemoryLimitBytes = engine.ComputeGatewayLimit(c.Broker.MemoryLimitBytes, 0)
 	}
 	switch limit := c.Broker.MemoryLimitBytes; {
 	case limit != 0 && limit < minMemoryLimitBytes:

@@ -41,6 +41,7 @@ func (n *node) bindPorts() (err error) {
 		return err
 	}
 	n.addCleanup(n.loop.Close)
+	n.loop.LowerConnectionLimit(config.Gateway.ComputeConnectionLimit())
 
 	if n.peerPort, err = eventloop.ListenPeers(config.PeerListen, n.credentials.PeerTLS, n.logger); err != nil {
 		return fmt.Errorf("--listen: %w", err)

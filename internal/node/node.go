@@ -187,6 +187,8 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		)
 	}
 	if e.Gateway != nil {
+		// The loop runs this task before those that start the listeners.
+		n.agent.AttachBanListener(func(subjects []string) { n.loop.Post(func() { e.Gateway.SetBannedSubjects(subjects) }) })
 		n.goroutines.Go(func() { n.waitForRoutes(ctx) })
 	}
 	for _, listener := range n.clientListeners {

@@ -75,3 +75,9 @@ func SplitFrame(data []byte, limitBytes int) (frameType Type, body []byte, frame
 	}
 	return Type(header), data[HeaderBytes:frameBytes:frameBytes], frameBytes, nil
 }
+
+// ExtendFrame records that byteCount more bytes of the frame at start follow buffer. They must end its last field.
+func ExtendFrame(buffer []byte, start, byteCount int) []byte {
+	binary.LittleEndian.PutUint32(buffer[start:], binary.LittleEndian.Uint32(buffer[start:])+uint32(byteCount)<<8)
+	return buffer
+}

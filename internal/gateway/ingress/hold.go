@@ -40,7 +40,7 @@ func (i *Ingress) holdProposal(shard wire.ShardID, proposal heldProposal) {
 	case !state.hasLeader && i.clock.Now-state.leaderlessSince >= failover.HoldTimeout:
 		i.answer(proposal.sink, proposal.tag, wire.StatusUnavailable, wire.Position{}, nil)
 		return
-	case i.statistics.HeldBytes+byteCount > maxHeldBytes, state.held != nil && state.held.byteCount+byteCount > maxShardHeldBytes:
+	case i.statistics.HeldBytes+byteCount > i.heldLimitBytes, state.held != nil && state.held.byteCount+byteCount > maxShardHeldBytes:
 		i.answer(proposal.sink, proposal.tag, wire.StatusBusy, wire.Position{}, nil)
 		return
 	case state.held == nil:

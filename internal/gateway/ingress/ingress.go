@@ -96,6 +96,7 @@ type Ingress struct {
 	abandoning     fifo.Queue[wire.ShardID]
 	holding        []wire.ShardID
 	timeoutCheckAt time.Duration
+	heldLimitBytes int
 
 	congestedLinks []congestedLink
 	// pendingWaiters wait for the pending table to have room.
@@ -108,7 +109,7 @@ type Ingress struct {
 func New(config Config) *Ingress {
 	i := &Ingress{
 		clock: config.Clock, links: config.Links, routes: config.Routes, logger: config.Logger,
-		shards: make([]shardState, config.Routes.GetCluster().ShardCount), pending: newPendingTable(),
+		shards: make([]shardState, config.Routes.GetCluster().ShardCount), pending: newPendingTable(), heldLimitBytes: maxHeldBytes,
 	}
 	for shard := range i.shards {
 		i.shards[shard].leaderlessSince = i.clock.Now

@@ -32,6 +32,7 @@ type pendingEntry struct {
 	tag            Tag
 	forwardedAt    time.Duration
 	previous, next uint32
+	cost           uint32
 	shard          wire.ShardID
 }
 
@@ -45,11 +46,12 @@ type pendingTable struct {
 	firstFree  uint32
 	count      int
 	lastCookie uint64
+	flight     Flight
 }
 
 func newPendingTable() pendingTable { return pendingTable{entries: make([]pendingEntry, 1, 1024)} }
 
-func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag Tag, now time.Duration) (cookie uint64) {
+func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag Tag, cost int, now time.Duration) (cookie uint64) {
 	slot := t.firstFree
 	if slot == 0 {
 		slot = uint32(len(t.entries))
@@ -58,6 +60,8 @@ func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag
 	entry := &t.entries[slot]
 	t.firstFree = entry.next
 	t.count++
+	entry.cost = uint32(cost)
+	t.flight.PendingCost += int64(cost)
 	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits&^wire.CookieAnswerLocally | uint64(slot)
 	entry.cookie, entry.sink, entry.tag, entry.forwardedAt = t.lastCookie, sink, tag, now
 	entry.previous, entry.next, entry.shard = list.last, 0, shard
@@ -105,6 +109,7 @@ func (t *pendingTable) remove(list *pendingList, entry *pendingEntry) (Sink, Tag
 	entry.next, t.firstFree = t.firstFree, slot
 	entry.cookie, entry.sink = 0, nil
 	t.count--
+	t.flight.PendingCost -= int64(entry.cost)
 	return sink, entry.tag
 }
 
@@ -124,6 +129,7 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 		if i.clock.Now-entry.forwardedAt < i.getResultTimeout()/2 {
 			state.timeoutCount = 0
 		}
+		i.pending.flight.recordAcknowledgment(entry, i.clock.Now-entry.forwardedAt)
 		if result.Cookie>>slotBits%latencySampleInterval == 0 {
 			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)
 		}

@@ -84,7 +84,7 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		i.holdProposal(shard, heldProposal{sink: sink, tag: tag, command: command, transitAge: publish.TransitAge})
 		return true
 	}
-	buffer, start := i.beginProposal(leader.Buffer(publish.countVariableBytes()), shard, sink, tag)
+	buffer, start := i.beginProposal(leader, publish.countVariableBytes(), shard, sink, tag)
 	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro), start), stream.Immediate)
 	return true
 }
@@ -109,16 +109,16 @@ func (i *Ingress) Propose(sink Sink, tag Tag, shard wire.ShardID, command []byte
 }
 
 func (i *Ingress) forwardCommand(leader link.Session, shard wire.ShardID, sink Sink, tag Tag, command []byte) {
-	buffer, start := i.beginProposal(leader.Buffer(len(command)), shard, sink, tag)
+	buffer, start := i.beginProposal(leader, len(command), shard, sink, tag)
 	leader.Commit(wire.EndFrame(append(buffer, command...), start), stream.Immediate)
 }
 
-func (i *Ingress) beginProposal(buffer []byte, shard wire.ShardID, sink Sink, tag Tag) (extended []byte, start int) {
+func (i *Ingress) beginProposal(leader link.Session, sizeHint int, shard wire.ShardID, sink Sink, tag Tag) (buffer []byte, start int) {
 	state := &i.shards[shard]
 	propose := wire.Propose{Shard: shard, Generation: state.generation}
-	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, i.clock.Now)
+	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, ComputeCost(sizeHint), i.clock.Now)
 	if i.routes.IsAnsweredLocally(shard) {
 		propose.Cookie |= wire.CookieAnswerLocally
 	}
-	return propose.Begin(buffer)
+	return propose.Begin(leader.Buffer(sizeHint))
 }

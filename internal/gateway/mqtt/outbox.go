@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -135,6 +134,7 @@ func (c *connection) queueDelivery(next delivery) {
 	waiting := c.outbox.ensureBacklog()
 	waiting.deliveries.Push(&next)
 	waiting.byteCount += next.countBytes()
+	c.UpdateUsage()
 }
 
 // resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
@@ -152,6 +152,7 @@ func (c *connection) resumeDeliveries() {
 			o.backlog = nil
 		}
 	}
+	c.UpdateUsage()
 	if !o.isBlocked || o.hasBacklog() || o.isWindowFull() {
 		return
 	}
@@ -208,8 +209,12 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if message.QoS == 2 || c.outbox.getHeldBytes() > 0 {
 		c.holdDelivery(&message, next.origin)
 	} else {
-		c.Conn.Commit(message.Append(c.Conn.Buffer(packetBytes), c.version), stream.Normal)
+		buffer := c.BeginDelivery(packetBytes-len(message.Payload), len(message.Payload))
+		c.FinishDelivery(message.AppendWithoutPayload(buffer, c.version), message.Payload)
 		c.recordWrite(packetBytes, message.QoS, &next.origin)
+	}
+	if message.QoS > 0 || c.outbox.transit != nil || c.outbox.exactlyOnce != nil {
+		c.UpdateUsage()
 	}
 	return true
 }

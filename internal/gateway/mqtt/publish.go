@@ -22,6 +22,8 @@ const (
 	maxSpareAckCount = 16 << 10
 	// minThrottleDelay lets a connection at its rate limit be read in batches.
 	minThrottleDelay = 10 * time.Millisecond
+	// memoryRetryDelay is the wait of a publish for which the gateway has no memory.
+	memoryRetryDelay = 50 * time.Millisecond
 )
 
 // inbox is the state of a client's publishes.
@@ -54,10 +56,13 @@ func (i *inbox) hasCapacity() bool {
 	return !isFull && !i.isEnding && (!i.isAwaitingSave || i.isSaveBatchOpen)
 }
 
-// throttlePublishes reports whether the connection is at its rate limit, and then resumes it later. A
-// refusal would lose the publish, which the client does not repeat.
-func (c *connection) throttlePublishes() bool {
+// throttlePublishes reports whether the connection is at a rate limit or may not buffer packetBytes, and then
+// resumes it later. A refusal would lose the publish, which the client does not repeat.
+func (c *connection) throttlePublishes(packetBytes int) bool {
 	delay := c.GetPublishDelay()
+	if !c.CanBuffer(packetBytes) {
+		delay = max(delay, memoryRetryDelay)
+	}
 	if delay > 0 && !c.inbox.isThrottled {
 		c.inbox.isThrottled = true
 		c.server.schedule(max(delay, minThrottleDelay), func() {
@@ -82,7 +87,7 @@ type pendingAck struct {
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes() {
+	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes(len(raw.Body)) || !c.AdmitPublish(len(raw.Body)) {
 		return false, nil
 	}
 	var request packet.Publish

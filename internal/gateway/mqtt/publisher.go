@@ -48,6 +48,7 @@ func (c *connection) sendAttempts() {
 			next.sendAttempts()
 		}
 	}
+	c.UpdateUsage()
 	c.sendDueAcks()
 	c.ResumeProposals()
 	c.continueClosing()
@@ -116,5 +117,6 @@ func (c *connection) abandonPublishes() {
 			next.producer.AbandonAll(c.server.clock.Now, errConnectionEnded)
 		}
 	}
+	c.UpdateUsage()
 	c.continueClosing()
 }

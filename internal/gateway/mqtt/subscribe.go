@@ -281,7 +281,11 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	} else {
 		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(granted.after, granted.head)), q.drawIDBase()
 	}
-	switch refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions())); {
+	refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions()))
+	if refusal == nil {
+		refusal = translateRefusal(q.CheckUsage(estimateUsage(created, hasWildcard)))
+	}
+	switch {
 	case refusal != nil:
 		return nil, refusal
 	case hasWildcard && set.filterCount >= maxFilterCount:

@@ -34,6 +34,8 @@ type connection struct {
 	producer   uint64
 	lastPongAt time.Duration
 	filters    *filterSet
+	// nameBytes is the length of the subscribed topics and filters.
+	nameBytes int
 }
 
 // Accept starts to serve conn, a new connection of g.
@@ -65,6 +67,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		default:
 			requestCount++
 			err = c.handleRequest(frameType, body)
+			c.UpdateUsage()
 		}
 		if err != nil {
 			c.Disconnect(wire.StatusInvalid, err.Error())
@@ -133,8 +136,8 @@ func (c *connection) handleHello(body []byte) error {
 	}
 	c.Authenticate(hello.Token, func(err error) {
 		c.disconnectIfRejected(err)
+		c.producer = c.BindProducer(hello.Producer)
 		if err == nil && c.Activate(hello.Name, max(missedKeepaliveCount*keepalive, MinIdleTimeout), keepalive/2) {
-			c.producer = c.BindProducer(hello.Producer)
 			c.sendWelcome()
 		}
 	})

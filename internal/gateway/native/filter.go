@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -24,6 +25,8 @@ type filterSet struct {
 	// blocked wait for the send queue to drain.
 	blocked   fifo.Queue[*filterSink]
 	saveCount int
+	// cursorCount is the sum over byID.
+	cursorCount int
 }
 
 func (c *connection) getFilters() *filterSet {
@@ -44,16 +47,24 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 	if filters.byID[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil {
 		return fmt.Errorf("subscription ID %d is in use", request.ID)
 	}
-	if refusal := c.CheckFilter(request.Filter, len(filters.byID), len(filters.byID)+c.subscriber.CountSubscriptions()); refusal != nil {
+	refusal := c.CheckFilter(request.Filter, len(filters.byID), len(filters.byID)+c.subscriber.CountSubscriptions())
+	usage := gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Filter)}
+	// Subscribe reports an invalid partition.
+	if shardCount := c.gateway.Cluster.ShardCount; refusal == nil && request.Partition.Validate(shardCount) == nil {
+		usage.CursorCount = request.Partition.CountShards(shardCount)
+		refusal = c.CheckUsage(usage)
+	}
+	if refusal != nil {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
 		return nil
 	}
-	sink := &filterSink{connection: c, id: request.ID, pattern: string(request.Filter)}
+	sink := &filterSink{connection: c, id: request.ID, pattern: string(request.Filter), cursorCount: usage.CursorCount}
 	subscription, failure := c.gateway.Filters.Subscribe(sink, string(c.GetPublisher()), &request)
 	if failure != nil {
 		c.sendSubscribeFailure(request.ID, failure.Status, failure.Detail)
 	} else {
 		sink.subscription, filters.byID[request.ID] = subscription, sink
+		sink.addUsage(1)
 	}
 	return nil
 }
@@ -86,6 +97,7 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 func (f *filterSet) unsubscribe(id uint32) {
 	if f != nil && f.byID[id] != nil {
 		f.byID[id].subscription.Close()
+		f.byID[id].addUsage(-1)
 		delete(f.byID, id)
 	}
 }
@@ -123,6 +135,12 @@ type filterSink struct {
 	subscription *filterfeed.Subscription
 	id           uint32
 	pattern      string
+	cursorCount  int
+}
+
+func (k *filterSink) addUsage(sign int) {
+	k.connection.filters.cursorCount += sign * k.cursorCount
+	k.connection.nameBytes += sign * len(k.pattern)
 }
 
 func (k *filterSink) checkCapacity() bool {
@@ -139,9 +157,10 @@ func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
 	if !k.checkCapacity() {
 		return false
 	}
-	conn := k.connection.Conn
-	message.ID = k.id
-	conn.Commit(message.Append(conn.Buffer(len(message.Topic)+len(message.Content))), stream.Normal)
+	c, content := k.connection, message.Content
+	message.ID, message.Content = k.id, nil
+	buffer := c.BeginDelivery(len(message.Topic), len(content))
+	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
 	return true
 }
 

@@ -13,8 +13,15 @@ func (c *connection) handlePublish(body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
+	if !c.AdmitPublish(len(frame.Payload)) {
+		return nil
+	}
 	tag := ingress.Tag{Counter: frame.Counter, Attempt: frame.Attempt}
 	if refusal := c.CheckPublish(frame.Topic, len(frame.Payload)); refusal != nil {
+		if refusal.Status == wire.StatusRateLimit && frame.RetryAgeMillis != 0 {
+			// The first copy may be in a log, so a refusal would make the outcome unknown.
+			refusal.Status = wire.StatusBusy
+		}
 		c.HandleResult(tag, refusal.Status, wire.Position{}, []byte(refusal.Detail))
 		return nil
 	}

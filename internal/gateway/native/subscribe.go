@@ -2,6 +2,7 @@ package native
 
 import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -11,14 +12,27 @@ func (c *connection) handleSubscribe(body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
-	if refusal := c.CheckSubscribe(request.Topic, c.subscriber.CountSubscriptions()); refusal != nil {
+	refusal := c.CheckSubscribe(request.Topic, c.subscriber.CountSubscriptions())
+	if refusal == nil {
+		refusal = c.CheckUsage(gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Topic)})
+	}
+	if refusal != nil {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
 	} else if err := c.gateway.Egress.Subscribe(&c.subscriber, &request); err != nil {
 		// The failure names only the ID, so no subscription with that ID may continue.
-		c.gateway.Egress.Unsubscribe(&c.subscriber, request.ID)
+		c.unsubscribeTopic(request.ID)
 		c.sendSubscribeFailure(request.ID, wire.StatusInvalid, err.Error())
+	} else {
+		c.nameBytes += len(request.Topic)
 	}
 	return nil
+}
+
+func (c *connection) unsubscribeTopic(id uint32) {
+	if subscription := c.subscriber.FindSubscription(id); subscription != nil {
+		c.nameBytes -= len(subscription.GetTopic())
+		c.gateway.Egress.Unsubscribe(&c.subscriber, id)
+	}
 }
 
 func (c *connection) handleUnsubscribe(body []byte) error {
@@ -27,9 +41,7 @@ func (c *connection) handleUnsubscribe(body []byte) error {
 		return err
 	}
 	c.filters.unsubscribe(request.ID)
-	if c.gateway.Egress != nil {
-		c.gateway.Egress.Unsubscribe(&c.subscriber, request.ID)
-	}
+	c.unsubscribeTopic(request.ID)
 	return nil
 }
 
@@ -51,8 +63,9 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 	if !c.CanDeliver(c.subscriber.CountSubscriptions()) {
 		return false
 	}
-	message := wire.Message{ID: subscription.GetID(), Sequence: sequence, Content: content}
-	c.Conn.Commit(message.Append(c.Conn.Buffer(len(content))), stream.Normal)
+	message := wire.Message{ID: subscription.GetID(), Sequence: sequence}
+	buffer := c.BeginDelivery(0, len(content))
+	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
 	return true
 }
 
@@ -64,6 +77,7 @@ func (c *connection) ReportGap(subscription *egress.Subscription, reason wire.Ga
 
 // FailSubscription implements egress.Sink.
 func (c *connection) FailSubscription(subscription *egress.Subscription, status wire.Status, detail string) {
+	c.nameBytes -= len(subscription.GetTopic())
 	c.sendSubscribeFailure(subscription.GetID(), status, detail)
 }
 

@@ -12,7 +12,7 @@ func TestLimitsClaimIsDecodedStrictly(t *testing.T) {
 		`{"limits":null}`:              {},
 		`{"limits":{"connections":2}}`: {Connections: 2},
 		`{"limits":{"publishes_per_second":10,"bytes_per_second":4096}}`: {PublishesPerSecond: 10, BytesPerSecond: 4096},
-		`{"limits":{"conections":2}}`:                                    nil, //nolint:misspell // That is the fault.
+		`{"limits":{"conections":2}}`:                                    nil,
 		`{"limits":{"connections":-1}}`:                                  nil,
 		`{"limits":{"publishes_per_second":0.5}}`:                        nil,
 	} {

@@ -17,6 +17,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/gateway/native"
 	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -56,12 +57,16 @@ type Engine struct {
 
 	clock *stream.Clock
 	tiers []stream.Machine
+	// memorySharedAt is the time of the last shareMemory.
+	memorySharedAt time.Duration
+	// memoryLimitBytes is 0 if the broker has its default.
+	memoryLimitBytes int64
 }
 
 // New builds the tiers for config.Self.Roles.
 func New(config Config) *Engine {
 	clock, roles, logger := config.Clock, config.Self.Roles, config.Logger
-	e := &Engine{clock: clock, Links: link.New(link.Config{
+	e := &Engine{clock: clock, memoryLimitBytes: config.Broker.MemoryLimitBytes, Links: link.New(link.Config{
 		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, IsUpgrading: config.IsUpgrading, Seeds: config.Seeds,
 		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
 	})}
@@ -69,7 +74,7 @@ func New(config Config) *Engine {
 		e.Broker = broker.New(broker.Dependencies{
 			Cluster: config.Cluster, Clock: clock, Network: config.Network, Links: e.Links, Random: config.Random, Logger: logger,
 		}, config.Broker)
-		e.tiers = append(e.tiers, e.Broker)
+		e.tiers = append(e.tiers, e.Broker, quota.NewLedger(clock, e.Links))
 	}
 	if !roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		return e
@@ -91,7 +96,7 @@ func New(config Config) *Engine {
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
-		Routes: e.Routes, Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
+		Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links), Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))
@@ -124,6 +129,7 @@ func (e *Engine) CountMessages() (count uint64) {
 
 // Poll implements stream.Machine.
 func (e *Engine) Poll() time.Duration {
+	e.shareMemory()
 	linkDeadline := e.Links.Poll()
 	if e.Routes != nil {
 		e.Routes.Poll(e.clock.Now)

@@ -49,6 +49,11 @@ func (p *Publish) CountBytes(version Version) int {
 
 // Append appends the packet.
 func (p *Publish) Append(buffer []byte, version Version) []byte {
+	return append(p.AppendWithoutPayload(buffer, version), p.Payload...)
+}
+
+// AppendWithoutPayload appends the packet up to its payload, which must follow.
+func (p *Publish) AppendWithoutPayload(buffer []byte, version Version) []byte {
 	flags := p.QoS << 1
 	if p.Retain {
 		flags |= publishRetain
@@ -60,5 +65,5 @@ func (p *Publish) Append(buffer []byte, version Version) []byte {
 	if p.QoS > 0 {
 		buffer = binary.BigEndian.AppendUint16(buffer, p.PacketID)
 	}
-	return append(p.Properties.append(buffer, version), p.Payload...)
+	return p.Properties.append(buffer, version)
 }

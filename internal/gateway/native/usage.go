@@ -1,0 +1,19 @@
+package native
+
+import "github.com/hivelane/hivelane/internal/gateway"
+
+// MeasureUsage implements gateway.Protocol.
+func (c *connection) MeasureUsage() gateway.Usage {
+	usage := gateway.Usage{SubscriptionCount: c.subscriber.CountSubscriptions(), SubscriptionBytes: c.nameBytes}
+	if c.filters != nil {
+		usage.SubscriptionCount += len(c.filters.byID)
+		usage.CursorCount = c.filters.cursorCount
+	}
+	return usage
+}
+
+// GetProducerID implements gateway.Protocol.
+func (c *connection) GetProducerID() uint64 { return c.producer }
+
+// GetProtocolName implements gateway.Protocol.
+func (c *connection) GetProtocolName() string { return "native" }

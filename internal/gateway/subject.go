@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// SetBannedSubjects replaces the bans by a sorted list, which it retains, and closes the banned connections.
+func (g *Gateway) SetBannedSubjects(subjects []string) {
+	g.bannedSubjects = subjects
+	g.endTokens(func(c *Client) bool { return c.identity != nil && g.checkBan(c.identity.Subject) != nil })
+}
+
+func (g *Gateway) checkBan(subject string) error {
+	if _, isBanned := slices.BinarySearch(g.bannedSubjects, subject); isBanned {
+		return fmt.Errorf("subject %q is banned", subject)
+	}
+	return nil
+}
+
+// joinQuota counts the connection against the limits of its token, and then calls done, unless it has closed
+// the connection. A connection that is open already is not refused for a new token's limit.
+func (c *Client) joinQuota(done func()) {
+	limits := c.identity.Limits
+	if c.quota != nil || limits == (auth.Limits{}) {
+		done()
+		return
+	}
+	maxConnectionCount := limits.Connections
+	if c.isActive {
+		maxConnectionCount = 0
+	}
+	joined := c.gateway.Quotas.Open(c.identity.Subject)
+	joined.AddConnection(maxConnectionCount, func(isAdmitted bool) {
+		switch {
+		case !isAdmitted:
+			c.reportRefusal("token connections", "is refused further connections by its token's limit")
+			// The status is transient, since the limit may be used up by a connection that is about to time out.
+			c.Disconnect(wire.StatusBusy, fmt.Sprintf("subject %q is at its token's limit of %d connections", c.identity.Subject, limits.Connections))
+		case c.isClosed:
+			joined.RemoveConnection()
+		default:
+			c.quota = joined
+			done()
+		}
+	})
+}
+
+// reportTokenRate makes it a problem of this node that the subject is above the rates of its token.
+func (c *Client) reportTokenRate() {
+	c.reportRefusal("token rate", "is above its token's limit of publishes or bytes per second")
+}
+
+func (c *Client) refuseTokenRate() *Refusal {
+	c.reportTokenRate()
+	limits := c.identity.Limits
+	return c.gateway.refuse(wire.StatusRateLimit, "subject %q is above its token's limits (publishes_per_second=%d, bytes_per_second=%d; 0 is unlimited)",
+		c.identity.Subject, limits.PublishesPerSecond, limits.BytesPerSecond)
+}
