@@ -23,7 +23,9 @@ const (
 func (s *State) buildPlacementInput() placement.Input {
 	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount}
 	for _, broker := range s.Brokers {
-		input.Brokers = append(input.Brokers, placement.Broker{Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded()})
+		input.Brokers = append(input.Brokers, placement.Broker{
+			Name: broker.Info.Name, Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded(),
+		})
 	}
 	return input
 }

@@ -1,35 +1,6 @@
 package placement
 
-import (
-	"math"
-	"slices"
-)
-
-// chooseInitialLeaders gives each group of a new cluster the leader that so far leads the fewest groups
-// with the same followers. Otherwise some brokers rarely follow a leader and cannot succeed it.
-func (p *planner) chooseInitialLeaders() {
-	leaderCounts := make([]int, len(p.Brokers))
-	followerCounts := newPairCounter(len(p.Brokers))
-	for _, group := range p.groups {
-		best, bestCost := 0, math.MaxInt
-		for index, candidate := range group {
-			cost := leaderCounts[candidate]
-			for _, follower := range group {
-				if follower != candidate {
-					cost += followerCounts.get(candidate, follower)
-				}
-			}
-			if cost < bestCost {
-				best, bestCost = index, cost
-			}
-		}
-		group[0], group[best] = group[best], group[0]
-		leaderCounts[group[0]]++
-		for _, follower := range group[1:] {
-			followerCounts.add(group[0], follower, 1)
-		}
-	}
-}
+import "slices"
 
 // balanceLeaders orders the groups so that leader counts differ by at most one wherever the replicas
 // allow it, and changes few leaders.
@@ -105,43 +76,8 @@ func (p *planner) transferLeadershipFrom(source int, leaderCounts []int) bool {
 func (p *planner) setLeader(shard, broker int, leaderCounts []int) int {
 	group := p.groups[shard]
 	previousLeader := group[0]
-	group[slices.Index(group, broker)] = previousLeader
-	group[0] = broker
+	moveToIndex(group, broker, 0)
 	leaderCounts[previousLeader]--
 	leaderCounts[broker]++
 	return previousLeader
-}
-
-// balanceSuccessors evens out the groups' second members in two ways: over all brokers, because that
-// member delivers the group's messages, and over each leader's followers, so that the leader's crash adds
-// few leaderships to any one survivor. Each swap lowers the sum of the squares of both counts.
-func (p *planner) balanceSuccessors() {
-	totalCounts, successorCounts := make([]int, len(p.Brokers)), newPairCounter(len(p.Brokers))
-	addCount := func(leader, successor, delta int) {
-		totalCounts[successor] += delta
-		successorCounts.add(leader, successor, delta)
-	}
-	getCost := func(leader, successor int) int {
-		return totalCounts[successor] + successorCounts.get(leader, successor)
-	}
-	for _, group := range p.groups {
-		if len(group) > 1 {
-			addCount(group[0], group[1], 1)
-		}
-	}
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for _, group := range p.groups {
-			for index := 2; index < len(group); index++ {
-				leader, successor, candidate := group[0], group[1], group[index]
-				if p.Brokers[candidate].Excluded || getCost(leader, candidate)+2 >= getCost(leader, successor) {
-					continue
-				}
-				addCount(leader, successor, -1)
-				addCount(leader, candidate, 1)
-				group[1], group[index] = candidate, successor
-				hasChanged = true
-			}
-		}
-	}
 }

@@ -1,9 +1,9 @@
 // Package placement assigns each shard's replicas to brokers.
 //
 // Compute is a pure function from the brokers and the previous placement to the next placement. The
-// replicas of a group are on distinct machines and in as many zones as possible. Broker pairs share
-// few groups, so a crash redistributes load across many brokers. Applied to its own result, Compute
-// changes nothing.
+// replicas of a group are on distinct machines and in as many zones as possible, and on the same lane
+// (lanes.go) of those machines. Within a lane, broker pairs share few groups, so a crash redistributes
+// load across many machines. Applied to its own result, Compute changes nothing.
 package placement
 
 import (
@@ -17,6 +17,8 @@ var ErrTooFewMachines = errors.New("too few machines")
 
 // Broker is one candidate for replicas.
 type Broker struct {
+	// Name orders the brokers of one machine.
+	Name    string
 	Machine string
 	// Zone is the failure domain of Machine. Brokers without one share the zone "".
 	Zone string
@@ -37,7 +39,7 @@ type Input struct {
 	// order of priority; a list may be shorter or longer than ReplicaCount.
 	Previous Placement
 	// Rebalance also moves replicas between included brokers, to even the load and restore the zone
-	// spread. Without it, only missing and excluded replicas move.
+	// spread and the lanes. Without it, only missing and excluded replicas move.
 	Rebalance bool
 }
 
@@ -51,10 +53,14 @@ func Compute(input Input) (Placement, error) {
 	}
 	p.keepPreviousReplicas()
 	p.fillGroups()
-	p.balanceReplicas()
+	for hasAligned := true; hasAligned; {
+		p.balanceReplicas(movesToHomes)
+		p.balanceReplicas(movesToAnyBroker)
+		hasAligned = p.alignReplicas(false) || p.isRealignmentDue() && p.alignReplicas(true)
+	}
 	p.keepExcludedReplicas()
 	if input.Previous == nil {
-		p.chooseInitialLeaders()
+		p.chooseInitialOrders()
 	}
 	p.balanceLeaders()
 	p.balanceSuccessors()
@@ -70,6 +76,8 @@ type planner struct {
 	includedMachineCount int
 	// zoneLimit is the largest number of one group's replicas that a zone may hold.
 	zoneLimit int
+	// lanes is indexed by machine.
+	lanes []machineLanes
 
 	groups        Placement
 	brokerShards  [][]int
@@ -98,6 +106,7 @@ func newPlanner(input Input) *planner {
 		p.zones = append(p.zones, machineZones[machine])
 	}
 	p.machineGroups = newPairCounter(len(machineZones))
+	p.assignLanes(len(machineZones))
 
 	isCounted := make([]bool, len(machineZones))
 	zoneMachineCounts := make([]int, len(zoneNumbers))

@@ -67,8 +67,10 @@ func TestNewClusterIsBalancedAndStaggered(t *testing.T) {
 		brokerCount, machineCount, zoneCount, replicaCount int
 		maxSharedFraction                                  float64
 	}{
-		{3, 3, 1, 3, 1}, {5, 5, 1, 3, 0.51}, {5, 5, 1, 5, 1}, {7, 7, 1, 1, 0}, {12, 4, 1, 3, 0.24},
-		{60, 20, 1, 3, 0.1}, {60, 60, 3, 3, 0.1}, {60, 20, 4, 3, 0.1}, {60, 20, 1, 5, 0.1}, {100, 100, 5, 3, 0.1}, {300, 100, 1, 3, 0.1},
+		{3, 3, 1, 3, 1}, {5, 5, 1, 3, 0.51}, {5, 5, 1, 5, 1}, {7, 7, 1, 1, 0},
+		// A broker shares its groups with one lane, so the least possible fractions are 2/3, 2/19, 2/15 and 4/19.
+		{12, 4, 1, 3, 0.67}, {60, 20, 1, 3, 0.12}, {60, 20, 4, 3, 0.16}, {60, 20, 1, 5, 0.23},
+		{60, 60, 3, 3, 0.1}, {100, 100, 5, 3, 0.1}, {300, 100, 1, 3, 0.1},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			brokers := newFleet(test.brokerCount, test.machineCount, test.zoneCount)
@@ -101,7 +103,15 @@ func TestTooFewMachinesIsAnError(t *testing.T) {
 }
 
 func TestScaleOutMovesCloseToTheMinimum(t *testing.T) {
-	for _, test := range []struct{ before, after, machineCount int }{{60, 70, 20}, {60, 70, 70}, {3, 4, 4}, {5, 10, 10}, {150, 300, 100}} {
+	for _, test := range []struct {
+		before, after, machineCount     int
+		maxMoveRatio, maxSharedFraction float64
+	}{
+		{60, 70, 20, 1.02, 0.14}, {60, 70, 70, 1.02, 0.1}, {3, 4, 4, 1.02, 1}, {5, 10, 10, 1.02, 1},
+		{15, 18, 3, 1.02, 1}, {18, 24, 6, 1.02, 1}, {60, 80, 20, 1.02, 0.19},
+		// The machines become equal, so replicas also move to their lanes.
+		{150, 300, 100, 1.2, 1},
+	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			brokers := newFleet(test.after, test.machineCount, 1)
 			before := computeChecked(t, Input{Brokers: brokers[:test.before], ShardCount: 1024, ReplicaCount: 3})
@@ -110,19 +120,26 @@ func TestScaleOutMovesCloseToTheMinimum(t *testing.T) {
 			ratio := float64(CountMoves(before, after)) / (3072 * float64(test.after-test.before) / float64(test.after))
 			t.Logf("moved %.3f times the proportional share: %+v", ratio, quality)
 			checkBalance(t, quality)
-			if ratio > 1.02 {
-				t.Errorf("moved %.3f times the new brokers' share, expected at most 1.02", ratio)
+			if ratio > test.maxMoveRatio {
+				t.Errorf("moved %.3f times the new brokers' share, expected at most %.2f", ratio, test.maxMoveRatio)
 			}
-			if test.before == 60 && quality.MaxSharedFraction > 0.1 {
-				t.Errorf("MaxSharedFraction = %.3f, expected at most 0.1", quality.MaxSharedFraction)
+			if quality.MaxSharedFraction > test.maxSharedFraction {
+				t.Errorf("MaxSharedFraction = %.3f, expected at most %.2f", quality.MaxSharedFraction, test.maxSharedFraction)
 			}
 		})
 	}
 }
 
 func TestRepeatedRepairAndReturnKeepQuality(t *testing.T) {
+	t.Run("one broker per machine", func(t *testing.T) { checkRepeatedRepairs(t, 60, 0.1) })
+	// Two followers share a crashed broker's work, so this fraction adds 10% to a survivor.
+	t.Run("three lanes", func(t *testing.T) { checkRepeatedRepairs(t, 20, 0.2) })
+}
+
+func checkRepeatedRepairs(t *testing.T, machineCount int, maxSharedFraction float64) {
+	t.Helper()
 	random := rand.New(rand.NewPCG(1, 2))
-	input := Input{Brokers: newFleet(60, 20, 1), ShardCount: 1024, ReplicaCount: 3}
+	input := Input{Brokers: newFleet(60, machineCount, 1), ShardCount: 1024, ReplicaCount: 3}
 	input.Previous = computeChecked(t, input)
 	for round := range 40 {
 		failedBroker := random.IntN(60)
@@ -141,8 +158,9 @@ func TestRepeatedRepairAndReturnKeepQuality(t *testing.T) {
 		input.Previous = computeChecked(t, input)
 		quality := MeasureQuality(input.Previous, 60)
 		checkBalance(t, quality)
-		if quality.MaxSharedFraction > 0.1 {
-			t.Fatalf("round %d: MaxSharedFraction = %.3f, expected at most 0.1", round, quality.MaxSharedFraction)
+		if quality.MaxSharedFraction > maxSharedFraction {
+
+			t.Fatalf("round %d: MaxSharedFraction = %.3f, expected at most %.1f", round, quality.MaxSharedFraction, maxSharedFraction)
 		}
 	}
 }

@@ -8,11 +8,21 @@ const (
 	loadWeight        = 8
 	brokerPairWeight  = 12
 	machinePairWeight = 1
+	// offLaneCost makes any home cheaper than any other broker.
+	offLaneCost = 1 << 20
 	// dataMoveCost makes any move of a replica without data cheaper than any move of one with data.
 	dataMoveCost = 1 << 24
 	// maxMoveCandidates bounds the replicas compared for one move, which keeps time linear in the
 	// shard count.
 	maxMoveCandidates = 64
+)
+
+// moveScope limits the destinations of balanceReplicas.
+type moveScope uint8
+
+const (
+	movesToHomes moveScope = iota
+	movesToAnyBroker
 )
 
 func (p *planner) keepPreviousReplicas() {
@@ -52,13 +62,20 @@ func (p *planner) getSharingCost(shard, broker, replaced int) int {
 	return cost
 }
 
+func (p *planner) getLaneCost(shard, broker int) int {
+	if p.isHome(shard, broker) {
+		return 0
+	}
+	return offLaneCost
+}
+
 // fillGroups gives each unassigned replica to the valid broker with the lowest cost.
 func (p *planner) fillGroups() {
 	for shard := range p.groups {
 		for len(p.groups[shard]) < p.ReplicaCount {
 			best, bestCost := -1, math.MaxInt
 			for _, broker := range p.included {
-				cost := loadWeight * len(p.brokerShards[broker])
+				cost := loadWeight*len(p.brokerShards[broker]) + p.getLaneCost(shard, broker)
 				if cost >= bestCost || !p.canJoin(shard, broker, -1, p.zoneLimit) {
 					continue
 				}
@@ -78,7 +95,7 @@ func (p *planner) fillGroups() {
 // balanceReplicas moves replicas from the most loaded broker to the least loaded one until no valid
 // move reduces a difference. No replica passes through a broker in between, so the number of moves
 // is close to the minimum.
-func (p *planner) balanceReplicas() {
+func (p *planner) balanceReplicas(scope moveScope) {
 	for hasMoved := true; hasMoved; {
 		hasMoved = false
 		isExhausted := make([]bool, len(p.Brokers))
@@ -87,7 +104,7 @@ func (p *planner) balanceReplicas() {
 			if source < 0 {
 				break
 			}
-			if p.moveReplicaFrom(source) {
+			if p.moveReplicaFrom(source, scope) {
 				hasMoved = true
 			} else {
 				isExhausted[source] = true
@@ -108,14 +125,14 @@ func (p *planner) findMaximum(isSkipped []bool, getValue func(broker int) int) i
 }
 
 // moveReplicaFrom moves one replica from source to the least loaded broker that can take one.
-func (p *planner) moveReplicaFrom(source int) bool {
+func (p *planner) moveReplicaFrom(source int, scope moveScope) bool {
 	isTried := make([]bool, len(p.Brokers))
 	for {
 		destination := p.findMaximum(isTried, func(broker int) int { return -len(p.brokerShards[broker]) })
 		if destination < 0 || len(p.brokerShards[destination])+2 > len(p.brokerShards[source]) {
 			return false
 		}
-		if index := p.chooseReplicaToMove(source, destination); index >= 0 {
+		if index := p.chooseReplicaToMove(source, destination, scope); index >= 0 {
 			shard := p.brokerShards[source][index]
 			p.removeReplica(source, index)
 			p.addReplica(shard, destination)
@@ -126,18 +143,22 @@ func (p *planner) moveReplicaFrom(source int) bool {
 }
 
 // chooseReplicaToMove returns the index, among the shards of source, of the cheapest valid move, or -1.
-func (p *planner) chooseReplicaToMove(source, destination int) int {
+func (p *planner) chooseReplicaToMove(source, destination int, scope moveScope) int {
 	shards := p.brokerShards[source]
 	best, bestCost, candidateCount := -1, math.MaxInt, 0
 	// Replicas without data were appended last.
 	for index := len(shards) - 1; index >= 0 && candidateCount < maxMoveCandidates; index-- {
 		shard := shards[index]
+		if scope == movesToHomes && !p.isHome(shard, destination) {
+			continue
+		}
 		holdsData := p.holdsData(shard, source)
 		if holdsData && !p.Rebalance || !p.canJoin(shard, destination, source, p.zoneLimit) {
 			continue
 		}
 		candidateCount++
 		cost := 2*p.getSharingCost(shard, destination, source) - p.getSharingCost(shard, source, source)
+		cost += p.getLaneCost(shard, destination) - p.getLaneCost(shard, source)
 		if holdsData {
 			cost += dataMoveCost
 		}
