@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
+	filters "github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 const (
@@ -50,22 +52,41 @@ func (s *Subscription) SaveCheckpointAt(ctx context.Context, cursor Cursor) erro
 	return s.saveCursor(ctx, decoded)
 }
 
+// DeleteCheckpoint deletes the checkpoint of WithCheckpoint(name) on filter, for all partitions, and waits until
+// that is replicated. It succeeds if there is none. A subscription that still uses the checkpoint saves it again.
+func (c *Conn) DeleteCheckpoint(ctx context.Context, filter, name string) error {
+	err := cmp.Or(filters.Validate(filter), wire.ValidateCheckpointName(name))
+	if err == nil {
+		err = repeatCheckpointWrite(ctx, func() error {
+			return c.writeCheckpoint(ctx, func(result chan error) error { return c.core.DeleteCheckpoint(filter, name, result) })
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("delete checkpoint %q of %q: %w", name, filter, err)
+	}
+	return nil
+}
+
 func (s *Subscription) saveCursor(ctx context.Context, cursor *subscription.FilterCursor) error {
-	for {
-		err := s.attemptSave(ctx, cursor)
-		if err == nil {
-			return nil
-		}
-		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
-		if errors.Is(err, clientcore.ErrDisconnected) || isStatus && !statusErr.Status.IsRefusal() {
-			select {
-			case <-time.After(checkpointRetryDelay):
-				continue
-			case <-ctx.Done():
-				err = fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), err)
-			}
-		}
+	if err := repeatCheckpointWrite(ctx, func() error { return s.attemptSave(ctx, cursor) }); err != nil {
 		return fmt.Errorf("save checkpoint %q of %q: %w", s.progress.checkpoint.name, s.topic, err)
+	}
+	return nil
+}
+
+// repeatCheckpointWrite calls attempt until it succeeds, is refused, or ctx ends.
+func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
+	for {
+		err := attempt()
+		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
+		if isTransient := errors.Is(err, clientcore.ErrDisconnected) || isStatus && !statusErr.Status.IsRefusal(); !isTransient {
+			return err
+		}
+		select {
+		case <-time.After(checkpointRetryDelay):
+		case <-ctx.Done():
+			return fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), err)
+		}
 	}
 }
 
@@ -92,10 +113,15 @@ func (s *Subscription) attemptSave(ctx context.Context, cursor *subscription.Fil
 }
 
 func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans) error {
+	return s.conn.writeCheckpoint(ctx, func(result chan error) error { return s.conn.core.SaveCheckpoint(s.state, cursors, result) })
+}
+
+// writeCheckpoint calls send under Conn.mutex and waits for the result.
+func (c *Conn) writeCheckpoint(ctx context.Context, send func(result chan error) error) error {
 	result := make(chan error, 1)
-	s.conn.mutex.Lock()
-	err := s.conn.core.SaveCheckpoint(s.state, cursors, result)
-	s.conn.pollAndUnlock()
+	c.mutex.Lock()
+	err := send(result)
+	c.pollAndUnlock()
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,8 @@ var (
 	ErrMemoryLimit error = &clientcore.StatusError{Status: wire.StatusMemoryLimit}
 	// ErrTopicQuota means that the topic retains as many bytes as its quota allows.
 	ErrTopicQuota error = &clientcore.StatusError{Status: wire.StatusTopicQuota}
-	// ErrSubjectQuota means that the token's subject has as many checkpoints as its quota allows.
+	// ErrSubjectQuota means that the token's subject, or this connection without a token, has its share of a
+	// limit, such as the brokers' memory. Other clients are still served. The error's text names the limit.
 	ErrSubjectQuota error = &clientcore.StatusError{Status: wire.StatusSubjectQuota}
 	// ErrForbidden means that the token is missing, invalid, expired or lacks the permission.
 	ErrForbidden error = &clientcore.StatusError{Status: wire.StatusForbidden}
@@ -43,8 +44,8 @@ var (
 // PublishError is the error of a publish. Its fields are Topic and Cause.
 type PublishError = clientcore.PublishError
 
-// GapReason says why messages cannot be delivered. Its String method returns "expired", "lost" or
-// "no_checkpoint".
+// GapReason says why messages cannot be delivered. Its String method returns "expired", "lost",
+// "no_checkpoint" or "purged".
 type GapReason = wire.GapReason
 
 const (
@@ -55,6 +56,8 @@ const (
 	// GapNoCheckpoint means that the checkpoint of WithCheckpoint is new, expired or lost, and that messages
 	// before the oldest retained ones are gone. Only the application knows whether it needed those.
 	GapNoCheckpoint = wire.GapNoCheckpoint
+	// GapPurged means that an operator removed the messages.
+	GapPurged = wire.GapPurged
 )
 
 // GapError reports that a subscription missed messages. The subscription continues.

@@ -98,8 +98,8 @@ func WithCheckpoint(name string) SubscribeOption {
 	return func(s *subscribeSettings) {
 		s.setStart(wire.StartEarliest)
 		s.isFilter, s.checkpoint = true, name
-		if name == "" || len(name) > wire.MaxCheckpointNameBytes {
-			s.err = fmt.Errorf("checkpoint name has %d bytes, expected 1 to %d", len(name), wire.MaxCheckpointNameBytes)
+		if err := wire.ValidateCheckpointName(name); err != nil {
+			s.err = err
 		}
 	}
 }

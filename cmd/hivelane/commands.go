@@ -23,11 +23,14 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newPubCommand(),
 		newSubCommand(),
 		newRetainedCommand(),
+		newCheckpointCommand(),
 	})
 	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
 		newStatusCommand(),
 		newTopicCommand(),
 		newTopCommand(),
+		newUsageCommand(),
+		newPurgeCommand(),
 		newPlacementCommand(),
 		newSafeToStopCommand(),
 		newDrainCommand(),

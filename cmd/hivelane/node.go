@@ -153,6 +153,7 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	f.config.Logger, f.config.Version = f.newLogger(logs), getVersion()
 	if f.config.Roles.Has(wire.RoleBroker) {
 		host.ExtendHeapHeadroom()
+		f.config.Broker.LimitHeap = host.LimitBrokerHeap
 	}
 	host.RequestHugePageHeap()
 	if !f.config.Roles.Has(wire.RoleBroker) {

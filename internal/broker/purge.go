@@ -23,6 +23,9 @@ type purgeRequest struct {
 	done   func(status wire.Status, result wire.PurgeResult)
 }
 
+// CountShards returns the number of shards in the cluster.
+func (b *Broker) CountShards() int { return len(b.shards) }
+
 // ListLedShards returns the shards that this broker leads.
 func (b *Broker) ListLedShards() (ids []wire.ShardID) {
 	for _, s := range b.shards {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // account is what one principal holds on this gateway. The connections of a subject share one, and a
@@ -53,6 +54,16 @@ func (c *Client) leaveAccount() {
 
 func (c *Client) getPrincipal() fairshare.Principal {
 	return fairshare.NewPrincipal(c.publisher, c.protocol.GetProducerID())
+}
+
+// AppendPrincipal appends the encoded principal that the brokers charge. It implements that part of egress.Sink.
+func (c *Client) AppendPrincipal(buffer []byte) []byte { return c.getPrincipal().Append(buffer) }
+
+// NoteBrokerAnswer reports a connection that is at a broker's quota, since the broker knows neither its name nor its address.
+func (c *Client) NoteBrokerAnswer(status wire.Status) {
+	if c.identity == nil && (status == wire.StatusSubjectQuota || status == wire.StatusTopicQuota) {
+		c.reportRefusal("a quota of the brokers", "is refused by a broker")
+	}
 }
 
 // describePrincipal adds the name and the address to a principal that is a connection.

@@ -92,15 +92,17 @@ func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, 
 
 // startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.
 func (n *node) startHTTPServers(ctx context.Context) {
-	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems))
+	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(eventloop.ServiceTelemetry)}
+	storage, peerHandler := n.newStorage(topology), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems)
+	storage.AddPeerRoutes(peerHandler)
+	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), peerHandler)
 	if n.adminListener == nil {
 		return
 	}
 	registry := n.newMetricRegistry()
 	registry.MustRegister(credentialCollector{n})
-	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(eventloop.ServiceTelemetry)}
 	config := admin.Config{
-		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(),
+		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage,
 		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
 	}
 	listener := n.adminListener

@@ -17,8 +17,18 @@ func (n *node) listOwnProblems() []string {
 	ctx, cancel := context.WithTimeout(context.Background(), problemsTimeout)
 	defer cancel()
 	var machine string
-	err := n.callEngine(ctx, func(e *engine.Engine) { machine = e.Links.GetStatistics().QuarantinedMachine })
-	if err == nil && machine != "" {
+	var tierProblems []string
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		machine = e.Links.GetStatistics().QuarantinedMachine
+		if e.Broker != nil {
+			tierProblems = e.Broker.ListProblems()
+		}
+	})
+	if err != nil {
+		return problems
+	}
+	problems = append(problems, tierProblems...)
+	if machine != "" {
 		problems = append(problems, fmt.Sprintf("machine %q answered far more slowly than the others and is quarantined "+
 			"until it has been fast for 30 s or more; if several nodes say so, check its network and CPU", machine))
 	}

@@ -1,8 +1,6 @@
 package topic
 
 import (
-	"bytes"
-
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 )
 
@@ -74,15 +72,4 @@ func (s *Shard) VisitUsage(visit func(sample UsageSample)) {
 		pin := s.filterPins.pins[index]
 		return UsageSample{UsageRecords, decodeOwner([]byte(pin.owner)), nil, countPinBytes(pin.filter)}
 	})
-}
-
-// CutPrefix returns the first levelCount levels of a topic's name, and whether more follow.
-func CutPrefix(name []byte, levelCount int) (prefix []byte, hasMore bool) {
-	rest := name
-	for range levelCount {
-		if _, rest, hasMore = bytes.Cut(rest, []byte{'/'}); !hasMore {
-			return name, false
-		}
-	}
-	return name[:len(name)-len(rest)], true
 }

@@ -37,8 +37,10 @@ type localSink struct {
 	deliveredCount, writeCount int
 }
 
-func (*localSink) ConfirmSubscription(*Subscription)                   {}
-func (*localSink) ReportGap(*Subscription, wire.GapReason)             {}
+func (*localSink) ConfirmSubscription(*Subscription)       {}
+func (*localSink) ReportGap(*Subscription, wire.GapReason) {}
+func (*localSink) AppendPrincipal(buffer []byte) []byte    { return buffer }
+
 func (*localSink) FailSubscription(*Subscription, wire.Status, string) {}
 
 func (s *localSink) DeliverMessage(*Subscription, uint64, []byte) bool {

@@ -79,8 +79,9 @@ type Egress struct {
 	// removing has the closed subscribers that still have subscriptions.
 	removing fifo.Queue[*Subscriber]
 
-	nameBuffer    []byte
-	receivedCount uint64
+	principalBuffer []byte
+	nameBuffer      []byte
+	receivedCount   uint64
 	// upcoming is the scratch space of prefetchTopics.
 	upcoming   []*topic
 	statistics Statistics

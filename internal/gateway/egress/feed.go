@@ -22,8 +22,8 @@ func (e *Egress) openFeed(t *topic, source link.Session, after wire.Position) {
 	e.closeFeed(t)
 	e.topics.assignFeed(t)
 	t.source = unique.Make(source)
-	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t)}
-	source.Commit(frame.Append(source.Buffer(len(t.name))), stream.Immediate)
+	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t), Principal: e.borrowPrincipal(t)}
+	source.Commit(frame.Append(source.Buffer(len(t.name)+len(frame.Principal))), stream.Immediate)
 }
 
 func (e *Egress) closeFeed(t *topic) {
@@ -77,9 +77,12 @@ func (e *Egress) handleFeedClosed(peer link.Session, body []byte) error {
 	}
 	if t := e.topics.findFeed(closed.Feed); t != nil {
 		e.forgetFeed(t)
-		if closed.Relay != 0 {
+		switch {
+		case closed.Relay != 0:
 			e.followRedirection(t, closed.Relay, closed.RelayAddress)
-		} else {
+		case closed.Refusal != wire.StatusAcknowledged:
+			e.refuseSubscriptions(t, &closed)
+		default:
 			e.retryFeed(t, peer)
 		}
 	}

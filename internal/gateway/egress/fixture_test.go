@@ -197,6 +197,8 @@ func (s *checkingSink) ReportGap(subscription *Subscription, reason wire.GapReas
 	s.events = append(s.events, fmt.Sprintf("%s until %d", reason, subscription.GetCursor().Sequence))
 }
 
+func (*checkingSink) AppendPrincipal(buffer []byte) []byte { return buffer }
+
 func (s *checkingSink) FailSubscription(_ *Subscription, _ wire.Status, detail string) {
 	s.events = append(s.events, detail)
 }

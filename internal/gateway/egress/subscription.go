@@ -26,6 +26,8 @@ type Sink interface {
 	ReportGap(subscription *Subscription, reason wire.GapReason)
 	// FailSubscription says that the subscription has been removed.
 	FailSubscription(subscription *Subscription, status wire.Status, detail string)
+	// AppendPrincipal appends the encoded fairshare.Principal that the brokers charge for a new topic, if any.
+	AppendPrincipal(buffer []byte) []byte
 }
 
 // Subscriber holds the subscriptions of one connection. Its owner embeds it and sets Sink. It must not
@@ -131,14 +133,17 @@ func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) erro
 		cursor = request.After
 	}
 	t := e.topics.byName[string(request.Topic)]
-	if t == nil {
+	isNewTopic := t == nil
+	if isNewTopic {
 		t = e.createTopic(request.Topic)
-		e.openFeedAtBroker(t, cursor)
 	}
 	s := t.allocateSubscription()
 	*s = Subscription{subscriber: subscriber, cursor: cursor, topic: t, id: request.ID, start: request.Start, topicIndex: int32(len(t.subscriptions))}
 	t.subscriptions = append(t.subscriptions, s)
 	subscriber.add(s)
+	if isNewTopic {
+		e.openFeedAtBroker(t, cursor)
+	}
 	e.statistics.SubscriptionCount++
 	if len(t.subscriptions) == hotSubscriptionCount {
 		e.statistics.HotTopicCount++

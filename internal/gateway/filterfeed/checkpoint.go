@@ -1,10 +1,13 @@
 package filterfeed
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -13,7 +16,7 @@ const (
 	// checkpointLifetime far exceeds the retention window, so that a service that returns late is told
 	// which shards have a gap.
 	checkpointLifetime = 7 * 24 * time.Hour
-	// maxCheckpointCount limits the checkpoints of one subject. Each takes about 300 bytes on every shard.
+	// maxCheckpointCount limits the checkpoints of one principal. Each takes about 300 bytes on every shard.
 	maxCheckpointCount = 4096
 	// checkpointRetryDelay paces the reads of an unavailable shard.
 	checkpointRetryDelay = 100 * time.Millisecond
@@ -150,29 +153,36 @@ func (l *checkpointLoad) startShard(start wire.Span) {
 type checkpointSave struct {
 	pendingCount int
 	status       wire.Status
-	done         func(status wire.Status)
+	detail       string
+	done         func(status wire.Status, detail string)
 }
 
-// SaveCheckpoint stores cursors for the identity subject, whose permission the caller has checked.
+// SaveCheckpoint stores or deletes cursors for an encoded principal, whose permission the caller has checked.
 // Unless it returns an error, it calls done once, possibly before it returns. A delayed write can
 // move a cursor back, which repeats messages and skips none.
-func (feeds *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint, done func(status wire.Status)) *RequestError {
+func (feeds *Feeds) SaveCheckpoint(principal []byte, request *wire.SaveCheckpoint, done func(status wire.Status, detail string)) *RequestError {
 	if len(request.Checkpoint) == 0 {
 		return newInvalidError(errors.New("the checkpoint name is empty"))
 	}
-	if err := feeds.validateCursors(request.Filter, request.Checkpoint, request.Cursors); err != nil {
+	cursors, isDeletion := request.Cursors, bytes.Equal(request.Cursors, wire.DeletionCursors)
+	if isDeletion {
+		cursors = nil
+	}
+	if err := feeds.validateCursors(request.Filter, request.Checkpoint, cursors); err != nil {
 		return newInvalidError(err)
 	}
 	// The extra count keeps an immediate result from completing the save early.
 	save := &checkpointSave{pendingCount: 1, done: done}
 	command := wire.RecordCommand{
 		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
-		Key: makeCheckpointKey(subject, request.Filter, request.Checkpoint),
+		Key:   makeCheckpointKey(string(fairshare.DecodePrincipal(principal).Subject), request.Filter, request.Checkpoint),
+		Owner: append([]byte("checkpoint/"), principal...), MaxOwnedCount: maxCheckpointCount,
 	}
-	if subject != "" {
-		command.Owner, command.MaxOwnedCount = []byte("checkpoint/"+subject), maxCheckpointCount
+	for shard := 0; isDeletion && shard < feeds.shardCount; shard++ {
+		save.pendingCount++
+		feeds.proposeRecord(save, wire.ShardID(shard), &wire.RecordCommand{Operation: wire.RecordDelete, Key: command.Key})
 	}
-	for span := range request.Cursors.All() {
+	for span := range cursors.All() {
 		save.pendingCount++
 		command.Value = wire.Spans(command.Value[:0]).Add(span)
 		feeds.proposeRecord(save, span.Shard, &command)
@@ -182,11 +192,16 @@ func (feeds *Feeds) SaveCheckpoint(subject string, request *wire.SaveCheckpoint,
 }
 
 // HandleResult implements ingress.Sink.
-func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.Position, _ []byte) {
-	s.status = max(s.status, status)
+func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.Position, detail []byte) {
+	if status > s.status {
+		s.status, s.detail = status, string(detail)
+	}
 	s.pendingCount--
 	if s.pendingCount == 0 {
-		s.done(s.status)
+		if s.status == wire.StatusSubjectQuota && s.detail == "" {
+			s.detail = fmt.Sprintf("it has %d checkpoints, or its share of a shard's records", maxCheckpointCount)
+		}
+		s.done(s.status, s.detail)
 	}
 }
 

@@ -30,6 +30,14 @@ type result struct {
 
 func (r result) isAcknowledged() bool { return r.status == wire.StatusAcknowledged }
 
+// describe returns the status, with the broker's explanation of a refusal for memory.
+func (r result) describe() string {
+	if len(r.value) == 0 || r.status != wire.StatusSubjectQuota && r.status != wire.StatusMemoryLimit {
+		return r.status.String()
+	}
+	return r.status.String() + ": " + string(r.value)
+}
+
 // isTransient reports whether the same command can succeed later without any change by the client.
 func (r result) isTransient() bool {
 	return r.status == wire.StatusRetry || r.status.IsTransient() || r.status == wire.StatusUnavailable || r.status == wire.StatusMemoryLimit

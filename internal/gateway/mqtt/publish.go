@@ -218,6 +218,7 @@ func (s *Server) takeAck(request *packet.Publish) (ack *pendingAck) {
 // handleOutcome answers only a final refusal: the client would not repeat a publish after a negative
 // PUBACK, and does after a reconnect.
 func (c *connection) handleOutcome(outcome producer.Outcome) {
+	c.NoteBrokerAnswer(outcome.Status)
 	ack, _ := outcome.Request.Context.(*pendingAck)
 	if ack == nil {
 		if outcome.Kind != producer.Acknowledged {

@@ -55,12 +55,16 @@ type session struct {
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
 
-// getRecordOwner returns the owner that is charged for the session and the will.
+// getTopicOwner returns the owner that is charged for the topics and the pins that a subscribe creates.
+func (c *connection) getTopicOwner() []byte { return c.AppendPrincipal([]byte("mqtt/")) }
+
+// getRecordOwner returns the owner that is charged for the session and the will. Without tokens, a flood of
+// sessions has a connection for each, so all of them are charged to the zero principal together.
 func (c *connection) getRecordOwner() []byte {
 	if len(c.GetPublisher()) == 0 {
 		return nil
 	}
-	return append([]byte("mqtt/"), c.GetPublisher()...)
+	return c.getTopicOwner()
 }
 
 // setSessionExpiry caps the expiry at the gateway's limit.

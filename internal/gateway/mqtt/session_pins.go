@@ -74,7 +74,7 @@ func (c *connection) continuePins() {
 			target.isPinQueued, queue.waiting, queue.nextCursorIndex = false, queue.waiting[1:], 0
 			continue
 		}
-		command, shard := wire.RecordCommand{Operation: wire.RecordPin, Key: []byte(target.filter), TimeToLiveMillis: c.getPinMillis()}, wire.ShardID(queue.nextCursorIndex)
+		command, shard := wire.RecordCommand{Operation: wire.RecordPin, Key: []byte(target.filter), Owner: c.getTopicOwner(), TimeToLiveMillis: c.getPinMillis()}, wire.ShardID(queue.nextCursorIndex)
 		if !filter.HasWildcard(target.filter) {
 			shard = s.gateway.Ingress.FindShard(command.Key)
 		}

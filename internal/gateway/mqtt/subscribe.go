@@ -181,7 +181,7 @@ func (q *requestQueue) continueLookups() {
 	for ; len(q.lookups) > 0 && q.pendingCount < maxLookupCount; q.lookups = q.lookups[1:] {
 		next, name := q.lookups[0], []byte(q.lookups[0].Text)
 		q.pendingCount++
-		command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name, TimeToLiveMillis: q.getPinMillis()}
+		command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name, Owner: q.getTopicOwner(), TimeToLiveMillis: q.getPinMillis()}
 		next.isPinned = command.TimeToLiveMillis > 0
 		q.server.proposeRecord(q.server.gateway.Ingress.FindShard(name), command, func(answer result) {
 			q.pendingCount--
@@ -201,7 +201,7 @@ func (q *requestQueue) completeLookup(next *entry, answer result) {
 	case answer.isTransient():
 		next.state = entryUnavailable
 	case !answer.isAcknowledged():
-		next.refuse(packet.NewError(translateStatus(answer.status), "subscribe to topic %q: %s", next.Text, answer.status))
+		next.refuse(packet.NewError(translateStatus(answer.status), "subscribe to topic %q: %s", next.Text, answer.describe()))
 	case next.head.Before(next.after):
 		next.refuse(packet.NewError(packet.ReasonImplementationError, "position %s is after the last message of topic %q", next.after, next.Text))
 	case (q.retainedBytes < maxBacklogBytes || len(answer.value) == 0) && retained.Decode(answer.value) == nil:

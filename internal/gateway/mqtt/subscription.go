@@ -269,7 +269,15 @@ func (c *connection) ReportGap(source *egress.Subscription, reason wire.GapReaso
 
 // FailSubscription implements egress.Sink.
 func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status, detail string) {
-	c.loseSession(&packet.Error{Reason: translateStatus(status), Detail: detail})
+	// A refusal for memory skips no message, so the session can be resumed later.
+	switch status {
+	case wire.StatusMemoryLimit:
+		c.disconnect(&packet.Error{Reason: packet.ReasonServerUnavailable, Detail: detail})
+	case wire.StatusSubjectQuota:
+		c.disconnect(&packet.Error{Reason: packet.ReasonQuotaExceeded, Detail: detail})
+	default:
+		c.loseSession(&packet.Error{Reason: translateStatus(status), Detail: detail})
+	}
 }
 
 func (s *subscription) advanceCursor(span wire.Span) {

@@ -208,3 +208,6 @@ func (*noticeSink) ReportGap(*egress.Subscription, wire.GapReason) {}
 
 // FailSubscription implements egress.Sink. The next CONNECT subscribes again.
 func (*noticeSink) FailSubscription(*egress.Subscription, wire.Status, string) {}
+
+// AppendPrincipal implements egress.Sink. The gateway's own topic is charged to nobody.
+func (*noticeSink) AppendPrincipal(buffer []byte) []byte { return buffer }

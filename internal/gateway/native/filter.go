@@ -78,6 +78,7 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 	filters, requestID := c.getFilters(), request.Request
 	answer := func(status wire.Status, detail string) {
 		filters.saveCount--
+		c.NoteBrokerAnswer(status)
 		result := wire.CheckpointResult{Request: requestID, Status: status, Detail: detail}
 		c.Conn.Commit(result.Append(c.Conn.Buffer(len(detail))), stream.Deferred)
 	}
@@ -86,7 +87,7 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 		answer(refusal.Status, refusal.Detail)
 	} else if filters.saveCount > maxCheckpointSaveCount {
 		answer(wire.StatusBusy, "")
-	} else if failure := c.gateway.Filters.SaveCheckpoint(string(c.GetPublisher()), &request, func(status wire.Status) { answer(status, "") }); failure != nil {
+	} else if failure := c.gateway.Filters.SaveCheckpoint(c.AppendPrincipal(nil), &request, answer); failure != nil {
 		answer(failure.Status, failure.Detail)
 	}
 	return nil

@@ -43,6 +43,7 @@ func (c *connection) HandleResult(tag ingress.Tag, status wire.Status, position 
 	if status != wire.StatusAcknowledged {
 		// A retry, and so a delivery, may wait for this result.
 		urgency = stream.Normal
+		c.NoteBrokerAnswer(status)
 		if status == wire.StatusTooOld {
 			c.SendHeartbeat()
 		}

@@ -78,6 +78,7 @@ func (c *connection) ReportGap(subscription *egress.Subscription, reason wire.Ga
 // FailSubscription implements egress.Sink.
 func (c *connection) FailSubscription(subscription *egress.Subscription, status wire.Status, detail string) {
 	c.nameBytes -= len(subscription.GetTopic())
+	c.NoteBrokerAnswer(status)
 	c.sendSubscribeFailure(subscription.GetID(), status, detail)
 }
 

@@ -24,7 +24,7 @@ const (
 )
 
 // NewPeerHandler serves the other nodes: this node's own problems, and its Activity as NewActivityHandler does.
-func NewPeerHandler(sample func(context.Context) (*Activity, error), listProblems func() []string) http.Handler {
+func NewPeerHandler(sample func(context.Context) (*Activity, error), listProblems func() []string) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("/", NewActivityHandler(sample))
 	mux.Handle(ProblemsPath, newJSONHandler(func(context.Context) ([]string, error) { return listProblems(), nil }))

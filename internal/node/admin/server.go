@@ -44,6 +44,8 @@ type Config struct {
 	GetOverview func(ctx context.Context) (*Overview, error)
 	// ListProblems answers ProblemsPath.
 	ListProblems func(ctx context.Context) ([]string, error)
+	// Storage, if set, serves UsagePath and PurgePath.
+	Storage *Storage
 	// ClusterAPI serves /v1/cluster/.
 	ClusterAPI http.Handler
 	// CheckToken verifies an admin token. If it is nil, no call needs one.
@@ -58,6 +60,9 @@ func NewHandler(config Config) http.Handler {
 	protected := http.NewServeMux()
 	protected.Handle("GET "+OverviewPath, newJSONHandler(config.GetOverview))
 	protected.Handle("GET "+ProblemsPath, newJSONHandler(config.ListProblems))
+	if config.Storage != nil {
+		config.Storage.addAdminRoutes(protected)
+	}
 	protected.Handle("/v1/cluster/", config.ClusterAPI)
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

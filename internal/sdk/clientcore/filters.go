@@ -146,11 +146,20 @@ type checkpointSave struct {
 // SaveCheckpoint makes one attempt to store cursors in the checkpoint of s, and takes ownership of them.
 // Unless it returns an error, one EventCheckpointSaved with context follows.
 func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) error {
+	return c.writeCheckpoint(s.topic, s.filter.checkpoint, cursors, context)
+}
+
+// DeleteCheckpoint makes one attempt to delete a checkpoint. It is answered as SaveCheckpoint is.
+func (c *Core) DeleteCheckpoint(pattern, name string, context any) error {
+	return c.writeCheckpoint(pattern, name, wire.DeletionCursors, context)
+}
+
+func (c *Core) writeCheckpoint(pattern, name string, cursors wire.Spans, context any) error {
 	if c.egress == nil {
 		return cmp.Or(c.closeErr, ErrDisconnected)
 	}
 	c.lastCheckpointRequest++
-	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest, Filter: []byte(s.topic), Checkpoint: []byte(s.filter.checkpoint), Cursors: cursors}
+	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest, Filter: []byte(pattern), Checkpoint: []byte(name), Cursors: cursors}
 	c.checkpointSaves = append(c.checkpointSaves, checkpointSave{frame, context})
 	if len(c.checkpointSaves) <= maxSentSaveCount {
 		c.egress.control = frame.Append(c.egress.control)

@@ -225,7 +225,8 @@ func (c *Core) handleSubscribeFailure(now time.Duration, s *Subscription, body [
 	}
 	s.isSent = false
 	// An outage or a reconnect storm must not end a subscription that the application relies on.
-	isOutage := frame.Status == wire.StatusUnavailable || frame.Status == wire.StatusMemoryLimit || frame.Status == wire.StatusRateLimit
+	isOutage := frame.Status == wire.StatusUnavailable || frame.Status == wire.StatusMemoryLimit || frame.Status == wire.StatusRateLimit ||
+		frame.Status == wire.StatusSubjectQuota
 	if !frame.Status.IsRefusal() || s.isConfirmed && isOutage {
 		c.resubscribe(now, s)
 	} else {

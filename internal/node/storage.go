@@ -1,0 +1,197 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// concurrentPurgeCount shards wait for their commit at a time. Each command can take a millisecond to apply.
+const concurrentPurgeCount = 8
+
+func (n *node) newStorage(topology admin.Topology) *admin.Storage {
+	return &admin.Storage{
+		Topology: topology, ReadUsage: n.readUsage, Purge: n.purgeShards, DescribeKey: n.describePrincipalKey,
+		CheckPurge: func() error {
+			if !n.agent.IsFinalized() {
+				return errors.New("a purge needs a finalized cluster; see `hivelane upgrade status`")
+			}
+			return nil
+		},
+	}
+}
+
+func (n *node) describePrincipalKey(key uint32) string {
+	if n.credentials.Verifier != nil && key != 0 {
+		return fmt.Sprintf("subject with the hash %08x", key)
+	}
+	return fairshare.Principal{Key: fairshare.Key(key)}.String()
+}
+
+func (n *node) listLedShards(ctx context.Context) (ids []wire.ShardID, shardCount int, err error) {
+	err = n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker != nil {
+			ids, shardCount = e.Broker.ListLedShards(), e.Broker.CountShards()
+		}
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return ids, shardCount, nil
+}
+
+// readUsage enters the event loop once per shard, so that messages pass in between.
+func (n *node) readUsage(ctx context.Context, request admin.UsageRequest) (*admin.Usage, error) {
+	ids, _, err := n.listLedShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	usage, prefixes, principals := new(admin.Usage), admin.UsageTable[string]{}, admin.UsageTable[fairshare.Key]{}
+	for _, id := range ids {
+		var samples []topic.UsageSample
+		var isHeld bool
+		err := n.callEngine(ctx, func(e *engine.Engine) {
+			isHeld = e.Broker.VisitUsage(id, func(sample topic.UsageSample) {
+				sample.Topic, sample.Principal.Subject = slices.Clone(sample.Topic), slices.Clone(sample.Principal.Subject)
+				samples = append(samples, sample)
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		if isHeld {
+			usage.SampledShardCount++
+		}
+		for _, sample := range samples {
+			if request.Filter != "" && (sample.Topic == nil || !filter.Match([]byte(request.Filter), sample.Topic)) {
+				continue
+			}
+			row := convertToUsageRow(sample)
+			usage.Total.Add(row)
+			if sample.Topic != nil {
+				prefixRow := row
+				prefixRow.Name = formatPrefix(sample.Topic, request.Depth)
+				prefixes.Add(prefixRow.Name, prefixRow)
+			}
+			row.Key = uint32(sample.Principal.Key)
+			if len(sample.Principal.Subject) > 0 {
+				row.Name = sample.Principal.String()
+			}
+			principals.Add(sample.Principal.Key, row)
+		}
+	}
+	usage.Prefixes, usage.Principals = prefixes.ListLargest(), principals.ListLargest()
+	return usage, nil
+}
+
+// formatPrefix returns a topic's first levelCount levels, as a filter if it has more.
+func formatPrefix(name []byte, levelCount int) string {
+	for index, character := range name {
+		if character != '/' {
+			continue
+		}
+		levelCount--
+		if levelCount == 0 {
+			return string(name[:index]) + "/#"
+		}
+	}
+	return string(name)
+}
+
+func convertToUsageRow(sample topic.UsageSample) admin.UsageRow {
+	row := admin.UsageRow{Bytes: sample.ByteCount}
+	switch sample.Kind {
+	case topic.UsageMessages:
+		row.MessageBytes = sample.ByteCount
+	case topic.UsageRetained:
+		row.RetainedBytes = sample.ByteCount
+	case topic.UsageTopics:
+		row.TopicBytes = sample.ByteCount
+	case topic.UsageDeduplication:
+		row.DeduplicationBytes = sample.ByteCount
+	case topic.UsageRecords:
+		row.RecordBytes = sample.ByteCount
+	}
+	return row
+}
+
+// purgeShards leaves out the shards that fail or do not finish within the round. The caller asks again.
+func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*admin.PurgeProgress, error) {
+	ids, shardCount, err := n.listLedShards(ctx)
+	if err != nil {
+		return nil, err
+	}
+	n.logger.Info("purging topics", "filter", request.Filter)
+	progress, endAt := new(admin.PurgeProgress), time.Now().Add(admin.PurgeRoundDuration)
+	var mutex sync.Mutex
+	var purges errgroup.Group
+	purges.SetLimit(concurrentPurgeCount)
+	for _, id := range ids {
+		if slices.Contains(request.DoneShards, id) || time.Now().After(endAt) {
+			continue
+		}
+		purges.Go(func() error {
+			status, purgedBytes := wire.StatusAcknowledged, int64(0)
+			if filter.HasWildcard(request.Filter) || wire.FindShard([]byte(request.Filter), shardCount) == id {
+				status, purgedBytes = n.purgeShard(ctx, id, request.Filter)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			progress.PurgedBytes += purgedBytes
+			switch status {
+			case wire.StatusAcknowledged:
+				progress.DoneShards = append(progress.DoneShards, id)
+			case wire.StatusTopicQuota:
+				progress.Refusal = fmt.Sprintf("shard %d has had too many purges within the retention window; use a filter that covers earlier ones", id)
+			default:
+			}
+			return nil
+		})
+	}
+	_ = purges.Wait() // No task returns an error.
+	if progress.PurgedBytes > 0 {
+		// Retained messages are on the heap, which an idle broker would collect only minutes later.
+		debug.FreeOSMemory()
+	}
+	return progress, nil
+}
+
+func (n *node) purgeShard(ctx context.Context, id wire.ShardID, pattern string) (status wire.Status, purgedBytes int64) {
+	type answer struct {
+		status wire.Status
+		wire.PurgeResult
+	}
+	for firstSlot := uint32(0); ; {
+		answers, command := make(chan answer, 1), wire.PurgeCommand{FirstSlot: firstSlot, Filter: []byte(pattern)}
+		err := n.callEngine(ctx, func(e *engine.Engine) {
+			e.Broker.ProposePurge(id, &command, func(status wire.Status, result wire.PurgeResult) { answers <- answer{status, result} })
+		})
+		if err != nil {
+			return wire.StatusRetry, purgedBytes
+		}
+		select {
+		case received := <-answers:
+			purgedBytes += received.PurgedBytes
+			if received.status != wire.StatusAcknowledged || received.NextSlot == 0 {
+				return received.status, purgedBytes
+			}
+			firstSlot = received.NextSlot
+		case <-time.After(failover.MaxPause):
+			return wire.StatusRetry, purgedBytes
+		}
+	}
+}

@@ -1,0 +1,15 @@
+package wire
+
+import "fmt"
+
+// DeletionCursors, as SaveCheckpoint.Cursors, deletes the checkpoint on every shard. It is one span of
+// generation 0, which a gateway of the previous release answers with StatusInvalid. It must not be modified.
+var DeletionCursors = Spans(nil).Add(Span{})
+
+// ValidateCheckpointName checks the length of a name.
+func ValidateCheckpointName(name string) error {
+	if name == "" || len(name) > MaxCheckpointNameBytes {
+		return fmt.Errorf("checkpoint name has %d bytes, expected 1 to %d", len(name), MaxCheckpointNameBytes)
+	}
+	return nil
+}
