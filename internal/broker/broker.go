@@ -80,6 +80,7 @@ type Broker struct {
 	gateways, brokers []link.Session
 	// unlinkedBrokers has, by gateway, the leaders for which it needs a proxy.
 	unlinkedBrokers map[link.Session][]wire.NodeID
+	slowReports     slowReports
 	// isCreditStale is set when gateways changes. The sweep announces it, so that a storm sends few frames.
 	isCreditStale bool
 
@@ -115,6 +116,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
 		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
 		unlinkedBrokers: make(map[link.Session][]wire.NodeID),
+		slowReports:     slowReports{byGateway: make(map[link.Session][]wire.NodeID)},
 		confirmations:   confirmations{feeds: make(map[feedKey]*confirmation)},
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
@@ -134,6 +136,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypePropose, b.handlePropose)
 	links.Handle(wire.TypeProxiedPropose, b.handleProxiedPropose)
 	links.Handle(wire.TypeUnlinkedBrokers, b.handleUnlinkedBrokers)
+	links.Handle(wire.TypeSlowBrokers, b.handleSlowBrokers)
 	links.Handle(wire.TypeRelayedResult, b.handleRelayedResult)
 	links.Handle(wire.TypeOpenFeed, b.handleOpenFeed)
 	links.Handle(wire.TypeCloseFeed, b.handleCloseFeed)
@@ -168,6 +171,7 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	isPeer := func(other link.Session) bool { return other == peer }
 	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
 	delete(b.unlinkedBrokers, peer)
+	b.setSlowReport(peer, nil)
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
 		b.setCredit(peer.GetInfo().ID, wire.Credit{})

@@ -17,15 +17,23 @@ func (b *Broker) handleUnlinkedBrokers(gateway link.Session, body []byte) error 
 		return err
 	}
 	b.unlinkedBrokers[gateway] = unlinked.Nodes
-	for _, s := range b.shards {
-		if s != nil && slices.Contains(unlinked.Nodes, s.offer.Leader) {
-			gateway.Send(&s.offer)
-		}
-	}
+	b.sendOffers(gateway, unlinked.Nodes)
 	return nil
 }
 
-// updateOffer tells the gateways without a link to the shard's leader whether this replica can be their proxy.
+func (b *Broker) sendOffers(gateway link.Session, leaders []wire.NodeID) {
+	for _, s := range b.shards {
+		if s != nil && slices.Contains(leaders, s.offer.Leader) {
+			gateway.Send(&s.offer)
+		}
+	}
+}
+
+func (b *Broker) needsProxy(gateway link.Session, leader wire.NodeID) bool {
+	return slices.Contains(b.unlinkedBrokers[gateway], leader) || slices.Contains(b.slowReports.byGateway[gateway], leader)
+}
+
+// updateOffer tells the gateways that need a proxy for the shard's leader whether this replica can be one.
 func (s *shard) updateOffer() {
 	previous := s.offer
 	s.offer = wire.ProxyRoute{Route: wire.Route{Shard: s.id}}
@@ -37,10 +45,10 @@ func (s *shard) updateOffer() {
 		return
 	}
 	for _, gateway := range s.broker.gateways {
-		switch unlinked := s.broker.unlinkedBrokers[gateway]; {
-		case slices.Contains(unlinked, s.offer.Leader):
+		switch {
+		case s.broker.needsProxy(gateway, s.offer.Leader):
 			gateway.Send(&s.offer)
-		case slices.Contains(unlinked, previous.Leader):
+		case s.broker.needsProxy(gateway, previous.Leader):
 			gateway.Send(&withdrawal)
 		}
 	}

@@ -71,9 +71,11 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		}
 		result := wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
 		s.completePastEnd(entry.Command, &result)
-		if origin := s.broker.links.GetPeer(entry.Origin); origin != nil {
+		origin := s.broker.links.GetPeer(entry.Origin)
+		if origin != nil {
 			sendResult(origin, &result)
-		} else {
+		}
+		if origin == nil || s.broker.isReportedSlowBy(origin) {
 			s.relayResult(entry.Origin, &result)
 		}
 	}

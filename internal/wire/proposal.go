@@ -8,6 +8,7 @@ const (
 	TypeUnlinkedBrokers
 	TypeProxyRoute
 	TypeProxiedPropose
+	TypeSlowBrokers
 )
 
 // Route tells gateways who serves a shard. A broker announces the shards that it leads on each new

@@ -10,7 +10,11 @@ type UnlinkedBrokers struct {
 
 // Append appends the frame.
 func (f *UnlinkedBrokers) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeUnlinkedBrokers)
+	return f.appendFrame(buffer, TypeUnlinkedBrokers)
+}
+
+func (f *UnlinkedBrokers) appendFrame(buffer []byte, frameType Type) []byte {
+	buffer, start := BeginFrame(buffer, frameType)
 	for _, node := range f.Nodes {
 		buffer = AppendUint64(buffer, uint64(node))
 	}
@@ -26,8 +30,16 @@ func (f *UnlinkedBrokers) Decode(body []byte) error {
 	return r.Finish("unlinked brokers frame")
 }
 
-// ProxyRoute is a follower's offer to forward a shard's proposals to a leader that the gateway has no
-// link to. It has no Version and no CommitPoints. With Leader = 0 it withdraws the offer.
+// SlowBrokers is like UnlinkedBrokers, for the brokers to which the gateway's link is slow. It needs peer protocol 3.
+type SlowBrokers struct {
+	UnlinkedBrokers
+}
+
+// Append appends the frame.
+func (f *SlowBrokers) Append(buffer []byte) []byte { return f.appendFrame(buffer, TypeSlowBrokers) }
+
+// ProxyRoute is a follower's offer to forward a shard's proposals to a leader to which the gateway has no
+// link or a slow one. It has no Version and no CommitPoints. With Leader = 0 it withdraws the offer.
 type ProxyRoute struct {
 	Route
 }

@@ -23,7 +23,7 @@ var (
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
-		&UpdateFilterFeed{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
+		&UpdateFilterFeed{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
 	}
 	structures = []codec{&PublishCommand{}, &RecordCommand{}, &RetainedList{}}
 )

@@ -51,6 +51,8 @@ type Set struct {
 	links  map[wire.NodeID]Link
 	// warmUntil is the end of each link's linkWarmUp.
 	warmUntil map[wire.NodeID]time.Duration
+	// reportedNodes is set by SetReportedNodes.
+	reportedNodes []wire.NodeID
 	// groups and deadlines are indexed by shard.
 	groups           []*Group
 	deadlines        []time.Duration

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -10,6 +11,9 @@ import (
 // A follower challenges a slow leader with a pre-vote, and keeps following it meanwhile. A voter grants that
 // pre-vote only if it finds the leader slow too. So a majority of the voters, none of them the leader, must
 // agree before the term changes, and a member whose own links are slow disturbs nobody.
+//
+// A network that shares a cap fairly delays only a leader's heaviest links, so the other voters can find it fast.
+// They then accept a gateway's report as the second opinion.
 
 // challenge is a pre-vote without a log position. The leader still extends the logs, so only the vote in the
 // next term compares them. A member of peer protocol 2 refuses it, as it would any candidate with an empty log.
@@ -27,6 +31,9 @@ func (s *Set) HandleQuarantineChange() {
 		}
 	}
 }
+
+// SetReportedNodes names the brokers that some gateway finds slow. The Set keeps nodes.
+func (s *Set) SetReportedNodes(nodes []wire.NodeID) { s.reportedNodes = nodes }
 
 func (g *Group) hasQuarantinedLeader() bool {
 	return g.following.leaderLink != nil && g.following.leaderLink.IsQuarantined()
@@ -56,7 +63,15 @@ func (g *Group) scheduleChallenge() {
 // supportsReplacement reports whether this follower grants a pre-vote although it has a leader.
 func (g *Group) supportsReplacement(request *ballot) bool {
 	leader, candidate := g.following.leaderLink, g.set.links[request.candidate.Node]
-	if request.term != g.term || !leader.IsSuspected() || candidate == nil || candidate.IsSuspected() || candidate.IsQuarantined() {
+	if request.term != g.term || candidate == nil || candidate.IsSuspected() {
+		return false
+	}
+	// If the candidate is reported too, the path between their two hosts may be the cause, and they would replace each other forever.
+	reported := g.set.reportedNodes
+	if request.VoteRequest == challenge && slices.Contains(reported, g.leader.Node) && !slices.Contains(reported, request.candidate.Node) {
+		return true
+	}
+	if !leader.IsSuspected() || candidate.IsQuarantined() {
 		return false
 	}
 	// A candidate that is no challenger has lost the leader altogether, and a suspicion confirms that. The exception is a

@@ -9,18 +9,19 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// proxyTable finds followers that forward proposals to the leaders that this node has no link to.
+// proxyTable finds followers that forward proposals to the leaders to which this node has no link or a slow one.
 type proxyTable struct {
-	// offers has, by shard, the followers of the route's leader while that leader is unlinked.
+	// offers has, by shard, the followers of the route's leader while that leader is unlinked or slow.
 	offers [][]link.Session
 	// unlinked is the result of the last check, and announced the list that the brokers have.
 	unlinked, announced []wire.NodeID
+	// slow is the list of slow brokers that the brokers have.
+	slow                []wire.NodeID
 	isAnnouncementStale bool
 	nextCheckAt         time.Duration
 }
 
-// Poll announces changes of the missing links. A broker is announced as unlinked if two searches in a row
-// find it so, which is after the elections that follow its crash. Poll needs no wake-up besides the link's ticks.
+// Poll announces changes of the missing and the slow links. It needs no wake-up besides the link's ticks.
 func (t *Table) Poll(now time.Duration) {
 	t.adoptFinalization()
 	p := &t.proxies
@@ -28,7 +29,14 @@ func (t *Table) Poll(now time.Duration) {
 		return
 	}
 	p.nextCheckAt = now + failover.LinkCheckInterval
-	brokers := t.links.GetDirectory().Brokers
+	t.announceUnlinkedBrokers()
+	t.announceSlowBrokers()
+}
+
+// announceUnlinkedBrokers lists a broker that two searches in a row find unlinked, which is after the elections
+// that follow its crash.
+func (t *Table) announceUnlinkedBrokers() {
+	p, brokers := &t.proxies, t.links.GetDirectory().Brokers
 	var unlinked, confirmed []wire.NodeID
 	for index := range brokers {
 		if id := brokers[index].ID; t.links.GetPeer(id) == nil {
@@ -51,6 +59,9 @@ func (t *Table) Poll(now time.Duration) {
 }
 
 func (p *proxyTable) handlePeerUp(peer link.Session) {
+	if len(p.slow) > 0 {
+		p.sendSlowBrokers(peer)
+	}
 	switch {
 	case slices.Contains(p.announced, peer.GetInfo().ID):
 		// The link discards the offers, so they must be requested again even if it ends before the next check.
@@ -67,7 +78,8 @@ func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {
 	next := &t.spare
 	shard, current := next.Shard, &t.routes[next.Shard]
 	order := compareTerms(next, current)
-	if next.Leader == 0 || order < 0 || order == 0 && t.links.GetPeer(current.Leader) != nil {
+	hasLeadersRoute := order == 0 && t.links.GetPeer(current.Leader) != nil
+	if next.Leader == 0 || order < 0 || hasLeadersRoute && !slices.Contains(t.proxies.slow, current.Leader) {
 		if slices.Contains(t.proxies.offers[shard], follower) {
 			t.publishChange(Change{Shard: shard, IsInterruption: t.removeOffer(shard, follower)})
 		}
@@ -76,8 +88,11 @@ func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {
 	if order == 0 {
 		next.CommitPoints = append(next.CommitPoints, current.CommitPoints...)
 	}
-	// The route's Version is 0, so the leader's next announcement replaces it.
-	change := t.adoptRoute()
+	change := Change{Shard: shard}
+	if !hasLeadersRoute {
+		// The route's Version is 0, so the leader's next announcement replaces it.
+		change = t.adoptRoute()
+	}
 	if !slices.Contains(t.proxies.offers[shard], follower) {
 		t.proxies.offers[shard] = append(t.proxies.offers[shard], follower)
 	}
@@ -87,7 +102,12 @@ func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {
 
 // GetProxyOffers returns the followers that have a link to the shard's leader while this node has none. The
 // caller must not modify the list.
-func (t *Table) GetProxyOffers(shard wire.ShardID) []link.Session { return t.proxies.offers[shard] }
+func (t *Table) GetProxyOffers(shard wire.ShardID) []link.Session {
+	if t.links.GetPeer(t.routes[shard].Leader) != nil {
+		return nil
+	}
+	return t.proxies.offers[shard]
+}
 
 // removeOffer reports whether follower was the shard's proxy.
 func (t *Table) removeOffer(shard wire.ShardID, follower link.Session) (wasProxy bool) {
@@ -97,23 +117,19 @@ func (t *Table) removeOffer(shard wire.ShardID, follower link.Session) (wasProxy
 	return wasProxy
 }
 
-// replaceQuarantinedProxy reports whether it has made another follower the shard's proxy.
-func (t *Table) replaceQuarantinedProxy(shard wire.ShardID) bool {
-	offers := t.proxies.offers[shard]
-	index := slices.IndexFunc(offers, func(peer link.Session) bool { return !peer.IsQuarantined() })
-	if index <= 0 {
-		return false
-	}
-	offers[0], offers[index] = offers[index], offers[0]
-	return true
-}
-
-// resolveLeader returns the session with the route's leader or with a proxy, or nil.
+// resolveLeader returns the session with the route's leader or with a proxy, or nil. A proxy from the offers
+// becomes the first of them.
 func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
-	leader := t.links.GetPeer(t.routes[shard].Leader)
-	switch offers := t.proxies.offers[shard]; {
+	p, leader := &t.proxies, t.links.GetPeer(t.routes[shard].Leader)
+	if leader != nil && !p.isSlow(leader) {
+		p.offers[shard] = nil
+	}
+	offers := p.offers[shard]
+	switch index := slices.IndexFunc(offers, func(follower link.Session) bool { return !p.isSlow(follower) }); {
+	case index >= 0:
+		offers[0], offers[index] = offers[index], offers[0]
+		return offers[0]
 	case leader != nil:
-		t.proxies.offers[shard] = nil
 		if proxy := t.findLocalProxy(shard); proxy != nil {
 			return proxy
 		}

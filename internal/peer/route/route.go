@@ -19,7 +19,8 @@ import (
 type Change struct {
 	Shard wire.ShardID
 	// IsInterruption is set if an outstanding request may never be answered: the term or the leader
-	// changed, a commit point left the route, or the session with one of them ended, or a replica was quarantined.
+	// changed, a commit point left the route, or the session with one of them ended, a replica was
+	// quarantined, or the proposals have left a slow link.
 	IsInterruption bool
 	// IsNewTerm is set if the term or the leader changed.
 	IsNewTerm bool
@@ -85,7 +86,7 @@ func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(top
 func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shard] }
 
 // GetLeader returns the session that takes a shard's proposals: with its leader, or with a follower that is
-// a proxy for it, because it is on this host or the leader is unlinked. It returns nil if the shard has no reachable leader.
+// a proxy for it, because it is on this host or the leader is unlinked or slow. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) link.Session { return t.leaders[shard] }
 
 func (t *Table) isQuarantined(id wire.NodeID) bool {
@@ -227,13 +228,13 @@ func (t *Table) refreshShardsOf(peer link.Session) {
 }
 
 func (t *Table) publishChange(change Change) {
-	if t.replaceQuarantinedProxy(change.Shard) {
+	previous := t.leaders[change.Shard]
+	t.leaders[change.Shard] = t.resolveLeader(change.Shard)
+	if previous == nil {
+		t.leaderlessCount--
+	} else if previous != t.leaders[change.Shard] && t.proxies.isSlow(previous) {
 		change.IsInterruption = true
 	}
-	if t.leaders[change.Shard] == nil {
-		t.leaderlessCount--
-	}
-	t.leaders[change.Shard] = t.resolveLeader(change.Shard)
 	if t.leaders[change.Shard] == nil {
 		t.leaderlessCount++
 	}

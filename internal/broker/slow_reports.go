@@ -1,0 +1,47 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// slowReports has the brokers to which the gateways' links are slow.
+type slowReports struct {
+	// byGateway has no empty list.
+	byGateway map[link.Session][]wire.NodeID
+	// hasSelf is set if a list names this broker. It saves a lookup for each result.
+	hasSelf bool
+}
+
+func (b *Broker) handleSlowBrokers(gateway link.Session, body []byte) error {
+	var slow wire.SlowBrokers
+	if err := slow.Decode(body); err != nil {
+		return err
+	}
+	b.setSlowReport(gateway, slow.Nodes)
+	b.sendOffers(gateway, slow.Nodes)
+	return nil
+}
+
+func (b *Broker) setSlowReport(gateway link.Session, nodes []wire.NodeID) {
+	reports := &b.slowReports
+	delete(reports.byGateway, gateway)
+	if len(nodes) > 0 {
+		reports.byGateway[gateway] = nodes
+	}
+	var reported []wire.NodeID
+	for _, list := range reports.byGateway {
+		reported = append(reported, list...)
+	}
+	slices.Sort(reported)
+	reported = slices.Compact(reported)
+	reports.hasSelf = slices.Contains(reported, b.self)
+	b.groups.SetReportedNodes(reported)
+}
+
+// isReportedSlowBy reports whether results for gateway should also go through the other members.
+func (b *Broker) isReportedSlowBy(gateway link.Session) bool {
+	return b.slowReports.hasSelf && slices.Contains(b.slowReports.byGateway[gateway], b.self)
+}

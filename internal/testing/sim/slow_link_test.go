@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+)
+
+// configureOnePublisher leaves the clients to startOnePublisher.
+func configureOnePublisher(config *Config) {
+	configureSlowBroker(config)
+	config.GatewayCount, config.ClientCount = 3, 0
+}
+
+// startOnePublisher publishes about 5 Mbit/s through the first gateway, to subscribers on every gateway.
+func (s *Simulation) startOnePublisher() {
+	const period, payloadBytes = 125 * time.Millisecond, 3000
+	for index, topic := range s.topics {
+		s.addClient(s.getGateway(index % s.config.GatewayCount)).subscribeAndWait(subscribeRequest{topic: topic})
+	}
+	s.workload.isRunning = true
+	s.publishEvenly([]*client{s.addClient(s.getGateway(0))}, period, payloadBytes)
+}
+
+// With a queue for each connection, only the heaviest links of a capped broker are slow. Its other peers find it fast.
+func TestFairlySharedCapOnOneBroker(t *testing.T) {
+	for _, megabitCount := range []int{1, 2, 3} {
+		for _, isInput := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%dmbit-input=%t", megabitCount, isInput), func(t *testing.T) {
+				testScenario(t, configureOnePublisher, func(s *Simulation) {
+					s.startOnePublisher()
+					for range 3 {
+						b := bottleneck{isFair: true, isInput: isInput, bytesPerSecond: megabitCount * megabit}
+						undo := s.startBottleneck(s.findLeader(0), b)
+						s.runFor(6 * time.Second)
+						undo()
+						s.runFor(3 * time.Second)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOneSlowLinkBetweenAGatewayAndALeaderIsBypassed(t *testing.T) {
+	for name, b := range map[string]bottleneck{
+		"ramp": {delay: 3 * time.Second, isRamp: true},
+		"cap":  {bytesPerSecond: megabit / 8},
+	} {
+		for _, b.isInput = range []bool{false, true} {
+			b := b
+			t.Run(fmt.Sprintf("%s-input=%t", name, b.isInput), func(t *testing.T) {
+				testScenario(t, configureOnePublisher, func(s *Simulation) {
+					s.startOnePublisher()
+					initialCount, b := s.countElections(), b
+					b.peerAddress = s.getGateway(0).info.Address
+					undo := s.startBottleneck(s.findLeader(0), b)
+					s.runFor(8 * time.Second)
+					s.expectLatencyThrough(failover.SlowRoundTrip, s.getGateway(0))
+					if count := s.countElections() - initialCount; count > 0 {
+						s.abortf("%d elections took place, expected none", count)
+					}
+					undo()
+				})
+			})
+		}
+	}
+}
+
+// A broken link counts as the failure of one of its ends, so f = 2 tolerates a crash before the catalog has reacted.
+func TestCrashSoonAfterALinkBetweenBrokersBreaks(t *testing.T) {
+	configure := func(config *Config) {
+		configureSlowBroker(config)
+		config.ReplicaCount, config.BrokerCount = 5, 5+int(config.Seed%3)
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		s.startEvenLoad()
+		members := s.listMembers()
+		heal := s.blockTraffic(listAddresses(members[0]), listAddresses(members[1]), false)
+		s.runFor(s.world.DrawDuration(3 * time.Second))
+		members[2].crash(s.random.IntN(2) == 0)
+		s.runFor(8 * time.Second)
+		heal()
+		members[2].start()
+	})
+}
