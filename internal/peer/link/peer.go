@@ -40,7 +40,9 @@ type Peer struct {
 	// trafficBytes were sent or received since the last tick. The other two are what the last Buffer
 	// and the last HandleData have counted already.
 	trafficBytes, bufferedBytes, unconsumedBytes int
-	state                                        sessionState
+	// largestCommitBytes is the maximum since the last tick.
+	largestCommitBytes int
+	state              sessionState
 
 	// Info describes the node.
 	Info wire.NodeInfo
@@ -72,6 +74,7 @@ func (p *Peer) Buffer(sizeHint int) []byte {
 // Commit implements Session.
 func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
 	p.trafficBytes += len(buffer) - p.bufferedBytes
+	p.largestCommitBytes = max(p.largestCommitBytes, len(buffer)-p.bufferedBytes)
 	p.queue.Commit(buffer, urgency)
 }
 

@@ -67,13 +67,27 @@ type host struct {
 	roundTrip, peak, measuredAt time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. provenBytes is its maximum while the host was fast.
 	recentBytes, provenBytes int
-	// largeFrameUntil is peakMemory after the last tick at which largeFrameBytes of one frame had arrived.
+	// sampledBytes was recentBytes at sampledAt. It is proven once echoedAt, the oldest of the sessions' echoes, is later.
+	sampledBytes        int
+	sampledAt, echoedAt time.Duration
+	// largeFrameUntil is peakMemory after the last tick that found a frame of largeFrameBytes sent or arriving.
 	largeFrameUntil time.Duration
 	// The host is quarantined when slowTime reaches confirmationDelay.
 	slowTime, confirmationDelay, suspectedUntil time.Duration
 	isQuarantined                               bool
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
+}
+
+// updateProvenBytes waits for an echo, because a burst that was just sent has not yet made the round trip slow.
+func (h *host) updateProvenBytes(now time.Duration) {
+	switch {
+	case h.peak >= failover.SlowRoundTrip/2:
+		h.sampledBytes = 0
+	case h.echoedAt >= h.sampledAt:
+		h.provenBytes = max(h.provenBytes, h.sampledBytes)
+		h.sampledBytes, h.sampledAt = h.recentBytes, now
+	}
 }
 
 // isSaturated reports whether the host has far more traffic than the median host, and than it ever had while it
@@ -158,16 +172,17 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Dura
 			continue
 		}
 		if h.measuredAt != now {
-			h.roundTrip, h.measuredAt = 0, now
+			h.roundTrip, h.measuredAt, h.echoedAt = 0, now, now
 			// A single pause that lasts this long ends the session instead.
 			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
 		}
 		h.roundTrip = max(h.roundTrip, peer.getRoundTrip())
+		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
 		h.recentBytes += peer.trafficBytes
-		peer.trafficBytes = 0
-		if peer.unconsumedBytes >= largeFrameBytes {
+		if max(peer.unconsumedBytes, peer.largestCommitBytes) >= largeFrameBytes {
 			h.largeFrameUntil = now + peakMemory
 		}
+		peer.trafficBytes, peer.largestCommitBytes = 0, 0
 	}
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
 	decayDivisor := peakMemory / tickInterval
@@ -176,9 +191,7 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Dura
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
 		if h.measuredAt == now {
 			h.peak = max(h.peak, h.roundTrip)
-			if h.peak < failover.SlowRoundTrip/2 {
-				h.provenBytes = max(h.provenBytes, h.recentBytes)
-			}
+			h.updateProvenBytes(now)
 			table.peaks = append(table.peaks, h.peak)
 			table.byteCounts = append(table.byteCounts, h.recentBytes)
 		}
