@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -26,7 +25,6 @@ type conn struct {
 	closeErr   error
 	remote     netip.AddrPort
 	descriptor int
-	writtenAt  time.Duration
 	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
 	abandonedBytes int
 	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.

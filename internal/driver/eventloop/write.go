@@ -81,7 +81,6 @@ func (c *conn) write() {
 	}
 	queue.expectedBytes = min(byteCount, maxGrowthBytes)
 	writtenBytes, err := c.writeVectors(vectors)
-	c.writtenAt = c.loop.clock.Now
 	queue.discard(writtenBytes)
 	// After a short write the kernel reports when there is room again.
 	c.flow.IsBlocked = writtenBytes < byteCount

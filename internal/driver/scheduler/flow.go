@@ -1,9 +1,17 @@
 package scheduler
 
-import "github.com/hivelane/hivelane/internal/driver/stream"
+import (
+	"time"
 
-// openingReadCount covers what every reconnecting client sends: its hello or CONNECT, and its first requests.
-const openingReadCount = 2
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+const (
+	// openingReadCount covers what every reconnecting client sends: its hello or CONNECT, and its first requests.
+	openingReadCount = 2
+	// sparseInterval without a write puts a flow's next delivery in stream.SparseDelivery (journal/write-scheduler.md).
+	sparseInterval = 10 * time.Millisecond
+)
 
 // Socket is the driver's side of a Flow.
 type Socket interface {
@@ -17,6 +25,8 @@ type Socket interface {
 // Flow is the scheduler's state of one connection. The driver sets Socket.
 type Flow struct {
 	Socket Socket
+	// WrittenAt is the clock's time at the last call of WriteOnce.
+	WrittenAt time.Duration
 	// IsBlocked keeps the flow out of the queues until Unblock.
 	IsBlocked bool
 	// class is the most urgent one among the queued bytes. It is valid while hasQueuedBytes.
@@ -68,17 +78,25 @@ func (s *Scheduler) readNextFlow() (hasMoreWork bool) {
 
 // ScheduleWrite follows the addition of bytes to the flow's send queue.
 func (s *Scheduler) ScheduleWrite(flow *Flow, urgency stream.Urgency) {
-	class := s.normalClass
-	switch urgency {
-	case stream.Immediate:
-		class = stream.Peer
-	case stream.Deferred:
-		class = stream.Acknowledgment
-	}
+	class := s.classifyBytes(flow, urgency)
 	if !flow.hasQueuedBytes || class < flow.class {
 		flow.class, flow.hasQueuedBytes = class, true
 		s.enqueue(flow)
 	}
+}
+
+func (s *Scheduler) classifyBytes(flow *Flow, urgency stream.Urgency) stream.Class {
+	switch {
+	case urgency == stream.Immediate:
+		return stream.Peer
+	case urgency == stream.Deferred:
+		return stream.Acknowledgment
+	case s.runningJob != nil:
+		return s.runningJob.Class
+	case s.clock.Now-flow.WrittenAt >= sparseInterval:
+		return stream.SparseDelivery
+	}
+	return stream.Delivery
 }
 
 // Unblock follows the event that the flow's socket has room again.
@@ -116,12 +134,13 @@ func (s *Scheduler) writeNextFlow(class stream.Class) {
 	if !flow.hasQueuedBytes || flow.IsBlocked {
 		return
 	}
-	flow.hasQueuedBytes, flow.deferralCount = flow.Socket.WriteOnce(), 0
+	flow.WrittenAt, flow.deferralCount = s.clock.Now, 0
+	flow.hasQueuedBytes = flow.Socket.WriteOnce()
 	if !flow.hasQueuedBytes {
 		return
 	}
-	if flow.class == stream.Acknowledgment {
-		flow.class = stream.Delivery // The remaining bytes have waited already.
+	if flow.class == stream.Acknowledgment || flow.class == stream.SparseDelivery {
+		flow.class = stream.Delivery // The remaining bytes have waited already, and the flow is not sparse.
 	}
 	s.enqueue(flow)
 }

@@ -18,8 +18,7 @@ import (
 )
 
 const (
-	// minQuantum and maxQuantum limit the turns of stream.Delivery and stream.Acknowledgment. A class of
-	// jobs gets half of that.
+	// minQuantum and maxQuantum limit the turns of deliveries and acknowledgments. A class of jobs gets half of that.
 	minQuantum = 100 * time.Microsecond
 	maxQuantum = 250 * time.Microsecond
 	// maxBatchFlowCount is the number of flows that jobs fill before the first is written, so that the
@@ -54,8 +53,8 @@ type Scheduler struct {
 	queues   [stream.Acknowledgment + 1]classQueue
 	// dueTimes has the end of the wait of each flow in the queue of stream.Acknowledgment.
 	dueTimes fifo.Queue[time.Duration]
-	// normalClass is the class of bytes of stream.Normal urgency: that of the running job, or stream.Delivery.
-	normalClass stream.Class
+	// runningJob is nil outside of a step.
+	runningJob *stream.Job
 	// mustPoll means that a job ran in this round, so that the machine's deadline is outdated.
 	mustPoll bool
 
@@ -67,7 +66,7 @@ type Scheduler struct {
 // New returns a Scheduler. readTime returns the current time on the scale of clock.Now, which stands
 // still during a round.
 func New(clock *stream.Clock, readTime func() time.Duration) *Scheduler {
-	s := &Scheduler{clock: clock, readTime: readTime, normalClass: stream.Delivery}
+	s := &Scheduler{clock: clock, readTime: readTime}
 	s.readJob = stream.Job{Class: stream.Handshake, RunStep: s.readNextFlow}
 	return s
 }
@@ -89,6 +88,7 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	}
 	now := s.readTime()
 	quantum := computeQuantum(now-startedAt, load.ClientReadDuration)
+	now = s.runTurn(stream.SparseDelivery, now, quantum)
 	now = s.runTurn(stream.Delivery, now, quantum)
 	for class := stream.Handshake; class <= stream.CatchUp; class++ {
 		now = s.runTurn(class, now, quantum/2)
@@ -123,11 +123,11 @@ func (s *Scheduler) runTurn(class stream.Class, now, quantum time.Duration) time
 
 func (s *Scheduler) runStep(job *stream.Job) {
 	job.IsScheduled = false
-	s.normalClass, s.mustPoll = job.Class, true
+	s.runningJob, s.mustPoll = job, true
 	if job.RunStep() {
 		s.Schedule(job)
 	}
-	s.normalClass = stream.Delivery
+	s.runningJob = nil
 }
 
 // getAcknowledgmentDeadline returns the time at which the first acknowledgment is due.
@@ -142,9 +142,9 @@ func (s *Scheduler) getAcknowledgmentDeadline(isBusy bool) time.Duration {
 }
 
 func (s *Scheduler) writeAcknowledgments(now, quantum time.Duration, isBusy bool) {
-	isSaturated := isBusy && s.queues[stream.Delivery].hasWork()
+	areDeliveriesWaiting := s.queues[stream.SparseDelivery].hasWork() || s.queues[stream.Delivery].hasWork()
 	for turnEnd := now + quantum; now < turnEnd && s.getAcknowledgmentDeadline(isBusy) <= s.clock.Now; now = s.readTime() {
-		if isSaturated && s.queues[stream.Acknowledgment].flows.Get(0).canDeferAgain() {
+		if isBusy && areDeliveriesWaiting && s.queues[stream.Acknowledgment].flows.Get(0).canDeferAgain() {
 			s.enqueue(s.dequeue(stream.Acknowledgment))
 		} else {
 			s.writeNextFlow(stream.Acknowledgment)

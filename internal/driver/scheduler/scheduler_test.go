@@ -137,6 +137,22 @@ func TestDeliveryPromotesAFlowThatAJobFilled(t *testing.T) {
 	}
 }
 
+func TestRarelyWrittenFlowDoesNotWaitForTheBusyOnes(t *testing.T) {
+	f := newFixture()
+	for range 100 {
+		f.commit("busy", stream.Normal).partialWriteCount = 1 << 30
+	}
+	for f.clock.Now < sparseInterval {
+		f.runRound(Load{})
+	}
+	f.written = nil
+	f.commit("sparse", stream.Normal)
+	f.runRound(Load{})
+	if f.written[0] != "sparse" || !slices.Contains(f.written, "busy") {
+		t.Fatalf("writes = %q, expected the sparse flow and then busy ones", f.written)
+	}
+}
+
 func TestBlockedFlowWaitsForUnblockAndStopsNoJob(t *testing.T) {
 	f, stepCount := newFixture(), 0
 	full := f.newSocket("full")

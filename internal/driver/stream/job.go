@@ -10,6 +10,9 @@ type Class uint8
 const (
 	// Peer has the bytes of Immediate urgency.
 	Peer Class = iota
+	// SparseDelivery is Delivery for a connection that is rarely written, such as a phone's. It would wait
+	// for a whole pass over the busy connections, and gain no larger write by that.
+	SparseDelivery
 	// Delivery has the bytes of Normal urgency that no Job committed.
 	Delivery
 	// Handshake has the jobs that connect clients and maintain their sessions.
