@@ -24,6 +24,7 @@ type backfill struct {
 	tasks         []*backfillTask
 	nextRequestAt time.Duration
 	pace          backfillPace
+	host          hostBackfills
 }
 
 // backfillTask has at most one request in flight.
@@ -50,7 +51,8 @@ func (b *Broker) requestBackfill(s *shard) {
 
 func (b *Broker) continueBackfill() time.Duration {
 	f := &b.backfill
-	if len(f.waiting) == 0 && len(f.tasks) == 0 {
+	b.setBackfillActivity(len(f.waiting)+len(f.tasks) > 0)
+	if !f.host.isActive {
 		return stream.Never
 	}
 	if b.clock.Now < f.nextRequestAt {
@@ -72,7 +74,7 @@ func (b *Broker) continueBackfill() time.Duration {
 		s.isBackfilling = false
 	case b.hasBackfillMemory() && b.advanceTask(task):
 		if f.tasks = append(f.tasks, task); task.source != nil {
-			f.nextRequestAt = b.clock.Now + f.pace.getInterval(task.request.Length)
+			f.nextRequestAt = b.clock.Now + f.host.stretchInterval(f.pace.getInterval(task.request.Length))
 		}
 	default:
 		// The shard gives way to the others, and each has its turn again within the retry delay.

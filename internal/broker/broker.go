@@ -28,8 +28,8 @@ type Config struct {
 	// TopicQuotaBytes bounds one topic's retained messages. The default is a quarter of the smallest
 	// memory limit in the topic's group.
 	TopicQuotaBytes int64
-	// RelayFanOut is the number of egress nodes per topic above which further ones are sent to a
-	// relay. The default is 16.
+	// RelayFanOut is the number of egress nodes from which a topic is hot, and the number of other hosts
+	// that the broker then feeds itself. The default is 16.
 	RelayFanOut int
 	// OnHeap keeps retained messages on the Go heap, for simulations that never close their brokers.
 	OnHeap bool
@@ -144,6 +144,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeCredit, b.handleCredit)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
+	links.Handle(wire.TypeBackfillActivity, b.handleBackfillActivity)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
 	links.Handle(wire.TypeInheritanceReply, b.handleInheritanceReply)
 	b.registerFilterHandlers()
@@ -158,6 +159,7 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetInfo().ID != b.self {
 		b.brokers = append(b.brokers, peer)
 		b.sendCredit(peer)
+		b.sendBackfillActivity(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
@@ -175,6 +177,7 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
 		b.setCredit(peer.GetInfo().ID, wire.Credit{})
+		b.backfill.host.removeSibling(peer)
 		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}
 }

@@ -116,13 +116,13 @@ func (s *shard) openFeed(peer link.Session, request *wire.OpenFeed, info topic.I
 		tag = s.addTopic(request.Topic)
 	}
 	entry := b.feeds.get(tag)
-	if len(entry.feeds) >= b.config.RelayFanOut && !request.Direct {
-		if relay := entry.pickRelay(); relay != nil {
-			peer.Send(&wire.FeedClosed{Feed: request.Feed, Relay: relay.GetInfo().ID, RelayAddress: relay.GetInfo().Address})
+	opened := feed{peer: peer, id: request.Feed}
+	if !request.Direct {
+		if relay := s.chooseRelay(tag, peer); relay != nil {
+			opened.sendRedirection(relay)
 			return
 		}
 	}
-	opened := feed{peer: peer, id: request.Feed}
 	entry.feeds = append(entry.feeds, opened)
 	b.statistics.FeedCount++
 
@@ -133,18 +133,6 @@ func (s *shard) openFeed(peer link.Session, request *wire.OpenFeed, info topic.I
 	for index, content := range backlog {
 		opened.send(frame.Cursor.Sequence+uint64(index)+1, content)
 	}
-}
-
-// pickRelay returns the next egress node that can relay the topic, or nil. A node that is also a
-// broker cannot, because its broker tier takes the OpenFeed frames.
-func (t *topicFeeds) pickRelay() link.Session {
-	for range t.feeds {
-		t.nextRelayIndex = (t.nextRelayIndex + 1) % uint32(len(t.feeds))
-		if peer := t.feeds[t.nextRelayIndex].peer; !peer.IsClosed() && !peer.GetInfo().Roles.Has(wire.RoleBroker) {
-			return peer
-		}
-	}
-	return nil
 }
 
 // readShortBacklog returns all messages from the request's cursor to head, or none.

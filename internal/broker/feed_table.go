@@ -25,8 +25,8 @@ type topicFeeds struct {
 	inline [2]feed
 	// listIndex is the topic's index in shard.feedTags.
 	listIndex uint32
-	// nextRelayIndex spreads the redirections over the feeds.
-	nextRelayIndex uint32
+	// isHot is set once the topic has had Config.RelayFanOut feeds. Each host then gets one.
+	isHot bool
 }
 
 // feedPage holds slices, since indexing through a pointer to an array reads the array's first line.
@@ -95,5 +95,5 @@ func (s *shard) removeFeeds(tag uint32, predicate func(feed) bool) (isTagRemoved
 }
 
 func (s *shard) updateReaders() {
-	s.group.SetHasReaders(len(s.feedTags) > 0 || len(s.awaited) > 0 || s.filterFeedCount > 0)
+	s.group.SetHasReaders(len(s.feedTags) > 0 || len(s.awaited) > 0 || s.filterFeedCount > 0 || s.hasLocalProposers)
 }

@@ -20,6 +20,9 @@ func (b *Broker) handlePropose(peer link.Session, body []byte) error {
 	if err != nil {
 		return err
 	}
+	if isAnsweredLocally(propose.Cookie) {
+		b.noteLocalProposal(&propose)
+	}
 	// A broker repeats its touch when the leader changes, so only ingress needs a proxy or a refusal.
 	status, detail := b.appendProposal(peer.GetInfo().ID, &propose, kind)
 	if status == wire.StatusNotLeader && !kind.IsTouch() {
@@ -60,8 +63,13 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	return s.propose(origin, propose.Cookie, propose.Command, false), nil
 }
 
+// sendResult lets the result wait for other frames, unless its write costs no packet.
 func sendResult(origin link.Session, result *wire.Result) {
-	origin.Commit(result.Append(origin.Buffer(len(result.Value))), stream.Deferred)
+	urgency := stream.Deferred
+	if origin.IsLocal() {
+		urgency = stream.Immediate
+	}
+	origin.Commit(result.Append(origin.Buffer(len(result.Value))), urgency)
 }
 
 func (b *Broker) handleRelayedResult(_ link.Session, body []byte) error {

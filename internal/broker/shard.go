@@ -19,6 +19,9 @@ type shard struct {
 	// pendingBytes is the shard's part of memoryAccount.pendingBytes.
 	pendingBytes int64
 	isChanged    bool
+	// hasLocalProposers is set from a proposal with wire.CookieAnswerLocally, last at localProposalAt, until it expires.
+	hasLocalProposers bool
+	localProposalAt   time.Duration
 	// filterFeedCount is the number of filter feeds that have this shard.
 	filterFeedCount int
 	endHistory      endHistory
@@ -65,7 +68,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 			s.timeBound = logTimeBound{logTime: entry.LogTime, measuredAt: time.Duration(entry.Cookie)}
 			s.completeConfirmations(entry.Cookie)
 		}
-	case acknowledge:
+	case s.mustAnswer(entry, acknowledge):
 		if status.IsRefusal() {
 			s.recordApplyRefusal(entry.Command, status)
 		}

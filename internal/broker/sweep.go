@@ -49,6 +49,7 @@ func (s *shard) maintain() {
 	usedBytes := s.state.MemoryBytes() - s.state.ChargedTableBytes() + int64(s.group.TrimLog())
 	b.memory.overheadBytes += usedBytes - s.accountedBytes
 	s.accountedBytes = usedBytes
+	s.expireLocalProposers()
 	s.requestErasure()
 
 	if s.group.GetLeader().ID == 0 {

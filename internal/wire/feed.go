@@ -9,6 +9,9 @@ const (
 	TypeCloseFeed
 	TypeFetch
 	TypeFetchResult
+	// In protocol 3, a relay gets OpenFeed and CloseFeed with these types, because its node may be a broker too.
+	TypeOpenRelayFeed
+	TypeCloseRelayFeed
 )
 
 // OpenFeed asks for a topic's live messages. A session has at most one feed per topic: a second
@@ -28,8 +31,11 @@ type OpenFeed struct {
 }
 
 // Append appends the frame.
-func (f *OpenFeed) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeOpenFeed)
+func (f *OpenFeed) Append(buffer []byte) []byte { return f.AppendAs(buffer, TypeOpenFeed) }
+
+// AppendAs appends the frame as TypeOpenFeed or TypeOpenRelayFeed.
+func (f *OpenFeed) AppendAs(buffer []byte, frameType Type) []byte {
+	buffer, start := BeginFrame(buffer, frameType)
 	buffer = AppendBool(AppendPosition(AppendUint64(buffer, f.Feed), f.After), f.Direct)
 	buffer = AppendBytes16(buffer, f.Topic)
 	if len(f.Principal) > 0 {
@@ -134,8 +140,11 @@ type CloseFeed struct {
 }
 
 // Append appends the frame.
-func (f *CloseFeed) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeCloseFeed)
+func (f *CloseFeed) Append(buffer []byte) []byte { return f.AppendAs(buffer, TypeCloseFeed) }
+
+// AppendAs appends the frame as TypeCloseFeed or TypeCloseRelayFeed.
+func (f *CloseFeed) AppendAs(buffer []byte, frameType Type) []byte {
+	buffer, start := BeginFrame(buffer, frameType)
 	return EndFrame(AppendBytes16(buffer, f.Topic), start)
 }
 

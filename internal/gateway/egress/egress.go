@@ -32,8 +32,8 @@ type Config struct {
 	Network stream.Network
 	Random  *rand.Rand
 	Logger  *slog.Logger
-	// CanRelay makes the node serve feeds to other egress nodes. It must be false on a node with the
-	// broker role, where those frames belong to the broker.
+	// CanRelay makes the node serve feeds to egress nodes of protocol 2 as well. It must be false on a node
+	// with the broker role, where their frames belong to the broker.
 	CanRelay bool
 }
 
@@ -102,6 +102,8 @@ func New(config Config) *Egress {
 	e.links.Handle(wire.TypeFeedMessage, e.handleFeedMessage)
 	e.links.Handle(wire.TypeFeedClosed, e.handleFeedClosed)
 	e.links.Handle(wire.TypeFetchResult, e.handleFetchResult)
+	e.links.Handle(wire.TypeOpenRelayFeed, e.handleOpenFeed)
+	e.links.Handle(wire.TypeCloseRelayFeed, e.handleCloseFeed)
 	if config.CanRelay {
 		e.links.Handle(wire.TypeOpenFeed, e.handleOpenFeed)
 		e.links.Handle(wire.TypeCloseFeed, e.handleCloseFeed)

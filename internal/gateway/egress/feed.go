@@ -23,13 +23,15 @@ func (e *Egress) openFeed(t *topic, source link.Session, after wire.Position) {
 	e.topics.assignFeed(t)
 	t.source = unique.Make(source)
 	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t), Principal: e.borrowPrincipal(t)}
-	source.Commit(frame.Append(source.Buffer(len(t.name)+len(frame.Principal))), stream.Immediate)
+	frameType := t.selectFrameType(wire.TypeOpenFeed, wire.TypeOpenRelayFeed)
+	source.Commit(frame.AppendAs(source.Buffer(len(t.name)+len(frame.Principal)), frameType), stream.Immediate)
 }
 
 func (e *Egress) closeFeed(t *topic) {
 	if t.getSource() != nil && !t.getSource().IsClosed() {
 		frame := wire.CloseFeed{Topic: e.borrowName(t)}
-		t.getSource().Commit(frame.Append(t.getSource().Buffer(len(t.name))), stream.Immediate)
+		frameType := t.selectFrameType(wire.TypeCloseFeed, wire.TypeCloseRelayFeed)
+		t.getSource().Commit(frame.AppendAs(t.getSource().Buffer(len(t.name)), frameType), stream.Immediate)
 	}
 	e.forgetFeed(t)
 }

@@ -12,7 +12,7 @@ import (
 // The relay tree has no cycle, because a node takes a child only while its own feed is open, and a
 // node that has children opens its feed only on a broker.
 const (
-	// maxChildCount keeps a relay's writes for one message within about 250 µs.
+	// maxChildCount children on other hosts keep a relay's writes for one message within about 250 µs.
 	maxChildCount = 16
 	// maxChildQueuedBytes limits a child's link. On overflow its feed is closed, and it resumes from its cursor.
 	maxChildQueuedBytes = 8 << 20
@@ -33,8 +33,6 @@ type relayChild struct {
 // relayState is a topic's part in a relay tree.
 type relayState struct {
 	children []relayChild
-	// nextRedirection spreads further nodes over the children.
-	nextRedirection int
 
 	// parent is the relay that serves the feed or is being dialed, or 0.
 	parent        wire.NodeID
@@ -62,6 +60,22 @@ func (table *relayTable) getDeadline() time.Duration {
 func (t *topic) hasChildren() bool { return t.relay != nil && len(t.relay.children) > 0 }
 
 func (t *topic) hasParent() bool { return t.relay != nil && t.relay.parent != 0 }
+
+// selectFrameType returns relayType if the source is a relay that knows it.
+func (t *topic) selectFrameType(brokerType, relayType wire.Type) wire.Type {
+	if t.hasParent() && t.getSource().GetVersion() >= wire.PeerProtocolVersion {
+		return relayType
+	}
+	return brokerType
+}
+
+func (r *relayState) iterateChildren(yield func(link.Session) bool) {
+	for _, child := range r.children {
+		if !yield(child.peer) {
+			return
+		}
+	}
+}
 
 func (t *topic) mustOpenDirectly() bool {
 	return t.hasChildren() || t.relay != nil && t.relay.redirectionCount > maxRedirectionCount
@@ -97,8 +111,8 @@ func (e *Egress) followRedirection(t *topic, parent wire.NodeID, address string)
 }
 
 func (e *Egress) leaveParent(t *topic) {
-	t.relay.failedParent, t.relay.parent = t.relay.parent, 0
 	e.closeFeed(t)
+	t.relay.failedParent, t.relay.parent = t.relay.parent, 0
 	e.openFeedAtBroker(t, t.head)
 }
 
@@ -200,13 +214,10 @@ func (e *Egress) handleOpenFeed(peer link.Session, body []byte) error {
 		return nil
 	}
 	relay := e.ensureRelayState(t)
-	if len(relay.children) >= maxChildCount && !open.Direct {
-		for range relay.children {
-			relay.nextRedirection = (relay.nextRedirection + 1) % len(relay.children)
-			if info := relay.children[relay.nextRedirection].peer.GetInfo(); !info.Roles.Has(wire.RoleBroker) {
-				peer.Send(&wire.FeedClosed{Feed: open.Feed, Relay: info.ID, RelayAddress: info.Address})
-				return nil
-			}
+	if !open.Direct {
+		if next := e.links.ChooseRelay(peer, relay.iterateChildren, maxChildCount); next != nil {
+			peer.Send(&wire.FeedClosed{Feed: open.Feed, Relay: next.GetInfo().ID, RelayAddress: next.GetInfo().Address})
+			return nil
 		}
 	}
 	child := relayChild{peer: peer, feed: open.Feed}

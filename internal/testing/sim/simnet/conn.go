@@ -202,6 +202,7 @@ func (c *conn) flush() {
 		c.peer.addSegment(segment{byteCount: writtenBytes, arrivesAt: writtenAt + ringLatency})
 		return
 	}
+	w.recordHostTraffic(p.Address, c.peer.process.Address, writtenBytes)
 	for remainingBytes := writtenBytes; remainingBytes > 0; {
 		byteCount := min(remainingBytes, maxSegmentBytes)
 		if w.random.Float64() < w.Conditions.SplitProbability {

@@ -17,6 +17,15 @@ func (w *World) shareHost(first, second string) bool {
 	return w.hosts[first] != "" && w.hosts[first] == w.hosts[second]
 }
 
+// CountBytesBetweenHosts returns the bytes that the hosts of SetHost have sent to each other.
+func (w *World) CountBytesBetweenHosts() int { return w.bytesBetweenHosts }
+
+func (w *World) recordHostTraffic(from, to string, byteCount int) {
+	if w.hosts[from] != "" && w.hosts[to] != "" {
+		w.bytesBetweenHosts += byteCount
+	}
+}
+
 // IsLocal implements stream.LocalityReporter.
 func (c *conn) IsLocal() bool { return c.isRing }
 

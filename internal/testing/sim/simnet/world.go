@@ -57,8 +57,10 @@ type World struct {
 	// processes holds the latest process of each address.
 	processes map[string]*Process
 	// hosts maps an address to its host, if SetHost has named one.
-	hosts   map[string]string
-	blocked map[direction]int
+	hosts map[string]string
+	// bytesBetweenHosts were written from one such host to another.
+	bytesBetweenHosts int
+	blocked           map[direction]int
 	// stalled holds the receivers whose next segment met a partition.
 	stalled []*conn
 	trace   *xxhash.Digest

@@ -1,0 +1,59 @@
+package link
+
+import (
+	"hash/fnv"
+	"iter"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// ChooseRelay places requester in the relay tree of a hot topic, so that the topic crosses the network once
+// per host. children are the sessions that this node feeds. It returns the child to which requester is
+// redirected, or nil if this node feeds it too.
+//
+// Only children on other hosts count toward fanOut. All nodes of one host take the same path down the
+// tree, where the later ones find the first.
+func (m *Manager) ChooseRelay(requester Session, children iter.Seq[Session], fanOut int) Session {
+	info := requester.GetInfo()
+	if info.SharesMachineWith(&m.config.Self) {
+		return nil
+	}
+	var best Session
+	var bestScore uint64
+	remoteCount := 0
+	for child := range children {
+		if child.IsClosed() || child.GetInfo().SharesMachineWith(&m.config.Self) {
+			continue
+		}
+		remoteCount++
+		if !CanRelay(child, requester) {
+			continue
+		}
+		if info.SharesMachineWith(child.GetInfo()) {
+			return child
+		}
+		if score := scoreRelay(info, child.GetInfo().ID); best == nil || score > bestScore {
+			best, bestScore = child, score
+		}
+	}
+	if remoteCount < fanOut {
+		return nil
+	}
+	return best
+}
+
+// CanRelay reports whether the node of relay can feed that of child. In protocol 2, a node with the broker
+// role cannot, because its broker tier takes the only frame that opens a feed.
+func CanRelay(relay, child Session) bool {
+	isCurrent := min(relay.GetVersion(), child.GetVersion()) >= wire.PeerProtocolVersion
+	return isCurrent || !relay.GetInfo().Roles.Has(wire.RoleBroker)
+}
+
+// scoreRelay is a rendezvous hash, so that another child changes the choice for few hosts.
+func scoreRelay(requester *wire.NodeInfo, relay wire.NodeID) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(requester.Machine))
+	const multiplier = 0x9e3779b97f4a7c15
+	score := (hash.Sum64() ^ uint64(relay)*multiplier) * multiplier
+	return (score ^ score>>32) * multiplier
+}
