@@ -29,6 +29,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newStatusCommand(),
 		newTopicCommand(),
 		newTopCommand(),
+		newClientsCommand(),
 		newUsageCommand(),
 		newPurgeCommand(),
 		newPlacementCommand(),
@@ -42,6 +43,10 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 	addCommandGroup(root, "Secure a cluster:", []*cobra.Command{
 		newCredentialsCommand(),
 		newTokenCommand(),
+		newDisconnectCommand(),
+		newBanCommand(),
+		newUnbanCommand(),
+		newBansCommand(),
 	})
 	addCommandGroup(root, "Check the guarantees:", []*cobra.Command{
 		newDemoCommand(),

@@ -89,7 +89,7 @@ func New(dependencies Dependencies, config Config) *Gateway {
 	config = config.applyDefaults()
 	g := &Gateway{
 		Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate),
-		mover: mover{isolatedAt: stream.Never}, accounts: make(map[string]*account), overload: fairQueue{publishWindow: newPublishWindow()},
+		mover: mover{isolatedAt: stream.Never}, accounts: make(map[string]*account),
 	}
 	g.memory.cursors.Capacity = maxCursorCount
 	g.SetMemoryLimit(config.MemoryLimitBytes)

@@ -13,6 +13,8 @@ const (
 	turnCost = 64
 	// A principal is light while it is less than burstCost ahead of the waiting ones.
 	burstCost = 32
+	// maxTurnInterval is the longest time without any turn.
+	maxTurnInterval = 50 * time.Millisecond
 	// reportedOverloadDuration keeps a burst, which is only smoothed, out of the node's problems.
 	reportedOverloadDuration = time.Second
 )
@@ -30,12 +32,9 @@ type fairQueue struct {
 	// virtualNow is the serviceTag at which the latest turn began.
 	virtualNow virtualTime
 	// lightCost is what light principals may still publish in this round, even if the window is full.
-	lightCost  int64
-	wasLimited bool
-	// floorCost accrues at half the mean goodput and is spent by every publish. It grants turns that the window
-	// does not, so that a network that has become slow is not taken for a reason to stop publishing.
-	floorCost         float64
-	polledAt          time.Duration
+	lightCost         int64
+	wasLimited        bool
+	turnGrantedAt     time.Duration
 	overloadStartedAt time.Duration
 }
 
@@ -60,7 +59,6 @@ func (c *Client) admitDuringOverload(cost int64) bool {
 		return false
 	}
 	a.serviceTag += virtualTime(cost)
-	q.floorCost = max(q.floorCost-float64(cost), -float64(max(cost, turnCost)))
 	return true
 }
 
@@ -86,22 +84,20 @@ func (g *Gateway) controlOverload() time.Duration {
 		return stream.Never
 	}
 	q, flight, now := &g.overload, g.Ingress.GetFlight(), g.Clock.Now
-	if now >= q.roundEndsAt {
+	if now-q.roundStartedAt >= roundDuration {
 		if !q.isOverloaded {
 			q.overloadStartedAt = now
 		}
 		q.finishRound(g.Clock, flight, q.wasLimited)
-		q.wasLimited, q.lightCost = q.hasWaitingClients(), q.limitCost
+		q.wasLimited, q.lightCost = q.hasWaitingClients(), q.getRoundCost()
 	}
 	if !q.hasWaitingClients() {
-		q.polledAt = now
 		return stream.Never
 	}
-	q.floorCost = min(q.floorCost+q.goodput/2*(now-q.polledAt).Seconds(), clientsPerPoll*turnCost)
-	q.polledAt = now
-	availableCost := max(q.getLimit()-flight.PendingCost, int64(q.floorCost))
-	if availableCost <= 0 && flight.PendingCost == 0 {
-		availableCost = 1
+	availableCost := q.getLimit() - flight.PendingCost
+	// A window full of publishes to a failed shard gives no sample, without which it would never grow.
+	if now-q.turnGrantedAt >= maxTurnInterval {
+		availableCost = max(availableCost, 1)
 	}
 	for budget := clientsPerPoll; budget > 0 && availableCost > 0 && q.hasWaitingClients(); budget-- {
 		serviceTag := q.waiting.GetDeadline()
@@ -110,6 +106,7 @@ func (g *Gateway) controlOverload() time.Duration {
 			continue
 		}
 		q.virtualNow = max(q.virtualNow, serviceTag)
+		q.turnGrantedAt = now
 		availableCost -= turnCost
 		c.remainingTurnCost = turnCost
 		c.resumeReads(pausedForTurn)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,111 +11,145 @@ import (
 
 // Costs are in the unit of ingress.ComputeCost. journal/overload.md has the measurements behind these values.
 const (
-	// The target latency exceeds the base latency by half, and by at least minQueueingDelay.
-	minQueueingDelay = 2 * time.Millisecond
-	// Overload begins once the latency has been above its target for overloadDelay, with at least
+	roundDuration = 4 * time.Millisecond
+	// Overload begins once the latency has exceeded overloadLatency for overloadDelay, with at least
 	// minOverloadCost unanswered. It ends when no client has had to wait for recoveryDelay.
+	overloadLatency = 10 * time.Millisecond
 	overloadDelay   = 50 * time.Millisecond
 	minOverloadCost = 2048
 	recoveryDelay   = 500 * time.Millisecond
 
-	minWindowCost    = 128
-	minRoundDuration = 4 * time.Millisecond
-	// minBasePeriod is the shortest time between two measurements of the base latency during overload.
-	minBasePeriod = time.Second
-	// goodputHorizon is the time constant of the mean goodput.
-	goodputHorizon = time.Second
+	minWindowCost = 128
+	// Below harmlessLatency, a full window grows in each round.
+	harmlessLatency = 2 * time.Millisecond
+	// latencyPrice is the added latency that doubling the goodput would be worth, so 1% is worth 2 ms.
+	latencyPrice = 140 * time.Millisecond
+	// The window of a high phase is phaseRatio times that of a low one.
+	phaseRatio       = 1.5
+	minPhaseDuration = 50 * time.Millisecond
 )
 
-// publishWindow detects overload by the queueing delay of publishes, and then limits the unanswered ones so
-// that the queue stays in the heavy clients and not in the cluster. It has no effect at other times.
+// publishWindow detects overload by the latency of publishes, and then limits the unanswered ones, so that the
+// queue stays in the heavy clients and not in the cluster. It has no effect at other times. The latency of a
+// round is the median, so a shard that fails over is not overload.
 //
-// It works in rounds of one round trip. The latency of a round is the median, so a shard that fails over is
-// not overload. The base latency is the lowest of the last one or two periods.
+// No fixed latency is the right target: a network can be slow without any queue, and a busy broker gets more
+// efficient with larger batches. So the window alternates between a low and a high phase, and moves towards the
+// better one. The phases follow the wall clock, because a gateway that tried a larger window alone would gain
+// the other gateways' share, and take that for capacity.
 type publishWindow struct {
 	isOverloaded bool
-	// limitCost is the window. It is a quarter of that while isProbing.
-	limitCost int64
-	isProbing bool
+	// centerCost is the geometric mean of the two phases' windows.
+	centerCost float64
 
-	roundStartedAt, roundEndsAt time.Duration
-	// acknowledgedCost is ingress's total at the start of the round.
+	roundStartedAt time.Duration
+	// acknowledgedCost is ingress's total at roundStartedAt, and latency that of the last round with a sample.
 	acknowledgedCost int64
-	// goodput is the mean acknowledged cost per second.
-	goodput float64
-
-	baseLatency, previousBaseLatency time.Duration
-	periodStart                      time.Duration
-	// timelyAt is the end of the last round that met its target, and limitedAt of the last with a waiting client.
+	latency          time.Duration
+	// meanGoodput is the acknowledged cost per second.
+	meanGoodput float64
+	// timelyAt is the end of the last round without a sign of overload, and limitedAt of the last with a waiting client.
 	timelyAt, limitedAt time.Duration
+
+	phase, previousPhase phase
 }
 
-func newPublishWindow() publishWindow {
-	return publishWindow{baseLatency: stream.Never, previousBaseLatency: stream.Never}
+// phase has the measurements of the rounds whose results were sent with the phase's window.
+type phase struct {
+	isHigh           bool
+	measuredFrom     time.Duration
+	endsAt           time.Duration
+	duration         time.Duration
+	acknowledgedCost int64
+	// latencyProduct is the sum of each round's latency times its acknowledged cost.
+	latencyProduct float64
 }
 
+func (p *phase) getGoodput() float64 { return float64(p.acknowledgedCost) / p.duration.Seconds() }
+
+func (p *phase) getLatency() float64 { return p.latencyProduct / float64(p.acknowledgedCost) }
+
+// getLimit returns the cost that may be unanswered.
 func (w *publishWindow) getLimit() int64 {
-	if w.isProbing {
-		return w.limitCost / 4
+	if w.phase.isHigh {
+		return int64(w.centerCost * math.Sqrt(phaseRatio))
 	}
-	return w.limitCost
+	return int64(w.centerCost / math.Sqrt(phaseRatio))
 }
 
-// getTarget must not be called before the first sample.
-func (w *publishWindow) getTarget() time.Duration {
-	base := min(w.baseLatency, w.previousBaseLatency)
-	return base + max(base/2, minQueueingDelay)
+// getRoundCost returns what the window lets through in one round.
+func (w *publishWindow) getRoundCost() int64 {
+	return max(int64(w.centerCost*float64(roundDuration)/float64(max(w.latency, roundDuration))), minWindowCost)
 }
 
-// finishRound adapts the window. wasLimited means that a client has waited during the round.
+// finishRound takes the flight's samples. wasLimited means that a client has waited during the round.
 func (w *publishWindow) finishRound(clock *stream.Clock, flight *ingress.Flight, wasLimited bool) {
-	now, elapsed := clock.Now, clock.Now-w.roundStartedAt
-	w.goodput += (float64(flight.AcknowledgedCost-w.acknowledgedCost) - w.goodput*elapsed.Seconds()) / max(goodputHorizon, elapsed).Seconds()
-	w.roundStartedAt, w.roundEndsAt, w.acknowledgedCost = now, now+minRoundDuration, flight.AcknowledgedCost
+	now, startedAt, cost := clock.Now, w.roundStartedAt, flight.AcknowledgedCost-w.acknowledgedCost
+	w.roundStartedAt, w.acknowledgedCost = now, flight.AcknowledgedCost
+	hasSample := len(flight.Latencies) > 0
+	if hasSample {
+		slices.Sort(flight.Latencies)
+		w.latency = flight.Latencies[len(flight.Latencies)/2]
+		flight.Latencies = flight.Latencies[:0]
+	}
+	const horizonsPerLatency = 32
+	horizon := max(time.Second, horizonsPerLatency*w.latency, now-startedAt)
+	w.meanGoodput += (float64(cost) - w.meanGoodput*(now-startedAt).Seconds()) / horizon.Seconds()
 	if wasLimited {
 		w.limitedAt = now
 	}
-	w.isOverloaded = w.isOverloaded && now-w.limitedAt < recoveryDelay
-	if len(flight.Latencies) == 0 {
-		if flight.PendingCost < minOverloadCost {
-			w.timelyAt = now
-		}
-		w.isProbing = false
+	if !w.isOverloaded || now-w.limitedAt >= recoveryDelay {
+		w.detectOverload(clock, flight, hasSample)
 		return
 	}
-	slices.Sort(flight.Latencies)
-	latency := flight.Latencies[len(flight.Latencies)/2]
-	flight.Latencies = flight.Latencies[:0]
-	w.baseLatency = min(w.baseLatency, latency)
-	target := w.getTarget()
-	w.roundEndsAt = now + max(min(latency, target), minRoundDuration)
-
-	switch {
-	case w.isProbing:
-	case w.isOverloaded:
-		if latency > target || wasLimited {
-			factor := min(max(float64(target)/float64(latency), 0.5), 2)
-			w.limitCost = max(int64(float64(w.limitCost)*(1+factor)/2), minWindowCost)
-		}
-	case latency <= target || flight.PendingCost < minOverloadCost:
-		w.timelyAt = now
-	case now-w.timelyAt >= overloadDelay:
-		w.isOverloaded, w.limitedAt = true, now
-		w.limitCost = max(int64(float64(flight.PendingCost)*float64(target)/float64(latency)), minWindowCost)
+	if hasSample && wasLimited && w.latency < harmlessLatency {
+		w.centerCost *= 1.25
 	}
-	w.advancePeriod(clock, latency)
+	if startedAt >= w.phase.measuredFrom {
+		w.phase.duration += now - startedAt
+		w.phase.acknowledgedCost += cost
+		w.phase.latencyProduct += float64(cost) * float64(w.latency)
+	}
+	if now >= w.phase.endsAt {
+		w.comparePhases()
+		w.startPhase(clock)
+	}
 }
 
-// advancePeriod shrinks the window at the start of each period, so that the base latency includes no standing
-// queue. The periods follow the wall clock, because the queue only empties if all gateways do so at once.
-func (w *publishWindow) advancePeriod(clock *stream.Clock, latency time.Duration) {
-	const periodsPerTarget = 16
-	wallTime, target, period := time.Duration(clock.UnixMicro)*time.Microsecond, w.getTarget(), minBasePeriod
-	for period < periodsPerTarget*target {
-		period *= 2
+func (w *publishWindow) detectOverload(clock *stream.Clock, flight *ingress.Flight, hasSample bool) {
+	now := clock.Now
+	if w.isOverloaded || w.latency <= overloadLatency || flight.PendingCost < minOverloadCost {
+		w.isOverloaded, w.timelyAt = false, now
+	} else if hasSample && now-w.timelyAt >= overloadDelay {
+		w.isOverloaded, w.limitedAt, w.phase = true, now, phase{}
+		w.centerCost = float64(flight.PendingCost) * float64(overloadLatency) / float64(w.latency)
+		w.startPhase(clock)
 	}
-	if start := wallTime.Truncate(period); start != w.periodStart {
-		w.periodStart, w.previousBaseLatency, w.baseLatency = start, w.baseLatency, latency
+}
+
+// comparePhases moves the window by the gradient of ln(goodput) - latency/latencyPrice.
+func (w *publishWindow) comparePhases() {
+	low, high := &w.previousPhase, &w.phase
+	if low.isHigh {
+		low, high = high, low
 	}
-	w.isProbing = w.isOverloaded && wallTime-w.periodStart < 2*(target+minRoundDuration)
+	if low.isHigh == high.isHigh || low.acknowledgedCost == 0 || high.acknowledgedCost == 0 {
+		return
+	}
+	gain := math.Log(high.getGoodput()/low.getGoodput()) - (high.getLatency()-low.getLatency())/float64(latencyPrice)
+	const maxStep = 0.3
+	// The constant slowly evens out the windows of gateways that began at different times.
+	w.centerCost = w.centerCost*math.Exp(min(max(gain, -maxStep), maxStep)) + 4
+}
+
+func (w *publishWindow) startPhase(clock *stream.Clock) {
+	// Where the network has become slow, no window shortens the latency, and this keeps half of the goodput.
+	w.centerCost = max(w.centerCost, w.meanGoodput/2*w.latency.Seconds(), minWindowCost)
+	const latenciesPerPhase = 3
+	wallTime, duration := time.Duration(clock.UnixMicro)*time.Microsecond, minPhaseDuration
+	for duration < latenciesPerPhase*w.latency {
+		duration *= 2
+	}
+	w.previousPhase = w.phase
+	w.phase = phase{isHigh: wallTime/duration%2 == 1, measuredFrom: clock.Now + w.latency, endsAt: clock.Now + duration - wallTime%duration}
 }

@@ -95,6 +95,8 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(eventloop.ServiceTelemetry)}
 	storage, peerHandler := n.newStorage(topology), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems)
 	storage.AddPeerRoutes(peerHandler)
+	clients := n.newClients(topology)
+	clients.AddPeerRoutes(peerHandler)
 	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), peerHandler)
 	if n.adminListener == nil {
 		return
@@ -102,7 +104,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	registry := n.newMetricRegistry()
 	registry.MustRegister(credentialCollector{n})
 	config := admin.Config{
-		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage,
+		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage, Clients: clients,
 		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
 	}
 	listener := n.adminListener

@@ -153,6 +153,10 @@ func (w metricWriter) writeGatewayMetrics(s *statistics) {
 	w.writeCounter("connection_failures_total", help, float64(s.loop.HandshakeFailureCount), "reason", "handshake")
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.RejectedCount), "reason", "protocol_or_token")
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.TimeoutCount), "reason", "timeout")
+	w.writeCounter("connection_failures_total", help, float64(s.gateway.EvictedCount), "reason", "memory_limit")
+	w.writeGauge("gateway_memory_bytes", "Memory of the clients' connections, subscriptions and buffers.", float64(s.gateway.MemoryBytes))
+	w.writeGauge("gateway_memory_limit_bytes", "The clients' part of --memory-limit.", float64(s.gateway.ClientLimitBytes))
+	w.writeCounter("throttled_publishers_total", "Times that a heavy publisher had to wait because the cluster is overloaded.", float64(s.gateway.ThrottledCount))
 	w.writeGauge("leaderless_shards", "Shards whose leader this gateway does not reach.", float64(s.routes.LeaderlessShardCount))
 	for status, reason := range statusLabels {
 		count := float64(s.countAnswers(status))

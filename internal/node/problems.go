@@ -23,6 +23,9 @@ func (n *node) listOwnProblems() []string {
 		if e.Broker != nil {
 			tierProblems = e.Broker.ListProblems()
 		}
+		if e.Gateway != nil {
+			tierProblems = append(tierProblems, e.Gateway.ListProblems()...)
+		}
 	})
 	if err != nil {
 		return problems

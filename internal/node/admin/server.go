@@ -46,6 +46,8 @@ type Config struct {
 	ListProblems func(ctx context.Context) ([]string, error)
 	// Storage, if set, serves UsagePath and PurgePath.
 	Storage *Storage
+	// Clients, if set, serves ClientsPath and DisconnectPath.
+	Clients *Clients
 	// ClusterAPI serves /v1/cluster/.
 	ClusterAPI http.Handler
 	// CheckToken verifies an admin token. If it is nil, no call needs one.
@@ -62,6 +64,9 @@ func NewHandler(config Config) http.Handler {
 	protected.Handle("GET "+ProblemsPath, newJSONHandler(config.ListProblems))
 	if config.Storage != nil {
 		config.Storage.addAdminRoutes(protected)
+	}
+	if config.Clients != nil {
+		config.Clients.addAdminRoutes(protected)
 	}
 	protected.Handle("/v1/cluster/", config.ClusterAPI)
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)

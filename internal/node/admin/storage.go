@@ -78,7 +78,7 @@ func callBrokers[Response any](ctx context.Context, s *Storage, path string, req
 		}
 		calls.Go(func() {
 			var response Response
-			if callBroker(ctx, client, "http://"+node.Address+path, body, &response) {
+			if callNode(ctx, client, "http://"+node.Address+path, body, &response) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				responses = append(responses, response)
@@ -89,7 +89,7 @@ func callBrokers[Response any](ctx context.Context, s *Storage, path string, req
 	return responses, health.ShardCount, nil
 }
 
-func callBroker(ctx context.Context, client *http.Client, url string, body []byte, response any) (isAnswered bool) {
+func callNode(ctx context.Context, client *http.Client, url string, body []byte, response any) (isAnswered bool) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return false

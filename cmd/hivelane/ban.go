@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func newBanCommand() *cobra.Command {
+	return addBanAction(http.MethodPut, &cobra.Command{
+		Use:   "ban SUBJECT",
+		Short: "Close and refuse all connections of a token's subject",
+		Long: `Close the connections of a token's subject on all gateways and refuse new ones, whatever token they have.
+
+The ban is stored in the catalog and lasts until 'hivelane unban'. It needs a cluster with credentials, since
+clients have no subject otherwise.`,
+		Example: "  hivelane ban driver-7",
+	})
+}
+
+func newUnbanCommand() *cobra.Command {
+	return addBanAction(http.MethodDelete, &cobra.Command{Use: "unban SUBJECT", Short: "End the ban of a subject"})
+}
+
+func addBanAction(method string, command *cobra.Command) *cobra.Command {
+	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := wire.ValidateSubject(arguments[0]); err != nil {
+			return usageError{err}
+		}
+		var response catalog.BanResponse
+		if err := adminFlags.call(command.Context(), method, catalog.BansPath+"?subject="+url.QueryEscape(arguments[0]), nil, &response); err != nil {
+			return explainOutdatedNode(err)
+		}
+		if *asJSON {
+			return printJSON(command.OutOrStdout(), response)
+		}
+		var outcome string
+		switch {
+		case response.Banned && response.Changed:
+			outcome = "is banned"
+		case response.Banned:
+			outcome = "was banned already"
+		case response.Changed:
+			outcome = "is no longer banned"
+		default:
+			outcome = "was not banned"
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Subject %q %s.\n", response.Subject, outcome)
+		return err
+	}
+	return command
+}
+
+func newBansCommand() *cobra.Command {
+	command := &cobra.Command{Use: "bans", Short: "List the banned subjects", Args: cobra.NoArgs}
+	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		var bans control.BanList
+		if err := adminFlags.call(command.Context(), http.MethodGet, catalog.BansPath, nil, &bans); err != nil {
+			return explainOutdatedNode(err)
+		}
+		for _, subject := range bans.Subjects {
+			if *asJSON {
+				err = printJSON(command.OutOrStdout(), map[string]string{"subject": subject})
+			} else {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%q\n", subject)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return command
+}

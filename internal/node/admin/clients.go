@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// ClientsPath answers a POST of ClientsRequest with a ClientList.
+	ClientsPath = "/v1/clients"
+	// DisconnectPath answers a POST of DisconnectRequest with a ClientList that counts the closed connections.
+	DisconnectPath = "/v1/disconnect"
+	// MaxListedClientCount limits ClientsRequest.Limit.
+	MaxListedClientCount = 10_000
+
+	// clientsTimeout is how long a paused gateway delays an answer.
+	clientsTimeout = 3 * time.Second
+)
+
+// ClientsRequest selects the Limit largest connections of Subject, or of all subjects if that is empty.
+type ClientsRequest struct {
+	Subject string `json:"subject,omitempty"`
+	Limit   int    `json:"limit"`
+}
+
+// Validate checks the range of Limit.
+func (r ClientsRequest) Validate() error {
+	if r.Limit < 1 || r.Limit > MaxListedClientCount {
+		return fmt.Errorf("limit is %d, expected 1 to %d", r.Limit, MaxListedClientCount)
+	}
+	return nil
+}
+
+// DisconnectRequest names a subject or, in a cluster without tokens, a client.
+type DisconnectRequest struct {
+	Subject string `json:"subject"`
+}
+
+// Validate checks Subject.
+func (r DisconnectRequest) Validate() error { return wire.ValidateSubject(r.Subject) }
+
+// ClientList is the answer of one gateway, or of all.
+type ClientList struct {
+	// ConnectionCount counts the selected connections, listed or not.
+	ConnectionCount int                  `json:"connection_count"`
+	Clients         []gateway.ClientInfo `json:"clients,omitempty"`
+	// UnansweredGateways are unreachable or run the previous release.
+	UnansweredGateways []string `json:"unanswered_gateways,omitempty"`
+}
+
+// Clients lists and closes client connections. Any node answers for the cluster by asking each gateway.
+type Clients struct {
+	Topology Topology
+	// List and Disconnect act on this node's connections.
+	List       func(ctx context.Context, request ClientsRequest) (*ClientList, error)
+	Disconnect func(ctx context.Context, request DisconnectRequest) (*ClientList, error)
+}
+
+// AddPeerRoutes serves the other nodes.
+func (c *Clients) AddPeerRoutes(mux *http.ServeMux) {
+	mux.Handle("POST "+ClientsPath, newRequestHandler(c.List))
+	mux.Handle("POST "+DisconnectPath, newRequestHandler(c.Disconnect))
+}
+
+func (c *Clients) addAdminRoutes(mux *http.ServeMux) {
+	mux.Handle("POST "+ClientsPath, newRequestHandler(func(ctx context.Context, request ClientsRequest) (*ClientList, error) {
+		return c.callGateways(ctx, ClientsPath, request, request.Limit)
+	}))
+	mux.Handle("POST "+DisconnectPath, newRequestHandler(func(ctx context.Context, request DisconnectRequest) (*ClientList, error) {
+		return c.callGateways(ctx, DisconnectPath, request, 0)
+	}))
+}
+
+// callGateways merges the gateways' answers, and keeps the first maxCount clients.
+func (c *Clients) callGateways(ctx context.Context, path string, request any, maxCount int) (*ClientList, error) {
+	_, nodes, err := c.Topology.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, fmt.Errorf("encode the request for %s: %w", path, err)
+	}
+	client := c.Topology.newClient(clientsTimeout)
+	defer client.CloseIdleConnections()
+	merged := new(ClientList)
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		if slices.Equal(node.Roles, wire.RoleBroker.ListNames()) {
+			continue
+		}
+		calls.Go(func() {
+			// The previous release answers every path with its Activity, which has this field.
+			answer := struct {
+				ClientList
+				CPUCores *float64 `json:"cpu_cores"`
+			}{}
+			isAnswered := callNode(ctx, client, "http://"+node.Address+path, body, &answer) && answer.CPUCores == nil
+			mutex.Lock()
+			defer mutex.Unlock()
+			if !isAnswered {
+				merged.UnansweredGateways = append(merged.UnansweredGateways, node.Name)
+				return
+			}
+			merged.ConnectionCount += answer.ConnectionCount
+			merged.Clients = append(merged.Clients, answer.Clients...)
+			slices.SortStableFunc(merged.Clients, gateway.CompareClients)
+			merged.Clients = merged.Clients[:min(len(merged.Clients), maxCount)]
+		})
+	}
+	calls.Wait()
+	slices.Sort(merged.UnansweredGateways)
+	return merged, nil
+}
