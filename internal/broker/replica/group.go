@@ -161,6 +161,7 @@ func (g *Group) BuildReport() assignment.ReplicaReport {
 	}
 	if g.role == roleLeader {
 		report.Converged = g.isConfigurationCommitted() && !latest.isJoint()
+		report.KeepsLeadership = g.arePreferredMembersRecovering()
 		report.InSync = shareList(g.reported.InSync, g.selectMembers(g.set.memberIDs[:0], (*follower).isCaughtUp))
 	}
 	g.reported = report

@@ -94,6 +94,12 @@ func (g *Group) hasSettled(f *follower) bool {
 	return f.bypassedUntil == 0 && !f.link.IsRecovering() && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node)
 }
 
+// arePreferredMembersRecovering reports whether this leader has preferred members, and all of them were slow recently.
+func (g *Group) arePreferredMembersRecovering() bool {
+	preferred := g.leadership.followers[:g.countPreferredMembers()]
+	return len(preferred) > 0 && !slices.ContainsFunc(preferred, func(f *follower) bool { return f.link == nil || !f.link.IsRecovering() })
+}
+
 // countPreferredMembers returns the number of the target's members that come before this one.
 func (g *Group) countPreferredMembers() int {
 	if index := slices.Index(g.record.Target, g.self); index >= 0 {

@@ -41,7 +41,8 @@ func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
 	}
 	health.isFullyReplicated = health.isAvailable && countMatches(leader.Voters, isComplete) >= v.state.Cluster.ReplicaCount &&
 		countMatches(leader.OldVoters, isComplete) == len(leader.OldVoters)
-	health.isMoving = !isConverged(shard, leader) || len(shard.Members) > len(shard.Target) || leader.Member != shard.Target[0].ID
+	isLeaderMoving := leader.Member != shard.Target[0].ID && !leader.KeepsLeadership
+	health.isMoving = !isConverged(shard, leader) || len(shard.Members) > len(shard.Target) || isLeaderMoving
 	return health
 }
 

@@ -26,7 +26,8 @@ type Status struct {
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
 	// UnavailableShardCount counts the shards that refuse publishes.
 	UnavailableShardCount int `json:"unavailable_shard_count"`
-	// MovingShardCount counts the shards whose members or leader differ from the placement.
+	// MovingShardCount counts the shards whose members or leader differ from the placement, except for a leader
+	// that stands in for a quarantined broker.
 	MovingShardCount int           `json:"moving_shard_count"`
 	Catalog          CatalogStatus `json:"catalog"`
 	// FinalizedVersion is the peer protocol version whose formats the cluster uses. It is 0 if the

@@ -197,12 +197,17 @@ func (c *catalog) declareLost() {
 }
 
 // isSettled reports whether the controller has nothing left to do, and the brokers' true state agrees.
+// Unlike Status.Settled, it also waits for the leaderships to return after a quarantine.
 func (c *catalog) isSettled() bool {
 	if c.controller == nil || !c.controller.BuildStatus(c.sim.world.Now(), c.state).Settled {
 		return false
 	}
 	for id := range c.state.Shards {
-		if !c.oracle.isRepaired(wire.ShardID(id)) {
+		keepsLeadership := false
+		c.sim.visitReplicas(wire.ShardID(id), func(_ *node, replica *assignment.ReplicaReport) {
+			keepsLeadership = keepsLeadership || replica.KeepsLeadership
+		})
+		if keepsLeadership || !c.oracle.isRepaired(wire.ShardID(id)) {
 			return false
 		}
 	}

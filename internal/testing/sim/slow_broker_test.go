@@ -146,6 +146,21 @@ func TestLeadershipReturnsAfterAQuarantineThatDoubles(t *testing.T) {
 	})
 }
 
+// `hivelane status --wait` must not block a rolling restart for the quarantine of a host that has recovered.
+func TestStatusIsSettledDuringAQuarantine(t *testing.T) {
+	testScenario(t, enforcePauseLimit, func(s *Simulation) {
+		leader := s.findLeader(0)
+		undo := s.startBottleneck(leader, bottleneck{delay: 200 * time.Millisecond})
+		s.runFor(2 * time.Second)
+		undo()
+		s.runFor(5 * time.Second)
+		status := s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state)
+		if isReplaced := s.findLeader(0) != leader; !isReplaced || !status.Settled {
+			s.abortf("isReplaced=%t and Settled=%t during the quarantine, expected both", isReplaced, status.Settled)
+		}
+	})
+}
+
 func TestSecondSlowBrokerReplacesARecoveredOneInTheQuarantine(t *testing.T) {
 	testScenario(t, configureSlowBroker, func(s *Simulation) {
 		s.startEvenLoad()
