@@ -25,6 +25,8 @@ type Link interface {
 	IsQuarantined() bool
 	// IsRecovering reports whether the broker was quarantined too recently to take leaderships back.
 	IsRecovering() bool
+	// Quarantine adopts the verdict of other nodes that the broker is slow. It takes effect after it returns.
+	Quarantine()
 }
 
 // FrameTypes lists the frames that Set.HandleFrame takes.

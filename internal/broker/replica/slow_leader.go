@@ -13,7 +13,8 @@ import (
 // agree before the term changes, and a member whose own links are slow disturbs nobody.
 //
 // A network that shares a cap fairly delays only a leader's heaviest links, so the other voters can find it fast.
-// They then accept a gateway's report as the second opinion.
+// They then accept a gateway's report as the second opinion, and quarantine the leader too: its successor would
+// otherwise keep it in a chain, and return the leadership to it.
 
 // challenge is a pre-vote without a log position. The leader still extends the logs, so only the vote in the
 // next term compares them. A member of peer protocol 2 refuses it, as it would any candidate with an empty log.
@@ -60,15 +61,21 @@ func (g *Group) scheduleChallenge() {
 	g.set.reschedule(g, g.set.clock.Now+interval/2+time.Duration(g.set.random.Int64N(int64(interval/2))))
 }
 
+// isChallengeConfirmed reports whether a gateway shares a challenger's opinion of the leader. If the challenger is
+// reported too, the path between their two hosts may be the cause, and they would replace each other forever.
+func (g *Group) isChallengeConfirmed(request *ballot) bool {
+	reported := g.set.reportedNodes
+	return request.VoteRequest == challenge && slices.Contains(reported, g.leader.Node) && !slices.Contains(reported, request.candidate.Node)
+}
+
 // supportsReplacement reports whether this follower grants a pre-vote although it has a leader.
 func (g *Group) supportsReplacement(request *ballot) bool {
 	leader, candidate := g.following.leaderLink, g.set.links[request.candidate.Node]
 	if request.term != g.term || candidate == nil || candidate.IsSuspected() {
 		return false
 	}
-	// If the candidate is reported too, the path between their two hosts may be the cause, and they would replace each other forever.
-	reported := g.set.reportedNodes
-	if request.VoteRequest == challenge && slices.Contains(reported, g.leader.Node) && !slices.Contains(reported, request.candidate.Node) {
+	if g.isChallengeConfirmed(request) {
+		leader.Quarantine()
 		return true
 	}
 	if !leader.IsSuspected() || candidate.IsQuarantined() {

@@ -74,7 +74,8 @@ type host struct {
 	largeFrameUntil time.Duration
 	// The host is quarantined when slowTime reaches confirmationDelay.
 	slowTime, confirmationDelay, suspectedUntil time.Duration
-	isQuarantined                               bool
+	// isConfirmedByOthers is set from Peer.Quarantine to the next tick.
+	isConfirmedByOthers, isQuarantined bool
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
 }
@@ -126,6 +127,13 @@ func (p *Peer) IsRecovering() bool {
 	return p.liveness.host != nil && p.clock.Now < p.liveness.host.quarantinedUntil
 }
 
+// Quarantine implements Session.
+func (p *Peer) Quarantine() {
+	if h := p.liveness.host; h != nil && !h.isQuarantined {
+		h.slowTime, h.isConfirmedByOthers = h.confirmationDelay, true
+	}
+}
+
 // ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
 func (m *Manager) ObserveQuarantine(observer func()) {
 	m.hostTable.observers = append(m.hostTable.observers, observer)
@@ -150,7 +158,9 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	median, medianBytes := m.measureHosts(tickInterval)
 	for _, h := range table.hosts {
-		if h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !h.isSaturated(now, medianBytes) {
+		isSlow := h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !h.isSaturated(now, medianBytes)
+		if isSlow || h.isConfirmedByOthers {
+			h.isConfirmedByOthers = false
 			m.noteSlowHost(h, tickInterval, median)
 		} else {
 			h.slowTime = max(h.slowTime-tickInterval/recoveryDivisor, 0)
