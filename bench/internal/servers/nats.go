@@ -119,9 +119,9 @@ func (c *Cluster) formatNATSConfig(n *devcluster.Node, nodes []*devcluster.Node,
 		}
 		config += fmt.Sprintf("cluster {\n name: bench\n listen: %q\n compression: off\n routes: [%s]\n}\n", n.PeerAddress, strings.Join(routes, ", "))
 	}
-	// The MQTT listener keeps its sessions and its QoS 1 messages in JetStream.
+	// The MQTT listener keeps its sessions and its QoS 1 messages in JetStream, with a consumer per subscription.
 	if isJetStream || n.MQTTAddress != "" {
-		config += fmt.Sprintf("jetstream {\n store_dir: %q\n}\n", n.DataDirectory)
+		config += fmt.Sprintf("jetstream {\n store_dir: %q\n limits { default_max_consumers: -1 }\n}\n", n.DataDirectory)
 	}
 	var tlsConfig string
 	if c.credentials != "" {
