@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,11 +17,14 @@ import (
 )
 
 const (
-	readBufferBytes = 64 << 10
+	readBufferBytes = 16 << 10
 	// maxQueuedBytes of output close a connection, which the audit then reports.
 	maxQueuedBytes = 64 << 20
-	// A loop does not sleep in epoll_wait, where a client would pay for waking it.
-	idleSleep = 50 * time.Microsecond
+	// A loop never sleeps in epoll_wait, where a client would pay for waking it. With minSpinningCoreCount cores
+	// it spins, as a pinned Hivelane node does, because a hypervisor can take long to wake a virtual CPU.
+	idleSleep            = 50 * time.Microsecond
+	minSpinningCoreCount = 4
+	lockAttemptsPerYield = 10_000
 )
 
 // loop serves a share of the connections.
@@ -41,7 +45,8 @@ type connection struct {
 	socket             host.PolledSocket
 	subscriptions      map[uint32]*topic
 	unconsumed, unsent []byte
-	hasFailed          bool
+	// mayHaveInput is true from an event until a read finds the socket empty.
+	mayHaveInput, isHungUp, hasFailed bool
 
 	hasQueued atomic.Bool
 	mutex     sync.Mutex // Guards queued.
@@ -66,8 +71,9 @@ func (l *loop) adoptSocket(accepted *net.TCPConn) error {
 }
 
 func (l *loop) run(ctx context.Context) {
+	canSpin := runtime.GOMAXPROCS(0) >= minSpinningCoreCount
 	for ctx.Err() == nil {
-		if !l.runIteration() {
+		if !l.runIteration() && !canSpin {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(idleSleep))), nil) // An interruption only ends the sleep early.
 		}
 	}
@@ -78,7 +84,13 @@ func (l *loop) runIteration() (isBusy bool) {
 	defer l.mutex.Unlock()
 	for _, event := range l.poller.TakeEvents() {
 		c := l.byDescriptor[event.Fd]
-		c.hasFailed, isBusy = l.readFrames(c) != nil || event.Events&unix.EPOLLRDHUP != 0, true
+		c.mayHaveInput, c.isHungUp = true, event.Events&unix.EPOLLRDHUP != 0
+	}
+	// One read per connection and iteration keeps a backlog of input from starving the writes.
+	for _, c := range l.connections {
+		if c.mayHaveInput {
+			c.hasFailed, isBusy = l.readFrames(c) != nil, true
+		}
 	}
 	l.connections = slices.DeleteFunc(l.connections, func(c *connection) bool {
 		if !c.hasFailed && (c.hasQueued.Load() || len(c.unsent) > 0) {
@@ -101,45 +113,42 @@ func (l *loop) closeConnection(c *connection) {
 }
 
 func (l *loop) readFrames(c *connection) error {
-	for {
-		byteCount, err := c.socket.Read(l.input[:])
-		if byteCount == 0 {
-			return err
+	byteCount, err := c.socket.Read(l.input[:])
+	c.mayHaveInput = byteCount == len(l.input) || c.isHungUp
+	data := l.input[:byteCount]
+	if len(c.unconsumed) > 0 {
+		data = append(c.unconsumed, data...)
+	}
+	for err == nil {
+		frameType, body, frameBytes, splitErr := wire.SplitFrame(data, wire.MaxClientBodyBytes)
+		if frameBytes == 0 {
+			c.unconsumed = append(c.unconsumed[:0], data...)
+			return splitErr
 		}
-		data := l.input[:byteCount]
-		if len(c.unconsumed) > 0 {
-			data = append(c.unconsumed, data...)
-		}
-		for {
-			frameType, body, frameBytes, err := wire.SplitFrame(data, wire.MaxClientBodyBytes)
-			if err == nil && frameBytes == 0 {
-				break
-			}
-			if err == nil {
-				err = l.handleFrame(c, frameType, body)
-			}
-			if err != nil {
-				return err
-			}
-			data = data[frameBytes:]
-		}
-		c.unconsumed = append(c.unconsumed[:0], data...)
-		if byteCount < len(l.input) {
-			return nil
+		data, err = data[frameBytes:], l.handleFrame(c, frameType, body)
+	}
+	return err
+}
+
+// lockWithoutSleeping is for the locks of the message path, which are held for less than a microsecond.
+func lockWithoutSleeping(mutex *sync.Mutex) {
+	for attemptCount := 1; !mutex.TryLock(); attemptCount++ {
+		if attemptCount%lockAttemptsPerYield == 0 {
+			runtime.Gosched()
 		}
 	}
 }
 
 // queueOutput may be called from any loop.
 func (c *connection) queueOutput(appendFrame func(buffer []byte) []byte) {
-	c.mutex.Lock()
+	lockWithoutSleeping(&c.mutex)
 	c.queued = appendFrame(c.queued)
 	c.hasQueued.Store(true)
 	c.mutex.Unlock()
 }
 
 func (c *connection) writeQueued() error {
-	c.mutex.Lock()
+	lockWithoutSleeping(&c.mutex)
 	if len(c.unsent) == 0 {
 		c.unsent, c.queued = c.queued, c.unsent
 		c.hasQueued.Store(false)

@@ -80,7 +80,7 @@ func Serve(ctx context.Context, listener *net.TCPListener) error {
 // lockTopic returns the topic with its shard locked.
 func (s *server) lockTopic(name []byte) *topic {
 	owner := &s.shards[maphash.Bytes(s.seed, name)%shardCount]
-	owner.mutex.Lock()
+	lockWithoutSleeping(&owner.mutex)
 	t := owner.topics[string(name)]
 	if t == nil {
 		if owner.topics == nil {
@@ -154,7 +154,7 @@ func (c *connection) unsubscribe(id uint32) {
 		return
 	}
 	delete(c.subscriptions, id)
-	t.shard.mutex.Lock()
+	lockWithoutSleeping(&t.shard.mutex)
 	defer t.shard.mutex.Unlock()
 	t.subscribers = slices.DeleteFunc(t.subscribers, func(s subscriber) bool { return s == subscriber{c, id} })
 }
