@@ -91,11 +91,14 @@ func (h *host) updateProvenBytes(now time.Duration) {
 	}
 }
 
-// isSaturated reports whether the host has far more traffic than the median host, and than it ever had while it
-// was fast. Another host might then be as slow with that load.
+// isSaturated reports whether the host's traffic explains a slow round trip, so that another host might be as slow
+// with it. The traffic must be far more than the host ever had while it was fast.
 func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
-	hasNewLoad := h.recentBytes > 2*h.provenBytes+slowFactor*medianBytes
-	return hasNewLoad && !h.isQuarantined && (h.recentBytes > minSaturatedBytes || now < h.largeFrameUntil)
+	newBytes := h.recentBytes - 2*h.provenBytes
+	isBusiest := newBytes > slowFactor*medianBytes && h.recentBytes > minSaturatedBytes
+	// The chains forward a large entry, so the median host has it too.
+	hasLargeFrame := newBytes > 0 && now < h.largeFrameUntil
+	return !h.isQuarantined && (isBusiest || hasLargeFrame)
 }
 
 type hostTable struct {
