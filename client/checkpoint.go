@@ -58,7 +58,9 @@ func (c *Conn) DeleteCheckpoint(ctx context.Context, filter, name string) error 
 	err := cmp.Or(filters.Validate(filter), wire.ValidateCheckpointName(name))
 	if err == nil {
 		err = repeatCheckpointWrite(ctx, func() error {
-			return c.writeCheckpoint(ctx, func(result chan error) error { return c.core.DeleteCheckpoint(filter, name, result) })
+			return c.writeCheckpoint(ctx, func(result chan error) error {
+				return c.core.WriteCheckpoint(filter, name, wire.DeletionCursors, result)
+			})
 		})
 	}
 	if err != nil {

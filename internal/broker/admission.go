@@ -16,7 +16,7 @@ const (
 	// The entries that a broker's leaders have appended and not applied may take 1/pendingDivisor of the
 	// memory limit. Each is also in the send queues and in the logs of the followers.
 	pendingDivisor          = 32
-	minPendingCapacityBytes = 8 << 20
+	minPendingCapacityBytes = 2 << 20
 )
 
 // refusal is the answer to a request that is not admitted. detail is valid until the next refusal.
@@ -33,11 +33,24 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if !pending.AdmitsAnyone(commandBytes) && !pending.Admits(s.pendingBytes, commandBytes) {
 		return refusal{status: wire.StatusBusy}
 	}
-	pool := s.findFullestPool()
-	if pool.AdmitsAnyone(commandBytes) {
-		return refusal{}
+	isPublish := kind == wire.CommandPublish
+	// The leaders of the other shards on these brokers may have as much pending, and a retained message is stored twice.
+	pool, unseenBytes := s.findFullestPool(), b.memory.pendingBytes*int64(2*b.cluster.ReplicaCount-1)
+	if !pool.AdmitsAnyone(unseenBytes + commandBytes) {
+		// In a broker that is full for good, a removal must not wait.
+		demand := s.state.EstimateDemand(command)
+		if refused := s.admitDemand(pool, demand, !isPublish); refused.status != wire.StatusAcknowledged || demand.ByteCount == 0 {
+			return refused
+		}
+		pool.Used += unseenBytes
+		if isPublish && !pool.Admits(s.estimateHeldBytes(demand.Principal), demand.ByteCount) {
+			return refusal{status: wire.StatusBusy}
+		}
 	}
-	return s.admitDemand(pool, s.state.EstimateDemand(command), kind != wire.CommandPublish)
+	if isPublish && b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*busyPercent {
+		return refusal{status: wire.StatusBusy}
+	}
+	return refusal{}
 }
 
 // admitSubscribe decides whether a feed may create its topic's record.
@@ -49,13 +62,17 @@ func (s *shard) admitSubscribe(request *wire.OpenFeed) refusal {
 	return s.admitDemand(s.findFullestPool(), demand, true)
 }
 
+func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
+	// Until the upgrade, most of what is stored is charged to the zero principal, as are sessions without tokens.
+	if !s.state.IsUpgraded() {
+		return 0
+	}
+	return s.broker.memory.ledger.Estimate(principal.Key)
+}
+
 func (s *shard) admitDemand(pool fairshare.Pool, demand topic.Demand, mayUseReserve bool) refusal {
 	b := s.broker
-	heldBytes := b.memory.ledger.Estimate(demand.Principal.Key)
-	if !s.state.IsUpgraded() {
-		// Until the upgrade, most of what is stored has no principal.
-		heldBytes = 0
-	}
+	heldBytes := s.estimateHeldBytes(demand.Principal)
 	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
 	if demand.ByteCount == 0 || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
 		return refusal{}

@@ -89,7 +89,7 @@ func (b *Broker) destroyShard(s *shard) {
 	s.failConfirmations(stream.Never)
 	b.shards[s.id] = nil
 	b.statistics.ReplicaCount--
-	b.memory.overheadBytes -= s.accountedBytes
+	s.accountMemory(0, 0)
 	s.addPendingBytes(-s.pendingBytes)
 }
 

@@ -12,6 +12,8 @@ const (
 	// The rest is reserved for entries in flight, control entries and the replicas of a failed broker.
 	refusalPercent = 80
 	resumePercent  = 78
+	// Transient memory comes from the reserve, and causes no refusal. From busyPercent on, publishes wait for it.
+	busyPercent = 96
 	// Backfill waits for expiry from backfillPercent on. If it took the whole reserve, the survivors of a
 	// crash in a full cluster would refuse new subscriptions and sessions too.
 	backfillPercent = 92
@@ -24,8 +26,9 @@ const (
 
 // memoryAccount tracks this broker's memory and the credit of its peers.
 type memoryAccount struct {
-	// overheadBytes is what the shards' tables and logs take besides their charges, as of each one's last sweep.
-	overheadBytes int64
+	// overheadBytes is what the shards' tables take besides their charges, and logBytes the capacity of their
+	// logs, as of each one's last sweep.
+	overheadBytes, logBytes int64
 	// pendingBytes is the size of the commands that this broker's leaders have appended and not applied.
 	pendingBytes int64
 	// readerBytes is the size of the feeds, the filter feeds and the confirmations.
@@ -52,7 +55,30 @@ type memoryAccount struct {
 // GetOwnMemoryBytes returns the memory of the broker tier alone.
 func (b *Broker) GetOwnMemoryBytes() int64 {
 	m := &b.memory
-	return b.pool.UsedBytes() + m.ledger.TableBytes + m.overheadBytes + m.pendingBytes + m.readerBytes + m.snapshotBytes + b.backlog.queuedBytes
+	return b.pool.UsedBytes() + m.ledger.TableBytes + m.overheadBytes + m.pendingBytes + m.readerBytes + b.getInFlightBytes()
+}
+
+func (b *Broker) getInFlightBytes() int64 {
+	return b.memory.logBytes + b.memory.snapshotBytes + b.backlog.queuedBytes
+}
+
+// getClientBytes returns what counts toward the clients' part of the limit. It leaves out the transient
+// memory: what is in flight, and the purged messages that are about to be erased.
+func (b *Broker) getClientBytes() int64 {
+	clientBytes := b.getMemoryBytes() - b.getInFlightBytes()
+	if len(b.erasure.waiting) > 0 {
+		chargedBytes := b.memory.ledger.GetTotal() - b.memory.ledger.TableBytes
+		clientBytes -= max(b.pool.UsedBytes()-chargedBytes, 0)
+	}
+	return clientBytes
+}
+
+// accountMemory replaces the shard's parts of overheadBytes and logBytes.
+func (s *shard) accountMemory(overheadBytes, logBytes int64) {
+	m := &s.broker.memory
+	m.overheadBytes += overheadBytes - s.overheadBytes
+	m.logBytes += logBytes - s.logBytes
+	s.overheadBytes, s.logBytes = overheadBytes, logBytes
 }
 
 // SetForeignMemoryBytes makes the memory of the node's other tiers count toward the limit.
@@ -76,7 +102,7 @@ func makeClientPool(limitBytes, usedBytes int64, isExhausted bool) fairshare.Poo
 }
 
 func (b *Broker) getClientPool() fairshare.Pool {
-	return makeClientPool(b.config.MemoryLimitBytes, b.getMemoryBytes(), b.memory.isExhausted)
+	return makeClientPool(b.config.MemoryLimitBytes, b.getClientBytes(), b.memory.isExhausted)
 }
 
 func isScarce(credit wire.Credit) bool { return credit.IsExhausted || credit.UsedBytes != 0 }
@@ -108,7 +134,7 @@ func (b *Broker) sendCredit(peer link.Session) {
 
 // selectAnnouncedBytes changes only in steps that matter to a threshold, since every broker is told.
 func (b *Broker) selectAnnouncedBytes() int64 {
-	pool, announcedBytes := makeClientPool(b.config.MemoryLimitBytes, b.getMemoryBytes(), false), b.memory.announcedBytes
+	pool, announcedBytes := makeClientPool(b.config.MemoryLimitBytes, b.getClientBytes(), false), b.memory.announcedBytes
 	// The margins announce the use before a threshold depends on it, and keep it from flapping.
 	marginBytes := pool.Capacity / 32
 	if announcedBytes != 0 {
@@ -129,7 +155,7 @@ func (b *Broker) updateCredit() {
 	if m.isExhausted {
 		thresholdPercent = resumePercent
 	}
-	isExhausted, announcedBytes := b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*thresholdPercent, b.selectAnnouncedBytes()
+	isExhausted, announcedBytes := b.getClientBytes() >= b.config.MemoryLimitBytes/100*thresholdPercent, b.selectAnnouncedBytes()
 	if isExhausted == m.isExhausted && announcedBytes == m.announcedBytes {
 		return
 	}

@@ -40,12 +40,12 @@ type shard struct {
 	sweepIndex int
 	// awaited holds the requests that wait for a touch to commit, in order of cookie.
 	awaited []*confirmation
-	// accountedBytes is the shard's part of memoryAccount.overheadBytes.
-	accountedBytes int64
-	isBackfilling  bool
-	isErasing      bool
-	purge          *purgeRequest
-	timeBound      logTimeBound
+	// overheadBytes and logBytes are the shard's parts of those in memoryAccount.
+	overheadBytes, logBytes int64
+	isBackfilling           bool
+	isErasing               bool
+	purge                   *purgeRequest
+	timeBound               logTimeBound
 	// upgradeTerm is the term in which this replica last appended a CommandUpgrade.
 	upgradeTerm uint64
 	// inheritanceTerm is the term in which this replica last started an inheritance.
@@ -145,6 +145,7 @@ func (s *shard) reconcile() {
 	s.updateTopicQuota()
 	s.updateRoute()
 	s.updateOffer()
+	s.requestErasure()
 	s.broker.requestBackfill(s)
 }
 

@@ -46,9 +46,7 @@ func (b *Broker) continueSweep() {
 
 func (s *shard) maintain() {
 	b := s.broker
-	usedBytes := s.state.MemoryBytes() - s.state.ChargedTableBytes() + int64(s.group.TrimLog())
-	b.memory.overheadBytes += usedBytes - s.accountedBytes
-	s.accountedBytes = usedBytes
+	s.accountMemory(s.state.MemoryBytes()-s.state.ChargedTableBytes(), int64(s.group.TrimLog()))
 	s.expireLocalProposers()
 	s.requestErasure()
 

@@ -33,6 +33,8 @@ type purgeSet struct {
 	appliedCount uint32
 	// erasedOffset is how far this replica has erased.
 	erasedOffset uint64
+	// hasBackfilled means that purged messages may have arrived behind erasedOffset.
+	hasBackfilled bool
 	// matches is scratch space.
 	matches []*purgeRule
 }
@@ -127,13 +129,16 @@ func (s *Shard) shortenIdleTopics(pattern []byte, firstSlot int) (nextSlot uint3
 	return uint32(max(slot, 0))
 }
 
-// NeedsErasure reports whether ContinueErasure has work. It has none until backfill is complete.
+// NeedsErasure reports whether ContinueErasure has work. A backfill needs a second pass once it is complete.
 func (s *Shard) NeedsErasure() bool {
-	return s.purges.erasedOffset < s.purges.getEndOffset() && s.MissingBytes() == 0
+	return s.purges.erasedOffset < s.purges.getEndOffset() || s.purges.hasBackfilled && s.MissingBytes() == 0
 }
 
 // ContinueErasure frees the memory of some purged messages. It changes no result.
 func (s *Shard) ContinueErasure() {
+	if s.purges.hasBackfilled && s.MissingBytes() == 0 {
+		s.purges.erasedOffset, s.purges.hasBackfilled = 0, false
+	}
 	startOffset := max(s.purges.erasedOffset, s.StartOffset())
 	offset, hasErased := startOffset, false
 	var message Message

@@ -179,6 +179,7 @@ func (s *Shard) WriteRaw(offset uint64, data []byte) {
 	// The source may have erased purged messages, for which this replica may have no room either.
 	if offset < s.purges.getEndOffset() {
 		s.store.PackRange(offset, offset+uint64(len(data)))
+		s.purges.hasBackfilled = true
 	}
 }
 

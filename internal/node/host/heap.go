@@ -15,7 +15,7 @@ var ballast []byte
 func ExtendHeapHeadroom() { ballast = make([]byte, ballastBytes) }
 
 // brokerBaseBytes is the heap that a broker needs besides what it accounts for: the runtime, the catalog and room for garbage.
-const brokerBaseBytes = 48 << 20
+const brokerBaseBytes = 32 << 20
 
 // environmentLimitBytes is GOMEMLIMIT, or the largest integer.
 var environmentLimitBytes = debug.SetMemoryLimit(-1)

@@ -146,15 +146,11 @@ type checkpointSave struct {
 // SaveCheckpoint makes one attempt to store cursors in the checkpoint of s, and takes ownership of them.
 // Unless it returns an error, one EventCheckpointSaved with context follows.
 func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) error {
-	return c.writeCheckpoint(s.topic, s.filter.checkpoint, cursors, context)
+	return c.WriteCheckpoint(s.topic, s.filter.checkpoint, cursors, context)
 }
 
-// DeleteCheckpoint makes one attempt to delete a checkpoint. It is answered as SaveCheckpoint is.
-func (c *Core) DeleteCheckpoint(pattern, name string, context any) error {
-	return c.writeCheckpoint(pattern, name, wire.DeletionCursors, context)
-}
-
-func (c *Core) writeCheckpoint(pattern, name string, cursors wire.Spans, context any) error {
+// WriteCheckpoint is SaveCheckpoint without a subscription. With wire.DeletionCursors, it deletes the checkpoint.
+func (c *Core) WriteCheckpoint(pattern, name string, cursors wire.Spans, context any) error {
 	if c.egress == nil {
 		return cmp.Or(c.closeErr, ErrDisconnected)
 	}

@@ -169,6 +169,7 @@ func (sub *subscription) unsubscribe() {
 }
 
 func (c *client) handleEvent(event clientcore.Event) {
+	c.sim.checkServed(event.Err)
 	switch context := event.Context.(type) {
 	case *pendingPublish:
 		c.handleOutcome(context, event.Position, event.Err)

@@ -54,6 +54,8 @@ type Config struct {
 	FaultsDuringStart bool
 	// IsUpgrading starts the cluster with the previous release's formats, and finalizes it during FaultPhase.
 	IsUpgrading bool
+	// RunawayKind selects the behavior of FaultRunaway. If it is set, no other client may be refused for memory.
+	RunawayKind RunawayKind
 	// PermitLoss lets more than f replicas of a group crash.
 	PermitLoss bool
 	// MaxPause, if not 0, is enforced. Each fault then waits for the repair of the one before.
@@ -76,7 +78,8 @@ func chooseOne[T any](random *rand.Rand, values ...T) T { return values[random.I
 // with all of them rarely gets far enough with any one.
 func DrawConfig(seed uint64) Config {
 	c := drawShape(seed)
-	if seed%5 == 0 {
+	// With several brokers on a host, a crash moves shards to a survivor that a runaway client has filled.
+	if seed%5 == 0 && c.RunawayKind == "" {
 		drawHosts(&c)
 	}
 	return c
@@ -105,6 +108,9 @@ func drawShape(seed uint64) Config {
 		return c
 	case 1:
 		drawTransferConfig(random, &c)
+		return c
+	case 15:
+		drawRunawayConfig(random, &c)
 		return c
 	}
 	if random.IntN(6) == 0 {

@@ -40,6 +40,9 @@ const (
 	// FaultDelay delays a node's output or input, in one step or gradually, and FaultCap limits its bandwidth.
 	FaultDelay FaultKind = "delay"
 	FaultCap   FaultKind = "cap"
+	// FaultRunaway makes one client store as much as it can of Config.RunawayKind, and FaultPurge purges its topics.
+	FaultRunaway FaultKind = "runaway"
+	FaultPurge   FaultKind = "purge"
 )
 
 var allFaultKinds = []FaultKind{
@@ -212,6 +215,10 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 	case FaultDrain:
 		s.catalog.setDraining(n, true)
 		return func() { s.catalog.setDraining(n, false) }
+	case FaultRunaway:
+		return s.startRunaway()
+	case FaultPurge:
+		s.purgeRunaway()
 	case FaultSlowClient:
 		driver := &chooseOne(s.random, s.clients...).sockets
 		driver.addReadPause(1)

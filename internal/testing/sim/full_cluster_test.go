@@ -22,13 +22,14 @@ func TestFullClusterLosesABroker(t *testing.T) {
 		publisher := s.clients[0]
 		for index, refusalCount := 0, 0; refusalCount < 1000; index++ {
 			position, err := publisher.publishAndWait(fmt.Sprint("load/", index%256), 32<<10)
-			if errors.Is(err, &clientcore.StatusError{Status: wire.StatusSubjectQuota}) {
+			switch {
+			case errors.Is(err, &clientcore.StatusError{Status: wire.StatusSubjectQuota}):
 				// One connection cannot fill a cluster.
 				publisher = s.newClient(s.selectNodes(wire.RoleIngress)...)
-			} else if errors.Is(err, clientcore.ErrRefused) {
+			case errors.Is(err, clientcore.ErrRefused):
 				refusalCount++
 				s.runFor(5 * time.Millisecond) // The logs release their capacity meanwhile.
-			} else if index == 0 {
+			case index == 0:
 				firstPosition = position
 			}
 		}

@@ -42,6 +42,8 @@ type Simulation struct {
 	// idleTopics get no random actions.
 	topics, idleTopics []string
 
+	// runaway is nil until a fault needs it.
+	runaway  *runaway
 	workload workload
 	faults   faultInjector
 	// err is the first failure that the checker cannot see.
