@@ -39,6 +39,15 @@ func (c outcomeChannel) Complete(outcome Outcome, _ Position) { c <- outcome }
 
 func (outcomeChannel) Prefetch(int) {}
 
+// A core whose waiting publishes have all timed out reports output and then appends none.
+func TestLoopSocketIgnoresAnEmptyWrite(t *testing.T) {
+	socket := loopSocket{socket: host.PolledSocket{Descriptor: -1}}
+	socket.write(nil)
+	if !socket.isWritable() {
+		t.Errorf("an empty write left error %v and %d unsent bytes", socket.err, len(socket.unsent))
+	}
+}
+
 func TestCoreClientWritesMoreThanTheKernelBuffers(t *testing.T) {
 	const publishCount = 12
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

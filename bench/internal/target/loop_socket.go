@@ -136,7 +136,7 @@ func (s *loopSocket) sendBytes(data []byte) {
 }
 
 func (s *loopSocket) writeToKernel(data []byte) (rest []byte) {
-	if s.err != nil {
+	if s.err != nil || len(data) == 0 {
 		return nil
 	}
 	var byteCount int
