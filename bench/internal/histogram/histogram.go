@@ -57,12 +57,14 @@ func (h *Histogram) CountSamples() int64 {
 	return h.samples.TotalCount()
 }
 
+// getPercentile returns milliseconds.
+func (h *Histogram) getPercentile(percent float64) float64 {
+	return ConvertToMilliseconds(time.Duration(h.getSamples().ValueAtPercentile(percent)) * unit)
+}
+
 // Summarize returns the quantiles of the report.
 func (h *Histogram) Summarize() Summary {
-	getPercentile := func(percent float64) float64 {
-		return ConvertToMilliseconds(time.Duration(h.getSamples().ValueAtPercentile(percent)) * unit)
-	}
-	return Summary{SampleCount: h.CountSamples(), P50: getPercentile(50), P99: getPercentile(99), P999: getPercentile(99.9), Max: getPercentile(100)}
+	return Summary{SampleCount: h.CountSamples(), P50: h.getPercentile(50), P99: h.getPercentile(99), P999: h.getPercentile(99.9), Max: h.getPercentile(100)}
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.

@@ -30,7 +30,11 @@ func TestEncodedHistogramsMergeWithinOnePercent(t *testing.T) {
 		merged.Merge(&decoded[i])
 	}
 	summary := merged.Summarize()
-	for rank, actual := range map[int]float64{5000: summary.P50, 9900: summary.P99, 9990: summary.P999, 10_000: summary.Max} {
+	actualByRank := map[int]float64{5000: summary.P50, 9900: summary.P99, 9990: summary.P999, 10_000: summary.Max}
+	for rank := 1; rank <= len(samples); rank += 7 {
+		actualByRank[rank] = merged.getPercentile(100 * float64(rank) / float64(len(samples)))
+	}
+	for rank, actual := range actualByRank {
 		if expected := ConvertToMilliseconds(samples[rank-1]); math.Abs(actual-expected) > expected/100 {
 			t.Errorf("sample of rank %d = %v ms, expected %v", rank, actual, expected)
 		}
