@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/node/auth"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/node/host"
+	"github.com/hivelane/hivelane/internal/peer/trunk"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -57,6 +58,7 @@ type Config struct {
 	PeerSource                                             net.IP
 	ProxyProtocol, ReusePort                               bool
 	UseRings                                               bool
+	TrunkCount                                             int
 	WebSocketOrigins                                       []string
 
 	// Auth is in use if its Directory is set.
@@ -172,6 +174,8 @@ func (c *Config) resolveLimits() (err error) {
 	case min(c.Broker.RelayFanOut, c.Loop.MaxClientConnections) < 0 || c.RepairDelay < 0:
 		return fmt.Errorf("--relay-fan-out=%d, --max-connections=%d, --repair-delay=%s: a value is negative",
 			c.Broker.RelayFanOut, c.Loop.MaxClientConnections, c.RepairDelay)
+	case c.TrunkCount < trunk.Automatic:
+		return fmt.Errorf("--trunks=%d, expected a count, or %d for the default", c.TrunkCount, trunk.Automatic)
 	case c.DrainRate <= 0:
 		return fmt.Errorf("--drain-rate=%d, expected a positive number", c.DrainRate)
 	case c.SafeStopTimeout < 0:

@@ -17,6 +17,7 @@ import (
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
+	"github.com/hivelane/hivelane/internal/peer/trunk"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -25,6 +26,7 @@ import (
 type statistics struct {
 	loop    eventloop.Statistics
 	links   link.Statistics
+	trunks  trunk.Statistics
 	routes  route.Statistics
 	broker  broker.Statistics
 	ingress ingress.Statistics
@@ -36,7 +38,7 @@ type statistics struct {
 
 // readStatistics must run on the loop.
 func (n *node) readStatistics(e *engine.Engine) *statistics {
-	s := &statistics{loop: n.loop.GetStatistics(), links: e.Links.GetStatistics()}
+	s := &statistics{loop: n.loop.GetStatistics(), links: e.Links.GetStatistics(), trunks: e.Trunks.GetStatistics()}
 	if e.Broker != nil {
 		s.broker = e.Broker.GetStatistics()
 	}
@@ -136,6 +138,9 @@ func (w metricWriter) writeProcessMetrics(s *statistics) {
 	w.writeCounter("ring_bytes_total", ringHelp, float64(s.loop.RingReadBytes), "direction", "read")
 	w.writeCounter("ring_bytes_total", ringHelp, float64(s.loop.RingWrittenBytes), "direction", "write")
 	w.writeCounter("ring_wakeups_total", "System calls that woke a sleeping node of the machine.", float64(s.loop.RingWakeUpCount))
+	w.writeGauge("tunnels", "Links of this node that send through a trunk.", float64(s.trunks.TunnelCount))
+	w.writeCounter("tunnel_fallbacks_total", "Times that a link left a trunk that had failed or stalled.", float64(s.trunks.FallbackCount))
+	w.writeCounter("trunk_forwarded_bytes_total", "Bytes that this node forwarded as the owner of a trunk.", float64(s.trunks.ForwardedBytes))
 	w.writeGauge("links", "Open links to other nodes.", float64(s.links.PeerCount))
 	w.writeGauge("link_queueing_delay_seconds", "Upper quartile of the time that frames from other nodes wait in queues.", s.links.QueueingDelay.Seconds())
 	w.writeGauge("link_flush_interval_seconds", "Shortest time between two writes of a link; 0 without congestion.", s.links.FlushInterval.Seconds())

@@ -165,7 +165,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		Self: n.self, Cluster: cluster, Directory: directory, IsUpgrading: !n.agent.IsFinalized(),
 		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
 		Clock: n.loop.Clock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
-		Broker: n.config.Broker, Gateway: n.config.Gateway,
+		TrunkCount: n.config.TrunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,
 	})
 	n.engine.Store(e)
 	n.peerPort.ServeLinks(n.loop, e.AcceptPeer)

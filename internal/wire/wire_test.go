@@ -22,6 +22,7 @@ var (
 		&Subscribe{}, &Unsubscribe{}, &Subscribed{}, &Message{}, &Gap{}, &SubscribeFailure{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
+		&TunnelOffer{}, &TunnelEnd{}, &Chunk{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
 		&UpdateFilterFeed{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
 	}

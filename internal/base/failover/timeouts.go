@@ -26,6 +26,9 @@ const (
 	// RelayLinkTimeout is for a relay and its child. No route reports a silent relay, and a false alarm
 	// only moves the child's feeds.
 	RelayLinkTimeout = MaxPause * 3 / 10
+	// TunnelAllowance is how long an acknowledgment may be overdue before a session leaves its trunk. That
+	// happens before the link times out, so a hung trunk owner ends no other node's session.
+	TunnelAllowance = BrokerLinkTimeout / 4
 )
 
 // Slow hosts. A host is suspected while its round trip is far longer than those of the other hosts.

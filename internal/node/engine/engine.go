@@ -19,6 +19,7 @@ import (
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
+	"github.com/hivelane/hivelane/internal/peer/trunk"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -39,13 +40,16 @@ type Config struct {
 	Network stream.Network
 	Random  *rand.Rand
 	Logger  *slog.Logger
-	Broker  broker.Config
-	Gateway gateway.Config
+	// TrunkCount is trunk.Config.TrunkCount.
+	TrunkCount int
+	Broker     broker.Config
+	Gateway    gateway.Config
 }
 
 // Engine is one node. A tier is nil if the node lacks its role. Only the driver's goroutine may use it.
 type Engine struct {
 	Links   *link.Manager
+	Trunks  *trunk.Trunks
 	Routes  *route.Table
 	Broker  *broker.Broker
 	Ingress *ingress.Ingress
@@ -70,6 +74,9 @@ func New(config Config) *Engine {
 		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, IsUpgrading: config.IsUpgrading, Seeds: config.Seeds,
 		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
 	})}
+	e.Trunks = trunk.New(trunk.Config{
+		Links: e.Links, Clock: clock, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount, ReplicaCount: config.Cluster.ReplicaCount,
+	})
 	if roles.Has(wire.RoleBroker) {
 		e.Broker = broker.New(broker.Dependencies{
 			Cluster: config.Cluster, Clock: clock, Network: config.Network, Links: e.Links, Random: config.Random, Logger: logger,
@@ -141,9 +148,15 @@ func (e *Engine) Poll() time.Duration {
 			deadline = min(deadline, tier.Poll())
 		}
 		if !e.Links.HasLocalFrames() {
-			return min(deadline, e.Links.FlushDueFrames())
+			return min(deadline, e.flushFrames())
 		}
 	}
-	e.Links.FlushDueFrames()
+	e.flushFrames()
 	return e.clock.Now
+}
+
+// flushFrames passes the frames that tunnels and paced links hold to the driver, and returns the next deadline.
+func (e *Engine) flushFrames() time.Duration {
+	e.Trunks.Poll()
+	return e.Links.FlushDueFrames()
 }

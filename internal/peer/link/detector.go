@@ -102,13 +102,9 @@ func (d *detector) notePeerReturn(id wire.NodeID, now time.Duration) {
 }
 
 func (m *Manager) checkSessions() {
-	now, tickInterval := m.clock.Now, gatewayTickInterval
-	isBroker := m.config.Self.Roles.Has(wire.RoleBroker)
-	if isBroker {
-		tickInterval = brokerTickInterval
-	}
+	now, tickInterval := m.clock.Now, selectTickInterval(m.config.Self.Roles)
 	m.detector.nextTickAt = now + tickInterval
-	if isBroker {
+	if m.config.Self.Roles.Has(wire.RoleBroker) {
 		// Brokers tick in step with the wall clock, so that an idle one receives its peers' heartbeats
 		// in few wake-ups. Gateways do not, because there are enough of them to stall a broker.
 		m.detector.nextTickAt -= max(time.Duration(m.clock.UnixMicro)*time.Microsecond%tickInterval, 0)

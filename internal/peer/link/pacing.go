@@ -34,7 +34,7 @@ type pacer struct {
 	deadline time.Duration
 }
 
-// pacedQueue is a session's sendQueue while the pacer has an interval.
+// pacedQueue is a session's SendQueue while the pacer has an interval.
 type pacedQueue struct {
 	peer               *Peer
 	held               []byte
@@ -81,7 +81,7 @@ func (q *pacedQueue) flush() {
 func (m *Manager) adaptFlushInterval() {
 	linkCount := 0
 	for _, peer := range m.sessions {
-		if !peer.isLocal {
+		if !peer.isLocal && peer.diversion == nil {
 			linkCount++
 		}
 	}
@@ -93,11 +93,7 @@ func (m *Manager) adaptFlushInterval() {
 		p.interval = 0
 	}
 	for _, peer := range m.sessions {
-		peer.queue = &peer.paced
-		if p.interval == 0 || peer.isLocal {
-			peer.paced.flush()
-			peer.queue = peer.conn
-		}
+		peer.selectQueue()
 	}
 }
 

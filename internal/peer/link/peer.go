@@ -26,8 +26,8 @@ const (
 	sessionClosed
 )
 
-// sendQueue is the part of a stream.Conn that the in-memory session also has.
-type sendQueue interface {
+// SendQueue is the part of a stream.Conn that the in-memory session also has.
+type SendQueue interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
 	QueuedBytes() int
@@ -35,7 +35,7 @@ type sendQueue interface {
 
 // Peer implements Session over a stream.Conn, or in memory for the session of a node with itself.
 type Peer struct {
-	queue sendQueue
+	queue SendQueue
 	clock *stream.Clock
 	// trafficBytes were sent or received since the last tick. The other two are what the last Buffer
 	// and the last HandleData have counted already.
@@ -59,6 +59,8 @@ type Peer struct {
 	target   *dialTarget
 	liveness liveness
 	paced    pacedQueue
+	// diversion is set by Divert.
+	diversion SendQueue
 }
 
 // GetInfo implements Session.
@@ -119,12 +121,19 @@ func (p *Peer) sendHandshake() {
 
 // HandleData implements stream.Handler.
 func (p *Peer) HandleData(data []byte) int {
+	// A large frame counts while it arrives, since it delays the heartbeats behind it meanwhile.
+	p.trafficBytes += len(data) - p.unconsumedBytes
+	consumedBytes := p.dispatchFrames(data)
+	p.unconsumedBytes = len(data) - consumedBytes
+	return consumedBytes
+}
+
+// dispatchFrames returns the size of the whole frames at the start of data.
+func (p *Peer) dispatchFrames(data []byte) int {
 	p.liveness.lastReceivedAt = p.clock.GetRunningTime()
 	if age := p.GetMaxFrameAge(); age > wire.MaxLinkAge {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}
-	// A large frame counts while it arrives, since it delays the heartbeats behind it meanwhile.
-	p.trafficBytes += len(data) - p.unconsumedBytes
 	consumedBytes, unprefetchedBytes := 0, len(data)
 	for p.state != sessionClosed {
 		if len(data)-consumedBytes <= unprefetchedBytes {
@@ -136,7 +145,6 @@ func (p *Peer) HandleData(data []byte) int {
 		}
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], limitBytes)
 		if err == nil && frameBytes == 0 {
-			p.unconsumedBytes = len(data) - consumedBytes
 			return consumedBytes
 		}
 		if err == nil {

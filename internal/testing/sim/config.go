@@ -20,6 +20,8 @@ type Config struct {
 	GatewayCount, EgressCount  int
 	// HostCount, if not 0, spreads the nodes over that many hosts in turn. Otherwise each has its own.
 	HostCount int
+	// TrunkCount is the number of trunks between two hosts.
+	TrunkCount int
 	// ZoneCount, if not 0, spreads the hosts over that many zones in turn.
 	ZoneCount  int
 	Retention  time.Duration

@@ -21,6 +21,7 @@ func drawHosts(c *Config) {
 	random := rand.New(rand.NewPCG(c.Seed, 2))
 	c.HostCount = c.ReplicaCount + random.IntN(2)
 	c.BrokerCount = max(c.BrokerCount, c.HostCount+random.IntN(c.HostCount+1))
+	c.TrunkCount = chooseOne(random, 0, 1, 1, 2)
 	c.FaultKinds = append(c.FaultKinds, FaultKillInRingWrite, FaultPauseInRingWrite, FaultKillHost)
 }
 

@@ -1,0 +1,73 @@
+package link
+
+import (
+	"iter"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Package trunk moves the frames of a session off its connection and back. These methods are for it alone.
+
+// FindPeer is GetPeer for package trunk.
+func (m *Manager) FindPeer(id wire.NodeID) *Peer { return m.peers[id] }
+
+// ListPeers yields the established sessions with other nodes, in a deterministic order.
+func (m *Manager) ListPeers() iter.Seq[*Peer] {
+	return func(yield func(*Peer) bool) {
+		for _, peer := range m.sessions {
+			if peer.state == sessionEstablished && !yield(peer) {
+				return
+			}
+		}
+	}
+}
+
+// Divert makes queue receive the session's frames, heartbeats included. With nil, they use the connection again.
+func (p *Peer) Divert(queue SendQueue) {
+	p.diversion = queue
+	p.selectQueue()
+}
+
+// selectQueue sets p.queue after a change of the diversion or of the flush interval.
+func (p *Peer) selectQueue() {
+	switch {
+	case p.diversion != nil:
+		p.queue = p.diversion
+	case p.manager.pacer.interval > 0 && !p.isLocal:
+		p.queue = &p.paced
+		return
+	default:
+		p.queue = p.conn
+	}
+	p.paced.flush()
+}
+
+// FlushToConn passes any paced frames to the session's connection, and returns that for whole frames that follow them.
+func (p *Peer) FlushToConn() stream.Conn {
+	p.paced.flush()
+	return p.conn
+}
+
+// HandleDivertedData is HandleData for the bytes that the other end has diverted. newBytes of them are new.
+func (p *Peer) HandleDivertedData(data []byte, newBytes int) (consumedBytes int) {
+	p.trafficBytes += newBytes
+	return p.dispatchFrames(data)
+}
+
+// DiscountTraffic takes received bytes that belong to another session out of this one's traffic.
+func (p *Peer) DiscountTraffic(byteCount int) { p.trafficBytes -= byteCount }
+
+// GetHeartbeatPeriod returns the longest time for which the other end sends nothing.
+func (p *Peer) GetHeartbeatPeriod() time.Duration { return p.manager.selectTiming(p).heartbeatPeriod }
+
+// GetTickInterval returns the longest time between two calls of Poll on the other end.
+func (p *Peer) GetTickInterval() time.Duration { return selectTickInterval(p.Info.Roles) }
+
+func selectTickInterval(roles wire.Roles) time.Duration {
+	if roles.Has(wire.RoleBroker) {
+		return brokerTickInterval
+	}
+	return gatewayTickInterval
+}
