@@ -108,8 +108,13 @@ func (f *fleet) computePlacement() (*placementOutput, error) {
 		for index := range input.Brokers {
 			input.Brokers[index].Excluded = index >= brokerCount
 		}
-		input.Previous = previous
-		return placement.Compute(input)
+		step := input
+		step.Previous = previous
+		if previous == nil {
+			// An excluded broker would still hold a lane of its machine.
+			step.Brokers = input.Brokers[:brokerCount]
+		}
+		return placement.Compute(step)
 	}
 	// The placement from scratch also checks that the final fleet has enough machines.
 	groups, err := computeFor(f.brokerCount, nil)
