@@ -140,6 +140,75 @@ had up to 13% of steal time. So the likely cause is the hypervisor. Alternating 
 
 Not explained: about half of the runs at 0.1 report a pause of 100 to 500 ms that no measured latency shows, so it is in the first second of the warm-up or in the drain.
 
+## Services at a million publishes per second
+
+Nothing showed whether the generator or the servers limited a run on 18 cores, so `--target null` was added: one process that
+numbers, acknowledges and delivers. The generator was the limit, at 120,000 publishes/s of `backend.toml` per core. "Services are
+no problem" above holds only for the rates of that time.
+
+Each row is one run of 3 s on a 32-core VM. The lags are p99 in ms, and the receive lag is that of the worst group.
+
+| Publishes/s; generator cores | The whole SDK: send lag; receive lag | Event loop: send lag; receive lag |
+|---|---|---|
+| 750,000; 8 | 4.0; 5.6 | 1.6; 2.4 |
+| 1,100,000; 14 | 120; 13 | 6.4; 8.4 (4.5% steal) |
+| 1,500,000; 14 | 41; 13 | 4.3; 8.9 |
+| 1,100,000; 8 | Saturated at 977,000/s | 14; 27 |
+| 1,500,000; 8 | Saturated at 964,000/s | Saturated at 1,389,000/s |
+
+The profile was flat and consisted of cache misses in series, about eight per delivery. The changes were timed only together, so
+these are their shares of a saturated process's samples (shared VM, one profile each):
+
+| Change | Samples before | After |
+|---|---|---|
+| Services on the event loop, without the SDK's `Conn` and `Subscription` | About 8% | |
+| Prefetching a batch's subscriptions, pending publishes and logs, one level of pointers per pass | 23% | About 8%, with the prefetches |
+| A timing wheel before the pacer's heap, which also prefetches the next publishers | 4.7% in the heap | 1.2% |
+
+The first prefetch gained nothing: a batch was 16 sockets of up to 64 KiB, so a process that was behind prefetched thousands of
+messages and evicted them before their use. It helped only while it was not needed. A batch now ends after 16 KiB.
+
+What remains at 107,000 publishes/s per core is 66% kernel: 28% writes, and 37% reads, of which 21% is the TCP acknowledgment that
+a read sends over loopback. Delaying those acknowledgments would move their cost into the servers' writes, so I left them. At
+saturation, the SDK's core has 6% in its map of subscription IDs and about 16% in the producer's cold entries.
+
+Not built: a client of the wire protocol without the core. It would save about a quarter at saturation, but would have to repeat the
+producer's retries, which a real cluster needs.
+
+The null server misled me twice. Its epoll instances were registered with the Go runtime, so a generator's write could wake a thread.
+And it read a connection until that was empty before it wrote anything. On a host with 10 to 45% of steal time on its sleeping cores,
+one stall then became seconds without output, in 10 of 18 runs. It now reads once per iteration, and spins.
+
+HdrHistogram replaced the benchmark's own histogram: 10 ns per sample, and under 2% of the profile.
+
+## MQTT and TLS on the loop
+
+`crypto/tls` can repeat a read after a temporary error, but not a handshake, so a handshake is a coroutine of the loop. A PUBACK
+costs more than the read before it, so a phone writes it once no other socket waits.
+
+`peak.toml` at 0.07 with MQTT 5, QoS 1, TLS and tokens (236,000 connections on 12 cores, one run of 8 s, 11% steal): send lag p99
+1.3 ms; receive lag p99 0.7 to 1.0 ms for the small topics and 12 ms for surge, whose p99 was 37 ms at the kernel and 39 ms at the
+receipt. The setup took 26 s. I did not run the old client at that scale. At 0.004 on the shared VM, the two could not be told apart:
+6.2 to 8.3 s of CPU time before, and 6.2 to 7.9 s after.
+
+## Garbage
+
+NATS's library copies each delivery into new memory. The generator allowed itself 1 GiB between collections, so only long runs of
+NATS had them.
+
+| Option | Verdict |
+|---|---|
+| An allocation-free NATS client on the loop | Not built: a peer is measured with its own library. |
+| Collecting on a second thread | Not built: it needs a free core per process, and allocating goroutines still assist. |
+| **No collection, with the estimated garbage made resident before the start** | It needs memory: about 400 B per delivery. |
+
+Allocated and estimated MiB in runs of 7 s: core NATS 224 and 262; JetStream 122 and 210; MQTT with TLS 1 to 2 and 1 to 2 per process.
+
+## The rule of the capacity search
+
+It repeated a failure and accepted the first pass. A scale that passes half of its runs was then accepted with probability 5/8,
+and the printed run was always a good one. The majority of three gives 1/2, and costs a second run at every step.
+
 ## Checking every answer across processes
 
 A topic's publishers and subscribers are in different processes or on different machines.

@@ -49,6 +49,13 @@ A server writes a topic's fan-out from one goroutine, so more servers shorten it
 Subscribers use the stream's republish feature and read the stream only to resume or to fill a jump. Consumers were not
 measured: the workloads would need one per subscription, tens of thousands, with churn.
 
+## NATS's MQTT listener
+
+It speaks MQTT 3.1.1, and creates a JetStream consumer for each QoS 1 subscription, so the default limit of 1,000 consumers had to
+go. `peak.toml` with TLS on 3 cores of a shared VM, one run each: QoS 0 is correct at scale 0.001. QoS 1 is correct at 0.0002, and
+at 0.001 its publishes and subscribes time out, with one server or three. 71% of that server's profile is the deletion of consumers,
+each of which checks the stream's messages against the other consumers. The workload's churn is therefore its limit.
+
 ## Not tried
 
 Leaf nodes, route pool sizes, JetStream's batch publishing, and other server counts for the workloads with phones, where the
