@@ -32,6 +32,10 @@ type fixture struct {
 	clients *simnet.Process
 	feeds   []uint64
 	log     []wire.PublishCommand
+	// limits are those of every token.
+	limits auth.Limits
+	// While serviceTime is set, the broker needs that long for each publish, and is busy until busyUntil.
+	serviceTime, busyUntil time.Duration
 }
 
 type idleMachine struct{}
@@ -69,6 +73,10 @@ func (f *fixture) handlePropose(peer link.Session, body []byte) error {
 	if err := propose.Decode(bytes.Clone(body)); err != nil || wire.CommandKind(propose.Command[0]) != wire.CommandPublish {
 		return err
 	}
+	if f.serviceTime > 0 {
+		f.answerAfterQueueing(peer, propose.Cookie)
+		return nil
+	}
 	err := command.Decode(propose.Command)
 	f.log = append(f.log, command)
 	peer.Send(&wire.Result{Cookie: propose.Cookie, Position: f.getHead()})
@@ -76,6 +84,12 @@ func (f *fixture) handlePropose(peer link.Session, body []byte) error {
 		peer.Send(&wire.FeedMessage{Feed: feed, Sequence: f.getHead().Sequence, Content: command.Content})
 	}
 	return err
+}
+
+func (f *fixture) answerAfterQueueing(peer link.Session, cookie uint64) {
+	broker := f.Brokers[0]
+	f.busyUntil = max(f.busyUntil, broker.Clock.Now) + f.serviceTime
+	f.Schedule(f.busyUntil-broker.Clock.Now, func() { broker.Call(func() { peer.Send(&wire.Result{Cookie: cookie}) }) })
 }
 
 func (f *fixture) handleOpenFeed(peer link.Session, body []byte) error {
@@ -109,7 +123,7 @@ func (f *fixture) VerifyToken(token string) (*auth.Identity, error) {
 	if !found {
 		return nil, errors.New("the token is malformed")
 	}
-	permissions := auth.Permissions{Publish: []string{pattern}, Subscribe: []string{pattern}}
+	permissions := auth.Permissions{Publish: []string{pattern}, Subscribe: []string{pattern}, Filter: []string{pattern}, Limits: f.limits}
 	return auth.NewIdentity(subject, time.UnixMicro(f.node.Clock.UnixMicro).Add(time.Minute), permissions)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -60,6 +61,25 @@ func (c *Client) admitDuringOverload(cost int64) bool {
 	}
 	a.serviceTag += virtualTime(cost)
 	return true
+}
+
+var (
+	overloadRefusal = Refusal{Status: wire.StatusRateLimit, Detail: "the cluster is overloaded, and the client is above its share"}
+	overloadBusy    = Refusal{Status: wire.StatusBusy}
+)
+
+// ShedPublish rejects a publish that has waited too long, if AdmitPublish has made the client wait. Otherwise
+// the network has delayed it, and the result is nil.
+func (c *Client) ShedPublish(shouldRetry bool) *Refusal {
+	if !c.gateway.overload.isOverloaded || c.remainingTurnCost <= 0 {
+		return nil
+	}
+	refusal := &overloadRefusal
+	if shouldRetry {
+		refusal = &overloadBusy
+	}
+	c.gateway.statistics.RefusalCounts[refusal.Status]++
+	return refusal
 }
 
 func (q *fairQueue) hasWaitingClients() bool { return q.waiting.GetDeadline() != stream.Never }

@@ -22,11 +22,14 @@ const (
 	minWindowCost = 128
 	// Below harmlessLatency, a full window grows in each round.
 	harmlessLatency = 2 * time.Millisecond
-	// latencyPrice is the added latency that doubling the goodput would be worth, so 1% is worth 2 ms.
-	latencyPrice = 140 * time.Millisecond
+	// latencyPrice says that 1% more goodput is worth 0.5 ms more latency.
+	latencyPrice = 50 * time.Millisecond
 	// The window of a high phase is phaseRatio times that of a low one.
 	phaseRatio       = 1.5
 	minPhaseDuration = 50 * time.Millisecond
+	// The logarithm of the window changes by adaptationRate per second at a gradient of 1, and by at most maxStep at once.
+	adaptationRate = 3
+	maxStep        = 0.7
 )
 
 // publishWindow detects overload by the latency of publishes, and then limits the unanswered ones, so that the
@@ -46,10 +49,10 @@ type publishWindow struct {
 	// acknowledgedCost is ingress's total at roundStartedAt, and latency that of the last round with a sample.
 	acknowledgedCost int64
 	latency          time.Duration
-	// meanGoodput is the acknowledged cost per second.
-	meanGoodput float64
 	// timelyAt is the end of the last round without a sign of overload, and limitedAt of the last with a waiting client.
 	timelyAt, limitedAt time.Duration
+	// timelyCost is acknowledgedCost at timelyAt.
+	timelyCost int64
 
 	phase, previousPhase phase
 }
@@ -92,9 +95,6 @@ func (w *publishWindow) finishRound(clock *stream.Clock, flight *ingress.Flight,
 		w.latency = flight.Latencies[len(flight.Latencies)/2]
 		flight.Latencies = flight.Latencies[:0]
 	}
-	const horizonsPerLatency = 32
-	horizon := max(time.Second, horizonsPerLatency*w.latency, now-startedAt)
-	w.meanGoodput += (float64(cost) - w.meanGoodput*(now-startedAt).Seconds()) / horizon.Seconds()
 	if wasLimited {
 		w.limitedAt = now
 	}
@@ -119,10 +119,12 @@ func (w *publishWindow) finishRound(clock *stream.Clock, flight *ingress.Flight,
 func (w *publishWindow) detectOverload(clock *stream.Clock, flight *ingress.Flight, hasSample bool) {
 	now := clock.Now
 	if w.isOverloaded || w.latency <= overloadLatency || flight.PendingCost < minOverloadCost {
-		w.isOverloaded, w.timelyAt = false, now
+		w.isOverloaded, w.timelyAt, w.timelyCost = false, now, w.acknowledgedCost
 	} else if hasSample && now-w.timelyAt >= overloadDelay {
 		w.isOverloaded, w.limitedAt, w.phase = true, now, phase{}
-		w.centerCost = float64(flight.PendingCost) * float64(overloadLatency) / float64(w.latency)
+		// If the network has become slow, no window shortens the latency, so the first one keeps half of the goodput.
+		goodput := float64(w.acknowledgedCost-w.timelyCost) / (now - w.timelyAt).Seconds()
+		w.centerCost = goodput * w.latency.Seconds() / 2
 		w.startPhase(clock)
 	}
 }
@@ -130,26 +132,32 @@ func (w *publishWindow) detectOverload(clock *stream.Clock, flight *ingress.Flig
 // comparePhases moves the window by the gradient of ln(goodput) - latency/latencyPrice.
 func (w *publishWindow) comparePhases() {
 	low, high := &w.previousPhase, &w.phase
-	if low.isHigh {
-		low, high = high, low
-	}
-	if low.isHigh == high.isHigh || low.acknowledgedCost == 0 || high.acknowledgedCost == 0 {
+	// The center moves only after a high phase, so that it is the same for both phases of a comparison.
+	if low.isHigh || !high.isHigh || low.acknowledgedCost == 0 || high.acknowledgedCost == 0 {
 		return
 	}
-	gain := math.Log(high.getGoodput()/low.getGoodput()) - (high.getLatency()-low.getLatency())/float64(latencyPrice)
-	const maxStep = 0.3
+	// elasticity is 1 if the goodput is proportional to the window, and 0 if it does not depend on it. By
+	// Little's law, the rest of the window's growth becomes latency.
+	elasticity := min(max(math.Log(high.getGoodput()/low.getGoodput())/math.Log(phaseRatio), -1), 1)
+	gradient := elasticity - (1-elasticity)*(low.getLatency()+high.getLatency())/2/float64(latencyPrice)
+	// A longer phase has less noise, and so takes a larger step.
+	step := adaptationRate * (low.duration + high.duration).Seconds() * gradient
 	// The constant slowly evens out the windows of gateways that began at different times.
-	w.centerCost = w.centerCost*math.Exp(min(max(gain, -maxStep), maxStep)) + 4
+	w.centerCost = w.centerCost*math.Exp(min(max(step, -maxStep), maxStep)) + 3
 }
 
 func (w *publishWindow) startPhase(clock *stream.Clock) {
-	// Where the network has become slow, no window shortens the latency, and this keeps half of the goodput.
-	w.centerCost = max(w.centerCost, w.meanGoodput/2*w.latency.Seconds(), minWindowCost)
-	const latenciesPerPhase = 3
+	w.centerCost = max(w.centerCost, minWindowCost)
+	// One round's latency can be a pause, which must not stop the adaptation for several times as long.
+	latency := w.latency
+	if w.phase.acknowledgedCost > 0 {
+		latency = min(latency, time.Duration(w.phase.getLatency()))
+	}
+	const latenciesPerPhase = 2
 	wallTime, duration := time.Duration(clock.UnixMicro)*time.Microsecond, minPhaseDuration
-	for duration < latenciesPerPhase*w.latency {
+	for duration < latenciesPerPhase*latency {
 		duration *= 2
 	}
 	w.previousPhase = w.phase
-	w.phase = phase{isHigh: wallTime/duration%2 == 1, measuredFrom: clock.Now + w.latency, endsAt: clock.Now + duration - wallTime%duration}
+	w.phase = phase{isHigh: wallTime/duration%2 == 1, measuredFrom: clock.Now + latency, endsAt: clock.Now + duration - wallTime%duration}
 }

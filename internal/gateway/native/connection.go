@@ -36,6 +36,9 @@ type connection struct {
 	filters    *filterSet
 	// nameBytes is the length of the subscribed topics and filters.
 	nameBytes int
+	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
+	rejected            map[uint64]struct{}
+	lastRejectedCounter uint64
 }
 
 // Accept starts to serve conn, a new connection of g.

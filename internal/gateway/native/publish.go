@@ -13,28 +13,36 @@ func (c *connection) handlePublish(body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
-	if !c.AdmitPublish(len(frame.Payload)) {
-		return nil
-	}
-	tag := ingress.Tag{Counter: frame.Counter, Attempt: frame.Attempt}
-	if refusal := c.CheckPublish(frame.Topic, len(frame.Payload)); refusal != nil {
-		if refusal.Status == wire.StatusRateLimit && frame.RetryAgeMillis != 0 {
-			// The first copy may be in a log, so a refusal would make the outcome unknown.
-			refusal.Status = wire.StatusBusy
-		}
-		c.HandleResult(tag, refusal.Status, wire.Position{}, []byte(refusal.Detail))
-		return nil
-	}
 	// The clocks wrap, and the client's estimate can drift ahead.
-	transitMillis := max(int32(c.getClockMillis()-frame.SentAtMillis), 0)
+	transitAge := time.Duration(max(int32(c.getClockMillis()-frame.SentAtMillis), 0)) * time.Millisecond
+	refusal := c.shedPublish(&frame, transitAge)
+	if refusal == nil {
+		if !c.AdmitPublish(len(frame.Payload)) {
+			return nil
+		}
+		refusal = c.CheckPublish(frame.Topic, len(frame.Payload))
+	}
+	if refusal != nil {
+		status := refusal.Status
+		if status == wire.StatusRateLimit && frame.RetryAgeMillis != 0 {
+			// The first copy may be in a log, so a refusal would make the outcome unknown.
+			status = wire.StatusBusy
+		}
+		c.HandleResult(makeTag(&frame), status, wire.Position{}, []byte(refusal.Detail))
+		return nil
+	}
 	publish := ingress.Publish{
-		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: time.Duration(transitMillis) * time.Millisecond,
+		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: transitAge,
 		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers, Payload: frame.Payload,
 	}
-	if !c.gateway.Ingress.Publish(c, tag, &publish) {
+	if !c.gateway.Ingress.Publish(c, makeTag(&frame), &publish) {
 		c.PauseProposals()
 	}
 	return nil
+}
+
+func makeTag(frame *wire.Publish) ingress.Tag {
+	return ingress.Tag{Counter: frame.Counter, Attempt: frame.Attempt}
 }
 
 // HandleResult implements ingress.Sink.

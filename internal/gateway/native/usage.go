@@ -5,6 +5,9 @@ import "github.com/hivelane/hivelane/internal/gateway"
 // MeasureUsage implements gateway.Protocol.
 func (c *connection) MeasureUsage() gateway.Usage {
 	usage := gateway.Usage{SubscriptionCount: c.subscriber.CountSubscriptions(), SubscriptionBytes: c.nameBytes}
+	if !c.IsClosed() {
+		usage.MessageBytes = len(c.rejected) * rejectedCounterBytes
+	}
 	if c.filters != nil {
 		usage.SubscriptionCount += len(c.filters.byID)
 		usage.CursorCount = c.filters.cursorCount

@@ -49,6 +49,8 @@ type conn struct {
 	mustOfferAgain             bool
 	hasReceivedEnd             bool
 	isReadScheduled            bool
+	// chargedBytes is what a handler that is a stream.BufferOwner has been charged.
+	chargedBytes int
 	// receive is receiveSegment, bound once.
 	receive func()
 }
@@ -67,7 +69,20 @@ func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	}
 	c.unacknowledgedBytes += len(buffer) - len(c.queue)
 	c.queue = buffer
+	c.chargeBuffers()
 	c.process.scheduler.ScheduleWrite(&c.flow, urgency)
+}
+
+// chargeBuffers reports the change of the send queue and of the unconsumed bytes.
+func (c *conn) chargeBuffers() {
+	heldBytes := len(c.queue) + c.offeredBytes
+	if c.isClosed {
+		heldBytes = 0
+	}
+	if owner, isOwner := c.handler.(stream.BufferOwner); isOwner && heldBytes != c.chargedBytes {
+		owner.ChargeBuffers(heldBytes-c.chargedBytes, heldBytes-c.chargedBytes)
+		c.chargedBytes = heldBytes
+	}
 }
 
 func (c *conn) QueuedBytes() int { return len(c.queue) }
@@ -92,6 +107,7 @@ func (c *conn) Close() {
 		c.flush()
 		c.sendEnd()
 		c.isClosed, c.queue = true, nil
+		c.chargeBuffers()
 		c.process.wake(0)
 	}
 }
@@ -138,6 +154,7 @@ func (c *conn) dispatchEvents() {
 	case c.hasReceivedEnd && (!c.isReadPaused || len(c.queue) > 0):
 		c.sendEnd()
 		c.isClosed, c.isReleased, c.queue = true, true, nil
+		c.chargeBuffers()
 		c.handler.HandleClose(io.EOF)
 	case c.notifyDrain && len(c.queue) == 0:
 		c.notifyDrain = false
@@ -148,6 +165,7 @@ func (c *conn) dispatchEvents() {
 func (c *conn) releaseInput(consumedBytes int) {
 	c.arrivedBytes -= consumedBytes
 	c.offeredBytes = c.arrivedBytes
+	c.chargeBuffers()
 	if consumedBytes == 0 {
 		return
 	}
@@ -172,6 +190,7 @@ func (c *conn) getFreeWindow() int {
 // WriteOnce implements scheduler.Socket.
 func (c *conn) WriteOnce() (hasQueuedBytes bool) {
 	c.flush()
+	c.chargeBuffers()
 	c.flow.IsBlocked = len(c.queue) > 0
 	if c.notifyDrain && len(c.queue) == 0 {
 		c.process.wake(0)

@@ -1,0 +1,53 @@
+package native
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A heavy client's publish is rejected once it has waited maxOverloadWait for its turn. Otherwise a long
+	// backlog would consist of publishes that time out in the client just before they are acknowledged.
+	maxOverloadWait = 4 * time.Second
+	// maxRejectedCount bounds connection.rejected. On overflow it is emptied, which only wastes proposals.
+	maxRejectedCount = 16 << 10
+	// rejectedCounterBytes is the memory of one entry.
+	rejectedCounterBytes = 24
+)
+
+var predecessorMissing = gateway.Refusal{Status: wire.StatusPredecessorMissing}
+
+// shedPublish returns nil unless a publish is rejected before the cluster spends work on it.
+func (c *connection) shedPublish(frame *wire.Publish, transitAge time.Duration) (refusal *gateway.Refusal) {
+	if c.rejected != nil && c.followsRejectedPublish(frame) {
+		// The shard would give the same answer, after it has replicated the publish.
+		refusal = &predecessorMissing
+	} else if transitAge >= maxOverloadWait {
+		// "Busy" shrinks the producer's window for the topic and loses nothing, but no window is below one publish.
+		refusal = c.ShedPublish(frame.PreviousCounter != 0)
+	}
+	// A PreviousCounter of 0 means that there is none, so that invalid counter must not be remembered.
+	if refusal == nil || frame.Counter == 0 {
+		return nil
+	}
+	if c.rejected == nil || len(c.rejected) == maxRejectedCount {
+		c.rejected = make(map[uint64]struct{})
+	}
+	c.rejected[frame.Counter], c.lastRejectedCounter = struct{}{}, max(c.lastRejectedCounter, frame.Counter)
+	c.UpdateUsage()
+	return refusal
+}
+
+// followsRejectedPublish also forgets the counters that frame makes obsolete.
+func (c *connection) followsRejectedPublish(frame *wire.Publish) bool {
+	_, isFound := c.rejected[frame.PreviousCounter]
+	delete(c.rejected, frame.PreviousCounter)
+	delete(c.rejected, frame.Counter)
+	if frame.LowestCounter > c.lastRejectedCounter {
+		c.rejected = nil
+		c.UpdateUsage()
+	}
+	return isFound
+}
