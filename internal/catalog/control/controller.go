@@ -206,7 +206,7 @@ func (c *Controller) observeState(now time.Duration, state *State) {
 		return
 	}
 	c.plannedState, c.hasNewEvidence = state, true
-	if previous != nil && slices.Equal(previous.Brokers, state.Brokers) {
+	if previous != nil && slices.Equal(previous.Brokers, state.Brokers) && previous.IsFinalized() == state.IsFinalized() {
 		return
 	}
 	c.isPlacementStale, c.pendingShards = true, nil

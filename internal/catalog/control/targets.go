@@ -21,7 +21,7 @@ const (
 )
 
 func (s *State) buildPlacementInput() placement.Input {
-	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount}
+	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount, DefersRealignment: !s.IsFinalized()}
 	for _, broker := range s.Brokers {
 		input.Brokers = append(input.Brokers, placement.Broker{
 			Name: broker.Info.Name, Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded(),

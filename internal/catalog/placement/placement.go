@@ -41,6 +41,9 @@ type Input struct {
 	// Rebalance also moves replicas between included brokers, to even the load and restore the zone
 	// spread and the lanes. Without it, only missing and excluded replicas move.
 	Rebalance bool
+	// DefersRealignment keeps Rebalance from moving a replica only for its lane. The previous release had no
+	// lanes, and most of its replicas would move in the middle of a rolling upgrade.
+	DefersRealignment bool
 }
 
 // Compute returns the next placement. It fails only for a new cluster. With a previous placement, a
