@@ -12,7 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
-func startPeerPort(t *testing.T, peerTLS PeerTLS) *PeerPort {
+func startPeerPort(t testing.TB, peerTLS PeerTLS) *PeerPort {
 	t.Helper()
 	port, err := ListenPeers(anyPort, peerTLS, discardLogger)
 	requireNoError(t, err)

@@ -23,7 +23,7 @@ const (
 func newRingHost(peerTLS PeerTLS) *ring.Host { return &ring.Host{Machine: rand.Text(), TLS: peerTLS} }
 
 // serveRingLinks returns the address of a node that accepts links by ring and by TCP.
-func serveRingLinks(t *testing.T, loop *Loop, host *ring.Host, accept stream.Acceptor) string {
+func serveRingLinks(t testing.TB, loop *Loop, host *ring.Host, accept stream.Acceptor) string {
 	t.Helper()
 	port := startPeerPort(t, host.TLS)
 	requireNoError(t, port.ListenRings(host, port.Address()))
@@ -33,7 +33,7 @@ func serveRingLinks(t *testing.T, loop *Loop, host *ring.Host, accept stream.Acc
 
 // echoClient keeps windowBytes of a pattern in flight and checks the echo. Only its loop uses the fields.
 type echoClient struct {
-	t                        *testing.T
+	t                        testing.TB
 	loop                     *Loop
 	conn                     stream.Conn
 	windowBytes              int
@@ -44,7 +44,7 @@ type echoClient struct {
 // echoPattern has a period that is prime, so stale bytes of a ring never match.
 var echoPattern = generateBytes(9, 100_003)
 
-func dialEcho(t *testing.T, loop *Loop, address string, windowBytes int) *echoClient {
+func dialEcho(t testing.TB, loop *Loop, address string, windowBytes int) *echoClient {
 	t.Helper()
 	c := &echoClient{t: t, loop: loop, windowBytes: windowBytes, closed: make(chan error, 1)}
 	dialed := make(chan error, 1)
