@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -34,6 +35,13 @@ func addBanAction(method string, command *cobra.Command) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := wire.ValidateSubject(arguments[0]); err != nil {
 			return usageError{err}
+		}
+		if method == http.MethodPut && adminFlags.token == "" {
+			// Only a cluster without credentials answers without the admin token.
+			if err := adminFlags.call(command.Context(), http.MethodGet, catalog.BansPath, nil, nil); err != nil {
+				return explainOutdatedNode(err)
+			}
+			return errors.New("the cluster has no credentials, so its clients have no subject and a ban would have no effect")
 		}
 		var response catalog.BanResponse
 		if err := adminFlags.call(command.Context(), method, catalog.BansPath+"?subject="+url.QueryEscape(arguments[0]), nil, &response); err != nil {

@@ -168,7 +168,7 @@ func (c *Client) CanBuffer(byteCount int) bool {
 	switch {
 	case m.buffers.AdmitsAnyone(amount), c.messageBytes+amount < bufferUnitBytes:
 		return true
-	case c.messageBytes == 0:
+	case c.messageBytes < bufferUnitBytes:
 		// Stalled connections can keep the pool full. One message at a time makes progress by evicting them.
 		return m.buffers.Used <= m.maxBufferBytes
 	}

@@ -20,6 +20,8 @@ type aliasTable struct {
 	maxOutboundCount uint16
 	inbound          map[uint32][]byte
 	outbound         map[string]uint32
+	// nameBytes is the length of the topics in both maps.
+	nameBytes int
 }
 
 // resolveInbound records the alias of a publish with a topic, and sets the topic of one without.
@@ -36,6 +38,7 @@ func (a *aliasTable) resolveInbound(request *packet.Publish) *packet.Error {
 			a.inbound = make(map[uint32][]byte)
 		}
 		if !bytes.Equal(a.inbound[alias], request.Topic) {
+			a.nameBytes += len(request.Topic) - len(a.inbound[alias])
 			a.inbound[alias] = bytes.Clone(request.Topic)
 		}
 	case a.inbound[alias] == nil:
@@ -61,6 +64,7 @@ func (a *aliasTable) applyOutbound(message *packet.Publish) {
 		}
 		alias = uint32(len(a.outbound) + 1)
 		a.outbound[string(message.Topic)] = alias
+		a.nameBytes += len(message.Topic)
 	}
 	message.Properties = message.Properties.AddInteger(packet.TopicAlias, alias)
 }

@@ -2,8 +2,12 @@ package mqtt
 
 import "github.com/hivelane/hivelane/internal/gateway"
 
-// trackedDeliveryBytes estimates the record of a delivery that is in flight or in transit, with its spare capacity.
-const trackedDeliveryBytes = 96
+const (
+	// trackedDeliveryBytes estimates the record of a delivery that is in flight or in transit, with its spare capacity.
+	trackedDeliveryBytes = 96
+	// pendingEntryBytes estimates one filter of a request that is not answered yet.
+	pendingEntryBytes = 320
+)
 
 // MeasureUsage implements gateway.Protocol. A closed connection keeps only its unresolved publishes.
 func (c *connection) MeasureUsage() gateway.Usage {
@@ -11,13 +15,17 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	usage := gateway.Usage{
 		SubscriptionCount: set.countSubscriptions(), CursorCount: int(set.filterCount) * c.server.gateway.Cluster.ShardCount,
 		// The names and cursors are kept once here, and once at egress or in a save.
-		SubscriptionBytes: 2 * int(set.savedBytes),
+		SubscriptionBytes: 2*int(set.savedBytes) + c.aliases.nameBytes,
 		MessageBytes:      c.inbox.own.countBufferedBytes() + c.inbox.named.countBufferedBytes(),
 	}
 	if c.IsClosed() {
 		return usage
 	}
 	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() + len(o.inFlight)*trackedDeliveryBytes
+	usage.MessageBytes += set.deferred.countEntries() * pendingEntryBytes
+	if q := c.requests; q != nil {
+		usage.MessageBytes += (q.waitingEntryCount + len(q.lookups) + len(q.applied)) * pendingEntryBytes
+	}
 	if o.transit != nil {
 		usage.MessageBytes += o.transit.deliveries.Len() * trackedDeliveryBytes
 	}
