@@ -50,6 +50,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Publishes are refused: {{ $labels.reason }}"
+      - alert: HivelaneGatewayMemoryHigh
+        expr: hivelane_gateway_memory_bytes / hivelane_gateway_memory_limit_bytes > 0.65
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clients of {{ $labels.instance }} hold {{ $value | humanizePercentage }} of their memory"
+      - alert: HivelaneOverloaded
+        expr: sum by (job) (rate(hivelane_throttled_publishers_total[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is overloaded and slows its heaviest publishers"
       - alert: HivelaneLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(hivelane_latency_seconds_bucket{stage="acknowledgment"}[5m]))) > 0.005
         for: 10m

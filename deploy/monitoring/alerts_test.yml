@@ -32,6 +32,9 @@ tests:
       - {series: 'hivelane_latency_seconds_bucket{job="hivelane", stage="acknowledgment", le="0.005"}', values: 0+90x40}
       - {series: 'hivelane_latency_seconds_bucket{job="hivelane", stage="acknowledgment", le="0.01"}', values: 0+100x40}
       - {series: 'hivelane_latency_seconds_bucket{job="hivelane", stage="acknowledgment", le="+Inf"}', values: 0+100x40}
+      - {series: 'hivelane_gateway_memory_bytes{job="hivelane", instance="g"}', values: 70x40}
+      - {series: 'hivelane_gateway_memory_limit_bytes{job="hivelane", instance="g"}', values: 100x40}
+      - {series: 'hivelane_throttled_publishers_total{job="hivelane", instance="g"}', values: 0+10x40}
       - {series: 'hivelane_loop_busy_seconds_total{job="hivelane", instance="g"}', values: 0+29.5x40}
       - {series: 'hivelane_lagging_subscriptions{job="hivelane", instance="g"}', values: 200x40}
       - {series: 'hivelane_subscriptions{job="hivelane", instance="g"}', values: 1000x40}
@@ -44,4 +47,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 13}
+          - {labels: "{}", value: 15}
