@@ -39,11 +39,12 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if !pool.AdmitsAnyone(unseenBytes + commandBytes) {
 		// In a broker that is full for good, a removal must not wait.
 		demand := s.state.EstimateDemand(command)
-		if refused := s.admitDemand(pool, demand, !isPublish); refused.status != wire.StatusAcknowledged || demand.ByteCount == 0 {
+		heldBytes := s.estimateHeldBytes(demand.Principal)
+		if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged || demand.ByteCount == 0 {
 			return refused
 		}
 		pool.Used += unseenBytes
-		if isPublish && !pool.Admits(s.estimateHeldBytes(demand.Principal), demand.ByteCount) {
+		if isPublish && !pool.Admits(heldBytes, demand.ByteCount) {
 			return refusal{status: wire.StatusBusy}
 		}
 	}
@@ -59,7 +60,29 @@ func (s *shard) admitSubscribe(request *wire.OpenFeed) refusal {
 		return refusal{}
 	}
 	demand := topic.Demand{Principal: fairshare.DecodePrincipal(request.Principal), ByteCount: s.state.EstimateTouchBytes(request.Topic)}
-	return s.admitDemand(s.findFullestPool(), demand, true)
+	return s.broker.admitDemand(s.findFullestPool(), demand, s.estimateHeldBytes(demand.Principal), true)
+}
+
+// findFilterAccount keeps a principal's filter feeds apart from what it stores, so that a service that has
+// published its share can still read.
+func findFilterAccount(principal []byte) fairshare.Key {
+	return ^fairshare.DecodePrincipal(principal).Key
+}
+
+// chargeFilterFeed takes a negative byteCount for a release.
+func (b *Broker) chargeFilterFeed(f *filterFeed, byteCount int64) {
+	b.memory.ledger.ChargeTable(fairshare.Principal{Key: f.account}, byteCount)
+}
+
+func (b *Broker) admitFilterFeed(f *filterFeed, request *wire.ChargedFilterFeed) refusal {
+	pool, heldBytes := b.getClientPool(), b.memory.ledger.Estimate(f.account)
+	// A failover ends only the feeds of a principal that causes the shortage.
+	if len(request.Principal) == 0 || !request.IsNew && !pool.IsHeavy(heldBytes) {
+		return refusal{}
+	}
+	// An encoded span is about as large as filterShardBytes.
+	demand := topic.Demand{Principal: fairshare.DecodePrincipal(request.Principal), ByteCount: f.countBytes() + int64(len(request.Update.Added))}
+	return b.admitDemand(pool, demand, heldBytes, true)
 }
 
 func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
@@ -70,9 +93,7 @@ func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
 	return s.broker.memory.ledger.Estimate(principal.Key)
 }
 
-func (s *shard) admitDemand(pool fairshare.Pool, demand topic.Demand, mayUseReserve bool) refusal {
-	b := s.broker
-	heldBytes := s.estimateHeldBytes(demand.Principal)
+func (b *Broker) admitDemand(pool fairshare.Pool, demand topic.Demand, heldBytes int64, mayUseReserve bool) refusal {
 	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
 	if demand.ByteCount == 0 || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
 		return refusal{}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -35,6 +36,8 @@ type filterFeedKey struct {
 type filterFeed struct {
 	filterFeedKey
 	filter string
+	// account is the key under which the ledger has the feed's bytes.
+	account fairshare.Key
 	// shards is sorted by ID. It is empty once the feed is removed.
 	shards      []filterShard
 	watermarkAt time.Duration
@@ -60,6 +63,7 @@ type filterTable struct {
 func (b *Broker) registerFilterHandlers() {
 	b.filters.byKey = make(map[filterFeedKey]*filterFeed)
 	b.links.Handle(wire.TypeUpdateFilterFeed, b.handleUpdateFilterFeed)
+	b.links.Handle(wire.TypeChargedFilterFeed, b.handleChargedFilterFeed)
 	b.links.Handle(wire.TypeScan, b.handleScan)
 }
 
@@ -113,6 +117,19 @@ func (b *Broker) handleUpdateFilterFeed(peer link.Session, body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
+	return b.updateFilterFeed(peer, &wire.ChargedFilterFeed{Update: request})
+}
+
+func (b *Broker) handleChargedFilterFeed(peer link.Session, body []byte) error {
+	var request wire.ChargedFilterFeed
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	return b.updateFilterFeed(peer, &request)
+}
+
+func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilterFeed) error {
+	request := &charged.Update
 	key := filterFeedKey{peer, request.ID}
 	f := b.filters.byKey[key]
 	if f != nil {
@@ -124,7 +141,11 @@ func (b *Broker) handleUpdateFilterFeed(peer link.Session, body []byte) error {
 		return nil
 	}
 	if f == nil || len(f.shards) == 0 {
-		f = &filterFeed{filterFeedKey: key, filter: string(request.Filter)}
+		f = &filterFeed{filterFeedKey: key, filter: string(request.Filter), account: findFilterAccount(charged.Principal)}
+		if refused := b.admitFilterFeed(f, charged); refused.status != wire.StatusAcknowledged {
+			peer.Send(&wire.FilterRefusal{ID: f.id, Status: refused.status, Principal: charged.Principal, Detail: string(refused.detail), Spans: request.Added})
+			return nil
+		}
 	}
 	if err := filter.Validate(f.filter); err != nil {
 		return err
@@ -154,13 +175,13 @@ func (s *shard) addToFilterFeed(f *filterFeed) {
 	if len(f.shards) == 0 {
 		b.filters.byKey[f.filterFeedKey] = f
 		b.filters.trie.Add(f.filter, f)
-		b.memory.readerBytes += f.countBytes()
+		b.chargeFilterFeed(f, f.countBytes())
 		b.scheduleWatermark(f)
 	}
 	if index, found := f.findShard(s.id); !found {
 		f.shards = slices.Insert(f.shards, index, filterShard{shard: s, sentOffset: s.state.EndOffset()})
 		s.filterFeedCount++
-		b.memory.readerBytes += filterShardBytes
+		b.chargeFilterFeed(f, filterShardBytes)
 		s.updateReaders()
 	}
 }
@@ -173,13 +194,13 @@ func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
 	}
 	s := f.shards[index].shard
 	s.filterFeedCount--
-	b.memory.readerBytes -= filterShardBytes
+	b.chargeFilterFeed(f, -filterShardBytes)
 	s.updateReaders()
 	if f.shards = slices.Delete(f.shards, index, index+1); len(f.shards) == 0 {
 		f.shards = nil
 		delete(b.filters.byKey, f.filterFeedKey)
 		b.filters.trie.Remove(f.filter, f)
-		b.memory.readerBytes -= f.countBytes()
+		b.chargeFilterFeed(f, -f.countBytes())
 	}
 	return true
 }

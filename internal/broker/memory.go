@@ -31,7 +31,7 @@ type memoryAccount struct {
 	overheadBytes, logBytes int64
 	// pendingBytes is the size of the commands that this broker's leaders have appended and not applied.
 	pendingBytes int64
-	// readerBytes is the size of the feeds, the filter feeds and the confirmations.
+	// readerBytes is the size of the feeds and the confirmations. Filter feeds are in the ledger.
 	readerBytes int64
 	// snapshotBytes is the size of the outgoing snapshots at the last sweep step. Incoming ones are in the ledger.
 	snapshotBytes int64

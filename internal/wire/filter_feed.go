@@ -5,6 +5,8 @@ const (
 	TypeUpdateFilterFeed Type = 160 + iota
 	TypeScan
 	TypeScanResult
+	TypeChargedFilterFeed
+	TypeFilterRefusal
 )
 
 // UpdateFilterFeed adds shards to a session's feed of a filter's live messages, or removes them.
@@ -30,6 +32,53 @@ func (f *UpdateFilterFeed) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Filter, f.Removed, f.Added = r.ReadUint32(), r.ReadBytes16(), r.ReadBytes32(), r.readSpans()
 	return r.Finish("update filter feed frame")
+}
+
+// ChargedFilterFeed replaces an UpdateFilterFeed once the cluster is finalized, and names who is charged for the feed.
+type ChargedFilterFeed struct {
+	// Principal is an encoded fairshare.Principal.
+	Principal []byte
+	// IsNew is false for a feed that only moves to the broker, as in a failover.
+	IsNew  bool
+	Update UpdateFilterFeed
+}
+
+// Append appends the frame.
+func (f *ChargedFilterFeed) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeChargedFilterFeed)
+	return EndFrame(f.Update.Append(AppendBool(AppendBytes16(buffer, f.Principal), f.IsNew)), start)
+}
+
+// Decode parses the frame's body.
+func (f *ChargedFilterFeed) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Principal, f.IsNew = r.ReadBytes16(), r.ReadBool()
+	r.ReadBytes(HeaderBytes)
+	return f.Update.Decode(r.ReadRest())
+}
+
+// FilterRefusal answers a ChargedFilterFeed whose Principal may not take more of the broker's memory.
+type FilterRefusal struct {
+	ID        uint32
+	Status    Status
+	Principal []byte
+	Detail    string
+	// Spans repeats Added. None of them was added.
+	Spans Spans
+}
+
+// Append appends the frame.
+func (f *FilterRefusal) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFilterRefusal)
+	buffer = AppendBytes16(AppendBytes16(append(AppendUint32(buffer, f.ID), byte(f.Status)), f.Principal), f.Detail)
+	return EndFrame(append(buffer, f.Spans...), start)
+}
+
+// Decode parses the frame's body.
+func (f *FilterRefusal) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Status, f.Principal, f.Detail, f.Spans = r.ReadUint32(), Status(r.ReadUint8()), r.ReadBytes16(), r.ReadString(), r.readSpans()
+	return r.Finish("filter refusal frame")
 }
 
 // Scan reads a shard's retained messages that match Filter. A session's scans are answered in order.

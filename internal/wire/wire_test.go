@@ -24,7 +24,7 @@ var (
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&TunnelOffer{}, &TunnelEnd{}, &Chunk{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
-		&UpdateFilterFeed{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
+		&UpdateFilterFeed{}, &ChargedFilterFeed{}, &FilterRefusal{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
 	}
 	structures = []codec{&PublishCommand{}, &RecordCommand{}, &RetainedList{}}
 )
@@ -76,6 +76,9 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 				}
 			}
 			reflect.ValueOf(value).Elem().Set(fields)
+			if charged, isCharged := value.(*ChargedFilterFeed); isCharged {
+				charged.Update.Added = make([]byte, 2*spanBytes)
+			}
 			if request, isSubscribe := value.(*SubscribeFilter); isSubscribe && request.Start != StartRetained {
 				// Only this start has the field Retained.
 				checkRoundTrip(t, &SubscribeFilter{request.ID, StartRetained, request.Partition, request.Filter, request.Checkpoint, request.Retained, request.Cursors}, isFrame)

@@ -25,8 +25,8 @@ type Ledger struct {
 	fairshare.Sketch
 }
 
-// chargeTable takes a negative byteCount for a release.
-func (l *Ledger) chargeTable(principal fairshare.Principal, byteCount int64) {
+// ChargeTable takes a negative byteCount for a release.
+func (l *Ledger) ChargeTable(principal fairshare.Principal, byteCount int64) {
 	l.TableBytes += byteCount
 	l.Charge(principal, byteCount)
 }
@@ -74,7 +74,7 @@ func (s *Shard) expireStreamCharges() {
 // chargeRecord charges for a topic's or a producer's record, or releases it if byteCount is negative.
 func (s *Shard) chargeRecord(principal fairshare.Principal, byteCount int64) {
 	s.recordChargeBytes += byteCount
-	s.config.Ledger.chargeTable(principal, byteCount)
+	s.config.Ledger.ChargeTable(principal, byteCount)
 }
 
 func countTopicBytes(nameBytes int) int64 {

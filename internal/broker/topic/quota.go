@@ -22,7 +22,7 @@ type usageAccount struct {
 }
 
 func (a *usageAccount) charge(owner string, principal fairshare.Principal, change usage) {
-	a.ledger.chargeTable(principal, change.bytes)
+	a.ledger.ChargeTable(principal, change.bytes)
 	a.total = a.total.add(change)
 	if owner == "" {
 		return

@@ -22,8 +22,9 @@ const (
 	checkpointRetryDelay = 100 * time.Millisecond
 )
 
-// makeCheckpointKey hashes the names, since every shard stores the key.
-func makeCheckpointKey(subject string, filter, name []byte) []byte {
+// makeCheckpointKey hashes the names, since every shard stores the key. Connections without a token share their names.
+func makeCheckpointKey(principal, filter, name []byte) []byte {
+	subject := fairshare.DecodePrincipal(principal).Subject
 	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(nil, subject), filter), name))
 	return append([]byte("checkpoint/"), digest[:]...)
 }
@@ -175,7 +176,7 @@ func (feeds *Feeds) SaveCheckpoint(principal []byte, request *wire.SaveCheckpoin
 	save := &checkpointSave{pendingCount: 1, done: done}
 	command := wire.RecordCommand{
 		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
-		Key:   makeCheckpointKey(string(fairshare.DecodePrincipal(principal).Subject), request.Filter, request.Checkpoint),
+		Key:   makeCheckpointKey(principal, request.Filter, request.Checkpoint),
 		Owner: append([]byte("checkpoint/"), principal...), MaxOwnedCount: maxCheckpointCount,
 	}
 	for shard := 0; isDeletion && shard < feeds.shardCount; shard++ {

@@ -45,6 +45,8 @@ type feed struct {
 	// retryAt is the time of the latest timer that reopens closed shards.
 	retryAt   time.Duration
 	isChanged bool
+	// wasRequested is set once a broker has been asked for the feed, and has not refused it.
+	wasRequested bool
 }
 
 func (feeds *Feeds) findOrCreateFeed(key feedKey) *feed {
@@ -110,9 +112,9 @@ func (f *feed) reconcile() {
 		}
 	}
 	for _, peer := range peers {
-		update := updates[peer]
-		peer.Commit(update.Append(peer.Buffer(len(update.Filter)+len(update.Added)+len(update.Removed))), stream.Immediate)
+		f.sendUpdate(peer, updates[peer])
 	}
+	f.wasRequested = f.wasRequested || len(peers) > 0
 	if len(f.subscriptions) == 0 {
 		f.tier.removeFeed(f)
 	}

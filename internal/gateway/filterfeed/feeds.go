@@ -100,6 +100,7 @@ func New(config Config) *Feeds {
 	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
+	config.Links.Handle(wire.TypeFilterRefusal, t.handleRefusal)
 	config.Links.Handle(wire.TypeScanResult, t.handleScanResult)
 	config.Links.Observe(t)
 	config.Routes.Observe(t)

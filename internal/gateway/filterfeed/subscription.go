@@ -65,6 +65,8 @@ func (c *shardCursor) canAdvance(span wire.Span) bool {
 type Subscription struct {
 	feed *feed
 	sink Sink
+	// principal is an encoded fairshare.Principal.
+	principal string
 	// cursors is indexed as feed.shards is.
 	cursors []shardCursor
 	start   wire.Start
@@ -79,9 +81,9 @@ type Subscription struct {
 	isConfirmed, isBlocked, isClosed bool
 }
 
-// Subscribe opens a subscription for the identity subject, whose permission the caller has checked.
+// Subscribe opens a subscription for an encoded principal, whose permission the caller has checked.
 // It does not retain request.
-func (feeds *Feeds) Subscribe(sink Sink, subject string, request *wire.SubscribeFilter) (*Subscription, *RequestError) {
+func (feeds *Feeds) Subscribe(sink Sink, principal string, request *wire.SubscribeFilter) (*Subscription, *RequestError) {
 	if err := feeds.validateSubscribe(request); err != nil {
 		return nil, newInvalidError(err)
 	}
@@ -93,7 +95,7 @@ func (feeds *Feeds) Subscribe(sink Sink, subject string, request *wire.Subscribe
 	feeds.cursorCount += count
 	feeds.statistics.SubscriptionCount++
 	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition})
-	s := &Subscription{feed: f, sink: sink, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
+	s := &Subscription{feed: f, sink: sink, principal: principal, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
 	f.subscriptions = append(f.subscriptions, s)
 	f.markChanged()
 	for span := range request.Cursors.All() {
@@ -102,7 +104,7 @@ func (feeds *Feeds) Subscribe(sink Sink, subject string, request *wire.Subscribe
 		}
 	}
 	if len(request.Checkpoint) > 0 {
-		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey(subject, request.Filter, request.Checkpoint)}
+		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey([]byte(principal), request.Filter, request.Checkpoint)}
 	}
 	if request.Start == wire.StartRetained {
 		s.start = wire.StartNext

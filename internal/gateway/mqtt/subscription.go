@@ -189,7 +189,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 			request.Cursors = request.Cursors.Add(c.server.convertToSpan(wire.ShardID(shard), cursor))
 		}
 	}
-	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.GetPublisher()), &request)
+	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.AppendPrincipal(nil)), &request)
 	opened.feed = feed
 	if failure != nil {
 		return &packet.Error{Reason: translateStatus(failure.Status), Detail: failure.Detail}
@@ -340,5 +340,5 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 
 // HandleFilterFailure implements filterfeed.Sink.
 func (s *subscription) HandleFilterFailure(err *filterfeed.RequestError) {
-	s.connection.loseSession(&packet.Error{Reason: translateStatus(err.Status), Detail: err.Detail})
+	s.connection.FailSubscription(nil, err.Status, err.Detail)
 }

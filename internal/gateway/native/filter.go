@@ -59,7 +59,7 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 		return nil
 	}
 	sink := &filterSink{connection: c, id: request.ID, pattern: string(request.Filter), cursorCount: usage.CursorCount}
-	subscription, failure := c.gateway.Filters.Subscribe(sink, string(c.GetPublisher()), &request)
+	subscription, failure := c.gateway.Filters.Subscribe(sink, string(c.AppendPrincipal(nil)), &request)
 	if failure != nil {
 		c.sendSubscribeFailure(request.ID, failure.Status, failure.Detail)
 	} else {

@@ -22,9 +22,10 @@ const (
 	RunawayRetained    RunawayKind = "retained"
 	RunawaySubscribes  RunawayKind = "subscribes"
 	RunawayCheckpoints RunawayKind = "checkpoints"
+	RunawayFilters     RunawayKind = "filters"
 )
 
-var allRunawayKinds = []RunawayKind{RunawayMessages, RunawayRetained, RunawaySubscribes, RunawayCheckpoints}
+var allRunawayKinds = []RunawayKind{RunawayMessages, RunawayRetained, RunawaySubscribes, RunawayCheckpoints, RunawayFilters}
 
 const (
 	runawayFilter = "runaway/#"
@@ -50,6 +51,9 @@ type runawayRead struct{}
 
 // runawaySubscribe is the context of a subscription that ends as soon as it is confirmed.
 type runawaySubscribe struct{ state *clientcore.Subscription }
+
+// runawayFilterUse is the context of a filter that stays open.
+type runawayFilterUse struct{ isAnswered bool }
 
 func (s *Simulation) getRunaway() *runaway {
 	if s.runaway != nil {
@@ -104,6 +108,10 @@ func (r *runaway) sendRequest() (storedBytes int, err error) {
 		context := new(runawaySubscribe)
 		context.state, err = r.core.Subscribe(fmt.Sprintf("runaway/%01000d", r.serialNumber), wire.StartNext, wire.Position{}, context)
 		return wire.MaxTopicBytes, err
+	case RunawayFilters:
+		pattern := fmt.Sprintf("runaway/%01000d/#", r.serialNumber)
+		_, err = r.core.SubscribeFilter(pattern, wire.StartNext, "", cursors.NewFilterCursor(wire.Partition{Count: 1}), new(runawayFilterUse))
+		return 2 * len(pattern), err
 	case RunawayCheckpoints:
 		var spans wire.Spans
 		for shard := range r.sim.config.ShardCount {
@@ -131,6 +139,11 @@ func (r *runaway) handleRunawayEvent(event clientcore.Event) {
 			r.process.Call(func() { r.core.Unsubscribe(context.state) })
 		}
 		if event.Kind == clientcore.EventSubscribed || event.Err != nil {
+			r.pendingCount--
+		}
+	case *runawayFilterUse:
+		if !context.isAnswered {
+			context.isAnswered = true
 			r.pendingCount--
 		}
 	default:

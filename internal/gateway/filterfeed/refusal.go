@@ -1,0 +1,50 @@
+package filterfeed
+
+import (
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// sendUpdate has the feed charged to the principal of its oldest subscription.
+func (f *feed) sendUpdate(peer link.Session, update *wire.UpdateFilterFeed) {
+	buffer := peer.Buffer(len(update.Filter) + len(update.Added) + len(update.Removed))
+	if len(f.subscriptions) > 0 && f.subscriptions[0].principal != "" && f.tier.links.IsFinalized() {
+		charged := wire.ChargedFilterFeed{Principal: []byte(f.subscriptions[0].principal), IsNew: !f.wasRequested, Update: *update}
+		buffer = charged.Append(buffer)
+	} else {
+		buffer = update.Append(buffer)
+	}
+	peer.Commit(buffer, stream.Immediate)
+}
+
+// handleRefusal ends the refused principal's subscriptions to a filter, and asks again for the others.
+func (feeds *Feeds) handleRefusal(peer link.Session, body []byte) error {
+	var refusal wire.FilterRefusal
+	if err := refusal.Decode(body); err != nil {
+		return err
+	}
+	f := feeds.feedsByID[refusal.ID]
+	if f == nil {
+		return nil
+	}
+	for span := range refusal.Spans.All() {
+		index, err := f.recordSpan(wire.Span{Shard: span.Shard})
+		if err != nil {
+			return err
+		}
+		if shard := &f.shards[index]; shard.source == peer {
+			shard.source, shard.isOpen = nil, false
+		}
+	}
+	// The refusal may be older than a later request to the same broker, which must not stay open.
+	peer.Send(&wire.UpdateFilterFeed{ID: f.id, Removed: refusal.Spans})
+	for _, s := range f.subscriptions {
+		if !s.isClosed && s.principal == string(refusal.Principal) {
+			s.fail(&RequestError{Status: refusal.Status, Detail: refusal.Detail})
+		}
+	}
+	f.wasRequested = false
+	f.markChanged()
+	return nil
+}
