@@ -177,7 +177,7 @@ producer's retries, which a real cluster needs.
 
 The null server misled me twice. Its epoll instances were registered with the Go runtime, so a generator's write could wake a thread.
 And it read a connection until that was empty before it wrote anything. On a host with 10 to 45% of steal time on its sleeping cores,
-one stall then became seconds without output, in 10 of 18 runs. It now reads once per iteration, and spins.
+one stall then became seconds without output, in 9 of 18 runs. It now reads once per iteration, and spins.
 
 HdrHistogram replaced the benchmark's own histogram: 10 ns per sample, and under 2% of the profile.
 
