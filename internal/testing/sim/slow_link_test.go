@@ -53,6 +53,11 @@ func TestOneSlowLinkBetweenAGatewayAndALeaderIsBypassed(t *testing.T) {
 			b := b
 			t.Run(fmt.Sprintf("%s-input=%t", name, b.isInput), func(t *testing.T) {
 				testScenario(t, configureOnePublisher, func(s *Simulation) {
+					// With every feed on the gateway, the link exceeds the cap in both directions.
+					subscriber := s.addClient(s.getGateway(0))
+					for _, topic := range s.topics {
+						subscriber.subscribeAndWait(subscribeRequest{topic: topic})
+					}
 					s.startOnePublisher()
 					initialCount, b := s.countElections(), b
 					b.peerAddress = s.getGateway(0).info.Address
