@@ -60,3 +60,4 @@ No run had a gap notice. The verdict lists only the first violations, which were
 
 A lead for the last row: in the second failure no node quarantined the capped broker, and in the first only two brokers and one gateway did.
 The proxy shares a cap fairly between connections, so only the heaviest link queues. If that is a gateway's, the followers see a fast leader.
+That was the cause; [slow-nodes.md](slow-nodes.md#a-cap-that-is-shared-fairly) has the fix.

@@ -41,7 +41,7 @@ Rejected by argument:
   13 to 15 elections in 20 s while a voter's suspicion was enough to support a challenge. With the voter's own quarantine required, 13 of 200 seeds
   still exceeded the test's 6, with up to 11. Each host that lost the single quarantine slot got its leadership back at once. It now waits out its own
   quarantine (4 of 200), and a host with a new load cannot take the slot (5 of 400). I also froze the slot for 30 s if a second host became slow within 2 s. That left
-  a second real fault unhandled, with a pause of 3.1 s, so only a host that was just replaced is refused now. **11 of 400 seeds remain above 6 elections; the previous release had none.**
+  a second real fault unhandled, with a pause of 3.1 s, so only a host that was just replaced is refused now. 11 of 400 seeds remained above 6 elections, until [the slot was removed](#a-cap-that-is-shared-fairly).
   Confirming twice as slowly under a new load gave 5 of 400, but delayed the replacement of a busy shard's leader beyond 1 s, and was dropped.
 - **The exemption hid the slow leader of a hot topic.** At 1 to 4 MB/s on one topic, a delay of 250 ms left the leader in place in 6 of 8 runs, and a ramp paused
   the topic for up to 2.5 s. Traffic now excuses a host only at twice what it has carried while fast: all runs replaced the leader within 1.25 s.
@@ -76,9 +76,53 @@ and loses them again with a pause of about 0.7 s.
 In the simulator, 332 runs with one slow broker paused for at most 814 ms. They covered random delays of up to 1.5 s on its links (8.7 s before,
 see `failure-detection.md`), 18 brokers, combined roles, a congested network, and a second broker's power loss at f = 2.
 
+## A cap that is shared fairly
+
+`hivelane verify` still paused for 3 to 7 s under inbound caps of 2 and 3 Mbit/s ([link-stall.md](link-stall.md)). Its proxy, like a router with fair
+queueing, gives each connection an equal share. Only the heaviest links then queue, and every other peer finds the broker fast. The simulator had
+one queue for all links; with `Bottleneck.IsFair` it paused for up to 2.9 s.
+
+| Change | Reason and effect |
+|---|---|
+| No single quarantine slot | A broker with two slow links must route around both, and the rules that guarded the slot refused real faults. Alone, it did not fix the pauses. |
+| A frame above 16 KiB under a new load counts as saturation | It replaces those rules. `TestElectionWithALargeLogOnSlowLinksEnds` went from 11 failures in 400 seeds to none. |
+| A gateway reports a suspected broker and publishes through proxies | One slow link needs no election. A quarantine, at 1.3 to 1.9 s, would be too late. |
+| A voter accepts that report as the second opinion | The proxy's link is the next to queue. The voters would otherwise find the leader slow one after the other. With the previous row, verify passed. |
+| That voter quarantines the leader too | It had returned the leadership at once, and the challenger took it away again, every 4 s. |
+
+What went wrong:
+
+- **The proxy brought the elections back,** in about 150 of 400 seeds: the gateway suspected the leader of a 150 KB message, and each move sent it again.
+  Bytes that were only queued had counted as proven. They now wait for an echo (2 of 400). The last two seeds compared the load with the median host's,
+  which a chain makes as high. A longer memory of large frames changed nothing.
+- **Leaving quarantined hosts out of the median** was meant for a second slow host. With three brokers the other host became its own median, and pauses reached 6.3 s.
+  Limited to larger clusters and to hosts that are still suspected, it failed as many seeds as before (2 of 40), and was dropped.
+
+Rejected by argument: a gateway's report alone replaces a leader (one of hundreds of gateways could move every leadership), and the gateway closes
+a slow link (the broker may hold the only copy of a message).
+
+Runs of 200 s or more, one each, at several commits of this change, with a load average of 50 to 150 on 32 cores:
+
+| `--seed` and faults | f | Longest pause before, ms | After, ms |
+|---|---|---|---|
+| 3835909021, all | 1 | 4,403 | 1,361; 1,228 |
+| 3835909021, all; 11, all | 2 | Not run | 1,244; 1,220 |
+| 263052585, all | 1 | 3,690 | 1,746 (a partition) |
+| 12, all | 1 | Not run | 1,501 |
+| 1, slow only | 1 | 4,483 | 1,842; 910 |
+| 983417941, slow only | 1; 2 | 2,004; not run | 1,209; 1,414 |
+| 7, inbound caps only | 1 | Not run | 1,312 |
+
+## Full CPU load
+
+`backend.toml` on 6 cores that other programs also used had no quarantine at 60,000 to 375,000 publishes/s, with up to 5.99 cores busy.
+At 600,000/s, beyond the capacity, two of three runs quarantined hosts in turn. Two runs without the detection were overloaded too,
+with p99 above 10 s. The noise hid whether the quarantines make an overload worse.
+
 ## Not covered
 
-- A delay below 100 ms per round trip, and a second slow host while the first is still slow or its backlog still drains (2.4 s in 1 of 160 runs with three slow faults in a row).
-- One slow link between a gateway and a broker that is fast for everyone else. The gateway moves its feeds, but its publishes and
-  their results still use that link. Announcing the broker as unlinked would give it a proxy for the first half only.
+- A delay below 100 ms per round trip.
+- A second slow host while the first is still slow or its backlog still drains. The simulator keeps a cap on the bytes that it has queued, for up to 10 s.
+  With three brokers and consecutive fair caps of 1 Mbit/s, 2 of 40 seeds paused for 2.0 and 2.2 s. Three random slow faults in a row passed 160 seeds,
+  but paused for 2.4 s in 1 of 40 with the dropped median rule.
 - Peers of protocol 2 are not measured, so a rolling upgrade has this protection only among the upgraded nodes.
