@@ -39,13 +39,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not reach {{ $value }} available shards"
       - alert: HivelaneMemoryHigh
-        expr: hivelane_broker_memory_bytes / hivelane_broker_memory_limit_bytes > 0.75
+        expr: hivelane_broker_memory_bytes / hivelane_broker_memory_limit_bytes > 0.68
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
       - alert: HivelanePublishesRefused
-        expr: sum by (job, reason) (rate(hivelane_refusals_total{reason=~"memory_limit|topic_quota"}[1m])) > 0
+        expr: sum by (job, reason) (rate(hivelane_refusals_total{reason=~"memory_limit|topic_quota|subject_quota"}[1m])) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -1,0 +1,72 @@
+# Fair shares of the brokers' memory
+
+## Problem
+
+Only a topic had a quota. One connection filled 512 MiB brokers in 3.6 s with 64 topics, in 8 s with checkpoint names, and in 19 s by
+subscribing to new names. Everyone was then refused for 10 minutes, 7 days or for good, while `status` said "healthy". Other memory was not
+counted at all: 10.5 GiB for one publish that matched 10,000 filters, 1.3 GiB for 4,000 deep filters, and twice the size of the retained messages.
+
+## Who holds what
+
+| Option | Verdict |
+|---|---|
+| Exact bytes per principal, per shard and time mark | Not built: a hash lookup per publish and replica, and a table of all phones in each of 1,024 shards. |
+| A local sketch of recent publishes that ages with the window | Not built: a restarted broker forgets who holds its memory, so each rolling restart would give a runaway a new share. A purge could not be subtracted. |
+| **Replicated charges, local sums** | Chosen. Each record has a 4-byte key, and the stream has one charge per 8 KiB chunk, with the topic's slot. Release is exact, snapshots carry the charges, and `usage` and `purge` read the same ones. |
+
+The key took 4 of a topic record's 62 inline name bytes and a producer record's padding. A principal that aligned its messages so that others
+start each chunk would be undercharged, but only as fast as those others publish to the shard.
+
+## The threshold
+
+Stored bytes cannot be taken back as a switch drops packets, so runaways in a series matter. Free capacity after each (calculated):
+
+| Threshold | First | Second | Third | Tenth |
+|---|---|---|---|---|
+| 4 × free | 20% | 4% | 0.8% | 0 |
+| 8 × free | 11% | 1.2% | 0.14% | 0 |
+| **64 × free² ÷ capacity** | 12% | 3.6% | 1.7% | 0.25% |
+
+A lone service keeps 88% of the clients' part, or 70% of the limit. Its filters have a second account: in one, a service at its share of
+messages could not have reopened its own subscriptions after a reconnect.
+
+## What the simulator found
+
+The first version passed every scenario without faults. With a runaway, faults and 12 MiB brokers, light clients were still refused:
+
+| Cause | Failed seeds | Fix |
+|---|---|---|
+| The logs of the runaway's last burst counted toward the 80% until the next trim | 3 of 100 | First an allowance of 15%, which left 4 of 300. Now transient memory never refuses, and above 96% it answers "busy". |
+| Three leaders each admitted a burst up to the same threshold | 1 of 400 | "Busy" while five times the leader's pending bytes would change the answer. |
+| A replica restored from a snapshot held purged messages until its backfill ended | 1 of 400 | It erases at once, and counts only charged messages meanwhile. |
+| Filter feeds that a fault had closed came back after new ones had taken their room | 13 of 195 | A heavy principal's feeds can be refused when they move, too. |
+
+**Not solved:** a runaway leaves the brokers at 70%. If a crash then moves more shards to the survivors, they pass 80% and refuse everyone until an
+expiry or a purge (3 of 100 seeds, all with two or more brokers per host). A lower share would prevent that, and would take most of the memory from a lone service.
+The simulator's runaway shape therefore has every shard on every broker.
+
+## Purge
+
+Offsets are the cursors of filters and the addresses of backfill, so the stream cannot be compacted.
+
+| Option | Verdict |
+|---|---|
+| Free the chunks that hold only purged messages | Not built: it frees nothing if small messages are interleaved with others. |
+| Rewrite the stream with a map of offsets | Not built: every reader and the backfill would need the map. |
+| **A replicated rule, then local zeroing and packing** | Chosen. Apply changes no stored byte. With 600 B purged between each 60 B kept, under a quarter of the memory stays, on a backfilled replica too. |
+
+A rule is a filter and an offset, so retention by topic can be a rule whose offset advances. Its erasure should then continue from the rule's previous
+offset; a purge starts over. Deleting topics without messages at once would give their waiting subscribers a gap, so a purge only shortens their life.
+
+## Memory that was not counted
+
+| Case | Cause | Fix |
+|---|---|---|
+| A publish that matches many filters | The queue was checked after each copy | Checked before |
+| Deep filters | A map per level | Path compression |
+| Large payloads | 32 MiB of uncommitted entries per group, and a heap of twice that | One pool of pending entries per broker; a Go memory limit that follows the off-heap pool |
+| Retained messages | The same heap growth | The same limit |
+| Free chunks in partly used slabs | Only empty slabs were unmapped | `MADV_DONTNEED` above a sixteenth of the limit |
+
+## Results
+
