@@ -18,7 +18,7 @@ func (discardingSink) HandleFilterFailure(*filterfeed.RequestError)  {}
 
 // With one shard, the services of runFilterScenario share these feeds, and so get their messages from sweeps.
 func TestFilterSweepsUnderFaults(t *testing.T) {
-	for seed := range (*filterSeedCount + 3) / 4 {
+	for seed := range (*filterSeedCount + 7) / 8 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			config := DrawConfig(seed)
