@@ -179,6 +179,15 @@ The null server misled me twice. Its epoll instances were registered with the Go
 And it read a connection until that was empty before it wrote anything. On a host with 10 to 45% of steal time on its sleeping cores,
 one stall then became seconds without output, in 9 of 18 runs. It now reads once per iteration, and spins.
 
+With that server, on a quiet VM (at most 1.4% steal), in runs of 3 s with 14 generator cores, p99 in ms of the worst group:
+
+| Publishes/s | Send lag | Receive lag | Latency |
+|---|---|---|---|
+| 1,100,000 | 1.6, 1.3, 1.3 | 2.0, 1.4, 1.2 | 6.4, 5.2, 4.7 |
+| 1,500,000 | 2.4, 2.1 | 4.1, 3.4 | 7.4, 7.8 |
+
+The null server writes every connection in each iteration, so its latency is not a lower bound. The runs on 8 cores were not repeated.
+
 HdrHistogram replaced the benchmark's own histogram: 10 ns per sample, and under 2% of the profile.
 
 ## MQTT and TLS on the loop
@@ -203,6 +212,7 @@ NATS had them.
 | **No collection, with the estimated garbage made resident before the start** | It needs memory: about 400 B per delivery. |
 
 Allocated and estimated MiB in runs of 7 s: core NATS 224 and 262; JetStream 122 and 210; MQTT with TLS 1 to 2 and 1 to 2 per process.
+Core NATS at 435,000 publishes/s for 20 s (18 cores as 3 hosts, one run) had no collection, and lags of 0.9 and 1.5 ms.
 
 ## The rule of the capacity search
 
