@@ -123,6 +123,44 @@ func TestRingCarriesBytesBetweenSleepingLoops(t *testing.T) {
 	})
 }
 
+// The writer has declared that it waits only for input, and the reader sends nothing.
+func TestSleepingRingThatFillsUpWaitsForRoom(t *testing.T) {
+	const totalBytes = 5 * ring.Capacity
+	config := Config{Rings: newRingHost(nil)}
+	received := make(chan int, 1)
+	address := serveRingLinks(t, startLoop(t, config), config.Rings, func(stream.Conn) stream.Handler {
+		return &testHandler{onData: func(data []byte) int {
+			if len(data) == totalBytes {
+				received <- len(data)
+			}
+			return 0
+		}}
+	})
+	loop := startLoop(t, config)
+	client := dialEcho(t, loop, address, 0)
+	callOnLoop(t, loop, func() {
+		loop.declareSleep()
+		queueBytes(client.conn, make([]byte, totalBytes), stream.Immediate)
+	})
+	receiveValue(t, received)
+}
+
+func TestBytesThatPrecedeTheDeclarationPreventSleep(t *testing.T) {
+	config := Config{Rings: newRingHost(nil)}
+	loop, accepted := startLoop(t, config), make(chan *conn, 1)
+	address := serveRingLinks(t, loop, config.Rings, func(server stream.Conn) stream.Handler {
+		accepted <- server.(*conn)
+		return &testHandler{}
+	})
+	client, server := dialEcho(t, loop, address, 0), receiveValue(t, accepted)
+	callOnLoop(t, loop, func() {
+		server.ring.startPolling()
+		if _, mustWake, _ := client.conn.(*conn).ring.Write([][]byte{{1}}); mustWake || loop.declareSleep() || !server.readable {
+			t.Errorf("mustWake=%t, readable=%t, expected no wake-up and a loop that stays awake to read", mustWake, server.readable)
+		}
+	})
+}
+
 func TestBusyLoopsNeedNoWakeUp(t *testing.T) {
 	config := Config{Rings: newRingHost(nil)}
 	loops := []*Loop{createLoop(t, config), createLoop(t, config)}

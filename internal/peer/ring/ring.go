@@ -89,7 +89,7 @@ func (e *Endpoint) Write(vectors [][]byte) (byteCount int, mustWake bool, err er
 	if byteCount == 0 {
 		return 0, false, nil
 	}
-	e.own.writeIndex.Store(e.writeIndex)
+	e.own.writeIndex.Swap(e.writeIndex)
 	return byteCount, e.claimWakeUp(Readable), nil
 }
 
@@ -115,12 +115,13 @@ func (e *Endpoint) Read(buffer []byte) (byteCount int, mustWake bool, err error)
 	copiedBytes := copy(buffer, e.input[e.readIndex%Capacity:])
 	copy(buffer[copiedBytes:], e.input[:])
 	e.readIndex += uint64(len(buffer))
-	e.own.readIndex.Store(e.readIndex)
+	e.own.readIndex.Swap(e.readIndex)
 	return len(buffer), e.claimWakeUp(Writable), nil
 }
 
 // claimWakeUp follows the store of an index. Sleep stores awaited and then loads the indexes, and Go's
-// atomics are sequentially consistent, so at least one of the two ends sees the other's store.
+// atomics are sequentially consistent, so at least one of the two ends sees the other's store. Those
+// stores are swaps, because with the race detector a Store outside the Go heap lets a later load pass it.
 func (e *Endpoint) claimWakeUp(condition Interest) bool {
 	if Interest(e.other.awaited.Load())&condition == 0 {
 		return false
@@ -143,7 +144,7 @@ func (e *Endpoint) Poll(interest Interest) (ready Interest) {
 // Sleep declares that this end stops polling, and returns the conditions of interest that hold already. If
 // there is none, a byte arrives on the socket once there is one. The declaration is void after any byte.
 func (e *Endpoint) Sleep(interest Interest) (ready Interest) {
-	e.own.awaited.Store(uint32(interest))
+	e.own.awaited.Swap(uint32(interest))
 	return e.Poll(interest)
 }
 

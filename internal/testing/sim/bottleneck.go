@@ -32,7 +32,7 @@ func (s *Simulation) startRandomBottleneck(kind FaultKind, n *node) (undo func()
 		b.isRamp = s.random.IntN(2) == 0
 		b.delay = s.world.DrawDuration(chooseOne(s.random, 500*time.Millisecond, 3*time.Second))
 	}
-	return s.startBottleneck(n, b)
+	return s.startOnHost(n, func(member *node) func() { return s.startBottleneck(member, b) })
 }
 
 func (s *Simulation) startBottleneck(n *node, b bottleneck) (undo func()) {
