@@ -17,6 +17,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 	}
 	addCommandGroup(root, "Run a cluster:", []*cobra.Command{
 		newDevCommand(),
+		newServeCommand(),
 		newNodeCommand(),
 	})
 	addCommandGroup(root, "Publish and subscribe:", []*cobra.Command{
@@ -52,7 +53,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newDemoCommand(),
 		newVerifyCommand(),
 	})
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newServeAdminCommand())
 	return root
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/node/supervisor"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -37,9 +38,13 @@ func newDevCommand() *cobra.Command {
 
 A node that dies is not restarted, so that you can kill or pause nodes and watch the rest. The state file
 lists each node's addresses, process ID and the command that starts it again. Arguments after -- are
-passed to every node.`,
+passed to every node.
+
+With --hosts, each simulated machine is a 'hivelane serve', which does restart its nodes. The state file then
+also lists the hosts, and follows the process IDs of their nodes.`,
 		Example: `  hivelane dev
   hivelane dev --brokers 7 --replicas 5 --base-port 0 --state-file cluster.json
+  hivelane dev --hosts 3 --cores 2
   hivelane dev -- --log-level debug`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
@@ -58,11 +63,12 @@ passed to every node.`,
 	flags.IntVar(&options.Ingress, "ingress", 0, "nodes with only the ingress role")
 	flags.IntVar(&options.Egress, "egress", 0, "nodes with only the egress role")
 	flags.IntVar(&options.Machines, "machines", 0, "simulated machines, which get the nodes round-robin (default one per node)")
+	addHostFlags(flags, &options)
 	flags.IntVar(&options.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each shard, 2f+1 to survive f crashes")
 	flags.IntVar(&options.Shards, "shards", node.DefaultShardCount, "shards that the topics are hashed to")
 	flags.DurationVar(&options.Retention, "retention", node.DefaultRetention, "how long a subscriber can be away and resume without a gap")
-	flags.Var(newByteSize(&options.BrokerMemoryBytes), "memory-limit", "message memory of each broker (default 60% of the memory, divided among them)")
-	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of five ports per node; 0 picks free ports")
+	flags.Var(newByteSize(&options.BrokerMemoryBytes), "memory-limit", "message memory of each broker or host (default 60% of the memory, divided among them)")
+	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of five ports per node, and one more per further core; 0 picks free ports")
 	flags.StringVar(&stateFile, "state-file", "", "JSON `file` to write once the cluster accepts publishes")
 	flags.StringVar(&options.Directory, "data-dir", "", "`directory` for the nodes' data and logs (default a temporary one, removed at exit)")
 	flags.StringVar(&options.Credentials, "credentials", "", "`directory` from 'hivelane credentials'; the nodes then require TLS and tokens")
@@ -72,6 +78,9 @@ passed to every node.`,
 }
 
 func runDev(command *cobra.Command, options devcluster.Options, stateFile string) (err error) {
+	if err := resolveHostFlags(command.Flags(), &options); err != nil {
+		return err
+	}
 	if err := errors.Join(node.ValidateClusterSettings(options.Shards, options.Replicas, options.Retention), options.Validate()); err != nil {
 		return usageError{err}
 	}
@@ -112,12 +121,16 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	}
 	isStarted.Store(true)
 	defer func() { err = errors.Join(err, cluster.Close()) }()
+	state := cluster.GetState(command.Context())
 	if stateFile != "" {
-		if err := cluster.WriteStateFile(stateFile); err != nil {
+		if err := state.WriteFile(stateFile); err != nil {
 			return err
 		}
 	}
 	printDevCluster(command.OutOrStdout(), cluster, options.Credentials)
+	if stateFile != "" && options.Hosts > 0 {
+		return updateStateFile(command.Context(), cluster, state, stateFile)
+	}
 	<-command.Context().Done()
 	return nil
 }
@@ -126,7 +139,8 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 func checkDevDirectory(directory string, explicit wire.Cluster) error {
 	entries, _ := os.ReadDir(directory) // A directory that is absent holds no cluster.
 	for _, entry := range entries {
-		if err := catalog.CheckSavedSettings(explicit, filepath.Join(directory, entry.Name())); err != nil {
+		path := filepath.Join(directory, entry.Name())
+		if err := cmp.Or(catalog.CheckSavedSettings(explicit, path), catalog.CheckSavedSettings(explicit, supervisor.GetNodeDirectory(path, 0))); err != nil {
 			return fmt.Errorf("%w, or use an empty --data-dir", err)
 		}
 	}

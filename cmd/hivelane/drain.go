@@ -24,6 +24,10 @@ func configureBrokerChange(command *cobra.Command, path string, finish func(admi
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	command.Args = cobra.MinimumNArgs(1)
 	command.RunE = func(command *cobra.Command, names []string) error {
+		names, err := resolveHostNames(command.Context(), admin, names, true)
+		if err != nil {
+			return err
+		}
 		if err := admin.call(command.Context(), http.MethodPost, path, catalog.NodesRequest{Nodes: names}, nil); err != nil {
 			return err
 		}
@@ -42,9 +46,9 @@ func configureBrokerChange(command *cobra.Command, path string, finish func(admi
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "drain NODE...",
+		Use:   "drain {NODE | HOST}...",
 		Short: "Move all replicas away from brokers",
-		Long: `Move all replicas away from the named brokers, and wait until they hold none.
+		Long: `Move all replicas away from the named brokers, or from those of the named hosts, and wait until they hold none.
 
 A broker stays drained across restarts, until 'hivelane undrain'. Interrupting this command does not
 stop the move. A plain restart needs no drain: see 'hivelane safe-to-stop'.`,
@@ -79,7 +83,7 @@ func describeUndrained(status *control.Status, names []string) string {
 
 func newUndrainCommand() *cobra.Command {
 	return configureBrokerChange(&cobra.Command{
-		Use:     "undrain NODE...",
+		Use:     "undrain {NODE | HOST}...",
 		Short:   "Let drained brokers take their share of the replicas again",
 		Example: "  hivelane undrain broker-4 && hivelane status --wait",
 	}, catalog.UndrainPath, func(*adminFlags, []string) (string, error) { return "undrained", nil })
@@ -87,7 +91,7 @@ func newUndrainCommand() *cobra.Command {
 
 func newRemoveCommand() *cobra.Command {
 	return configureBrokerChange(&cobra.Command{
-		Use:   "remove NODE...",
+		Use:   "remove {NODE | HOST}...",
 		Short: "Forget brokers that have been stopped for good",
 		Long: `Delete the named brokers from the catalog. Each must be stopped and hold no replica: drain it before
 stopping it, or let the cluster rebuild its replicas. A removed broker that starts again joins as a new one.`,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -16,14 +15,16 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/node/host"
+	"github.com/hivelane/hivelane/internal/node/supervisor"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// nodeFlags are the settings of `hivelane node`.
+const exitOnStdinCloseFlagName = "exit-on-stdin-close"
+
+// nodeFlags are the settings of `hivelane node`, which `hivelane serve` has too.
 type nodeFlags struct {
+	logFlags
 	config           node.Config
-	logLevel         slog.Level
-	logFormat        string
 	exitOnStdinClose bool
 }
 
@@ -32,7 +33,7 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node --name NAME --roles ROLES (--bootstrap ADDRESSES | --join ADDRESSES) [flags]",
 		Short: "Run one node of a cluster",
-		Long: `Run one node. A node keeps one core busy, so run one per core.
+		Long: `Run one node. A node keeps one core busy; 'hivelane serve' runs one per core.
 
 Each flag is also a variable (--data-dir is HIVELANE_DATA_DIR) and a key of the --config file. The command
 line overrides the environment, which overrides the file.
@@ -50,15 +51,11 @@ before you stop the next node: the replicas are in memory.`,
 	}
 	flags := newSettingSet()
 	addConfigFlag(flags)
-	addMembershipFlags(flags, &f.config)
-	addNetworkFlags(flags, &f.config)
-	addSecurityFlags(flags, &f.config)
-	addLimitFlags(flags, &f.config)
-	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
-	flags.Var(newChoice(&f.logFormat, "text", "json"), "log-format", "format of the log on stderr")
-	flags.BoolVar(&f.exitOnStdinClose, "exit-on-stdin-close", false, "stop when a supervisor's pipe on stdin closes")
+	flags.AddFlagSet(f.newFlagSet())
 	addSettings(command, flags)
-	checkOnly := command.Flags().Bool("check-config", false, "validate the settings, print them as a configuration file and exit")
+	checkOnly := addCheckConfigFlag(command)
+	supervisedIndex := command.Flags().Int(supervisor.NodeIndexFlag, -1, "index of the node in the 'hivelane serve' that has started it")
+	command.Flags().Lookup(supervisor.NodeIndexFlag).Hidden = true
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := f.config.Resolve(); err != nil {
@@ -71,9 +68,31 @@ before you stop the next node: the replicas are in memory.`,
 			}
 			return printSettings(command.OutOrStdout(), flags)
 		}
+		if *supervisedIndex >= 0 {
+			supervision, err := supervisor.AttachNode(*supervisedIndex)
+			if err != nil {
+				return err
+			}
+			f.config.Supervision = supervision
+		}
 		return f.runNode(command.Context(), command.ErrOrStderr())
 	}
 	return command
+}
+
+func (f *nodeFlags) newFlagSet() *pflag.FlagSet {
+	flags := newSettingSet()
+	addMembershipFlags(flags, &f.config)
+	addNetworkFlags(flags, &f.config)
+	addSecurityFlags(flags, &f.config)
+	addLimitFlags(flags, &f.config)
+	f.addFlags(flags)
+	flags.BoolVar(&f.exitOnStdinClose, exitOnStdinCloseFlagName, false, "stop when a supervisor's pipe on stdin closes")
+	return flags
+}
+
+func addCheckConfigFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("check-config", false, "validate the settings, print them as a configuration file and exit")
 }
 
 // selectExplicitSettings returns the settings that a flag, a variable or the configuration file has set, and zero for the others.
@@ -149,9 +168,9 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 }
 
 func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
-	logs := startLogQueue(logOutput, f.newLogger(logOutput))
+	logs := startLogQueue(logOutput, f.newLogger(logOutput).With("node", f.config.Name))
 	defer logs.close()
-	f.config.Logger, f.config.Version = f.newLogger(logs), getVersion()
+	f.config.Logger, f.config.Version = f.newLogger(logs).With("node", f.config.Name), getVersion()
 	if f.config.Roles.Has(wire.RoleBroker) {
 		host.ExtendHeapHeadroom()
 		f.config.Broker.LimitHeap = host.LimitBrokerHeap
@@ -161,29 +180,19 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 		host.LimitGatewayHeap(f.config.Gateway.MemoryLimitBytes)
 	}
 
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := f.watchStdin(ctx)
 	defer cancel()
+	return node.Run(ctx, f.config)
+}
+
+// watchStdin returns a context that also ends with stdin, if exitOnStdinClose is set.
+func (f *nodeFlags) watchStdin(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
 	if f.exitOnStdinClose {
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin)
 			cancel()
 		}()
 	}
-	return node.Run(ctx, f.config)
-}
-
-func (f *nodeFlags) newLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.logLevel}
-	var handler slog.Handler = slog.NewTextHandler(output, options)
-	if f.logFormat == "json" {
-		// As JSON numbers, IDs would lose digits in most parsers and durations would lack their unit.
-		options.ReplaceAttr = func(_ []string, attribute slog.Attr) slog.Attr {
-			if value, ok := attribute.Value.Any().(fmt.Stringer); ok && attribute.Value.Kind() != slog.KindTime {
-				return slog.String(attribute.Key, value.String())
-			}
-			return attribute
-		}
-		handler = slog.NewJSONHandler(output, options)
-	}
-	return slog.New(handler).With("node", f.config.Name)
+	return ctx, cancel
 }

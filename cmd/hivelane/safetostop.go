@@ -16,9 +16,9 @@ import (
 
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "safe-to-stop {NODE... | --zone ZONE}",
-		Short: "Check whether nodes can be stopped together without loss",
-		Long: `Exit 0 if, without the given nodes, every shard keeps a majority of in-sync replicas and a complete copy
+		Use:   "safe-to-stop {NODE... | HOST... | --zone ZONE}",
+		Short: "Check whether nodes or hosts can be stopped together without loss",
+		Long: `Exit 0 if, without the given nodes or hosts, every shard keeps a majority of in-sync replicas and a complete copy
 of its retained messages, and the catalog keeps its majority. Otherwise print the reasons and exit 1.
 
 The answer reserves nothing: two callers can each be told that their node is safe to stop.`,
@@ -30,11 +30,16 @@ The answer reserves nothing: two callers can each be told that their node is saf
 	timeout := addWaitTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, names []string) error {
 		if len(names) == 0 && *zone == "" {
-			return newUsageError("name at least one node, or a zone with --zone")
+			return newUsageError("name at least one node or host, or a zone with --zone")
 		}
-		path := catalog.SafeToStopPath + "?" + url.Values{"node": names, "zone": {*zone}}.Encode()
 		var verdict control.StopVerdict
 		check := func(ctx context.Context) (string, error) {
+			// A host's nodes can join while this command waits.
+			names, err := resolveHostNames(ctx, admin, names, false)
+			if err != nil {
+				return "", err
+			}
+			path := catalog.SafeToStopPath + "?" + url.Values{"node": names, "zone": {*zone}}.Encode()
 			if err := admin.call(ctx, http.MethodGet, path, nil, &verdict); err != nil || verdict.Safe {
 				return "", err
 			}

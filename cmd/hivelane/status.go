@@ -38,7 +38,7 @@ a leader. Without --wait, the exit code is 0 whatever the health.`,
 	}
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	shouldWait := command.Flags().Bool("wait", false, "wait until the cluster is healthy and nothing is left to move; exit 1 on timeout")
-	names := command.Flags().StringSlice("node", nil, "with --wait, also wait until the nodes with these `names` have joined and are running")
+	names := command.Flags().StringSlice("node", nil, "with --wait, also wait until the nodes or hosts with these `names` have joined and are running")
 	timeout := addWaitTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if len(*names) > 0 && !*shouldWait {
@@ -138,7 +138,7 @@ func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Durat
 
 // describeAbsentNode returns "" if all the named nodes are running and linked.
 func describeAbsentNode(status *control.Status, names []string) string {
-	for _, name := range names {
+	for _, name := range expandHostNames(status, names, false) {
 		index := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == name })
 		if index < 0 {
 			return fmt.Sprintf("node %q has not joined", name)

@@ -233,8 +233,8 @@ func (l *leader) answerQuery(q query) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		if q.Node != 0 && len(names) == 1 {
-			return l.reserveStop(view, q.Node, names[0]), nil
+		if q.Node != 0 {
+			return l.reserveStop(view, q.Node, names), nil
 		}
 		return view.CheckStop(names), nil
 	case operationRecover:

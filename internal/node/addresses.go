@@ -15,8 +15,8 @@ import (
 // ports precede the peer port, so that --listen alone separates the nodes of one host.
 const DefaultPeerPort = 7404
 
-// disabledAddress turns a listener off.
-const disabledAddress = "off"
+// DisabledAddress turns a listener off.
+const DisabledAddress = "off"
 
 // completeAddress returns address as HOST:PORT, with defaultPort if it names only a host.
 func completeAddress(address string, defaultPort int) (host string, port int, err error) {
@@ -65,7 +65,7 @@ func (c *Config) resolveAddresses() error {
 	c.Advertise = joinAddress(advertisedHost, advertisedPort)
 
 	for _, listener := range c.listListeners() {
-		if *listener.address == disabledAddress || !listener.isUsed {
+		if *listener.address == DisabledAddress || !listener.isUsed {
 			*listener.address = ""
 			continue
 		}

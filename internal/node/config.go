@@ -75,6 +75,9 @@ type Config struct {
 	// SafeStopTimeout is how long a broker defers its shutdown while that is not safe.
 	SafeStopTimeout time.Duration
 
+	// Supervision is nil unless `hivelane serve` has started the node.
+	Supervision *Supervision
+
 	Version string
 	Logger  *slog.Logger
 }
@@ -90,7 +93,7 @@ func (c *Config) Resolve() error {
 	if addressError == nil {
 		addressError = c.validateExposure()
 	}
-	return errors.Join(c.resolveIdentity(), c.validateMembership(), addressError, c.resolveLimits(), c.Gateway.Validate(),
+	return errors.Join(c.resolveIdentity(), c.validateMembership(), addressError, c.ResolveLimits(), c.Gateway.Validate(),
 		ValidateClusterSettings(c.Cluster.ShardCount, c.Cluster.ReplicaCount, c.Cluster.Retention))
 }
 
@@ -158,7 +161,8 @@ func (c *Config) validateExposure() error {
 	return nil
 }
 
-func (c *Config) resolveLimits() (err error) {
+// ResolveLimits is the part of Resolve that concerns memory, connections and timeouts.
+func (c *Config) ResolveLimits() (err error) {
 	if c.Broker.MemoryLimitBytes == 0 {
 		if c.Broker.MemoryLimitBytes, err = host.GetDefaultMemoryLimit(); err != nil {
 			return fmt.Errorf("--memory-limit is required: %w", err)

@@ -76,6 +76,7 @@ func (n *node) waitForRoutes(ctx context.Context) {
 		n.logger.Warn("some shards have no reachable leader", "timeout", routeTimeout)
 	}
 	n.hasInitialRoutes.Store(true)
+	n.loop.SetStandby(false)
 }
 
 // announceReadiness tells systemd when the node is first ready, so that `systemctl restart` returns
@@ -89,6 +90,9 @@ func (n *node) announceReadiness(ctx context.Context) {
 		}
 	}
 	n.logger.Info("node ready")
+	if n.config.Supervision != nil {
+		n.config.Supervision.getEntry().WasReady.Store(true)
+	}
 	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
 		n.logger.Warn("systemd notification failed", "error", err)
 	}

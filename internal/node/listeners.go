@@ -14,6 +14,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/node/hoststate"
 	"github.com/hivelane/hivelane/internal/peer/ring"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -37,6 +38,9 @@ func (n *node) bindPorts() (err error) {
 	if config.UseRings && ring.IsSupported {
 		config.Loop.Rings = &ring.Host{Machine: config.Machine, TLS: n.credentials.PeerTLS}
 	}
+	if supervision := config.Supervision; supervision != nil {
+		config.Loop.Shared, config.Loop.Siblings = &supervision.getEntry().Loop, supervision.Table.ListSiblings(supervision.Index)
+	}
 	if n.loop, err = eventloop.NewLoop(config.Loop); err != nil {
 		return err
 	}
@@ -49,7 +53,7 @@ func (n *node) bindPorts() (err error) {
 	n.addCleanup(func() { n.peerPort.Close() })
 
 	if config.AdminListen != "" {
-		if n.adminListener, err = net.Listen("tcp", config.AdminListen); err != nil {
+		if n.adminListener, err = n.openAdminListener(); err != nil {
 			return fmt.Errorf("--admin-listen: %w", err)
 		}
 		n.addCleanup(func() { n.adminListener.Close() })
@@ -60,11 +64,18 @@ func (n *node) bindPorts() (err error) {
 	getMQTTAcceptor := func(e *engine.Engine) stream.Acceptor { return e.MQTT.Accept }
 	webSocket := &eventloop.WebSocketConfig{AllowedOrigins: config.WebSocketOrigins}
 	return errors.Join(
-		n.bindClientPort("client", eventloop.ListenerConfig{Address: config.ClientListen, Refusal: refusal.Append(nil)}, getNativeAcceptor),
+		n.bindClientPort("client", eventloop.ListenerConfig{Address: config.ClientListen, InheritedDescriptor: hoststate.ClientDescriptor, Refusal: refusal.Append(nil)}, getNativeAcceptor),
 		// MQTT has no refusal that both of its versions can read before the server knows the client's.
-		n.bindClientPort("mqtt", eventloop.ListenerConfig{Address: config.MQTTListen}, getMQTTAcceptor),
-		n.bindClientPort("websocket", eventloop.ListenerConfig{Address: config.WebSocketListen, WebSocket: webSocket}, getMQTTAcceptor),
+		n.bindClientPort("mqtt", eventloop.ListenerConfig{Address: config.MQTTListen, InheritedDescriptor: hoststate.MQTTDescriptor}, getMQTTAcceptor),
+		n.bindClientPort("websocket", eventloop.ListenerConfig{Address: config.WebSocketListen, InheritedDescriptor: hoststate.WebSocketDescriptor, WebSocket: webSocket}, getMQTTAcceptor),
 	)
+}
+
+func (n *node) openAdminListener() (net.Listener, error) {
+	if n.config.Supervision != nil {
+		return InheritAdminListener()
+	}
+	return net.Listen("tcp", n.config.AdminListen)
 }
 
 // listenForRings needs the advertised address. Any local process can take the socket's name, so that is no reason to stop.
@@ -80,6 +91,9 @@ func (n *node) listenForRings() {
 func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, getAcceptor func(*engine.Engine) stream.Acceptor) error {
 	if config.Address == "" {
 		return nil
+	}
+	if n.config.Supervision == nil {
+		config.InheritedDescriptor = 0
 	}
 	config.TLS, config.ProxyProtocol, config.ReusePort = n.credentials.ClientTLS, n.config.ProxyProtocol, n.config.ReusePort
 	listener, err := n.loop.ListenClients(config)
@@ -109,20 +123,29 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	}
 	listener := n.adminListener
 	if n.credentials.ClientTLS != nil {
-		listener, config.CheckToken = tls.NewListener(listener, n.credentials.ClientTLS), n.credentials.CheckAdminToken
+		config.CheckToken = n.credentials.CheckAdminToken
+		// A supervised node's listener is on loopback, behind the admin process, which has the TLS.
+		if n.config.Supervision == nil {
+			listener = tls.NewListener(listener, n.credentials.ClientTLS)
+		}
 	} else {
 		config.IsLoopback = eventloop.IsLoopbackHost(n.config.AdminListen)
 	}
 	n.serveHTTP(ctx, listener, admin.NewHandler(config))
 }
 
-func (n *node) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) {
-	server := &http.Server{
+// NewHTTPServer returns a server with the limits of an admin port.
+func NewHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	return &http.Server{
 		Handler: handler, ReadHeaderTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
 		ConnState: new(eventloop.IdleSet).TrackHTTPState,
 		// These are errors of single clients, such as a failed TLS handshake.
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
+}
+
+func (n *node) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) {
+	server := NewHTTPServer(handler, n.logger)
 	context.AfterFunc(ctx, func() { server.Close() })
 	n.goroutines.Go(func() {
 		if err := server.Serve(listener); ctx.Err() == nil {

@@ -96,6 +96,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.startEngine(lifetime, cluster, directory)
 	n.goroutines.Go(func() { n.announceReadiness(lifetime) })
+	if config.Supervision != nil && config.isBroker() {
+		n.goroutines.Go(func() { n.answerStopRequest(lifetime) })
+	}
 
 	select {
 	case err := <-n.agent.Failed():
@@ -189,6 +192,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 	if e.Gateway != nil {
 		// The loop runs this task before those that start the listeners.
 		n.agent.AttachBanListener(func(subjects []string) { n.loop.Post(func() { e.Gateway.SetBannedSubjects(subjects) }) })
+		n.loop.SetStandby(true)
 		n.goroutines.Go(func() { n.waitForRoutes(ctx) })
 	}
 	for _, listener := range n.clientListeners {

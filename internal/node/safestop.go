@@ -18,22 +18,39 @@ func (n *node) waitForSafeStop(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.config.SafeStopTimeout)
 	defer cancel()
-	for loggedReason := ""; ; {
-		refusal := n.agent.ReserveStop(ctx)
-		if refusal == nil || n.hasNoReplica(ctx) {
-			return nil
+	reasons := make(chan string, 1)
+	go func() {
+		reasons <- n.waitForStopAdmission(ctx, n.agent.ReserveStop, func() bool { return n.hasNoReplica(ctx) })
+	}()
+	select {
+	case err := <-n.agent.Failed():
+		cancel()
+		<-reasons
+		return err
+	case reason := <-reasons:
+		if reason != "" {
+			n.logger.Error("stopping although it is not safe", "safe_stop_timeout", n.config.SafeStopTimeout, "reason", reason)
 		}
-		if reason := refusal.Error(); reason != loggedReason && ctx.Err() == nil {
+		return nil
+	}
+}
+
+// waitForStopAdmission calls reserve until it succeeds or isHarmless holds, and then returns "". If ctx
+// ends first, it returns the reason of the last refusal.
+func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Context) error, isHarmless func() bool) (reason string) {
+	for {
+		refusal := reserve(ctx)
+		if refusal == nil || isHarmless() {
+			return ""
+		}
+		if refusal.Error() != reason && (ctx.Err() == nil || reason == "") {
+			reason = refusal.Error()
 			n.logger.Warn("waiting until it is safe to stop; a second signal stops the node at once", "reason", reason)
-			loggedReason = reason
 		}
 		select {
 		case <-time.After(safeStopPollInterval):
-		case err := <-n.agent.Failed():
-			return err
 		case <-ctx.Done():
-			n.logger.Error("stopping although it is not safe", "safe_stop_timeout", n.config.SafeStopTimeout, "reason", loggedReason)
-			return nil
+			return reason
 		}
 	}
 }

@@ -11,9 +11,9 @@ import (
 func (v *View) IsLive(node wire.NodeID) bool { return v.nodes[node].isLive }
 
 // CheckRestart is CheckStop for a routine restart, which also waits until the other brokers' replicas are
-// complete. The broker's own replicas do not count, since the restart may be what they need.
-func (v *View) CheckRestart(name string) *StopVerdict {
-	verdict := v.CheckStop([]string{name})
+// complete. The named brokers' own replicas do not count, since the restart may be what they need.
+func (v *View) CheckRestart(names ...string) *StopVerdict {
+	verdict := v.CheckStop(names)
 	incompleteCount := 0
 	for index := range v.state.Shards {
 		id := wire.ShardID(index)
@@ -23,7 +23,7 @@ func (v *View) CheckRestart(name string) *StopVerdict {
 		}
 		incompleteCount += countIf(!health.isAvailable || slices.ContainsFunc(health.view.state.Shards[id].Members, func(member wire.Member) bool {
 			isVoter := slices.Contains(health.leader.Voters, member.ID) || slices.Contains(health.leader.OldVoters, member.ID)
-			return isVoter && health.view.getBrokerOf(member).Info.Name != name && !health.view.isComplete(id, health.leader, member)
+			return isVoter && !slices.Contains(names, health.view.getBrokerOf(member).Info.Name) && !health.view.isComplete(id, health.leader, member)
 		}))
 	}
 	if incompleteCount > 0 {

@@ -3,7 +3,6 @@ package eventloop
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net/netip"
 	"time"
 
@@ -27,6 +26,8 @@ const (
 type ListenerConfig struct {
 	// Address is the host and port to bind. Port 0 picks a free one.
 	Address string
+	// InheritedDescriptor, unless 0, is a listener from BindSharedListener that is already bound to Address.
+	InheritedDescriptor int
 	// TLS, if set, makes the listener require TLS.
 	TLS *tls.Config
 	// WebSocket, if set, makes the listener serve WebSocket instead of a raw stream.
@@ -52,6 +53,8 @@ type Listener struct {
 	descriptor     int
 	accept         stream.Acceptor
 	queued, closed bool
+	// isDeferred is set while the listener is in siblingSet.deferred.
+	isDeferred bool
 }
 
 // ListenClients binds a client port. Connections wait in its backlog until Serve is called.
@@ -66,20 +69,12 @@ func (l *Loop) ListenClients(config ListenerConfig) (*Listener, error) {
 	if config.TLS != nil {
 		config.Refusal = []byte(tlsRefusal)
 	}
-	socket, err := listenTCP(l.lifetime, config.Address, func(descriptor int) error {
-		if config.ReusePort {
-			if err := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
-				return err
-			}
+	s := &Listener{loop: l, config: config, address: config.Address, descriptor: config.InheritedDescriptor}
+	if config.InheritedDescriptor == 0 {
+		var err error
+		if s.descriptor, s.address, err = bindListener(l.lifetime, config.Address, config.ReusePort); err != nil {
+			return nil, err
 		}
-		return configureClientListener(descriptor)
-	})
-	if err != nil {
-		return nil, err
-	}
-	s := &Listener{loop: l, config: config, address: socket.Addr().String()}
-	if s.descriptor, err = detachDescriptor(socket); err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", s.address, err)
 	}
 	if !l.tryPost(s.register) {
 		closeSocket(s.descriptor)
@@ -101,7 +96,11 @@ func (s *Listener) Address() string { return s.address }
 // Serve starts to accept connections. accept runs on the loop, after a connection's handshakes.
 func (s *Listener) Serve(accept stream.Acceptor) {
 	s.loop.Post(func() {
+		if s.closed {
+			return
+		}
 		s.accept = accept
+		s.loop.siblings.servingCount++
 		s.handleEvents(eventReadable)
 	})
 }
@@ -110,9 +109,13 @@ func (s *Listener) Serve(accept stream.Acceptor) {
 func (s *Listener) Close() { s.loop.Post(s.shutDown) }
 
 func (s *Listener) shutDown() {
-	if !s.closed {
-		s.closed = true
-		s.loop.closeDescriptor(s.descriptor)
+	if s.closed {
+		return
+	}
+	s.closed = true
+	s.loop.closeDescriptor(s.descriptor)
+	if s.accept != nil {
+		s.loop.siblings.servingCount--
 	}
 }
 
@@ -124,11 +127,12 @@ func (s *Listener) handleEvents(events) {
 }
 
 func (l *Loop) acceptConnections() {
+	l.retryDeferredListeners()
 	for remaining := l.acceptable.Len(); remaining > 0; remaining-- {
 		s := l.acceptable.Pop()
 		s.queued = !s.closed
 		for sliceEnd := l.readTime() + acceptSlice; s.queued; {
-			s.queued = s.acceptConnection()
+			s.queued = s.mayAccept() && s.acceptConnection()
 			if l.readTime() >= sliceEnd {
 				break
 			}

@@ -43,6 +43,10 @@ type Config struct {
 	MaxClientConnections int
 	// HandshakeTimeout limits a client's PROXY header, TLS handshake and WebSocket upgrade together.
 	HandshakeTimeout time.Duration
+	// Shared, if set, receives the loop's progress and load. Siblings are those of the other loops that
+	// accept from the same listeners; the least loaded one accepts.
+	Shared   *SharedState
+	Siblings []*SharedState
 }
 
 // Statistics holds a Loop's counters. All but RingCount and ClientConnectionCount only grow.
@@ -103,6 +107,7 @@ type Loop struct {
 	notified fifo.Queue[*conn]
 	// acceptable holds the listeners that may have connections in their backlogs.
 	acceptable fifo.Queue[*Listener]
+	siblings   siblingSet
 	// spareDescriptor is given up at the file limit, so that a client can be accepted and refused.
 	spareDescriptor int
 	nextRefusalLog  time.Duration
@@ -140,6 +145,9 @@ func NewLoop(config Config) (*Loop, error) {
 		return nil, err
 	}
 	l.rings = ringPoller{poll: l.pollRings, wakeUp: [1][]byte{{0}}}
+	for _, state := range config.Siblings {
+		l.siblings.siblings = append(l.siblings.siblings, sibling{state: state})
+	}
 	l.spareDescriptor = openSpareDescriptor()
 	growDescriptorTable(l.spareDescriptor, connectionLimit+reservedDescriptors)
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
@@ -186,7 +194,7 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.notifyHandlers()
 	l.updateClock()
 	deadline := machine.Poll()
-	deadline = min(deadline, l.runSchedulerRound(), l.runHandshakes(), l.startOffloads())
+	deadline = min(deadline, l.runSchedulerRound(), l.runHandshakes(), l.startOffloads(), l.publishIteration())
 	if l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() {
 		return 0
 	}
@@ -254,6 +262,9 @@ func (l *Loop) Close() {
 		l.mutex.Unlock()
 		l.endLifetime()
 		l.runTasks()
+		if l.config.Shared != nil {
+			l.config.Shared.Reset()
+		}
 		l.goroutines.Wait()
 		for _, owner := range l.watchers {
 			if owner != nil {

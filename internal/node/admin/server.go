@@ -72,19 +72,23 @@ func NewHandler(config Config) http.Handler {
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	protected.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return config.addPublicRoutes(protected)
+}
 
+// addPublicRoutes returns a handler for the probes, the metrics and the page, and for protected behind the admin token.
+func (c *Config) addPublicRoutes(protected http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /healthz", newProbeHandler(config.Node.CheckHealth))
-	mux.Handle("GET /readyz", newProbeHandler(config.Node.CheckReadiness))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(config.Metrics, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", newProbeHandler(c.Node.CheckHealth))
+	mux.Handle("GET /readyz", newProbeHandler(c.Node.CheckReadiness))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
 	addPage(mux)
-	mux.Handle("/", config.requireToken(protected))
+	mux.Handle("/", c.requireToken(protected))
 
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
-		if err := config.checkSite(request); err != nil {
+		if err := c.checkSite(request); err != nil {
 			http.Error(response, err.Error(), http.StatusForbidden)
 			return
 		}

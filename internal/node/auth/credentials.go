@@ -75,6 +75,20 @@ type peerCredentials struct {
 
 // Load reads and checks a node's credentials. ctx bounds the periodic refresh of a JWKS.
 func Load(ctx context.Context, config Config) (*Credentials, error) {
+	credentials, err := LoadForAdminPort(config)
+	if err != nil {
+		return nil, err
+	}
+	config.Logger = credentials.logger
+	if credentials.keys, err = loadKeys(ctx, config, &keyHistory{removals: credentials.keyRemovals}); err != nil {
+		return nil, fmt.Errorf("load token keys: %w", err)
+	}
+	credentials.Verifier = newVerifier(config, credentials.keys)
+	return credentials, nil
+}
+
+// LoadForAdminPort is Load without the keys that verify clients' tokens.
+func LoadForAdminPort(config Config) (*Credentials, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	getPath := func(name string) string { return filepath.Join(config.Directory, name) }
 	if _, err := textfile.Read(getPath(filepath.Join(NodeDirectory, peerCAFile))); err == nil {
@@ -101,10 +115,6 @@ func Load(ctx context.Context, config Config) (*Credentials, error) {
 	if credentials.adminTokenHashes, err = loadReloadable(config.Logger, parseAdminTokens, getPath(adminTokenFile)); err != nil {
 		return nil, fmt.Errorf("load admin token: %w", err)
 	}
-	if credentials.keys, err = loadKeys(ctx, config, &keyHistory{removals: credentials.keyRemovals}); err != nil {
-		return nil, fmt.Errorf("load token keys: %w", err)
-	}
-	credentials.Verifier = newVerifier(config, credentials.keys)
 	return credentials, nil
 }
 

@@ -33,14 +33,13 @@ const (
 	mqttPortOffset
 	webSocketPortOffset
 	peerPortOffset
-	portsPerNode
 )
 
 const loopbackHost = "127.0.0.1"
 
 // Cluster is a set of running nodes.
 type Cluster struct {
-	// Nodes lists the brokers, then the combined nodes, the gateways, the ingress nodes and the egress nodes.
+	// Nodes lists the hosts, or else the brokers, then the combined nodes, the gateways, the ingress nodes and the egress nodes.
 	Nodes []*Node
 	// Directory holds the nodes' data directories and logs.
 	Directory string
@@ -113,7 +112,11 @@ func (c *Cluster) prepareNodes(options *Options) error {
 	}
 	// Brokers get the last ports, so that the first gateway's client port is the base port.
 	for index, node := range slices.Concat(c.Nodes[options.Brokers:], c.Nodes[:options.Brokers]) {
-		if err := c.assignAddresses(node, index, options.BasePort); err != nil {
+		firstPort := 0
+		if options.BasePort != 0 {
+			firstPort = options.BasePort + index*options.countPortsPerNode()
+		}
+		if err := c.assignAddresses(node, firstPort); err != nil {
 			return fmt.Errorf("assign ports to node %s: %w", node.Name, err)
 		}
 	}
@@ -145,18 +148,32 @@ func (c *Cluster) createDirectory() (err error) {
 	return os.MkdirAll(c.Directory, 0o700)
 }
 
-func (c *Cluster) assignAddresses(node *Node, index, basePort int) error {
-	var addresses [portsPerNode]string
-	for offset := range addresses {
-		port := basePort + index*portsPerNode + offset
-		if basePort == 0 {
-			reservedPort, reservation, err := ReservePort()
-			if err != nil {
-				return err
-			}
-			port, c.reservations = reservedPort, append(c.reservations, reservation)
+// selectPorts returns the first of count ports: fixedPort or, if that is 0, reserved ones.
+func (c *Cluster) selectPorts(fixedPort, count int) (int, error) {
+	if fixedPort != 0 {
+		return fixedPort, nil
+	}
+	port, reservations, err := openPortRange(count, reservePort)
+	c.reservations = append(c.reservations, reservations...)
+	return port, err
+}
+
+// assignAddresses gives node the ports from firstPort on, or free ones if that is 0.
+func (c *Cluster) assignAddresses(node *Node, firstPort int) (err error) {
+	var ports [peerPortOffset + 1]int
+	var addresses [len(ports)]string
+	for offset := range ports {
+		count := 1
+		if offset == peerPortOffset {
+			count = max(node.CoreCount, 1)
 		}
-		addresses[offset] = net.JoinHostPort(loopbackHost, strconv.Itoa(port))
+		if firstPort != 0 {
+			ports[offset] = firstPort + offset
+		}
+		if ports[offset], err = c.selectPorts(ports[offset], count); err != nil {
+			return err
+		}
+		addresses[offset] = formatLoopbackAddress(ports[offset])
 	}
 	node.AdminAddress, node.PeerAddress = addresses[adminPortOffset], addresses[peerPortOffset]
 	node.networkArguments = []string{"--listen", node.PeerAddress, "--admin-listen", node.AdminAddress}
@@ -169,7 +186,7 @@ func (c *Cluster) assignAddresses(node *Node, index, basePort int) error {
 		node.networkArguments = append(node.networkArguments, "--mqtt-listen", node.MQTTAddress, "--websocket-listen", addresses[webSocketPortOffset])
 	}
 	if c.proxy != nil {
-		proxyAddress, source, err := c.proxy.addNode(node, node.PeerAddress)
+		proxyAddress, source, err := c.proxy.addNode(node, ports[peerPortOffset])
 		if err != nil {
 			return err
 		}
@@ -198,6 +215,13 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 	node.onUnexpectedExit = options.OnUnexpectedExit
 	command := []string{options.Binary, "node", "--name", node.Name, "--roles", strings.Join(node.Roles, ","),
 		"--machine", node.Machine, "--data-dir", node.DataDirectory}
+	if node.IsHost() {
+		command[1] = "serve"
+		command = append(command, "--cores", strconv.Itoa(node.CoreCount))
+	}
+	if options.BrokerCores != 0 {
+		command = append(command, "--broker-cores", strconv.Itoa(options.BrokerCores))
+	}
 	command = append(command, node.networkArguments...)
 	if slices.Contains(founders, node.PeerAddress) {
 		command = append(command, "--bootstrap", strings.Join(founders, ","))
@@ -254,17 +278,31 @@ func (c *Cluster) GetClientAddresses(role string) []string {
 // State is the content of a state file.
 type State struct {
 	Nodes []NodeState `json:"nodes"`
+	Hosts []NodeState `json:"hosts,omitempty"`
+}
+
+// GetState returns the current process IDs. It leaves out the nodes of a host that does not answer.
+func (c *Cluster) GetState(ctx context.Context) (state State) {
+	for _, node := range c.Nodes {
+		nodeState := node.NodeState
+		nodeState.PID = node.GetPID()
+		if node.IsHost() {
+			state.Hosts, state.Nodes = append(state.Hosts, nodeState), append(state.Nodes, node.listNodeStates(ctx)...)
+		} else {
+			state.Nodes = append(state.Nodes, nodeState)
+		}
+	}
+	return state
 }
 
 // WriteStateFile atomically replaces the file at path with the cluster's State.
 func (c *Cluster) WriteStateFile(path string) error {
-	var state State
-	for _, node := range c.Nodes {
-		nodeState := node.NodeState
-		nodeState.PID = node.GetPID()
-		state.Nodes = append(state.Nodes, nodeState)
-	}
-	data, err := json.MarshalIndent(state, "", "  ")
+	return c.GetState(context.Background()).WriteFile(path)
+}
+
+// WriteFile atomically replaces the file at path.
+func (s State) WriteFile(path string) error {
+	data, err := json.MarshalIndent(s, "", "  ")
 	if err == nil {
 		err = renameio.WriteFile(path, append(data, '\n'), 0o644)
 	}

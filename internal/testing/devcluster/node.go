@@ -26,8 +26,9 @@ import (
 
 const (
 	readinessPollInterval = 20 * time.Millisecond
-	readinessTimeout      = 2 * time.Second
-	logTailLineCount      = 30
+	// adminTimeout exceeds the time for which a host waits for one of its nodes.
+	adminTimeout     = 4 * time.Second
+	logTailLineCount = 30
 )
 
 var errNotStarted = errors.New("the node was never started")
@@ -60,6 +61,8 @@ func (s *NodeState) HasRole(role string) bool {
 // Node is one supervised process and its restarts. Its fields may be changed only while it is stopped.
 type Node struct {
 	NodeState
+	// CoreCount is the number of node processes of a host, and 0 for a single node.
+	CoreCount int
 	// CPUs, if not empty, are the only cores that the process runs on. Linux only.
 	CPUs []int
 	// Environment holds additional KEY=VALUE pairs.
@@ -68,6 +71,7 @@ type Node struct {
 	networkArguments []string
 	// adminTLS is nil if the admin port speaks plain HTTP.
 	adminTLS         *tls.Config
+	adminToken       string
 	onUnexpectedExit func(node *Node, err error)
 	// proxy is nil without Options.PeerProxy.
 	proxy *peerProxy
@@ -94,6 +98,12 @@ func (n *Node) useCredentials(directory string) error {
 	if err != nil {
 		return fmt.Errorf("%s is not a directory from `hivelane credentials`: %w", directory, err)
 	}
+	tokens, err := textfile.Read(filepath.Join(directory, auth.AdminTokenPath))
+	if err != nil {
+		return err
+	}
+	n.adminToken, _, _ = strings.Cut(strings.TrimSpace(string(tokens)), "\n")
+	n.adminToken = strings.TrimSpace(n.adminToken)
 	n.adminTLS = &tls.Config{RootCAs: x509.NewCertPool()}
 	n.adminTLS.RootCAs.AppendCertsFromPEM(authority)
 	n.Command = append(n.Command, "--credentials", filepath.Join(directory, auth.NodeDirectory))
@@ -124,6 +134,10 @@ func (n *Node) Start() error {
 
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
+	if n.IsHost() {
+		// This makes stdout a pipe, which the children inherit and never write. Wait returns when all have closed it.
+		command.Stdout = io.Discard
+	}
 	command.Env = slices.Concat(os.Environ(), n.Environment)
 	started := make(chan error)
 	go n.superviseProcess(&process{command: command, exited: make(chan struct{})}, started)
@@ -194,7 +208,7 @@ func (n *Node) Terminate(ctx context.Context) error {
 		return fmt.Errorf("terminate node %s: %w", n.Name, errNotStarted)
 	}
 	p.isExitExpected.Store(true)
-	if err := n.sendSignal(syscall.SIGTERM); err != nil {
+	if err := n.SignalSupervisor(syscall.SIGTERM); err != nil {
 		return err
 	}
 	select {
@@ -214,7 +228,19 @@ func (n *Node) Pause() error { return n.sendSignal(syscall.SIGSTOP) }
 // Resume sends SIGCONT.
 func (n *Node) Resume() error { return n.sendSignal(syscall.SIGCONT) }
 
+// sendSignal signals every process of the node or host.
 func (n *Node) sendSignal(signal syscall.Signal) error {
+	if !n.IsHost() || !n.IsRunning() {
+		return n.SignalSupervisor(signal)
+	}
+	if err := syscall.Kill(-n.GetPID(), signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+		return fmt.Errorf("send signal %q to host %s: %w", signal, n.Name, err)
+	}
+	return nil
+}
+
+// SignalSupervisor signals only the process that Command has started.
+func (n *Node) SignalSupervisor(signal syscall.Signal) error {
 	err := errNotStarted
 	if p := n.process.Load(); p != nil {
 		err = p.command.Process.Signal(signal)
@@ -249,23 +275,30 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 // CheckReadiness asks /readyz once and returns the reason why the node is not ready.
 func (n *Node) CheckReadiness(ctx context.Context) error {
 	// The request outlives ctx, so that the last error of a wait is the node's reason and not a timeout.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readinessTimeout)
+	_, err := n.FetchAdminPath(context.WithoutCancel(ctx), "/readyz")
+	return err
+}
+
+// FetchAdminPath returns the body of a successful GET on the admin port.
+func (n *Node) FetchAdminPath(ctx context.Context, path string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetAdminURL()+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetAdminURL()+path, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	request.Header.Set("Authorization", "Bearer "+n.adminToken)
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: n.adminTLS, DisableKeepAlives: true}}
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
-		reason, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("/readyz: %s", bytes.TrimSpace(reason))
+		return nil, fmt.Errorf("%s: %s", path, bytes.TrimSpace(body))
 	}
-	return nil
+	return body, err
 }
 
 // ReadLogTail returns the last lines of the node's log, for an error report.

@@ -26,17 +26,17 @@ func startChild(command *exec.Cmd, cpus []int) error {
 	return command.Start()
 }
 
-// ReservePort binds a loopback port without listening. Until the reservation is closed, the kernel
+// reservePort binds a loopback port, or any free one for 0, without listening. Until the reservation is closed, the kernel
 // gives the port to no other socket by itself, but a listener with SO_REUSEADDR can ask for it. So
 // the port stays the node's even while the node is dead, and connections to it are refused.
-func ReservePort() (port int, reservation io.Closer, err error) {
+func reservePort(requestedPort int) (port int, reservation io.Closer, err error) {
 	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return 0, nil, os.NewSyscallError("socket", err)
 	}
 	socket := os.NewFile(uintptr(descriptor), "port reservation")
 	// SO_REUSEADDR is set after the bind, so that the kernel picks a port that no socket shares.
-	err = unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
+	err = unix.Bind(descriptor, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: requestedPort})
 	if err == nil {
 		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	}

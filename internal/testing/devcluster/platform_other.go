@@ -26,10 +26,11 @@ func startChild(command *exec.Cmd, cpus []int) error {
 	return command.Start()
 }
 
-// ReservePort returns a port that was free. BSD sockets cannot share an address by SO_REUSEADDR, so
+// reservePort returns a port that was free: requestedPort, or any for 0.
+// BSD sockets cannot share an address by SO_REUSEADDR, so
 // nothing holds the port; the kernel's sequential allocation makes a collision unlikely.
-func ReservePort() (port int, reservation io.Closer, err error) {
-	listener, err := net.Listen("tcp", loopbackHost+":0")
+func reservePort(requestedPort int) (port int, reservation io.Closer, err error) {
+	listener, err := net.Listen("tcp", formatLoopbackAddress(requestedPort))
 	if err != nil {
 		return 0, nil, err
 	}

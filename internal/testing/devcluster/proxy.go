@@ -94,9 +94,16 @@ func newPeerProxy(directory string) (*peerProxy, error) {
 	}, nil
 }
 
-// addNode returns the address that forwards to listenAddress, and the source that node must dial from.
-func (p *peerProxy) addNode(node *Node, listenAddress string) (proxyAddress string, source netip.Addr, err error) {
-	listener, err := net.Listen("tcp", loopbackHost+":0")
+// addNode returns the address that forwards to listenPort, and the source that node must dial from.
+// For a host, both are the first of one port per core.
+func (p *peerProxy) addNode(node *Node, listenPort int) (proxyAddress string, source netip.Addr, err error) {
+	proxyPort, listeners, err := openPortRange(max(node.CoreCount, 1), func(port int) (int, net.Listener, error) {
+		listener, err := net.Listen("tcp", formatLoopbackAddress(port))
+		if err != nil {
+			return 0, nil, err
+		}
+		return listener.Addr().(*net.TCPAddr).Port, listener, nil
+	})
 	if err != nil {
 		return "", source, err
 	}
@@ -106,17 +113,21 @@ func (p *peerProxy) addNode(node *Node, listenAddress string) (proxyAddress stri
 	p.nodeBySource[source], node.proxy = node, p
 	p.mutex.Unlock()
 
-	context.AfterFunc(p.ctx, func() { listener.Close() })
-	p.goroutines.Go(func() {
-		for {
-			conn, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			p.goroutines.Go(func() { p.forwardConnection(conn, node, listenAddress) })
+	for index, listener := range listeners {
+		context.AfterFunc(p.ctx, func() { listener.Close() })
+		p.goroutines.Go(func() { p.acceptConnections(listener, node, formatLoopbackAddress(listenPort+index)) })
+	}
+	return formatLoopbackAddress(proxyPort), source, nil
+}
+
+func (p *peerProxy) acceptConnections(listener net.Listener, node *Node, listenAddress string) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
 		}
-	})
-	return listener.Addr().String(), source, nil
+		p.goroutines.Go(func() { p.forwardConnection(conn, node, listenAddress) })
+	}
 }
 
 func (p *peerProxy) forwardConnection(inbound net.Conn, to *Node, listenAddress string) {

@@ -1,0 +1,113 @@
+// Package hoststate is what the processes of one `hivelane serve` share: a table in shared memory, and the
+// descriptors that the supervisor's children inherit.
+//
+// The table holds only atomic integers, each with one writer at a time, so a process that is killed or
+// paused at any instruction blocks no other. It is also all that the supervisor reads from its children.
+package hoststate
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
+)
+
+// MaxNodeCount is the limit of --cores.
+const MaxNodeCount = 512
+
+// The descriptors of a child.
+const (
+	TableDescriptor = 3 + iota
+	// ControlDescriptor is a pipe from the supervisor. Its end means that the supervisor has died, and a
+	// byte asks a broker to find out whether the host may stop.
+	ControlDescriptor
+	// AdminDescriptor is the host's admin listener in the admin process, and a private loopback listener in a node.
+	AdminDescriptor
+	// The listeners that the nodes share. Each is open only if its address is set.
+	ClientDescriptor
+	MQTTDescriptor
+	WebSocketDescriptor
+	DescriptorEnd
+)
+
+// The values of Node.Phase.
+const (
+	PhaseRestarting = iota
+	PhaseRunning
+	// PhaseDown follows too many crashes in a row.
+	PhaseDown
+)
+
+// The values of Node.StopVerdict.
+const (
+	StopRefused = iota
+	// StopHarmless says that this broker has no replica, and nothing about the others.
+	StopHarmless
+	// StopAdmitted says that the catalog has admitted the stop of the whole host.
+	StopAdmitted
+)
+
+// Table is the shared memory of a host.
+type Table struct {
+	// Nodes is first, which aligns each element to a cache line.
+	Nodes [MaxNodeCount]Node
+	// The supervisor writes the other fields.
+	NodeCount atomic.Uint32
+	// TickCount grows while the supervisor works.
+	TickCount  atomic.Uint64
+	IsStopping atomic.Bool
+}
+
+// Node is one node's entry.
+type Node struct {
+	// The node writes these, and the supervisor resets them after its exit.
+	Loop        eventloop.SharedState
+	WasReady    atomic.Bool
+	StopVerdict atomic.Uint32
+	// The supervisor writes these. PID is 0 unless Phase is PhaseRunning.
+	Phase, PID                      atomic.Uint32
+	RestartCount, WatchdogKillCount atomic.Uint64
+	_                               [32]byte
+}
+
+// Create returns an empty table, and the file that children inherit as TableDescriptor.
+func Create() (*Table, *os.File, error) {
+	file, err := createAnonymousFile()
+	if err != nil {
+		return nil, nil, fmt.Errorf("create the host's shared memory: %w", err)
+	}
+	var table *Table
+	if err = file.Truncate(int64(unsafe.Sizeof(*table))); err == nil {
+		table, err = mapTable(int(file.Fd()))
+	}
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return table, file, nil
+}
+
+// Open maps the table that this process has inherited. It stays mapped until the process ends.
+func Open() (*Table, error) { return mapTable(TableDescriptor) }
+
+func mapTable(descriptor int) (*Table, error) {
+	memory, err := unix.Mmap(descriptor, 0, int(unsafe.Sizeof(Table{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map the shared memory of `hivelane serve`: %w", err)
+	}
+	return (*Table)(unsafe.Pointer(&memory[0])), nil
+}
+
+// ListSiblings returns the loops of all nodes but the one at index.
+func (t *Table) ListSiblings(index int) (siblings []*eventloop.SharedState) {
+	for other := range int(t.NodeCount.Load()) {
+		if other != index {
+			siblings = append(siblings, &t.Nodes[other].Loop)
+		}
+	}
+	return siblings
+}

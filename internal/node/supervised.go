@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"net"
+	"os"
+
+	"github.com/hivelane/hivelane/internal/node/hoststate"
+)
+
+// Supervision connects a node to the `hivelane serve` that has started it. Such a node binds only its peer
+// port: it inherits the other listeners, and its Config has the host's addresses for them.
+type Supervision struct {
+	Table *hoststate.Table
+	// Index is the node's index in Table.Nodes.
+	Index int
+	// StopRequests receives a value when the supervisor needs to know whether the host may stop.
+	StopRequests <-chan struct{}
+}
+
+func (s *Supervision) getEntry() *hoststate.Node { return &s.Table.Nodes[s.Index] }
+
+// InheritAdminListener returns the listener at hoststate.AdminDescriptor.
+func InheritAdminListener() (net.Listener, error) {
+	file := os.NewFile(hoststate.AdminDescriptor, "admin listener")
+	defer file.Close()
+	return net.FileListener(file)
+}
+
+// answerStopRequest publishes, from the supervisor's request until ctx ends, whether this broker's host may stop.
+// The supervisor has the timeout, and sends SIGTERM to all nodes at once.
+func (n *node) answerStopRequest(ctx context.Context) {
+	supervision := n.config.Supervision
+	select {
+	case <-supervision.StopRequests:
+	case <-ctx.Done():
+		return
+	}
+	verdict := &supervision.getEntry().StopVerdict
+	// A broker without replicas goes on asking, because its siblings may have some.
+	publishHarmlessness := func() bool {
+		if n.hasNoReplica(ctx) {
+			verdict.Store(hoststate.StopHarmless)
+		} else {
+			verdict.Store(hoststate.StopRefused)
+		}
+		return false
+	}
+	if n.waitForStopAdmission(ctx, n.agent.ReserveMachineStop, publishHarmlessness) == "" {
+		verdict.Store(hoststate.StopAdmitted)
+	}
+}

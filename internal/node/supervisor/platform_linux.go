@@ -1,0 +1,52 @@
+package supervisor
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// newSelfCommand runs this very executable, also after an upgrade has replaced its file.
+func newSelfCommand(arguments []string) (*exec.Cmd, error) {
+	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{os.Args[0]}, arguments...)}, nil
+}
+
+// restoreProcessName replaces "exe", the name that newSelfCommand gives a process in `ps` and `top`.
+func restoreProcessName() {
+	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // The name is only for display.
+}
+
+// ListCPUs returns the CPUs that the calling thread may use, or nothing if processes cannot be pinned.
+func ListCPUs() (cpus []int, err error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &set); err != nil {
+		return nil, os.NewSyscallError("sched_getaffinity", err)
+	}
+	for cpu := range 8 * int(unsafe.Sizeof(set)) {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
+// startPinned pins the calling thread to cpus and starts command, which is killed when that thread ends.
+// The signal also reaches a paused child, which would not notice the end of its control pipe.
+func startPinned(command *exec.Cmd, cpus []int) error {
+	if len(cpus) > 0 {
+		var set unix.CPUSet
+		for _, cpu := range cpus {
+			set.Set(cpu)
+		}
+		if err := unix.SchedSetaffinity(0, &set); err != nil {
+			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+		}
+	}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command.Start()
+}

@@ -1,0 +1,291 @@
+// Package supervisor runs a host: one node process per core, and one process for the admin port.
+//
+// The supervisor's death ends every child, so it does as little as it can. It binds the host's ports and
+// never reads from them; all that it learns from its children is their exits and the integers of a
+// hoststate.Table. One goroutine owns its state.
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/hivelane/hivelane/internal/node/hoststate"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// exitAllowance is how long after --shutdown-timeout a node that has not exited is killed.
+const exitAllowance = 2 * time.Second
+
+type supervisor struct {
+	config *Config
+	logger *slog.Logger
+	table  *hoststate.Table
+	// tableFile is the children's hoststate.TableDescriptor.
+	tableFile *os.File
+	ports     *ports
+
+	nodes []*supervisedNode
+	// admin has no process if the admin port is off.
+	admin    child
+	exits    chan exit
+	watchdog watchdog
+	isReady  bool
+}
+
+// supervisedNode is a node and its restarts.
+type supervisedNode struct {
+	child
+	plan  *NodePlan
+	entry *hoststate.Node
+	// progress is the watchdog's.
+	progress progress
+}
+
+func (n *supervisedNode) isBroker() bool { return n.plan.Roles.Has(wire.RoleBroker) }
+
+func (n *supervisedNode) isDown() bool { return n.entry.Phase.Load() == hoststate.PhaseDown }
+
+// Run runs the host of a resolved config until ctx ends, and then drains it. It fails if every node stays down.
+// A value from revivals starts the nodes that stay down.
+func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err error) {
+	s := &supervisor{config: config, logger: config.Node.Logger, exits: make(chan exit, len(config.Nodes)+1)}
+	if s.table, s.tableFile, err = hoststate.Create(); err != nil {
+		return err
+	}
+	defer s.tableFile.Close()
+	s.table.NodeCount.Store(uint32(len(config.Nodes)))
+	s.ports = &ports{}
+	defer s.ports.close()
+	if err := s.ports.bind(config); err != nil {
+		return err
+	}
+	if err := config.saveLayout(); err != nil {
+		return err
+	}
+	if err := s.prepareChildren(); err != nil {
+		return err
+	}
+	defer s.killChildren()
+	s.logger.Info("host started", "version", config.Node.Version, "machine", config.Node.Machine, "node_count", len(s.nodes),
+		"client_address", s.ports.client.address, "admin_address", s.ports.admin.address)
+
+	if err := s.superviseUntil(ctx, revivals, s.areAllNodesDown); err == nil {
+		return errors.New("every node has crashed three times in a row; their errors are in the log above")
+	}
+	s.waitForSafeStop()
+	s.drainNodes()
+	return nil
+}
+
+// superviseUntil returns nil once condition holds, or the error of ctx.
+func (s *supervisor) superviseUntil(ctx context.Context, revivals <-chan os.Signal, condition func() bool) error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		s.startDueChildren()
+		if condition() {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case exited := <-s.exits:
+			s.handleExit(exited.child, exited.err)
+		case <-revivals:
+			s.reviveNodes()
+		case <-ticker.C:
+			s.table.TickCount.Add(1)
+			s.killHungNode()
+			s.announceReadiness()
+		}
+	}
+}
+
+func (s *supervisor) areAllNodesDown() bool {
+	return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return !n.isDown() })
+}
+
+func (s *supervisor) startDueChildren() {
+	if s.admin.isDue() {
+		s.startChild(&s.admin)
+	}
+	for _, n := range s.nodes {
+		if !n.isDue() || n.isDown() || s.table.IsStopping.Load() {
+			continue
+		}
+		if s.startChild(&n.child) {
+			n.entry.PID.Store(uint32(n.process.Pid))
+			n.entry.Phase.Store(hoststate.PhaseRunning)
+		}
+	}
+}
+
+// startChild reports whether the child has a process. A failure to start one counts as a crash.
+func (s *supervisor) startChild(c *child) bool {
+	if err := c.start(s.exits); err != nil {
+		s.handleExit(c, err)
+		return false
+	}
+	s.logger.Info("process started", "process", c.name, "pid", c.process.Pid, "cpus", c.cpus)
+	return true
+}
+
+func (s *supervisor) handleExit(c *child, exitError error) {
+	c.recordExit(time.Now(), exitError)
+	index := slices.IndexFunc(s.nodes, func(n *supervisedNode) bool { return &n.child == c })
+	if index < 0 {
+		s.logger.Error("the admin process ended; restarting it", "error", exitError)
+		return
+	}
+	n := s.nodes[index]
+	n.progress = progress{}
+	n.entry.Loop.Reset()
+	n.entry.WasReady.Store(false)
+	n.entry.StopVerdict.Store(hoststate.StopRefused)
+	n.entry.PID.Store(0)
+	switch {
+	case s.table.IsStopping.Load():
+		n.entry.Phase.Store(hoststate.PhaseRestarting)
+	case c.crashCount < maxCrashCount:
+		n.entry.Phase.Store(hoststate.PhaseRestarting)
+		n.entry.RestartCount.Add(1)
+		s.logger.Warn("node ended; restarting it", "process", c.name, "error", exitError, "crash_count", c.crashCount)
+	default:
+		n.entry.Phase.Store(hoststate.PhaseDown)
+		s.logger.Error("node crashed repeatedly and stays down, so that its replicas are rebuilt elsewhere; SIGHUP to the supervisor starts it again",
+			"process", c.name, "error", exitError, "crash_count", c.crashCount)
+		if !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return n.plan.servesClients() && !n.isDown() }) {
+			// Clients would wait in a backlog that nothing reads, instead of trying another host.
+			s.ports.closeClientPorts()
+		}
+	}
+}
+
+func (s *supervisor) reviveNodes() {
+	if err := s.ports.bindClientPorts(time.Now()); err != nil {
+		s.logger.Error("the nodes stay down", "error", err)
+		return
+	}
+	for _, n := range s.nodes {
+		if n.isDown() {
+			n.crashCount = 0
+			n.entry.RestartCount.Add(1)
+			n.entry.Phase.Store(hoststate.PhaseRestarting)
+		}
+	}
+}
+
+// announceReadiness tells systemd when all nodes are first ready, so that `systemctl restart` returns only
+// when the next host may be restarted.
+func (s *supervisor) announceReadiness() {
+	if s.isReady || slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return !n.entry.WasReady.Load() }) {
+		return
+	}
+	s.isReady = true
+	s.logger.Info("host ready")
+	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+		s.logger.Warn("systemd notification failed", "error", err)
+	}
+}
+
+// waitForSafeStop keeps the whole host serving until the catalog admits its stop, for at most --safe-stop-timeout.
+func (s *supervisor) waitForSafeStop() {
+	timeout := s.config.Node.SafeStopTimeout
+	if timeout == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if s.superviseUntil(ctx, nil, s.checkStopAdmission) != nil {
+		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
+	}
+}
+
+// checkStopAdmission asks each broker that has not been asked, and reports whether their answers let the host stop.
+func (s *supervisor) checkStopAdmission() bool {
+	isHarmless := true
+	for _, n := range s.nodes {
+		// A broker whose loop does not run has not joined, and has no replica.
+		if !n.isBroker() || n.entry.Loop.GetIterationCount() == 0 {
+			continue
+		}
+		n.requestStopVerdict()
+		switch n.entry.StopVerdict.Load() {
+		case hoststate.StopAdmitted:
+			return true
+		case hoststate.StopRefused:
+			isHarmless = false
+		}
+	}
+	return isHarmless
+}
+
+// drainNodes lets the nodes move their clients and leaderships away, and waits for their exits.
+func (s *supervisor) drainNodes() {
+	s.logger.Info("host stopping")
+	start := time.Now()
+	s.table.IsStopping.Store(true)
+	s.ports.closeClientPorts()
+	for _, n := range s.nodes {
+		n.sendSignal(syscall.SIGTERM)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.Node.ShutdownTimeout+exitAllowance)
+	defer cancel()
+	haveNodesExited := func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return n.process != nil })
+	}
+	if s.superviseUntil(ctx, nil, haveNodesExited) != nil {
+		s.logger.Warn("killing the nodes that have not stopped in time", "shutdown_timeout", s.config.Node.ShutdownTimeout)
+	}
+	s.logger.Info("host stopped", "duration", time.Since(start))
+}
+
+// killChildren returns after every child's exit, so that a successor finds the ports and the data directories free.
+func (s *supervisor) killChildren() {
+	children := []*child{&s.admin}
+	for _, n := range s.nodes {
+		children = append(children, &n.child)
+	}
+	children = slices.DeleteFunc(children, func(c *child) bool { return c.process == nil })
+	for _, c := range children {
+		c.sendSignal(syscall.SIGKILL)
+	}
+	for range children {
+		exited := <-s.exits
+		exited.child.recordExit(time.Now(), exited.err)
+	}
+}
+
+func (s *supervisor) prepareChildren() error {
+	cpus, err := ListCPUs()
+	if err != nil {
+		return fmt.Errorf("read the CPUs that this process may use: %w", err)
+	}
+	cpuSets := DivideCPUs(cpus, len(s.config.Nodes))
+	for index := range s.config.Nodes {
+		n := &supervisedNode{plan: &s.config.Nodes[index], entry: &s.table.Nodes[index]}
+		n.child = child{name: n.plan.Name, cpus: cpuSets[index], arguments: s.config.buildNodeArguments(index, s.ports)}
+		n.listFiles = func() []*os.File {
+			files := []*os.File{s.tableFile, nil, s.ports.nodeAdmins[index].file}
+			if n.plan.servesClients() {
+				files = append(files, s.ports.client.file, s.ports.mqtt.file, s.ports.webSocket.file)
+			}
+			return files
+		}
+		s.nodes = append(s.nodes, n)
+	}
+	if s.ports.admin.file == nil {
+		return nil
+	}
+	arguments, err := s.config.buildAdminArguments(s.ports)
+	s.admin = child{name: "admin", arguments: arguments, listFiles: func() []*os.File { return []*os.File{s.tableFile, nil, s.ports.admin.file} }}
+	return err
+}

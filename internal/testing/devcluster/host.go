@@ -1,0 +1,84 @@
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"syscall"
+
+	"github.com/hivelane/hivelane/internal/node/admin"
+)
+
+// IsHost reports whether n is a `hivelane serve` with its node processes. Kill, Pause and Resume then act
+// on all of them, and Terminate on the supervisor.
+func (n *Node) IsHost() bool { return n.CoreCount > 0 }
+
+// planHosts returns the hosts with their names, roles and machines.
+func (o *Options) planHosts() (hosts []*Node) {
+	for index := range o.Hosts {
+		name := "host-" + strconv.Itoa(index)
+		hosts = append(hosts, &Node{
+			NodeState: NodeState{Name: name, Machine: name, Roles: []string{RoleBroker, RoleIngress, RoleEgress}},
+			CoreCount: o.getCoreCount(),
+		})
+	}
+	return hosts
+}
+
+func (o *Options) getCoreCount() int { return cmp.Or(o.Cores, 1) }
+
+// ListProcesses returns the node processes of a running host.
+func (n *Node) ListProcesses(ctx context.Context) ([]admin.ProcessStatus, error) {
+	body, err := n.FetchAdminPath(ctx, admin.HostPath)
+	if err != nil {
+		return nil, fmt.Errorf("list the processes of host %s: %w", n.Name, err)
+	}
+	var status admin.HostStatus
+	err = json.Unmarshal(body, &status)
+	return status.Nodes, err
+}
+
+// SignalProcess sends signal to one node process of a host.
+func (n *Node) SignalProcess(process admin.ProcessStatus, signal syscall.Signal) error {
+	// The process group proves that the PID still belongs to this host.
+	if group, err := syscall.Getpgid(process.PID); process.PID <= 0 || err != nil || group != n.GetPID() {
+		return fmt.Errorf("node %s of host %s has no process with PID %d", process.Name, n.Name, process.PID)
+	}
+	return syscall.Kill(process.PID, signal)
+}
+
+// KillSupervisor sends SIGKILL to a host's supervisor alone, and waits until all of its children have ended too.
+func (n *Node) KillSupervisor(ctx context.Context) error {
+	p := n.process.Load()
+	if p == nil {
+		return fmt.Errorf("kill the supervisor of host %s: %w", n.Name, errNotStarted)
+	}
+	p.isExitExpected.Store(true)
+	if err := n.SignalSupervisor(syscall.SIGKILL); err != nil {
+		return err
+	}
+	select {
+	case <-p.exited:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("processes of host %s outlive their supervisor: %w", n.Name, ctx.Err())
+	}
+}
+
+// listNodeStates returns a host's nodes as the state file lists them. Their ports are the host's, and only
+// the host's command starts them. It returns nothing while the host does not answer.
+func (n *Node) listNodeStates(ctx context.Context) (states []NodeState) {
+	processes, _ := n.ListProcesses(ctx)
+	for _, process := range processes {
+		state := n.NodeState
+		state.Name, state.Roles, state.PID = process.Name, process.Roles, process.PID
+		state.PeerAddress, state.DataDirectory = process.PeerAddress, process.DataDirectory
+		if !state.HasRole(RoleIngress) {
+			state.ClientAddress, state.MQTTAddress, state.WebSocketURL = "", "", ""
+		}
+		states = append(states, state)
+	}
+	return states
+}
