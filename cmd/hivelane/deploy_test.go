@@ -92,9 +92,9 @@ func TestKubernetesArguments(t *testing.T) {
 
 func TestEveryNodeFlagIsDocumented(t *testing.T) {
 	reference := readFile(t, "../../docs/configuration.md")
-	for _, command := range []*cobra.Command{newNodeCommand(), newDevCommand()} {
+	for _, command := range []*cobra.Command{newServeCommand(), newNodeCommand(), newDevCommand()} {
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
-			if !strings.Contains(reference, "`--"+flag.Name+"`") {
+			if !flag.Hidden && !strings.Contains(reference, "`--"+flag.Name+"`") {
 				t.Errorf("docs/configuration.md lacks --%s of hivelane %s", flag.Name, command.Name())
 			}
 		})

@@ -141,7 +141,7 @@ func TestTokenFileOverridesTheVariable(t *testing.T) {
 func TestJSONLogKeepsIDsAndUnits(t *testing.T) {
 	var output bytes.Buffer
 	flags := logFlags{logFormat: "json"}
-	flags.newLogger(&output).Info("joined", "node_id", wire.NodeID(1<<63+1), "retention", time.Minute, "shard_count", 8)
+	flags.newLogger(&output).With("node", "").Info("joined", "node_id", wire.NodeID(1<<63+1), "retention", time.Minute, "shard_count", 8)
 	if expected := `"level":"INFO","msg":"joined","node":"","node_id":"8000000000000001","retention":"1m0s","shard_count":8}`; !strings.Contains(output.String(), expected) {
 		t.Errorf("the record is %s, expected it to end with %s", &output, expected)
 	}

@@ -88,7 +88,7 @@ func (c *Config) validateCoreCounts() error {
 		return fmt.Errorf("--cores=%d, expected 1 to %d", c.CoreCount, hoststate.MaxNodeCount)
 	case c.BrokerCoreCount < 0:
 		return fmt.Errorf("--broker-cores=%d, expected a positive number", c.BrokerCoreCount)
-	case c.BrokerCoreCount > 0 && !(roles.Has(wire.RoleBroker) && roles.Has(clientRoles)):
+	case c.BrokerCoreCount > 0 && (!roles.Has(wire.RoleBroker) || !roles.Has(clientRoles)):
 		return errors.New("--broker-cores divides the roles among the nodes, so --roles needs broker, and ingress or egress")
 	case len(c.AdoptedDirectories) > 0 && !roles.Has(wire.RoleBroker):
 		return errors.New("--adopt needs the broker role: other nodes have no data directory")
