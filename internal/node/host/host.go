@@ -1,4 +1,4 @@
-// Package host reads the defaults that depend on the machine: its identity and its memory.
+// Package host describes the machine: its identity, its memory and the processes of its `hivelane serve`.
 package host
 
 import (

@@ -20,6 +20,7 @@ import (
 	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/node/host"
 	"github.com/hivelane/hivelane/internal/node/hoststate"
 )
 
@@ -126,7 +127,7 @@ func (p *adminProcess) CheckReadiness(ctx context.Context) error {
 func (p *adminProcess) getPhase(index int) uint32 { return p.table.Nodes[index].Phase.Load() }
 
 var phaseNames = map[uint32]string{
-	hoststate.PhaseRestarting: admin.ProcessRestarting, hoststate.PhaseRunning: admin.ProcessRunning, hoststate.PhaseDown: admin.ProcessDown,
+	hoststate.PhaseRestarting: host.ProcessRestarting, hoststate.PhaseRunning: host.ProcessRunning, hoststate.PhaseDown: host.ProcessDown,
 }
 
 // checkRunning spares a request the wait in the backlog of a node's port, which stays open without the node.
@@ -165,11 +166,11 @@ func (p *adminProcess) probeNode(ctx context.Context, index int, path string) er
 	return p.callNode(ctx, index, path, http.Header{}, func(*http.Response) error { return nil })
 }
 
-func (p *adminProcess) getHostStatus(context.Context) (*admin.HostStatus, error) {
-	status := &admin.HostStatus{Name: p.Name}
+func (p *adminProcess) getHostStatus(context.Context) (*host.Status, error) {
+	status := &host.Status{Name: p.Name}
 	for index, n := range p.Nodes {
 		entry := &p.table.Nodes[index]
-		status.Nodes = append(status.Nodes, admin.ProcessStatus{
+		status.Nodes = append(status.Nodes, host.ProcessStatus{
 			Name: n.Name, Roles: n.Roles.ListNames(), PeerAddress: n.PeerAddress, DataDirectory: n.DataDirectory,
 			State: phaseNames[p.getPhase(index)], PID: int(entry.PID.Load()), ConnectionCount: entry.Loop.GetConnectionCount(),
 			RestartCount: entry.RestartCount.Load(), WatchdogKillCount: entry.WatchdogKillCount.Load(),
@@ -186,7 +187,7 @@ func (p *adminProcess) forwardRequest(response http.ResponseWriter, request *htt
 	if namesNode {
 		index = slices.IndexFunc(p.Nodes, func(n adminNode) bool { return strings.HasPrefix(path, n.Name+"/") })
 		if index < 0 {
-			http.Error(response, "the path names no node of this host; "+admin.HostPath+" lists them", http.StatusNotFound)
+			http.Error(response, "the path names no node of this host; "+host.StatusPath+" lists them", http.StatusNotFound)
 			return
 		}
 		path, err = strings.TrimPrefix(path, p.Nodes[index].Name), p.checkRunning(index)

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/host"
 )
 
 // IsHost reports whether n is a `hivelane serve` with its node processes. Kill, Pause and Resume then act
@@ -30,18 +30,18 @@ func (o *Options) planHosts() (hosts []*Node) {
 func (o *Options) getCoreCount() int { return cmp.Or(o.Cores, 1) }
 
 // ListProcesses returns the node processes of a running host.
-func (n *Node) ListProcesses(ctx context.Context) ([]admin.ProcessStatus, error) {
-	body, err := n.FetchAdminPath(ctx, admin.HostPath)
+func (n *Node) ListProcesses(ctx context.Context) ([]host.ProcessStatus, error) {
+	body, err := n.FetchAdminPath(ctx, host.StatusPath)
 	if err != nil {
 		return nil, fmt.Errorf("list the processes of host %s: %w", n.Name, err)
 	}
-	var status admin.HostStatus
+	var status host.Status
 	err = json.Unmarshal(body, &status)
 	return status.Nodes, err
 }
 
 // SignalProcess sends signal to one node process of a host.
-func (n *Node) SignalProcess(process admin.ProcessStatus, signal syscall.Signal) error {
+func (n *Node) SignalProcess(process host.ProcessStatus, signal syscall.Signal) error {
 	// The process group proves that the PID still belongs to this host.
 	if group, err := syscall.Getpgid(process.PID); process.PID <= 0 || err != nil || group != n.GetPID() {
 		return fmt.Errorf("node %s of host %s has no process with PID %d", process.Name, n.Name, process.PID)
