@@ -168,6 +168,7 @@ func (f *runFlags) resolveHost(options *runner.Options) error {
 		return err
 	}
 	options.GeneratorCommand, options.Servers.NATSCommand = []string{executable, generatorCommandName}, []string{executable, natsServerCommandName}
+	options.PauseProbeCommand = []string{executable, pauseProbeCommandName}
 	options.Servers.NullCommand = []string{executable, nullServerCommandName}
 	options.Servers.FloorCommand = append([]string{executable}, floorNodeArguments...)
 	if len(options.Addresses.Publish) > 0 {

@@ -42,7 +42,7 @@ func executeCommand(arguments []string, stdout, stderr io.Writer) int {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(newRunCommand(), newCapacityCommand(), newFloorCommand(), newPlotCommand(), newWorkerCommand(), newGeneratorCommand(), newNATSServerCommand(), newNullServerCommand())
+	root.AddCommand(newRunCommand(), newCapacityCommand(), newFloorCommand(), newPlotCommand(), newWorkerCommand(), newGeneratorCommand(), newNATSServerCommand(), newNullServerCommand(), newPauseProbeCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

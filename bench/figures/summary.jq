@@ -14,6 +14,7 @@ def summarize:
     (.subscriber_groups.surge_phones | values | "surge \(.steady_latency_ms.p99 | shorten)"),
     (.subscriber_groups.large_services | values | "large \(.steady_latency_ms.p99 | shorten)"),
     "pause \(get_worst(.max_pause_ms))",
+    "host \(.host_pauses.max_ms | shorten)",
     "steal \(.servers.steal_percent | round)%"
   ] | join(" ");
 
@@ -23,6 +24,7 @@ def get_arrival_p99: "arrival \(get_worst(.arrival_latency_ms.p99))";
 def get_resume_time: "resumed \(get_worst(.resume_latency_ms.max))";
 def get_worst_second($group): "\($group) worst second \([.timeline[].p99_ms[$group]] | max | shorten)";
 def list_seconds: "by second " + ([.timeline[] | [.p99_ms[]] | max // 0 | shorten] | join(" "));
+def list_maxima: "max/host by second " + ([.timeline[] | "\([.max_ms | del(.surge_phones)[]] | max // 0 | round)/\(.host_pause_ms | round)"] | join(" "));
 def get_broker_cpu_time: "broker CPU \([.servers.nodes[] | select(.roles == ["broker"]).cpu_s] | add | shorten) s";
 def get_gateway_memory: "gateway \(.servers.nodes[-1].peak_rss_bytes / 1048576 | shorten) MiB";
 

@@ -39,6 +39,7 @@ type Report struct {
 
 	Generator        Generator        `json:"generator"`
 	Servers          Servers          `json:"servers"`
+	HostPauses       HostPauses       `json:"host_pauses"`
 	Timeline         []Second         `json:"timeline"`
 	TopicClasses     map[string]Class `json:"topic_classes"`
 	SubscriberGroups map[string]Group `json:"subscriber_groups"`
@@ -75,6 +76,12 @@ type Servers struct {
 	Nodes             []Node  `json:"nodes"`
 }
 
+// HostPauses describes the pauses of 5 ms or more that a sleeping thread on each core of this host had.
+type HostPauses struct {
+	Count           int     `json:"count"`
+	MaxMilliseconds float64 `json:"max_ms"`
+}
+
 // Node describes one server.
 type Node struct {
 	Name         string   `json:"name"`
@@ -90,6 +97,9 @@ type Second struct {
 	Time     int    `json:"t_s"`
 	RSSBytes uint64 `json:"rss_bytes"`
 	audit.SecondResult
+	HostPauseMilliseconds float64 `json:"host_pause_ms"`
+	// MaxLatency has the same groups as P99.
+	MaxLatency map[string]float64 `json:"max_ms"`
 	// P99 omits the groups that have no sample in this second.
 	P99 map[string]float64 `json:"p99_ms"`
 }

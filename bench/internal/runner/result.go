@@ -143,6 +143,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 			AckLatency: statistics.AckLatencies[i].Summarize(), ClassResult: audited.Classes[i], Deliveries: classTotals[i].summarize(),
 		}
 	}
+	addHostPauses(result, r.hostPauses, r.origin)
 	result.SetVerdicts(r.invalidReasons)
 	return result
 }
@@ -179,9 +180,12 @@ func (r *run) buildTimeline(statistics *generator.Statistics, audited *audit.Res
 	timeline := make([]report.Second, r.plan.CountSeconds())
 	for second := range timeline {
 		timeline[second] = report.Second{Time: second, RSSBytes: r.secondRSSBytes[second], SecondResult: audited.Seconds[second], P99: map[string]float64{}}
+		timeline[second].MaxLatency = map[string]float64{}
 		for i, group := range r.plan.Groups {
 			if latency := &statistics.Groups[i].SecondLatencies[second]; latency.CountSamples() > 0 {
-				timeline[second].P99[group.Name] = latency.Summarize().P99
+				summary := latency.Summarize()
+				timeline[second].P99[group.Name] = summary.P99
+				timeline[second].MaxLatency[group.Name] = summary.Max
 			}
 		}
 	}

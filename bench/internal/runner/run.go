@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,6 +57,8 @@ type Options struct {
 	// GeneratorCommand starts a generator process on this host.
 	GeneratorCommand []string
 	GeneratorCores   []int
+	// PauseProbeCommand starts the process that measures the pauses of this host's cores.
+	PauseProbeCommand []string
 	// GeneratorProcessCount and WaitMode replace the automatic choices unless they are zero.
 	GeneratorProcessCount int
 	WaitMode              host.WaitMode
@@ -83,6 +86,7 @@ type run struct {
 	first, last         sample // of the measurement
 	secondRSSBytes      []uint64
 	finalUsage          []servers.NodeUsage
+	hostPauses          []host.Pause
 
 	mutex          sync.Mutex // Guards the fields below.
 	faults         []string
@@ -127,7 +131,13 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	if err := r.setUp(ctx); err != nil {
 		return nil, errors.Join(err, r.checkNodes())
 	}
-	if err := r.followTimeline(ctx); err != nil {
+	probe, err := host.StartPauseProbe(options.PauseProbeCommand, slices.Concat(options.GeneratorCores, options.Servers.Cores))
+	if err != nil {
+		return nil, err
+	}
+	timelineErr := r.followTimeline(ctx)
+	r.hostPauses, err = probe.Stop()
+	if err := errors.Join(timelineErr, err); err != nil {
 		return nil, errors.Join(err, r.checkNodes())
 	}
 	return r.finish(ctx)
