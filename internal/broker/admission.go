@@ -17,6 +17,8 @@ const (
 	// memory limit. Each is also in the send queues and in the logs of the followers.
 	pendingDivisor          = 32
 	minPendingCapacityBytes = 2 << 20
+	// A command of up to maxLightCommandBytes from a light principal does not wait for the pending entries of others.
+	maxLightCommandBytes = 4 << 10
 )
 
 // refusal is the answer to a request that is not admitted. detail is valid until the next refusal.
@@ -28,24 +30,25 @@ type refusal struct {
 // admitCommand decides whether the leader appends a publish or a record command. Its status is
 // StatusAcknowledged if so.
 func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
-	b, commandBytes := s.broker, int64(len(command))
+	b, commandBytes, isPublish := s.broker, int64(len(command)), kind == wire.CommandPublish
 	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}
-	if !pending.AdmitsAnyone(commandBytes) && !pending.Admits(s.pendingBytes, commandBytes) {
-		return refusal{status: wire.StatusBusy}
-	}
-	isPublish := kind == wire.CommandPublish
 	// The leaders of the other shards on these brokers may have as much pending, and a retained message is stored twice.
-	pool, unseenBytes := s.findFullestPool(), b.memory.pendingBytes*int64(2*b.cluster.ReplicaCount-1)
-	if !pool.AdmitsAnyone(unseenBytes + commandBytes) {
-		// In a broker that is full for good, a removal must not wait.
+	pool, unseenBytes := s.findFullestPool(), pending.Used*int64(2*b.cluster.ReplicaCount-1)
+	if !pending.AdmitsAnyone(commandBytes) || !pool.AdmitsAnyone(unseenBytes+commandBytes) {
 		demand := s.state.EstimateDemand(command)
 		heldBytes := s.estimateHeldBytes(demand.Principal)
-		if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged || demand.ByteCount == 0 {
+		if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
 		pool.Used += unseenBytes
-		if isPublish && !pool.Admits(heldBytes, demand.ByteCount) {
+		isUndecided := isPublish && demand.ByteCount > 0 && !pool.Admits(heldBytes, demand.ByteCount)
+		isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes)
+		switch {
+		case !isLight && (isUndecided || !pending.Admits(s.pendingBytes, commandBytes)):
 			return refusal{status: wire.StatusBusy}
+		case demand.ByteCount == 0:
+			// In a broker that is full for good, a removal must not wait.
+			return refusal{}
 		}
 	}
 	if isPublish && b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*busyPercent {

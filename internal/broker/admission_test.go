@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,5 +96,29 @@ func TestBackfillSourceWithholdsWhatTheRequesterHasNotPurged(t *testing.T) {
 	}
 	if expected := "[true 0 false 500]"; fmt.Sprint(replies) != expected {
 		t.Fatalf("IsLagging and data bytes = %v, expected %s", replies, expected)
+	}
+}
+
+func TestPendingEntriesDelayLargeCommandsButNotALightPrincipal(t *testing.T) {
+	f := newFixture(t, 1, Config{MemoryLimitBytes: 64 << 20})
+	var proposals []*wire.Propose
+	for _, contentBytes := range []int{922_000, 922_000, 922_000, 100} {
+		f.lastCounter++
+		command := wire.PublishCommand{Producer: f.lastCounter, PublishHeader: wire.PublishHeader{Counter: 1}, Topic: []byte("trip"), Content: make([]byte, contentBytes)}
+		proposals = append(proposals, &wire.Propose{Generation: 1, Cookie: f.lastCounter, Command: command.Append(nil)})
+	}
+	// The leader applies nothing between the proposals of one call.
+	leader := f.brokers[f.routes[0].Leader-1]
+	var statuses []wire.Status
+	leader.Call(func() {
+		for _, proposal := range proposals {
+			status, _ := leader.broker.appendProposal(f.gateway.links.Self().ID, proposal, wire.CommandPublish)
+			statuses = append(statuses, status)
+		}
+	})
+	f.run(time.Second)
+	expected := []wire.Status{wire.StatusAcknowledged, wire.StatusAcknowledged, wire.StatusBusy, wire.StatusAcknowledged}
+	if pendingBytes := leader.broker.memory.pendingBytes; !slices.Equal(statuses, expected) || pendingBytes != 0 {
+		t.Fatalf("statuses = %q with %d bytes left pending, expected %q with 0", statuses, pendingBytes, expected)
 	}
 }
