@@ -19,7 +19,7 @@ const (
 	minMemoryLimitBytes = 32 << 20
 )
 
-// These estimates of what a client's state costs are measured and rounded up (journal/overload.md).
+// These estimates of what a client's state costs are rounded up from the sizes in docs/performance.md.
 const (
 	plainConnectionBytes = 4 << 10
 	tlsConnectionBytes   = 24 << 10

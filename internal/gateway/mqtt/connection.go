@@ -188,6 +188,7 @@ func (c *connection) HandleDrain() {
 func (c *connection) HandleClose(error) {
 	c.Release()
 	c.stopSubscriptions()
+	c.outbox.freeBacklogContents()
 	statistics := &c.server.statistics
 	if c.phase == phaseConnected {
 		statistics.ConnectionCount--

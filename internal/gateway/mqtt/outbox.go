@@ -130,7 +130,7 @@ func (o *outbox) listUndelivered(yield func(*origin) bool) {
 
 // queueDelivery copies a delivery to the backlog.
 func (c *connection) queueDelivery(next delivery) {
-	next.topic, next.content = bytes.Clone(next.topic), bytes.Clone(next.content)
+	next.topic, next.content = bytes.Clone(next.topic), c.server.copyBacklogContent(next.content)
 	waiting := c.outbox.ensureBacklog()
 	waiting.deliveries.Push(&next)
 	waiting.byteCount += next.countBytes()

@@ -57,6 +57,9 @@ type Server struct {
 	// hasReadUpgradedRecord is set once a session record has shown that another gateway knows of the finalization.
 	hasReadUpgradedRecord bool
 
+	// backlogContent is the last result of copyBacklogContent.
+	backlogContent []byte
+
 	// Scratch space, so that the message path does not allocate.
 	name       []byte
 	text       []byte

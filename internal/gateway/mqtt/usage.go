@@ -1,6 +1,10 @@
 package mqtt
 
-import "github.com/hivelane/hivelane/internal/gateway"
+import (
+	"bytes"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
 
 const (
 	// trackedDeliveryBytes estimates the record of a delivery that is in flight or in transit, with its spare capacity.
@@ -53,4 +57,19 @@ func estimateUsage(created *subscription, hasWildcard bool) gateway.Usage {
 		usage.CursorCount = len(created.cursors)
 	}
 	return usage
+}
+
+// copyBacklogContent returns an immutable copy of content. The backlogs of one fan-out share it.
+func (s *Server) copyBacklogContent(content []byte) []byte {
+	if !bytes.Equal(content, s.backlogContent) {
+		s.backlogContent = bytes.Clone(content)
+	}
+	return s.backlogContent
+}
+
+// freeBacklogContents leaves a closed connection only the origins, which the last save of its session needs.
+func (o *outbox) freeBacklogContents() {
+	for index := 0; o.backlog != nil && index < o.backlog.deliveries.Len(); index++ {
+		o.backlog.deliveries.Get(index).content = nil
+	}
 }
