@@ -128,6 +128,10 @@ func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter
 func (w metricWriter) writeProcessMetrics(s *statistics) {
 	w.writeCounter("loop_busy_seconds_total", "Time that the event loop did not wait. Its rate is 1 at saturation.", s.loop.BusyTime.Seconds())
 	w.writeCounter("loop_iterations_total", "Iterations of the event loop.", float64(s.loop.PollCount))
+	for cause := range eventloop.StallCauseCount {
+		w.writeCounter("loop_stalls_total", "Iterations that took over 5 ms, by cause.", float64(s.loop.Stalls.Counts[cause]), "cause", cause.String())
+		w.writeCounter("loop_stall_seconds_total", "Duration of those iterations.", s.loop.Stalls.Durations[cause].Seconds(), "cause", cause.String())
+	}
 	const callHelp, byteHelp = "System calls on sockets.", "Bytes on sockets."
 	w.writeCounter("socket_calls_total", callHelp, float64(s.loop.ReadCount), "direction", "read")
 	w.writeCounter("socket_calls_total", callHelp, float64(s.loop.WriteCount), "direction", "write")

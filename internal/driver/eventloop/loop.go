@@ -57,6 +57,7 @@ type Statistics struct {
 	ReadBytes    uint64
 	WrittenBytes uint64
 	BusyTime     time.Duration // Time spent outside of waits.
+	Stalls       StallStatistics
 
 	RingCount                       int // Open links in shared memory.
 	RingReadBytes, RingWrittenBytes uint64
@@ -94,6 +95,7 @@ type Loop struct {
 	clock      stream.Clock
 	statistics Statistics
 	load       loadMeter
+	stalls     stallRecorder
 	watchers   []watcher // Indexed by descriptor.
 
 	scheduler  *scheduler.Scheduler
@@ -136,6 +138,7 @@ func NewLoop(config Config) (*Loop, error) {
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
 	l.scheduler = scheduler.New(&l.clock, l.readTime)
+	l.stalls = stallRecorder{logger: l.logger, statistics: &l.statistics.Stalls, readUsage: readProcessUsage}
 	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)
 	if err != nil {
 		return nil, err
@@ -170,11 +173,14 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 	running := true
 	defer context.AfterFunc(ctx, func() { l.Post(func() { running = false }) })()
 	l.updateClock()
+	l.stalls.beginIteration(l.clock.Now, 0)
 	for running {
 		busySince := l.clock.Now
 		deadline := l.runIteration(machine)
 		l.poller.yield(l.clock.Now)
 		now := l.readTime()
+		l.stalls.endPhase(StallGoroutines, now)
+		l.stalls.endIteration()
 		l.statistics.BusyTime += now - busySince
 		l.load.recordIteration(now, now-busySince, machine.CountMessages())
 		if running {
@@ -189,12 +195,16 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.statistics.PollCount++
 	l.runTasks()
+	l.stalls.endPhase(StallTasks, l.readTime())
 	l.readConnections()
 	l.acceptConnections()
 	l.notifyHandlers()
 	l.updateClock()
+	l.stalls.endPhase(StallReads, l.clock.Now)
 	deadline := machine.Poll()
+	l.stalls.endPhase(StallPoll, l.readTime())
 	deadline = min(deadline, l.runSchedulerRound(), l.runHandshakes(), l.startOffloads(), l.publishIteration())
+	l.stalls.endPhase(StallWrites, l.readTime())
 	if l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() {
 		return 0
 	}
@@ -213,6 +223,7 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 	l.waitForEvents(timeout)
 	l.waiting.Store(false)
 	l.advanceClock(now + timeout)
+	l.stalls.beginIteration(l.clock.Now, max(l.clock.Now-now-timeout, 0))
 }
 
 func (l *Loop) readTime() time.Duration { return time.Since(l.start) }
