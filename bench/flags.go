@@ -43,6 +43,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.DurationVar(&options.PhoneKeepalive, "phone-keepalive", 30*time.Second, "keepalive of phone connections; services use the library's default")
 	flags.StringVar(&serverOptions.HivelaneBinary, "hivelane-binary", "", "`PATH` of the build under test (default: hivelane beside this program, or on the PATH)")
 	flags.IntVar(&serverOptions.HostCount, "hosts", 0, "simulated machines among which the server cores are divided (default: one per broker or NATS server)")
+	flags.BoolVar(&serverOptions.UsesPlainNodes, "plain-nodes", false, "with --hosts: start 'hivelane node' processes instead of one 'hivelane serve' per host, for a build that lacks it")
 	flags.IntVar(&serverOptions.Topology.Brokers, "brokers", 0, "Hivelane broker nodes (default: by cores and workload)")
 	flags.IntVar(&serverOptions.Topology.Gateways, "gateways", 0, "Hivelane nodes with the ingress and egress roles (default: by cores and workload)")
 	flags.IntVar(&serverOptions.Topology.Ingress, "ingress", 0, "Hivelane nodes with the ingress role alone")

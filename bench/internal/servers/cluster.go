@@ -43,6 +43,8 @@ type Options struct {
 
 	HivelaneBinary string
 	Topology       Topology
+	// UsesPlainNodes makes each host a set of `hivelane node` processes instead of one `hivelane serve`.
+	UsesPlainNodes bool
 
 	// NATSCommand starts a NATS server when its flags are appended.
 	NATSCommand     []string
@@ -83,11 +85,24 @@ type node struct {
 	// faultEnd belongs to the goroutine of ApplyFaults.
 	faultEnd time.Duration
 
-	usageMutex      sync.Mutex // Guards the fields below.
-	processID       int
+	usageMutex sync.Mutex // Guards the values of processes, whose elements are fixed once the cluster has started.
+	// processes has one element, or those of a `hivelane serve`.
+	processes []*process
+}
+
+// process is one process of a server, over all its starts.
+type process struct {
+	name  string
+	roles []string
+	cores []int
+
+	id              int
 	earlierCPUTime  time.Duration
 	latestCPUTime   time.Duration
 	highestRSSBytes uint64
+	// expectedRestartCount counts the faults after which a host may restart the process.
+	expectedRestartCount uint64
+	hasCrashed           bool
 }
 
 // NodeUsage is the usage of one node over all its starts.
@@ -158,7 +173,11 @@ func (c *Cluster) getServerKeyPair() (certificatePath, keyPath string) {
 
 func (c *Cluster) startNodes(nodes []*devcluster.Node) error {
 	for _, n := range nodes {
-		c.nodes = append(c.nodes, &node{Node: n, faultEnd: workload.AtSetup})
+		server := &node{Node: n, faultEnd: workload.AtSetup}
+		if !n.IsHost() {
+			server.processes = []*process{{name: n.Name, roles: n.Roles, cores: n.CPUs}}
+		}
+		c.nodes = append(c.nodes, server)
 		if n.HasRole(devcluster.RoleIngress) {
 			c.Addresses.Publish = append(c.Addresses.Publish, n.ClientAddress)
 		}
@@ -253,24 +272,43 @@ func (c *Cluster) Close() {
 
 // ReadUsage samples every node.
 func (c *Cluster) ReadUsage() []NodeUsage {
-	usages := make([]NodeUsage, len(c.nodes))
-	for i, n := range c.nodes {
-		usages[i] = NodeUsage{n.readUsage(), n.Name, n.Machine, n.Roles, n.CPUs}
+	var usages []NodeUsage
+	for _, n := range c.nodes {
+		usages = append(usages, n.readUsage()...)
 	}
 	return usages
 }
 
-func (n *node) readUsage() host.Usage {
+func (n *node) readUsage() (usages []NodeUsage) {
 	n.usageMutex.Lock()
 	defer n.usageMutex.Unlock()
-	if processID := n.GetPID(); processID != n.processID {
-		n.processID, n.earlierCPUTime, n.latestCPUTime = processID, n.earlierCPUTime+n.latestCPUTime, 0
+	if !n.IsHost() {
+		n.processes[0].setID(n.GetPID())
 	}
-	var rssBytes uint64
-	if usage, err := host.ReadUsage(n.processID); err == nil && n.IsRunning() {
-		n.latestCPUTime, n.highestRSSBytes, rssBytes = usage.CPUTime, max(n.highestRSSBytes, usage.PeakRSSBytes), usage.RSSBytes
+	hasEndedProcess := false
+	for _, p := range n.processes {
+		var rssBytes uint64
+		if usage, err := host.ReadUsage(p.id); err == nil && n.IsRunning() {
+			p.latestCPUTime, p.highestRSSBytes, rssBytes = usage.CPUTime, max(p.highestRSSBytes, usage.PeakRSSBytes), usage.RSSBytes
+		} else {
+			hasEndedProcess = true
+		}
+		usage := host.Usage{CPUTime: p.earlierCPUTime + p.latestCPUTime, RSSBytes: rssBytes, PeakRSSBytes: p.highestRSSBytes}
+		usages = append(usages, NodeUsage{usage, p.name, n.Machine, p.roles, p.cores})
 	}
-	return host.Usage{CPUTime: n.earlierCPUTime + n.latestCPUTime, RSSBytes: rssBytes, PeakRSSBytes: n.highestRSSBytes}
+	// The call costs the host's cores some time, so it is made only after a change.
+	if hasEndedProcess && n.IsHost() && n.IsRunning() {
+		ctx, cancel := context.WithTimeout(context.Background(), peerPollInterval)
+		defer cancel()
+		_ = n.findProcesses(ctx) // The next sample tries again.
+	}
+	return usages
+}
+
+func (p *process) setID(id int) {
+	if id != p.id {
+		p.id, p.earlierCPUTime, p.latestCPUTime = id, p.earlierCPUTime+p.latestCPUTime, 0
+	}
 }
 
 // CheckNodes returns an error for each node that has ended without a fault.
@@ -280,6 +318,7 @@ func (c *Cluster) CheckNodes() error {
 		if !n.isStopped.Load() && !n.IsRunning() && !n.isStopped.Load() {
 			errs = append(errs, fmt.Errorf("node %s ended by itself; the end of its log:\n%s", n.Name, n.ReadLogTail()))
 		}
+		errs = append(errs, n.listCrashes()...)
 	}
 	return errors.Join(errs...)
 }

@@ -1,6 +1,7 @@
 package servers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,8 +47,8 @@ func (c *Cluster) ApplyFaults(ctx context.Context, plan *workload.Plan, origin t
 		}
 		for i, unit := range units {
 			var names []string
-			for _, n := range unit {
-				n.faultEnd, names = fault.Ends[i], append(names, n.Name)
+			for _, n := range unit.nodes {
+				n.faultEnd, names = fault.Ends[i], append(names, cmp.Or(unit.processName, n.Name))
 			}
 			running.Go(func() error {
 				description := fault.Action + " " + strings.Join(names, ", ")
@@ -55,7 +56,7 @@ func (c *Cluster) ApplyFaults(ctx context.Context, plan *workload.Plan, origin t
 					return err
 				}
 				announce(fmt.Sprintf("%s at t=%s for %s", description, fault.Start, fault.Ends[i]-fault.Start))
-				if err := applyFault(ctx, faultKinds[fault.Action], unit, origin+fault.Ends[i]); err != nil {
+				if err := unit.applyFault(ctx, faultKinds[fault.Action], origin+fault.Ends[i]); err != nil {
 					return fmt.Errorf("fault %d (%s): %w", fault.Index, description, err)
 				}
 				return nil
@@ -73,8 +74,21 @@ func (n *node) isFreeOfFaults() bool {
 	return true
 }
 
-// selectUnits returns the nodes of each faulted node or machine.
-func (c *Cluster) selectUnits(ctx context.Context, plan *workload.Plan, fault *workload.PlannedFault) ([][]*node, error) {
+// faultUnit is a node or a machine that fails as one.
+type faultUnit struct {
+	nodes []*node
+	// processName, if set, limits the fault to that node of a `hivelane serve`.
+	processName string
+}
+
+// faultCandidate is a process that a fault may select.
+type faultCandidate struct {
+	*node
+	processName string
+}
+
+// selectUnits returns the faulted nodes or machines.
+func (c *Cluster) selectUnits(ctx context.Context, plan *workload.Plan, fault *workload.PlannedFault) ([]faultUnit, error) {
 	if fault.Action == workload.ActionIsolate && !c.hasPeerProxy {
 		return nil, errors.New("the servers of this target cannot be isolated")
 	}
@@ -82,14 +96,18 @@ func (c *Cluster) selectUnits(ctx context.Context, plan *workload.Plan, fault *w
 	if err != nil {
 		return nil, err
 	}
-	var units [][]*node
+	var units []faultUnit
 	for _, candidate := range candidates {
-		unit := []*node{candidate}
-		if fault.Target == workload.TargetMachine {
-			unit = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Machine != candidate.Machine })
+		unit := faultUnit{nodes: []*node{candidate.node}}
+		switch {
+		case fault.Target == workload.TargetMachine:
+			unit.nodes = slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.Machine != candidate.Machine })
+		// No network separates the nodes of a host, so the host is isolated as a whole.
+		case candidate.IsHost() && fault.Action != workload.ActionIsolate:
+			unit.processName = candidate.processName
 		}
-		isSelected := slices.ContainsFunc(units, func(other []*node) bool { return other[0] == unit[0] })
-		if isSelected || slices.ContainsFunc(unit, func(n *node) bool { return n.faultEnd > fault.Start }) {
+		isSelected := slices.ContainsFunc(units, func(other faultUnit) bool { return other.nodes[0] == unit.nodes[0] })
+		if isSelected || slices.ContainsFunc(unit.nodes, func(n *node) bool { return n.faultEnd > fault.Start }) {
 			continue
 		}
 		if units = append(units, unit); len(units) == len(fault.Ends) {
@@ -100,18 +118,23 @@ func (c *Cluster) selectUnits(ctx context.Context, plan *workload.Plan, fault *w
 }
 
 // listCandidates returns the nodes that the fault may select, in order of preference.
-func (c *Cluster) listCandidates(ctx context.Context, plan *workload.Plan, fault *workload.PlannedFault) ([]*node, error) {
-	var candidates []*node
-	if fault.ReplicaOf == nil {
-		role := fault.Target
-		if role == workload.TargetMachine {
-			role = devcluster.RoleBroker
-		}
-		random := plan.NewRandom(workload.PurposeFaultTarget, fault.Index, 0)
-		for _, n := range c.nodes {
-			if n.HasRole(role) {
-				candidates = slices.Insert(candidates, random.DrawIndex(len(candidates)+1), n)
+func (c *Cluster) listCandidates(ctx context.Context, plan *workload.Plan, fault *workload.PlannedFault) ([]faultCandidate, error) {
+	var candidates, processes []faultCandidate
+	role := fault.Target
+	if role == workload.TargetMachine || fault.ReplicaOf != nil {
+		role = devcluster.RoleBroker
+	}
+	for _, n := range c.nodes {
+		for _, p := range n.processes {
+			if slices.Contains(p.roles, role) {
+				processes = append(processes, faultCandidate{n, p.name})
 			}
+		}
+	}
+	if fault.ReplicaOf == nil {
+		random := plan.NewRandom(workload.PurposeFaultTarget, fault.Index, 0)
+		for _, candidate := range processes {
+			candidates = slices.Insert(candidates, random.DrawIndex(len(candidates)+1), candidate)
 		}
 		return candidates, nil
 	}
@@ -127,8 +150,8 @@ func (c *Cluster) listCandidates(ctx context.Context, plan *workload.Plan, fault
 		return nil, fmt.Errorf("find the replicas of topic %q: %w", topic, err)
 	}
 	for i, name := range names {
-		if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.Name == name }); index >= 0 {
-			candidates = append(candidates, c.nodes[index])
+		if index := slices.IndexFunc(processes, func(p faultCandidate) bool { return p.processName == name }); index >= 0 {
+			candidates = append(candidates, processes[index])
 		} else if i == 0 {
 			return nil, fmt.Errorf("topic %q has no known leader: %q", topic, name)
 		}
@@ -137,9 +160,12 @@ func (c *Cluster) listCandidates(ctx context.Context, plan *workload.Plan, fault
 }
 
 // applyFault holds the fault on the nodes of one unit until the host's clock reaches end.
-func applyFault(ctx context.Context, kind devcluster.FaultKind, unit []*node, end time.Duration) error {
+func (u faultUnit) applyFault(ctx context.Context, kind devcluster.FaultKind, end time.Duration) error {
+	if u.processName != "" {
+		return applyProcessFault(ctx, kind, u.nodes[0], u.processName, end)
+	}
 	var processes []*devcluster.Node
-	for _, n := range unit {
+	for _, n := range u.nodes {
 		n.faultMutex.Lock()
 		defer n.faultMutex.Unlock()
 		processes = append(processes, n.Node)
@@ -159,7 +185,7 @@ func applyFault(ctx context.Context, kind devcluster.FaultKind, unit []*node, en
 	if err := errors.Join(err, endFault()); err != nil {
 		return err
 	}
-	for _, n := range unit {
+	for _, n := range u.nodes {
 		n.isStopped.Store(false)
 	}
 	return nil

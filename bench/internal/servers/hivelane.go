@@ -20,10 +20,18 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 	topology := completeTopology(options.Topology, plan, len(options.Cores))
 	clusterOptions := devcluster.Options{
 		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention, Credentials: c.credentials,
-		Brokers: topology.Brokers, Gateways: topology.Gateways, Ingress: topology.Ingress, Egress: topology.Egress, Combined: topology.Combined,
-		// A machine fault then takes gateways with it, as on real hardware.
-		Machines:  cmp.Or(options.HostCount, topology.Brokers+topology.Combined),
 		PeerProxy: slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action == workload.ActionIsolate }),
+	}
+	usesServe := options.HostCount > 0 && !options.UsesPlainNodes
+	if usesServe {
+		if err := c.configureHosts(&clusterOptions, topology, &options); err != nil {
+			return err
+		}
+	} else {
+		clusterOptions.Brokers, clusterOptions.Gateways, clusterOptions.Combined = topology.Brokers, topology.Gateways, topology.Combined
+		clusterOptions.Ingress, clusterOptions.Egress = topology.Ingress, topology.Egress
+		// A machine fault then takes gateways with it, as on real hardware.
+		clusterOptions.Machines = cmp.Or(options.HostCount, topology.Brokers+topology.Combined)
 	}
 	cluster, err := devcluster.Plan(clusterOptions)
 	if err != nil {
@@ -33,6 +41,9 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 	c.hasPeerProxy = clusterOptions.PeerProxy
 	c.findReplicas = func(ctx context.Context, topic string) ([]string, error) {
 		return c.findHivelaneReplicas(ctx, options.HivelaneBinary, topic)
+	}
+	if usesServe {
+		return c.startHosts(ctx, cluster)
 	}
 	if err := placeNodes(cluster.Nodes, &options); err != nil {
 		return err

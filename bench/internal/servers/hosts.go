@@ -55,14 +55,19 @@ func (c *Cluster) DescribeLayout(coreCount int) string {
 	var kinds []string
 	nodeCounts := map[string]int{}
 	for _, n := range c.nodes {
-		kind := strings.TrimRight(n.Name, "-0123456789")
-		if !slices.Contains(kinds, kind) {
-			kinds = append(kinds, kind)
+		for _, kind := range n.listKinds() {
+			if !slices.Contains(kinds, kind) {
+				kinds = append(kinds, kind)
+			}
+			nodeCounts[kind]++
 		}
-		nodeCounts[kind]++
 	}
 	for index, kind := range kinds {
 		kinds[index] = strconv.Itoa(nodeCounts[kind]) + " " + kind
 	}
-	return fmt.Sprintf("%d cores as %d hosts: %s", coreCount, c.CountHosts(), strings.Join(kinds, ", "))
+	layout := fmt.Sprintf("%d cores as %d hosts: %s", coreCount, c.CountHosts(), strings.Join(kinds, ", "))
+	if c.nodes[0].IsHost() {
+		layout += " (hivelane serve)"
+	}
+	return layout
 }

@@ -94,3 +94,22 @@ func TestPlaceNodesKeepsEachHostOnItsCores(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanHostLayout(t *testing.T) {
+	for _, test := range []struct {
+		topology  Topology
+		coreCount int
+		expected  hostLayout
+	}{
+		{Topology{Combined: 18}, 18, hostLayout{[]int{6, 6, 6}, 0}},
+		{Topology{Brokers: 6, Gateways: 12}, 18, hostLayout{[]int{6, 6, 6}, 2}},
+		{Topology{Brokers: 3, Gateways: 17}, 20, hostLayout{[]int{7, 7, 6}, 1}},
+		{Topology{Brokers: 3, Gateways: 24}, 20, hostLayout{[]int{9, 9, 9}, 1}},
+		{Topology{Brokers: 3, Gateways: 1}, 3, hostLayout{[]int{2, 1, 1}, 0}},
+	} {
+		actual, err := planHostLayout(test.topology, test.coreCount, 3)
+		if err != nil || !slices.Equal(actual.nodeCounts, test.expected.nodeCounts) || actual.brokerCoreCount != test.expected.brokerCoreCount {
+			t.Errorf("%+v on %d cores: layout = %+v, %v; expected %+v", test.topology, test.coreCount, actual, err, test.expected)
+		}
+	}
+}

@@ -13,8 +13,10 @@ const (
 
 // Status lists the node processes of a host.
 type Status struct {
-	Name  string          `json:"name"`
-	Nodes []ProcessStatus `json:"nodes"`
+	Name string `json:"name"`
+	// AdminPID is that of the process that serves the admin port.
+	AdminPID int             `json:"admin_pid"`
+	Nodes    []ProcessStatus `json:"nodes"`
 }
 
 // ProcessStatus is what a supervisor knows of one node.

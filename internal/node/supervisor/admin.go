@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -167,7 +168,7 @@ func (p *adminProcess) probeNode(ctx context.Context, index int, path string) er
 }
 
 func (p *adminProcess) getHostStatus(context.Context) (*host.Status, error) {
-	status := &host.Status{Name: p.Name}
+	status := &host.Status{Name: p.Name, AdminPID: os.Getpid()}
 	for index, n := range p.Nodes {
 		entry := &p.table.Nodes[index]
 		status.Nodes = append(status.Nodes, host.ProcessStatus{

@@ -29,24 +29,23 @@ func (o *Options) planHosts() (hosts []*Node) {
 
 func (o *Options) getCoreCount() int { return cmp.Or(o.Cores, 1) }
 
-// ListProcesses returns the node processes of a running host.
-func (n *Node) ListProcesses(ctx context.Context) ([]host.ProcessStatus, error) {
+// GetHostStatus returns the processes of a running host.
+func (n *Node) GetHostStatus(ctx context.Context) (status host.Status, err error) {
 	body, err := n.FetchAdminPath(ctx, host.StatusPath)
 	if err != nil {
-		return nil, fmt.Errorf("list the processes of host %s: %w", n.Name, err)
+		return status, fmt.Errorf("list the processes of host %s: %w", n.Name, err)
 	}
-	var status host.Status
 	err = json.Unmarshal(body, &status)
-	return status.Nodes, err
+	return status, err
 }
 
-// SignalProcess sends signal to one node process of a host.
-func (n *Node) SignalProcess(process host.ProcessStatus, signal syscall.Signal) error {
-	// The process group proves that the PID still belongs to this host.
-	if group, err := syscall.Getpgid(process.PID); process.PID <= 0 || err != nil || group != n.GetPID() {
-		return fmt.Errorf("node %s of host %s has no process with PID %d", process.Name, n.Name, process.PID)
+// SignalProcess sends signal to one process of a host.
+func (n *Node) SignalProcess(processID int, signal syscall.Signal) error {
+	// The process group proves that the ID still belongs to this host.
+	if group, err := syscall.Getpgid(processID); processID <= 0 || err != nil || group != n.GetPID() {
+		return fmt.Errorf("host %s has no process with PID %d", n.Name, processID)
 	}
-	return syscall.Kill(process.PID, signal)
+	return syscall.Kill(processID, signal)
 }
 
 // KillSupervisor sends SIGKILL to a host's supervisor alone, and waits until all of its children have ended too.
@@ -70,8 +69,8 @@ func (n *Node) KillSupervisor(ctx context.Context) error {
 // listNodeStates returns a host's nodes as the state file lists them. Their ports are the host's, and only
 // the host's command starts them. It returns nothing while the host does not answer.
 func (n *Node) listNodeStates(ctx context.Context) (states []NodeState) {
-	processes, _ := n.ListProcesses(ctx)
-	for _, process := range processes {
+	status, _ := n.GetHostStatus(ctx)
+	for _, process := range status.Nodes {
 		state := n.NodeState
 		state.Name, state.Roles, state.PID = process.Name, process.Roles, process.PID
 		state.PeerAddress, state.DataDirectory = process.PeerAddress, process.DataDirectory
