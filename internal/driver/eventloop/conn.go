@@ -186,7 +186,7 @@ func (c *conn) release() {
 			c.codec.encodeClose()
 			c.writeUntilBlocked()
 		}
-		c.codec.encoded.clear()
+		c.codec.release()
 	}
 	if c.closeErr == nil {
 		discardInput(c.descriptor, c.loop.reader.buffer[:])
