@@ -65,8 +65,9 @@ func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // WithTLS encrypts the connection unless config is nil. ServerName defaults to the dialed host.
+// Without a ClientSessionCache, a reconnect resumes the previous TLS session, on any gateway.
 func WithTLS(config *tls.Config) Option {
-	return func(s *connSettings) { s.transport.tlsConfig = config }
+	return func(s *connSettings) { s.transport.tlsConfig = addSessionCache(config) }
 }
 
 // WithToken authenticates with a JWT. See also Conn.RefreshToken and WithTokenSource.

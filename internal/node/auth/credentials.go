@@ -112,6 +112,7 @@ func LoadForAdminPort(config Config) (*Credentials, error) {
 			DynamicRecordSizingDisabled: true,
 		},
 	}
+	enableSharedTickets(credentials.ClientTLS, server.getValue, time.Now)
 	if credentials.adminTokenHashes, err = loadReloadable(config.Logger, parseAdminTokens, getPath(adminTokenFile)); err != nil {
 		return nil, fmt.Errorf("load admin token: %w", err)
 	}
