@@ -35,6 +35,7 @@ type dialTarget struct {
 	// failureCount is the number of dials since the last established session.
 	failureCount int
 	nextDialAt   time.Duration
+	lastEcho     lastEcho
 }
 
 func (t *dialTarget) setNode(node wire.NodeID) {

@@ -163,6 +163,7 @@ func (m *Manager) addPeer(peer *Peer) {
 	// A handshake may have waited out a whole fault, which is not jitter.
 	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
 	peer.liveness.roundTrip.startedAt = m.clock.Now
+	peer.inheritLastEcho()
 	peer.liveness.host = m.findHost(peer)
 	m.peers[peer.Info.ID] = peer
 	for _, observer := range m.observers {

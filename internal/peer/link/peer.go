@@ -253,6 +253,9 @@ func (p *Peer) close(cause error) {
 	}
 	p.conn.Close()
 	if p.target != nil {
+		if previousState == sessionEstablished {
+			p.recordLastEcho()
+		}
 		p.manager.endDial(p.target, previousState == sessionEstablished)
 	}
 	if previousState == sessionEstablished {

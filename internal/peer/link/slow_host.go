@@ -42,10 +42,13 @@ type roundTripMeter struct {
 	latest, previous time.Duration
 	// startedAt is the end of the handshake or of this node's last pause. Earlier heartbeats are not measured.
 	startedAt time.Duration
+	// inheritedEchoAt is set by inheritLastEcho, and is 0 from the first echo on.
+	inheritedEchoAt time.Duration
 }
 
 func (r *roundTripMeter) addEcho(now time.Duration, heartbeat *wire.Heartbeat) {
 	if heartbeat.Echo >= r.startedAt {
+		r.inheritedEchoAt = 0
 		r.previous = r.latest
 		r.latest = now - heartbeat.Echo - heartbeat.EchoDelay
 	}
@@ -54,10 +57,12 @@ func (r *roundTripMeter) addEcho(now time.Duration, heartbeat *wire.Heartbeat) {
 // getRoundTrip grows while an echo is overdue, so a blocked link is slow before its next heartbeat arrives.
 func (p *Peer) getRoundTrip() time.Duration {
 	meter := &p.liveness.roundTrip
-	echoAge := p.clock.Now - max(p.liveness.echoedAt, meter.startedAt)
-	// A clock waits for up to one heartbeat period before it is sent, and again before it is echoed.
-	overdue := echoAge - 2*p.manager.selectTiming(p).heartbeatPeriod
-	return max(min(meter.latest, meter.previous), overdue, 0)
+	return max(min(meter.latest, meter.previous), p.computeOverdueTime(max(p.liveness.echoedAt, meter.startedAt)), 0)
+}
+
+// computeOverdueTime allows a clock to wait for one heartbeat period before it is sent, and again before it is echoed.
+func (p *Peer) computeOverdueTime(echoedAt time.Duration) time.Duration {
+	return p.clock.Now - echoedAt - 2*p.manager.selectTiming(p).heartbeatPeriod
 }
 
 // host is the state of the brokers with one machine label. It outlives their sessions.

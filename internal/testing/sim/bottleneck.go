@@ -32,7 +32,15 @@ func (s *Simulation) startRandomBottleneck(kind FaultKind, n *node) (undo func()
 		b.isRamp = s.random.IntN(2) == 0
 		b.delay = s.world.DrawDuration(chooseOne(s.random, 500*time.Millisecond, 3*time.Second))
 	}
-	return s.startOnHost(n, func(member *node) func() { return s.startBottleneck(member, b) })
+	return s.startOnHost(n, func(member *node) func() {
+		undo := s.startBottleneck(member, b)
+		return func() {
+			if !member.isBroker() {
+				s.faults.gatewayDelayEndTime = s.world.Now() + b.delay
+			}
+			undo()
+		}
+	})
 }
 
 func (s *Simulation) startBottleneck(n *node, b bottleneck) (undo func()) {

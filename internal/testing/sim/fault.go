@@ -60,7 +60,9 @@ const (
 )
 
 type faultInjector struct {
-	phaseEndTime                time.Duration
+	phaseEndTime time.Duration
+	// gatewayDelayEndTime is the time by which the bytes that a slow host has held for its gateways have arrived.
+	gatewayDelayEndTime         time.Duration
 	activeCount, triggeredCount int
 }
 
@@ -72,6 +74,7 @@ func (s *Simulation) runFaults() {
 		s.injectFault(chooseOne(s.random, s.config.FaultKinds...), s.chooseNode(), nil)
 		if s.config.MaxPause > 0 {
 			s.runUntil(s.config.MaxFaultDuration+time.Second, isUndone)
+			s.runFor(max(s.faults.gatewayDelayEndTime-s.world.Now(), 0))
 			s.waitUntilRepaired()
 			s.runFor(time.Second)
 			s.waitUntilRouted()
@@ -148,7 +151,7 @@ func (s *Simulation) injectFault(kind FaultKind, n *node, onEnd func()) {
 	if s.random.IntN(2) == 0 && s.config.MaxPause == 0 {
 		duration = s.world.DrawDuration(s.world.DrawDuration(duration)) + time.Microsecond
 	}
-	// The pause limit covers slow brokers, and no slow gateways.
+	// The pause limit covers slow brokers, with the gateways of their hosts.
 	if (kind == FaultDelay || kind == FaultCap) && s.config.MaxPause > 0 {
 		n = chooseOne(s.random, s.selectNodes(wire.RoleBroker)...)
 	}
