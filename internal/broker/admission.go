@@ -17,7 +17,7 @@ const (
 	// memory limit. Each is also in the send queues and in the logs of the followers.
 	pendingDivisor          = 32
 	minPendingCapacityBytes = 2 << 20
-	// A command of up to maxLightCommandBytes from a light principal does not wait for the pending entries of others.
+	// A command of up to maxLightCommandBytes from a light principal does not wait for what others have in flight.
 	maxLightCommandBytes = 4 << 10
 )
 
@@ -34,24 +34,23 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}
 	// The leaders of the other shards on these brokers may have as much pending, and a retained message is stored twice.
 	pool, unseenBytes := s.findFullestPool(), pending.Used*int64(2*b.cluster.ReplicaCount-1)
-	if !pending.AdmitsAnyone(commandBytes) || !pool.AdmitsAnyone(unseenBytes+commandBytes) {
-		demand := s.state.EstimateDemand(command)
-		heldBytes := s.estimateHeldBytes(demand.Principal)
-		if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged {
-			return refused
-		}
-		pool.Used += unseenBytes
-		isUndecided := isPublish && demand.ByteCount > 0 && !pool.Admits(heldBytes, demand.ByteCount)
-		isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes)
-		switch {
-		case !isLight && (isUndecided || !pending.Admits(s.pendingBytes, commandBytes)):
-			return refusal{status: wire.StatusBusy}
-		case demand.ByteCount == 0:
-			// In a broker that is full for good, a removal must not wait.
-			return refusal{}
-		}
+	isReserveLow := b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*busyPercent
+	if !isReserveLow && pending.AdmitsAnyone(commandBytes) && pool.AdmitsAnyone(unseenBytes+commandBytes) {
+		return refusal{}
 	}
-	if isPublish && b.getMemoryBytes() >= b.config.MemoryLimitBytes/100*busyPercent {
+	demand := s.state.EstimateDemand(command)
+	heldBytes := s.estimateHeldBytes(demand.Principal)
+	if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged {
+		return refused
+	}
+	// In a broker that is full for good, a removal or a session must not wait.
+	addsMessage := isPublish && demand.ByteCount > 0
+	mustWait := addsMessage && b.isReserveExhausted()
+	if isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes); !isLight {
+		pool.Used += unseenBytes
+		mustWait = !pending.Admits(s.pendingBytes, commandBytes) || addsMessage && (isReserveLow || !pool.Admits(heldBytes, demand.ByteCount))
+	}
+	if mustWait {
 		return refusal{status: wire.StatusBusy}
 	}
 	return refusal{}

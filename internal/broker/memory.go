@@ -12,8 +12,9 @@ const (
 	// The rest is reserved for entries in flight, control entries and the replicas of a failed broker.
 	refusalPercent = 80
 	resumePercent  = 78
-	// Transient memory comes from the reserve, and causes no refusal. From busyPercent on, publishes wait for it.
-	busyPercent = 96
+	// Transient memory comes from the reserve, and causes no refusal. From busyPercent on, the publishes of heavy
+	// principals wait for it, and at the limit all do.
+	busyPercent = 88
 	// Backfill waits for expiry from backfillPercent on. If it took the whole reserve, the survivors of a
 	// crash in a full cluster would refuse new subscriptions and sessions too.
 	backfillPercent = 92
