@@ -36,7 +36,7 @@ The first version passed every scenario without faults. With a runaway, faults a
 
 | Cause | Failed seeds | Fix |
 |---|---|---|
-| The logs of the runaway's last burst counted toward the 80% until the next trim | 3 of 100 | First an allowance of 15%, which left 4 of 300. Now transient memory never refuses, and above 96% it answers "busy". |
+| The logs of the runaway's last burst counted toward the 80% until the next trim | 3 of 100 | First an allowance of 15%, which left 4 of 300. Now transient memory never refuses, and above 88% it answers "busy". At first that held for everyone from 96%, which gave a light client a p99 of 850 ms beside 60 publishers of 1 MiB. Heavy ones now wait first. |
 | Three leaders each admitted a burst up to the same threshold | 1 of 400 | "Busy" while five times the leader's pending bytes would change the answer. |
 | A replica restored from a snapshot held purged messages until its backfill ended | 1 of 400 | It erases at once, and counts only charged messages meanwhile. |
 | Filter feeds that a fault had closed came back after new ones had taken their room | 13 of 195 | A heavy principal's feeds can be refused when they move, too. |
