@@ -137,7 +137,7 @@ func (r *Reader) scoreSource(shard wire.ShardID, peer link.Session) (score uint6
 		!slices.Contains(r.shards[shard].refusedBy, id),
 		!peer.IsQuarantined(),
 		// A message has already crossed the network to the replica on this host.
-		brokerRank >= rankLeader && peer.IsLocal(),
+		brokerRank >= rankLeader && r.routes.IsLaneReplica(peer),
 		brokerRank >= rankCommitPoint,
 		brokerRank >= rankLeader,
 		brokerRank >= rankReplica,

@@ -1,9 +1,17 @@
 package route
 
 import (
+	"slices"
+
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
+
+// IsLaneReplica reports whether proposals, results and feeds should prefer peer because it is on this host.
+//
+// The only broker of a host does not prefer itself. Its links to the other brokers are busy anyway, so it would
+// save no packet, and every replica would need each entry and each commit at once (journal/cost-per-publish.md).
+func (t *Table) IsLaneReplica(peer link.Session) bool { return t.sharesHost && peer.IsLocal() }
 
 // findLocalProxy returns the session with a commit point on this host, or nil. It forwards a proposal on
 // its own link to the leader, which is busy with the group's appends, so the proposal adds no packet.
@@ -15,7 +23,7 @@ func (t *Table) findLocalProxy(shard wire.ShardID) link.Session {
 		return nil
 	}
 	for _, id := range t.routes[shard].CommitPoints {
-		if peer := t.links.GetPeer(id); peer != nil && peer.IsLocal() && !peer.IsQuarantined() {
+		if peer := t.links.GetPeer(id); peer != nil && t.IsLaneReplica(peer) && !peer.IsQuarantined() {
 			return peer
 		}
 	}
@@ -25,16 +33,30 @@ func (t *Table) findLocalProxy(shard wire.ShardID) link.Session {
 // IsAnsweredLocally reports whether the shard's proposals carry wire.CookieAnswerLocally. An interruption
 // follows if the session of GetLeader can no longer answer them.
 func (t *Table) IsAnsweredLocally(shard wire.ShardID) bool {
-	return t.isFinalized && t.leaders[shard].IsLocal()
+	return t.isFinalized && t.IsLaneReplica(t.leaders[shard])
 }
 
-// adoptFinalization starts to use the local proxies once every broker answers locally.
-func (t *Table) adoptFinalization() {
-	if t.isFinalized == t.links.IsFinalized() {
+// updateLanes chooses every shard's sessions again once all brokers answer locally, and when this host
+// gains or loses its other brokers.
+func (t *Table) updateLanes() {
+	if t.isFinalized == t.links.IsFinalized() && t.directoryVersion == t.links.GetDirectory().Version {
 		return
 	}
-	t.isFinalized = true
+	wasFinalized, wasSharingHost := t.isFinalized, t.sharesHost
+	t.readLaneState()
+	if t.isFinalized == wasFinalized && t.sharesHost == wasSharingHost {
+		return
+	}
 	for shard := range t.routes {
 		t.publishChange(Change{Shard: wire.ShardID(shard)})
 	}
+}
+
+func (t *Table) readLaneState() {
+	self, directory := t.links.Self(), t.links.GetDirectory()
+	t.isFinalized, t.directoryVersion = t.links.IsFinalized(), directory.Version
+	// An earlier incarnation of this node has another ID and the same name.
+	t.sharesHost = slices.ContainsFunc(directory.Brokers, func(broker wire.NodeInfo) bool {
+		return broker.Machine == self.Machine && broker.Name != self.Name
+	})
 }

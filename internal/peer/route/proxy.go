@@ -23,7 +23,7 @@ type proxyTable struct {
 
 // Poll announces changes of the missing and the slow links. It needs no wake-up besides the link's ticks.
 func (t *Table) Poll(now time.Duration) {
-	t.adoptFinalization()
+	t.updateLanes()
 	p := &t.proxies
 	if now < p.nextCheckAt {
 		return

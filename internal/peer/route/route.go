@@ -53,6 +53,9 @@ type Table struct {
 	leaderlessCount int
 	// isFinalized follows the links, and leaders was resolved with it.
 	isFinalized bool
+	// sharesHost is set if the directory of directoryVersion lists another broker on this node's host.
+	sharesHost       bool
+	directoryVersion uint64
 	// timeoutCount is the links' count when the latest session ended.
 	timeoutCount uint64
 	hasTimedOut  bool
@@ -61,10 +64,11 @@ type Table struct {
 // New returns a Table that learns its routes from links.
 func New(links *link.Manager, cluster wire.Cluster) *Table {
 	t := &Table{
-		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount, isFinalized: links.IsFinalized(),
+		links: links, cluster: cluster, leaderlessCount: cluster.ShardCount,
 		leaders: make([]link.Session, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
 		proxies: proxyTable{offers: make([][]link.Session, cluster.ShardCount)},
 	}
+	t.readLaneState()
 	links.Handle(wire.TypeProxyRoute, t.handleProxyRoute)
 	links.Handle(wire.TypeRoute, t.handleRoute)
 	links.Observe(t)
