@@ -18,6 +18,7 @@ func TestOnlyAHostWithSeveralBrokersUsesItsOwnReplicas(t *testing.T) {
 				config.HostCount, config.BrokerCount, config.CombinedCount, config.GatewayCount = hostCount, brokerCount, brokerCount, 0
 			}
 			testScenario(t, configure, func(s *Simulation) {
+				s.addClient(s.nodes[0])
 				s.runFor(time.Second)
 				for _, n := range s.nodes {
 					for shard := range wire.ShardID(s.config.ShardCount) {
