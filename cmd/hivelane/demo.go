@@ -111,5 +111,5 @@ func runWithLocalCluster(ctx context.Context, options devcluster.Options, use fu
 	if err != nil {
 		return err
 	}
-	return errors.Join(use(running, cluster), cluster.Close())
+	return errors.Join(use(running, cluster), cluster.CheckHostLogs(), cluster.Close())
 }

@@ -49,9 +49,13 @@ func newVerifyCommand() *cobra.Command {
 
 By default the command starts a local cluster, and kills, pauses and partitions its nodes at random, up to
 f brokers and one gateway at a time. It also delays what one broker sends by 0.6 to 3 s, or caps its input or
-output to 1 to 4 Mbit/s. With --server it uses a running cluster and injects no fault: fail its nodes yourself,
-and restore them before --duration ends. The exit code is 1 if a guarantee was broken.`,
+output to 1 to 4 Mbit/s. With --hosts these faults hit whole hosts, and it also kills or pauses one node of a
+host (kill-node, pause-node), kills one until it stays down (crash-loop) and kills a supervisor (kill-supervisor).
+
+With --server it uses a running cluster and injects no fault: fail its nodes yourself, and restore them
+before --duration ends. The exit code is 1 if a guarantee was broken.`,
 		Example: `  hivelane verify
+  hivelane verify --hosts 3 --cores 3 --broker-cores 1
   hivelane verify --duration 30m --brokers 7 --replicas 5 --record run.jsonl.gz
   hivelane verify --server 10.0.0.1:7400,10.0.0.2:7400 --duration 10m
   hivelane verify --check run.jsonl.gz`,
@@ -77,25 +81,26 @@ and restore them before --duration ends. The exit code is 1 if a guarantee was b
 	flags.StringVar(&f.checkPath, "check", "", "only check the record in this `file`, against its own limits unless --max-pause or --retention is given")
 	flags.IntVar(&f.cluster.Brokers, "brokers", 5, "local broker nodes")
 	flags.IntVar(&f.cluster.Gateways, "gateways", 3, "local gateway nodes")
+	addHostFlags(flags, &f.cluster)
 	flags.IntVar(&f.cluster.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each local shard, 2f+1")
 	flags.IntVar(&f.cluster.Shards, "shards", node.DefaultShardCount, "local shards")
-	flags.StringSliceVar(&f.faultNames, "faults", listSupportedFaults(), "`kinds` of local faults; empty for none")
+	flags.StringSliceVar(&f.faultNames, "faults", listSupportedFaults(false), "`kinds` of local faults; empty for none")
 	flags.StringVar(&f.cluster.Directory, "data-dir", "", "`directory` that keeps the local nodes' data and logs (default a temporary one)")
-	for _, name := range []string{"brokers", "gateways", "replicas", "shards", "faults", "data-dir", "check"} {
+	for _, name := range []string{"brokers", "gateways", "hosts", "cores", "broker-cores", "replicas", "shards", "faults", "data-dir", "check"} {
 		command.MarkFlagsMutuallyExclusive("server", name)
 	}
 	for _, name := range []string{
 		"record", "mqtt-server", "duration", "rate", "topics", "payload-bytes", "joiners", "seed", "permit-loss",
-		"brokers", "gateways", "replicas", "shards", "faults", "data-dir",
+		"brokers", "gateways", "hosts", "cores", "broker-cores", "replicas", "shards", "faults", "data-dir",
 	} {
 		command.MarkFlagsMutuallyExclusive("check", name)
 	}
 	return command
 }
 
-func listSupportedFaults() (names []string) {
-	for _, kind := range verify.FaultKinds {
-		if !kind.NeedsProxy() || runtime.GOOS == "linux" {
+func listSupportedFaults(hasHosts bool) (names []string) {
+	for _, kind := range slices.Concat(verify.FaultKinds, devcluster.HostFaultKinds) {
+		if (!kind.NeedsProxy() || runtime.GOOS == "linux") && (!kind.NeedsHost() || hasHosts) {
 			names = append(names, string(kind))
 		}
 	}
@@ -104,7 +109,7 @@ func listSupportedFaults() (names []string) {
 
 func (f *verifyFlags) validate(isLocal bool) error {
 	for _, name := range f.faultNames {
-		if supported := listSupportedFaults(); !slices.Contains(supported, name) {
+		if supported := listSupportedFaults(f.cluster.Hosts > 0); !slices.Contains(supported, name) {
 			return fmt.Errorf("--faults has %q, expected some of %v", name, supported)
 		}
 	}
@@ -122,6 +127,12 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 		return f.checkRecord(command)
 	}
 	isLocal := !command.Flags().Changed("server")
+	if err := resolveHostFlags(command.Flags(), &f.cluster); err != nil {
+		return err
+	}
+	if !command.Flags().Changed("faults") {
+		f.faultNames = listSupportedFaults(f.cluster.Hosts > 0)
+	}
 	if err := f.validate(isLocal); err != nil {
 		return usageError{err}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 
@@ -25,6 +26,18 @@ func InheritAdminListener() (net.Listener, error) {
 	file := os.NewFile(hoststate.AdminDescriptor, "admin listener")
 	defer file.Close()
 	return net.FileListener(file)
+}
+
+// listSiblingProblems describes the host's nodes that stay down. The cluster forgets a gateway that has stopped.
+func (n *node) listSiblingProblems() (problems []string) {
+	if n.config.Supervision == nil {
+		return nil
+	}
+	for _, name := range n.config.Supervision.Table.ListDownNodes() {
+		problems = append(problems, fmt.Sprintf("node %s crashed three times in a row and stays down; "+
+			"find the cause in its host's log, and then send SIGHUP to that `hivelane serve`", name))
+	}
+	return problems
 }
 
 // answerStopRequest publishes, from the supervisor's request until ctx ends, whether this broker's host may stop.

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,8 @@ func (s *SharedState) Reset() {
 // The kernel's SO_REUSEPORT hash would spread a few dozen connections unevenly, and would give a paused process its share.
 type siblingSet struct {
 	siblings []sibling
+	// timeout, unless 0, replaces siblingTimeout in tests.
+	timeout time.Duration
 	// servingCount is the number of this loop's listeners that accept.
 	servingCount int
 	isStandby    bool
@@ -164,7 +167,7 @@ func (s *siblingSet) hasLessLoadedSibling(ownLoad uint64, now time.Duration) (ha
 		if !other.isAwaited {
 			other.isAwaited, other.waitStart = true, now
 		}
-		other.isIgnored = other.isIgnored || now-other.waitStart >= siblingTimeout
+		other.isIgnored = other.isIgnored || now-other.waitStart >= cmp.Or(s.timeout, siblingTimeout)
 		hasSibling = hasSibling || !other.isIgnored
 	}
 	return hasSibling

@@ -1,7 +1,7 @@
 // Package hoststate is what the processes of one `hivelane serve` share: a table in shared memory, and the
 // descriptors that the supervisor's children inherit.
 //
-// The table holds only atomic integers, each with one writer at a time, so a process that is killed or
+// What changes in the table are atomic integers, each with one writer at a time, so a process that is killed or
 // paused at any instruction blocks no other. It is also all that the supervisor reads from its children.
 package hoststate
 
@@ -18,6 +18,9 @@ import (
 
 // MaxNodeCount is the limit of --cores.
 const MaxNodeCount = 512
+
+// maxNameBytes exceeds the limit of --name.
+const maxNameBytes = 256
 
 // The descriptors of a child.
 const (
@@ -60,6 +63,8 @@ type Table struct {
 	// TickCount grows while the supervisor works.
 	TickCount  atomic.Uint64
 	IsStopping atomic.Bool
+	// names are padded with zero bytes, and are fixed before the first child starts.
+	names [MaxNodeCount][maxNameBytes]byte
 }
 
 // Node is one node's entry.
@@ -100,6 +105,23 @@ func mapTable(descriptor int) (*Table, error) {
 		return nil, fmt.Errorf("map the shared memory of `hivelane serve`: %w", err)
 	}
 	return (*Table)(unsafe.Pointer(&memory[0])), nil
+}
+
+// AddNode must precede the start of the first child.
+func (t *Table) AddNode(name string) *Node {
+	index := t.NodeCount.Add(1) - 1
+	copy(t.names[index][:], name)
+	return &t.Nodes[index]
+}
+
+// ListDownNodes returns the names of the nodes in PhaseDown.
+func (t *Table) ListDownNodes() (names []string) {
+	for index := range t.NodeCount.Load() {
+		if t.Nodes[index].Phase.Load() == PhaseDown {
+			names = append(names, unix.ByteSliceToString(t.names[index][:]))
+		}
+	}
+	return names
 }
 
 // ListSiblings returns the loops of all nodes but the one at index.

@@ -61,7 +61,6 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 		return err
 	}
 	defer s.tableFile.Close()
-	s.table.NodeCount.Store(uint32(len(config.Nodes)))
 	s.ports = &ports{}
 	defer s.ports.close()
 	if err := s.ports.bind(config); err != nil {
@@ -271,7 +270,7 @@ func (s *supervisor) prepareChildren() error {
 	}
 	cpuSets := DivideCPUs(cpus, len(s.config.Nodes))
 	for index := range s.config.Nodes {
-		n := &supervisedNode{plan: &s.config.Nodes[index], entry: &s.table.Nodes[index]}
+		n := &supervisedNode{plan: &s.config.Nodes[index], entry: s.table.AddNode(s.config.Nodes[index].Name)}
 		n.child = child{name: n.plan.Name, cpus: cpuSets[index], arguments: s.config.buildNodeArguments(index, s.ports)}
 		n.listFiles = func() []*os.File {
 			files := []*os.File{s.tableFile, nil, s.ports.nodeAdmins[index].file}

@@ -212,6 +212,9 @@ func (c *Cluster) selectFounders(options *Options) []string {
 func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) {
 	node.DataDirectory = filepath.Join(c.Directory, node.Name)
 	node.LogPath = node.DataDirectory + ".log"
+	if info, err := os.Stat(node.LogPath); err == nil {
+		node.initialLogBytes = info.Size()
+	}
 	node.onUnexpectedExit = options.OnUnexpectedExit
 	command := []string{options.Binary, "node", "--name", node.Name, "--roles", strings.Join(node.Roles, ","),
 		"--machine", node.Machine, "--data-dir", node.DataDirectory}

@@ -36,7 +36,7 @@ const (
 func (k FaultKind) StopsProcess() bool { return k == FaultKill || k == FaultRestart }
 
 // NeedsProxy reports whether the fault is one of the network.
-func (k FaultKind) NeedsProxy() bool { return !k.StopsProcess() && k != FaultPause }
+func (k FaultKind) NeedsProxy() bool { return !k.StopsProcess() && k != FaultPause && !k.NeedsHost() }
 
 // IsSlowdown reports whether the nodes stay reachable, only more slowly.
 func (k FaultKind) IsSlowdown() bool {
@@ -49,12 +49,16 @@ type Fault struct {
 	// Delay is reached by one second per second, so that the links are slow but never silent.
 	Delay         time.Duration
 	BitsPerSecond int
+	// NodeIndex selects one node of a host.
+	NodeIndex int
 }
 
 func (f Fault) String() string {
 	switch {
 	case f.Kind == FaultDelay:
 		return fmt.Sprintf("%s (%s)", f.Kind, f.Delay)
+	case f.Kind.NeedsHost() && f.Kind != FaultKillSupervisor:
+		return fmt.Sprintf("%s (node %d)", f.Kind, f.NodeIndex)
 	case f.Kind.IsSlowdown():
 		return fmt.Sprintf("%s (%g Mbit/s)", f.Kind, float64(f.BitsPerSecond)/1e6)
 	}
@@ -64,6 +68,12 @@ func (f Fault) String() string {
 // Start applies the fault to nodes, and returns the function that ends it. The nodes fail as one machine
 // does: the traffic among them is not affected. Faults of different nodes may overlap.
 func (f Fault) Start(ctx context.Context, nodes ...*Node) (end func() error, err error) {
+	if f.Kind.NeedsHost() {
+		if len(nodes) != 1 {
+			return nil, fmt.Errorf("fault %s applies to one host, not to %d", f.Kind, len(nodes))
+		}
+		return f.startHostFault(ctx, nodes[0])
+	}
 	if f.Kind.NeedsProxy() {
 		return f.startNetworkFault(nodes)
 	}

@@ -1,15 +1,21 @@
 package devcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"syscall"
 
 	"github.com/hivelane/hivelane/internal/node/host"
 )
+
+// maxCrashReportBytes is how much of the log before a failure an error repeats.
+const maxCrashReportBytes = 4 << 10
 
 // IsHost reports whether n is a `hivelane serve` with its node processes. Kill, Pause and Resume then act
 // on all of them, and Terminate on the supervisor.
@@ -64,6 +70,24 @@ func (n *Node) KillSupervisor(ctx context.Context) error {
 	case <-ctx.Done():
 		return fmt.Errorf("processes of host %s outlive their supervisor: %w", n.Name, ctx.Err())
 	}
+}
+
+// CheckHostLogs returns an error for each host that has restarted a node which had failed by itself. No fault
+// causes an exit code, and Options.OnUnexpectedExit sees only the supervisors.
+func (c *Cluster) CheckHostLogs() error {
+	var errs []error
+	for _, n := range c.Nodes {
+		log, err := os.ReadFile(n.LogPath)
+		if err != nil || !n.IsHost() {
+			continue
+		}
+		log = log[min(n.initialLogBytes, int64(len(log))):]
+		if index := bytes.Index(log, []byte(`"exit status `)); index >= 0 {
+			line, _, _ := bytes.Cut(log[index:], []byte("\n"))
+			errs = append(errs, fmt.Errorf("a process of host %s failed by itself:\n%s%s", n.Name, log[max(index-maxCrashReportBytes, 0):index], line))
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // listNodeStates returns a host's nodes as the state file lists them. Their ports are the host's, and only

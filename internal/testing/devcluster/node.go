@@ -70,7 +70,9 @@ type Node struct {
 
 	networkArguments []string
 	// adminTLS is nil if the admin port speaks plain HTTP.
-	adminTLS         *tls.Config
+	adminTLS *tls.Config
+	// initialLogBytes is the size of the log that an earlier cluster has left.
+	initialLogBytes  int64
 	adminToken       string
 	onUnexpectedExit func(node *Node, err error)
 	// proxy is nil without Options.PeerProxy.

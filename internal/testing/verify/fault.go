@@ -15,7 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
-// FaultKinds lists the faults that a FaultSchedule can draw.
+// FaultKinds lists the faults that a FaultSchedule can draw, besides devcluster.HostFaultKinds on hosts.
 var FaultKinds = []devcluster.FaultKind{
 	devcluster.FaultKill, devcluster.FaultPause, devcluster.FaultPartition, devcluster.FaultDropInbound, devcluster.FaultDropOutbound,
 	devcluster.FaultDelay, devcluster.FaultCapInbound, devcluster.FaultCapOutbound,
@@ -121,7 +121,7 @@ func callAdmin(ctx context.Context, node *devcluster.Node, path string, answer a
 }
 
 // FaultSchedule draws faults that the promises cover: up to ToleratedCount brokers and one gateway at a time,
-// or one slow broker.
+// or one slow broker. A host counts as one broker.
 type FaultSchedule struct {
 	Kinds []devcluster.FaultKind
 	// ToleratedCount is f.
@@ -157,6 +157,9 @@ func (r *Run) InjectRandomFaults(ctx context.Context, cluster *devcluster.Cluste
 		}
 		if len(fault.Nodes) == 0 {
 			continue
+		}
+		if fault.Kind.NeedsHost() {
+			fault.NodeIndex = random.IntN(fault.Nodes[0].CoreCount)
 		}
 		if fault.Kind.IsSlowdown() {
 			if !fault.Nodes[0].HasRole(devcluster.RoleBroker) {

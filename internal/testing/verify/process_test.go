@@ -44,15 +44,20 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
+	f.startLoad()
+	return f
+}
+
+func (f *fixture) startLoad() {
+	f.t.Helper()
 	config := Config{Limits: history.Limits{Retention: node.DefaultRetention}}
 	config.SetServers(f.cluster)
 	f.Run = NewRun(config)
-	t.Cleanup(f.Close)
+	f.t.Cleanup(f.Close)
 	var err error
 	f.publisher, err = f.ConnectPublisher(f.ctx, config.PublishServers)
 	f.check(err)
 	f.check(f.StartWorkload(f.ctx, Workload{TripCount: 32, PublishRate: 200, PayloadBytes: 200, RiderCount: 2, Seed: 1}))
-	return f
 }
 
 func (f *fixture) check(err error) {
