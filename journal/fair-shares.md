@@ -70,3 +70,29 @@ offset; a purge starts over. Deleting topics without messages at once would give
 
 ## Results
 
+`hivelane dev` with 5 brokers and 2 gateways, without tokens, on a shared 32-core machine with a load average of 35 to 100. One run each, unless stated. An unrelated
+client published 190 messages/s throughout, and none was refused.
+
+| Case | `--memory-limit` | Before | Now |
+|---|---|---|---|
+| One publisher, 64 topics | 512 MiB | Everyone refused | Only it |
+| Subscribes to new names | 256 MiB | Everyone refused, and subscribes unanswered | Only it; 295 MiB resident |
+| Checkpoint names | 512 MiB | Everyone refused for 7 days | Only it, after 2,261 names; 503 MiB resident |
+| Retained messages | 256 MiB | Everyone refused for good | Only it |
+| 1 MiB that matches 4,000 filters | 512 MiB | Killed at 2 GiB | 199 MiB resident |
+| 4,000 filters of 1,000 levels | 512 MiB | 1.3 GiB resident | 130 MiB |
+| 60 publishers of 1 MiB | 512 MiB | 956 MiB resident | 568 and 581 MiB; 800 without the Go memory limit |
+| 7,000 retained messages of 54 KB, replaced twice; 3 brokers and no other client | 600 MiB | 954 MiB resident | 631 MiB |
+
+Sixty publishers that each hold a sixtieth leave only 1.5% free. One run of an intermediate version overshot that, and refused 78 light publishes.
+
+A purge of 574 MiB of 1 KB messages took 0.6 s. Four seconds later the brokers had fallen from 421-438 to 102-111 MiB resident, and the light client's slowest delivery was 17 ms.
+
+| Cost of the accounting | Result |
+|---|---|
+| Share of the CPU profiles of 3 brokers and 2 gateways under `backend.toml` at 150,000 publishes/s, ending with full brokers | 0.52%; 1.03% of the brokers alone |
+| Share of the brokers' time in the profile of `BenchmarkPublish`, which makes no system calls | 1.2%, or 60 ns per publish |
+| `BenchmarkPublish` before and after, median of 12 alternating runs | 4,771 and 4,822 ns, each within ±35% |
+| CPU per publish of `backend.toml` before and after, three alternating pairs | 22 and 32, 29 and 39, 39 and 39 µs: the machine's load hides any difference |
+
+A profile does not show the cache misses that the accounting causes elsewhere.
