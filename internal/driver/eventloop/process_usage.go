@@ -39,7 +39,9 @@ func (u processUsage) subtract(earlier processUsage) processUsage {
 // cycle stops the world at the start and at the end of its mark phase, so the number of pauses exceeds
 // twice the number of complete cycles in between. The zero collectorProbe is ready for use.
 type collectorProbe struct {
+	// samples and history are reused, so that a stall makes no garbage.
 	samples [2]metrics.Sample
+	history debug.GCStats
 	// pauseCount is the value at refreshedAt.
 	pauseCount  uint64
 	refreshedAt time.Duration
@@ -73,7 +75,6 @@ func (p *collectorProbe) wasActiveWithin(duration time.Duration) bool {
 	if pauseCount, cycleCount := p.readCounts(); pauseCount > 2*cycleCount+p.extraPauseCount {
 		return true
 	}
-	var statistics debug.GCStats
-	debug.ReadGCStats(&statistics)
-	return time.Since(statistics.LastGC) <= duration
+	debug.ReadGCStats(&p.history)
+	return time.Since(p.history.LastGC) <= duration
 }

@@ -146,6 +146,9 @@ func (r *stallRecorder) logStall(s *stall, cause StallCause, now time.Duration) 
 		level = slog.LevelInfo
 		r.loggedDuration, r.loggedAt = s.duration, now
 	}
+	if !r.logger.Enabled(context.Background(), level) {
+		return
+	}
 	phase := s.findLongestPhase()
 	r.logger.Log(context.Background(), level, "event loop stalled", "cause", cause, "duration", s.duration.Round(time.Microsecond),
 		"longest_phase", phase, "phase_duration", s.phaseDurations[phase].Round(time.Microsecond), "cpu_time", s.usage.cpuTime,
