@@ -45,6 +45,7 @@ func (b *Broker) requestBackfill(s *shard) {
 			b.backfill.pace = newBackfillPace()
 		}
 		s.isBackfilling = true
+		b.backfill.pace.totalBytes += s.state.MissingBytes()
 		b.backfill.waiting = append(b.backfill.waiting, s)
 	}
 }
@@ -74,7 +75,7 @@ func (b *Broker) continueBackfill() time.Duration {
 		s.isBackfilling = false
 	case b.hasBackfillMemory() && b.advanceTask(task):
 		if f.tasks = append(f.tasks, task); task.source != nil {
-			f.nextRequestAt = b.clock.Now + f.host.stretchInterval(f.pace.getInterval(task.request.Length))
+			f.nextRequestAt = b.clock.Now + f.host.stretchInterval(f.pace.getInterval(task.request.Length, b.pool.UsedBytes()))
 		}
 	default:
 		// The shard gives way to the others, and each has its turn again within the retry delay.

@@ -11,6 +11,8 @@ const (
 	// Requests of backfillRequestBytes at these intervals copy 256 MB/s and 16 MB/s.
 	minBackfillInterval = 500 * time.Microsecond
 	maxBackfillInterval = 8 * time.Millisecond
+	// maxShareInterval (32 MB/s) is the slowest pace that a small share of the broker's messages causes.
+	maxShareInterval = 4 * time.Millisecond
 	// The interval is queueingDelayFactor times the queueing delay, averaged over delaySampleCount replies.
 	queueingDelayFactor = 4
 	delaySampleCount    = 8
@@ -21,6 +23,8 @@ const (
 type backfillPace struct {
 	shortestRoundTrips map[roundTripClass]time.Duration
 	queueingDelay      time.Duration
+	// totalBytes is the sum of what the shards of this backfill were missing when they joined it.
+	totalBytes int64
 }
 
 // roundTripClass groups the replies whose transfer times are similar.
@@ -43,7 +47,16 @@ func (p *backfillPace) recordRoundTrip(source wire.NodeID, replyBytes int, round
 	p.queueingDelay += (min(roundTrip-shortest, maxBackfillInterval) - p.queueingDelay) / delaySampleCount
 }
 
-// getInterval returns the time from a request of requestBytes to the next.
-func (p *backfillPace) getInterval(requestBytes uint32) time.Duration {
-	return max(min(queueingDelayFactor*p.queueingDelay, maxBackfillInterval)*time.Duration(requestBytes)/backfillRequestBytes, minBackfillInterval)
+// getInterval returns the time from a request of requestBytes to the next. heldBytes is the size of the
+// broker's messages.
+func (p *backfillPace) getInterval(requestBytes uint32, heldBytes int64) time.Duration {
+	interval := max(min(queueingDelayFactor*p.queueingDelay, maxBackfillInterval), p.getShareInterval(heldBytes))
+	return max(interval*time.Duration(requestBytes)/backfillRequestBytes, minBackfillInterval)
+}
+
+// getShareInterval makes the copy of a part of heldBytes take as long as all of them would at the highest
+// rate. The survivors of a failure each copy a part, so the repair takes no longer than a restarted
+// broker's, and costs each survivor that fraction of the 40% of a core that the highest rate does.
+func (p *backfillPace) getShareInterval(heldBytes int64) time.Duration {
+	return time.Duration(min(float64(minBackfillInterval)*float64(heldBytes)/float64(max(p.totalBytes, 1)), float64(maxShareInterval)))
 }

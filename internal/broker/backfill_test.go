@@ -54,6 +54,24 @@ func TestBackfillWaitsForItsOwnExpiryOfARangeThatExpiredOnTheSources(t *testing.
 	}
 }
 
+func TestBackfillRateFollowsTheMissingShare(t *testing.T) {
+	const heldBytes = 10 << 30
+	for _, test := range []struct {
+		name       string
+		totalBytes int64
+		expected   time.Duration
+	}{
+		{"restarted broker", heldBytes, minBackfillInterval},
+		{"one of five survivors", heldBytes / 5, 5 * minBackfillInterval},
+		{"one of sixty survivors", heldBytes / 60, maxShareInterval},
+	} {
+		pace := backfillPace{totalBytes: test.totalBytes}
+		if actual := pace.getInterval(backfillRequestBytes, heldBytes); actual != test.expected {
+			t.Errorf("%s: interval = %s, expected %s", test.name, actual, test.expected)
+		}
+	}
+}
+
 func TestBackfillSlowsDownWithQueueingDelayButNotWithDistance(t *testing.T) {
 	for _, test := range []struct {
 		name                      string
@@ -69,7 +87,7 @@ func TestBackfillSlowsDownWithQueueingDelayButNotWithDistance(t *testing.T) {
 		for range 100 {
 			pace.recordRoundTrip(1, backfillRequestBytes, test.usual)
 		}
-		if actual := pace.getInterval(backfillRequestBytes).Round(10 * time.Microsecond); actual != test.expected {
+		if actual := pace.getInterval(backfillRequestBytes, 0).Round(10 * time.Microsecond); actual != test.expected {
 			t.Errorf("%s: interval = %s, expected %s", test.name, actual, test.expected)
 		}
 	}
