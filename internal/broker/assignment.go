@@ -120,8 +120,43 @@ func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.S
 	return nil
 }
 
-// BuildReport describes the broker's replicas for the catalog.
-func (b *Broker) BuildReport() assignment.Report {
+// reportPartReplicaCount replicas take about 0.2 ms to describe.
+const reportPartReplicaCount = 128
+
+// BuildReport describes the broker's replicas for the catalog in one call.
+func (b *Broker) BuildReport() (report assignment.Report) {
+	for isComplete := false; !isComplete; {
+		isComplete = b.ContinueReport(&report)
+	}
+	return report
+}
+
+// ContinueReport adds the next reportPartReplicaCount replicas to report, which starts as the zero value. The
+// caller may run the broker between the parts, but must not apply a table.
+func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
+	firstShard := 0
+	if len(report.Replicas) == 0 {
+		*report = b.beginReport()
+	} else {
+		firstShard = int(report.Replicas[len(report.Replicas)-1].Shard) + 1
+	}
+	replicaLimit := len(report.Replicas) + reportPartReplicaCount
+	for _, s := range b.shards[firstShard:] {
+		if s == nil {
+			continue
+		}
+		if len(report.Replicas) == replicaLimit {
+			return false
+		}
+		replica := s.group.BuildReport()
+		replica.RetainedBytes, replica.MissingBytes = s.state.RetainedBytes(), s.state.MissingBytes()
+		report.Replicas = append(report.Replicas, replica)
+	}
+	return true
+}
+
+// beginReport returns a report without its replicas.
+func (b *Broker) beginReport() assignment.Report {
 	report := assignment.Report{
 		Node: b.self, TableVersion: b.tableVersion, MemoryBytes: b.getMemoryBytes(), MemoryLimitBytes: b.config.MemoryLimitBytes,
 		Replicas: make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount), IsFinalized: b.links.IsFinalized(),
@@ -132,12 +167,5 @@ func (b *Broker) BuildReport() assignment.Report {
 		}
 	}
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
-	for _, s := range b.shards {
-		if s != nil {
-			replica := s.group.BuildReport()
-			replica.RetainedBytes, replica.MissingBytes = s.state.RetainedBytes(), s.state.MissingBytes()
-			report.Replicas = append(report.Replicas, replica)
-		}
-	}
 	return report
 }

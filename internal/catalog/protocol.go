@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
@@ -256,6 +257,9 @@ func decodeGob(encoded []byte, value any) error {
 
 // applyUpdate returns the state after an encoded update. state is nil before the first one.
 func applyUpdate(state *control.State, encoded []byte) (*control.State, error) {
+	// Decoding takes about 0.5 ms, so the broker's event loop gets the processor before and after it.
+	runtime.Gosched()
+	defer runtime.Gosched()
 	var decoded update
 	switch err := decodeGob(encoded, &decoded); {
 	case err != nil:

@@ -29,7 +29,7 @@ const (
 
 	// A broker reports at once after a new table, then at intervals that double from minReportInterval:
 	// up to busyReportInterval while its replicas keep changing, and up to control.ReportInterval otherwise.
-	minReportInterval  = 10 * time.Millisecond
+	minReportInterval  = 25 * time.Millisecond
 	busyReportInterval = 100 * time.Millisecond
 )
 

@@ -183,7 +183,9 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		})
 		n.agent.AttachBroker(
 			func(ctx context.Context) (report assignment.Report, err error) {
-				err = n.loop.Call(ctx, func() { report = e.Broker.BuildReport() })
+				for isComplete := false; !isComplete && err == nil; {
+					err = n.loop.Call(ctx, func() { isComplete = e.Broker.ContinueReport(&report) })
+				}
 				return report, err
 			},
 			func(table *assignment.Table) { n.loop.Post(func() { e.Broker.ApplyTable(table) }) },

@@ -63,8 +63,8 @@ func (v *View) getShardHealth(id wire.ShardID) shardHealth {
 func (v *View) IsInconclusive() bool { return v.isInconclusive() }
 
 func (v *View) findInconclusiveShard() bool {
-	for index := range v.state.Shards {
-		id, shard := wire.ShardID(index), &v.state.Shards[index]
+	for id := range v.state.iterateShardIDs() {
+		shard := &v.state.Shards[id]
 		health := v.getShardHealth(id)
 		if health.isFullyReplicated || shard.Fenced {
 			continue

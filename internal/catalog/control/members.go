@@ -16,8 +16,8 @@ const deletionInterval = 200 * time.Millisecond
 func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) map[wire.ShardID]wire.Generation {
 	resets := map[wire.ShardID]wire.Generation{}
 	canDelete := c.uptime >= c.nextDeletionUptime
-	for index := range view.state.Shards {
-		id, shard := wire.ShardID(index), view.state.Shards[index]
+	for id := range view.state.iterateShardIDs() {
+		shard := view.state.Shards[id]
 		switch {
 		case view.isTerminated(id):
 			if int64(shard.Generation) == unixSeconds {

@@ -15,8 +15,7 @@ func (v *View) IsLive(node wire.NodeID) bool { return v.nodes[node].isLive }
 func (v *View) CheckRestart(names ...string) *StopVerdict {
 	verdict := v.CheckStop(names)
 	incompleteCount := 0
-	for index := range v.state.Shards {
-		id := wire.ShardID(index)
+	for id := range v.state.iterateShardIDs() {
 		health := v.getShardHealth(id)
 		if health.isFullyReplicated {
 			continue

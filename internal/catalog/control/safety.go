@@ -67,9 +67,9 @@ type StopVerdict struct {
 func (v *View) CheckStop(names []string) *StopVerdict {
 	isStopped := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
 	quorumLossCount, dataLossCount := 0, 0
-	for index := range v.state.Shards {
-		health := v.getShardHealth(wire.ShardID(index))
-		losesQuorum, losesData := health.view.checkShardStop(wire.ShardID(index), health.leader, isStopped)
+	for id := range v.state.iterateShardIDs() {
+		health := v.getShardHealth(id)
+		losesQuorum, losesData := health.view.checkShardStop(id, health.leader, isStopped)
 		quorumLossCount += countIf(losesQuorum)
 		dataLossCount += countIf(losesData)
 	}
@@ -123,8 +123,8 @@ type LossImpact struct {
 // EstimateLossImpact predicts what the controller will do in a state that includes a declaration of loss.
 func (v *View) EstimateLossImpact() LossImpact {
 	impact := LossImpact{BlockingNodes: []string{}}
-	for index := range v.state.Shards {
-		id, shard := wire.ShardID(index), &v.state.Shards[index]
+	for id := range v.state.iterateShardIDs() {
+		shard := &v.state.Shards[id]
 		goneCount, hasElectable := 0, false
 		var blockingNames []string
 		for _, member := range shard.Members {

@@ -105,13 +105,12 @@ func (v *View) BuildStatus() *Status {
 		status.UnavailableShardCount, status.UnderReplicatedShardCount = status.ShardCount, status.ShardCount
 	}
 	isBlocking, isIncomplete := make([]bool, len(state.Brokers)), make([]bool, len(state.Brokers))
-	for index := range state.Shards {
-		id := wire.ShardID(index)
+	for id := range state.iterateShardIDs() {
 		health := v.getShardHealth(id)
 		status.UnavailableShardCount += countIf(!health.isAvailable)
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
 		status.MovingShardCount += countIf(health.isMoving)
-		for _, member := range state.Shards[index].Members {
+		for _, member := range state.Shards[id].Members {
 			node := v.nodes[member.Node]
 			status.Nodes[node.brokerIndex].ReplicaCount += countIf(state.Brokers[node.brokerIndex].Info.ID == member.Node)
 			status.Nodes[node.brokerIndex].LeaderCount += countIf(health.leader != nil && health.leader.Member == member.ID)

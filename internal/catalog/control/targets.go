@@ -96,8 +96,8 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	state := view.state
 	input := state.buildPlacementInput()
 	input.Previous = make(placement.Placement, len(state.Shards))
-	for id := range state.Shards {
-		input.Previous[id] = view.listPreferredBrokers(wire.ShardID(id))
+	for id := range state.iterateShardIDs() {
+		input.Previous[id] = view.listPreferredBrokers(id)
 	}
 	input.Rebalance = true
 	groups := computePlacement(input)
@@ -114,8 +114,8 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	c.isRebalancePending, c.groups, c.pendingShards, c.deferredShards = isRebalancePending, groups, nil, nil
 
 	var reorderedShards []wire.ShardID
-	for index, group := range groups {
-		id := wire.ShardID(index)
+	for id := range state.iterateShardIDs() {
+		group := groups[id]
 		generation, isReset := resets[id]
 		switch {
 		case len(group) < state.Cluster.ReplicaCount:

@@ -50,6 +50,7 @@ func (p *planner) transferLeadershipFrom(source int, leaderCounts []int) bool {
 	reachedThrough := slices.Repeat([]int{-1}, len(p.Brokers))
 	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
 		for _, shard := range p.brokerShards[queue[0]] {
+			p.countStep()
 			if p.groups[shard][0] != queue[0] {
 				continue
 			}

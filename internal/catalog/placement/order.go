@@ -66,6 +66,7 @@ func (p *planner) chooseInitialOrders() {
 			if len(group) < 2 {
 				continue
 			}
+			p.countStep()
 			leaderIndex := random.IntN(len(group))
 			successorIndex := (leaderIndex + 1 + random.IntN(len(group)-1)) % len(group)
 			counts.add(group[0], group[1], -1)
@@ -95,6 +96,7 @@ func (p *planner) balanceSuccessors() {
 		hasChanged = false
 		for _, group := range p.groups {
 			for index := 2; index < len(group); index++ {
+				p.countStep()
 				counts.add(group[0], group[1], -1)
 				if !p.Brokers[group[index]].Excluded && counts.computeCost(group[0], group[index]) < counts.computeCost(group[0], group[1]) {
 					group[1], group[index] = group[index], group[1]

@@ -9,6 +9,7 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 )
 
@@ -86,6 +87,20 @@ type planner struct {
 	brokerShards  [][]int
 	sharedGroups  pairCounter
 	machineGroups pairCounter
+
+	stepCount int
+}
+
+// yieldStepCount steps take about 0.3 ms.
+const yieldStepCount = 4096
+
+// countStep yields the processor after every yieldStepCount calls. A placement takes up to 100 ms, and a
+// broker's event loop shares that processor.
+func (p *planner) countStep() {
+	p.stepCount++
+	if p.stepCount%yieldStepCount == 0 {
+		runtime.Gosched()
+	}
 }
 
 func newPlanner(input Input) *planner {
@@ -159,6 +174,7 @@ func computeZoneLimit(zoneMachineCounts []int, replicaCount int) int {
 
 // canJoin reports whether broker may join the shard's group in exchange for replaced (-1 for none).
 func (p *planner) canJoin(shard, broker, replaced, zoneLimit int) bool {
+	p.countStep()
 	sameZoneCount := 0
 	for _, member := range p.groups[shard] {
 		if member == replaced {

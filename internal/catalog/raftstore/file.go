@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -166,6 +167,11 @@ func (f *boltFile) close() {
 	}()
 }
 
+// hashBufferBytes take about 0.1 ms to read and hash.
+const hashBufferBytes = 256 << 10
+
+var hashBuffers = sync.Pool{New: func() any { return new([hashBufferBytes]byte) }}
+
 func hashFile(path string) (fs.FileInfo, uint64, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -173,7 +179,16 @@ func hashFile(path string) (fs.FileInfo, uint64, error) {
 	}
 	defer file.Close()
 	hash := xxhash.New()
-	if _, err := io.Copy(hash, file); err != nil {
+	buffer := hashBuffers.Get().(*[hashBufferBytes]byte)
+	defer hashBuffers.Put(buffer)
+	for err == nil {
+		// A system call keeps the processor, which the broker's event loop shares.
+		runtime.Gosched()
+		var readBytes int
+		readBytes, err = file.Read(buffer[:])
+		_, _ = hash.Write(buffer[:readBytes]) // It cannot fail.
+	}
+	if !errors.Is(err, io.EOF) {
 		return nil, 0, err
 	}
 	info, err := file.Stat()

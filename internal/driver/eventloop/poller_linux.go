@@ -28,6 +28,10 @@ const (
 	parkResolution = time.Millisecond
 	// networkYieldInterval bounds how long a busy loop delays the network I/O of other goroutines.
 	networkYieldInterval = 4 * time.Millisecond
+	// maxNetworkYield ends the wait for the runtime's poll while other goroutines keep the processor busy.
+	maxNetworkYield = 200 * time.Microsecond
+	// minGoroutineTurn is the duration of a yield from which another goroutine is known to have run.
+	minGoroutineTurn = 5 * time.Microsecond
 )
 
 // epollPoller waits in an edge-triggered epoll instance.
@@ -56,6 +60,8 @@ type epollPoller struct {
 	singleProcessor     bool
 	parkedSinceYield    bool
 	nextNetworkYield    time.Duration
+	// mayHaveRunnableGoroutine cancels the next wait, because the goroutine that ran last may only have yielded.
+	mayHaveRunnableGoroutine bool
 }
 
 func newEpollPoller(dispatch func(descriptor int, ready events), maySpin bool) (poller, error) {
@@ -121,6 +127,9 @@ func (p *epollPoller) add(descriptor int, interest events) error {
 func (p *epollPoller) remove(descriptor int) { closeSocket(descriptor) }
 
 func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
+	if p.mayHaveRunnableGoroutine {
+		timeout = 0
+	}
 	isIdle := load == loadIdle
 	if timeout <= maxDirectWait && (!isIdle || timeout <= parkResolution) {
 		p.waitDirectly(timeout)
@@ -137,7 +146,7 @@ func (p *epollPoller) wait(timeout time.Duration, load loadLevel) {
 }
 
 func (p *epollPoller) trySpin(timeout time.Duration, load loadLevel, hasEvent func() bool) bool {
-	if !p.maySpin || load < loadModerate {
+	if !p.maySpin || load < loadModerate || p.mayHaveRunnableGoroutine {
 		return false
 	}
 	p.spin(min(timeout, maxSpin), hasEvent)
@@ -209,13 +218,17 @@ func (p *epollPoller) setGate(open bool) {
 	p.gateOpen = open
 }
 
+// runOtherGoroutines yields the processor, and reports whether another goroutine took it.
+func runOtherGoroutines() bool {
+	start := time.Now()
+	runtime.Gosched()
+	return time.Since(start) >= minGoroutineTurn
+}
+
 func (p *epollPoller) yield(now time.Duration) {
-	if p.singleProcessor {
-		// One call in 61 resumes this goroutine first, which would leave the others to wait for
-		// the end of a direct wait.
-		runtime.Gosched()
-		runtime.Gosched()
-	}
+	// One call in 61 resumes this goroutine first, which would leave the others to wait for the end of a
+	// direct wait. So a second call follows one in which no other goroutine ran.
+	p.mayHaveRunnableGoroutine = p.singleProcessor && (runOtherGoroutines() || runOtherGoroutines()) //nolint:staticcheck // Each call is a new yield.
 	if !p.parkedSinceYield && now < p.nextNetworkYield {
 		return
 	}
@@ -224,7 +237,8 @@ func (p *epollPoller) yield(now time.Duration) {
 	if !p.parkedSinceYield {
 		p.singleProcessor = runtime.GOMAXPROCS(0) == 1
 		if p.singleProcessor {
-			p.park(time.Time{}, p.isYieldOver)
+			// Without a deadline, the loop would wait for the whole work of a goroutine that yields.
+			p.park(time.Now().Add(maxNetworkYield), p.isYieldOver)
 		} else {
 			runtime.Gosched() // Starts an idle thread, which ends up waiting for the network.
 		}

@@ -1,0 +1,25 @@
+package broker
+
+import (
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+)
+
+func TestReportInPartsHasEachReplicaOnce(t *testing.T) {
+	const shardCount = 2*reportPartReplicaCount + 1
+	f := newFixture(t, shardCount, Config{})
+	var report assignment.Report
+	partCount := 1
+	for !f.brokers[0].broker.ContinueReport(&report) {
+		partCount++
+	}
+	if partCount != 3 || len(report.Replicas) != shardCount || report.TableVersion != f.table.Version {
+		t.Fatalf("%d parts have %d replicas of table %d, expected 3, %d and %d", partCount, len(report.Replicas), report.TableVersion, shardCount, f.table.Version)
+	}
+	for index, replica := range report.Replicas {
+		if int(replica.Shard) != index {
+			t.Fatalf("replica %d is of shard %d", index, replica.Shard)
+		}
+	}
+}
