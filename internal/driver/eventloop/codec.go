@@ -113,8 +113,7 @@ func (k *codec) decode(c *conn, data []byte) {
 }
 
 func (k *codec) decrypt(c *conn, data []byte) {
-	k.records.input = data
-	k.lendRecordBuffer(&c.loop.reader.records)
+	k.lendRecordBuffer(&c.loop.reader.records, data)
 	buffer := c.loop.reader.plaintext[:]
 	var err error
 	for err == nil && k.inputErr == nil {
@@ -123,6 +122,10 @@ func (k *codec) decrypt(c *conn, data []byte) {
 			var byteCount int
 			byteCount, err = k.tls.Read(buffer[length:])
 			length += byteCount
+			// A short read has emptied its record. Another would allocate, only to find no input.
+			if err == nil && length < len(buffer) && k.isRecordBufferEmpty() {
+				err = errNoInput
+			}
 		}
 		k.deliverPlaintext(c, buffer[:length])
 	}

@@ -29,21 +29,28 @@ func (k *codec) getTLSBuffer(offset uintptr) *bytes.Buffer {
 	return (*bytes.Buffer)(unsafe.Add(unsafe.Pointer(k.tls), offset))
 }
 
-// lendRecordBuffer makes k.tls read its records into shared, after the bytes that it has not processed yet.
+// lendRecordBuffer passes data to k.tls in shared, after the bytes that k.tls has not processed yet.
 // reclaimRecordBuffer must follow before another connection reads.
-func (k *codec) lendRecordBuffer(shared *bytes.Buffer) {
+func (k *codec) lendRecordBuffer(shared *bytes.Buffer, data []byte) {
 	if !hasTLSBuffers {
+		k.records.input = data
 		return
 	}
 	own := k.getTLSBuffer(recordBufferOffset)
 	shared.Reset()
 	shared.Write(own.Bytes())
+	shared.Write(data)
 	*own = *shared
 	k.releasePartialRecord()
 }
 
-// reclaimRecordBuffer takes shared back, and moves an incomplete record to a pooled chunk. The last Read of
-// k.tls must have returned an error, or be its last ever: before that, it has plaintext in shared.
+// isRecordBufferEmpty reports whether k.tls is known to have processed every record.
+func (k *codec) isRecordBufferEmpty() bool {
+	return hasTLSBuffers && k.getTLSBuffer(recordBufferOffset).Len() == 0
+}
+
+// reclaimRecordBuffer takes shared back, and moves an incomplete record to a pooled chunk. k.tls decrypts
+// in place, so it must have returned all of its plaintext, or never read again.
 func (k *codec) reclaimRecordBuffer(shared *bytes.Buffer) (heldBytes int) {
 	if !hasTLSBuffers {
 		return 0

@@ -76,6 +76,8 @@ type outbox struct {
 	exactlyOnce    *exactlyOnceQueue
 	lastPooledID   uint16
 	receiveMaximum uint16
+	// isInFlightMapSmall is set while inFlight has come from spareMaps and has not grown.
+	isInFlightMapSmall bool
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
@@ -198,7 +200,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case packetBytes > int(c.maxPacketBytes):
 		return c.replaceDelivery(next, "too_large")
 	case message.QoS > 0:
-		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS)
+		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
 		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 	}
@@ -319,6 +321,7 @@ func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
 		return nil
 	}
 	delete(c.outbox.inFlight, packetID)
+	c.releaseInFlightMap()
 	c.completeDelivery(&sent.origin)
 	c.session.changeCount = max(c.session.changeCount, 1)
 	return nil

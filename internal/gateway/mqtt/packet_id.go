@@ -88,7 +88,7 @@ func (c *connection) drawIDBase() uint16 {
 }
 
 // addInFlight returns the packet identifier of a delivery at QoS 1 or 2, and whether an earlier connection sent it.
-func (o *outbox) addInFlight(next *delivery, qos uint8) (packetID uint16, isRepeated bool) {
+func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (packetID uint16, isRepeated bool) {
 	key := next.computeKey()
 	if packetID, isRepeated = o.reservedIDs[key]; isRepeated {
 		delete(o.reservedIDs, key)
@@ -102,8 +102,9 @@ func (o *outbox) addInFlight(next *delivery, qos uint8) (packetID uint16, isRepe
 		}
 	}
 	if o.inFlight == nil {
-		o.inFlight = make(map[uint16]sentDelivery)
+		o.inFlight, o.isInFlightMapSmall = spares.takeMap(), true
 	}
+	o.isInFlightMapSmall = o.isInFlightMapSmall && len(o.inFlight) < maxSmallMapEntryCount
 	o.lastOrder++
 	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback, isRepeated: isRepeated}
 	if qos == 2 {
@@ -148,7 +149,7 @@ func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 		return
 	}
 	o.inFlight, o.reservedIDs = make(map[uint16]sentDelivery), make(map[deliveryKey]uint16)
-	o.reservedUntil = now + reservationLifetime
+	o.reservedUntil, o.isInFlightMapSmall = now+reservationLifetime, false
 	// If there are too many, the oldest are the least likely to be repeated.
 	for index, saved := range stored.packetIDs {
 		o.lastOrder++

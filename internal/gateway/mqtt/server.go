@@ -66,6 +66,7 @@ type Server struct {
 	headers    wire.Headers
 	properties packet.Properties
 	spareAcks  []*pendingAck
+	spareMaps  spareMaps
 
 	statistics Statistics
 }
