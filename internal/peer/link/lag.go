@@ -8,20 +8,26 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// AreMostBrokersSlowerThan reports whether the round trip to more than half of the brokers across the network exceeds limit.
-// No host is then slow in comparison: the bottleneck is this node's network, or the whole cluster's.
+// AreMostBrokersSlowerThan reports whether the round trip to more than half of the other machines with brokers exceeds limit.
+// No host is then slow in comparison: the bottleneck is this node's network, or the whole cluster's. A machine is as slow as
+// its slowest broker, because lanes put a node's traffic on one session per machine, and a fair queue delays only those.
 func (m *Manager) AreMostBrokersSlowerThan(limit time.Duration) bool {
-	brokerCount, slowCount := 0, 0
+	if m.hostTable.isSlowByMachine == nil {
+		m.hostTable.isSlowByMachine = map[string]bool{}
+	}
+	isSlowByMachine, slowCount := m.hostTable.isSlowByMachine, 0
+	clear(isSlowByMachine)
 	for _, peer := range m.sessions {
-		if peer.state != sessionEstablished || peer.isLocal || !peer.Info.Roles.Has(wire.RoleBroker) {
+		if peer.state != sessionEstablished || peer.isLocal || !peer.Info.Roles.Has(wire.RoleBroker) || isSlowByMachine[peer.Info.Machine] {
 			continue
 		}
-		brokerCount++
-		if peer.liveness.host != nil && max(peer.getRoundTrip(), peer.getInheritedRoundTrip()) > limit {
+		isSlow := peer.liveness.host != nil && max(peer.getRoundTrip(), peer.getInheritedRoundTrip()) > limit
+		isSlowByMachine[peer.Info.Machine] = isSlow
+		if isSlow {
 			slowCount++
 		}
 	}
-	return 2*slowCount > brokerCount
+	return 2*slowCount > len(isSlowByMachine)
 }
 
 // A sudden delay can end a gateway's sessions, which return before it counts as isolated. So that this does not

@@ -27,3 +27,26 @@ func TestRedialDoesNotRestartTheLagMeasurement(t *testing.T) {
 		}
 	}
 }
+
+func TestLagIsMeasuredByMachine(t *testing.T) {
+	for _, test := range []struct {
+		slowIndexes []int
+		expected    bool
+	}{{[]int{1, 4}, true}, {[]int{1, 2, 3}, false}} {
+		f := newFixture()
+		nodes := f.startBrokersOn("a", "b", "b", "b", "c", "c")
+		for _, index := range test.slowIndexes {
+			nodes[index].Output.PeerAddress = nodes[0].Address
+		}
+		// The delay rises slowly, so that no session times out.
+		for delay := time.Duration(0); delay <= failover.MaxPause/2; delay += 20 * time.Millisecond {
+			for _, index := range test.slowIndexes {
+				nodes[index].Output.Delay = delay
+			}
+			f.run(100 * time.Millisecond)
+		}
+		if actual := nodes[0].manager.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip); actual != test.expected {
+			t.Errorf("with slow sessions to the nodes %v, AreMostBrokersSlowerThan = %t, expected %t", test.slowIndexes, actual, test.expected)
+		}
+	}
+}

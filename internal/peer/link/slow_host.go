@@ -107,6 +107,9 @@ func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
 }
 
 type hostTable struct {
+	// isSlowByMachine is scratch space for AreMostBrokersSlowerThan.
+	isSlowByMachine map[string]bool
+
 	hosts []*host
 	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
 	// soon as they are no longer suspected, so that a series of faults does not fill it with healthy hosts.
