@@ -15,7 +15,7 @@ FROM gcr.io/distroless/static-debian12:nonroot
 COPY --from=build /output/hivelane /usr/local/bin/hivelane
 COPY --from=build --chown=65532:65532 /output/data /var/lib/hivelane
 ENV HIVELANE_LOG_FORMAT=json
-# Client, admin, MQTT, WebSocket and peer ports.
+# Client, admin, MQTT, WebSocket, and the first of one peer port per core.
 EXPOSE 7400 7401 7402 7403 7404
 ENTRYPOINT ["/usr/local/bin/hivelane"]
 CMD ["--help"]

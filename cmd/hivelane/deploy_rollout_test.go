@@ -28,7 +28,7 @@ func TestKubernetesLetsABrokerWaitForASafeStop(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	pod, command := object.Spec.Template.Spec, newNodeCommand()
+	pod, command := object.Spec.Template.Spec, newServeCommand()
 	if err := command.ParseFlags(pod.Containers[0].Args); err != nil {
 		t.Fatal(err)
 	}

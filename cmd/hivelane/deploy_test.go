@@ -33,23 +33,23 @@ func checkNodeArguments(t *testing.T, arguments []string) {
 }
 
 func TestSystemdUnit(t *testing.T) {
-	unit := readFile(t, deployDirectory, "systemd/hivelane@.service")
+	unit := readFile(t, deployDirectory, "systemd/hivelane.service")
 	_, commandLine, _ := strings.Cut(unit, "ExecStart=/usr/local/bin/hivelane ")
 	commandLine, _, _ = strings.Cut(commandLine, "\n")
 	t.Setenv("HIVELANE_MACHINE", "host")
-	for _, instance := range []string{"broker", "gateway"} {
-		specifiers := strings.NewReplacer("/etc/hivelane", deployDirectory+"/systemd", "%i", instance, "%l", "host", "%S", "/var/lib")
+	for _, instance := range []string{"host", "gateway"} {
+		specifiers := strings.NewReplacer("/etc/hivelane/host", deployDirectory+"/systemd/"+instance, "%S", t.TempDir())
 		checkNodeArguments(t, strings.Fields(specifiers.Replace(commandLine)))
 	}
 
 	if _, err := exec.LookPath("systemd-analyze"); err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
-	path := filepath.Join(t.TempDir(), "hivelane@.service")
+	path := filepath.Join(t.TempDir(), "hivelane.service")
 	if err := os.WriteFile(path, []byte(strings.ReplaceAll(unit, "/usr/local/bin/hivelane", "/bin/true")), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if output, err := exec.Command("systemd-analyze", "verify", path).CombinedOutput(); err != nil || strings.Contains(string(output), "hivelane@") {
+	if output, err := exec.Command("systemd-analyze", "verify", path).CombinedOutput(); err != nil || strings.Contains(string(output), "hivelane.service") {
 		t.Errorf("systemd-analyze verify: %v\n%s", err, output)
 	}
 }

@@ -9,27 +9,34 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
 
-// findHostNodes returns the nodes of the host with the given --machine or --name, or nothing if a node has that name.
+// findHostNodes returns the nodes of the host with the given --name or --machine, or nothing.
 func findHostNodes(status *control.Status, name string) []control.NodeStatus {
-	var onMachine, withPrefix []control.NodeStatus
-	for _, node := range status.Nodes {
-		if node.Name == name {
-			return nil
-		}
-		if node.Machine == name {
-			onMachine = append(onMachine, node)
-		}
+	selectNodes := func(isSelected func(control.NodeStatus) bool) []control.NodeStatus {
+		return slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool { return !isSelected(node) })
+	}
+	hasName := func(node control.NodeStatus) bool { return node.Name == name }
+	isNodeName := slices.ContainsFunc(status.Nodes, hasName)
+	if onMachine := selectNodes(func(node control.NodeStatus) bool { return node.Machine == name }); len(onMachine) > 0 && !isNodeName {
+		return onMachine
+	}
+	numbered := selectNodes(func(node control.NodeStatus) bool {
 		suffix, hasPrefix := strings.CutPrefix(node.Name, name+"-")
-		if _, err := strconv.ParseUint(suffix, 10, 16); hasPrefix && err == nil {
-			withPrefix = append(withPrefix, node)
-		}
+		_, err := strconv.ParseUint(suffix, 10, 16)
+		return hasPrefix && err == nil
+	})
+	// The nodes of one `hivelane serve` share their admin port, also those that it has adopted.
+	isSibling := func(node control.NodeStatus) bool {
+		return node.Machine == numbered[0].Machine && node.AdminAddress == numbered[0].AdminAddress
 	}
-	// Nodes such as broker-0 and broker-1 on separate machines are no host named broker.
-	isOneHost := !slices.ContainsFunc(withPrefix, func(node control.NodeStatus) bool { return node.Machine != withPrefix[0].Machine })
-	if len(onMachine) == 0 && isOneHost {
-		return withPrefix
+	// Nodes such as broker-0 and broker-1 that run separately are no host named broker.
+	if len(numbered) == 0 || slices.ContainsFunc(numbered, func(node control.NodeStatus) bool { return !isSibling(node) }) {
+		return nil
 	}
-	return onMachine
+	siblings := selectNodes(isSibling)
+	if isNodeName && !slices.ContainsFunc(siblings, hasName) {
+		return nil
+	}
+	return siblings
 }
 
 // expandHostNames replaces each host's name with those of its nodes. With selectsBrokers, it leaves out the

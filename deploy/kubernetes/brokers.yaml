@@ -1,3 +1,4 @@
+# Brokers and gateways are in separate pods, because the kernel kills a whole container that runs out of memory.
 # Peers must resolve a broker before it is ready, because it becomes ready by talking to them.
 apiVersion: v1
 kind: Service
@@ -46,7 +47,9 @@ spec:
         - name: hivelane
           image: hivelane
           args:
-            - node
+            - serve
+            # As many as the CPU request. Without a CPU limit, the default would be all of the machine's.
+            - --cores=4
             - --roles=broker
             - --listen=0.0.0.0:7404
             - --advertise=$(HIVELANE_NAME).hivelane-brokers:7404
@@ -64,22 +67,23 @@ spec:
             - {name: HIVELANE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports:
             - {name: admin, containerPort: 7401}
+            # The first of one peer port per core.
             - {name: peer, containerPort: 7404}
           readinessProbe:
             httpGet: {path: /readyz, port: admin, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 6
-          # A restart loses the broker's replicas, so only a minute without an answer causes one.
+          # This judges only the supervisor. A restart loses all of the pod's replicas, so only a minute without an answer causes one.
           livenessProbe:
             httpGet: {path: /healthz, port: admin, scheme: HTTPS}
             periodSeconds: 10
             timeoutSeconds: 6
             failureThreshold: 6
-            # A hung broker serves nothing, and cannot exit by itself.
+            # A hung supervisor cannot exit by itself.
             terminationGracePeriodSeconds: 30
           # No CPU limit: throttling pauses the event loop for tens of milliseconds.
           resources:
-            requests: {cpu: "1", memory: 16Gi}
+            requests: {cpu: "4", memory: 16Gi}
             limits: {memory: 16Gi}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:

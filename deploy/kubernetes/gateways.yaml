@@ -37,7 +37,9 @@ spec:
         - name: hivelane
           image: hivelane
           args:
-            - node
+            - serve
+            # As many as the CPU request.
+            - --cores=2
             - --roles=ingress,egress
             - --listen=0.0.0.0:7404
             - --join=hivelane-broker-0.hivelane-brokers,hivelane-broker-1.hivelane-brokers,hivelane-broker-2.hivelane-brokers
@@ -51,6 +53,7 @@ spec:
             - {name: admin, containerPort: 7401}
             - {name: mqtt, containerPort: 7402}
             - {name: websocket, containerPort: 7403}
+            # The first of one peer port per core.
             - {name: peer, containerPort: 7404}
           readinessProbe:
             httpGet: {path: /readyz, port: admin, scheme: HTTPS}
@@ -63,10 +66,10 @@ spec:
           # The Service must drop this pod before its clients are told to reconnect.
           lifecycle:
             preStop: {sleep: {seconds: 5}}
-          # --memory-limit defaults to 60% of the limit, which admits about 24,000 TLS connections.
+          # --memory-limit defaults to 60% of the limit, which admits about 48,000 TLS connections.
           resources:
-            requests: {cpu: "1", memory: 2Gi}
-            limits: {memory: 2Gi}
+            requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: credentials, mountPath: /etc/hivelane/credentials, readOnly: true}

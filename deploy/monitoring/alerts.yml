@@ -25,25 +25,25 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot use {{ $labels.data_directory }}, so it has no catalog vote"
+          summary: "{{ or $labels.node $labels.instance }} cannot use {{ $labels.data_directory }}, so it has no catalog vote"
       - alert: HivelaneNodeDown
-        expr: up{job="hivelane"} == 0 or hivelane_node_serving == 0
+        expr: up{job="hivelane"} == 0 or hivelane_node_serving == 0 or hivelane_host_node_up == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is not serving"
+          summary: "{{ or $labels.node $labels.instance }} is not serving"
       - alert: HivelaneGatewayCutOff
         expr: hivelane_leaderless_shards > 0 unless on (job) max by (job) (hivelane_cluster_unavailable_shards) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} does not reach {{ $value }} available shards"
+          summary: "{{ or $labels.node $labels.instance }} does not reach {{ $value }} available shards"
       - alert: HivelaneMemoryHigh
         expr: hivelane_broker_memory_bytes / hivelane_broker_memory_limit_bytes > 0.68
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
+          summary: "{{ or $labels.node $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
       - alert: HivelanePublishesRefused
         expr: sum by (job, reason) (rate(hivelane_refusals_total{reason=~"memory_limit|topic_quota|subject_quota"}[1m])) > 0
         for: 1m
@@ -55,7 +55,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clients of {{ $labels.instance }} hold {{ $value | humanizePercentage }} of their memory"
+          summary: "The clients of {{ or $labels.node $labels.instance }} hold {{ $value | humanizePercentage }} of their memory"
       - alert: HivelaneOverloaded
         expr: sum by (job) (rate(hivelane_throttled_publishers_total[1m])) > 0
         for: 5m
@@ -73,22 +73,22 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The event loop of {{ $labels.instance }} has no idle time"
+          summary: "The event loop of {{ or $labels.node $labels.instance }} has no idle time"
       - alert: HivelaneSubscribersLagging
         expr: hivelane_lagging_subscriptions > 100 and hivelane_lagging_subscriptions / hivelane_subscriptions > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} subscriptions on {{ $labels.instance }} are behind"
+          summary: "{{ $value }} subscriptions on {{ or $labels.node $labels.instance }} are behind"
       - alert: HivelaneConnectionsNearLimit
         expr: hivelane_connections / hivelane_connection_limit > 0.85
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is at {{ $value | humanizePercentage }} of its connection limit"
+          summary: "{{ or $labels.node $labels.instance }} is at {{ $value | humanizePercentage }} of its connection limit"
       - alert: HivelaneCertificateExpiring
         expr: hivelane_certificate_expiry_timestamp_seconds - time() and hivelane_certificate_renewal_timestamp_seconds < time()
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          summary: "The {{ $labels.certificate }} certificate of {{ or $labels.node $labels.instance }} expires in {{ $value | humanizeDuration }}"

@@ -48,3 +48,16 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: "{}", value: 15}
+
+  - name: one node of a host stays down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hivelane", instance="a"}', values: 1x20}
+      - {series: 'hivelane_host_node_up{job="hivelane", instance="a", node="a-0"}', values: 1x20}
+      - {series: 'hivelane_host_node_up{job="hivelane", instance="a", node="a-1"}', values: 1 0x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: HivelaneNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane, instance: a, node: a-1}
+            exp_annotations: {summary: a-1 is not serving}

@@ -52,6 +52,11 @@ func startTraffic(t *testing.T, cluster *devcluster.Cluster) {
 	})
 }
 
+func readHostMetrics(t *testing.T) string {
+	_, metrics := fetchURL(devclustertest.Start(t, devcluster.Options{Hosts: 1, Replicas: 1}).Nodes[0].GetAdminURL() + "/metrics")
+	return metrics
+}
+
 func TestObservability(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2})
 	startTraffic(t, cluster)
@@ -74,7 +79,7 @@ func TestObservability(t *testing.T) {
 	t.Run("alerts, Grafana and docs use existing metrics", func(t *testing.T) {
 		_, brokerMetrics := fetchURL(broker.GetAdminURL() + "/metrics")
 		_, gatewayMetrics := fetchURL(gateway.GetAdminURL() + "/metrics")
-		exposition := brokerMetrics + gatewayMetrics + readCredentialMetrics(t)
+		exposition := brokerMetrics + gatewayMetrics + readCredentialMetrics(t) + readHostMetrics(t)
 		if strings.Contains(exposition, "surge") {
 			t.Error("a metric has a topic name in a label")
 		}

@@ -30,6 +30,9 @@ type layout struct {
 	FormatVersion int           `json:"format_version"`
 	NodeCount     int           `json:"node_count"`
 	Brokers       []savedBroker `json:"brokers"`
+
+	// adoptedMachine is where the brokers that this start adopts ran last. It is not --machine if their volume has moved.
+	adoptedMachine string
 }
 
 type savedBroker struct {
@@ -180,13 +183,14 @@ func (c *Config) adoptBroker(saved *layout, directory string, owner catalog.Dire
 			c.resolvePath(saved.Brokers[index].DataDirectory), c.resolvePath(directory), owner.Name)
 	case index >= 0:
 		return nil
-	case owner.Machine != "" && owner.Machine != c.Node.Machine:
-		// It could have replicas of the same shards as another adopted broker.
-		return fmt.Errorf("the data directory %s belongs to broker %q of machine %q, but --machine is %q",
-			c.resolvePath(directory), owner.Name, owner.Machine, c.Node.Machine)
+	case owner.Machine != "" && saved.adoptedMachine != "" && owner.Machine != saved.adoptedMachine:
+		// They could have replicas of the same shard.
+		return fmt.Errorf("the data directory %s belongs to broker %q of machine %q, and another one to a broker of machine %q",
+			c.resolvePath(directory), owner.Name, owner.Machine, saved.adoptedMachine)
 	case len(saved.Brokers) == hoststate.MaxNodeCount:
 		return fmt.Errorf("there are more than %d brokers to adopt", hoststate.MaxNodeCount)
 	}
+	saved.adoptedMachine = cmp.Or(saved.adoptedMachine, owner.Machine)
 	saved.Brokers = append(saved.Brokers, savedBroker{Name: owner.Name, DataDirectory: directory})
 	return nil
 }

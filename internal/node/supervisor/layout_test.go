@@ -93,7 +93,10 @@ func TestInvalidHostsAreRefused(t *testing.T) {
 		"among the peer ports":       func(c *Config) { c.Node.AdminListen = "127.0.0.1:7405" },
 		"each of the 2 nodes":        func(c *Config) { c.Node.Broker.MemoryLimitBytes = 6 << 20 },
 		"not a broker's":             func(c *Config) { c.AdoptedDirectories = []string{t.TempDir()} },
-		`of machine "other"`:         func(c *Config) { writeBrokerDirectory(t, c.resolvePath("a"), "a", "other", false) },
+		`of machine "other"`: func(c *Config) {
+			writeBrokerDirectory(t, c.resolvePath("a"), "a", "m", false)
+			writeBrokerDirectory(t, c.resolvePath("b"), "b", "other", false)
+		},
 		"both belong to": func(c *Config) {
 			writeBrokerDirectory(t, c.resolvePath("a"), "a", "m", false)
 			writeBrokerDirectory(t, c.resolvePath("backup"), "a", "m", false)

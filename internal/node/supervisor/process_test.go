@@ -163,19 +163,19 @@ func TestNodeStaysDownAfterThreeCrashes(t *testing.T) {
 	t.Parallel()
 	h, ctx := startHost(t), newTestContext(t)
 	var revivals []func() error
-	crashGateway := func(index int) {
+	crashNode := func(index int) {
 		revive, err := devcluster.Fault{Kind: devcluster.FaultCrashLoop, NodeIndex: index}.Start(ctx, h)
 		requireSuccess(t, err)
 		revivals = append(revivals, revive)
 	}
-	crashGateway(1)
+	crashNode(1)
 	expectAnswer(t, h, "/metrics", `hivelane_host_node_down{node="host-0-1"} 1`, `hivelane_host_node_restarts_total{node="host-0-1"} 2`,
 		`hivelane_host_node_up{node="host-0-1"} 0`, `hivelane_broker_replicas{node="host-0-0"} 8`, `hivelane_connections{node="host-0-2"} 0`)
 	expectOutput(t, "host-0-1 crashed three times", "status", "--admin", h.AdminAddress)
 	requireSuccess(t, h.CheckReadiness(ctx))
 	connectMQTT(t, h.MQTTAddress)
 
-	crashGateway(2)
+	crashNode(2)
 	expectAnswer(t, h, "/readyz", "node host-0-1: the process is down")
 	waitUntil(t, "the client port refuses connections", func() bool {
 		conn, err := net.Dial("tcp", h.ClientAddress)
@@ -184,6 +184,9 @@ func TestNodeStaysDownAfterThreeCrashes(t *testing.T) {
 		}
 		return errors.Is(err, syscall.ECONNREFUSED)
 	})
+	// The supervisor stays without any node, since its restart would start them all again.
+	crashNode(0)
+	expectAnswer(t, h, "/healthz", "ok")
 	for _, revive := range revivals {
 		requireSuccess(t, revive())
 	}

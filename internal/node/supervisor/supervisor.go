@@ -38,6 +38,8 @@ type supervisor struct {
 	exits    chan exit
 	watchdog watchdog
 	isReady  bool
+	// hasNodeJoined is set once any node's event loop has run.
+	hasNodeJoined bool
 }
 
 // supervisedNode is a node and its restarts.
@@ -53,7 +55,7 @@ func (n *supervisedNode) isBroker() bool { return n.plan.Roles.Has(wire.RoleBrok
 
 func (n *supervisedNode) isDown() bool { return n.entry.Phase.Load() == hoststate.PhaseDown }
 
-// Run runs the host of a resolved config until ctx ends, and then drains it. It fails if every node stays down.
+// Run runs the host of a resolved config until ctx ends, and then drains it. It fails if no node can start.
 // A value from revivals starts the nodes that stay down.
 func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err error) {
 	s := &supervisor{config: config, logger: config.Node.Logger, exits: make(chan exit, len(config.Nodes)+1)}
@@ -76,8 +78,8 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 	s.logger.Info("host started", "version", config.Node.Version, "machine", config.Node.Machine, "node_count", len(s.nodes),
 		"client_address", s.ports.client.address, "admin_address", s.ports.admin.address)
 
-	if err := s.superviseUntil(ctx, revivals, s.areAllNodesDown); err == nil {
-		return errors.New("every node has crashed three times in a row; their errors are in the log above")
+	if err := s.superviseUntil(ctx, revivals, s.hasStartFailed); err == nil {
+		return errors.New("every node has failed three times before joining a cluster; their errors are in the log above")
 	}
 	s.waitForSafeStop()
 	s.drainNodes()
@@ -102,14 +104,21 @@ func (s *supervisor) superviseUntil(ctx context.Context, revivals <-chan os.Sign
 			s.reviveNodes()
 		case <-ticker.C:
 			s.table.TickCount.Add(1)
+			s.noteJoinedNodes()
 			s.killHungNode()
 			s.announceReadiness()
 		}
 	}
 }
 
-func (s *supervisor) areAllNodesDown() bool {
-	return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return !n.isDown() })
+// hasStartFailed is false for good once a node has joined. If the supervisor exited then, its own restart
+// would resume the crash loop, and the replicas would never be rebuilt.
+func (s *supervisor) hasStartFailed() bool {
+	return !s.hasNodeJoined && !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return !n.isDown() })
+}
+
+func (s *supervisor) noteJoinedNodes() {
+	s.hasNodeJoined = s.hasNodeJoined || slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return n.entry.Loop.GetIterationCount() != 0 })
 }
 
 func (s *supervisor) startDueChildren() {
@@ -144,6 +153,7 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 		s.logger.Error("the admin process ended; restarting it", "error", exitError)
 		return
 	}
+	s.noteJoinedNodes()
 	n := s.nodes[index]
 	n.progress = progress{}
 	n.entry.Loop.Reset()
