@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 const (
 	// endSampleInterval is the resolution of the newest samples of an endHistory.
 	endSampleInterval = 100 * time.Millisecond
+	// A full endHistory is thinned to minEndSampleCount at once, so that few appends read all of its samples.
+	minEndSampleCount = 56
 	maxEndSampleCount = 64
 )
 
@@ -38,23 +41,26 @@ func (h *endHistory) recordEnd(now time.Duration, endOffset uint64) {
 	h.latest = endSample{now, endOffset}
 }
 
-// appendSample makes room by dropping the sample whose neighbors are closest relative to its age, so the
-// error of a lookup stays proportional to how far back it looks.
 func (h *endHistory) appendSample(sample endSample) {
 	if len(h.samples) == maxEndSampleCount {
-		getError := func(index int) float64 {
-			next := h.samples[index+1].appliedAt
-			return float64(next-h.samples[index-1].appliedAt) / float64(sample.appliedAt-next+1)
+		for len(h.samples) > minEndSampleCount {
+			h.dropSample(sample.appliedAt)
 		}
-		droppedIndex, leastError := 1, getError(1)
-		for index := 2; index < len(h.samples)-1; index++ {
-			if relativeError := getError(index); relativeError < leastError {
-				droppedIndex, leastError = index, relativeError
-			}
-		}
-		h.samples = slices.Delete(h.samples, droppedIndex, droppedIndex+1)
 	}
 	h.samples = append(h.samples, sample)
+}
+
+// dropSample drops the sample whose neighbors are closest relative to its age, so the error of a lookup stays
+// proportional to how far back it looks.
+func (h *endHistory) dropSample(now time.Duration) {
+	droppedIndex, leastError := 1, math.Inf(1)
+	for index := 1; index < len(h.samples)-1; index++ {
+		next := h.samples[index+1].appliedAt
+		if relativeError := float64(next-h.samples[index-1].appliedAt) / float64(now-next+1); relativeError < leastError {
+			droppedIndex, leastError = index, relativeError
+		}
+	}
+	h.samples = slices.Delete(h.samples, droppedIndex, droppedIndex+1)
 }
 
 // findEnd returns an offset that the stream had reached at a local time.

@@ -37,7 +37,7 @@ func (s *shard) HandleMessage(message topic.Message) {
 func (s *shard) HandleTopicExpiry(tag uint32) { s.closeFeeds(tag, func(feed) bool { return true }) }
 
 func (f feed) send(sequence uint64, content []byte) {
-	frame := wire.FeedMessage{Feed: f.id, Sequence: sequence, Content: content}
+	frame := &wire.FeedMessage{Feed: f.id, Sequence: sequence, Content: content}
 	f.peer.Commit(frame.Append(f.peer.Buffer(len(content))), stream.Immediate)
 }
 

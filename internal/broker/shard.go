@@ -72,14 +72,14 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		if status.IsRefusal() {
 			s.recordApplyRefusal(entry.Command, status)
 		}
-		result := wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
-		s.completePastEnd(entry.Command, &result)
+		result := &wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
+		s.completePastEnd(entry.Command, result)
 		origin := s.broker.links.GetPeer(entry.Origin)
 		if origin != nil {
-			sendResult(origin, &result)
+			sendResult(origin, result)
 		}
 		if origin == nil || s.broker.isReportedSlowBy(origin) {
-			s.relayResult(entry.Origin, &result)
+			s.relayResult(entry.Origin, result)
 		}
 	}
 }

@@ -159,7 +159,7 @@ func (g *Group) requestVotes(request wire.VoteRequest) {
 	for _, voter := range g.configurations.getLatest().listVoters() {
 		if link := g.set.links[voter.Node]; link != nil && voter.ID != g.self.ID && voter != g.leader {
 			header := g.makeHeader(voter.ID)
-			link.Commit(request.Append(link.Buffer(0), &header), stream.Immediate)
+			link.Commit(request.Append(link.Buffer(0), header), stream.Immediate)
 		}
 	}
 	g.election.grants = g.election.grants[:0]
@@ -237,7 +237,7 @@ func (g *Group) answerBallot(request *ballot) {
 func (g *Group) sendVoteReply(candidate wire.Member, reply wire.VoteReply) {
 	if link := g.set.links[candidate.Node]; link != nil {
 		header := g.makeHeader(candidate.ID)
-		link.Commit(reply.Append(link.Buffer(0), &header), stream.Immediate)
+		link.Commit(reply.Append(link.Buffer(0), header), stream.Immediate)
 	}
 }
 

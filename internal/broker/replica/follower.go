@@ -31,7 +31,7 @@ func (g *Group) acceptLeader(leader wire.Member, term uint64, isDirect bool) (bo
 	case term < g.term:
 		if link := g.set.links[leader.Node]; link != nil && isDirect {
 			header, progress := g.makeHeader(leader.ID), wire.Progress{Flags: wire.ProgressRejected}
-			link.Commit(progress.Append(link.Buffer(0), &header), stream.Immediate)
+			link.Commit(progress.Append(link.Buffer(0), header), stream.Immediate)
 		}
 		return false, nil
 	case term == g.term && g.role == roleLeader:
@@ -144,7 +144,7 @@ func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 	}
 	forwarded, header := *frame, g.makeHeader(next.ID)
 	forwarded.Chain, header.From = frame.Chain[1:], leader
-	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), &header), selectUrgency(frame.Flags))
+	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(frame.Flags))
 }
 
 func (g *Group) reportAppend(frame *wire.Append) {
@@ -174,5 +174,5 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 		flags |= wire.ProgressHasReaders
 	}
 	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
-	link.Commit(progress.Append(link.Buffer(0), &header), urgency)
+	link.Commit(progress.Append(link.Buffer(0), header), urgency)
 }

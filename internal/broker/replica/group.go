@@ -185,8 +185,10 @@ func (s *Set) listIDs(members []wire.Member) []wire.MemberID {
 	return s.memberIDs
 }
 
-func (g *Group) makeHeader(to wire.MemberID) wire.GroupHeader {
-	return wire.GroupHeader{Shard: g.shard, Generation: g.generation, To: to, From: g.self.ID, Term: g.term}
+// makeHeader is inlined, so its result stays on the stack. A value would be copied there with wide loads,
+// which wait for all earlier stores (journal/cost-per-publish.md).
+func (g *Group) makeHeader(to wire.MemberID) *wire.GroupHeader {
+	return &wire.GroupHeader{Shard: g.shard, Generation: g.generation, To: to, From: g.self.ID, Term: g.term}
 }
 
 // sendSignal sends a frame that has only a header.

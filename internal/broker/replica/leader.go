@@ -98,7 +98,7 @@ func (g *Group) isCongested() bool {
 
 func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
-	entry := wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
+	entry := &wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
 	g.requestBroadcast()
@@ -159,12 +159,12 @@ func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wir
 // sendEntries sends the entries in (afterIndex, throughIndex].
 func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
 	header := g.makeHeader(to)
-	frame := wire.Append{
+	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
 		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex),
 	}
-	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), &header), selectUrgency(flags))
+	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(flags))
 }
 
 func selectUrgency(flags wire.AppendFlags) stream.Urgency {

@@ -99,7 +99,7 @@ func (g *Group) sendSnapshotChunk(f *follower) int {
 	}
 	snapshot.sentBytes += uint64(len(chunk.Data))
 	header := g.makeHeader(f.ID)
-	f.link.Commit(chunk.Append(f.link.Buffer(len(chunk.Data)), &header), stream.Immediate)
+	f.link.Commit(chunk.Append(f.link.Buffer(len(chunk.Data)), header), stream.Immediate)
 	return len(chunk.Data)
 }
 

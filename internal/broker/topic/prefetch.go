@@ -56,20 +56,24 @@ func (p *Prefetcher) Add(shard *Shard, command []byte) {
 	}
 	var target lookup
 	target.compute(&publish)
-	p.upcoming = append(p.upcoming, upcomingPublish{
-		shard: shard, nameHash: target.nameHash, producerHash: target.producerHash,
-		lowestCounter: publish.LowestCounter, contentBytes: int32(len(publish.Content)),
-	})
+	p.upcoming = append(p.upcoming, upcomingPublish{})
+	u := &p.upcoming[len(p.upcoming)-1]
+	u.shard, u.nameHash, u.producerHash = shard, target.nameHash, target.producerHash
+	u.lowestCounter, u.contentBytes = publish.LowestCounter, int32(len(publish.Content))
 }
 
 // Step follows one more level of pointers for each publish, and reports whether any remains.
 func (p *Prefetcher) Step() (hasNextStep bool) {
 	unfinishedCount := 0
 	for index := range p.upcoming {
-		if u := &p.upcoming[index]; u.step(p.PrefetchTag) {
-			p.upcoming[unfinishedCount] = *u
-			unfinishedCount++
+		u := &p.upcoming[index]
+		if !u.step(p.PrefetchTag) {
+			continue
 		}
+		if unfinishedCount != index {
+			p.upcoming[unfinishedCount] = *u
+		}
+		unfinishedCount++
 	}
 	clear(p.upcoming[unfinishedCount:])
 	p.upcoming = p.upcoming[:unfinishedCount]

@@ -58,12 +58,12 @@ type Message struct {
 
 // Shard is one replica's state. The fields that each publish uses come first.
 type Shard struct {
-	now time.Duration
+	// isInheriting is read by each proposal, which prefetches only the start of the Shard.
+	isUpgraded, isInheriting bool
+	now                      time.Duration
 	// deadline is never later than the earliest deadline of the parts below.
 	deadline      time.Duration
 	topicLifetime time.Duration
-	isUpgraded    bool
-	isInheriting  bool
 	config        Config
 	filterPins    filterPinSet
 	topics        topicTable

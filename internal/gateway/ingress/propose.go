@@ -45,9 +45,9 @@ func (p *Publish) countVariableBytes() int {
 }
 
 func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
-	command := wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic}
+	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic}
 	addRetryAge(&command.PublishHeader, p.TransitAge)
-	content := wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
+	content := &wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
 	return content.Append(command.Append(buffer))
 }
 

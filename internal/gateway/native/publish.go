@@ -31,11 +31,11 @@ func (c *connection) handlePublish(body []byte) error {
 		c.HandleResult(makeTag(&frame), status, wire.Position{}, []byte(refusal.Detail))
 		return nil
 	}
-	publish := ingress.Publish{
+	publish := &ingress.Publish{
 		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: transitAge,
 		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers, Payload: frame.Payload,
 	}
-	if !c.gateway.Ingress.Publish(c, makeTag(&frame), &publish) {
+	if !c.gateway.Ingress.Publish(c, makeTag(&frame), publish) {
 		c.PauseProposals()
 	}
 	return nil
@@ -56,6 +56,6 @@ func (c *connection) HandleResult(tag ingress.Tag, status wire.Status, position 
 			c.SendHeartbeat()
 		}
 	}
-	result := wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail}
+	result := &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail}
 	c.Conn.Commit(result.Append(c.Conn.Buffer(len(detail))), urgency)
 }
