@@ -41,9 +41,17 @@ The first version passed every scenario without faults. With a runaway, faults a
 | A replica restored from a snapshot held purged messages until its backfill ended | 1 of 400 | It erases at once, and counts only charged messages meanwhile. |
 | Filter feeds that a fault had closed came back after new ones had taken their room | 13 of 195 | A heavy principal's feeds can be refused when they move, too. |
 
-**Not solved:** a runaway leaves the brokers at 70%. If a crash then moves more shards to the survivors, they pass 80% and refuse everyone until an
-expiry or a purge (3 of 100 seeds, all with two or more brokers per host). A lower share would prevent that, and would take most of the memory from a lone service.
-The simulator's runaway shape therefore has every shard on every broker.
+A runaway leaves the brokers at 70%. A crash then moved more shards to the survivors, which passed 80% and refused everyone. The runaway seeds were first
+kept off hosts with several brokers to avoid that, which only hid it; they are back. What one principal holds beyond the largest share now counts toward
+the reserve for repair, since only a repair can have put it there. In these seeds every crashed broker returns, because the survivors cannot hold its data.
+
+| 100 runaway seeds with hosts | Others refused | Not fully replicated after 3 minutes |
+|---|---|---|
+| Before (stopped after 94, at 11 failures of both kinds) | At least 3 | At least 2 |
+| After | 0 | 3 |
+
+**Not solved:** the three that remain; two were traced. One of three hosts has half the memory of the others and is down while the runaway fills those. It
+cannot hold its replicas when it returns, so they stay incomplete until an expiry or a purge. The leaders would have to count absent brokers' capacity.
 
 ## Purge
 

@@ -71,6 +71,12 @@ func (b *Broker) getClientBytes() int64 {
 		chargedBytes := b.memory.ledger.GetTotal() - b.memory.ledger.TableBytes
 		clientBytes -= max(b.pool.UsedBytes()-chargedBytes, 0)
 	}
+	// No principal is admitted beyond maxShareBytes, so any excess came with the replicas of a failed broker. It
+	// takes from the reserve for repair, or one runaway client and one crash would leave the others nothing.
+	maxShareBytes := makeClientPool(b.config.MemoryLimitBytes, 0, false).GetMaxShare()
+	if excessBytes := b.memory.ledger.GetLargestHolding() - maxShareBytes; excessBytes > 0 && clientBytes > maxShareBytes {
+		clientBytes = max(clientBytes-excessBytes, maxShareBytes)
+	}
 	return clientBytes
 }
 

@@ -39,6 +39,9 @@ func (p Pool) AdmitsAnyone(amount int64) bool {
 	return p.Capacity-p.Used-amount > p.Capacity/8
 }
 
+// GetMaxShare returns about the most that Admits lets one principal hold.
+func (p Pool) GetMaxShare() int64 { return p.Capacity - p.Capacity/8 }
+
 // IsHeavy reports whether a refused principal that holds held is a cause of the shortage. If not, the pool
 // is simply full.
 func (p Pool) IsHeavy(held int64) bool { return held >= p.Capacity/thresholdFactor }

@@ -21,6 +21,9 @@ const (
 // an estimate is never too low, as long as no more is released than was charged. The zero Sketch is empty.
 type Sketch struct {
 	total int64
+	// heaviest is the principal with the largest recent estimate, which is heaviestHeld.
+	heaviest     Key
+	heaviestHeld int64
 	// subjects has the names of the heavy hitters.
 	subjects map[Key][]byte
 	counters [rowCount][columnCount]int64
@@ -48,11 +51,18 @@ func (s *Sketch) add(key Key, amount int64) (held int64) {
 		*counter += amount
 		held = min(held, *counter)
 	}
+	if key == s.heaviest || held > s.heaviestHeld {
+		s.heaviest, s.heaviestHeld = key, held
+	}
 	return held
 }
 
 // Estimate returns an upper bound of what the principal with key holds.
 func (s *Sketch) Estimate(key Key) int64 { return s.add(key, 0) }
+
+// GetLargestHolding returns what the heaviest principal holds. After a release it can be too low, until the
+// next heaviest is charged or estimated.
+func (s *Sketch) GetLargestHolding() int64 { return s.heaviestHeld }
 
 // GetTotal returns what all principals hold.
 func (s *Sketch) GetTotal() int64 { return s.total }
@@ -60,6 +70,7 @@ func (s *Sketch) GetTotal() int64 { return s.total }
 // Halve halves every amount. A sketch of work calls it periodically, instead of Release, to measure rates.
 func (s *Sketch) Halve() {
 	s.total /= 2
+	s.heaviestHeld /= 2
 	for row := range s.counters {
 		for column := range s.counters[row] {
 			s.counters[row][column] /= 2

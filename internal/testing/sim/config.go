@@ -80,8 +80,7 @@ func chooseOne[T any](random *rand.Rand, values ...T) T { return values[random.I
 // with all of them rarely gets far enough with any one.
 func DrawConfig(seed uint64) Config {
 	c := drawShape(seed)
-	// With several brokers on a host, a crash moves shards to a survivor that a runaway client has filled.
-	if seed%5 == 0 && c.RunawayKind == "" {
+	if seed%5 == 0 {
 		drawHosts(&c)
 	}
 	return c

@@ -251,7 +251,8 @@ func (s *Simulation) crashNode(n *node, isSilent bool) (restart func()) {
 	n.crash(isSilent)
 	switch s.random.IntN(6) {
 	case 0:
-		if n.info.Roles == wire.RoleBroker && s.config.MaxPause == 0 {
+		// After a runaway client, the survivors have no room for the replicas of a broker that never returns.
+		if n.info.Roles == wire.RoleBroker && s.config.MaxPause == 0 && s.config.RunawayKind == "" {
 			return nil
 		}
 	case 1:

@@ -192,7 +192,6 @@ func (s *Simulation) checkServed(err error) {
 	}
 }
 
-// configureRunaway gives every broker every shard, since the survivors of a full cluster have no room to take over more.
 func configureRunaway(c *Config, kind RunawayKind) {
 	c.RunawayKind, c.Broker.MemoryLimitBytes, c.ShardCount, c.Retention = kind, 12<<20, 16, 10*time.Minute
 	c.ReplicaCount, c.BrokerCount, c.CombinedCount, c.EgressCount, c.IsUpgrading, c.MaxPayloadBytes = 3, 3, 0, 0, false, 200
