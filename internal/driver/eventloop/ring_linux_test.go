@@ -107,7 +107,7 @@ func TestRingCarriesBytesBetweenSleepingLoops(t *testing.T) {
 		runWithEachIOModel(t, func(t *testing.T, config Config) {
 			config.Rings = newRingHost(peerTLS)
 			address := serveRingLinks(t, startLoop(t, config), config.Rings, newEchoAcceptor(1, stream.Immediate))
-			for windowBytes, totalBytes := range map[int]int{1: 500, 10 * ring.Capacity: 8 << 20} {
+			for windowBytes, totalBytes := range map[int]int{1: 500, 1000: 200_000, 3 * ring.Capacity: 8 << 20} {
 				dialer := startLoop(t, config)
 				client := dialEcho(t, dialer, address, windowBytes)
 				client.waitForEcho(totalBytes)
@@ -233,14 +233,14 @@ func TestRingSurvivesPausedAndKilledProcesses(t *testing.T) {
 		child := startEchoProcess(t, config.Rings)
 		client := dialEcho(t, loop, echoAddress, 4*ring.Capacity)
 		for range 10 {
-			client.waitForEcho(5 * ring.Capacity)
+			client.waitForEcho(ring.Capacity)
 			requireNoError(t, child.Process.Signal(syscall.SIGSTOP))
 			_, err := syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil)
 			requireNoError(t, err)
 			bystander.waitForEcho(1000)
 			requireNoError(t, child.Process.Signal(syscall.SIGCONT))
 		}
-		client.waitForEcho(5*ring.Capacity + round)
+		client.waitForEcho(ring.Capacity + round)
 		requireNoError(t, child.Process.Kill())
 		if err := receiveValue(t, client.closed); !errors.Is(err, io.EOF) {
 			t.Errorf("the ring of a killed process closed with %v, expected %v", err, io.EOF)

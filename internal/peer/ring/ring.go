@@ -19,8 +19,11 @@ import (
 )
 
 const (
-	// Capacity is the size of one ring. A host of 64 nodes has 2,016 channels, which take 4 MiB per node.
-	Capacity = 64 << 10
+	// Capacity is the size of one ring. It limits what passes per loop iteration, and those of an overloaded node are long.
+	Capacity = 512 << 10
+	// rewindOffset is where an empty ring starts again at offset 0. A ring whose reader keeps up therefore
+	// touches only that much memory and cache: 2 MiB per node on a host of 64.
+	rewindOffset = 32 << 10
 
 	headerBytes = 4 << 10
 	memoryBytes = headerBytes + 2*Capacity
@@ -44,9 +47,11 @@ const (
 // sharedState is what one end publishes. The indexes count bytes since the start, modulo 2^64.
 type sharedState struct {
 	writeIndex atomic.Uint64
-	_          [lineBytes - 8]byte
-	readIndex  atomic.Uint64
-	_          [lineBytes - 8]byte
+	// baseIndex is the index of a byte at offset 0 of the output ring. It changes only while that is empty.
+	baseIndex atomic.Uint64
+	_         [lineBytes - 16]byte
+	readIndex atomic.Uint64
+	_         [lineBytes - 8]byte
 	// awaited is the Interest with which the end sleeps. The other end clears it when it sends a wake-up.
 	awaited atomic.Uint32
 	_       [lineBytes - 4]byte
@@ -56,8 +61,8 @@ type sharedState struct {
 type Endpoint struct {
 	own, other    *sharedState
 	input, output *[Capacity]byte
-	// writeIndex and readIndex are the private originals of those in own.
-	writeIndex, readIndex uint64
+	// These are the private originals of the indexes in own.
+	writeIndex, baseIndex, readIndex uint64
 	// writeLimit is Capacity above the other end's last loaded readIndex. It spares most writes a cache miss.
 	writeLimit uint64
 }
@@ -71,6 +76,10 @@ func newEndpoint(memory []byte, side int) Endpoint {
 
 // Write copies as much of vectors as fits. If mustWake is set, the caller must send a byte on the socket.
 func (e *Endpoint) Write(vectors [][]byte) (byteCount int, mustWake bool, err error) {
+	if e.getWriteOffset() >= rewindOffset && e.other.readIndex.Load() == e.writeIndex {
+		e.baseIndex = e.writeIndex
+		e.own.baseIndex.Store(e.baseIndex)
+	}
 	for _, vector := range vectors {
 		if uint64(len(vector)) > e.writeLimit-e.writeIndex {
 			if err := e.loadWriteLimit(); err != nil {
@@ -78,7 +87,7 @@ func (e *Endpoint) Write(vectors [][]byte) (byteCount int, mustWake bool, err er
 			}
 		}
 		fitting := vector[:min(uint64(len(vector)), e.writeLimit-e.writeIndex)]
-		copiedBytes := copy(e.output[e.writeIndex%Capacity:], fitting)
+		copiedBytes := copy(e.output[e.getWriteOffset():], fitting)
 		copy(e.output[:], fitting[copiedBytes:])
 		e.writeIndex += uint64(len(fitting))
 		byteCount += len(fitting)
@@ -92,6 +101,8 @@ func (e *Endpoint) Write(vectors [][]byte) (byteCount int, mustWake bool, err er
 	e.own.writeIndex.Swap(e.writeIndex)
 	return byteCount, e.claimWakeUp(Readable), nil
 }
+
+func (e *Endpoint) getWriteOffset() uint64 { return (e.writeIndex - e.baseIndex) % Capacity }
 
 func (e *Endpoint) loadWriteLimit() error {
 	readIndex := e.other.readIndex.Load()
@@ -112,7 +123,8 @@ func (e *Endpoint) Read(buffer []byte) (byteCount int, mustWake bool, err error)
 	if len(buffer) == 0 {
 		return 0, false, nil
 	}
-	copiedBytes := copy(buffer, e.input[e.readIndex%Capacity:])
+	// The ring is not empty, so baseIndex is stable. Any value of it gives an offset inside the ring.
+	copiedBytes := copy(buffer, e.input[(e.readIndex-e.other.baseIndex.Load())%Capacity:])
 	copy(buffer[copiedBytes:], e.input[:])
 	e.readIndex += uint64(len(buffer))
 	e.own.readIndex.Swap(e.readIndex)

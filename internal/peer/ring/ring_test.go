@@ -35,7 +35,7 @@ func TestBytesArriveInOrderAcrossIndexOverflow(t *testing.T) {
 	var received []byte
 	buffer := make([]byte, 2*Capacity)
 	for writtenBytes := 0; len(received) < len(sent); {
-		offered := sent[writtenBytes:min(writtenBytes+random.IntN(1<<random.IntN(18)), len(sent))]
+		offered := sent[writtenBytes:min(writtenBytes+random.IntN(1<<random.IntN(21)), len(sent))]
 		split := random.IntN(len(offered) + 1)
 		byteCount, _, err := writer.Write([][]byte{offered[:split], offered[split:]})
 		requireNoError(t, err)
@@ -43,7 +43,7 @@ func TestBytesArriveInOrderAcrossIndexOverflow(t *testing.T) {
 			t.Fatalf("Write(%d bytes) = %d, expected %d", len(offered), byteCount, expected)
 		}
 		writtenBytes += byteCount
-		byteCount, _, err = reader.Read(buffer[:random.IntN(1<<random.IntN(18))])
+		byteCount, _, err = reader.Read(buffer[:random.IntN(1<<random.IntN(21))])
 		requireNoError(t, err)
 		received = append(received, buffer[:byteCount]...)
 		if unread := writer.CountUnreadBytes(); unread != writtenBytes-len(received) {
@@ -52,6 +52,19 @@ func TestBytesArriveInOrderAcrossIndexOverflow(t *testing.T) {
 	}
 	if !bytes.Equal(received, sent) {
 		t.Error("the received bytes differ from the sent ones")
+	}
+}
+
+func TestRingWhoseReaderKeepsUpTouchesLittleMemory(t *testing.T) {
+	writer, reader := newEndpoints(0)
+	message := bytes.Repeat([]byte{1}, 1000)
+	for range 2 * Capacity / len(message) {
+		_, _, writeErr := writer.Write([][]byte{message})
+		_, _, readErr := reader.Read(message)
+		requireNoError(t, errors.Join(writeErr, readErr))
+	}
+	if touchedBytes := bytes.Count(writer.output[:], []byte{1}); touchedBytes > rewindOffset+len(message) {
+		t.Errorf("%d bytes were touched, expected at most %d", touchedBytes, rewindOffset+len(message))
 	}
 }
 
@@ -101,6 +114,7 @@ func FuzzForeignIndexes(f *testing.F) {
 		buffer := make([]byte, size%(4*Capacity))
 		other.own.writeIndex.Store(startIndex + writeOffset)
 		other.own.readIndex.Store(startIndex + readOffset)
+		other.own.baseIndex.Store(readOffset ^ writeOffset)
 		// An end never loads its own shared indexes.
 		e.own.writeIndex.Store(readOffset)
 		e.own.readIndex.Store(writeOffset)

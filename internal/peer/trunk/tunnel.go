@@ -15,7 +15,7 @@ const (
 	// windowBytes is a tunnel's credit: the most that it sends ahead of the acknowledgments. It bounds what a
 	// paused destination leaves in an owner's queue, and allows 100 MB/s at a round trip of 10 ms.
 	windowBytes = 1 << 20
-	// maxChunkBytes is a quarter of a ring, so that most chunks arrive whole.
+	// maxChunkBytes is far below one read, so that most chunks arrive whole and are not copied again.
 	maxChunkBytes = 16 << 10
 	// Each chunk acknowledges the other direction. An empty one is sent at once for prompt bytes,
 	// and at the next check for more than one heartbeat's.

@@ -5,7 +5,7 @@ import "time"
 const (
 	// ringLatency is the time in which bytes in shared memory become visible. A wake-up adds up to maxWakeDelay.
 	ringLatency = time.Microsecond
-	// ringBytes is the capacity of a real ring. A smaller Conditions.WindowBytes limits it further.
+	// ringBytes is less than a real ring holds, so that small workloads fill it. A smaller Conditions.WindowBytes limits it further.
 	ringBytes = 64 << 10
 )
 
