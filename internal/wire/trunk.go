@@ -56,7 +56,7 @@ func (f *TunnelEnd) Decode(body []byte) error {
 }
 
 // ChunkHeaderBytes is the size of a Chunk frame without its Data.
-const ChunkHeaderBytes = HeaderBytes + 3*8 + 2*4 + 1
+const ChunkHeaderBytes = HeaderBytes + 3*8 + 2*4 + 2
 
 // Chunk carries a range of a tunnel's bytes, which its forwarders do not parse.
 type Chunk struct {
@@ -68,7 +68,9 @@ type Chunk struct {
 	Offset, Acknowledged uint32
 	// IsDeferred means that no delivery waits for Data.
 	IsDeferred bool
-	Data       []byte
+	// HasHeartbeat means that link pacing must not hold the chunk.
+	HasHeartbeat bool
+	Data         []byte
 }
 
 // Append appends the frame.
@@ -76,6 +78,7 @@ func (f *Chunk) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeChunk)
 	buffer = AppendUint64(AppendUint64(AppendUint64(buffer, uint64(f.Destination)), uint64(f.Owner)), uint64(f.Tunnel))
 	buffer = AppendBool(AppendUint32(AppendUint32(buffer, f.Offset), f.Acknowledged), f.IsDeferred)
+	buffer = AppendBool(buffer, f.HasHeartbeat)
 	return EndFrame(append(buffer, f.Data...), start)
 }
 
@@ -84,6 +87,6 @@ func (f *Chunk) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Destination, f.Owner, f.Tunnel = NodeID(r.ReadUint64()), NodeID(r.ReadUint64()), TunnelID(r.ReadUint64())
 	f.Offset, f.Acknowledged, f.IsDeferred = r.ReadUint32(), r.ReadUint32(), r.ReadBool()
-	f.Data = r.ReadRest()
+	f.HasHeartbeat, f.Data = r.ReadBool(), r.ReadRest()
 	return r.Finish("chunk frame")
 }

@@ -33,7 +33,7 @@ func (l *Loop) Schedule(job *stream.Job) { l.scheduler.Schedule(job) }
 
 // runSchedulerRound returns the time by which it must run again.
 func (l *Loop) runSchedulerRound() time.Duration {
-	return l.scheduler.RunRound(scheduler.Load{IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration})
+	return l.scheduler.RunRound(scheduler.Load{IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration, FlushInterval: l.config.ClientFlushInterval})
 }
 
 // WriteOnce implements scheduler.Socket.

@@ -36,6 +36,8 @@ type Load struct {
 	IsBusy bool
 	// ClientReadDuration is the time that the iteration has spent reading from clients.
 	ClientReadDuration time.Duration
+	// FlushInterval is the shortest time between two rounds of writes to clients that are not sparse.
+	FlushInterval time.Duration
 }
 
 // classQueue holds the work of one class.
@@ -57,6 +59,8 @@ type Scheduler struct {
 	runningJob *stream.Job
 	// mustPoll means that a job ran in this round, so that the machine's deadline is outdated.
 	mustPoll bool
+	// flushAt is the time until which Load.FlushInterval holds deliveries and acknowledgments.
+	flushAt time.Duration
 
 	// opening holds the flows that readJob reads.
 	opening fifo.Queue[*Flow]
@@ -89,11 +93,19 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	now := s.readTime()
 	quantum := computeQuantum(now-startedAt, load.ClientReadDuration)
 	now = s.runTurn(stream.SparseDelivery, now, quantum)
-	now = s.runTurn(stream.Delivery, now, quantum)
+	isHeld := s.clock.Now < s.flushAt
+	if !isHeld {
+		now = s.runTurn(stream.Delivery, now, quantum)
+	}
 	for class := stream.Handshake; class <= stream.CatchUp; class++ {
 		now = s.runTurn(class, now, quantum/2)
 	}
-	s.writeAcknowledgments(now, quantum, load.IsBusy)
+	if !isHeld {
+		s.writeAcknowledgments(now, quantum, load.IsBusy)
+		if !s.queues[stream.Delivery].hasWork() && s.getAcknowledgmentDeadline(load.IsBusy) > s.clock.Now {
+			s.flushAt = s.clock.Now + load.FlushInterval
+		}
+	}
 	return s.getDeadline(load.IsBusy)
 }
 
@@ -154,9 +166,16 @@ func (s *Scheduler) writeAcknowledgments(now, quantum time.Duration, isBusy bool
 
 func (s *Scheduler) getDeadline(isBusy bool) time.Duration {
 	for class := range stream.Acknowledgment {
-		if s.mustPoll || s.queues[class].hasWork() {
+		if s.mustPoll || class != stream.Delivery && s.queues[class].hasWork() {
 			return 0
 		}
 	}
-	return s.getAcknowledgmentDeadline(isBusy)
+	deadline := s.getAcknowledgmentDeadline(isBusy)
+	if s.queues[stream.Delivery].hasWork() {
+		deadline = 0
+	}
+	if s.flushAt > s.clock.Now {
+		return max(deadline, s.flushAt)
+	}
+	return deadline
 }

@@ -35,7 +35,7 @@ func (p *Peer) selectQueue() {
 	switch {
 	case p.diversion != nil:
 		p.queue = p.diversion
-	case p.manager.pacer.interval > 0 && !p.isLocal:
+	case p.isPaced():
 		p.queue = &p.paced
 		return
 	default:
@@ -43,6 +43,23 @@ func (p *Peer) selectQueue() {
 	}
 	p.paced.flush()
 }
+
+func (p *Peer) isPaced() bool { return p.manager.pacer.interval+p.fixedInterval > 0 && !p.isLocal }
+
+// GetPacedQueue returns the queue of the session's connection. An interval other than 0 replaces the pacer's.
+func (p *Peer) GetPacedQueue(interval time.Duration) SendQueue {
+	if p.fixedInterval != interval {
+		p.fixedInterval = interval
+		p.selectQueue()
+	}
+	if p.isPaced() {
+		return &p.paced
+	}
+	return p.conn
+}
+
+// GetLastHeartbeatTime returns the time at which this node last queued a heartbeat.
+func (p *Peer) GetLastHeartbeatTime() time.Duration { return p.liveness.lastHeartbeatAt }
 
 // FlushToConn passes any paced frames to the session's connection, and returns that for whole frames that follow them.
 func (p *Peer) FlushToConn() stream.Conn {

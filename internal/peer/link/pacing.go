@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -46,13 +47,14 @@ func (q *pacedQueue) Buffer(sizeHint int) []byte { return growBuffer(q.held, siz
 
 func (q *pacedQueue) Commit(buffer []byte, urgency stream.Urgency) {
 	p, flushAt := &q.peer.manager.pacer, q.flushedAt
+	interval := cmp.Or(q.peer.fixedInterval, p.interval)
 	if urgency == stream.Deferred {
-		flushAt = q.peer.clock.Now + deferredIntervalCount*p.interval
+		flushAt = q.peer.clock.Now + deferredIntervalCount*interval
 	} else {
-		flushAt += p.interval
+		flushAt += interval
 	}
 	if len(q.held) == 0 || flushAt < q.flushAt {
-		q.flushAt = flushAt.Truncate(p.interval / flushSlotCount)
+		q.flushAt = flushAt.Truncate(interval / flushSlotCount)
 		p.deadline = min(p.deadline, q.flushAt)
 	}
 	q.held = buffer

@@ -76,6 +76,7 @@ type tunnel struct {
 	isRerouted             bool
 	ownerAddress           string
 	createdAt, nextProbeAt time.Duration
+	heartbeatAt            time.Duration
 }
 
 // Buffer implements link.SendQueue.
@@ -125,9 +126,13 @@ func (t *tunnel) sendBytes(hop *link.Peer, byteCount int) {
 	sendChunk(hop, &wire.Chunk{
 		Destination: t.peer.Info.ID, Owner: t.route.remoteOwner, Tunnel: t.id,
 		Offset: t.acknowledgedOffset + uint32(t.inFlightBytes), Acknowledged: t.getDispatchableOffset(),
-		IsDeferred: !t.isUrgent && !t.mustSend, Data: t.output[t.outputStart+t.inFlightBytes:][:byteCount],
+		HasHeartbeat: t.heartbeatAt != t.peer.GetLastHeartbeatTime(),
+		IsDeferred:   !t.isUrgent && !t.mustSend, Data: t.output[t.outputStart+t.inFlightBytes:][:byteCount],
 	})
 	t.inFlightBytes += byteCount
+	if t.QueuedBytes() == 0 {
+		t.heartbeatAt = t.peer.GetLastHeartbeatTime()
+	}
 	t.reportedOffset, t.mustSend = t.getDispatchableOffset(), false
 }
 
