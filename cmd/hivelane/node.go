@@ -134,10 +134,6 @@ func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IPVar(&config.PeerSource, "peer-source", nil, "local address of the connections to other nodes")
 	flags.BoolVar(&config.UseRings, "rings", true, "link with the nodes of the same --machine through shared memory (Linux)")
 	flags.IntVar(&config.TrunkCount, "trunks", 0, "on brokers: connections that all links between two machines share; 0 for none, -1 to follow the fleet's size")
-	flags.BoolVar(&config.TrunkExperiment.IsPaced, "trunk-pacing", false, "experiment")
-	flags.DurationVar(&config.TrunkExperiment.FlushInterval, "trunk-flush-interval", 0, "experiment")
-	flags.StringSliceVar(&config.TrunkExperiment.OwnerAddresses, "trunk-owners", nil, "experiment")
-	flags.DurationVar(&config.Loop.ClientFlushInterval, "client-flush-interval", 0, "experiment")
 	flags.BoolVar(&config.ReusePort, "reuse-port", false, "share the client ports with other gateways on this host")
 	flags.BoolVar(&config.ProxyProtocol, "proxy-protocol", false, "require a load balancer's PROXY header on the client ports")
 	flags.Var(choice{(*string)(&config.Loop.IOModel), []string{string(eventloop.IOModelEpoll), string(eventloop.IOModelGoroutines)}},

@@ -59,7 +59,6 @@ type Config struct {
 	ProxyProtocol, ReusePort                               bool
 	UseRings                                               bool
 	TrunkCount                                             int
-	TrunkExperiment                                        trunk.Experiment
 	WebSocketOrigins                                       []string
 
 	// Auth is in use if its Directory is set.

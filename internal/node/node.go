@@ -23,7 +23,6 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/node/auth"
 	"github.com/hivelane/hivelane/internal/node/engine"
-	"github.com/hivelane/hivelane/internal/peer/trunk"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -165,7 +164,6 @@ func (n *node) startAgent() (err error) {
 
 func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory) {
 	n.config.Gateway.Verifier = n.credentials.Verifier
-	trunk.SetExperiment(n.config.TrunkExperiment)
 	e := engine.New(engine.Config{
 		Self: n.self, Cluster: cluster, Directory: directory, IsUpgrading: !n.agent.IsFinalized(),
 		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),

@@ -66,19 +66,17 @@ type Chunk struct {
 	// Offset is that of Data in the tunnel, and Acknowledged counts the bytes received in the other
 	// direction. Both are modulo 2^32.
 	Offset, Acknowledged uint32
-	// IsDeferred means that no delivery waits for Data.
-	IsDeferred bool
-	// HasHeartbeat means that link pacing must not hold the chunk.
-	HasHeartbeat bool
-	Data         []byte
+	// IsDeferred means that no delivery waits for Data, and HasHeartbeat that link pacing must not hold it.
+	IsDeferred, HasHeartbeat bool
+	Data                     []byte
 }
 
 // Append appends the frame.
 func (f *Chunk) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeChunk)
 	buffer = AppendUint64(AppendUint64(AppendUint64(buffer, uint64(f.Destination)), uint64(f.Owner)), uint64(f.Tunnel))
-	buffer = AppendBool(AppendUint32(AppendUint32(buffer, f.Offset), f.Acknowledged), f.IsDeferred)
-	buffer = AppendBool(buffer, f.HasHeartbeat)
+	buffer = AppendUint32(AppendUint32(buffer, f.Offset), f.Acknowledged)
+	buffer = AppendBool(AppendBool(buffer, f.IsDeferred), f.HasHeartbeat)
 	return EndFrame(append(buffer, f.Data...), start)
 }
 
@@ -86,7 +84,8 @@ func (f *Chunk) Append(buffer []byte) []byte {
 func (f *Chunk) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Destination, f.Owner, f.Tunnel = NodeID(r.ReadUint64()), NodeID(r.ReadUint64()), TunnelID(r.ReadUint64())
-	f.Offset, f.Acknowledged, f.IsDeferred = r.ReadUint32(), r.ReadUint32(), r.ReadBool()
-	f.HasHeartbeat, f.Data = r.ReadBool(), r.ReadRest()
+	f.Offset, f.Acknowledged = r.ReadUint32(), r.ReadUint32()
+	f.IsDeferred, f.HasHeartbeat = r.ReadBool(), r.ReadBool()
+	f.Data = r.ReadRest()
 	return r.Finish("chunk frame")
 }

@@ -34,8 +34,6 @@ type Config struct {
 	PeerDialer PeerDialer
 	// Rings, if set, makes DialPeer use shared memory for the nodes of this host.
 	Rings *ring.Host
-	// ClientFlushInterval is scheduler.Load.FlushInterval.
-	ClientFlushInterval time.Duration
 	// IOModel defaults to the fastest one of the operating system.
 	IOModel IOModel
 	// Spin defaults to SpinAuto.

@@ -31,9 +31,12 @@ func (w *writer) getScratch(size int) []byte {
 // Schedule implements stream.Network.
 func (l *Loop) Schedule(job *stream.Job) { l.scheduler.Schedule(job) }
 
+// SetDeliveryInterval implements stream.Network.
+func (l *Loop) SetDeliveryInterval(interval time.Duration) { l.scheduler.SetDeliveryInterval(interval) }
+
 // runSchedulerRound returns the time by which it must run again.
 func (l *Loop) runSchedulerRound() time.Duration {
-	return l.scheduler.RunRound(scheduler.Load{IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration, FlushInterval: l.config.ClientFlushInterval})
+	return l.scheduler.RunRound(scheduler.Load{IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration})
 }
 
 // WriteOnce implements scheduler.Socket.

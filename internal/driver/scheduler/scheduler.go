@@ -28,6 +28,8 @@ const (
 	// wait too, a client that keeps sending waits up to maxDeferralCount times (journal/node-time-budget.md).
 	deferralDelay    = 2 * time.Millisecond
 	maxDeferralCount = 4
+	// maxDeliveryInterval is below sparseInterval, since the write of a sparse flow is not held.
+	maxDeliveryInterval = sparseInterval * 4 / 5
 )
 
 // Load describes the driver's current iteration.
@@ -36,8 +38,6 @@ type Load struct {
 	IsBusy bool
 	// ClientReadDuration is the time that the iteration has spent reading from clients.
 	ClientReadDuration time.Duration
-	// FlushInterval is the shortest time between two rounds of writes to clients that are not sparse.
-	FlushInterval time.Duration
 }
 
 // classQueue holds the work of one class.
@@ -59,8 +59,8 @@ type Scheduler struct {
 	runningJob *stream.Job
 	// mustPoll means that a job ran in this round, so that the machine's deadline is outdated.
 	mustPoll bool
-	// flushAt is the time until which Load.FlushInterval holds deliveries and acknowledgments.
-	flushAt time.Duration
+	// Once stream.Delivery and stream.Acknowledgment have drained, they wait for deliveryInterval, until heldUntil.
+	deliveryInterval, heldUntil time.Duration
 
 	// opening holds the flows that readJob reads.
 	opening fifo.Queue[*Flow]
@@ -83,6 +83,11 @@ func (s *Scheduler) Schedule(job *stream.Job) {
 	}
 }
 
+// SetDeliveryInterval implements that method of stream.Network.
+func (s *Scheduler) SetDeliveryInterval(interval time.Duration) {
+	s.deliveryInterval = min(interval, maxDeliveryInterval)
+}
+
 // RunRound gives each class its turn, and returns the time by which the next iteration must start.
 func (s *Scheduler) RunRound(load Load) time.Duration {
 	s.mustPoll = false
@@ -93,7 +98,7 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	now := s.readTime()
 	quantum := computeQuantum(now-startedAt, load.ClientReadDuration)
 	now = s.runTurn(stream.SparseDelivery, now, quantum)
-	isHeld := s.clock.Now < s.flushAt
+	isHeld := s.clock.Now < s.heldUntil
 	if !isHeld {
 		now = s.runTurn(stream.Delivery, now, quantum)
 	}
@@ -102,8 +107,8 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	}
 	if !isHeld {
 		s.writeAcknowledgments(now, quantum, load.IsBusy)
-		if !s.queues[stream.Delivery].hasWork() && s.getAcknowledgmentDeadline(load.IsBusy) > s.clock.Now {
-			s.flushAt = s.clock.Now + load.FlushInterval
+		if s.getPacedDeadline(load.IsBusy) > s.clock.Now {
+			s.heldUntil = s.clock.Now + s.deliveryInterval
 		}
 	}
 	return s.getDeadline(load.IsBusy)
@@ -170,12 +175,16 @@ func (s *Scheduler) getDeadline(isBusy bool) time.Duration {
 			return 0
 		}
 	}
-	deadline := s.getAcknowledgmentDeadline(isBusy)
+	if s.clock.Now < s.heldUntil {
+		return max(s.getPacedDeadline(isBusy), s.heldUntil)
+	}
+	return s.getPacedDeadline(isBusy)
+}
+
+// getPacedDeadline returns the time at which a delivery or an acknowledgment is due, apart from heldUntil.
+func (s *Scheduler) getPacedDeadline(isBusy bool) time.Duration {
 	if s.queues[stream.Delivery].hasWork() {
-		deadline = 0
+		return 0
 	}
-	if s.flushAt > s.clock.Now {
-		return max(deadline, s.flushAt)
-	}
-	return deadline
+	return s.getAcknowledgmentDeadline(isBusy)
 }

@@ -88,6 +88,9 @@ type Acceptor func(conn Conn) Handler
 type Network interface {
 	// DialPeer opens a link connection to a node. Later, exactly one of accept and fail is called.
 	DialPeer(address string, accept Acceptor, fail func(err error))
+	// SetDeliveryInterval spaces the writes to busy clients, so that a congested network carries fewer packets.
+	// The driver may shorten interval; 0 ends the pacing.
+	SetDeliveryInterval(interval time.Duration)
 	// Offload runs work on another goroutine and then done on the driver's.
 	Offload(work, done func())
 	// Schedule runs the steps of job until one reports no more work. It does nothing if job is scheduled.

@@ -32,33 +32,24 @@ func (p *Peer) Divert(queue SendQueue) {
 
 // selectQueue sets p.queue after a change of the diversion or of the flush interval.
 func (p *Peer) selectQueue() {
-	switch {
-	case p.diversion != nil:
-		p.queue = p.diversion
-	case p.isPaced():
-		p.queue = &p.paced
-		return
-	default:
-		p.queue = p.conn
+	p.queue = p.diversion
+	if p.diversion == nil {
+		p.queue = p.GetConnQueue()
 	}
-	p.paced.flush()
+	if p.queue != &p.paced {
+		p.paced.flush()
+	}
 }
 
-func (p *Peer) isPaced() bool { return p.manager.pacer.interval+p.fixedInterval > 0 && !p.isLocal }
-
-// GetPacedQueue returns the queue of the session's connection. An interval other than 0 replaces the pacer's.
-func (p *Peer) GetPacedQueue(interval time.Duration) SendQueue {
-	if p.fixedInterval != interval {
-		p.fixedInterval = interval
-		p.selectQueue()
-	}
-	if p.isPaced() {
+// GetConnQueue returns the queue of the session's own connection, which is paced during congestion.
+func (p *Peer) GetConnQueue() SendQueue {
+	if p.manager.pacer.interval > 0 && !p.isLocal {
 		return &p.paced
 	}
 	return p.conn
 }
 
-// GetLastHeartbeatTime returns the time at which this node last queued a heartbeat.
+// GetLastHeartbeatTime returns a value that changes when the session queues a heartbeat.
 func (p *Peer) GetLastHeartbeatTime() time.Duration { return p.liveness.lastHeartbeatAt }
 
 // FlushToConn passes any paced frames to the session's connection, and returns that for whole frames that follow them.

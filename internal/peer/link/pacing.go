@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -15,6 +14,8 @@ const (
 	maxFlushInterval       = 40 * time.Millisecond
 	// Deferred frames wait for up to deferredIntervalCount intervals for a write that they can join.
 	deferredIntervalCount = 2
+	// A message waits for a client's write once, and for a link's up to three times. So clients are written half as often.
+	deliveryIntervalCount = 2
 	// flushSlotCount wake-ups per interval serve all links.
 	flushSlotCount = 4
 	// maxFlushIntervalPerLink scales the limit to the gain: a node with few links sends few packets.
@@ -47,14 +48,13 @@ func (q *pacedQueue) Buffer(sizeHint int) []byte { return growBuffer(q.held, siz
 
 func (q *pacedQueue) Commit(buffer []byte, urgency stream.Urgency) {
 	p, flushAt := &q.peer.manager.pacer, q.flushedAt
-	interval := cmp.Or(q.peer.fixedInterval, p.interval)
 	if urgency == stream.Deferred {
-		flushAt = q.peer.clock.Now + deferredIntervalCount*interval
+		flushAt = q.peer.clock.Now + deferredIntervalCount*p.interval
 	} else {
-		flushAt += interval
+		flushAt += p.interval
 	}
 	if len(q.held) == 0 || flushAt < q.flushAt {
-		q.flushAt = flushAt.Truncate(interval / flushSlotCount)
+		q.flushAt = flushAt.Truncate(p.interval / flushSlotCount)
 		p.deadline = min(p.deadline, q.flushAt)
 	}
 	q.held = buffer
@@ -87,6 +87,8 @@ func (m *Manager) adaptFlushInterval() {
 			linkCount++
 		}
 	}
+	// The trunks of this node's host count too, whichever node owns them.
+	linkCount = max(linkCount, len(m.hostTable.hosts))
 	limit := min(time.Duration(linkCount)*maxFlushIntervalPerLink, maxFlushInterval)
 	target := min(max(flushIntervalGain*(m.queueing.delay-toleratedQueueingDelay), 0), limit)
 	p := &m.pacer
@@ -94,6 +96,7 @@ func (m *Manager) adaptFlushInterval() {
 	if p.interval < minFlushInterval {
 		p.interval = 0
 	}
+	m.config.Network.SetDeliveryInterval(deliveryIntervalCount * p.interval)
 	for _, peer := range m.sessions {
 		peer.selectQueue()
 	}

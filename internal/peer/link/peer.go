@@ -61,8 +61,6 @@ type Peer struct {
 	paced    pacedQueue
 	// diversion is set by Divert.
 	diversion SendQueue
-	// fixedInterval, if set, replaces the pacer's interval.
-	fixedInterval time.Duration
 }
 
 // GetInfo implements Session.

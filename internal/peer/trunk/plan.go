@@ -3,7 +3,6 @@ package trunk
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/timer"
@@ -66,8 +65,6 @@ func (t *Trunks) listHosts() map[string]*host {
 			h := hosts[node.Machine]
 			if h == nil {
 				hosts[node.Machine] = &host{rank: len(hosts), owners: []*wire.NodeInfo{node}}
-			} else if strings.HasSuffix(node.Name, "-trunk") {
-				h.owners = []*wire.NodeInfo{node}
 			} else if isBroker(node) == isBroker(h.owners[0]) {
 				h.owners = append(h.owners, node)
 			}

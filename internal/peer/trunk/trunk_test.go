@@ -197,6 +197,25 @@ func TestHostsShareTheConfiguredConnections(t *testing.T) {
 	}
 }
 
+// If pacing held the heartbeats in chunks, their wait would keep it going.
+func TestTrunksArePacedOnlyWhileTheNetworkQueues(t *testing.T) {
+	f := startFleet(t, 1, 9, 2, 1)
+	f.sendInterval = 40 * time.Millisecond
+	for _, jitter := range []time.Duration{20 * time.Millisecond, 100 * time.Microsecond} {
+		f.Conditions.Jitter = jitter
+		f.run(15 * time.Second)
+		for _, n := range f.nodes {
+			if interval := n.links.GetStatistics().FlushInterval; (interval > 5*time.Millisecond) != (jitter > time.Millisecond) {
+				t.Errorf("%s has a flush interval of %s at a jitter of %s", n.Address, interval, jitter)
+			}
+		}
+	}
+	f.expectAllDelivered()
+	if count := f.sumStatistics().FallbackCount; count > 0 {
+		t.Errorf("%d fallbacks, expected none", count)
+	}
+}
+
 func TestOwnersOfAHostAreDistinct(t *testing.T) {
 	f := startFleet(t, 1, 3, 4, 1)
 	for _, n := range f.nodes {

@@ -53,20 +53,6 @@ type Config struct {
 	ReplicaCount int
 }
 
-// Experiment selects the designs that journal/trunks.md compares.
-type Experiment struct {
-	// IsPaced subjects chunks to link pacing, or to FlushInterval if that is set.
-	IsPaced       bool
-	FlushInterval time.Duration
-	// OwnerAddresses is set on a dedicated owner, whose name ends in "-trunk", and lists those that it dials.
-	OwnerAddresses []string
-}
-
-var experiment Experiment
-
-// SetExperiment must precede New.
-func SetExperiment(e Experiment) { experiment = e }
-
 // Statistics are the counters of a node's Trunks.
 type Statistics struct {
 	// TunnelCount is the number of this node's sessions that send through a trunk.
@@ -137,9 +123,6 @@ func (t *Trunks) Poll() {
 	if t.clock.Now >= t.nextCheckAt {
 		t.nextCheckAt = t.clock.Now + checkInterval
 		t.planTunnels()
-		for _, address := range experiment.OwnerAddresses {
-			t.links.Connect(0, address)
-		}
 		for _, tunnel := range t.tunnels {
 			tunnel.check()
 		}
@@ -248,26 +231,24 @@ func (t *Trunks) forwardChunk(sender *link.Peer, chunk *wire.Chunk) {
 		nextHop = chunk.Destination
 	}
 	peer := t.links.FindPeer(nextHop)
-	if peer == nil || peer.IsLocal() == sender.IsLocal() || peer.QueuedBytes() > maxForwardedBytes {
+	if peer == nil || peer.IsLocal() == sender.IsLocal() || peer.GetConnQueue().QueuedBytes() > maxForwardedBytes {
 		return
 	}
 	t.statistics.ForwardedBytes += uint64(len(chunk.Data))
 	sendChunk(peer, chunk)
 }
 
-// sendChunk bypasses the link's pacing: a chunk may hold a heartbeat, whose wait would pass for congestion.
 func sendChunk(peer *link.Peer, chunk *wire.Chunk) {
 	urgency := stream.Immediate
 	if chunk.IsDeferred {
 		urgency = stream.Deferred
 	}
-	var conn link.SendQueue
-	if experiment.IsPaced && !chunk.HasHeartbeat {
-		conn = peer.GetPacedQueue(experiment.FlushInterval)
-	} else {
-		conn = peer.FlushToConn()
+	queue := peer.GetConnQueue()
+	// The wait of a heartbeat would pass for congestion, and lengthen the next wait.
+	if chunk.HasHeartbeat {
+		queue = peer.FlushToConn()
 	}
-	conn.Commit(chunk.Append(conn.Buffer(wire.ChunkHeaderBytes+len(chunk.Data))), urgency)
+	queue.Commit(chunk.Append(queue.Buffer(wire.ChunkHeaderBytes+len(chunk.Data))), urgency)
 }
 
 func sendControlFrame(peer *link.Peer, appendFrame func(buffer []byte) []byte) {

@@ -60,6 +60,8 @@ type tunnel struct {
 	acknowledgedOffset         uint32
 	// deadline is the running time by which the other end must acknowledge more, or stream.Never.
 	deadline time.Duration
+	// sentHeartbeatAt identifies the session's last heartbeat that has left in a chunk.
+	sentHeartbeatAt time.Duration
 	// isUrgent is set if a delivery waits for unsent bytes, and mustSend if even an empty chunk is due.
 	isUrgent, mustSend, isListed bool
 
@@ -76,7 +78,6 @@ type tunnel struct {
 	isRerouted             bool
 	ownerAddress           string
 	createdAt, nextProbeAt time.Duration
-	heartbeatAt            time.Duration
 }
 
 // Buffer implements link.SendQueue.
@@ -123,15 +124,16 @@ func (t *tunnel) flush() {
 
 // sendBytes sends the next byteCount unsent bytes as one chunk.
 func (t *tunnel) sendBytes(hop *link.Peer, byteCount int) {
+	heartbeatAt := t.peer.GetLastHeartbeatTime()
 	sendChunk(hop, &wire.Chunk{
 		Destination: t.peer.Info.ID, Owner: t.route.remoteOwner, Tunnel: t.id,
 		Offset: t.acknowledgedOffset + uint32(t.inFlightBytes), Acknowledged: t.getDispatchableOffset(),
-		HasHeartbeat: t.heartbeatAt != t.peer.GetLastHeartbeatTime(),
-		IsDeferred:   !t.isUrgent && !t.mustSend, Data: t.output[t.outputStart+t.inFlightBytes:][:byteCount],
+		IsDeferred: !t.isUrgent && !t.mustSend, HasHeartbeat: heartbeatAt != t.sentHeartbeatAt,
+		Data: t.output[t.outputStart+t.inFlightBytes:][:byteCount],
 	})
 	t.inFlightBytes += byteCount
 	if t.QueuedBytes() == 0 {
-		t.heartbeatAt = t.peer.GetLastHeartbeatTime()
+		t.sentHeartbeatAt = heartbeatAt
 	}
 	t.reportedOffset, t.mustSend = t.getDispatchableOffset(), false
 }

@@ -166,6 +166,11 @@ func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fa
 	})
 }
 
+// SetDeliveryInterval implements stream.Network.
+func (p *Process) SetDeliveryInterval(interval time.Duration) {
+	p.scheduler.SetDeliveryInterval(interval)
+}
+
 // Offload implements stream.Network.
 func (p *Process) Offload(work, done func()) {
 	p.world.Schedule(p.world.DrawDuration(2*time.Millisecond), func() {
