@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -167,11 +166,6 @@ func (f *boltFile) close() {
 	}()
 }
 
-// hashBufferBytes take about 0.1 ms to read and hash.
-const hashBufferBytes = 256 << 10
-
-var hashBuffers = sync.Pool{New: func() any { return new([hashBufferBytes]byte) }}
-
 func hashFile(path string) (fs.FileInfo, uint64, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -179,16 +173,7 @@ func hashFile(path string) (fs.FileInfo, uint64, error) {
 	}
 	defer file.Close()
 	hash := xxhash.New()
-	buffer := hashBuffers.Get().(*[hashBufferBytes]byte)
-	defer hashBuffers.Put(buffer)
-	for err == nil {
-		// A system call keeps the processor, which the broker's event loop shares.
-		runtime.Gosched()
-		var readBytes int
-		readBytes, err = file.Read(buffer[:])
-		_, _ = hash.Write(buffer[:readBytes]) // It cannot fail.
-	}
-	if !errors.Is(err, io.EOF) {
+	if _, err := io.Copy(hash, file); err != nil {
 		return nil, 0, err
 	}
 	info, err := file.Stat()
