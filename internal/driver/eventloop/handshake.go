@@ -256,10 +256,9 @@ func (s *Listener) negotiate(c *conn, socket io.ReadWriter) error {
 		socket = c.codec.tls
 	}
 	if s.config.WebSocket != nil {
-		if err := s.config.WebSocket.upgrade(socket, IsLoopbackHost(s.address)); err != nil {
-			return fmt.Errorf("WebSocket upgrade: %w", err)
+		if err := s.negotiateWebSocket(c, socket); err != nil {
+			return err
 		}
-		c.codec.websocket = &websocketDecoder{}
 	}
 	if buffered != nil {
 		c.codec.records.input, _ = buffered.Peek(buffered.Buffered())

@@ -27,6 +27,8 @@ type WebSocketConfig struct {
 	// AllowedOrigins lists the web pages that may connect, as "https://example.com[:port]", or "*".
 	// Pages served from loopback may always connect, and so may programs.
 	AllowedOrigins []string
+	// AcceptsHTTP passes connections that do not start with a GET to the acceptor too; see IsWebSocket.
+	AcceptsHTTP bool
 }
 
 func (c *WebSocketConfig) validate() error {

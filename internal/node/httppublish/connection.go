@@ -1,0 +1,206 @@
+// Package httppublish serves POST /publish/TOPIC. Each connection is a gateway.Client, so that tokens, bans,
+// limits and fair shares apply as in the other protocols.
+//
+// It runs on the event loop, without a goroutine per connection. A request stays in the driver's buffer, which
+// the gateway's memory limit covers, until it is complete and admitted. A connection has one request in progress.
+package httppublish
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// idleTimeout exceeds the 60 s of common load balancers, so that they close an idle connection first.
+const idleTimeout = 75 * time.Second
+
+// Server holds what the connections of one node share.
+type Server struct {
+	Gateway *gateway.Gateway
+	// Post runs a task on the event loop. It is called from other goroutines.
+	Post func(task func())
+	// AllowedOrigins lists the web pages that may publish, or has "*".
+	AllowedOrigins []string
+}
+
+type connection struct {
+	gateway.Client
+	server *Server
+	// token is the one with which the connection is active.
+	token string
+	// producer and lastCounter name the publishes without an idempotency key.
+	producer, lastCounter uint64
+	// scannedBytes is the length of the input that is known to contain no end of a header.
+	scannedBytes int
+	// request is nil until its header is complete. publish is set from its admission to its outcome.
+	request *request
+	publish *publish
+	// isClosing means that the connection ends after the next response.
+	isClosing bool
+}
+
+// Accept is the stream.Acceptor for HTTP connections.
+func (s *Server) Accept(conn stream.Conn) stream.Handler {
+	c := &connection{server: s, producer: rand.Uint64()}
+	s.Gateway.Register(&c.Client, conn, c)
+	return c
+}
+
+// HandleData implements stream.Handler.
+func (c *connection) HandleData(data []byte) (consumedBytes int) {
+	c.NoteData(0)
+	if !c.CanRead() {
+		return 0
+	}
+	if c.request == nil {
+		c.beginRequest(data)
+	}
+	if c.request == nil || !c.CanRead() {
+		return 0
+	}
+	payload, requestBytes, failure := c.request.readBody(data, c.server.Gateway.GetConfig().MaxPayloadBytes)
+	if failure != nil {
+		c.failRequest(failure)
+	}
+	if requestBytes == 0 || !c.AdmitPublish(len(payload)) {
+		return 0
+	}
+	// The driver offers the next request once sendResponse has resumed the reads.
+	c.PauseProposals()
+	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload)); refusal != nil {
+		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
+	} else {
+		c.startPublish(payload)
+	}
+	return requestBytes
+}
+
+// beginRequest checks a complete header and its token, so that a stranger's body is never buffered.
+func (c *connection) beginRequest(data []byte) {
+	r, failure := parseHeader(data, c.scannedBytes)
+	if r == nil {
+		c.scannedBytes = len(data)
+		return
+	}
+	c.request, c.scannedBytes = r, 0
+	if failure != nil {
+		c.failRequest(failure)
+		return
+	}
+	if r.header.Get("Upgrade") == "websocket" {
+		// A proxy has reused this connection. Without a response, it repeats a GET on a new one.
+		c.closeConnection()
+		return
+	}
+	c.isClosing = c.isClosing || r.isLast
+	if failure := c.server.checkRequest(r); failure != nil {
+		c.failRequest(failure)
+		return
+	}
+	if r.method == http.MethodOptions {
+		c.isClosing = true
+		c.sendResponse(http.StatusNoContent, nil)
+		return
+	}
+	c.authenticateRequest()
+}
+
+// checkRequest refuses every page by default, also one from loopback or from the request's own host, which DNS
+// rebinding can produce. Browsers send Origin with each POST.
+func (s *Server) checkRequest(r *request) *failure {
+	if origins := r.header.Values("Origin"); len(origins) > 0 {
+		isAllowed := slices.ContainsFunc(s.AllowedOrigins, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, origins[0]) })
+		if !isAllowed {
+			return newFailure(http.StatusForbidden, "origin %.100q is not listed in --websocket-origin", origins[0])
+		}
+		r.allowedOrigin = origins[0]
+	}
+	return r.parsePublish(s.Gateway.GetConfig().MaxPayloadBytes)
+}
+
+func (c *connection) authenticateRequest() {
+	token := c.request.token
+	if c.IsActive() && token == c.token {
+		c.requestBody()
+		return
+	}
+	if c.IsActive() {
+		c.RestartHandshake()
+	}
+	c.Authenticate(token, func(err error) {
+		if err != nil {
+			c.Disconnect(wire.StatusForbidden, err.Error())
+		} else if c.Activate(c.request.header.Get("User-Agent"), idleTimeout, 0) {
+			c.token = strings.Clone(token)
+			c.requestBody()
+		}
+	})
+}
+
+func (c *connection) requestBody() {
+	if c.request.expectsContinue {
+		c.Conn.Commit(append(c.Conn.Buffer(0), "HTTP/1.1 100 Continue\r\n\r\n"...), stream.Normal)
+	}
+}
+
+// failRequest answers a request whose body is unread, which leaves the connection unusable.
+func (c *connection) failRequest(failure *failure) {
+	c.isClosing = true
+	c.sendFailure(failure)
+}
+
+func (c *connection) closeConnection() {
+	c.Conn.Close()
+	c.Release()
+}
+
+// HandleDrain implements stream.Handler.
+func (c *connection) HandleDrain() { c.NoteDrain() }
+
+// HandleClose implements stream.Handler.
+func (c *connection) HandleClose(error) {
+	c.Release()
+	if c.publish != nil {
+		c.publish.abandon("the connection was closed")
+	}
+}
+
+// SendFailure implements gateway.Protocol. An idle connection gets no response, since none is due.
+func (c *connection) SendFailure(status wire.Status, detail string) {
+	c.isClosing = true
+	switch {
+	case c.publish != nil:
+		c.publish.abandon(detail)
+	case c.request == nil:
+	case status == wire.StatusForbidden:
+		c.sendFailure(newFailure(http.StatusUnauthorized, "%s", detail))
+	default:
+		c.sendFailure(convertRefusal(status, detail))
+	}
+}
+
+// SendGoAway implements gateway.Protocol.
+func (c *connection) SendGoAway() { c.isClosing = true }
+
+// SendHeartbeat implements gateway.Protocol. HTTP has none.
+func (*connection) SendHeartbeat() {}
+
+// MeasureUsage implements gateway.Protocol.
+func (c *connection) MeasureUsage() (usage gateway.Usage) {
+	if c.publish != nil {
+		usage.MessageBytes = c.publish.heldBytes
+	}
+	return usage
+}
+
+// GetProducerID implements gateway.Protocol.
+func (c *connection) GetProducerID() uint64 { return c.producer }
+
+// GetProtocolName implements gateway.Protocol.
+func (*connection) GetProtocolName() string { return "http" }

@@ -1,0 +1,118 @@
+package httppublish
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// publishTimeout outlasts several failovers, and is below the timeouts of common HTTP clients and proxies.
+const publishTimeout = 10 * time.Second
+
+// publish repeats one request's message until it has an outcome. It is its own ingress.Sink, because requests
+// with an idempotency key all have counter 1, so a late result must not reach the next request.
+type publish struct {
+	connection *connection
+	producerID uint64
+	producer   *producer.Producer
+	heldBytes  int
+	// attempt is the latest one. isBlocked is set from backpressure until ResumeProposals.
+	attempt              wire.Publish
+	isBlocked, isSending bool
+	timer                *time.Timer
+}
+
+func (c *connection) startPublish(payload []byte) {
+	p := &publish{connection: c, heldBytes: len(payload)}
+	p.producer = producer.New(producer.Config{Timeout: publishTimeout, HandleOutcome: p.handleOutcome})
+	message := producer.Request{Topic: []byte(c.request.topic), Payload: payload, Flags: c.request.flags}
+	if key := c.request.idempotencyKey; key != "" {
+		// The shard's record of this producer answers a repetition, from any gateway, with the first position.
+		digest := sha256.Sum256([]byte(key))
+		p.producerID, message.Counter = c.BindProducer(binary.LittleEndian.Uint64(digest[:])), 1
+	} else {
+		c.lastCounter++
+		p.producerID, message.Counter = c.BindProducer(c.producer), c.lastCounter
+	}
+	c.publish = p
+	c.UpdateUsage()
+	_, _ = p.producer.Add(p.getTime(), &message) // An empty producer accepts any request.
+	p.timer = time.AfterFunc(publishTimeout, func() { c.server.Post(p.sendAttempts) })
+	p.sendAttempts()
+}
+
+func (p *publish) getTime() time.Duration { return p.connection.server.Gateway.Clock.Now }
+
+func (p *publish) isResolved() bool { return p.connection.publish != p }
+
+func (p *publish) sendAttempts() {
+	// Ingress can answer before its Publish returns.
+	if p.isSending {
+		return
+	}
+	p.isSending = true
+	defer func() { p.isSending = false }()
+	p.producer.Poll(p.getTime())
+	for !p.isResolved() && !p.isBlocked && p.producer.TakeAttempt(p.getTime(), &p.attempt) {
+		p.isBlocked = !p.connection.server.Gateway.Ingress.Publish(p, p.getTag(), &ingress.Publish{
+			Producer: p.producerID, PublishHeader: p.attempt.PublishHeader,
+			Topic: p.attempt.Topic, Publisher: p.connection.GetPublisher(), Payload: p.attempt.Payload,
+		})
+		if p.isBlocked {
+			p.producer.HandleResult(p.getTime(), &wire.PublishResult{Counter: p.attempt.Counter, Attempt: p.attempt.Attempt, Status: wire.StatusBusy})
+		}
+	}
+	if !p.isResolved() {
+		p.timer.Reset(max(p.producer.GetDeadline()-p.getTime(), time.Millisecond))
+	}
+}
+
+func (p *publish) getTag() ingress.Tag {
+	return ingress.Tag{Counter: p.attempt.Counter, Attempt: p.attempt.Attempt}
+}
+
+// ResumeProposals implements ingress.Sink.
+func (p *publish) ResumeProposals() {
+	p.isBlocked = false
+	p.sendAttempts()
+}
+
+// HandleResult implements ingress.Sink.
+func (p *publish) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
+	if p.isResolved() {
+		return
+	}
+	p.connection.NoteBrokerAnswer(status)
+	p.producer.HandleResult(p.getTime(), &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
+	p.sendAttempts()
+}
+
+func (p *publish) abandon(cause string) { p.producer.AbandonAll(p.getTime(), errors.New(cause)) }
+
+func (p *publish) handleOutcome(outcome producer.Outcome) {
+	c := p.connection
+	p.timer.Stop()
+	c.publish = nil
+	c.UpdateUsage()
+	if outcome.Kind == producer.Acknowledged {
+		position := string(wire.AppendPositionText(nil, outcome.Position))
+		c.sendResponse(http.StatusOK, &outcomeLine{Outcome: "acknowledged", Topic: c.request.topic, Position: position, Sequence: outcome.Position.Sequence})
+		return
+	}
+	failure := convertRefusal(outcome.Status, cmp.Or(string(outcome.Detail), outcome.Status.String()))
+	if outcome.Err != nil {
+		failure = newFailure(http.StatusServiceUnavailable, "%v", outcome.Err)
+	}
+	if outcome.Kind == producer.Unknown {
+		c.sendResponse(http.StatusGatewayTimeout, &outcomeLine{Outcome: "unknown", Topic: c.request.topic, Error: failure.detail})
+		return
+	}
+	c.sendFailure(failure)
+}
