@@ -76,10 +76,12 @@ type Servers struct {
 	Nodes             []Node  `json:"nodes"`
 }
 
-// HostPauses describes the pauses of 5 ms or more that a sleeping thread on each core of this host had.
+// HostPauses describes the pauses of 5 ms or more that a sleeping thread on each server core had.
 type HostPauses struct {
 	Count           int     `json:"count"`
 	MaxMilliseconds float64 `json:"max_ms"`
+	// GeneratorMaxMilliseconds is the longest pause of such a thread on the generator's cores.
+	GeneratorMaxMilliseconds float64 `json:"generator_max_ms"`
 }
 
 // Node describes one server.

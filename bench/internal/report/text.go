@@ -59,7 +59,8 @@ func (r *Report) WriteText(output io.Writer) error {
 	generator := r.Generator
 	fmt.Fprintf(table, "\ngenerator: %s, send lag p50 %.2f ms, p99 %.2f ms, max %.2f ms\n",
 		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max)
-	fmt.Fprintf(table, "host: a process that only sleeps had %d pauses, max %.0f ms\n", r.HostPauses.Count, r.HostPauses.MaxMilliseconds)
+	fmt.Fprintf(table, "host: a process that only sleeps had %d pauses on the servers' cores, max %.0f ms; max %.0f ms on the generator's\n",
+		r.HostPauses.Count, r.HostPauses.MaxMilliseconds, r.HostPauses.GeneratorMaxMilliseconds)
 	fmt.Fprintln(table, r.FormatVerdict())
 	return table.Flush()
 }

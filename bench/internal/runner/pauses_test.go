@@ -16,8 +16,9 @@ func TestHostPausesCoverTheirSecondsOfTheMeasurement(t *testing.T) {
 		{Start: origin + 990*time.Millisecond, Duration: 30 * time.Millisecond},
 		{Start: origin + 1500*time.Millisecond, Duration: 40 * time.Millisecond},
 		{Start: origin + 3*time.Second, Duration: time.Second},
-	}, origin)
-	if expected := (report.HostPauses{Count: 2, MaxMilliseconds: 40}); result.HostPauses != expected {
+		{Core: 1, Start: origin + 2*time.Second, Duration: 70 * time.Millisecond},
+	}, []int{0}, origin)
+	if expected := (report.HostPauses{Count: 2, MaxMilliseconds: 40, GeneratorMaxMilliseconds: 70}); result.HostPauses != expected {
 		t.Errorf("HostPauses = %+v, expected %+v", result.HostPauses, expected)
 	}
 	for second, expected := range []float64{30, 40, 0} {

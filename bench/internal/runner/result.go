@@ -143,7 +143,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 			AckLatency: statistics.AckLatencies[i].Summarize(), ClassResult: audited.Classes[i], Deliveries: classTotals[i].summarize(),
 		}
 	}
-	addHostPauses(result, r.hostPauses, r.origin)
+	addHostPauses(result, r.hostPauses, r.options.Servers.Cores, r.origin)
 	result.SetVerdicts(r.invalidReasons)
 	return result
 }
