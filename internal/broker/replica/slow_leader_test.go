@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -76,7 +77,7 @@ func TestQuarantinedMemberLeadsIfOnlyItHasTheLog(t *testing.T) {
 	c.deliverFrame(1, 2)
 	c.setSlow(true, 2, 3)
 	c.crash(1)
-	c.run(time.Second)
+	c.run(failover.RankDelay)
 	c.expectLeader(2)
 	c.expectApplied("a", 2, 3)
 }
