@@ -13,8 +13,10 @@ const (
 	// usageSampleInterval is the highest age of the usage sample at the start of an iteration. It is the
 	// error of a stall's CPU time. A sample costs one system call.
 	usageSampleInterval = time.Millisecond
-	// pageFaultCost is a low estimate of the time to fault in a small page.
-	pageFaultCost = 2 * time.Microsecond
+	// These are estimates of the time per small page, per byte of a snapshot and per bucket of a resized table.
+	pageFaultCost      = 2 * time.Microsecond
+	snapshotByteCost   = 10 * time.Nanosecond
+	rehashedBucketCost = 4 * time.Nanosecond
 	// stallLogPeriod is the time for which a logged stall lowers the level of those less than twice as long.
 	stallLogPeriod = time.Minute
 )
@@ -41,6 +43,10 @@ const (
 	StallHost
 	// StallPageFaults means that page faults explain at least half of the stall.
 	StallPageFaults
+	// StallSnapshot means the same of the encoding or decoding of snapshots.
+	StallSnapshot
+	// StallTableGrowth means the same of the resizing of a shard's hash tables.
+	StallTableGrowth
 	// StallCollector means that the garbage collector was active.
 	StallCollector
 	// StallCauseCount is the number of causes.
@@ -51,7 +57,9 @@ const (
 
 // String returns the value of the cause in logs and metrics.
 func (c StallCause) String() string {
-	return [StallCauseCount]string{"wait", "tasks", "reads", "poll", "writes", "goroutines", "host", "page_faults", "collector"}[c]
+	return [StallCauseCount]string{
+		"wait", "tasks", "reads", "poll", "writes", "goroutines", "host", "page_faults", "snapshot", "table_growth", "collector",
+	}[c]
 }
 
 // StallStatistics holds the number and the total duration of the stalls, by cause.
@@ -73,14 +81,20 @@ func (s *stall) findLongestPhase() StallCause {
 	return StallCause(slices.Index(s.phaseDurations[:], slices.Max(s.phaseDurations[:])))
 }
 
+func (s *stall) isExplainedBy(cost time.Duration) bool { return 2*cost >= s.duration }
+
 func (s *stall) findCause() StallCause {
-	isCPUBound := 2*s.usage.cpuTime >= s.duration
+	isCPUBound := s.isExplainedBy(s.usage.cpuTime)
 	switch {
 	case !isCPUBound && s.usage.majorFaultCount > 0:
 		return StallPageFaults
 	case !isCPUBound:
 		return StallHost
-	case 2*pageFaultCost*time.Duration(s.usage.minorFaultCount) >= s.duration:
+	case s.isExplainedBy(snapshotByteCost * time.Duration(s.usage.snapshotBytes)):
+		return StallSnapshot
+	case s.isExplainedBy(rehashedBucketCost * time.Duration(s.usage.rehashedBucketCount)):
+		return StallTableGrowth
+	case s.isExplainedBy(pageFaultCost * time.Duration(s.usage.minorFaultCount)):
 		return StallPageFaults
 	case s.wasCollectorActive:
 		return StallCollector
