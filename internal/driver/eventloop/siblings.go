@@ -19,8 +19,8 @@ const (
 	// siblingTimeout is how long a backlog waits for a sibling that does not look at it. That sibling is
 	// then ignored until it looks, so a paused process delays only one client.
 	siblingTimeout = 50 * time.Millisecond
-	// loadToleranceShift lets a loop accept while it has up to 1/64 more connections than a sibling, so
-	// that a reconnection storm is accepted in batches.
+	// loadToleranceShift lets a loop accept while it has up to 1/64 more connections than a sibling, which
+	// spares most clients of a large host the wait for one particular loop.
 	loadToleranceShift = 6
 )
 
@@ -137,7 +137,9 @@ func (s *Listener) mayAccept() bool {
 		return true
 	}
 	l.config.Shared.backlogCheckCount.Add(1)
-	if !set.hasLessLoadedSibling(l.publishLoad(), l.clock.Now) {
+	load := l.publishLoad()
+	tolerance := load & math.MaxUint32 >> loadToleranceShift
+	if !set.hasLessLoadedSibling(load, tolerance, l.clock.Now) {
 		return true
 	}
 	switch {
@@ -145,6 +147,10 @@ func (s *Listener) mayAccept() bool {
 		for index := range set.siblings {
 			set.siblings[index].isAwaited = false
 		}
+	// A loop may lead by its share of the backlog, since the rest lets the others catch up. A storm of
+	// connections would otherwise be accepted at the pace of the slowest loop.
+	case !set.hasLessLoadedSibling(load, tolerance+uint64(max(countBacklog(s.descriptor)-1, 0)/(len(set.siblings)+1)), l.clock.Now):
+		return true
 	case !s.isDeferred:
 		s.isDeferred = true
 		set.deferred = append(set.deferred, s)
@@ -153,8 +159,7 @@ func (s *Listener) mayAccept() bool {
 	return false
 }
 
-func (s *siblingSet) hasLessLoadedSibling(ownLoad uint64, now time.Duration) (hasSibling bool) {
-	tolerance := ownLoad & math.MaxUint32 >> loadToleranceShift
+func (s *siblingSet) hasLessLoadedSibling(ownLoad, tolerance uint64, now time.Duration) (hasSibling bool) {
 	for index := range s.siblings {
 		other := &s.siblings[index]
 		if count := other.state.backlogCheckCount.Load(); count != other.backlogCheckCount {

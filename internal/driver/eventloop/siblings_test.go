@@ -101,7 +101,7 @@ func TestSiblingIsIgnoredUntilItChecksTheBacklogAgain(t *testing.T) {
 		expected   bool
 	}{{0, 0, true}, {siblingTimeout - 1, 0, true}, {siblingTimeout, 0, false}, {time.Hour, 0, false}, {time.Hour, 1, true}} {
 		other.backlogCheckCount.Store(step.checkCount)
-		if actual := set.hasLessLoadedSibling(loadFlagAccepting+1, step.now); actual != step.expected {
+		if actual := set.hasLessLoadedSibling(loadFlagAccepting+1, 0, step.now); actual != step.expected {
 			t.Errorf("%+v: hasLessLoadedSibling = %t", step, actual)
 		}
 	}

@@ -52,4 +52,6 @@ func acceptSocket(listener int) (int, netip.AddrPort, error) {
 	return descriptor, convertAddress(address), nil
 }
 
+func countBacklog(int) int { return 0 }
+
 func configureClientListener(int) error { return nil }

@@ -58,6 +58,15 @@ func acceptSocket(listener int) (int, netip.AddrPort, error) {
 	return descriptor, convertAddress(address), err
 }
 
+// countBacklog returns the connections that wait for an accept, or 0 if that is not known.
+func countBacklog(listener int) int {
+	info, err := unix.GetsockoptTCPInfo(listener, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Unacked) // For a listener, Linux puts the length of the accept queue here.
+}
+
 // configureClientListener sets the options that accepted sockets inherit.
 func configureClientListener(descriptor int) error {
 	return errors.Join(
