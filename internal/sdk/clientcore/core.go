@@ -116,10 +116,9 @@ type Core struct {
 	clusterID  uint64
 	shardCount int
 
-	subscriptions map[uint32]*Subscription
-	// recentSubscription received the last frame, or is nil. It saves a phone two cache misses per message.
+	subscriptions subscriptionTable
+	// recentSubscription received the last frame, or is nil. It saves a phone a cache miss per message.
 	recentSubscription *Subscription
-	lastSubscriptionID uint32
 	// delayedIDs and unsentIDs may name subscriptions that have since been closed or renumbered.
 	delayedIDs timer.Queue[uint32]
 	unsentIDs  []uint32

@@ -2,8 +2,6 @@ package clientcore
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/timer"
@@ -44,11 +42,8 @@ func (c *Core) Subscribe(topic string, start wire.Start, after wire.Position, co
 }
 
 func (c *Core) addSubscription(s *Subscription) *Subscription {
-	if c.subscriptions == nil {
-		c.subscriptions = make(map[uint32]*Subscription)
-	}
 	c.neededRoles |= wire.RoleEgress
-	c.assignID(s)
+	c.subscriptions.add(s)
 	c.queueSubscribe(s.id)
 	return s
 }
@@ -59,8 +54,8 @@ func (c *Core) Unsubscribe(s *Subscription) {
 		c.egress.control = (&wire.Unsubscribe{ID: s.id}).Append(c.egress.control)
 	}
 	c.markAnswered(s)
-	delete(c.subscriptions, s.id)
-	s.id, s.isSent, c.recentSubscription = 0, false, nil
+	c.subscriptions.remove(s)
+	s.isSent, c.recentSubscription = false, nil
 }
 
 // SetPaused closes a subscription on the server, or opens it again from its cursor. It is the flow
@@ -72,18 +67,10 @@ func (c *Core) SetPaused(s *Subscription, isPaused bool) {
 	s.isPaused = isPaused
 	if isPaused {
 		c.Unsubscribe(s)
-		c.assignID(s)
+		c.subscriptions.add(s)
 	} else {
 		c.queueSubscribe(s.id)
 	}
-}
-
-func (c *Core) assignID(s *Subscription) {
-	for s.id == 0 || c.subscriptions[s.id] != nil {
-		c.lastSubscriptionID++
-		s.id = c.lastSubscriptionID
-	}
-	c.subscriptions[s.id] = s
 }
 
 // queueSubscribe does nothing without a connection: the next one sends every subscription.
@@ -93,11 +80,16 @@ func (c *Core) queueSubscribe(id uint32) {
 	}
 }
 
-func (c *Core) queueAllSubscribes() { c.unsentIDs = slices.Sorted(maps.Keys(c.subscriptions)) }
+func (c *Core) queueAllSubscribes() {
+	c.unsentIDs = nil
+	for _, s := range c.subscriptions.list() {
+		c.unsentIDs = append(c.unsentIDs, s.id)
+	}
+}
 
 func (c *Core) resetSubscriptions() {
 	c.unsentIDs = nil
-	for _, s := range c.subscriptions {
+	for _, s := range c.subscriptions.list() {
 		s.isSent = false
 		c.markAnswered(s)
 	}
@@ -113,7 +105,7 @@ func (c *Core) markAnswered(s *Subscription) {
 
 func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 	for ; len(c.unsentIDs) > 0 && len(buffer) < limit; c.unsentIDs = c.unsentIDs[1:] {
-		s := c.subscriptions[c.unsentIDs[0]]
+		s := c.subscriptions.find(c.unsentIDs[0])
 		if s == nil || s.isSent || s.isPaused {
 			continue
 		}
@@ -136,7 +128,7 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 // resubscribe opens a subscription again from its cursor, after a backoff.
 func (c *Core) resubscribe(now time.Duration, s *Subscription) {
 	c.Unsubscribe(s)
-	c.assignID(s)
+	c.subscriptions.add(s)
 	delay := timer.ComputeBackoff(initialResubscribeDelay, maxResubscribeDelay, int(s.failureCount), c.producerID+uint64(s.id))
 	s.failureCount++
 	c.delayedIDs.Add(now+delay, s.id)
@@ -148,8 +140,8 @@ func (c *Core) endSubscription(s *Subscription, cause error) {
 }
 
 func (c *Core) endAllSubscriptions(cause error) {
-	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
-		c.endSubscription(c.subscriptions[id], cause)
+	for _, s := range c.subscriptions.list() {
+		c.endSubscription(s, cause)
 	}
 }
 
@@ -158,7 +150,7 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 	// Every frame of a subscription starts with its ID.
 	reader := wire.NewReader(body)
 	if id := reader.ReadUint32(); c.recentSubscription == nil || c.recentSubscription.id != id {
-		c.recentSubscription = c.subscriptions[id]
+		c.recentSubscription = c.subscriptions.find(id)
 	}
 	s := c.recentSubscription
 	if s == nil || !s.isSent {
