@@ -86,6 +86,7 @@ type Broker struct {
 
 	feeds         feedTable
 	filters       filterTable
+	scans         scanQueue
 	confirmations confirmations
 	erasure       erasure
 	backlog       backlogAccount
@@ -150,6 +151,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	b.registerFilterHandlers()
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
+	b.initializeScans(dependencies.Network)
 	b.registerPrefetcher()
 	return b
 }
