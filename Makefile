@@ -9,6 +9,9 @@ build:
 # The simulator and the model checker share nothing between goroutines, so the race detector would only slow them down.
 SINGLE_THREADED := /internal/(testing/sim|broker/replica/model)$$
 
+# cmd/hivelane/default.pgo would make these compile every dependency a second time.
+test lint: export GOFLAGS += -pgo=off
+
 test:
 	go test -race $$(go list ./... | grep -vE '$(SINGLE_THREADED)')
 	go test -tags invariants $$(go list ./... | grep -E '$(SINGLE_THREADED)')

@@ -53,7 +53,8 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("locate the hivelane module: %w", err)
 	}
-	arguments := []string{"build", "-C", string(bytes.TrimSpace(moduleDirectory)), "-o", path}
+	// Without the profile, the build shares its compiled packages with the test.
+	arguments := []string{"build", "-C", string(bytes.TrimSpace(moduleDirectory)), "-pgo=off", "-o", path}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		arguments = append(arguments, "-race")
 	}
