@@ -17,6 +17,10 @@ const (
 	// Automatic is the Config.TrunkCount that follows the size of the fleet.
 	Automatic = -1
 
+	// maxDirectLinkCount is the most links to other hosts for which Automatic uses no trunk. Forwarding costs
+	// two hops and CPU time, which only a larger fleet gains back.
+	maxDirectLinkCount = 16
+
 	planInterval = 500 * time.Millisecond
 	// The wait for another offer doubles from minRetryDelay with each tunnel that fails within maxRetryDelay.
 	minRetryDelay = time.Second
@@ -39,7 +43,8 @@ type host struct {
 	// rank is the host's index among those with brokers, which the hosts without follow.
 	rank int
 	// owners are the host's brokers, or all of its nodes if it has none, in the order of their lanes.
-	owners []*wire.NodeInfo
+	owners    []*wire.NodeInfo
+	nodeCount int
 }
 
 func isBroker(node *wire.NodeInfo) bool { return node.Roles.Has(wire.RoleBroker) }
@@ -64,8 +69,11 @@ func (t *Trunks) listHosts() map[string]*host {
 		for _, node := range nodes {
 			h := hosts[node.Machine]
 			if h == nil {
-				hosts[node.Machine] = &host{rank: len(hosts), owners: []*wire.NodeInfo{node}}
-			} else if isBroker(node) == isBroker(h.owners[0]) {
+				h = &host{rank: len(hosts)}
+				hosts[node.Machine] = h
+			}
+			h.nodeCount++
+			if len(h.owners) == 0 || isBroker(node) == isBroker(h.owners[0]) {
 				h.owners = append(h.owners, node)
 			}
 		}
@@ -114,14 +122,18 @@ func (t *Trunks) selectOwners(peer *link.Peer, local, remote *host, trunkCount i
 }
 
 // selectTrunkCount resolves Automatic (journal/trunks.md).
-func (t *Trunks) selectTrunkCount(hostCount int) int {
+func (t *Trunks) selectTrunkCount(hostCount int, local, remote *host, remoteLinkCount int) int {
+	ownerCount := min(len(local.owners), len(remote.owners))
 	switch {
 	case t.config.TrunkCount != Automatic:
 		return t.config.TrunkCount
+	case remoteLinkCount <= maxDirectLinkCount:
+		return 0
 	case hostCount <= t.config.ReplicaCount:
 		return 0 // Each host has a replica of every shard, so only the lanes' links are busy.
 	}
-	return 1
+	// The fewest that give each owner a trunk, so that they share the forwarding.
+	return (ownerCount + hostCount - 2) / (hostCount - 1)
 }
 
 // planTunnels offers the missing tunnels, and ends those whose route is out of date.
@@ -132,14 +144,19 @@ func (t *Trunks) planTunnels() {
 	}
 	t.planner.nextPlanAt = t.clock.Now + planInterval
 	hosts := t.listHosts()
-	local, trunkCount := hosts[self.Machine], t.selectTrunkCount(len(hosts))
+	local, remoteLinkCount := hosts[self.Machine], 0
+	for machine, h := range hosts {
+		if machine != self.Machine {
+			remoteLinkCount += h.nodeCount
+		}
+	}
 	for peer := range t.links.ListPeers() {
 		remote := hosts[peer.Info.Machine]
 		isOfferer := !isBroker(&peer.Info) || t.self < peer.Info.ID
 		if !isOfferer || local == nil || remote == nil || remote == local || peer.GetVersion() < wire.PeerProtocolVersion {
 			continue
 		}
-		localOwner, remoteOwner := t.selectOwners(peer, local, remote, trunkCount)
+		localOwner, remoteOwner := t.selectOwners(peer, local, remote, t.selectTrunkCount(len(hosts), local, remote, remoteLinkCount))
 		switch existing := t.tunnelsByPeer[peer]; {
 		case existing == nil:
 			if localOwner != nil && t.clock.Now >= t.planner.retries[peer].dueAt {

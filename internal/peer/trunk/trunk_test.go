@@ -184,7 +184,7 @@ func (f *fleet) findNode(id wire.NodeID) *testNode {
 }
 
 func TestHostsShareTheConfiguredConnections(t *testing.T) {
-	for _, test := range []struct{ brokerHostCount, trunkCount, expected int }{{3, 1, 1}, {3, 2, 2}, {3, 100, 3}, {3, 0, 9}, {3, Automatic, 1}, {2, Automatic, 9}} {
+	for _, test := range []struct{ brokerHostCount, trunkCount, expected int }{{3, 1, 1}, {3, 2, 2}, {3, 100, 3}, {3, 0, 9}, {3, Automatic, 9}, {6, Automatic, 1}} {
 		f := startFleet(t, 1, test.brokerHostCount, 3, test.trunkCount)
 		f.run(20 * time.Second)
 		f.sendInterval = 5 * time.Millisecond
@@ -213,6 +213,16 @@ func TestTrunksArePacedOnlyWhileTheNetworkQueues(t *testing.T) {
 	f.expectAllDelivered()
 	if count := f.sumStatistics().FallbackCount; count > 0 {
 		t.Errorf("%d fallbacks, expected none", count)
+	}
+}
+
+func TestAutomaticTrunkCount(t *testing.T) {
+	trunks := &Trunks{config: Config{TrunkCount: Automatic, ReplicaCount: 3}}
+	for _, test := range []struct{ hostCount, nodesPerHost, expected int }{{3, 6, 0}, {6, 3, 0}, {3, 16, 0}, {6, 4, 1}, {6, 8, 2}, {37, 16, 1}} {
+		h := &host{owners: make([]*wire.NodeInfo, test.nodesPerHost)}
+		if actual := trunks.selectTrunkCount(test.hostCount, h, h, (test.hostCount-1)*test.nodesPerHost); actual != test.expected {
+			t.Errorf("%+v: selectTrunkCount() = %d", test, actual)
+		}
 	}
 }
 
