@@ -31,6 +31,7 @@ type handshakeScheduler struct {
 	// byDeadline holds every handshake until it reaches the front, finished or not.
 	byDeadline   fifo.Queue[*handshake]
 	runningCount int
+	pacer        handshakePacer
 }
 
 // handshake is a client connection before the machine knows of it. The loop owns its fields,
@@ -39,7 +40,9 @@ type handshake struct {
 	loop     *Loop
 	listener *Listener
 	deadline time.Duration
-	socket   *handshakeSocket // Nil until the first step and after the last.
+	// stepStartedAt is the time at which the latest step was granted.
+	stepStartedAt time.Duration
+	socket        *handshakeSocket // Nil until the first step and after the last.
 
 	descriptor int
 	remote     netip.AddrPort
@@ -79,7 +82,8 @@ func (h *handshake) scheduleStep() {
 }
 
 // runHandshakes expires handshakes, grants a step, and returns the time by which it must run again.
-func (l *Loop) runHandshakes() time.Duration {
+// hasBacklog means that the next iteration starts at once, and has other work.
+func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 	s := &l.handshakes
 	for s.byDeadline.Len() > 0 && (s.byDeadline.Get(0).finished || s.byDeadline.Get(0).deadline <= l.clock.Now) {
 		h := s.byDeadline.Pop()
@@ -90,6 +94,9 @@ func (l *Loop) runHandshakes() time.Duration {
 		}
 	}
 	if s.started.Len()+s.unstarted.Len() > 0 && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
+		if s.pacer.isPaused(l.clock.Now, hasBacklog) {
+			return s.pacer.pausedUntil
+		}
 		queue := &s.started
 		if queue.Len() == 0 {
 			queue = &s.unstarted
@@ -108,6 +115,7 @@ func (h *handshake) grantStep() {
 		return
 	}
 	h.queued, h.ready, h.running = false, false, true
+	h.stepStartedAt = h.loop.readTime()
 	h.loop.handshakes.runningCount++
 	if h.socket != nil {
 		h.socket.steps <- struct{}{}
@@ -126,7 +134,12 @@ func (h *handshake) grantStep() {
 
 func (h *handshake) endStep() {
 	h.running = false
-	h.loop.handshakes.runningCount--
+	s, now := &h.loop.handshakes, h.loop.readTime()
+	s.runningCount--
+	// With several processors, neither the steps nor most of the marking take the loop's time.
+	if runtime.GOMAXPROCS(0) == 1 {
+		s.pacer.recordStep(now, now-h.stepStartedAt)
+	}
 }
 
 // suspend runs when a step has ended because the socket was not ready.

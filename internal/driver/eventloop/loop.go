@@ -137,6 +137,7 @@ func NewLoop(config Config) (*Loop, error) {
 	}
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
+	l.handshakes.pacer.readCollectorCounts = new(collectorProbe).readCounts
 	l.scheduler = scheduler.New(&l.clock, l.readTime)
 	l.stalls = stallRecorder{logger: l.logger, statistics: &l.statistics.Stalls, readUsage: readProcessUsage}
 	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)
@@ -203,7 +204,9 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.stalls.endPhase(StallReads, l.clock.Now)
 	deadline := machine.Poll()
 	l.stalls.endPhase(StallPoll, l.readTime())
-	deadline = min(deadline, l.runSchedulerRound(), l.runHandshakes(), l.startOffloads(), l.publishIteration())
+	roundDeadline := l.runSchedulerRound()
+	hasBacklog := roundDeadline == 0 || l.reader.hasWork()
+	deadline = min(deadline, roundDeadline, l.runHandshakes(hasBacklog), l.startOffloads(), l.publishIteration())
 	l.stalls.endPhase(StallWrites, l.readTime())
 	if l.notified.Len() > 0 || l.acceptable.Len() > 0 || l.reader.hasWork() {
 		return 0

@@ -32,13 +32,17 @@ type ringPoller struct {
 
 // waitForEvents dispatches the events of the sockets and rings, and waits up to timeout for the first one.
 func (l *Loop) waitForEvents(timeout time.Duration) {
-	if timeout > 0 && l.poller.trySpin(timeout, l.load.level, l.rings.poll) {
+	load := l.load.level
+	if timeout > 0 && l.handshakes.pacer.checkMarking(l.clock.Now) {
+		load, timeout = loadIdle, max(timeout, minMarkingWait)
+	}
+	if timeout > 0 && l.poller.trySpin(timeout, load, l.rings.poll) {
 		return
 	}
 	if timeout > 0 && (l.pollRings() || !l.declareSleep()) {
 		timeout = 0
 	}
-	l.poller.wait(timeout, l.load.level)
+	l.poller.wait(timeout, load)
 }
 
 // pollRings reports whether a ring had an event.
