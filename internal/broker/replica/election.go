@@ -124,20 +124,21 @@ func (g *Group) scheduleCampaign() {
 }
 
 func (g *Group) startPreVote() {
-	if !g.HasState() {
-		return
+	// Without a reachable quorum there is no timer: the next new link schedules a campaign.
+	if g.HasState() && g.configurations.getLatest().isQuorum(g.listReachableVoters()) {
+		g.startCampaign(rolePreCandidate)
 	}
-	latest := g.configurations.getLatest()
+}
+
+// listReachableVoters returns this member and the voters to which it has a link.
+func (g *Group) listReachableVoters() []wire.MemberID {
 	reachable := []wire.MemberID{g.self.ID}
-	for _, voter := range latest.listVoters() {
+	for _, voter := range g.configurations.getLatest().listVoters() {
 		if g.set.links[voter.Node] != nil {
 			reachable = append(reachable, voter.ID)
 		}
 	}
-	// Without a reachable quorum there is no timer: the next new link schedules a campaign.
-	if latest.isQuorum(reachable) {
-		g.startCampaign(rolePreCandidate)
-	}
+	return reachable
 }
 
 func (g *Group) startCampaign(candidacy role) {

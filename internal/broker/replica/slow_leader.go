@@ -90,11 +90,12 @@ func (g *Group) supportsReplacement(request *ballot) bool {
 // prefersHealthyCandidate keeps a quarantined member, often the leader that was just replaced, from winning at once.
 // The preference ends after one campaign timeout, since that member may be the only one that can win.
 func (g *Group) prefersHealthyCandidate(request *ballot) bool {
-	// A follower with a longer log refuses this member its vote, so waiting for another candidate only prolongs the pause.
-	isAhead := request.LastTerm > g.log.lastTerm || request.LastTerm == g.log.lastTerm && request.LastIndex > g.log.lastIndex
-	if isAhead && request.candidate.ID != g.election.lostLeader {
+	candidate := g.set.links[request.candidate.Node]
+	if candidate == nil || !candidate.IsQuarantined() || g.set.clock.Now-g.election.lostLeaderAt >= failover.MaxCampaignTimeout {
 		return false
 	}
-	candidate := g.set.links[request.candidate.Node]
-	return candidate != nil && candidate.IsQuarantined() && g.set.clock.Now-g.election.lostLeaderAt < failover.MaxCampaignTimeout
+	// If every quorum includes the candidate, as after a crash in a group of three, its log or its own campaign can
+	// block every other member. Its leadership also costs nothing then, since each commit waits for it anyway.
+	others := slices.DeleteFunc(g.listReachableVoters(), func(id wire.MemberID) bool { return id == request.candidate.ID })
+	return g.configurations.getLatest().isQuorum(others)
 }

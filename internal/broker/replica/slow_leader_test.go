@@ -81,3 +81,15 @@ func TestQuarantinedMemberLeadsIfOnlyItHasTheLog(t *testing.T) {
 	c.expectLeader(2)
 	c.expectApplied("a", 2, 3)
 }
+
+func TestQuarantinedSurvivorDoesNotDelayTheElection(t *testing.T) {
+	for _, quarantined := range []int{2, 3} {
+		c := newTestCluster(t, 1, 3)
+		c.setSlow(true, quarantined, 5-quarantined)
+		c.crash(1)
+		c.run(failover.RankDelay)
+		if c.findLeader() == 0 {
+			t.Errorf("member %d is quarantined: no leader %s after the crash", quarantined, failover.RankDelay)
+		}
+	}
+}
