@@ -182,6 +182,10 @@ func (c *Conn) handleEvent(event clientcore.Event) {
 	case clientcore.EventCheckpointSaved:
 		event.Context.(chan error) <- event.Err
 	default:
-		event.Context.(*Subscription).handleEvent(&event)
+		if member, isMember := event.Context.(*GroupMember); isMember {
+			member.handleEvent(&event)
+		} else {
+			event.Context.(*Subscription).handleEvent(&event)
+		}
 	}
 }

@@ -31,6 +31,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newTopicCommand(),
 		newTopCommand(),
 		newClientsCommand(),
+		newGroupsCommand(),
 		newUsageCommand(),
 		newPurgeCommand(),
 		newPlacementCommand(),

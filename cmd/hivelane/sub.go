@@ -29,6 +29,7 @@ type subOptions struct {
 	checkpoint       string
 	exec             string
 	batchSize        int64
+	group            groupFlags
 }
 
 func newSubCommand() *cobra.Command {
@@ -44,10 +45,14 @@ A TOPIC with wildcards is a filter: + matches one level, and a final # any numbe
 
 With --exec, the lines go to the stdin of COMMAND instead, which /bin/sh runs once for each batch. Exit
 code 0 acknowledges the batch. Any other ends sub with exit code 1, and a run with the same --checkpoint
-starts with that batch.`,
+starts with that batch.
+
+With --group, all members share the topics of one filter, and each topic stays in order. A batch that is
+not acknowledged goes to another member. Without --exec, printing a message acknowledges it.`,
 		Example: `  hivelane sub trip/42
   hivelane sub trip/42 trip/43 --after trip/42=17:3 --json
-  hivelane sub 'city/7/+/location' --partition 0/8 --checkpoint dispatch --exec ./handle.py`,
+  hivelane sub 'city/7/+/location' --partition 0/8 --checkpoint dispatch --exec ./handle.py
+  hivelane sub 'trip/+/request' --group dispatch --exec ./handle.py`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: options.run,
 	}
@@ -63,12 +68,16 @@ starts with that batch.`,
 	flags.StringVar(&options.exec, "exec", "", "run the shell `COMMAND` with each batch of messages on its stdin; exit code 0 acknowledges them")
 	flags.Int64Var(&options.batchSize, "batch-size", defaultBatchSize, "give --exec at most `N` messages at a time")
 	command.MarkFlagsMutuallyExclusive("after", "earliest", "latest", "checkpoint")
+	options.group.register(command)
 	options.json, options.server = addJSONFlag(command), addServerFlags(command)
 	return command
 }
 
 func (o *subOptions) run(command *cobra.Command, arguments []string) error {
 	if err := o.validateFlags(command.Flags()); err != nil {
+		return err
+	}
+	if err := o.group.validate(command.Flags(), arguments); err != nil {
 		return err
 	}
 	sources, err := o.buildSources(arguments)
@@ -82,9 +91,12 @@ func (o *subOptions) run(command *cobra.Command, arguments []string) error {
 	defer conn.Close()
 	ctx, stop := context.WithCancelCause(command.Context())
 	defer stop(nil)
-	if o.exec != "" {
+	switch {
+	case o.group.name != "":
+		err = o.runGroup(ctx, command, stop, conn, arguments[0])
+	case o.exec != "":
 		err = o.runExec(ctx, command, stop, conn, sources)
-	} else {
+	default:
 		err = newMessagePrinter(command, o, stop).run(ctx, conn, sources)
 	}
 	if cause := context.Cause(ctx); command.Context().Err() == nil && !errors.Is(cause, errCountReached) && !errors.Is(err, cause) {

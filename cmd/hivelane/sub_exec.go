@@ -162,16 +162,23 @@ func (e *batchExecutor) runCommand(ctx context.Context, source *execSource, batc
 	if ctx.Err() != nil || e.hasFailed {
 		return false, nil
 	}
-	process := exec.Command("/bin/sh", "-c", e.options.exec)
-	process.Stdin, process.Stdout, process.Stderr = bytes.NewReader(batch), e.output, e.diagnostics
+	if err := runShellCommand(e.options.exec, batch, e.output, e.diagnostics); err != nil {
+		e.hasFailed = true
+		return false, fmt.Errorf("%w, so its batch of %d messages from %q is not acknowledged", err, messageCount, source.topic)
+	}
+	return true, nil
+}
+
+func runShellCommand(command string, input []byte, output, diagnostics io.Writer) error {
+	process := exec.Command("/bin/sh", "-c", command)
+	process.Stdin, process.Stdout, process.Stderr = bytes.NewReader(input), output, diagnostics
 	// In its own process group the command does not get the terminal's SIGINT, after which it might exit
 	// with code 0 in the middle of the batch.
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := process.Run(); err != nil {
-		e.hasFailed = true
-		return false, fmt.Errorf("--exec: %w, so its batch of %d messages from %q is not acknowledged", err, messageCount, source.topic)
+		return fmt.Errorf("--exec: %w", err)
 	}
-	return true, nil
+	return nil
 }
 
 func (e *batchExecutor) savePeriodically(ctx context.Context, source *execSource) {

@@ -49,6 +49,7 @@ In a pattern, + matches one level, a final # matches any number of levels, and {
 	flags.StringVar(&request.Subject, "subject", "", "`name` of the client")
 	flags.StringArrayVar(&request.Permissions.Publish, "publish", nil, "`pattern` of topics that the client may publish to (repeatable)")
 	flags.StringArrayVar(&request.Permissions.Subscribe, "subscribe", nil, "`pattern` of topics that the client may subscribe to (repeatable)")
+	flags.StringArrayVar(&request.Permissions.Group, "group", nil, "`name` of a consumer group that the client may join, or + for all; it also needs --filter (repeatable)")
 	flags.StringArrayVar(&request.Permissions.Filter, "filter", nil, "`pattern` of the widest filter that the client may subscribe to (repeatable)")
 	limits := &request.Permissions.Limits
 	flags.Int64Var(&limits.PublishesPerSecond, "max-publish-rate", 0, "publishes per second of the subject, over all its connections (default unlimited)")

@@ -16,6 +16,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
@@ -36,8 +37,9 @@ type Dependencies struct {
 	// Ingress and Egress are nil on a node without that role.
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
-	// Filters is set together with Egress.
+	// Filters and Groups are set together with Egress.
 	Filters *filterfeed.Feeds
+	Groups  *group.Groups
 	Logger  *slog.Logger
 }
 

@@ -16,6 +16,13 @@ func (n *node) newClients(topology admin.Topology) *admin.Clients {
 				list.Clients, list.ConnectionCount = g.ListClients(request.Subject, request.Limit)
 			})
 		},
+		ListMembers: func(ctx context.Context, _ admin.GroupsRequest) (*admin.ClientList, error) {
+			return n.callGateway(ctx, func(g *gateway.Gateway, list *admin.ClientList) {
+				if g.Groups != nil {
+					list.Members = g.Groups.ListMembers(g.Self.Name)
+				}
+			})
+		},
 		Disconnect: func(ctx context.Context, request admin.DisconnectRequest) (*admin.ClientList, error) {
 			return n.callGateway(ctx, func(g *gateway.Gateway, list *admin.ClientList) {
 				list.ConnectionCount = g.DisconnectSubject(request.Subject)

@@ -14,6 +14,8 @@ import (
 type feedKey struct {
 	filter    string
 	partition wire.Partition
+	// selectionID is 0 except in the feed of a SubscribeSelected.
+	selectionID uint64
 }
 
 // feedShard is one shard of a feed. It is packed because a feed has one for every shard.
@@ -96,7 +98,7 @@ func (f *feed) reconcile() {
 	for index := range f.shards {
 		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
 		var source link.Session
-		if len(f.subscriptions) > 0 {
+		if f.needsShard(index) {
 			source = f.tier.reader.GetSource(span.Shard)
 		}
 		if source == shard.source {

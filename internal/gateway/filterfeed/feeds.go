@@ -58,11 +58,12 @@ type Feeds struct {
 	ingress    *ingress.Ingress
 	shardCount int
 
-	feeds       []*feed
-	feedsByKey  map[feedKey]*feed
-	feedsByID   map[uint32]*feed
-	lastFeedID  uint32
-	cursorCount int
+	feeds           []*feed
+	feedsByKey      map[feedKey]*feed
+	feedsByID       map[uint32]*feed
+	lastFeedID      uint32
+	lastSelectionID uint64
+	cursorCount     int
 	// pageBytes is the size of the pages of retained messages that wait for their sinks.
 	pageBytes int
 	// changedFeeds await reconciliation; hasRouteChanged adds all feeds at the next Poll.

@@ -44,7 +44,7 @@ type shardCursor struct {
 	offset     uint64
 	generation wire.Generation
 	state      cursorState
-	// isHeld stops the cursor while the shard's startup lasts.
+	// isHeld stops the cursor while the shard's startup lasts, or while it is not selected.
 	isHeld bool
 }
 
@@ -84,6 +84,10 @@ type Subscription struct {
 // Subscribe opens a subscription for an encoded principal, whose permission the caller has checked.
 // It does not retain request.
 func (feeds *Feeds) Subscribe(sink Sink, principal string, request *wire.SubscribeFilter) (*Subscription, *RequestError) {
+	return feeds.subscribe(sink, principal, request, 0)
+}
+
+func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.SubscribeFilter, selectionID uint64) (*Subscription, *RequestError) {
 	if err := feeds.validateSubscribe(request); err != nil {
 		return nil, newInvalidError(err)
 	}
@@ -94,7 +98,7 @@ func (feeds *Feeds) Subscribe(sink Sink, principal string, request *wire.Subscri
 	}
 	feeds.cursorCount += count
 	feeds.statistics.SubscriptionCount++
-	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition})
+	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition, selectionID: selectionID})
 	s := &Subscription{feed: f, sink: sink, principal: principal, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
 	f.subscriptions = append(f.subscriptions, s)
 	f.markChanged()

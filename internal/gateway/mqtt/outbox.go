@@ -27,6 +27,8 @@ const (
 	kindLive deliveryKind = iota
 	kindRetained
 	kindGapNotice
+	// kindShared has the group's delivery sequence in cursorBefore.Sequence.
+	kindShared
 )
 
 // origin is what a session must know of a delivery until the client acknowledges it.
@@ -161,7 +163,7 @@ func (c *connection) resumeDeliveries() {
 	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
 	c.subscriptions.blockedFilters = slices.DeleteFunc(c.subscriptions.blockedFilters, func(blocked *subscription) bool {
 		if blocked.holdCount == 0 {
-			blocked.feed.Resume()
+			blocked.resume()
 		}
 		return blocked.holdCount == 0
 	})
@@ -243,6 +245,9 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
 		}
 	}
+	if c.sendsPositions && next.kind == kindShared {
+		properties = next.subscription.member.appendProperties(properties)
+	}
 	if next.subscription.identifier != 0 && !next.position.IsZero() {
 		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
 	}
@@ -323,6 +328,9 @@ func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
 	delete(c.outbox.inFlight, packetID)
 	c.releaseInFlightMap()
 	c.completeDelivery(&sent.origin)
+	if sent.kind == kindShared {
+		sent.subscription.member.acknowledge(&sent.origin)
+	}
 	c.session.changeCount = max(c.session.changeCount, 1)
 	return nil
 }

@@ -247,7 +247,7 @@ func TestTokensBindPermissionsAndClientIDs(t *testing.T) {
 	ann := c.connect(0, "phone", withToken("ann 10"), withSession(60), withPositions)
 	reasons := ann.trySubscribe(nil, packets.SubOptions{Topic: "ann/1"}, packets.SubOptions{Topic: "bob/1"}, packets.SubOptions{Topic: "ann/#"},
 		packets.SubOptions{Topic: "$share/g/ann/1"}, packets.SubOptions{Topic: "ann/#/1"}, packets.SubOptions{Topic: "$hivelane/takeover/1"}).Reasons
-	checkEqual(t, "SUBACK reasons", hex.EncodeToString(reasons), "0087879e8f8f")
+	checkEqual(t, "SUBACK reasons", hex.EncodeToString(reasons), "008787878f8f")
 	bob := c.connect(1, "phone", withToken("bob"), withSession(60))
 	checkEqual(t, "reason of a forbidden publish", bob.tryPublish(packets.Publish{Topic: "ann/1"}).ReasonCode, packets.PubackNotAuthorized)
 
@@ -278,7 +278,7 @@ func TestRawConversations(t *testing.T) {
 	const (
 		connect311 = "100d 00044d515454 04 02 0000 000161"
 		connect5   = "100e 00044d515454 05 02 0000 00 000161"
-		connack5   = "2010 0000 0d 210400 2700110000 2a00 220040"
+		connack5   = "2010 0000 0d 210400 2700110000 2a01 220040"
 	)
 	c := newCluster(t, 1, gateway.Config{})
 	for _, test := range []struct {

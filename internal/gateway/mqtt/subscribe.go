@@ -3,13 +3,11 @@ package mqtt
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
-	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 const (
@@ -117,8 +115,6 @@ func (c *connection) checkEntries(entries []*entry, properties packet.Properties
 		next.reason = packet.Reason(next.Options.GetQoS())
 		switch {
 		case next.Text == gapTopic:
-		case strings.HasPrefix(next.Text, "$share/"):
-			next.refuse(packet.NewError(packet.ReasonSharedNotSupported, "shared subscription %.256q is not supported", next.Text))
 		case len(afterTexts) > 0 && len(afterTexts) != len(entries):
 			next.refuse(packet.NewError(packet.ReasonImplementationError, "there are %d \"after\" properties, expected one for each of the %d filters", len(afterTexts), len(entries)))
 		default:
@@ -126,13 +122,16 @@ func (c *connection) checkEntries(entries []*entry, properties packet.Properties
 				next.refuse(next.parseAfter(afterTexts[index]))
 			}
 			next.refuse(c.checkFilter(next.Text))
+			if isShared(next.Text) && !next.reason.IsFailure() {
+				next.refuse(c.checkShared(next))
+			}
 		}
 	}
 }
 
 func (e *entry) parseAfter(text string) *packet.Error {
-	if filter.HasWildcard(e.Text) {
-		return packet.NewError(packet.ReasonImplementationError, "filter %.256q has a wildcard, so it resumes through a session and not after a position", e.Text)
+	if readsAllShards(e.Text) {
+		return packet.NewError(packet.ReasonImplementationError, "filter %.256q has a wildcard or is shared, so it resumes through a session and not after a position", e.Text)
 	}
 	var err error
 	if e.after, err = wire.ParsePosition(text); err != nil {
@@ -147,7 +146,7 @@ func (e *entry) isSubscription() bool {
 }
 
 func (e *entry) needsRetained() bool {
-	return e.after.IsZero() && e.Options&packet.OptionNoRetained == 0 && (e.isNew || e.Options&packet.OptionRetainedIfNew == 0)
+	return !isShared(e.Text) && e.after.IsZero() && e.Options&packet.OptionNoRetained == 0 && (e.isNew || e.Options&packet.OptionRetainedIfNew == 0)
 }
 
 func (q *requestQueue) startBatch() {
@@ -157,7 +156,7 @@ func (q *requestQueue) startBatch() {
 		for _, next := range q.waiting[0].entries {
 			switch {
 			case next.state == entryDone:
-			case filter.HasWildcard(next.Text):
+			case readsAllShards(next.Text):
 				filterCount++
 			case next.isSubscription():
 				q.lookups = append(q.lookups, next)
@@ -266,33 +265,36 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 		existing.lacksRetained = true
 	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
-	if granted.target = existing; existing.feed == nil {
+	granted.target = existing
+	if !readsAllShards(granted.Text) {
 		granted.start = existing.cursors[0]
 	}
 	return nil
 }
 
 func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packet.Error) {
-	set, hasWildcard := &q.subscriptions, filter.HasWildcard(granted.Text)
+	set, isFilter := &q.subscriptions, readsAllShards(granted.Text)
 	created := &subscription{filter: granted.Text}
-	if hasWildcard {
+	switch {
+	case isShared(granted.Text):
+	case isFilter:
 		created.cursors = make([]wire.Position, q.server.gateway.Cluster.ShardCount)
 		created.hasRetainedScan = granted.needsRetained()
-	} else {
+	default:
 		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(granted.after, granted.head)), q.drawIDBase()
 	}
 	refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions()))
 	if refusal == nil {
-		refusal = translateRefusal(q.CheckUsage(estimateUsage(created, hasWildcard)))
+		refusal = translateRefusal(q.CheckUsage(estimateUsage(created, q.server.gateway.Cluster.ShardCount)))
 	}
 	switch {
 	case refusal != nil:
 		return nil, refusal
-	case hasWildcard && set.filterCount >= maxFilterCount:
+	case isFilter && set.filterCount >= maxFilterCount:
 		return nil, packet.NewError(packet.ReasonQuotaExceeded, "the connection is at its limit of %d filters with wildcards", maxFilterCount)
 	case q.isPersistent() && set.savedBytes+countSavedBytes(created.filter, len(created.cursors)) > maxSavedSubscriptionBytes:
 		return nil, packet.NewError(packet.ReasonQuotaExceeded, "the session's subscriptions are at their limit of %d bytes", maxSavedSubscriptionBytes)
-	case hasWildcard:
+	case isFilter:
 		if refusal = q.openFilter(created, wire.StartNext); refusal != nil {
 			return nil, refusal
 		}
@@ -365,7 +367,7 @@ func (q *requestQueue) activateEntry(granted *entry) {
 		q.countCursorChange()
 	}
 	q.pinSubscription(target)
-	if granted.isNew && target.feed == nil {
+	if granted.isNew && !readsAllShards(target.filter) {
 		q.startSubscription(target)
 	}
 }

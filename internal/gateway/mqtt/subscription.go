@@ -45,6 +45,8 @@ type subscription struct {
 	gapCount int32
 	// feed is set for a filter.
 	feed *filterfeed.Subscription
+	// member is set for a shared subscription, which has no cursors.
+	member *sharedMember
 	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
 	cursorsBeforeGap []wire.Position
 	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
@@ -64,10 +66,12 @@ type subscriptionSet struct {
 	// blockedFilters have refused a frame.
 	blockedFilters []*subscription
 	// deferred is nil unless a SUBSCRIBE waits for an unavailable shard.
-	deferred    *deferredRequests
-	savedBytes  int32
-	filterCount int16
-	usesNoLocal bool
+	deferred   *deferredRequests
+	savedBytes int32
+	// memberBytes is what the shared subscriptions buffer. filterCount includes their memberCount.
+	memberBytes              int32
+	filterCount, memberCount int16
+	usesNoLocal              bool
 	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
 	usedIDRanges uint8
 }
@@ -112,8 +116,11 @@ func (c *connection) addSubscription(added *subscription) {
 	set.savedBytes += countSavedBytes(added.filter, len(added.cursors))
 	set.usedIDRanges |= getIDRangeBit(added.idBase)
 	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
-	if filter.HasWildcard(added.filter) {
+	if readsAllShards(added.filter) {
 		set.filterCount++
+	}
+	if isShared(added.filter) {
+		set.memberCount++
 	}
 }
 
@@ -123,11 +130,16 @@ func (c *connection) removeSubscription(removed *subscription) {
 	set.byID[removed.id], set.freeIDs = nil, append(set.freeIDs, removed.id)
 	set.savedBytes -= countSavedBytes(removed.filter, len(removed.cursors))
 	set.usedIDRanges &^= getIDRangeBit(removed.idBase)
-	if removed.feed != nil {
+	set.blockedFilters = slices.DeleteFunc(set.blockedFilters, func(blocked *subscription) bool { return blocked == removed })
+	switch {
+	case removed.member != nil:
+		removed.member.leave()
+		set.filterCount--
+		set.memberCount--
+	case removed.feed != nil:
 		removed.feed.Close()
 		set.filterCount--
-		set.blockedFilters = slices.DeleteFunc(set.blockedFilters, func(blocked *subscription) bool { return blocked == removed })
-	} else {
+	default:
 		c.server.gateway.Egress.Unsubscribe(&c.subscriber, removed.id)
 	}
 	c.cancelRetainedScan(removed)
@@ -153,9 +165,13 @@ func (c *connection) checkPermissions(subscriptions []*subscription) *packet.Err
 // checkFilter validates a topic or a filter and checks its permission.
 func (c *connection) checkFilter(text string) *packet.Error {
 	var refusal *packet.Error
-	if filter.HasWildcard(text) {
+	switch {
+	case isShared(text):
+		name, pattern := splitShared(text)
+		refusal = translateRefusal(c.CheckGroup(pattern, name, 0, 0))
+	case filter.HasWildcard(text):
 		refusal = translateRefusal(c.CheckFilter([]byte(text), 0, 0))
-	} else {
+	default:
 		refusal = translateRefusal(c.CheckSubscribe([]byte(text), 0))
 	}
 	if refusal != nil && refusal.Reason == translateStatus(wire.StatusInvalid) {
@@ -166,7 +182,7 @@ func (c *connection) checkFilter(text string) *packet.Error {
 
 // startSubscription starts the messages after the cursors.
 func (c *connection) startSubscription(started *subscription) {
-	if filter.HasWildcard(started.filter) {
+	if readsAllShards(started.filter) {
 		if refusal := c.openFilter(started, wire.StartEarliest); refusal != nil {
 			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "resume filter %q: %s", started.filter, refusal.Detail))
 		}
@@ -180,6 +196,9 @@ func (c *connection) startSubscription(started *subscription) {
 
 // openFilter applies start to the shards without a cursor.
 func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.Error {
+	if isShared(opened.filter) {
+		return c.joinGroup(opened)
+	}
 	if opened.hasRetainedScan {
 		start = wire.StartRetained
 	}
@@ -203,6 +222,10 @@ func (c *connection) stopSubscriptions() {
 	for _, stopped := range c.subscriptions.byID {
 		if stopped != nil && stopped.feed != nil {
 			stopped.feed.Close()
+		}
+		if stopped != nil && stopped.member != nil {
+			// A DISCONNECT counts as a failure too, since a client library may send one after its callback has crashed.
+			stopped.member.Close(true, nil)
 		}
 	}
 }

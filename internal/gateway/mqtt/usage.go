@@ -15,9 +15,9 @@ const (
 
 // MeasureUsage implements gateway.Protocol. A closed connection keeps only its unresolved publishes.
 func (c *connection) MeasureUsage() gateway.Usage {
-	set, o := &c.subscriptions, &c.outbox
+	set, o, shardCount := &c.subscriptions, &c.outbox, c.server.gateway.Cluster.ShardCount
 	usage := gateway.Usage{
-		SubscriptionCount: set.countSubscriptions(), CursorCount: int(set.filterCount) * c.server.gateway.Cluster.ShardCount,
+		SubscriptionCount: set.countSubscriptions(), CursorCount: int(set.filterCount-set.memberCount)*shardCount + int(set.memberCount)*gateway.CountMemberCursors(shardCount),
 		// The names and cursors are kept once here, and once at egress or in a save.
 		SubscriptionBytes: 2*int(set.savedBytes) + c.aliases.nameBytes,
 		MessageBytes:      c.inbox.own.countBufferedBytes() + c.inbox.named.countBufferedBytes(),
@@ -26,7 +26,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 		return usage
 	}
 	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() + len(o.inFlight)*trackedDeliveryBytes
-	usage.MessageBytes += set.deferred.countEntries() * pendingEntryBytes
+	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes)
 	if q := c.requests; q != nil {
 		usage.MessageBytes += (q.waitingEntryCount + len(q.lookups) + len(q.applied)) * pendingEntryBytes
 	}
@@ -51,10 +51,12 @@ func (c *connection) GetProducerID() uint64 { return c.session.producer }
 func (c *connection) GetProtocolName() string { return "mqtt" }
 
 // estimateUsage returns what a new subscription adds to MeasureUsage.
-func estimateUsage(created *subscription, hasWildcard bool) gateway.Usage {
+func estimateUsage(created *subscription, shardCount int) gateway.Usage {
 	usage := gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: 2 * int(countSavedBytes(created.filter, len(created.cursors)))}
-	if hasWildcard {
-		usage.CursorCount = len(created.cursors)
+	if isShared(created.filter) {
+		usage.CursorCount = gateway.CountMemberCursors(shardCount)
+	} else if readsAllShards(created.filter) {
+		usage.CursorCount = shardCount
 	}
 	return usage
 }

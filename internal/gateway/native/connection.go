@@ -111,7 +111,14 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 	case wire.TypeUnsubscribe:
 		return c.handleUnsubscribe(body)
 	case wire.TypeSubscribeFilter:
+		if wire.IsJoinGroup(body) {
+			return c.handleJoinGroup(body)
+		}
 		return c.handleSubscribeFilter(body)
+	case wire.TypeGroupAcknowledgment:
+		return c.handleGroupAcknowledgment(body)
+	case wire.TypeLeaveGroup:
+		return c.handleLeaveGroup(body)
 	case wire.TypeSaveCheckpoint:
 		return c.handleSaveCheckpoint(body)
 	case wire.TypeRefreshToken:

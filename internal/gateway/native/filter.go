@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/node/auth"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -27,6 +28,8 @@ type filterSet struct {
 	saveCount int
 	// cursorCount is the sum over byID.
 	cursorCount int
+	// memberBytes is what the members of consumer groups buffer.
+	memberBytes int
 }
 
 func (c *connection) getFilters() *filterSet {
@@ -97,7 +100,11 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 
 func (f *filterSet) unsubscribe(id uint32) {
 	if f != nil && f.byID[id] != nil {
-		f.byID[id].subscription.Close()
+		if sink := f.byID[id]; sink.group != nil {
+			sink.group.close()
+		} else {
+			sink.subscription.Close()
+		}
 		f.byID[id].addUsage(-1)
 		delete(f.byID, id)
 	}
@@ -116,24 +123,34 @@ func (f *filterSet) unsubscribeAll() {
 	}
 }
 
-func (f *filterSet) revoke(isPermitted func(pattern []byte) bool) {
+func (f *filterSet) revoke(identity *auth.Identity) {
 	for _, id := range f.listIDs() {
-		if sink := f.byID[id]; !isPermitted([]byte(sink.pattern)) {
-			sink.HandleFilterFailure(&filterfeed.RequestError{Status: wire.StatusForbidden, Detail: "the new token does not permit the filter"})
+		if sink := f.byID[id]; !identity.CanFilter([]byte(sink.pattern)) || sink.group != nil && !identity.CanJoinGroup([]byte(sink.group.name)) {
+			sink.HandleFilterFailure(&filterfeed.RequestError{Status: wire.StatusForbidden, Detail: "the new token does not permit the filter or its group"})
 		}
 	}
 }
 
 func (f *filterSet) resume() {
-	for f != nil && f.blocked.Len() > 0 {
-		f.blocked.Pop().subscription.Resume()
+	if f == nil {
+		return
+	}
+	// A member sends at once, and may block again.
+	for range f.blocked.Len() {
+		if sink := f.blocked.Pop(); sink.group != nil {
+			sink.group.resume()
+		} else {
+			sink.subscription.Resume()
+		}
 	}
 }
 
 // filterSink writes the frames of one filter subscription.
 type filterSink struct {
-	connection   *connection
+	connection *connection
+	// Exactly one of subscription and group is set.
 	subscription *filterfeed.Subscription
+	group        *memberSink
 	id           uint32
 	pattern      string
 	cursorCount  int

@@ -46,7 +46,7 @@ func (c *connection) handleUnsubscribe(body []byte) error {
 }
 
 func (c *connection) endForbiddenSubscriptions() {
-	c.filters.revoke(c.GetIdentity().CanFilter)
+	c.filters.revoke(c.GetIdentity())
 	if c.gateway.Egress != nil {
 		c.gateway.Egress.RevokeSubscriptions(&c.subscriber, c.GetIdentity().CanSubscribe)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	ClientsPath = "/v1/clients"
 	// DisconnectPath answers a POST of DisconnectRequest with a ClientList that counts the closed connections.
 	DisconnectPath = "/v1/disconnect"
+	// GroupsPath answers a POST of GroupsRequest with a ClientList that has the members of all consumer groups.
+	GroupsPath = "/v1/groups"
 	// MaxListedClientCount limits ClientsRequest.Limit.
 	MaxListedClientCount = 10_000
 
@@ -47,11 +50,18 @@ type DisconnectRequest struct {
 // Validate checks Subject.
 func (r DisconnectRequest) Validate() error { return wire.ValidateSubject(r.Subject) }
 
+// GroupsRequest has no parameters.
+type GroupsRequest struct{}
+
+// Validate accepts every request.
+func (GroupsRequest) Validate() error { return nil }
+
 // ClientList is the answer of one gateway, or of all.
 type ClientList struct {
 	// ConnectionCount counts the selected connections, listed or not.
 	ConnectionCount int                  `json:"connection_count"`
 	Clients         []gateway.ClientInfo `json:"clients,omitempty"`
+	Members         []group.MemberInfo   `json:"members,omitempty"`
 	// UnansweredGateways are unreachable or run the previous release.
 	UnansweredGateways []string `json:"unanswered_gateways,omitempty"`
 }
@@ -59,15 +69,17 @@ type ClientList struct {
 // Clients lists and closes client connections. Any node answers for the cluster by asking each gateway.
 type Clients struct {
 	Topology Topology
-	// List and Disconnect act on this node's connections.
-	List       func(ctx context.Context, request ClientsRequest) (*ClientList, error)
-	Disconnect func(ctx context.Context, request DisconnectRequest) (*ClientList, error)
+	// List, Disconnect and ListMembers act on this node's connections.
+	List        func(ctx context.Context, request ClientsRequest) (*ClientList, error)
+	Disconnect  func(ctx context.Context, request DisconnectRequest) (*ClientList, error)
+	ListMembers func(ctx context.Context, request GroupsRequest) (*ClientList, error)
 }
 
 // AddPeerRoutes serves the other nodes.
 func (c *Clients) AddPeerRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+ClientsPath, newRequestHandler(c.List))
 	mux.Handle("POST "+DisconnectPath, newRequestHandler(c.Disconnect))
+	mux.Handle("POST "+GroupsPath, newRequestHandler(c.ListMembers))
 }
 
 func (c *Clients) addAdminRoutes(mux *http.ServeMux) {
@@ -76,6 +88,9 @@ func (c *Clients) addAdminRoutes(mux *http.ServeMux) {
 	}))
 	mux.Handle("POST "+DisconnectPath, newRequestHandler(func(ctx context.Context, request DisconnectRequest) (*ClientList, error) {
 		return c.callGateways(ctx, DisconnectPath, request, 0)
+	}))
+	mux.Handle("POST "+GroupsPath, newRequestHandler(func(ctx context.Context, request GroupsRequest) (*ClientList, error) {
+		return c.callGateways(ctx, GroupsPath, request, 0)
 	}))
 }
 
@@ -112,6 +127,7 @@ func (c *Clients) callGateways(ctx context.Context, path string, request any, ma
 				return
 			}
 			merged.ConnectionCount += answer.ConnectionCount
+			merged.Members = append(merged.Members, answer.Members...)
 			merged.Clients = append(merged.Clients, answer.Clients...)
 			slices.SortStableFunc(merged.Clients, gateway.CompareClients)
 			merged.Clients = merged.Clients[:min(len(merged.Clients), maxCount)]

@@ -33,6 +33,8 @@ type Permissions struct {
 	// Filter lists the filters that the client may subscribe to, along with all narrower ones.
 	// Subscribe does not imply it, because a filter costs work on every shard.
 	Filter []string `json:"filter,omitempty"`
+	// Group lists the names of the consumer groups that the client may join, with a filter that Filter permits.
+	Group  []string `json:"group,omitempty"`
 	Limits Limits   `json:"limits,omitzero"`
 }
 
@@ -46,7 +48,7 @@ type Identity struct {
 	ExpiresAt time.Time
 	Limits    Limits
 
-	publish, subscribe, filter patternSet
+	publish, subscribe, filter, group patternSet
 	// isKeyRemoved is nil unless the identity is from a token.
 	isKeyRemoved *atomic.Bool
 }
@@ -67,6 +69,9 @@ func NewIdentity(subject string, expiresAt time.Time, permissions Permissions) (
 	if identity.filter, err = compilePatterns(permissions.Filter, subject); err != nil {
 		return nil, fmt.Errorf("filter permission: %w", err)
 	}
+	if identity.group, err = compilePatterns(permissions.Group, subject); err != nil {
+		return nil, fmt.Errorf("group permission: %w", err)
+	}
 	return identity, nil
 }
 
@@ -83,6 +88,9 @@ func (i *Identity) CanSubscribe(topic []byte) bool { return i == nil || i.subscr
 
 // CanFilter reports whether one filter permission covers every topic that requested can match.
 func (i *Identity) CanFilter(requested []byte) bool { return i == nil || i.filter.covers(requested) }
+
+// CanJoinGroup reports whether the client may be a member of the consumer groups with name.
+func (i *Identity) CanJoinGroup(name []byte) bool { return i == nil || i.group.covers(name) }
 
 // patternSet holds validated patterns, with the subject substituted.
 type patternSet [][]byte

@@ -13,6 +13,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/gateway/native"
@@ -55,6 +56,7 @@ type Engine struct {
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
 	Filters *filterfeed.Feeds
+	Groups  *group.Groups
 	Gateway *gateway.Gateway
 	// MQTT needs both the ingress and the egress role.
 	MQTT *mqtt.Server
@@ -99,11 +101,14 @@ func New(config Config) *Engine {
 			CanRelay: e.Broker == nil,
 		})
 		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Ingress: proposer})
-		e.tiers = append(e.tiers, e.Egress, e.Filters)
+		e.Groups = group.New(group.Config{
+			Self: config.Self.ID, Clock: clock, Random: config.Random, Logger: logger, Routes: e.Routes, Ingress: proposer, Egress: e.Egress, Filters: e.Filters,
+		})
+		e.tiers = append(e.tiers, e.Egress, e.Filters, e.Groups)
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
-		Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links), Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters,
+		Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links), Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters, Groups: e.Groups,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))

@@ -81,6 +81,10 @@ const (
 	EventCheckpointSaved
 	// EventRetainedEnd is the end marker of wire.StartRetained.
 	EventRetainedEnd
+	// EventGroupMessage has the body of a valid wire.GroupMessage in Content.
+	EventGroupMessage
+	// EventGroupReset gives a member's unacknowledged messages to the group. It joins again after SetPaused(false).
+	EventGroupReset
 )
 
 // Event is an output of the Core. Its byte slices alias the data passed to HandleData.

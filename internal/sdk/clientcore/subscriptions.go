@@ -21,6 +21,8 @@ type Subscription struct {
 	cursor  subscription.Cursor
 	// filter replaces cursor if topic is a filter.
 	filter *filterState
+	// group replaces it in a member of a consumer group.
+	group *groupState
 	// id changes whenever the subscription is closed on a live connection, so that frames still in
 	// transit are dropped. It is 0 once the subscription has ended.
 	id           uint32
@@ -92,6 +94,7 @@ func (c *Core) resetSubscriptions() {
 	for _, s := range c.subscriptions.list() {
 		s.isSent = false
 		c.markAnswered(s)
+		c.resetMember(s)
 	}
 	c.failCheckpointSaves()
 }
@@ -111,6 +114,10 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 		}
 		s.isSent, s.isUnanswered = true, true
 		c.unansweredSubscribeCount++
+		if s.group != nil {
+			buffer = s.group.appendJoin(buffer, s.id)
+			continue
+		}
 		if s.filter != nil {
 			buffer = s.filter.appendSubscribe(buffer, s, c.egress)
 			continue
@@ -162,6 +169,9 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 	}
 	if s.filter != nil {
 		return c.handleFilterFrame(now, s, frameType, body)
+	}
+	if s.group != nil {
+		return c.handleGroupFrame(s, frameType, body)
 	}
 	event := Event{Context: s.context}
 	var verdict subscription.Verdict
@@ -216,6 +226,10 @@ func (c *Core) handleSubscribeFailure(now time.Duration, s *Subscription, body [
 		return err
 	}
 	s.isSent = false
+	c.resetMember(s)
+	if s.id == 0 {
+		return nil
+	}
 	// An outage or a reconnect storm must not end a subscription that the application relies on.
 	isOutage := frame.Status == wire.StatusUnavailable || frame.Status == wire.StatusMemoryLimit || frame.Status == wire.StatusRateLimit ||
 		frame.Status == wire.StatusSubjectQuota

@@ -30,7 +30,7 @@ var layers = []struct {
 	{"SDK", false, []string{"client", "sdk/hostaddress"}},
 	{"credentials and files", false, []string{"base/textfile", "node/auth"}},
 	{"peer session", true, []string{"peer"}},
-	{"tier", true, []string{"broker", "gateway/egress", "gateway/filterfeed", "gateway/ingress", "gateway/reader"}},
+	{"tier", true, []string{"broker", "gateway/egress", "gateway/filterfeed", "gateway/group", "gateway/ingress", "gateway/reader"}},
 	{"client protocol", true, []string{"gateway"}},
 	{"engine", true, []string{"node/engine"}},
 	{"I/O", false, []string{"catalog", "driver", "node/admin", "node/host", "peer/ring"}},

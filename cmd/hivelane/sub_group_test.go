@@ -1,0 +1,179 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+)
+
+// groupFixture is a cluster with two gateways, and a connection to it.
+type groupFixture struct {
+	cluster *devcluster.Cluster
+	servers []string
+	conn    *client.Conn
+}
+
+func (f *groupFixture) connect(ctx context.Context, t *testing.T) *client.Conn {
+	t.Helper()
+	conn, err := client.Connect(ctx, f.servers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func (f *groupFixture) publish(ctx context.Context, t *testing.T, topic string, payloads ...string) {
+	t.Helper()
+	for _, payload := range payloads {
+		if _, err := f.conn.Publish(ctx, topic, []byte(payload)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func (f *groupFixture) join(ctx context.Context, t *testing.T, pattern string, options ...client.GroupOption) *client.GroupMember {
+	t.Helper()
+	member, err := f.connect(ctx, t).JoinGroup(ctx, pattern, "workers", options...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return member
+}
+
+func (f *groupFixture) runSub(ctx context.Context, t *testing.T, expectedExitCode int, arguments ...string) string {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(append([]string{"sub", "--server", strings.Join(f.servers, ",")}, arguments...))
+	root.SetOut(&stdout)
+	root.SetErr(&stderr)
+	if exitCode := executeCommand(ctx, root); exitCode != expectedExitCode {
+		t.Fatalf("%q: exit code %d with stderr %q, expected %d", arguments, exitCode, &stderr, expectedExitCode)
+	}
+	return stdout.String()
+}
+
+func TestConsumerGroups(t *testing.T) {
+	f := &groupFixture{cluster: devclustertest.Start(t, devcluster.Options{Brokers: 1, Gateways: 2, Replicas: 1})}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
+	f.conn = f.connect(ctx, t)
+	t.Run("a rolling deploy repeats nothing", func(t *testing.T) { testRollingDeploy(ctx, t, f) })
+	t.Run("a hung handler loses its share", func(t *testing.T) { testHungHandler(ctx, t, f) })
+	t.Run("a failing command gives a dead letter", func(t *testing.T) { testFailingCommand(ctx, t, f) })
+}
+
+func testRollingDeploy(ctx context.Context, t *testing.T, f *groupFixture) {
+	const topicCount, roundCount = 50, 8
+	var mutex sync.Mutex
+	lastNumbers, handled := make(map[string]int), make(chan struct{}, topicCount*roundCount)
+	handleMessage := func(message client.GroupMessage, gap *client.GapError) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if number, _ := strconv.Atoi(string(message.Payload)); gap != nil || number != lastNumbers[message.Topic]+1 {
+			t.Errorf("topic %q has message %d after %d, with gap %v", message.Topic, number, lastNumbers[message.Topic], gap)
+		}
+		lastNumbers[message.Topic]++
+		handled <- struct{}{}
+		return nil
+	}
+	var workers errgroup.Group
+	var stops []context.CancelFunc
+	for round := 1; round <= roundCount; round++ {
+		member := f.join(ctx, t, "deploy/+")
+		workerContext, stop := context.WithCancel(ctx)
+		stops = append(stops, stop)
+		workers.Go(func() error { return member.Consume(workerContext, handleMessage) })
+		for topic := range topicCount {
+			if topic == topicCount/2 && round > 3 {
+				stops[round-4]()
+			}
+			f.publish(ctx, t, fmt.Sprint("deploy/", topic), fmt.Sprint(round))
+		}
+	}
+	for index := range cap(handled) {
+		select {
+		case <-handled:
+		case <-ctx.Done():
+			t.Fatalf("%d messages were handled, expected %d", index, cap(handled))
+		}
+	}
+	_, listing, _ := executeInProcess(t, "groups", "workers", "--json", "--admin", f.cluster.Nodes[0].AdminAddress)
+	if count := strings.Count(listing, `"filter":"deploy/+"`); count < 3 {
+		t.Errorf("groups lists %d members, expected at least 3:\n%s", count, listing)
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	if err := workers.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
+func testHungHandler(ctx context.Context, t *testing.T, f *groupFixture) {
+	f.publish(ctx, t, "hung/1", "job")
+	hungMember, deliveries := f.join(ctx, t, "hung/+", client.WithGroupTimeout(200*time.Millisecond)), make(chan client.GroupMessage, 1)
+	hungContext, stop := context.WithCancel(ctx)
+	var workers errgroup.Group
+	workers.Go(func() error {
+		return hungMember.Consume(hungContext, func(message client.GroupMessage, _ *client.GapError) error {
+			deliveries <- message
+			<-hungContext.Done()
+			return nil
+		})
+	})
+	first, errHandled := <-deliveries, errors.New("handled")
+	err := f.join(ctx, t, "hung/+").Consume(ctx, func(message client.GroupMessage, _ *client.GapError) error {
+		if message.Attempt != 2 || !first.FencingToken.Before(message.FencingToken) {
+			t.Errorf("attempt %d has the token %s, expected attempt 2 with one above %s", message.Attempt, message.FencingToken, first.FencingToken)
+		}
+		return errHandled
+	})
+	stop()
+	if hungErr := workers.Wait(); !errors.Is(err, errHandled) || hungErr != nil {
+		t.Errorf("Consume returned %v and %v, expected the handler's error and nil", err, hungErr)
+	}
+}
+
+func testFailingCommand(ctx context.Context, t *testing.T, f *groupFixture) {
+	f.publish(ctx, t, "exec/1", "1", "poison", "3")
+	const handler = `lines=$(cat); if echo "$lines" | grep -q poison; then exit 3; fi; echo "$lines"`
+	arguments := []string{"exec/+", "--group", "exec", "--max-attempts", "3", "--exec", handler}
+	var output string
+	for range 3 {
+		output += f.runSub(ctx, t, exitFailure, arguments...)
+	}
+	output += f.runSub(ctx, t, exitSuccess, append(arguments, "--count", "1")...)
+	if deadLetter := f.runSub(ctx, t, exitSuccess, "dead-letter/exec", "--earliest", "--count", "1"); output != "1\n3\n" || deadLetter != "poison\n" {
+		t.Errorf("the command handled %q and the dead letter is %q, expected 1, 3 and poison", output, deadLetter)
+	}
+	f.publish(ctx, t, "exec/1", "4")
+	if line := f.runSub(ctx, t, exitSuccess, "exec/+", "--group", "exec", "--count", "1", "--json"); !strings.Contains(line, `"payload":"4","attempt":1,"shard":`) {
+		t.Errorf("the output is %q, expected message 4 with the group's fields", line)
+	}
+}
+
+func TestGroupFlagsAreValidated(t *testing.T) {
+	for _, arguments := range [][]string{
+		{"a/+", "--group", ""}, {"a/+", "--group", "a/b"}, {"a/+", "b/+", "--group", "g"}, {"a/+", "--max-attempts", "3"},
+		{"a/+", "--group", "g", "--max-attempts", "1"}, {"a/+", "--group", "g", "--group-timeout", "1ms"}, {"a/+", "--group", "g", "--partition", "0/2"},
+	} {
+		if exitCode, _, stderr := executeInProcess(t, append([]string{"sub", "--server", "no-port"}, arguments...)...); exitCode != exitUsage || !strings.Contains(stderr, "group") {
+			t.Errorf("%q: exit code %d with %q, expected a usage error about the group", arguments, exitCode, stderr)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package filterfeed
+
+import "github.com/hivelane/hivelane/internal/wire"
+
+// SubscribeSelected opens a subscription that reads only the shards given to OpenShard. It has a feed of
+// its own, so the brokers send no other shard's messages for it.
+func (feeds *Feeds) SubscribeSelected(sink Sink, principal, pattern string) (*Subscription, *RequestError) {
+	feeds.lastSelectionID++
+	request := wire.SubscribeFilter{Start: wire.StartEarliest, Partition: wire.AllShards, Filter: []byte(pattern)}
+	s, err := feeds.subscribe(sink, principal, &request, feeds.lastSelectionID)
+	for index := 0; err == nil && index < len(s.cursors); index++ {
+		s.cursors[index].isHeld = true
+	}
+	return s, err
+}
+
+// OpenShard starts a shard's messages after cursor. No Sink method may call it.
+func (s *Subscription) OpenShard(shard wire.ShardID, cursor wire.ShardCursor) {
+	if s.isClosed {
+		return
+	}
+	s.cursors[shard].isHeld = false
+	s.cursors[shard].set(cursor)
+	s.feed.markChanged()
+	s.catchUp(int(shard))
+}
+
+// CloseShard stops a shard's messages. The progress of a scan that was under way may still follow.
+func (s *Subscription) CloseShard(shard wire.ShardID) {
+	if !s.isClosed {
+		s.cursors[shard].isHeld = true
+		s.feed.markChanged()
+	}
+}
+
+// GetHead returns the furthest cursor that a broker has reported for an open shard.
+func (s *Subscription) GetHead(shard wire.ShardID) wire.ShardCursor {
+	if s.isClosed {
+		return wire.ShardCursor{}
+	}
+	return s.feed.shards[shard].getHead()
+}
+
+// needsShard reports whether a subscription of the feed reads the shard at index.
+func (f *feed) needsShard(index int) bool {
+	return len(f.subscriptions) > 0 && (f.selectionID == 0 || !f.subscriptions[0].cursors[index].isHeld)
+}

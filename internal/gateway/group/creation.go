@@ -1,0 +1,63 @@
+package group
+
+import "github.com/hivelane/hivelane/internal/wire"
+
+// creation gives a new group a lease record on every shard, which fixes where it starts. Several members may
+// do so at once: the first write to a shard wins.
+type creation struct {
+	member *Member
+	// starts has the answer to each shard's read.
+	starts       []result
+	pendingCount int
+}
+
+func (m *Member) createLeaseRecords() {
+	if m.isInitializing {
+		return
+	}
+	m.isInitializing = true
+	c := &creation{member: m, starts: make([]result, m.tier.shardCount), pendingCount: m.tier.shardCount}
+	read := buildRead(wire.RecordGetOrStart, m.group.leaseKey)
+	if m.group.record.startsAtEnd {
+		read = buildRead(wire.RecordFindPastEnd, m.group.leaseKey)
+	}
+	for shard := range c.starts {
+		m.tier.propose(wire.ShardID(shard), read, &m.isRemoved, func(answer result) {
+			c.starts[shard] = answer
+			c.countAnswer(answer, c.writeRecords)
+		})
+	}
+}
+
+func (c *creation) countAnswer(answer result, handleLast func()) {
+	if answer.isRefused() {
+		c.member.failForRefusal(answer)
+		return
+	}
+	c.pendingCount--
+	if c.pendingCount == 0 {
+		handleLast()
+	}
+}
+
+// writeRecords stores one gap notice for all the shards that have lost their first messages, since the cluster
+// cannot tell a new group from one whose records have expired or been lost.
+func (c *creation) writeRecords() {
+	m, hasNotice := c.member, false
+	finish := func() {
+		m.group.hasLeaseRecords = true
+		m.group.requestWrite()
+	}
+	c.pendingCount = 1
+	for shard, start := range c.starts {
+		if len(start.value) > 0 {
+			continue
+		}
+		record := leaseRecord{cursor: wire.ConvertToShardCursor(start.position), isGapPending: start.status == wire.StatusUnknown && !hasNotice}
+		hasNotice = hasNotice || record.isGapPending
+		c.pendingCount++
+		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.Position{}, record.encode())
+		m.tier.propose(wire.ShardID(shard), write, &m.isRemoved, func(answer result) { c.countAnswer(answer, finish) })
+	}
+	c.countAnswer(result{}, finish)
+}

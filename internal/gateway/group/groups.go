@@ -1,0 +1,140 @@
+// Package group runs consumer groups for every client protocol. A group is a filter and a name; its members
+// share the filter's shards, so each topic is handled by one member at a time, in order.
+//
+// All replicated state is in keyed records, which are changed by compare-and-swap:
+//
+//   - One membership record lists the members (membership.go). Each gateway derives the same assignment of
+//     shards from it, and writes a heartbeat for its own members.
+//   - One lease record on each shard names its holder and has the committed cursor (lease.go). A lease ends
+//     when its holder releases it or is no longer in the membership record.
+//
+// A cursor moves only past acknowledged messages (delivery.go). A member that fails logs which messages it
+// had. Those are then delivered alone, so that only the one at fault reaches the dead-letter topic.
+//
+// The package is sans-I/O and runs on the driver's goroutine.
+package group
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/peer/route"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// tasksPerPoll keeps the handover of many shards from delaying deliveries.
+	tasksPerPoll  = 64
+	minRetryDelay = 2 * time.Millisecond
+	maxRetryDelay = 100 * time.Millisecond
+)
+
+// Config holds the dependencies of a Groups.
+type Config struct {
+	Self    wire.NodeID
+	Clock   *stream.Clock
+	Random  *rand.Rand
+	Logger  *slog.Logger
+	Routes  *route.Table
+	Ingress *ingress.Ingress
+	Egress  *egress.Egress
+	Filters *filterfeed.Feeds
+}
+
+// Groups is a node's tier of consumer groups.
+type Groups struct {
+	config     Config
+	shardCount int
+	// memberships has the groups with a member on this node, by record key.
+	memberships map[string]*membership
+	timers      timer.Queue[func()]
+	// message is scratch space; a value on the stack would escape through the Sink interface.
+	message wire.GroupMessage
+}
+
+// New returns a Groups.
+func New(config Config) *Groups {
+	return &Groups{config: config, shardCount: config.Routes.GetCluster().ShardCount, memberships: make(map[string]*membership)}
+}
+
+// Poll runs the due tasks and returns the next deadline. They call the tiers that were polled before this
+// one, so it asks for another Poll after running any.
+func (t *Groups) Poll() time.Duration {
+	deadline := t.timers.GetDeadline()
+	for range tasksPerPoll {
+		task, isDue := t.timers.TakeExpired(t.getTime())
+		if !isDue {
+			break
+		}
+		task()
+	}
+	return deadline
+}
+
+func (t *Groups) getTime() time.Duration { return t.config.Clock.Now }
+
+// schedule runs task after delay, and never inside the call of another tier.
+func (t *Groups) schedule(delay time.Duration, task func()) { t.timers.Add(t.getTime()+delay, task) }
+
+func (t *Groups) computeBackoff(limit time.Duration, failureCount int) time.Duration {
+	return timer.ComputeBackoff(minRetryDelay, limit, failureCount, t.config.Random.Uint64())
+}
+
+// drawID returns a random value that is not zero.
+func (t *Groups) drawID() uint64 { return t.config.Random.Uint64() | 1 }
+
+// result is the final answer to a proposal.
+type result struct {
+	status   wire.Status
+	position wire.Position
+	value    []byte
+}
+
+// isRefused reports whether a limit prevented the command.
+func (r result) isRefused() bool { return r.status.IsRefusal() && r.status != wire.StatusConflict }
+
+// proposal repeats an idempotent command through any outage.
+type proposal struct {
+	tier         *Groups
+	shard        wire.ShardID
+	command      []byte
+	failureCount int
+	// isAbandoned ends the repetitions, and suppresses done, once it is true.
+	isAbandoned *bool
+	done        func(answer result)
+}
+
+func (t *Groups) propose(shard wire.ShardID, command []byte, isAbandoned *bool, done func(answer result)) {
+	(&proposal{tier: t, shard: shard, command: command, isAbandoned: isAbandoned, done: done}).send()
+}
+
+func (p *proposal) send() {
+	if !*p.isAbandoned && !p.tier.config.Ingress.Propose(p, ingress.Tag{}, p.shard, p.command) {
+		p.HandleResult(ingress.Tag{}, wire.StatusBusy, wire.Position{}, nil)
+	}
+}
+
+// HandleResult implements ingress.Sink.
+func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
+	if status == wire.StatusRetry || status == wire.StatusUnavailable || status.IsTransient() {
+		p.tier.schedule(p.tier.computeBackoff(maxRetryDelay, p.failureCount), p.send)
+		p.failureCount++
+		return
+	}
+	answer := result{status, position, bytes.Clone(value)}
+	p.tier.schedule(0, func() {
+		if !*p.isAbandoned {
+			p.done(answer)
+		}
+	})
+}
+
+// ResumeProposals implements ingress.Sink. The proposal waits for its own timer.
+func (p *proposal) ResumeProposals() {}

@@ -1,0 +1,150 @@
+package group
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// recordLifetime far exceeds the retention window, so that a group that returns late is told of its gap.
+	recordLifetime = 7 * 24 * time.Hour
+	// maxOwnedRecordCount limits the groups that one principal creates. Each has a record on every shard.
+	maxOwnedRecordCount = 1024
+)
+
+// computeGroupID omits the token's subject, so that a worker with another subject continues the group.
+func computeGroupID(filter, name string) string {
+	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(nil, filter), name))
+	return hex.EncodeToString(digest[:16])
+}
+
+// buildSwap returns the command that replaces the record at key if its version is expected.
+func (t *Groups) buildSwap(key []byte, principal string, expected wire.Position, value []byte) []byte {
+	command := wire.RecordCommand{
+		Operation: wire.RecordSwap, Request: t.drawID(), Expected: expected, TimeToLiveMillis: uint64(recordLifetime.Milliseconds()),
+		Key: key, Owner: []byte("group/" + principal), MaxOwnedCount: maxOwnedRecordCount, Value: value,
+	}
+	return command.Append(nil)
+}
+
+func buildRead(operation wire.RecordOperation, key []byte) []byte {
+	return (&wire.RecordCommand{Operation: operation, Key: key}).Append(nil)
+}
+
+// convertToRevision returns a form of a record's version that increases with each write, in any generation.
+func convertToRevision(version wire.Position) wire.Position {
+	return wire.Position{Epoch: uint64(wire.GetGeneration(version)), Sequence: version.Sequence &^ wire.InheritedVersionFlag}
+}
+
+// memberEntry is one member in a membershipRecord.
+type memberEntry struct {
+	// id is new for each join. client stays the same across a worker's connections.
+	id, client uint64
+	node       wire.NodeID
+	heartbeat  uint32
+	// isLeaving means that the member is assigned no shard, and still releases its leases.
+	isLeaving bool
+}
+
+type membershipRecord struct {
+	// startsAtEnd is the choice of the group's first member. isInitialized is set once every shard has a lease record.
+	startsAtEnd, isInitialized bool
+	entries                    []memberEntry
+}
+
+func (r *membershipRecord) encode() []byte {
+	buffer := wire.AppendBool(wire.AppendBool(nil, r.startsAtEnd), r.isInitialized)
+	for _, entry := range r.entries {
+		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, entry.id), entry.client), uint64(entry.node))
+		buffer = wire.AppendBool(wire.AppendUint32(buffer, entry.heartbeat), entry.isLeaving)
+	}
+	return buffer
+}
+
+// decodeMembership returns the zero record for an empty value.
+func decodeMembership(value []byte) membershipRecord {
+	r := wire.NewReader(value)
+	record := membershipRecord{startsAtEnd: r.ReadBool(), isInitialized: r.ReadBool()}
+	for r.HasMore() {
+		record.entries = append(record.entries, memberEntry{
+			id: r.ReadUint64(), client: r.ReadUint64(), node: wire.NodeID(r.ReadUint64()), heartbeat: r.ReadUint32(), isLeaving: r.ReadBool(),
+		})
+	}
+	return record
+}
+
+func (r *membershipRecord) hasMember(id uint64) bool {
+	return slices.ContainsFunc(r.entries, func(entry memberEntry) bool { return entry.id == id })
+}
+
+// hasSameMembers ignores the heartbeats.
+func (r *membershipRecord) hasSameMembers(other *membershipRecord) bool {
+	return r.isInitialized == other.isInitialized &&
+		slices.EqualFunc(r.entries, other.entries, func(a, b memberEntry) bool { return a.id == b.id && a.isLeaving == b.isLeaving })
+}
+
+// assignShards returns the member ID for each shard, or nil without a member. It is rendezvous hashing with
+// bounded loads: the shares differ by one shard at most, and a change of members moves few other shards.
+func (r *membershipRecord) assignShards(shardCount int) []uint64 {
+	candidates := slices.DeleteFunc(slices.Clone(r.entries), func(entry memberEntry) bool { return entry.isLeaving })
+	if len(candidates) == 0 || !r.isInitialized {
+		return nil
+	}
+	assignment, counts := make([]uint64, shardCount), make([]int, len(candidates))
+	for shard := range assignment {
+		// The shards of the remainder go to different members, once each has the quotient.
+		limit := shardCount / len(candidates)
+		if shard >= limit*len(candidates) {
+			limit++
+		}
+		bestIndex, bestScore := 0, uint64(0)
+		for index := range candidates {
+			if score := computeScore(candidates[index].client, shard); counts[index] < limit && score >= bestScore {
+				bestIndex, bestScore = index, score
+			}
+		}
+		assignment[shard] = candidates[bestIndex].id
+		counts[bestIndex]++
+	}
+	return assignment
+}
+
+func computeScore(client uint64, shard int) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	score := (client + uint64(shard)) * oddMultiplier
+	score = (score ^ score>>32) * oddMultiplier
+	return (score ^ score>>29) * oddMultiplier
+}
+
+// leaseRecord is a group's state on one shard.
+type leaseRecord struct {
+	// holder is a member ID, or 0. The membership record at revision lists it.
+	holder   uint64
+	revision wire.Position
+	// cursor follows the last acknowledged message.
+	cursor wire.ShardCursor
+	// The messages from cursor to suspectEnd are suspects: a member failed while it had them. failureCount
+	// is the number of such members for the first one.
+	suspectEnd   wire.ShardCursor
+	failureCount uint16
+	// isGapPending means that an earlier record was lost, and that no member has acknowledged the notice.
+	isGapPending bool
+}
+
+func (r *leaseRecord) encode() []byte {
+	buffer := wire.AppendPosition(wire.AppendUint64(nil, r.holder), r.revision)
+	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), r.suspectEnd.ConvertToPosition())
+	return wire.AppendBool(wire.AppendUint16(buffer, r.failureCount), r.isGapPending)
+}
+
+func decodeLease(value []byte) leaseRecord {
+	r := wire.NewReader(value)
+	return leaseRecord{
+		holder: r.ReadUint64(), revision: r.ReadPosition(), cursor: wire.ConvertToShardCursor(r.ReadPosition()),
+		suspectEnd: wire.ConvertToShardCursor(r.ReadPosition()), failureCount: r.ReadUint16(), isGapPending: r.ReadBool(),
+	}
+}

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// CountMemberCursors returns the Usage.CursorCount of a group's member. Each shard has a cursor, and a
+// lease that takes the memory of four more.
+func CountMemberCursors(shardCount int) int { return 5 * shardCount }
+
+// CheckGroup is CheckFilter for a member of the consumer group name.
+func (c *Client) CheckGroup(pattern, name string, filterCount, subscriptionCount int) *Refusal {
+	if err := wire.ValidateGroupName(name); err != nil {
+		return c.gateway.refuse(wire.StatusInvalid, "%v", err)
+	}
+	if !c.identity.CanJoinGroup([]byte(name)) {
+		return c.gateway.refuse(wire.StatusForbidden, "the token of subject %q does not permit joining group %q", c.identity.Subject, name)
+	}
+	return c.CheckFilter([]byte(pattern), filterCount, subscriptionCount)
+}
+
+// JoinGroup adds a member that CheckGroup has allowed. It sets the request's Principal and Label.
+func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.Member, *Refusal) {
+	request.Principal, request.Label = string(c.AppendPrincipal(nil)), c.formatLabel()
+	member, err := c.gateway.Groups.Join(sink, request)
+	if err != nil {
+		return nil, &Refusal{Status: err.Status, Detail: err.Detail}
+	}
+	return member, nil
+}

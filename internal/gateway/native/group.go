@@ -1,0 +1,140 @@
+package native
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// memberSink writes the frames of one member of a consumer group. It is in filterSet.byID as its filterSink.
+type memberSink struct {
+	filterSink
+	member *group.Member
+	name   string
+	// bufferedBytes is the member's part of filterSet.memberBytes.
+	bufferedBytes int
+	isBlocked     bool
+}
+
+func (c *connection) handleJoinGroup(body []byte) error {
+	var request wire.JoinGroup
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	c.Yield()
+	filters, shardCount := c.getFilters(), c.gateway.Cluster.ShardCount
+	if filters.byID[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil {
+		return fmt.Errorf("subscription ID %d is in use", request.ID)
+	}
+	refusal := c.CheckGroup(request.Filter, request.Name, len(filters.byID), len(filters.byID)+c.subscriber.CountSubscriptions())
+	cursorCount := gateway.CountMemberCursors(shardCount)
+	if refusal == nil {
+		refusal = c.CheckUsage(gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Filter), CursorCount: cursorCount})
+	}
+	if refusal != nil {
+		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
+		return nil
+	}
+	sink := &memberSink{filterSink: filterSink{connection: c, id: request.ID, pattern: request.Filter, cursorCount: cursorCount}, name: request.Name}
+	sink.member, refusal = c.JoinGroup(sink, group.JoinRequest{
+		Filter: request.Filter, Name: request.Name, Client: xxhash.Sum64(wire.AppendUint16(wire.AppendUint64(nil, c.producer), request.Slot)),
+		Timeout: time.Duration(request.TimeoutMillis) * time.Millisecond, MaxAttemptCount: request.MaxAttemptCount,
+	})
+	if refusal != nil {
+		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
+		return nil
+	}
+	sink.group, filters.byID[request.ID] = sink, &sink.filterSink
+	sink.addUsage(1)
+	return nil
+}
+
+// findMember returns nil for the ID of a member that has ended, whose frames may still arrive.
+func (f *filterSet) findMember(id uint32) *memberSink {
+	if f == nil || f.byID[id] == nil {
+		return nil
+	}
+	return f.byID[id].group
+}
+
+func (c *connection) handleGroupAcknowledgment(body []byte) error {
+	var frame wire.GroupAcknowledgment
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if sink := c.filters.findMember(frame.ID); sink != nil {
+		sink.member.Acknowledge(1, frame.Sequence)
+		sink.member.Resume()
+	}
+	return nil
+}
+
+func (c *connection) handleLeaveGroup(body []byte) error {
+	var frame wire.LeaveGroup
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if sink := c.filters.findMember(frame.ID); sink != nil {
+		c.Yield()
+		sink.member.Close(frame.HasFailed, func() { sink.sendEvent(wire.TypeGroupLeft) })
+		c.filters.unsubscribe(frame.ID)
+	}
+	return nil
+}
+
+// close counts a failed attempt, unless a LeaveGroup has closed the member already.
+func (k *memberSink) close() {
+	k.member.Close(true, nil)
+	k.setBufferedBytes(0)
+}
+
+func (k *memberSink) sendEvent(frameType wire.Type) {
+	if c := k.connection; !c.IsClosed() {
+		c.Conn.Commit((&wire.GroupEvent{Type: frameType, ID: k.id}).Append(c.Conn.Buffer(0)), stream.Normal)
+	}
+}
+
+// ConfirmJoin implements group.Sink.
+func (k *memberSink) ConfirmJoin() { k.sendEvent(wire.TypeGroupJoined) }
+
+// DeliverGroupMessage implements group.Sink.
+func (k *memberSink) DeliverGroupMessage(message *wire.GroupMessage) group.Outcome {
+	c, content := k.connection, message.Content
+	if k.isBlocked || c.IsClosed() {
+		return group.Refused
+	}
+	if !k.checkCapacity() {
+		k.isBlocked = true
+		return group.Refused
+	}
+	message.ID, message.Content = k.id, nil
+	buffer := c.BeginDelivery(len(message.Topic), len(content))
+	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	return group.Sent
+}
+
+func (k *memberSink) resume() {
+	k.isBlocked = false
+	k.member.Resume()
+}
+
+// HandleGroupFailure implements group.Sink.
+func (k *memberSink) HandleGroupFailure(status wire.Status, detail string) {
+	k.connection.filters.unsubscribe(k.id)
+	k.connection.sendSubscribeFailure(k.id, status, detail)
+}
+
+// UpdateUsage implements group.Sink.
+func (k *memberSink) UpdateUsage() { k.setBufferedBytes(k.member.CountBufferedBytes()) }
+
+func (k *memberSink) setBufferedBytes(byteCount int) {
+	k.connection.filters.memberBytes += byteCount - k.bufferedBytes
+	k.bufferedBytes = byteCount
+	k.connection.UpdateUsage()
+}
