@@ -175,9 +175,9 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	if f.config.Roles.Has(wire.RoleBroker) {
 		host.ExtendHeapHeadroom()
 		f.config.Broker.LimitHeap = host.LimitBrokerHeap
-		if err := host.StartMemoryHolder(); err != nil {
-			f.config.Logger.Warn("peers will detect a crash of this broker later", "error", err)
-		}
+	}
+	if err := host.StartMemoryHolder(); err != nil {
+		f.config.Logger.Warn("peers and clients will detect a crash of this node later", "error", err)
 	}
 	host.RequestHugePageHeap()
 	if !f.config.Roles.Has(wire.RoleBroker) {
