@@ -315,8 +315,17 @@ func (a *Agent) acceptState(state *control.State) error {
 		clear(a.peerAddresses)
 		a.saveSignal.notify()
 	}
+	// A host reads the saved state to decide whether it may start without this broker.
+	if previous != nil && a.isDraining(previous) != a.isDraining(state) {
+		a.saveSignal.notify()
+	}
 	a.markDiscovered()
 	return nil
+}
+
+func (a *Agent) isDraining(state *control.State) bool {
+	broker, _ := state.FindBroker(a.config.Self.Name)
+	return broker.Draining
 }
 
 // saveInterval spaces the writes of the state summary while many brokers join.
@@ -327,7 +336,12 @@ func (a *Agent) saveStates() {
 		select {
 		case <-a.saveSignal:
 		case <-a.ctx.Done():
-			return
+			// A change of the last saveInterval is still saved.
+			select {
+			case <-a.saveSignal:
+			default:
+				return
+			}
 		}
 		if state := a.getState(); state != nil {
 			if err := a.dataDirectory.saveState(state); err != nil {

@@ -112,7 +112,7 @@ func (c *Config) selectBrokers(brokers []savedBroker, count int) ([]savedBroker,
 	}
 	if len(kept) > count {
 		return nil, fmt.Errorf("this host has %d brokers that are not drained, but --cores or --broker-cores leaves room for %d: "+
-			"restore the value, or first run `hivelane drain` for brokers such as %q", len(kept), count, kept[len(kept)-1].Name)
+			"restore the value, or first run `hivelane drain` for brokers such as %q; if one cannot run, delete its data directory", len(kept), count, kept[len(kept)-1].Name)
 	}
 	return kept, nil
 }

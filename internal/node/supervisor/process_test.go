@@ -301,3 +301,18 @@ func TestHostsThatAreTerminatedTogetherStopInTurn(t *testing.T) {
 	requireSuccess(t, hosts[0].WaitUntilReady(ctx))
 	expectOutput(t, "first", "sub", "trip/42", "--earliest", "--count=1", "--server", hosts[0].ClientAddress)
 }
+
+func TestHostShrinksOnlyAfterADrain(t *testing.T) {
+	t.Parallel()
+	h, ctx := startHosts(t, devcluster.Options{Hosts: 1, Replicas: 1, Cores: 2})[0], newTestContext(t)
+	h.Command = append(h.Command, "--cores=1")
+	expectOutput(t, "not drained", append(h.Command[1:], "--check-config")...)
+	expectOutput(t, "host-0-1: drained", "drain", "host-0-1", "--admin", h.AdminAddress)
+	requireSuccess(t, h.Terminate(ctx))
+	requireSuccess(t, h.Start())
+	_, err := h.WaitForProcess(ctx, 0, func(process host.ProcessStatus) bool { return process.State == host.ProcessRunning })
+	requireSuccess(t, err)
+	if processes := listProcesses(t, h); len(processes) != 1 || processes[0].Name != "host-0-0" {
+		t.Errorf("the nodes are %+v, expected only host-0-0", processes)
+	}
+}
