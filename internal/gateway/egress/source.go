@@ -3,9 +3,11 @@ package egress
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/reader"
@@ -20,6 +22,8 @@ const (
 	// Feeds that work move to a better source at 32,000 feeds/s, from reader.SettleDelay after the last change.
 	rebalanceInterval = time.Millisecond
 	rebalanceBatch    = 32
+	// scanPrefetchDistance is the number of topics whose visits take as long as a cache miss.
+	scanPrefetchDistance = 8
 )
 
 // shardFeeds is one shard's topics, and when their feeds are reopened.
@@ -54,6 +58,10 @@ func (s *shardScanner) takeTopic(shards []shardFeeds) *topic {
 		topics := shards[shard].topics
 		s.remainingCounts[shard] = min(s.remainingCounts[shard]-1, len(topics))
 		if count := s.remainingCounts[shard]; count > 0 {
+			if count > scanPrefetchDistance {
+				ahead := topics[count-1-scanPrefetchDistance]
+				prefetch.Prefix(ahead, unsafe.Offsetof(ahead.shardIndex))
+			}
 			return topics[count-1]
 		}
 		s.queue.Pop()
