@@ -11,8 +11,11 @@ const (
 	// Requests of backfillRequestBytes at these intervals copy 256 MB/s and 16 MB/s.
 	minBackfillInterval = 500 * time.Microsecond
 	maxBackfillInterval = 8 * time.Millisecond
-	// maxShareInterval (32 MB/s) is the slowest pace that a small share of the broker's messages causes.
-	maxShareInterval = 4 * time.Millisecond
+	// A backfill of all of a broker's messages may run at fullShareInterval (384 MB/s), and one of a part at that
+	// fraction of the rate, down to maxShareInterval (32 MB/s). With the 4 s before a repair starts, that restores
+	// a broker with 1 GB in under 10 s.
+	fullShareInterval = 333 * time.Microsecond
+	maxShareInterval  = 4 * time.Millisecond
 	// The interval is queueingDelayFactor times the queueing delay, averaged over delaySampleCount replies.
 	queueingDelayFactor = 4
 	delaySampleCount    = 8
@@ -54,9 +57,8 @@ func (p *backfillPace) getInterval(requestBytes uint32, heldBytes int64) time.Du
 	return max(interval*time.Duration(requestBytes)/backfillRequestBytes, minBackfillInterval)
 }
 
-// getShareInterval makes the copy of a part of heldBytes take as long as all of them would at the highest
-// rate. The survivors of a failure each copy a part, so the repair takes no longer than a restarted
-// broker's, and costs each survivor that fraction of the 40% of a core that the highest rate does.
+// getShareInterval gives every backfill the same duration per byte of heldBytes. The survivors of a failure
+// each copy a part, and need not spend the 40% of a core that the highest rate costs.
 func (p *backfillPace) getShareInterval(heldBytes int64) time.Duration {
-	return time.Duration(min(float64(minBackfillInterval)*float64(heldBytes)/float64(max(p.totalBytes, 1)), float64(maxShareInterval)))
+	return time.Duration(min(float64(fullShareInterval)*float64(heldBytes)/float64(max(p.totalBytes, 1)), float64(maxShareInterval)))
 }

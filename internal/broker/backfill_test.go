@@ -62,7 +62,7 @@ func TestBackfillRateFollowsTheMissingShare(t *testing.T) {
 		expected   time.Duration
 	}{
 		{"restarted broker", heldBytes, minBackfillInterval},
-		{"one of five survivors", heldBytes / 5, 5 * minBackfillInterval},
+		{"one of five survivors", heldBytes / 5, 5 * fullShareInterval},
 		{"one of sixty survivors", heldBytes / 60, maxShareInterval},
 	} {
 		pace := backfillPace{totalBytes: test.totalBytes}
