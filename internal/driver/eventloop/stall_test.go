@@ -67,3 +67,10 @@ func TestCollectorProbeSeesAFinishedCycle(t *testing.T) {
 		t.Error("wasActiveWithin(0) = true for an idle collector")
 	}
 }
+
+// BenchmarkUsageSample measures what the recorder spends once per usageSampleInterval.
+func BenchmarkUsageSample(b *testing.B) {
+	for b.Loop() {
+		readProcessUsage()
+	}
+}
