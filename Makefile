@@ -21,8 +21,8 @@ test:
 lint:
 	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
 	npm run lint
-	flake8 --max-line-length 120 internal/gateway/mqtt/testdata
-	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/gateway/mqtt/testdata
+	flake8 --max-line-length 120 internal/gateway/mqtt/testdata examples/dispatch
+	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/gateway/mqtt/testdata examples/dispatch
 	git grep -lI -E '^#!/(usr/)?bin/(env )?(ba)?sh' | xargs shellcheck
 	promtool test rules deploy/monitoring/alerts_test.yml
 

@@ -1,10 +1,11 @@
-// Command dispatch is a partitioned service: its instances share the drivers of a city, and resume from
-// a checkpoint after a redeploy, even with another number of instances.
+// Command dispatch is a service whose instances share the drivers of a city through a consumer group. Start
+// and stop instances at any time; worker.py joins the same group from Python.
 //
 // Each instance follows the locations of its drivers, and offers a ride to one who enters the pickup area:
 //
-//	go run ./examples/dispatch --instance 0 --instances 2 &
-//	go run ./examples/dispatch --instance 1 --instances 2 &
+//	go run ./examples/dispatch &
+//	go run ./examples/dispatch &
+//	python3 examples/dispatch/worker.py &
 //	hivelane sub 'city/7/+/offer' --with-topic &
 //	hivelane pub city/7/driver-1/location '{"latitude": 52.52, "longitude": 13.405}'
 package main
@@ -21,7 +22,6 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hivelane/hivelane/client"
 )
@@ -35,11 +35,9 @@ const (
 
 func main() {
 	servers := flag.String("server", "127.0.0.1:7400", "client addresses of gateways, separated by commas")
-	index := flag.Int("instance", 0, "index of this instance, from 0")
-	count := flag.Int("instances", 1, "number of instances")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := runService(ctx, strings.Split(*servers, ","), *index, *count)
+	err := runService(ctx, strings.Split(*servers, ","))
 	stop()
 	if err != nil {
 		slog.Error("dispatch failed", "error", err)
@@ -47,46 +45,36 @@ func main() {
 	}
 }
 
-func runService(ctx context.Context, servers []string, index, count int) error {
-	conn, err := client.Connect(ctx, servers, client.WithName(fmt.Sprint("dispatch-", index)), client.WithLogger(slog.Default()))
+func runService(ctx context.Context, servers []string) error {
+	conn, err := client.Connect(ctx, servers, client.WithName("dispatch"), client.WithLogger(slog.Default()))
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	locations, err := conn.Subscribe(ctx, locationFilter, client.WithPartition(index, count), client.WithCheckpoint("dispatch"))
+	member, err := conn.JoinGroup(ctx, locationFilter, "dispatch")
 	if err != nil {
 		return err
 	}
-	d := dispatcher{conn: conn, hasOffer: make(map[string]bool)}
-	for message, err := range locations.ReceiveMessages(ctx) {
-		if gap, isGap := errors.AsType[*client.GapError](err); isGap {
+	d := dispatcher{conn: conn, offerTokens: make(map[string]client.Position)}
+	return member.Consume(ctx, func(message client.GroupMessage, gap *client.GapError) error {
+		if gap != nil {
 			// The next location of each driver replaces the missed ones.
 			slog.Warn("missed locations", "gap", gap)
-			continue
+			return nil
 		}
-		if err == nil {
-			err = d.handleLocation(ctx, message)
-		}
-		if ctx.Err() != nil {
-			break
-		}
-		if err != nil {
-			return err
-		}
-	}
-	// Without this save, the next instance would repeat up to a second of messages.
-	saveCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-	defer cancel()
-	return locations.SaveCheckpoint(saveCtx)
+		// A shutdown lets the running call finish, so that no other instance repeats it.
+		return d.handleLocation(context.WithoutCancel(ctx), message)
+	})
 }
 
 type dispatcher struct {
 	conn *client.Conn
-	// hasOffer holds the drivers in the pickup area. A driver's messages all reach one instance, in order.
-	hasOffer map[string]bool
+	// offerTokens has the drivers in the pickup area, each with the fencing token at its offer. Another token
+	// means that another instance has had the driver meanwhile, so the entry is outdated.
+	offerTokens map[string]client.Position
 }
 
-func (d *dispatcher) handleLocation(ctx context.Context, message client.Message) error {
+func (d *dispatcher) handleLocation(ctx context.Context, message client.GroupMessage) error {
 	var location struct{ Latitude, Longitude float64 }
 	if err := json.Unmarshal(message.Payload, &location); err != nil {
 		slog.Warn("invalid location", "topic", message.Topic, "position", message.Position, "error", err)
@@ -94,18 +82,18 @@ func (d *dispatcher) handleLocation(ctx context.Context, message client.Message)
 	}
 	driver := strings.TrimSuffix(message.Topic, "/location")
 	if math.Hypot(location.Latitude-pickupLatitude, location.Longitude-pickupLongitude) > pickupRadiusDegrees {
-		delete(d.hasOffer, driver)
+		delete(d.offerTokens, driver)
 		return nil
 	}
-	if d.hasOffer[driver] {
+	if d.offerTokens[driver] == message.FencingToken {
 		return nil
 	}
-	// The checkpoint passes a location only after its offer is acknowledged. After a crash the offer can
+	// The group passes a location only after its offer is acknowledged. After a crash the offer can
 	// be repeated, and its ID lets the driver's app recognize that.
 	_, err := d.conn.Publish(ctx, driver+"/offer", fmt.Appendf(nil, `{"id": %q}`, message.Position))
 	if errors.Is(err, client.ErrUnknown) {
 		_, err = d.conn.RetryPublish(ctx, err)
 	}
-	d.hasOffer[driver] = err == nil
+	d.offerTokens[driver] = message.FencingToken
 	return err
 }

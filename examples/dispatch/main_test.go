@@ -1,8 +1,13 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,45 +18,119 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
+const (
+	driverCount = 20
+	// debianPython is the interpreter for which Debian installs python3-paho-mqtt.
+	debianPython = "/usr/bin/python3"
+)
+
 func TestMain(m *testing.M) { devclustertest.Main(m) }
 
-func TestEachDriverInTheAreaGetsAnOffer(t *testing.T) {
-	const driverCount, instanceCount = 20, 3
-	servers := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1}).GetClientAddresses(devcluster.RoleEgress)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	conn, err := client.Connect(ctx, servers)
-	if err != nil {
+// dispatchTest publishes locations and receives the offers.
+type dispatchTest struct {
+	*testing.T
+	cluster *devcluster.Cluster
+	conn    *client.Conn
+	offers  *client.Subscription
+}
+
+func startDispatchTest(ctx context.Context, t *testing.T) *dispatchTest {
+	d := &dispatchTest{T: t, cluster: devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1})}
+	var err error
+	if d.conn, err = client.Connect(ctx, d.listServers()); err != nil {
 		t.Fatal(err)
 	}
-	defer conn.Close()
+	t.Cleanup(func() { d.conn.Close() })
+	if d.offers, err = d.conn.Subscribe(ctx, "city/7/+/offer"); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func (d *dispatchTest) listServers() []string {
+	return d.cluster.GetClientAddresses(devcluster.RoleEgress)
+}
+
+func (d *dispatchTest) publishLocations(ctx context.Context, prefix string) {
 	for driver := range driverCount {
 		for _, location := range []string{`{"latitude": 1}`, "invalid", `{"latitude": 52.52, "longitude": 13.405}`} {
-			if _, err := conn.Publish(ctx, fmt.Sprintf("city/7/%d/location", driver), []byte(location)); err != nil {
-				t.Fatal(err)
+			if _, err := d.conn.Publish(ctx, fmt.Sprintf("city/7/%s%d/location", prefix, driver), []byte(location)); err != nil {
+				d.Fatal(err)
 			}
 		}
 	}
-	offers, err := conn.Subscribe(ctx, "city/7/+/offer")
+}
+
+// expectOffers waits for one offer for each driver with prefix.
+func (d *dispatchTest) expectOffers(ctx context.Context, prefix string) {
+	offered := make(map[string]bool)
+	for offer, err := range d.offers.ReceiveMessages(ctx) {
+		if err != nil || offered[offer.Topic] {
+			d.Fatalf("offer on %q with error %v after %d offers, expected one per driver", offer.Topic, err, len(offered))
+		}
+		if strings.HasPrefix(offer.Topic, "city/7/"+prefix) {
+			offered[offer.Topic] = true
+		}
+		if len(offered) == driverCount {
+			return
+		}
+	}
+}
+
+// runInstances runs Go instances until each driver with prefix has an offer.
+func (d *dispatchTest) runInstances(ctx context.Context, count int, prefix string) {
+	instanceContext, stop := context.WithCancel(ctx)
+	defer stop()
+	var instances errgroup.Group
+	for range count {
+		instances.Go(func() error { return runService(instanceContext, d.listServers()) })
+	}
+	d.expectOffers(ctx, prefix)
+	stop()
+	// The other instances can do all the work before one has joined.
+	if err := instances.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		d.Error(err)
+	}
+}
+
+func TestEachDriverInTheAreaGetsAnOffer(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	d := startDispatchTest(ctx, t)
+	d.publishLocations(ctx, "driver")
+	d.runInstances(ctx, 3, "driver")
+}
+
+func TestPythonWorkerIsInTheSameGroup(t *testing.T) {
+	if output, err := exec.Command(debianPython, "-c", "import paho.mqtt").CombinedOutput(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("import Paho: %v: %s", err, output)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	d := startDispatchTest(ctx, t)
+	d.publishLocations(ctx, "first")
+	d.runInstances(ctx, 1, "first")
+
+	// The Python worker gets the locations from before its start, so it continues the Go instance's group.
+	d.publishLocations(ctx, "second")
+	worker := exec.CommandContext(ctx, debianPython, "worker.py", d.cluster.Nodes[0].MQTTAddress)
+	worker.Stderr = t.Output()
+	output, err := worker.StdoutPipe()
+	if err == nil {
+		err = worker.Start()
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	// Every instance must own a driver, so that all have subscribed by the last offer.
-	var instances errgroup.Group
-	for index := range instanceCount {
-		instances.Go(func() error { return runService(ctx, servers, index, instanceCount) })
+	defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
+	if line, err := bufio.NewReader(output).ReadString('\n'); line != "subscribed: Granted QoS 1\n" {
+		t.Fatalf("the worker printed %q (%v), expected a granted subscription", line, err)
 	}
-	offered := make(map[string]bool)
-	for offer, err := range offers.ReceiveMessages(ctx) {
-		if err != nil || offered[offer.Topic] {
-			t.Fatalf("offer on %q with error %v after %d offers, expected one per driver", offer.Topic, err, len(offered))
-		}
-		if offered[offer.Topic] = true; len(offered) == driverCount {
-			cancel()
-			break
-		}
+	d.expectOffers(ctx, "second")
+
+	if err := worker.Process.Kill(); err != nil {
+		t.Fatal(err)
 	}
-	if err := instances.Wait(); err != nil {
-		t.Error(err)
-	}
+	d.publishLocations(ctx, "third")
+	d.runInstances(ctx, 1, "third")
 }
