@@ -35,8 +35,69 @@ a connection becomes one WebSocket frame and as few records as possible.
 |---|---|
 | TCP | 180 |
 | WebSocket | 445 |
-| TLS | 6,900 |
+| TLS, at first | 6,900 |
+| TLS, with a shared record buffer | 3,070 |
 
-TLS misses the 2 KiB budget. `crypto/tls` keeps its cipher states and the buffers that the handshake grew, and has no
-way to release them. Exporting the keys to a record layer of our own, or to kernel TLS, could fix that, but means
-reimplementing key updates and alerts in security-critical code for about 100 MB on a full gateway. Not built.
+## The memory of a TLS connection
+
+A `tls.Conn` keeps 0.9 KiB itself, 1.8 KiB for two AES-GCM states, 0.3 KiB of secrets, and two receive buffers that only grow. Those hold
+3.5 KiB after a ClientHello with a post-quantum key share, and a full record more after one large publish, which is why the gateway reserved 24 KiB.
+
+| Option | Verdict |
+|---|---|
+| A record layer of our own | Not built: it would reimplement key updates and alerts in security-critical code. |
+| Kernel TLS | Not built: the test kernel lacks it, `crypto/tls` exports keys only as a debugging log and no sequence numbers, and the states would only move to the kernel. |
+| Cutting the ClientHello into small records | Not built: the message buffer still grows to its size, and the record buffer with the first large publish. |
+| **Replacing the two buffers between reads** | They are unexported, so their offsets come from `reflect` and their types are checked. The loop lends one buffer to whichever connection decrypts. |
+
+The price is a dependence on two private fields. If Go changes them, connections keep their own buffers, and a test fails. A partial record is now charged
+to its client, and the gateway reserves 8 KiB. A Go release that changed their meaning but not their types would have to be caught by the tests of partial records.
+
+Peak resident memory of one gateway with 13,499 connections less that with 340 (`peak.toml --tls`, scales 0.004 and 0.0001), in KiB per connection:
+
+| | MQTT | Native |
+|---|---|---|
+| Before (db25167), 1 run | 15.9 | 14.0 |
+| Shared record buffer, and no garbage per read (5d933ef); 4 runs and 1 | 10.1 to 10.4 | 8.2 |
+| With the pauses below, which leave less garbage during a mark phase (ac365d4); 4 runs and 1 | 9.1 to 9.5 | 7.4 |
+| The same with `GOGC=40`, 1 run | 7.0 | |
+
+The live heap is 5.6 KiB per MQTT connection with its token and subscription; the rest is the collector's headroom. So the target of 6 KiB holds for the heap and
+is **missed** for resident memory. A lower `GOGC` is not the default, because collections are what delays deliveries in a storm.
+
+## Resumption on any gateway
+
+Each process had random ticket keys, so a phone never resumed after its gateway's death.
+
+| Source of shared keys | Verdict |
+|---|---|
+| A new secret file, or a secret in the catalog | Not built: another step for operators, or a secret in every snapshot. |
+| The admin token | Rejected: scripts hold it, and each ticket would let its holder test guesses offline. |
+| The peer key | Rejected: it differs between nodes under an external CA. |
+| **HKDF of the server key, its certificate and the day** | Whoever has that key can impersonate the server anyway. |
+
+A TLS 1.2 ticket contains the traffic's secret, so a derived key would end forward secrecy. Those tickets keep the random keys.
+
+I expected resumption to make a storm cheap. It does not with a P-256 certificate. Of a gateway's time while it accepts MQTT phones (about 0.75 ms each; one profile), the
+certificate and its signature are 6%, and resumption saves only those. The key exchange is 26% and stays, since `crypto/tls` resumes only with one. The token is 11%.
+A cache of verified tokens was not built: it would miss on another gateway, and flatter the benchmark, whose phones share a token. RSA certificates, which gain more, were not measured.
+
+## Storms
+
+`reconnect-storm.toml --scale 0.0032 --mqtt --tls`: 3,600 phones return to one gateway, beside 3 brokers. Two runs each on a quiet 32-core VM, with the three builds side by side.
+
+| | Dispatch p99 of the storm's four seconds, ms | All caught up, s |
+|---|---|---|
+| One step per iteration | 9.9, 16, 9.8, 6.6; and 14, 11, 17, 13 | 3.1; 3.9 |
+| Pauses while the loop has a backlog | 8.1, 10, 7.5, 0.3; and 7.7, 9.1, 10, 11 | 2.7; 3.4 |
+| **Also pauses, and parking, while the collector marks** | 7.6, 6.3, 5.2, 1.1; and 3.6, 2.3, 3.6, 5.3 | 3.3; 3.7 |
+
+The first row's second run had a host pause of 42 ms. The pauses did not slow the first connects of 13,499 phones: 12.3 to 13.1 s before, and 10.7 to 13.3 s after (shared VM).
+
+A step takes 0.4 ms and a turn of deliveries 0.1 ms, so one step per iteration gave handshakes most of the loop. I expected that to be the whole cause, and it was the smaller part.
+A connect makes about 65 KB of garbage, nearly all in `crypto/tls`, so a storm brings one or two collections per second, each with 30 to 90 ms of marking. On one processor the runtime's worker
+starts below 25% of the cycle's age and stops above 30%, so its slices are 7% of that age and reach 10 ms. A loop that spins or waits in a raw system call leaves the runtime no idle time, so the
+cycle lasts four times its work. Parking halves that.
+
+The target of 5 ms is still **missed** in the worst second. The remaining stalls are the last slices of each cycle and, on the shared VM, single page faults of 6 ms. While the runtime marks in idle time it
+checks sockets but not timers, so a loop without any traffic overslept by up to 23 ms. Not built: suspending the collector during a storm, which needs 230 MB more for this one.

@@ -78,3 +78,27 @@ grows until the cores are full: it was 19.7 µs without TLS and 19.9 µs with it
 | A filter that matches two levels of every topic and no message | 856, 829, 864 | 0.4% |
 
 Tokens come only with TLS, and **TLS misses the 3%**: it is 12% of a node's profile on `backend.toml`, half of that AES-GCM itself.
+
+## Phones with TLS and tokens
+
+The profile of one gateway on `peak.toml` at 0.004, with MQTT 5, QoS 1, TLS and tokens (db25167, shared VM), has no large item of ours:
+
+| Share | |
+|---|---|
+| 60% | System calls: 43% writes, 10% waits, 7% reads |
+| 11% | `crypto/tls` records, of which AES-GCM itself is 2% and most of the rest appears to be cache misses |
+| 9% | MQTT packets and deliveries |
+| 2% | Handshakes of reconnecting phones |
+| About 1% | MQTT's tasks, including session saves |
+
+A publish costs a read and a write, and so does a delivery at QoS 1, which is the minimum. I suspected that a driver's PUBACK and its own copy of the message took two writes where one would do.
+They are on different connections in this workload, so there was nothing to merge.
+
+The gap was garbage, since a gateway's collection stalls it for up to 10 ms at a time ([handshakes.md](handshakes.md#storms)). It fell from 2.2 to 1.1 MB/s at scale 0.0032; the shares are from the allocation profile before.
+
+| Change | Share of the garbage |
+|---|---|
+| The map of a phone's deliveries in flight goes back to a list of spares with the last PUBACK. It was freed at each session check and allocated again. | 27% |
+| Records are put into the buffer of `crypto/tls`, which allocated for each read from beneath it, and the read that finds no input is skipped. | 20% |
+
+The CPU time of these two changes was not measured; their functions were under 3% of the profile.

@@ -43,3 +43,17 @@ wake the reader, which spinning achieves between nodes. Both are in `flush-polic
 
 Not measured: a real network card, where the receiver's half runs on another machine and the system call is therefore
 a larger share. Zero-copy sends were not tried, since copying is 2% of a gateway's profile.
+
+## Without waking the reader
+
+A remote reader is not woken by the sender's core. Another C program wrote 1,000 bytes to each of 9,000 loopback sockets, and alternated between three kinds of readers
+for 15 rounds. The table has the sender's median CPU time per write in µs, for four runs on the shared VM.
+
+| Readers, on two other cores | |
+|---|---|
+| Sleep in epoll | 23.4, 26.5, 21.7, 26.9 |
+| Spin on epoll | 12.8, 12.7, 12.4, 13.0 |
+| Read after the round | 12.3, 12.8, 12.0, 12.6 |
+
+The wake-up is half of the cost. The remaining 12 to 13 µs still include the receiver's half of TCP, which a network card's driver would replace; that was not measured.
+The sizing rule uses 13 µs instead of 17. It leaves out the gateway's own code, TLS and the read of a PUBACK.
