@@ -1,11 +1,22 @@
 package main
 
 import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/node/auth"
 	"github.com/hivelane/hivelane/internal/testing/browsertest"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
@@ -13,43 +24,157 @@ import (
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }
 
-func TestPageResumesAfterGoingOffline(t *testing.T) {
-	const libraryPath = "../../node_modules/mqtt/dist/mqtt.esm.js"
-	if _, err := os.Stat(libraryPath); err != nil && os.Getenv("CI") == "" {
+type fixture struct {
+	*browsertest.Page
+	t        *testing.T
+	gateways []*devcluster.Node
+	driver   *client.Conn
+}
+
+// openPage starts a cluster, with credentials unless their directory is "". The driver uses the last gateway.
+func openPage(t *testing.T, o options, credentials string) *fixture {
+	o.libraryPath = "../../node_modules/mqtt/dist/mqtt.esm.js"
+	if _, err := os.Stat(o.libraryPath); err != nil && os.Getenv("CI") == "" {
 		t.Skipf("MQTT.js is not installed (npm ci): %v", err)
 	}
-	gateway := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1}).FindNode("gateway-0")
-	conn, err := client.Connect(t.Context(), []string{gateway.ClientAddress})
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2, Credentials: credentials})
+	f := &fixture{t: t, gateways: cluster.FindNodes("egress")}
+	o.servers, o.webSocketURLs = f.gateways[1].ClientAddress, f.gateways[0].WebSocketURL+","+f.gateways[1].WebSocketURL
+	var err error
+	if f.driver, err = o.connectDriver(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { f.driver.Close() })
+	server := httptest.NewServer(o.newHandler())
+	t.Cleanup(server.Close)
+	var browserOptions []chromedp.ExecAllocatorOption
+	if credentials != "" {
+		browserOptions = append(browserOptions, trustServerKey(t, f.gateways[0].ClientAddress, o.authorityPath))
+	}
+	f.Page = browsertest.OpenPage(t, server.URL, browserOptions...)
+	return f
+}
+
+// trustServerKey makes Chromium accept the key of the gateways' certificate, and no other.
+func trustServerKey(t *testing.T, address, authorityPath string) chromedp.ExecAllocatorOption {
+	authority, err := os.ReadFile(authorityPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(authority)
+	conn, err := tls.Dial("tcp", address, config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	server := httptest.NewServer(newHandler(gateway.WebSocketURL, libraryPath))
-	defer server.Close()
-	page := browsertest.OpenPage(t, server.URL)
-	getText := func(id string) string { return "document.getElementById('" + id + "').textContent" }
-	go publishLocations(t.Context(), conn)
-	page.WaitUntil(getText("received") + " >= 10")
+	digest := sha256.Sum256(conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
+	return chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(digest[:]))
+}
 
-	page.Evaluate("document.getElementById('toggle').click()")
-	page.WaitUntil(getText("status") + " === 'Offline'")
-	observer, err := conn.Subscribe(t.Context(), topic)
-	if err != nil {
+func (f *fixture) waitForText(id, expected string) {
+	f.t.Helper()
+	f.WaitUntil(fmt.Sprintf("new RegExp(%q).test(document.getElementById(%q).textContent)", "^"+expected+"$", id))
+}
+
+func (f *fixture) publishPayloads(payloads ...string) {
+	f.t.Helper()
+	for _, payload := range payloads {
+		if _, err := f.driver.Publish(f.t.Context(), topic, []byte(payload)); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+}
+
+func (f *fixture) publishRoute(count int) {
+	f.t.Helper()
+	for step := range count {
+		f.publishPayloads(fmt.Sprintf(`{"x":%d,"y":50,"unixMillis":%d}`, 10*step, time.Now().UnixMilli()-1))
+	}
+}
+
+func (f *fixture) toggleConnection() { f.Evaluate("document.getElementById('toggle').click()") }
+
+// checkFaults starts on a page that is online, and expects each location exactly once.
+func (f *fixture) checkFaults() {
+	f.publishPayloads("not JSON", "null", `{"x":"a"}`, "")
+	f.publishRoute(3)
+	f.waitForText("received", "3")
+	f.waitForText("invalid", "4")
+
+	f.toggleConnection()
+	f.waitForText("status", "Offline")
+	f.publishRoute(10)
+	f.toggleConnection()
+	f.waitForText("recovered", "10")
+	f.publishPayloads(fmt.Sprintf(`{"x":1,"y":1,"unixMillis":%d}`, time.Now().UnixMilli()+1))
+	f.waitForText("received", "14")
+	f.waitForText("recovered", "10")
+	f.waitForText("missed", "0")
+	f.SaveScreenshot("rider")
+
+	f.toggleConnection()
+	f.waitForText("status", "Offline")
+	f.publishRoute(5)
+	f.Reload()
+	f.waitForText("received", "5")
+
+	// A page that has just loaded is on the first gateway.
+	if err := f.gateways[0].Kill(); err != nil {
+		f.t.Fatal(err)
+	}
+	killedAt := time.Now()
+	f.publishRoute(2)
+	f.waitForText("received", "7")
+	f.t.Logf("the page had caught up %s after its gateway's death", time.Since(killedAt))
+	f.waitForText("status", "Online")
+	f.waitForText("missed", "0")
+}
+
+func TestPageSurvivesFaults(t *testing.T) {
+	f := openPage(t, options{}, "")
+	f.waitForText("status", "Online")
+	f.checkFaults()
+
+	// A tab can outlive the cluster that its position is from.
+	for _, position := range []string{"1:5", "18446744073709551615:5"} {
+		f.Evaluate(fmt.Sprintf("sessionStorage.setItem(%q, %q)", topic, position))
+		f.Reload()
+		f.waitForText("notice", "Part of the route is missing.*")
+		f.waitForText("status", "Online")
+		f.publishRoute(1)
+		f.waitForText("received", "[1-9].*")
+	}
+}
+
+func TestPageSurvivesRefusalAndFaultsOverTLS(t *testing.T) {
+	directory := t.TempDir()
+	if err := auth.Generate(directory, []string{"127.0.0.1"}); err != nil {
 		t.Fatal(err)
 	}
-	for message, err := range observer.ReceiveMessages(t.Context()) {
+	o := options{
+		authorityPath: filepath.Join(directory, auth.ClientCAPath), driverTokenPath: filepath.Join(directory, auth.ClientTokenPath),
+		riderTokenPath: filepath.Join(directory, "rider-token"),
+	}
+	writeToken := func(validFor time.Duration, pattern string) {
+		request := auth.TokenRequest{Subject: "rider", ExpiresAt: time.Now().Add(validFor), Permissions: auth.Permissions{Subscribe: []string{pattern}}}
+		token, err := auth.SignToken(filepath.Join(directory, auth.SigningKeyPath), request)
+		if err == nil {
+			err = os.WriteFile(o.riderTokenPath, []byte(token), 0o600)
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
-		if message.Position.Sequence > observer.StartPosition().Sequence+10 {
-			break
-		}
 	}
-
-	page.Evaluate("document.getElementById('toggle').click()")
-	page.WaitUntil(getText("recovered") + " >= 10 && !document.querySelector('#route :last-child').classList.contains('recovered')")
-	page.SaveScreenshot("rider")
-	if missed := page.Evaluate(getText("missed")); missed != "0" {
-		t.Errorf("the page missed %s locations, expected 0", missed)
+	writeToken(-time.Hour, topic)
+	f := openPage(t, o, directory)
+	if !strings.HasPrefix(f.gateways[0].WebSocketURL, "wss:") {
+		t.Fatalf("the page uses %s, expected TLS", f.gateways[0].WebSocketURL)
 	}
+	f.waitForText("status", "Reconnecting .Connection refused.*")
+	writeToken(time.Hour, "another/topic")
+	f.waitForText("status", "Reconnecting .Subscribe error.*")
+	writeToken(time.Hour, topic)
+	f.waitForText("status", "Online")
+	f.checkFaults()
 }

@@ -1,13 +1,19 @@
 import mqtt from "mqtt";
 
 const GAP_TOPIC = "$hivelane/gap";
+// The SUBACK has this reason code for a position that the cluster has not issued, such as one of an earlier cluster.
+const UNKNOWN_POSITION_CODE = 0x83;
 const MAX_ROUTE_POINTS = 400;
+// A gateway that hangs is left after 1.5 keepalives, or after the timeout of a connection attempt.
+const KEEPALIVE_SECONDS = 4;
+const CONNECT_TIMEOUT_MILLIS = 4000;
+const MIN_RETRY_MILLIS = 100;
+const MAX_RETRY_MILLIS = 5000;
+
+/** @typedef {{urls: string[], topic: string, token: string}} Trip */
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-
-/** @param {string} position EPOCH:SEQUENCE */
-const getSequence = (position) => Number(position.split(":")[1]);
 
 /** @param {string} id @param {number} amount */
 function addToCounter(id, amount) {
@@ -28,70 +34,139 @@ function drawLocation(location, isRecovered) {
   if (route.childElementCount > MAX_ROUTE_POINTS) route.firstElementChild?.remove();
 }
 
-/** @type {{url: string, topic: string}} */
-const trip = await (await fetch("trip.json")).json();
+/** @param {string} text */
+function showStatus(text) {
+  getElement("status").textContent = text;
+}
 
-// The position of the last message is all that the page needs to resume, on any gateway.
+// The position of the last message is all that the page needs to resume, on any gateway and after a reload.
 let lastPosition = "";
 // Locations that were sent before this time are drawn in another color.
 let resumedAt = 0;
 let isOffline = false;
+let failureCount = 0;
+/** @type {import("mqtt").MqttClient | undefined} */
+let client;
+// interruptDelay ends the wait for the next connection attempt.
+let interruptDelay = () => {};
 
-const client = mqtt.connect(trip.url, {
-  protocolVersion: 5,
-  keepalive: 10,
-  resubscribe: false,
-  properties: { userProperties: { positions: "true" } },
-});
+/** @param {string} topic @param {string} position EPOCH:SEQUENCE @param {number} receivedCount 1 for a message, else 0 */
+function advancePosition(topic, position, receivedCount) {
+  const [epoch, sequence] = position.split(":");
+  const [lastEpoch, lastSequence] = lastPosition.split(":");
+  // Sequences restart in each epoch.
+  const skippedCount = Number(sequence) - (epoch === lastEpoch ? Number(lastSequence) : 0) - receivedCount;
+  if (lastPosition) addToCounter("missed", Math.max(skippedCount, 0));
+  lastPosition = position;
+  sessionStorage.setItem(topic, position);
+}
 
-/** @param {string} after @returns {Promise<string>} the position at which the subscription starts */
-function subscribeAfter(after) {
-  return new Promise((resolve, reject) => {
-    client.subscribe(trip.topic, { qos: 0, properties: { userProperties: { after } } }, (error, _granted, suback) => {
-      if (error) reject(error);
-      else resolve(String(suback?.properties?.userProperties?.position));
+/** @param {string} text @returns {{x: number, y: number, unixMillis: number} | undefined} */
+function parseLocation(text) {
+  try {
+    const location = JSON.parse(text);
+    return Number.isFinite(location.x) && Number.isFinite(location.y) ? location : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** @param {Trip} trip @param {import("mqtt").IPublishPacket} packet */
+function handleMessage(trip, packet) {
+  if (packet.topic === GAP_TOPIC) {
+    const gap = JSON.parse(packet.payload.toString());
+    getElement("notice").textContent = `Part of the route is missing: ${gap.reason}.`;
+    advancePosition(trip.topic, gap.position, 0);
+    return;
+  }
+  // The position advances past an invalid message too, which would otherwise return with each resume.
+  advancePosition(trip.topic, String(packet.properties?.userProperties?.position), 1);
+  const location = parseLocation(packet.payload.toString());
+  if (!location) {
+    addToCounter("invalid", 1);
+    return;
+  }
+  const isRecovered = location.unixMillis < resumedAt;
+  addToCounter("received", 1);
+  addToCounter("recovered", Number(isRecovered));
+  drawLocation(location, isRecovered);
+}
+
+/** @param {Trip} trip @param {string} url @returns {Promise<string>} the cause of the connection's end, or "" */
+function runConnection(trip, url) {
+  const current = mqtt.connect(url, {
+    protocolVersion: 5,
+    keepalive: KEEPALIVE_SECONDS,
+    connectTimeout: CONNECT_TIMEOUT_MILLIS,
+    // MQTT.js would retry with the same URL and token, and not at all after a refusal.
+    reconnectPeriod: 0,
+    ...(trip.token && { username: "rider", password: trip.token }),
+    properties: { userProperties: { positions: "true" } },
+  });
+  client = current;
+  return new Promise((resolve) => {
+    /** @param {string} cause */
+    const closeConnection = (cause) => {
+      resolve(cause);
+      current.removeAllListeners("message");
+      current.end(true);
+    };
+    current.on("error", (error) => closeConnection(error.message));
+    current.on("close", () => closeConnection(""));
+    current.on("end", () => closeConnection(""));
+    current.on("message", (_topic, _payload, packet) => handleMessage(trip, packet));
+    current.on("connect", () => {
+      lastPosition = sessionStorage.getItem(trip.topic) ?? "";
+      if (lastPosition) resumedAt = Date.now();
+      current.subscribe(trip.topic, { qos: 0, properties: { userProperties: { after: lastPosition } } }, (error, _granted, suback) => {
+        if (error) {
+          if (suback?.granted[0] === UNKNOWN_POSITION_CODE) {
+            getElement("notice").textContent = "Part of the route is missing: the saved position is unknown.";
+            sessionStorage.removeItem(trip.topic);
+          }
+          closeConnection(error.message);
+          return;
+        }
+        if (!lastPosition) advancePosition(trip.topic, String(suback?.properties?.userProperties?.position), 0);
+        failureCount = 0;
+        showStatus("Online");
+      });
     });
   });
 }
 
-client.on("connect", async () => {
-  if (lastPosition) resumedAt = Date.now();
+/** @returns {Promise<Trip | undefined>} */
+async function fetchTrip() {
   try {
-    const start = await subscribeAfter(lastPosition);
-    lastPosition ||= start;
-    getElement("status").textContent = "Online";
-  } catch (error) {
-    getElement("status").textContent = String(error);
+    const response = await fetch("trip.json", { cache: "no-store", signal: AbortSignal.timeout(CONNECT_TIMEOUT_MILLIS) });
+    return await response.json();
+  } catch {
+    return undefined;
   }
-});
-
-client.on("close", () => {
-  getElement("status").textContent = isOffline ? "Offline" : "Reconnecting";
-});
-
-/** @param {string} position @param {number} receivedCount 1 for a message, 0 for a gap notice */
-function advancePosition(position, receivedCount) {
-  if (lastPosition) addToCounter("missed", Math.max(getSequence(position) - getSequence(lastPosition) - receivedCount, 0));
-  lastPosition = position;
 }
 
-client.on("message", (topic, payload, packet) => {
-  const body = JSON.parse(payload.toString());
-  if (topic === GAP_TOPIC) {
-    getElement("notice").textContent = `Part of the route is missing: ${body.reason}.`;
-    advancePosition(body.position, 0);
-    return;
-  }
-  advancePosition(String(packet.properties?.userProperties?.position), 1);
-  const isRecovered = body.unixMillis < resumedAt;
-  addToCounter("received", 1);
-  addToCounter("recovered", Number(isRecovered));
-  drawLocation(body, isRecovered);
-});
+/** The delay is random, so that the riders of a dead gateway do not return together. */
+function waitForRetry() {
+  const limitMillis = Math.min(MIN_RETRY_MILLIS * 2 ** failureCount++, MAX_RETRY_MILLIS);
+  return new Promise((resolve) => {
+    interruptDelay = () => resolve(undefined);
+    if (!isOffline) setTimeout(resolve, limitMillis * Math.random());
+  });
+}
 
 getElement("toggle").addEventListener("click", () => {
   isOffline = !isOffline;
   getElement("toggle").textContent = isOffline ? "Go online" : "Go offline";
-  if (isOffline) client.end(true);
-  else client.reconnect();
+  if (isOffline) client?.end(true);
+  interruptDelay();
 });
+
+/** @type {Trip | undefined} */
+let trip;
+// Each attempt uses the next gateway, and asks for a current token.
+for (let attemptCount = 0; ; attemptCount++) {
+  trip = (await fetchTrip()) ?? trip;
+  const cause = trip && !isOffline ? await runConnection(trip, trip.urls[attemptCount % trip.urls.length]) : "";
+  showStatus(isOffline ? "Offline" : `Reconnecting${cause && ` (${cause})`}`);
+  await waitForRetry();
+}

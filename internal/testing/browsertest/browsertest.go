@@ -22,7 +22,7 @@ type Page struct {
 }
 
 // OpenPage starts Chromium from the PATH and opens url. Without Chromium it skips the test, except in CI.
-func OpenPage(t testing.TB, url string) *Page {
+func OpenPage(t testing.TB, url string, extraOptions ...chromedp.ExecAllocatorOption) *Page {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
@@ -35,7 +35,7 @@ func OpenPage(t testing.TB, url string) *Page {
 		chromedp.WSURLReadTimeout(timeout), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
 	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout)
 	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, options...)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(options, extraOptions...)...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
@@ -43,6 +43,14 @@ func OpenPage(t testing.TB, url string) *Page {
 		t.Fatalf("open %s: %v", url, err)
 	}
 	return &Page{t: t, Context: ctx}
+}
+
+// Reload loads the page again in the same tab.
+func (p *Page) Reload() {
+	p.t.Helper()
+	if err := chromedp.Do(p.Context, chromedp.Reload()); err != nil {
+		p.t.Fatalf("reload: %v", err)
+	}
 }
 
 // WaitUntil fails the test unless the JavaScript expression becomes truthy.
