@@ -34,6 +34,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newGroupsCommand(),
 		newUsageCommand(),
 		newPurgeCommand(),
+		newRetentionCommand(),
 		newPlacementCommand(),
 		newSafeToStopCommand(),
 		newDrainCommand(),

@@ -26,7 +26,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	if table.Version <= b.tableVersion {
 		return
 	}
-	b.tableVersion = table.Version
+	b.tableVersion, b.sweep.retentionPolicy = table.Version, table.RetentionPolicy
 	if table.IsFinalized {
 		b.links.Finalize()
 	}

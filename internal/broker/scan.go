@@ -38,7 +38,7 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 	case cursor.Generation == s.generation:
 		return s.scanCurrentState(cursor, request)
 	case cursor.Generation == 0 || request.AcceptLoss:
-		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: s.state.StartOffset()}, request)
+		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: s.state.FindEarliestOffset(request.Filter)}, request)
 		if cursor.Generation != 0 {
 			result.Gap = wire.GapLost
 		}
@@ -63,25 +63,26 @@ var scanStatuses = [...]wire.FetchStatus{
 }
 
 // scanMatches collects the messages that match a scan's filter. A result has a gap only before its
-// messages, so it ends at a purged match that follows one of them.
+// messages, so it ends at a removed match that follows one of them.
 type scanMatches struct {
 	pattern []byte
 	frames  []byte
 	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
 	span wire.Span
-	// purgedOffset is the end of the last purged match before the messages, or 0.
-	purgedOffset uint64
-	isComplete   bool
+	// removedOffset is the end of the last removed match before the messages, or 0, and removal their reason.
+	removedOffset uint64
+	removal       wire.GapReason
+	isComplete    bool
 }
 
 func (m *scanMatches) addMessage(message *topic.Message) {
 	switch {
 	case m.isComplete || !filter.Match(m.pattern, message.Topic):
-	case !message.IsPurged:
+	case message.Removal == wire.GapNone:
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
 	case len(m.frames) == 0:
-		m.purgedOffset = message.EndOffset
+		m.removedOffset, m.removal = message.EndOffset, m.removal.Merge(message.Removal)
 	default:
 		m.isComplete = true
 	}
@@ -106,8 +107,8 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 	if first.Gap == wire.GapExpired && !state.MayHaveExpiredMatch(request.Filter, cursor.Offset) {
 		span.StartOffset, first.Gap = cursor.Offset, wire.GapNone
 	}
-	if matches.purgedOffset != 0 {
-		span.StartOffset, first.Gap = matches.purgedOffset, first.Gap.Merge(wire.GapPurged)
+	if matches.removedOffset != 0 {
+		span.StartOffset, first.Gap = matches.removedOffset, first.Gap.Merge(matches.removal)
 	}
 	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Range: span, Messages: matches.frames}
 }

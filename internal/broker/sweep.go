@@ -17,6 +17,8 @@ type sweep struct {
 	refreshInterval time.Duration
 	nextShard       int
 	nextStepAt      time.Duration
+	// retentionPolicy is the catalog's.
+	retentionPolicy wire.RetentionPolicy
 	// name is scratch space.
 	name []byte
 }
@@ -60,6 +62,7 @@ func (s *shard) maintain() {
 	s.calibrateLogTime()
 	s.maintainFeeds()
 	s.updateTopicQuota()
+	s.proposeRetentionPolicy()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}

@@ -66,6 +66,7 @@ func (a *Agent) NewHandler() http.Handler {
 	mux.Handle("GET "+UpgradePath, serveJSON(func(r *http.Request) (any, error) { return a.GetUpgradeStatus(r.Context()) }))
 	mux.Handle("POST "+FinalizePath, serveJSON(func(r *http.Request) (any, error) { return struct{}{}, a.Finalize(r.Context()) }))
 	a.addBanHandlers(mux)
+	a.addRetentionHandlers(mux)
 	for path, kind := range map[string]operation{DrainPath: operationDrain, UndrainPath: operationUndrain, RemovePath: operationRemove} {
 		mux.Handle("POST "+path, serveJSON(func(r *http.Request) (any, error) {
 			var body NodesRequest

@@ -40,17 +40,19 @@ const (
 	operationBan          operation = "ban"
 	operationUnban        operation = "unban"
 	operationListBans     operation = "list_bans"
+	operationRetention    operation = "retention"
 )
 
 // query is an operator's request. Each operation reads only its own fields.
 type query struct {
-	Operation operation   `json:"operation"`
-	Names     []string    `json:"names,omitempty"`
-	Zone      string      `json:"zone,omitempty"`
-	Topic     string      `json:"topic,omitempty"`
-	Subject   string      `json:"subject,omitempty"`
-	Node      wire.NodeID `json:"node,omitempty"`
-	DryRun    bool        `json:"dry_run,omitempty"`
+	Operation     operation          `json:"operation"`
+	Names         []string           `json:"names,omitempty"`
+	Zone          string             `json:"zone,omitempty"`
+	Topic         string             `json:"topic,omitempty"`
+	Subject       string             `json:"subject,omitempty"`
+	Node          wire.NodeID        `json:"node,omitempty"`
+	DryRun        bool               `json:"dry_run,omitempty"`
+	RetentionRule wire.RetentionRule `json:"retention_rule,omitzero"`
 }
 
 // GetStatus returns the cluster's status from reports built after the call. Without a catalog leader,
@@ -203,6 +205,8 @@ func (l *leader) answerQuery(q query) (any, error) {
 		return nil, l.finalize()
 	case operationBan, operationUnban:
 		return l.changeBan(q)
+	case operationRetention:
+		return l.changeRetention(q.RetentionRule)
 	case operationListBans:
 		return l.node.fsm.getState().Bans, nil
 	case operationCachedStatus:

@@ -42,6 +42,8 @@ const (
 	CommandChargedTouch
 	// CommandPurge is a PurgeCommand.
 	CommandPurge
+	// CommandSetRetention is a RetentionPolicy.
+	CommandSetRetention
 )
 
 // IsTouch reports whether k is either kind of touch.

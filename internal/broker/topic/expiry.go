@@ -49,6 +49,7 @@ func (s *Shard) expire() {
 	s.store.Expire(s.now)
 	s.expireStreamCharges()
 	s.purges.removeRules(func(rule *purgeRule) bool { return rule.endOffset <= s.StartOffset() })
+	s.advanceRules()
 	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
 		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)
 	if s.sweepTable(&s.producers.sweep, &s.producers.used, producerLifetime,
@@ -64,7 +65,7 @@ func (s *Shard) expire() {
 
 func (s *Shard) updateDeadline() {
 	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
-		s.retained.deadline, s.filterPins.deadline)
+		s.retained.deadline, s.filterPins.deadline, s.getRuleDeadline())
 }
 
 func (s *Shard) sweepTable(progress *sweep, used *bitset.Set, lifetime time.Duration,

@@ -37,6 +37,8 @@ type streamCharge struct {
 	offset               uint64
 	principal            fairshare.Key
 	topicSlot, byteCount uint32
+	// erasedBytes is the part of byteCount that remains once a retention rule has expired the message.
+	erasedBytes uint32
 }
 
 func countChunkStarts(offset, endOffset uint64) uint64 {
@@ -148,10 +150,10 @@ var streamChargeSnapshotSection = snapshotSection{
 	appendEntry: func(s *Shard, buffer []byte, index int) []byte {
 		charge := s.streamCharges[index]
 		buffer = wire.AppendUint32(wire.AppendUint64(buffer, charge.offset), uint32(charge.principal))
-		return wire.AppendUint32(wire.AppendUint32(buffer, charge.topicSlot), charge.byteCount)
+		return wire.AppendUint32(wire.AppendUint32(wire.AppendUint32(buffer, charge.topicSlot), charge.byteCount), charge.erasedBytes)
 	},
 	readEntry: func(s *Shard, r *wire.Reader) error {
-		charge := streamCharge{r.ReadUint64(), fairshare.Key(r.ReadUint32()), r.ReadUint32(), r.ReadUint32()}
+		charge := streamCharge{r.ReadUint64(), fairshare.Key(r.ReadUint32()), r.ReadUint32(), r.ReadUint32(), r.ReadUint32()}
 		if isTruncated(r) || charge.offset < s.StartOffset() || charge.offset >= s.EndOffset() {
 			return newSnapshotError("charge %+v is outside the stream", charge)
 		}

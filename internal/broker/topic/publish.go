@@ -69,8 +69,11 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 	if record != nil {
 		chain = &record.chain
 	}
-	hasQuota := s.store.HasQuota(chain, len(publish.Content)) ||
-		len(s.purges.rules) > 0 && s.store.RecountQuota(chain, len(publish.Content), s.purges.findPurgedOffset(publish.Topic))
+	hasQuota := s.store.HasQuota(chain, len(publish.Content))
+	if !hasQuota && len(s.purges.rules)+len(s.retentionRules.rules) > 0 {
+		removedOffset, _ := s.findRemovedOffset(publish.Topic)
+		hasQuota = s.store.RecountQuota(chain, len(publish.Content), removedOffset)
+	}
 	return hasQuota && (publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(s.makeRetainedEntry(publish, wire.Position{})))
 }
 
@@ -78,10 +81,13 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	offset := s.store.Append(s.now, &record.chain, slot, publish.Content)
 	if offset == s.store.StartOffset() {
 		s.deadline = min(s.deadline, s.store.NextDeadline())
+		s.restartSampling()
 	}
 	if chunkCount := countChunkStarts(offset, s.store.EndOffset()); chunkCount > 0 && s.isUpgraded {
 		principal := s.findPublishPrincipal(publish)
-		s.addStreamCharge(principal, streamCharge{offset, principal.Key, uint32(slot), uint32(chunkCount * retention.ChunkBytes)})
+		byteCount := chunkCount * retention.ChunkBytes
+		erasedBytes := min(byteCount, byteCount*erasedMessageBytes/(s.store.EndOffset()-offset))
+		s.addStreamCharge(principal, streamCharge{offset, principal.Key, uint32(slot), uint32(byteCount), uint32(erasedBytes)})
 	}
 	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
 	position := s.getHead(record)

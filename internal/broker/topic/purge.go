@@ -14,9 +14,6 @@ const (
 	maxPurgeRuleCount = 256
 	// purgeBatchCount is the number of topic records that one command visits.
 	purgeBatchCount = 8192
-	// One step of the erasure ends at either limit, after about 300 µs.
-	erasureStepBytes = 1 << 20
-	erasureStepCount = 2048
 )
 
 // purgeRule removes the messages before endOffset whose topic matches filter.
@@ -29,11 +26,11 @@ type purgeSet struct {
 	// rules is in order of endOffset. A rule ends when its messages have expired.
 	rules []*purgeRule
 	trie  filter.Trie[*purgeRule]
-	// appliedCount is the number of rules added in this generation.
+	// appliedCount is the number of rules added, and of advances of retention rules, in this generation.
 	appliedCount uint32
 	// erasedOffset is how far this replica has erased.
 	erasedOffset uint64
-	// hasBackfilled means that purged messages may have arrived behind erasedOffset.
+	// hasBackfilled means that removed messages may have arrived behind an erasedOffset.
 	hasBackfilled bool
 	// matches is scratch space.
 	matches []*purgeRule
@@ -74,7 +71,7 @@ func (s *purgeSet) findPurgedOffset(name []byte) (purgedOffset uint64) {
 	return purgedOffset
 }
 
-// CountPurges returns a number that grows with each purge. Raw ranges may have erased contents, so they
+// CountPurges returns a number that grows with each purge and each advance of a retention rule. Raw ranges may have erased contents, so they
 // must not be copied to a replica with a lower count, which would serve them.
 func (s *Shard) CountPurges() uint32 { return s.purges.appliedCount }
 
@@ -127,37 +124,6 @@ func (s *Shard) shortenIdleTopics(pattern []byte, firstSlot int) (nextSlot uint3
 	}
 	s.updateDeadline()
 	return uint32(max(slot, 0))
-}
-
-// NeedsErasure reports whether ContinueErasure has work. A backfill needs a second pass once it is complete.
-func (s *Shard) NeedsErasure() bool {
-	return s.purges.erasedOffset < s.purges.getEndOffset() || s.purges.hasBackfilled && s.MissingBytes() == 0
-}
-
-// ContinueErasure frees the memory of some purged messages. It changes no result.
-func (s *Shard) ContinueErasure() {
-	if s.purges.hasBackfilled && s.MissingBytes() == 0 {
-		s.purges.erasedOffset, s.purges.hasBackfilled = 0, false
-	}
-	startOffset := max(s.purges.erasedOffset, s.StartOffset())
-	offset, hasErased := startOffset, false
-	var message Message
-	for count := 0; offset < s.purges.getEndOffset() && offset-startOffset < erasureStepBytes && count < erasureStepCount; count++ {
-		stored, record := s.locateMessage(offset, &message)
-		if record == nil {
-			offset = s.store.FindNextBoundary(offset)
-			continue
-		}
-		if message.IsPurged {
-			s.store.EraseContent(&stored)
-			hasErased = true
-		}
-		offset = message.EndOffset
-	}
-	if hasErased {
-		s.store.PackRange(startOffset, offset)
-	}
-	s.purges.erasedOffset = offset
 }
 
 var purgeSnapshotSection = snapshotSection{

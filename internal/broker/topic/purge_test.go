@@ -50,29 +50,29 @@ func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Sh
 	return replica
 }
 
-// checkPurgedShard compares every read with expected, in which the purged messages have IsPurged.
+// checkPurgedShard compares every read with expected, in which the purged messages have their Removal.
 func checkPurgedShard(t *testing.T, shard *topic.Shard, expected []topic.Message) {
 	t.Helper()
 	expected = slices.DeleteFunc(slices.Clone(expected), func(message topic.Message) bool { return message.Offset < shard.StartOffset() })
 	index := 0
 	shard.Scan(shard.StartOffset(), 1<<30, false, func(message *topic.Message) {
-		checkEqual(t, "IsPurged", message.IsPurged, expected[index].IsPurged)
-		checkEqual(t, "content is intact", message.IsPurged || bytes.Equal(message.Content, expected[index].Content), true)
+		checkEqual(t, "Removal", message.Removal, expected[index].Removal)
+		checkEqual(t, "content is intact", message.Removal != wire.GapNone || bytes.Equal(message.Content, expected[index].Content), true)
 		index++
 	})
 	checkEqual(t, "scanned message count", index, len(expected))
 	for _, message := range expected {
 		after := wire.Position{Epoch: message.Position.Epoch, Sequence: message.Position.Sequence - 1}
 		result := shard.Read(message.Topic, after, 1, false, nil)
-		if !message.IsPurged {
+		if message.Removal == wire.GapNone {
 			checkEqual(t, "gap", result.Gap, wire.GapNone)
 			checkEqual(t, "content is intact", bytes.Equal(result.Contents[0], message.Content), true)
 			continue
 		}
-		checkEqual(t, "gap", result.Gap, wire.GapPurged)
+		checkEqual(t, "gap", result.Gap, message.Removal)
 		lastPurged := message.Position
 		for _, other := range expected {
-			if other.IsPurged && bytes.Equal(other.Topic, message.Topic) {
+			if other.Removal != wire.GapNone && bytes.Equal(other.Topic, message.Topic) {
 				lastPurged = other.Position
 			}
 		}
@@ -91,7 +91,9 @@ func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
 				f.purge(pattern)
 				for index := range f.messages {
 					message := &f.messages[index]
-					message.IsPurged = message.IsPurged || filter.Match([]byte(pattern), message.Topic)
+					if filter.Match([]byte(pattern), message.Topic) {
+						message.Removal = wire.GapPurged
+					}
 				}
 			case choice < 6 && f.NeedsErasure():
 				f.ContinueErasure()

@@ -52,10 +52,14 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 			gap = wire.GapLost
 		}
 	}
-	stored := s.store.Read(&record.chain, sequence, s.purges.findPurgedOffset(name), maxBytes, acceptLoss, contents)
+	removedOffset, removal := s.findRemovedOffset(name)
+	stored := s.store.Read(&record.chain, sequence, removedOffset, maxBytes, acceptLoss, contents)
 	if stored.IsMissing {
 		result.Status = ReadMissing
 		return result
+	}
+	if stored.Gap == wire.GapPurged {
+		stored.Gap = removal
 	}
 	return ReadResult{ReadServed, gap.Merge(stored.Gap), s.makePosition(record.creation, stored.Cursor), result.Head, stored.Contents}
 }
@@ -66,8 +70,8 @@ func (s *Shard) StartOffset() uint64 { return s.store.StartOffset() }
 // EndOffset returns the offset that the next message will have.
 func (s *Shard) EndOffset() uint64 { return s.store.EndOffset() }
 
-// purgedMessageCostBytes is the content that takes as long to scan as a purged message.
-const purgedMessageCostBytes = 128
+// removedMessageCostBytes is the content that takes as long to scan as a removed message.
+const removedMessageCostBytes = 128
 
 // ScanResult is the answer of Scan.
 type ScanResult struct {
@@ -79,7 +83,7 @@ type ScanResult struct {
 }
 
 // Scan visits the messages of all topics in commit order from offset, until it has passed maxBytes
-// of the stream, of which a purged message counts purgedMessageCostBytes. A gap is always before the visited messages. offset may come from a client: Scan
+// of the stream, of which a removed message counts removedMessageCostBytes. A gap is always before the visited messages. offset may come from a client: Scan
 // checks that a message starts there. message is valid only during the call of visit.
 func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(message *Message)) ScanResult {
 	result := s.findScanStart(offset, acceptLoss)
@@ -89,8 +93,8 @@ func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(me
 		if record == nil {
 			break
 		}
-		if message.IsPurged {
-			remainingBytes -= purgedMessageCostBytes
+		if message.Removal != wire.GapNone {
+			remainingBytes -= removedMessageCostBytes
 		} else {
 			message.Content = s.store.ReadContent(&stored)
 			remainingBytes -= int(message.EndOffset - message.Offset)
@@ -155,7 +159,11 @@ func (s *Shard) locateMessage(offset uint64, message *Message) (stored retention
 	name := s.topics.getName(slot, record)
 	*message = Message{
 		Tag: record.tag, Topic: name, Position: s.makePosition(record.creation, stored.Sequence), Offset: offset, EndOffset: stored.EndOffset,
-		IsPurged: offset < s.purges.getEndOffset() && offset < s.purges.findPurgedOffset(name),
+	}
+	if offset < s.getRemovalEndOffset() {
+		if removedOffset, reason := s.findRemovedOffset(name); offset < removedOffset {
+			message.Removal = reason
+		}
 	}
 	return stored, record
 }
@@ -176,8 +184,8 @@ func (s *Shard) AppendRaw(buffer []byte, offset uint64, length int) ([]byte, boo
 // WriteRaw stores the result of AppendRaw on another replica. It ignores bytes that are not missing.
 func (s *Shard) WriteRaw(offset uint64, data []byte) {
 	s.store.WriteRaw(offset, data)
-	// The source may have erased purged messages, for which this replica may have no room either.
-	if offset < s.purges.getEndOffset() {
+	// The source may have erased removed messages, for which this replica may have no room either.
+	if offset < s.getRemovalEndOffset() {
 		s.store.PackRange(offset, offset+uint64(len(data)))
 		s.purges.hasBackfilled = true
 	}

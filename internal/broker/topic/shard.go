@@ -2,8 +2,8 @@
 // positions, removes duplicate publishes, enforces quotas, keeps keyed records and expires all of it.
 //
 // Results and snapshots depend only on the commands and their log times, so they are equal on all
-// replicas. Three things are local to a replica and never affect the state: the tags of topics, how far a
-// purge has been erased, and which ranges of the message stream are missing. The last can make a read answer "busy".
+// replicas. Three things are local to a replica and never affect the state: the tags of topics, how far
+// removed messages are erased, and which ranges of the message stream are missing. The last can make a read answer "busy".
 //
 // A Shard belongs to the goroutine of its retention.Pool. It retains no argument. Returned byte slices
 // are valid until the next call on any shard of the pool.
@@ -51,9 +51,10 @@ type Message struct {
 	Position wire.Position
 	// Offset and EndOffset delimit the message in the shard's stream.
 	Offset, EndOffset uint64
-	// Content is an encoded wire.Content. It is nil if IsPurged, which only Scan sets.
-	Content  []byte
-	IsPurged bool
+	// Content is an encoded wire.Content. It is nil if the message is removed.
+	Content []byte
+	// Removal is wire.GapNone, unless Scan has found the message purged, or expired by a retention rule.
+	Removal wire.GapReason
 }
 
 // Shard is one replica's state. The fields that each publish uses come first.
@@ -71,10 +72,11 @@ type Shard struct {
 	store         retention.Store
 
 	// creationCount is the number of topic records created in this generation.
-	creationCount uint32
-	records       recordSet
-	retained      retainedSet
-	purges        purgeSet
+	creationCount  uint32
+	records        recordSet
+	retained       retainedSet
+	purges         purgeSet
+	retentionRules retentionRuleSet
 	// streamCharges is in order of offset.
 	streamCharges []streamCharge
 	// recordChargeBytes is the sum of the charges for topics and producers.
@@ -157,6 +159,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		return s.applyRecord(command)
 	case wire.CommandSetQuota:
 		status = s.applySetQuota(command[1:])
+	case wire.CommandSetRetention:
+		status = s.applySetRetention(command)
 	case wire.CommandInherit:
 		status = s.applyInherit(command)
 	case wire.CommandUpgrade:

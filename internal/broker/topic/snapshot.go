@@ -27,7 +27,7 @@ type snapshotSection struct {
 
 // upgradedSnapshotSections adds the state that only an upgraded shard has.
 var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{
-	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection,
+	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection, retentionRuleSnapshotSection,
 })
 
 // previousSnapshotSections is the previous release's format, which a shard writes until it is upgraded.

@@ -12,7 +12,8 @@ type Table struct {
 	// IsFinalized means that every node speaks wire.PeerProtocolVersion.
 	IsFinalized bool `json:"is_finalized,omitempty"`
 	// DownBrokers are the brokers in Directory that are excluded from the placement as unreachable or partitioned.
-	DownBrokers []wire.NodeID `json:"down_brokers,omitempty"`
+	DownBrokers     []wire.NodeID        `json:"down_brokers,omitempty"`
+	RetentionPolicy wire.RetentionPolicy `json:"retention_policy,omitzero"`
 	// Shards is indexed by shard ID. It is empty until enough machines have joined.
 	Shards []Shard `json:"shards"`
 }

@@ -47,8 +47,9 @@ type State struct {
 	LossVersion  uint64
 	NextMemberID wire.MemberID
 	// Shards is empty until the first placement.
-	Shards []assignment.Shard
-	Bans   BanList
+	Shards          []assignment.Shard
+	Bans            BanList
+	RetentionPolicy wire.RetentionPolicy
 }
 
 // Incarnation identifies one process start of a broker.
@@ -99,6 +100,8 @@ type Change struct {
 	FinalizedVersion int
 	// BannedSubject is added to State.Bans and UnbannedSubject removed, unless they are empty.
 	BannedSubject, UnbannedSubject string
+	// RetentionRule is set, or unset if its Retention is 0, unless its Filter is empty.
+	RetentionRule wire.RetentionRule
 	// HasLoss advances State.LossVersion.
 	HasLoss      bool
 	NextMemberID wire.MemberID
@@ -141,6 +144,7 @@ func (s *State) Apply(change *Change) (*State, error) {
 	}
 	next.applyBrokers(change)
 	next.applyBans(change)
+	next.applyRetention(change)
 	if len(change.Shards) > 0 {
 		next.Shards = make([]assignment.Shard, s.Cluster.ShardCount)
 		copy(next.Shards, s.Shards)
@@ -228,7 +232,7 @@ func (s *State) BuildDirectory() wire.Directory {
 
 // BuildTable returns the state as brokers need it. The table shares the state's immutable shards.
 func (s *State) BuildTable() *assignment.Table {
-	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), IsFinalized: s.IsFinalized(), Shards: s.Shards}
+	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), IsFinalized: s.IsFinalized(), Shards: s.Shards, RetentionPolicy: s.RetentionPolicy}
 	for _, broker := range s.Brokers {
 		if broker.Down {
 			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)
@@ -246,7 +250,7 @@ func (s *State) Rebuild(epoch uint64, lostNames []string) (*State, error) {
 	}
 	base := *s
 	base.Version = epoch << epochShift
-	base.DirectoryVersion, base.Bans.Version = base.Version, base.Version
+	base.DirectoryVersion, base.Bans.Version, base.RetentionPolicy.Version = base.Version, base.Version, base.Version
 	base.NextMemberID = wire.MemberID(base.Version)
 	change := base.newChange()
 	for _, name := range lostNames {

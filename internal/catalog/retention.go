@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// RetentionPath lists the retention rules for GET. PUT ?filter=FILTER&retention=DURATION sets one, and
+// DELETE ?filter=FILTER unsets it. All answer with a RetentionResponse.
+const RetentionPath = PathPrefix + "retention"
+
+// RetentionResponse has the rules after a request.
+type RetentionResponse struct {
+	// Default is the cluster's window, which applies to topics without a rule.
+	Default time.Duration        `json:"default"`
+	Rules   []wire.RetentionRule `json:"rules"`
+	Changed bool                 `json:"changed"`
+}
+
+func (a *Agent) addRetentionHandlers(mux *http.ServeMux) {
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
+		mux.Handle(method+" "+RetentionPath, serveJSON(func(r *http.Request) (any, error) {
+			rule, err := parseRetentionRule(method, r)
+			if err != nil {
+				return nil, badRequestError{err}
+			}
+			var response RetentionResponse
+			return &response, a.queryLeaderWithRetry(r.Context(), query{Operation: operationRetention, RetentionRule: rule}, &response)
+		}))
+	}
+}
+
+// parseRetentionRule returns the zero rule for a GET.
+func parseRetentionRule(method string, r *http.Request) (rule wire.RetentionRule, err error) {
+	if method == http.MethodGet {
+		return rule, nil
+	}
+	rule.Filter = r.URL.Query().Get("filter")
+	if method == http.MethodPut {
+		text := r.URL.Query().Get("retention")
+		if rule.Retention, err = time.ParseDuration(text); err != nil || rule.Retention <= 0 {
+			return rule, fmt.Errorf("retention is %.100q, expected a positive duration such as 30s", text)
+		}
+	}
+	return rule, filter.Validate(rule.Filter)
+}
+
+// changeRetention only lists the rules if rule is zero.
+func (l *leader) changeRetention(rule wire.RetentionRule) (*RetentionResponse, error) {
+	isChanged, err := l.commit(func(_ time.Duration, state *control.State) (*control.Change, error) { return state.SetRetention(rule) })
+	if isChanged {
+		l.agent.logger.Info("retention rule changed", "filter", rule.Filter, "retention", rule.Retention)
+	}
+	state := l.node.fsm.getState()
+	return &RetentionResponse{Default: state.Cluster.Retention, Rules: append([]wire.RetentionRule{}, state.RetentionPolicy.Rules...), Changed: isChanged}, err
+}

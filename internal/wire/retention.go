@@ -1,0 +1,44 @@
+package wire
+
+import "time"
+
+const (
+	// MaxRetentionRuleCount bounds the rules, each of which visits the messages of every shard once.
+	MaxRetentionRuleCount = 32
+	// MinRuleRetention outlasts a failover, so that a subscriber that keeps up gets no gap.
+	MinRuleRetention = 5 * time.Second
+)
+
+// RetentionRule keeps the messages of the topics that match Filter for Retention instead of the cluster's window.
+type RetentionRule struct {
+	Filter    string        `json:"filter"`
+	Retention time.Duration `json:"retention"`
+}
+
+// RetentionPolicy is the set of a cluster's rules. Of those that match a topic, the shortest applies.
+type RetentionPolicy struct {
+	// Version is that of the catalog's state in which the rules last changed.
+	Version uint64 `json:"version"`
+	// Rules is sorted by filter.
+	Rules []RetentionRule `json:"rules"`
+}
+
+// Append appends a CommandSetRetention.
+func (p *RetentionPolicy) Append(buffer []byte) []byte {
+	buffer = append(AppendUint64(append(buffer, byte(CommandSetRetention)), p.Version), byte(len(p.Rules)))
+	for _, rule := range p.Rules {
+		buffer = AppendUint64(AppendBytes16(buffer, rule.Filter), uint64(rule.Retention))
+	}
+	return buffer
+}
+
+// Decode parses a CommandSetRetention, including its kind.
+func (p *RetentionPolicy) Decode(command []byte) error {
+	r := NewReader(command)
+	r.ReadUint8()
+	p.Version, p.Rules = r.ReadUint64(), nil
+	for range r.ReadUint8() {
+		p.Rules = append(p.Rules, RetentionRule{Filter: r.ReadString(), Retention: time.Duration(r.ReadUint64())})
+	}
+	return r.Finish("retention command")
+}
