@@ -1,5 +1,7 @@
 # Latency during a repair
 
+[stalls.md](stalls.md) continues this entry, and corrects its guess about `fdatasync`.
+
 ## Problem
 
 After one of 6 combined nodes was killed under `backend.toml`, p99 over the rest of the run was under 5 ms in one of three runs.
