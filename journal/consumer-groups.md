@@ -26,8 +26,9 @@ A failure of the worker together with its gateway counts no attempt, since nobod
 
 ## What failed
 
-- The simulator's first 300 seeds had 7 silent losses. The likely cause was that a loss of more than f replicas had taken the membership record too, so the next member
-  created the group anew and started at the new generation without a notice. Creation now stores one `no_checkpoint` gap, as a new checkpoint gets; 200 seeds then passed.
+- The simulator's first 300 seeds had 7 silent losses. The cause, judged from the fix, was that a loss of more than f replicas had taken the membership record too, so the next member
+  created the group anew and started at the new generation without a notice. Creation now stores one `no_checkpoint` gap, as a new checkpoint gets; those seeds then passed.
+- A hung MQTT member at QoS 0 kept its share, since it never had a delivery in flight. A full send queue now starts the timeout too.
 - The first comparison with a 1 ms handler gave 0.72 to 0.82 of partitions. Its handler used `time.Sleep`, whose real length depends on the process's other
   wake-ups. With `nanosleep` it gave the figures below.
 

@@ -51,6 +51,9 @@ type deliveries struct {
 	deadLetterTopic string
 	// isIsolating is set while the one entry in flight is a suspect, and isDeadLettering if the gateway publishes it.
 	isIsolating, isDeadLettering, isFeedBlocked bool
+	// isSinkFull is set while the first queued entry waits for the sink. A client that acknowledges nothing
+	// shows only by this that it is hung.
+	isSinkFull bool
 }
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
@@ -92,8 +95,13 @@ func (m *Member) sendEntry(next *entry, topic, content []byte) bool {
 	if isSuspect && next.gap == wire.GapNone && l.failureCount >= m.request.MaxAttemptCount {
 		m.publishDeadLetter(message)
 	} else if outcome = m.sink.DeliverGroupMessage(message); outcome == Refused {
+		if !m.isSinkFull && m.inFlight.Len() == 0 {
+			m.progressedAt = now
+		}
+		m.isSinkFull = true
 		return false
 	}
+	m.isSinkFull = false
 	if m.inFlight.Len() == 0 {
 		m.progressedAt = now
 	}
@@ -142,6 +150,7 @@ func (m *Member) Resume() {
 			break
 		}
 		m.queued.Pop()
+		m.isSinkFull = false
 		m.queuedData.Next(dataBytes)
 	}
 	if m.isFeedBlocked && m.countQueuedBytes() < resumeQueuedBytes {
@@ -158,7 +167,7 @@ func (m *Member) trimQueue() {
 }
 
 func (m *Member) getAcknowledgmentDeadline() time.Duration {
-	if m.inFlight.Len() == 0 || m.isDeadLettering {
+	if m.inFlight.Len() == 0 && !m.isSinkFull || m.isDeadLettering {
 		return stream.Never
 	}
 	return m.progressedAt + m.request.Timeout

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +82,27 @@ func TestSharedMessageIsRepeatedUntilItIsADeadLetter(t *testing.T) {
 	checkEqual(t, "original topic", getUser(observer.expectPayloads("poison")[0].Properties, "dead-letter-topic"), "quote/1")
 	observer.publish("quote/1", "next")
 	worker.expectPayloads("next")
+}
+
+func TestShareOfAMemberThatStopsReadingMoves(t *testing.T) {
+	for qos := range byte(2) {
+		c := newCluster(t, 1, gateway.Config{})
+		hung, healthy, publisher := c.connect(0, "hung"), c.connect(1, "healthy"), c.connect(0, "publisher")
+		hung.trySubscribe(nil, packets.SubOptions{Topic: sharedFilter, QoS: qos})
+		hung.process.Pause()
+		for index := range 100 {
+			publisher.publish(fmt.Sprint("quote/", index), strings.Repeat("x", 64<<10))
+		}
+		healthy.subscribe(sharedFilter)
+		payloads := healthy.recordPayloads()
+		c.run(wire.DefaultGroupTimeout + time.Second)
+		*payloads = nil
+		for index := range 100 {
+			publisher.publish(fmt.Sprint("quote/", index), "later")
+		}
+		c.run(time.Second)
+		checkEqual(t, fmt.Sprint("messages after the timeout at QoS ", qos), len(*payloads), 100)
+	}
 }
 
 // groupVerifier takes a subject as a token for the group "pricing" of the filter "quote/#".

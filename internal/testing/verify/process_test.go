@@ -35,12 +35,19 @@ type fixture struct {
 	ctx       context.Context
 	cluster   *devcluster.Cluster
 	publisher *Publisher
+	// groupWorkerCount is that of the Workload.
+	groupWorkerCount int
 }
 
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
+	return startFixtureWithGroup(t, options, 0)
+}
+
+func startFixtureWithGroup(t *testing.T, options devcluster.Options, groupWorkerCount int) *fixture {
+	t.Helper()
 	options.Shards = testShardCount
-	f := &fixture{t: t, cluster: devclustertest.Start(t, options)}
+	f := &fixture{t: t, cluster: devclustertest.Start(t, options), groupWorkerCount: groupWorkerCount}
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
@@ -57,7 +64,7 @@ func (f *fixture) startLoad() {
 	var err error
 	f.publisher, err = f.ConnectPublisher(f.ctx, config.PublishServers)
 	f.check(err)
-	f.check(f.StartWorkload(f.ctx, Workload{TripCount: 32, PublishRate: 200, PayloadBytes: 200, RiderCount: 2, Seed: 1}))
+	f.check(f.StartWorkload(f.ctx, Workload{TripCount: 32, PublishRate: 200, PayloadBytes: 200, RiderCount: 2, GroupWorkerCount: f.groupWorkerCount, Seed: 1}))
 }
 
 func (f *fixture) check(err error) {

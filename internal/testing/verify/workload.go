@@ -38,7 +38,9 @@ type Workload struct {
 	PayloadBytes int
 	// RiderCount is the number of clients that join and resume all the time.
 	RiderCount int
-	Seed       uint64
+	// GroupWorkerCount is the number of workers that share all trips as a consumer group.
+	GroupWorkerCount int
+	Seed             uint64
 }
 
 // Validate reports a value that is out of range.
@@ -52,6 +54,8 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("payload size is %d bytes, expected 0 to %d", w.PayloadBytes, wire.MaxPayloadBytes)
 	case w.RiderCount < 0:
 		return fmt.Errorf("rider count is %d, expected at least 0", w.RiderCount)
+	case w.GroupWorkerCount < 0:
+		return fmt.Errorf("group worker count is %d, expected at least 0", w.GroupWorkerCount)
 	}
 	return nil
 }
@@ -91,6 +95,11 @@ func (r *Run) StartWorkload(ctx context.Context, workload Workload) error {
 	}
 	if err := t.subscribeToFilter(ctx); err != nil {
 		return err
+	}
+	if workload.GroupWorkerCount > 0 {
+		if err := t.startGroup(ctx); err != nil {
+			return err
+		}
 	}
 	for index := range min(len(r.config.MQTTServers), 1) * deviceCount {
 		r.listeners.Go(newDevice(t, index).runConnections)

@@ -1,0 +1,17 @@
+package verify
+
+import (
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+)
+
+func TestGroupSkipsNothingWhileLeadersAndGatewaysFail(t *testing.T) {
+	f := startFixtureWithGroup(t, devcluster.Options{Brokers: 3, Gateways: 2}, 3)
+	for index, kind := range []devcluster.FaultKind{devcluster.FaultKill, devcluster.FaultPause} {
+		f.surviveFault(devcluster.Fault{Kind: kind}, f.findReplicas(f.FormatTopic("trip", index))[0], f.cluster.FindNodes(devcluster.RoleEgress)[index])
+	}
+	if report := f.finish(); report.GapCount > 0 {
+		t.Errorf("%d gap notices, expected none", report.GapCount)
+	}
+}
