@@ -1,7 +1,77 @@
 # The CPU time of one publish
 
-## A lone broker does not prefer itself
+## Problem
 
-[Lanes](lanes.md) made every gateway use the replica on its own host. On six hosts with one node each, that replica is the node itself, and no link becomes idle.
-But all three replicas then have readers, so the secondary follower gets no batches and both followers report each entry at once.
-That took 11% more time in Go on `backend.toml`. A node now uses the lanes only if its host has another broker.
+A publish took 3 to 4.4 µs in Go, and the goal was half of that. The redesign had instead made a saturated node slower than bc64e2f.
+The regression is mostly undone. **The goal was missed.**
+
+## Method
+
+The VM has no hardware counters, and its other work changes a core's speed within seconds. So up to three builds ran *at the same time on the same six
+cores*, each as its own cluster: `backend.toml` at 0.05 to 0.07, `--node-arg=--spin=off`, one `--start-at`, and `perf record -e cpu-clock` on the nodes.
+The figures are ratios of user-mode samples, of which a run has about 15,000. Differences below 2% are noise, and a row is one run unless it lists several.
+
+The builds share each core's cache and the load is light, which overstates cache misses and the cost per iteration. Runs in which the clusters fell behind are left out.
+
+## Each change
+
+| Change | Time in Go | Kept |
+|---|---|---|
+| The redesign up to 933b5fc, against bc64e2f | +20% | |
+| A host's only broker does not prefer itself | −10%, which left +9, +12 and +15% against bc64e2f | Yes |
+| Frames built in place, and the end history thinned in batches | −3%, in a run that fell behind. Samples on wide loads fell from 4.2 to 1.3% | Yes |
+| Profile-guided optimization, from real processes | −6% | Yes |
+| `PREFETCHT1` instead of `PREFETCHT0` | +19% | No |
+| `PREFETCHNTA` for the message stream; also for the topics' and producers' records | 0%; −1% | No |
+| Prefetching the 16 KiB of frames before splitting them | −0.5%, −0.3% | No |
+| Huge pages for messages | −5%, and −3% in the kernel | No: [their faults stall the loop](page-faults.md) |
+| The SDK's subscriptions in a direct-mapped table instead of a map | −3% of a generator's, by function; −2% in all | Yes |
+
+**The regression.** [Lanes](lanes.md) made every gateway use the replica on its own host. On six hosts with one node each, that replica is the node
+itself, and no link becomes idle. But all three replicas then have readers, so the secondary follower gets no batches and both followers report each entry at once.
+A node now uses the lanes only if its host has another broker. The rest of the increase is spread over the accounting, the scheduler and the end history.
+
+**Frames built in place.** For `frame := T{...}` whose address is taken, the compiler fills a temporary and copies it with 16-byte loads. Those cannot be
+forwarded from 8-byte stores, so they wait for all earlier stores, including cache misses in a send buffer. `frame := &T{...}` has no copy, and stays on the stack.
+
+**The profile** had been [rejected](broker-cache-misses.md) at 5%. It costs a second compilation of every dependency, also in `go vet`, so `make test` and `make lint` turn it off.
+
+**The accounting** of fair shares was measured against a build in which its functions on the message path return at once: buffer and record charges, admission,
+overload control and quotas. It costs 8.5%, 3.2% and 2.9% of the time in Go, and 2.8%, 2.6% and 1.2% of the nodes' whole CPU time. These runs had no tokens.
+
+## Why not half
+
+After the prefetch instructions (15%) and the copies (4%), no function has 3%. An estimate of the floor, from the fields that each step reads:
+
+| Part | Count per publish | Time |
+|---|---|---|
+| Cache lines beyond the core's own cache. A follower's append prefetches about 39, of which 17 are the shard's and the group's own fields | About 110, at 5 to 10 ns | 0.6 to 1.1 µs |
+| Copies: the proposal, three logs, two appends, three stores, two feeds and two deliveries | 13 of 250 B | 0.3 µs |
+| The logic with everything in the cache: [three brokers](broker-cache-misses.md), and an assumed 0.4 µs for the gateways | | 1.5 µs |
+
+That is 2.4 to 2.9 µs if nothing overlaps. Half needs fewer replicas' states per core, which means fewer shards, or fewer layers of frames. Rejected on paper:
+
+- **Packing the shard's hot fields** into 8 lines instead of 11 saves about 0.5%.
+- **An immediate report from the first follower only,** on lanes, saves about 2%, and makes the leader's subscribers wait for that one follower.
+- **A topic queue inside the SDK's first publish** saves one of two pool round trips, about 3% of a client, and would keep a resolved payload alive.
+  The producer is still a third of a generator's time in Go, mostly cache misses on entries that have waited for their acknowledgments.
+
+## Latency against bc64e2f
+
+Commit 8c6c10e on a 32-core AMD EPYC VM, six server cores as six hosts, 5 s per run, alternating. Every run was correct. I ran two benchmarks at once on
+halves of the VM to save time, which was a mistake: steal time rose as far as 33%. The runs at 0.32 came last and were alone, at least for their later part. A star marks 1% or more of steal time.
+
+| Workload | bc64e2f: p50; p99 (ms) | 8c6c10e: p50; p99 (ms) |
+|---|---|---|
+| `backend.toml` at 0.26 | 3.1\*, 3.0\*, 3.1\*; 41, 20, 15 | 5.9\*, 3.6\*, 2.9; 203, 27, 5.7 |
+| At 0.29 | 5.7\*, 4.9\*, 4.1\*; 84, 78, 13 | 413\*, 5.3\*, 4.4\*; 3,020, 155, 15 |
+| At 0.32, 480,000 publishes/s | 5.0\*, 3.7, 4.2; 59, 8.4, 7.8 | 5.1\*, 3.5, 3.5; 16, 8.0, 8.1 |
+| At 0.32, `--hosts 3` | | 562\*, 7.8\*, 7.3\*; 3,842, 123, 25 |
+| `peak.toml` at 0.022, small topics | 0.21\*, 0.25\*, 0.22\*; 2.6, 2.4, 1.8 | 0.38\*, 0.27\*, 0.20; 35, 15, 0.73 |
+
+Only the row at 0.32 has quiet runs of both, and there they are equal. Core NATS had 5 to 33% of steal time, so there is no ratio to it.
+
+## Scans as a job
+
+A gateway keeps up to 256 scans outstanding per broker, and the broker served all that one read held before the appends behind them. It now queues them for
+the catch-up class. The gain is **not measured**: with 2,000 subscriptions to `#`, the machine's own p99 was 9 to 30 ms before the first of them.
