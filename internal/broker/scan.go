@@ -38,7 +38,9 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 	case cursor.Generation == s.generation:
 		return s.scanCurrentState(cursor, request)
 	case cursor.Generation == 0 || request.AcceptLoss:
-		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: s.state.FindEarliestOffset(request.Filter)}, request)
+		offset, minAge := s.state.FindEarliestOffset(request.Filter)
+		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: offset}, request)
+		result.RuleRetention = minAge
 		if cursor.Generation != 0 {
 			result.Gap = wire.GapLost
 		}
@@ -63,7 +65,8 @@ var scanStatuses = [...]wire.FetchStatus{
 }
 
 // scanMatches collects the messages that match a scan's filter. A result has a gap only before its
-// messages, so it ends at a removed match that follows one of them.
+// messages, so it ends at a removed match that follows one of them, unless that gap has the same reason. Otherwise a
+// filter whose topics have different retentions would need a round trip and a notice for each surviving message.
 type scanMatches struct {
 	pattern []byte
 	frames  []byte
@@ -83,7 +86,7 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
 	case len(m.frames) == 0:
 		m.removedOffset, m.removal = message.EndOffset, m.removal.Merge(message.Removal)
-	default:
+	case message.Removal != m.removal:
 		m.isComplete = true
 	}
 }

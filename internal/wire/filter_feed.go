@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Frames from egress to brokers for filters use types 160 to 175.
 const (
 	TypeUpdateFilterFeed Type = 160 + iota
@@ -110,21 +112,36 @@ type ScanResult struct {
 	Status FetchStatus
 	// Gap says why Range starts after the cursor.
 	Gap GapReason
+	// RuleRetention is set if a scan from the oldest message has skipped what a retention rule of that length had expired.
+	// Only a finalized cluster has rules, so a peer of protocol 2 never gets it.
+	RuleRetention time.Duration
 	// Range is the part of the stream that was read.
 	Range Span
 	// Messages holds the range's matches as whole FilterMessage frames.
 	Messages []byte
 }
 
+// extendedGap is an escape in a ScanResult's gap byte. Gap and RuleRetention then follow it.
+const extendedGap GapReason = 0xff
+
 // Append appends the frame.
 func (f *ScanResult) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScanResult)
-	return EndFrame(append(Spans(append(buffer, byte(f.Status), byte(f.Gap))).Add(f.Range), f.Messages...), start)
+	if f.RuleRetention == 0 && f.Gap != extendedGap {
+		buffer = append(buffer, byte(f.Status), byte(f.Gap))
+	} else {
+		buffer = AppendUint64(append(buffer, byte(f.Status), byte(extendedGap), byte(f.Gap)), uint64(f.RuleRetention))
+	}
+	return EndFrame(append(Spans(buffer).Add(f.Range), f.Messages...), start)
 }
 
 // Decode parses the frame's body.
 func (f *ScanResult) Decode(body []byte) error {
 	r := NewReader(body)
-	f.Status, f.Gap, f.Range, f.Messages = FetchStatus(r.ReadUint8()), GapReason(r.ReadUint8()), r.readSpan(), r.ReadRest()
+	f.Status, f.Gap, f.RuleRetention = FetchStatus(r.ReadUint8()), GapReason(r.ReadUint8()), 0
+	if f.Gap == extendedGap {
+		f.Gap, f.RuleRetention = GapReason(r.ReadUint8()), time.Duration(r.ReadUint64())
+	}
+	f.Range, f.Messages = r.readSpan(), r.ReadRest()
 	return r.Finish("scan result frame")
 }

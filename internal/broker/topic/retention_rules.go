@@ -31,8 +31,9 @@ type retentionRule struct {
 	filter string
 	// retention is 0 once the rule is unset. Its expired messages remain a gap, since they are erased.
 	retention time.Duration
-	// expiredOffset is the offset before which the matching messages have expired.
+	// expiredOffset is the offset before which the matching messages have expired. They were all older than expiredAge.
 	expiredOffset uint64
+	expiredAge    time.Duration
 	// samples is ascending and after expiredOffset. Every message after the last was appended before nextSampleAt.
 	samples      []streamSample
 	nextSampleAt time.Duration
@@ -105,15 +106,16 @@ func (r *retentionRule) addSample(takenAt time.Duration, endOffset uint64) {
 // GetRetentionVersion returns the version of the last wire.RetentionPolicy that the shard has applied.
 func (s *Shard) GetRetentionVersion() uint64 { return s.retentionRules.version }
 
-// FindEarliestOffset returns the offset before which every match of pattern has expired.
-func (s *Shard) FindEarliestOffset(pattern []byte) uint64 {
-	offset := s.StartOffset()
+// FindEarliestOffset returns the offset before which every match of pattern has expired. If a rule has
+// moved it past StartOffset, all those matches are older than minAge, which is otherwise 0.
+func (s *Shard) FindEarliestOffset(pattern []byte) (offset uint64, minAge time.Duration) {
+	offset = s.StartOffset()
 	for _, rule := range s.retentionRules.rules {
-		if filter.Match([]byte(rule.filter), pattern) {
-			offset = max(offset, rule.expiredOffset)
+		if rule.expiredOffset > offset && filter.Match([]byte(rule.filter), pattern) {
+			offset, minAge = rule.expiredOffset, rule.expiredAge
 		}
 	}
-	return offset
+	return offset, minAge
 }
 
 func (s *Shard) applySetRetention(command []byte) wire.Status {
@@ -223,7 +225,7 @@ func (s *Shard) expireMatches(rule *retentionRule, endOffset uint64) {
 			charge.byteCount = charge.erasedBytes
 		}
 	}
-	rule.expiredOffset = endOffset
+	rule.expiredOffset, rule.expiredAge = endOffset, rule.retention
 	s.retentionRules.endOffset = max(s.retentionRules.endOffset, endOffset)
 	s.purges.appliedCount++
 }
@@ -246,7 +248,7 @@ const encodedSampleBytes = 16
 func (s *Shard) appendRetentionRule(buffer []byte, index int) []byte {
 	rule := s.retentionRules.rules[index]
 	buffer = appendTime(appendTime(wire.AppendBytes16(buffer, rule.filter), rule.retention), rule.nextSampleAt)
-	buffer = wire.AppendUint32(wire.AppendUint64(buffer, rule.expiredOffset), uint32(len(rule.samples)))
+	buffer = wire.AppendUint32(wire.AppendUint64(appendTime(buffer, rule.expiredAge), rule.expiredOffset), uint32(len(rule.samples)))
 	for _, sample := range rule.samples {
 		buffer = wire.AppendUint64(appendTime(buffer, sample.takenAt), sample.endOffset)
 	}
@@ -254,7 +256,7 @@ func (s *Shard) appendRetentionRule(buffer []byte, index int) []byte {
 }
 
 func (s *Shard) readRetentionRule(r *wire.Reader) error {
-	rule := &retentionRule{filter: r.ReadString(), retention: readTime(r), nextSampleAt: readTime(r), expiredOffset: r.ReadUint64()}
+	rule := &retentionRule{filter: r.ReadString(), retention: readTime(r), nextSampleAt: readTime(r), expiredAge: readTime(r), expiredOffset: r.ReadUint64()}
 	lastOffset, isInOrder := rule.expiredOffset, true
 	for samples := wire.NewReader(r.ReadBytes(int(r.ReadUint32()) * encodedSampleBytes)); samples.HasMore(); {
 		sample := streamSample{readTime(&samples), samples.ReadUint64()}

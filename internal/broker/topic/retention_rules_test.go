@@ -107,13 +107,13 @@ func TestRetentionRulesExpireExactlyTheirMatchesOnEveryReplica(t *testing.T) {
 func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
 	f := newUpgradedFixture(t)
 	f.Apply(0, wire.AppendSetQuotaCommand(nil, 3<<20))
-	f.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "location/#", Retention: 10 * time.Second}}}).Append(nil))
+	f.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "location/#", Retention: 5 * time.Second}}}).Append(nil))
 	location, trip := encodeContent(strings.Repeat("x", 600)), encodeContent(strings.Repeat("y", 60))
 	for status := wire.StatusAcknowledged; status == wire.StatusAcknowledged; status, _ = f.tryPublish("location/1", 0, location) {
 		f.publish("trip", trip)
 	}
 	previousBytes, previousCount := f.pool.UsedBytes(), f.CountPurges()
-	f.advance(11 * time.Second)
+	f.advance(5500 * time.Millisecond)
 	eraseAll(f.Shard)
 	replicaPool := retention.NewPool(false)
 	copyShard(t, f.Shard, topic.Config{Pool: replicaPool})
@@ -123,7 +123,7 @@ func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
 		t.Fatalf("%d of %d bytes are in use or charged after the expiry, expected at most a quarter", usedBytes, previousBytes)
 	}
 	checkEqual(t, "the expiry holds back a backfill to a lagging replica", f.CountPurges() > previousCount, true)
-	checkEqual(t, "earliest offset of a covered filter", f.FindEarliestOffset([]byte("location/+")), f.EndOffset())
-	checkEqual(t, "earliest offset of a wider filter", f.FindEarliestOffset([]byte("#")), f.StartOffset())
+	checkEqual(t, "start of a covered filter", fmt.Sprint(f.FindEarliestOffset([]byte("location/+"))), fmt.Sprint(f.EndOffset(), 5*time.Second))
+	checkEqual(t, "start of a wider filter", fmt.Sprint(f.FindEarliestOffset([]byte("#"))), "0 0s")
 	f.publish("location/1", location)
 }

@@ -320,8 +320,8 @@ func (sc *scan) applyResult(result *wire.ScanResult) (needsRetry bool) {
 // deliverRange delivers as much of a result as the sink takes.
 func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
 	t, rest := s.feed.tier, result.Range
-	// A cursor at "the oldest retained message" that waited for a whole window has skipped new ones.
-	if s.cursors[index].generation == 0 && rest.StartOffset > 0 && t.clock.Now-s.openedAt >= t.routes.GetCluster().Retention {
+	// A cursor at "the oldest retained message" that waited for a whole window, or its rule's retention, has skipped new ones.
+	if s.cursors[index].generation == 0 && rest.StartOffset > 0 && t.clock.Now-s.openedAt >= cmp.Or(result.RuleRetention, t.routes.GetCluster().Retention) {
 		result.Gap = cmp.Or(result.Gap, wire.GapExpired)
 	}
 	if rest.GetStart() != s.cursors[index].get() {

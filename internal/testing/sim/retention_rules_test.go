@@ -30,6 +30,7 @@ type ruleRead struct {
 	pattern   string
 	delivered map[topicPosition]bool
 	gapCount  int
+	gapShards [64]bool
 }
 
 func (s *Simulation) addRuleClient() *ruleClient {
@@ -53,6 +54,9 @@ func (r *ruleClient) handleRuleEvent(event clientcore.Event) {
 		switch {
 		case event.Kind == clientcore.EventGap:
 			context.gapCount++
+			for span := range wire.Spans(event.Content).All() {
+				context.gapShards[span.Shard] = true
+			}
 			if !r.sim.catalog.oracle.hasPermittedLoss() && (event.Reason != wire.GapExpired || context.pattern == "city/+/trip") {
 				r.sim.failf("invariant: filter %q got a gap with reason %s", context.pattern, event.Reason)
 			}
@@ -101,9 +105,41 @@ func (r *ruleClient) checkHistory(tripsSince time.Duration) {
 			s.abortf("the message %+v from %s has delivered=%t in a read at %s", key, publish.sentAt, all.delivered[key], startedAt)
 		}
 	}
-	if all.gapCount == 0 {
-		s.abortf("a filter that spans the rule got no gap notice")
+	if all.gapCount == 0 || all.gapCount > len(trips.delivered)/4 {
+		s.abortf("a filter that spans the rule got %d gap notices among %d trips, expected a few", all.gapCount, len(trips.delivered))
 	}
+}
+
+func TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount, config.Retention = 64, 10*time.Minute }, func(s *Simulation) {
+		r, reader := s.addRuleClient(), s.addRuleClient()
+		publishTo := func(topic string, payloadBytes int) {
+			request := producer.Request{Topic: []byte(topic), Payload: []byte(topic + strings.Repeat("x", payloadBytes)), Context: &rulePublish{topic: topic}}
+			r.process.Call(func() { _, _ = r.core.Publish(r.process.Clock.Now, &request) })
+			s.runFor(2 * time.Millisecond)
+		}
+		// The first shards' history fills the reader's queue, so the last shard is scanned only after its pause.
+		var lastTopic string
+		for index := range 600 {
+			if topic := fmt.Sprintf("city/%d/location", index); wire.FindShard([]byte(topic), 64) < 63 {
+				publishTo(topic, 10_000)
+			} else {
+				lastTopic = topic
+			}
+		}
+		publishTo(lastTopic, 1)
+		read := reader.readHistory("city/+/location", time.Minute)
+		s.runUntil(time.Second, func() bool { return len(read.delivered) > 0 })
+		reader.sockets.addReadPause(1)
+		publishTo(lastTopic, 1)
+		s.setLocationRule()
+		s.runFor(7 * time.Second)
+		reader.sockets.addReadPause(-1)
+		s.runFor(3 * time.Second)
+		if !read.gapShards[63] {
+			s.abortf("the reader got no gap notice for the message that was published and expired during its pause")
+		}
+	})
 }
 
 func (s *Simulation) setLocationRule() {
