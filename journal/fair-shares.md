@@ -63,8 +63,8 @@ Offsets are the cursors of filters and the addresses of backfill, so the stream 
 | Rewrite the stream with a map of offsets | Not built: every reader and the backfill would need the map. |
 | **A replicated rule, then local zeroing and packing** | Chosen. Apply changes no stored byte. With 600 B purged between each 60 B kept, under a quarter of the memory stays, on a backfilled replica too. |
 
-A rule is a filter and an offset, so retention by topic can be a rule whose offset advances. Its erasure should then continue from the rule's previous
-offset; a purge starts over. Deleting topics without messages at once would give their waiting subscribers a gap, so a purge only shortens their life.
+A rule is a filter and an offset, and [retention by topic](retention-rules.md) is a rule whose offset advances.
+Deleting topics without messages at once would give their waiting subscribers a gap, so a purge only shortens their life.
 
 ## Memory that was not counted
 
