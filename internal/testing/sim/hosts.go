@@ -20,13 +20,7 @@ const (
 func drawHosts(c *Config) {
 	random := rand.New(rand.NewPCG(c.Seed, 2))
 	c.HostCount = c.ReplicaCount + random.IntN(2)
-	brokerCount := c.HostCount + random.IntN(c.HostCount+1)
-	if c.RunawayKind == "" {
-		c.BrokerCount = max(c.BrokerCount, brokerCount)
-	} else {
-		// A runaway client fills the brokers that are up. One that is alone on its host could not hold what two others hold.
-		c.HostCount = c.BrokerCount
-	}
+	c.BrokerCount = max(c.BrokerCount, c.HostCount+random.IntN(c.HostCount+1))
 	c.TrunkCount = chooseOne(random, 0, 1, 1, 2)
 	c.FaultKinds = append(c.FaultKinds, FaultKillInRingWrite, FaultPauseInRingWrite, FaultKillHost)
 }
