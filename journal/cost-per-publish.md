@@ -3,15 +3,15 @@
 ## Problem
 
 A publish took 3 to 4.4 µs in Go, and the goal was half of that. The redesign had instead made a saturated node slower than bc64e2f.
-The regression is mostly undone. **The goal was missed.**
+The time in Go fell from 20% above bc64e2f to 5 to 9% above it, and the nodes' whole CPU time is equal. **The goal was missed.**
 
 ## Method
 
 The VM has no hardware counters, and its other work changes a core's speed within seconds. So up to three builds ran *at the same time on the same six
-cores*, each as its own cluster: `backend.toml` at 0.05 to 0.07, `--node-arg=--spin=off`, one `--start-at`, and `perf record -e cpu-clock` on the nodes.
+cores*, each as its own cluster: `backend.toml` at 0.04 to 0.07, `--node-arg=--spin=off`, one `--start-at`, and `perf record -e cpu-clock` on the nodes.
 The figures are ratios of user-mode samples, of which a run has about 15,000. Differences below 2% are noise, and a row is one run unless it lists several.
 
-The builds share each core's cache and the load is light, which overstates cache misses and the cost per iteration. Runs in which the clusters fell behind are left out.
+The builds share each core's cache and the load is light, which overstates cache misses and the cost per iteration. Runs in which the clusters fell behind are left out or marked.
 
 ## Each change
 
@@ -26,6 +26,9 @@ The builds share each core's cache and the load is light, which overstates cache
 | Prefetching the 16 KiB of frames before splitting them | −0.5%, −0.3% | No |
 | Huge pages for messages | −5%, and −3% in the kernel | No: [their faults stall the loop](page-faults.md) |
 | The SDK's subscriptions in a direct-mapped table instead of a map | −3% of a generator's, by function; −2% in all | Yes |
+
+In the end (cf3ed51, scale 0.04, three runs), the time in Go was 8.8, 6.4 and 5.4% above bc64e2f, and the whole CPU time differed by −8.7, −0.8 and +0.5%.
+The median latency on those shared cores was 12, 12 and 4% higher.
 
 **The regression.** [Lanes](lanes.md) made every gateway use the replica on its own host. On six hosts with one node each, that replica is the node
 itself, and no link becomes idle. But all three replicas then have readers, so the secondary follower gets no batches and both followers report each entry at once.
