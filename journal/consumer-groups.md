@@ -31,6 +31,8 @@ A failure of the worker together with its gateway counts no attempt, since nobod
 - A hung MQTT member at QoS 0 kept its share, since it never had a delivery in flight. A full send queue now starts the timeout too.
 - The first comparison with a 1 ms handler gave 0.72 to 0.82 of partitions. Its handler used `time.Sleep`, whose real length depends on the process's other
   wake-ups. With `nanosleep` it gave the figures below.
+- Open: a backlog is read shard by shard, and not oldest first. After a timeout the share moves within 10 ms, but one shard's oldest message can wait behind
+  another's backlog. `TestGroupMovesTheShareOfAHungWorker -seed 6` shows that, with 2.14 s against its limit of 2.1 s.
 
 ## Measurements
 
