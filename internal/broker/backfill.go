@@ -74,7 +74,8 @@ func (b *Broker) continueBackfill() time.Duration {
 	case b.shards[s.id] != s || s.state.MissingBytes() == 0:
 		s.isBackfilling = false
 	case b.hasBackfillMemory() && b.advanceTask(task):
-		if f.tasks = append(f.tasks, task); task.source != nil {
+		f.tasks = append(f.tasks, task)
+		if task.source != nil {
 			f.nextRequestAt = b.clock.Now + f.host.stretchInterval(f.pace.getInterval(task.request.Length, b.pool.UsedBytes()))
 		}
 	default:

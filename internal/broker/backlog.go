@@ -35,7 +35,8 @@ func (b *Broker) updateBacklog() {
 		account.queuedBytes += int64(peer.QueuedBytes())
 	}
 	for _, peer := range b.gateways {
-		if account.sizes = append(account.sizes, peer.QueuedBytes()); !peer.GetInfo().Roles.Has(wire.RoleBroker) {
+		account.sizes = append(account.sizes, peer.QueuedBytes())
+		if !peer.GetInfo().Roles.Has(wire.RoleBroker) {
 			account.queuedBytes += int64(peer.QueuedBytes())
 		}
 	}
@@ -43,7 +44,8 @@ func (b *Broker) updateBacklog() {
 	budgetBytes := int(b.config.MemoryLimitBytes / backlogDivisor)
 	shareBytes := budgetBytes
 	for index, size := range account.sizes {
-		if shareBytes = budgetBytes / (len(account.sizes) - index); size >= shareBytes {
+		shareBytes = budgetBytes / (len(account.sizes) - index)
+		if size >= shareBytes {
 			break
 		}
 		budgetBytes -= size

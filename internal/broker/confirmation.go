@@ -141,7 +141,8 @@ func (s *shard) failConfirmations(proposedBefore time.Duration) {
 func (s *shard) popConfirmation() *confirmation {
 	c := s.awaited[0]
 	s.awaited[0] = nil
-	if s.awaited = s.awaited[1:]; len(s.awaited) == 0 {
+	s.awaited = s.awaited[1:]
+	if len(s.awaited) == 0 {
 		s.awaited = nil
 		s.updateReaders()
 	}

@@ -58,7 +58,8 @@ func (s *shard) addTopic(name []byte) (tag uint32) {
 		tag, t.freeTags = t.freeTags[count-1], t.freeTags[:count-1]
 	} else {
 		t.lastTag++
-		if tag = t.lastTag; int(tag/feedPageSize) == len(t.pages) {
+		tag = t.lastTag
+		if int(tag/feedPageSize) == len(t.pages) {
 			t.pages = append(t.pages, feedPage{make([]topicFeeds, feedPageSize), make([]string, feedPageSize)})
 			s.broker.memory.readerBytes += feedPageSize * feedEntryBytes
 		}

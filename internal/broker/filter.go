@@ -196,7 +196,8 @@ func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
 	s.filterFeedCount--
 	b.chargeFilterFeed(f, -filterShardBytes)
 	s.updateReaders()
-	if f.shards = slices.Delete(f.shards, index, index+1); len(f.shards) == 0 {
+	f.shards = slices.Delete(f.shards, index, index+1)
+	if len(f.shards) == 0 {
 		f.shards = nil
 		delete(b.filters.byKey, f.filterFeedKey)
 		b.filters.trie.Remove(f.filter, f)

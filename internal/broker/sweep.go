@@ -75,7 +75,8 @@ func (s *shard) maintainFeeds() {
 	visitCount := max(int(b.sweep.refreshInterval/4/sweepPeriod), 1)
 	for remaining := (len(s.feedTags) + visitCount - 1) / visitCount; remaining > 0 && len(s.feedTags) > 0; remaining-- {
 		// Downwards, because a removal fills its slot with the last tag, which is then already visited.
-		if s.sweepIndex--; s.sweepIndex < 0 || s.sweepIndex >= len(s.feedTags) {
+		s.sweepIndex--
+		if s.sweepIndex < 0 || s.sweepIndex >= len(s.feedTags) {
 			s.sweepIndex = len(s.feedTags) - 1
 		}
 		tag := s.feedTags[s.sweepIndex]

@@ -138,7 +138,8 @@ func (l *RetainedList) Append(buffer []byte) []byte {
 // Decode parses the Value of a Result.
 func (l *RetainedList) Decode(value []byte) error {
 	r := NewReader(value)
-	if l.ContinueAfter, l.Messages = nil, l.Messages[:0]; r.HasMore() {
+	l.ContinueAfter, l.Messages = nil, l.Messages[:0]
+	if r.HasMore() {
 		l.ContinueAfter = r.ReadBytes16()
 	}
 	for r.HasMore() {

@@ -166,7 +166,8 @@ func (c *subscriptionCheck) countLost() time.Duration {
 	generation := c.log.Generation
 	first, end := c.findAfter(generation-1, lastPosition), c.findAfter(generation, lastPosition)
 	offset, _ := slices.BinarySearch(c.latestScheduled[first:end], c.expectedAfter)
-	if first += offset; c.log.Start != (target.Position{}) {
+	first += offset
+	if c.log.Start != (target.Position{}) {
 		first = min(first, c.findAfter(generation, c.log.Start))
 	}
 	earliest := workload.Never
@@ -206,7 +207,8 @@ func (c *subscriptionCheck) measurePause() {
 		if i > 0 {
 			start = c.events[i-1].time
 		}
-		if start = max(start, earliestDue); !event.endsOffline && event.time > start {
+		start = max(start, earliestDue)
+		if !event.endsOffline && event.time > start {
 			c.counts.MaxPause = max(c.counts.MaxPause, event.time-start)
 		}
 	}

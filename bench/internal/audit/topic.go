@@ -181,7 +181,8 @@ func (a *auditor) loadOutcomes(publisher int, records []byte) {
 	for reader := (logReader{records: records}); len(reader.records) > 0; {
 		kind := reader.readKind()
 		p := &publishes[reader.key]
-		if p.kind = uint8(kind); p.isAcknowledged() {
+		p.kind = uint8(kind)
+		if p.isAcknowledged() {
 			p.position = reader.readPosition()
 		}
 	}

@@ -43,7 +43,8 @@ func ParseFrame(data []byte) (topic, payload []byte, length int) {
 		return nil, nil, 0
 	}
 	payloadStart := headerBytes + int(data[headerBytes-1])
-	if length = payloadStart + int(binary.LittleEndian.Uint32(data)); length > len(data) {
+	length = payloadStart + int(binary.LittleEndian.Uint32(data))
+	if length > len(data) {
 		return nil, nil, 0
 	}
 	return data[headerBytes:payloadStart], data[payloadStart:length], length

@@ -118,7 +118,8 @@ func (e *poissonEvents) drawNext(t time.Duration) time.Duration {
 			return workload.Never
 		}
 		t += interval
-		if e.apply = e.draw(&e.random); e.apply != nil {
+		e.apply = e.draw(&e.random)
+		if e.apply != nil {
 			return t
 		}
 	}
@@ -201,7 +202,8 @@ func (gr *group) addDisconnect(fault *workload.PlannedFault) {
 			connection := gr.connections[local]
 			connection.freezeCount++
 			g.scheduleAction(fault.Start, func() {
-				if connection.freezeCount--; connection.isOnline() {
+				connection.freezeCount--
+				if connection.isOnline() {
 					connection.session.gate.isFrozen.Store(true)
 					connection.goOffline(end)
 				}

@@ -92,7 +92,8 @@ func NewDedicatedLayout(plan *workload.Plan, coreCount, foregroundCount int) (la
 	serviceCount, phoneCount := services.countProcesses(coreCount), phones.countProcesses(coreCount)
 	mixedCount := services.add(phones).countProcesses(coreCount)
 	maxForegroundCount := coreCount - min(background.countProcesses(coreCount), int(math.Ceil(minBackgroundCoreShare*float64(coreCount))))
-	if layout.ForegroundCount = cmp.Or(foregroundCount, serviceCount+phoneCount, 1); foregroundCount == 0 && layout.ForegroundCount > maxForegroundCount {
+	layout.ForegroundCount = cmp.Or(foregroundCount, serviceCount+phoneCount, 1)
+	if foregroundCount == 0 && layout.ForegroundCount > maxForegroundCount {
 		layout.ForegroundCount = max(mixedCount, 1)
 	}
 	if layout.ForegroundCount > maxForegroundCount {

@@ -75,7 +75,8 @@ func (s *subscriber) moveToTopic(scheduled time.Duration) {
 	s.endSubscription(g.readTime(), true)
 	s.scheduled = scheduled
 	generation, end := gr.Class.GetGeneration(s.topic, max(scheduled, g.plan.Begin))
-	if s.generation, s.generationEnd = generation, end; end != workload.Never {
+	s.generation, s.generationEnd = generation, end
+	if end != workload.Never {
 		g.scheduleAction(end, func() {
 			if s.generationEnd == end {
 				s.moveToTopic(end)
@@ -214,7 +215,8 @@ func (a *attachment) confirm(now time.Duration) {
 	gr := s.connection.group
 	g := gr.generator
 	gr.onlineCount++
-	if a.subscription = s.subscription; a.isRetry {
+	a.subscription = s.subscription
+	if a.isRetry {
 		return
 	}
 	if g.plan.IsMeasured(now) {

@@ -95,7 +95,8 @@ func (t *Timer) signalOnce(descriptor uintptr) (isDone bool) {
 func (t *Timer) WaitUntil(deadline time.Duration) error {
 	if t.mode == WaitPoll || t.mode == WaitTick {
 		runtime.Gosched()
-		if deadline = min(deadline, t.lastPoll+pollInterval); t.mode == WaitTick {
+		deadline = min(deadline, t.lastPoll+pollInterval)
+		if t.mode == WaitTick {
 			deadline = t.lastPoll + tickInterval
 		}
 		if deadline > ReadClock() {

@@ -110,7 +110,8 @@ func (c *Cluster) selectUnits(ctx context.Context, plan *workload.Plan, fault *w
 		if isSelected || slices.ContainsFunc(unit.nodes, func(n *node) bool { return n.faultEnd > fault.Start }) {
 			continue
 		}
-		if units = append(units, unit); len(units) == len(fault.Ends) {
+		units = append(units, unit)
+		if len(units) == len(fault.Ends) {
 			return units, nil
 		}
 	}

@@ -50,7 +50,8 @@ func (c *floorConnection) Subscribe(ctx context.Context, topic string, _ *Positi
 		for hasFrames := true; hasFrames; hasFrames = scanner.Scan() {
 			for frames := scanner.Bytes(); len(frames) > 0; {
 				_, payload, length := floor.ParseFrame(frames)
-				if frames = frames[length:]; len(payload) > 0 {
+				frames = frames[length:]
+				if len(payload) > 0 {
 					handler.HandleMessage(Position{}, payload)
 				}
 			}

@@ -136,7 +136,8 @@ func (c *jetStreamConnection) Subscribe(ctx context.Context, topic string, after
 	}
 	last, err := s.getMessage(ctx, getRequest{LastFor: s.subject})
 	start := last.Sequence
-	if s.cursor = start; err == nil && after != nil {
+	s.cursor = start
+	if err == nil && after != nil {
 		s.cursor, start = after.Sequence, after.Sequence
 		err = s.readThrough(ctx, last.Sequence)
 	}

@@ -127,7 +127,8 @@ type ConnectOptions struct {
 
 // addTLSSessions returns nil if config is nil.
 func (o *ConnectOptions) addTLSSessions(config *tls.Config) *tls.Config {
-	if config = config.Clone(); config != nil {
+	config = config.Clone()
+	if config != nil {
 		config.ClientSessionCache = o.TLSSessions
 	}
 	return config

@@ -242,7 +242,8 @@ func (p *Plan) addGroup(table SubscriberGroup) error {
 			value = float64(distribution.DrawInteger(&random))
 		}
 		count := scaleCount(value, p.getScale(class.table, ScaleSubscribers))
-		if subscriberCount += count; subscriberCount > maxClientCount {
+		subscriberCount += count
+		if subscriberCount > maxClientCount {
 			return fmt.Errorf("more than %d subscribers at scale=%v", maxClientCount, p.Scale)
 		}
 		group.cumulativeCounts[topic] = int32(subscriberCount)
@@ -306,10 +307,12 @@ func (c *Class) GetGeneration(topic int, t time.Duration) (generation int, end t
 	}
 	random := c.plan.NewRandom(PurposeLifetime, c.Index, topic)
 	end = c.plan.Begin + c.lifetime - time.Duration(random.DrawFraction()*float64(c.lifetime))
-	if t = min(t, c.plan.End-1); t >= end {
+	t = min(t, c.plan.End-1)
+	if t >= end {
 		generation = int((t-end)/c.lifetime) + 1
 	}
-	if end += time.Duration(generation) * c.lifetime; end >= c.plan.End {
+	end += time.Duration(generation) * c.lifetime
+	if end >= c.plan.End {
 		end = Never
 	}
 	return generation, end

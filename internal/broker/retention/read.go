@@ -77,7 +77,8 @@ func (s *Store) Read(chain *Chain, after, purgedOffset uint64, maxBytes int, acc
 			result.Gap, result.Cursor = result.Gap.Merge(gap), lastSequence-uint64(len(messages))
 		}
 		for index := len(messages) - 1; index >= 0; index-- {
-			if maxBytes -= int(messages[index].contentBytes); maxBytes < 0 && len(result.Contents) > 0 {
+			maxBytes -= int(messages[index].contentBytes)
+			if maxBytes < 0 && len(result.Contents) > 0 {
 				return result
 			}
 			result.Contents = append(result.Contents, s.viewContent(&messages[index]))

@@ -52,7 +52,8 @@ func (s *Store) ReadSnapshotHeader(r *wire.Reader) (indexEntryCount uint64, err 
 	s.SetQuota(quotaBytes)
 	s.markEndsAt = markEndsAt
 	s.discardBefore(start, indexStart)
-	if s.messages.end = end; start < end {
+	s.messages.end = end
+	if start < end {
 		s.holes, s.restoredEnds = []hole{{start: start, end: end}}, []uint64{end}
 	}
 	return indexBytes / indexEntryBytes, nil

@@ -154,7 +154,8 @@ func (t *producerTable) pushHistory(record *producerRecord, older run) {
 		queue.runs, queue.start = slices.Delete(queue.runs, 0, queue.start), 0
 	}
 	previousCapacity := cap(queue.runs)
-	if queue.runs = append(queue.runs, older); cap(queue.runs) != previousCapacity {
+	queue.runs = append(queue.runs, older)
+	if cap(queue.runs) != previousCapacity {
 		t.historyBytes += int64(cap(queue.runs)-previousCapacity) * runBytes
 	}
 }

@@ -30,7 +30,8 @@ func (a *usageAccount) charge(owner string, principal fairshare.Principal, chang
 	if a.byOwner == nil {
 		a.byOwner = make(map[string]usage)
 	}
-	if a.byOwner[owner] = a.byOwner[owner].add(change); a.byOwner[owner].count == 0 {
+	a.byOwner[owner] = a.byOwner[owner].add(change)
+	if a.byOwner[owner].count == 0 {
 		delete(a.byOwner, owner)
 	}
 	if len(a.byOwner) == 0 {

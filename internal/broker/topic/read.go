@@ -42,7 +42,8 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 	if record == nil {
 		return result
 	}
-	if result.Head = s.getHead(record); result.Head.Before(after) {
+	result.Head = s.getHead(record)
+	if result.Head.Before(after) {
 		return result
 	}
 	sequence, gap := after.Sequence, wire.GapNone

@@ -56,7 +56,8 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 		}
 		sr.nextSection, sr.remainingCount = nextSection, remainingCount
 	}
-	if sr.pending = nil; r.HasMore() {
+	sr.pending = nil
+	if r.HasMore() {
 		return newSnapshotError("%d bytes follow its end", len(r.ReadRest()))
 	}
 	return nil

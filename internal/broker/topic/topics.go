@@ -65,7 +65,8 @@ func (t *topicTable) findHashed(name []byte, hash uint32) (slot int, record *top
 		if slot, position = t.probe(hash, position); slot == noSlot {
 			return noSlot, nil
 		}
-		if record = t.get(slot); string(t.getName(slot, record)) == string(name) {
+		record = t.get(slot)
+		if string(t.getName(slot, record)) == string(name) {
 			return slot, record
 		}
 	}
@@ -89,7 +90,8 @@ func (t *topicTable) delete(pool *retention.Pool, slot int) {
 	t.remove(pool, slot, hashName(name))
 	if len(name) > inlineNameBytes {
 		t.longNameBytes -= int64(len(name)) + longNameOverheadBytes
-		if delete(t.longNames, slot); len(t.longNames) == 0 {
+		delete(t.longNames, slot)
+		if len(t.longNames) == 0 {
 			t.longNames = nil
 		}
 	}

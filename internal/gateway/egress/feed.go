@@ -125,7 +125,8 @@ func (e *Egress) sampleMessage(t *topic, encodedContent []byte) {
 	if weight := e.TopicLoad.Sample(len(t.subscriptions)); weight > 0 {
 		e.TopicLoad.Add(t.name, weight, len(encodedContent))
 	}
-	if e.receivedCount++; e.receivedCount%latencySampleInterval == 0 {
+	e.receivedCount++
+	if e.receivedCount%latencySampleInterval == 0 {
 		var content wire.Content
 		if content.Decode(encodedContent) == nil {
 			e.statistics.DeliveryLatency.Observe(time.Duration(e.clock.UnixMicro-content.UnixMicro) * time.Microsecond)

@@ -64,7 +64,8 @@ func (e *Egress) endLag(s *Subscription) {
 	s.lag = nil
 	e.statistics.LaggingCount--
 	t := s.topic
-	if t.laggingCount--; t.laggingCount == 0 && !t.isHot() && !t.isSweeping {
+	t.laggingCount--
+	if t.laggingCount == 0 && !t.isHot() && !t.isSweeping {
 		t.history = nil
 	}
 }

@@ -128,7 +128,8 @@ func (table *topicTable) allocate(name string) *topic {
 }
 
 func (table *topicTable) releaseReference(t *topic) {
-	if t.referenceCount--; t.referenceCount == 0 {
+	t.referenceCount--
+	if t.referenceCount == 0 {
 		table.freeSlots = append(table.freeSlots, t.getSlot())
 		*t = topic{}
 	}

@@ -108,7 +108,8 @@ func (f *feed) reconcile() {
 			update := getUpdate(shard.source)
 			update.Removed = update.Removed.Add(span)
 		}
-		if shard.source, shard.isOpen = source, false; source != nil {
+		shard.source, shard.isOpen = source, false
+		if source != nil {
 			update := getUpdate(source)
 			update.Added = update.Added.Add(span)
 		}

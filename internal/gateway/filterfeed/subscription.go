@@ -206,7 +206,8 @@ func (s *Subscription) confirm() {
 		if s.start == wire.StartNext {
 			start = s.chooseNextStart(index)
 		}
-		if cursor.set(start.GetEnd()); start.Generation != 0 {
+		cursor.set(start.GetEnd())
+		if start.Generation != 0 {
 			t.spans = t.spans.Add(start)
 		}
 	}
@@ -287,7 +288,8 @@ func (s *Subscription) deliverProgress(progress wire.FilterProgress) bool {
 	if s.isClosed {
 		return false
 	}
-	if s.isBlocked = !isAccepted; isAccepted {
+	s.isBlocked = !isAccepted
+	if isAccepted {
 		for span := range progress.Spans.All() {
 			s.cursors[s.feed.partition.GetShardIndex(span.Shard)].set(span.GetEnd())
 		}

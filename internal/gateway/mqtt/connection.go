@@ -84,7 +84,8 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 	}
 	limitBytes := c.server.maxPacketBytes
 	if c.phase == phaseNew {
-		if limitBytes = maxConnectBytes; packet.Type(data[0]>>4) != packet.TypeConnect {
+		limitBytes = maxConnectBytes
+		if packet.Type(data[0]>>4) != packet.TypeConnect {
 			return 0, packet.NewError(packet.ReasonProtocolError, "the connection starts with %.16q, expected an MQTT CONNECT", data)
 		}
 	}

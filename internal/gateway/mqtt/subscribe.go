@@ -251,7 +251,8 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 		q.removeSubscription(existing)
 		existing = nil
 	}
-	if granted.isNew = existing == nil; granted.isNew {
+	granted.isNew = existing == nil
+	if granted.isNew {
 		var refusal *packet.Error
 		if existing, refusal = q.createSubscription(granted); refusal != nil {
 			return refusal
@@ -295,7 +296,8 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	case q.isPersistent() && set.savedBytes+countSavedBytes(created.filter, len(created.cursors)) > maxSavedSubscriptionBytes:
 		return nil, packet.NewError(packet.ReasonQuotaExceeded, "the session's subscriptions are at their limit of %d bytes", maxSavedSubscriptionBytes)
 	case isFilter:
-		if refusal = q.openFilter(created, wire.StartNext); refusal != nil {
+		refusal = q.openFilter(created, wire.StartNext)
+		if refusal != nil {
 			return nil, refusal
 		}
 		created.handleConfirmation = q.countConfirmation
@@ -362,7 +364,8 @@ func (q *requestQueue) activateEntry(granted *entry) {
 		// A repeated filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
 		q.addRetainedScan(target)
 	}
-	if target.holdCount--; target.lacksRetained {
+	target.holdCount--
+	if target.lacksRetained {
 		target.lacksRetained = false
 		q.countCursorChange()
 	}

@@ -62,7 +62,8 @@ func (p *NodePlan) servesClients() bool { return p.Roles.Has(clientRoles) }
 func (c *Config) Resolve() error {
 	settings := &c.Node
 	settings.Roles = cmp.Or(settings.Roles, wire.RoleBroker|clientRoles)
-	if settings.Name = cmp.Or(settings.Name, settings.Machine); settings.Name == "" {
+	settings.Name = cmp.Or(settings.Name, settings.Machine)
+	if settings.Name == "" {
 		var err error
 		if settings.Name, err = host.GetMachineName(); err != nil {
 			return fmt.Errorf("--machine is required: %w", err)

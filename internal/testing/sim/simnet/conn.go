@@ -282,7 +282,8 @@ func (c *conn) receiveSegment() {
 		c.hasReceivedEnd = c.hasReceivedEnd || c.segments[count].byteCount == 0
 	}
 	c.segments = slices.Delete(c.segments, 0, count)
-	if c.isReceiving = len(c.segments) > 0; c.isReceiving {
+	c.isReceiving = len(c.segments) > 0
+	if c.isReceiving {
 		w.Schedule(c.segments[0].arrivesAt-w.now, c.receive)
 	}
 	if !c.isClosed {

@@ -112,7 +112,8 @@ func (w *World) Block(from, to string) { w.blocked[direction{from, to}]++ }
 // Unblock undoes one call of Block. Stalled bytes arrive after a retransmission delay.
 func (w *World) Unblock(from, to string) {
 	key := direction{from, to}
-	if w.blocked[key]--; w.blocked[key] > 0 {
+	w.blocked[key]--
+	if w.blocked[key] > 0 {
 		return
 	}
 	delete(w.blocked, key)
