@@ -1,6 +1,9 @@
 package retention
 
-import "github.com/hivelane/hivelane/internal/base/bitset"
+import (
+	"github.com/hivelane/hivelane/internal/base/bitset"
+	"github.com/hivelane/hivelane/internal/base/invariant"
+)
 
 const (
 	// populateChunkCount is the number of chunks whose small pages one system call faults in.
@@ -82,6 +85,9 @@ func (a *arena) allocate() ChunkID {
 func (a *arena) free(id ChunkID) {
 	index, chunkIndex := a.splitID(id)
 	used := &a.slabs[index].used
+	if !used.Contains(chunkIndex) {
+		invariant.Panicf("chunk %d is freed twice", id)
+	}
 	used.Remove(chunkIndex)
 	a.chunkCount--
 	a.unavailable.Remove(index)

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -126,6 +127,9 @@ func (t *producerTable) findAccepted(record *producerRecord, counter uint64) (cr
 
 // recordAccepted adds a run of length 1 and forgets the positions that no retry can ask for.
 func (t *producerTable) recordAccepted(record *producerRecord, accepted run, lowestCounter uint64, now time.Duration) {
+	if accepted.lastCounter <= record.latest.lastCounter {
+		invariant.Panicf("counter=%d is accepted after counter=%d", accepted.lastCounter, record.latest.lastCounter)
+	}
 	record.lowestCounter = max(record.lowestCounter, lowestCounter)
 	switch latest := &record.latest; {
 	case latest.lastCounter < record.lowestCounter || latest.length == 0:

@@ -3,6 +3,7 @@ package egress
 import (
 	"fmt"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -108,6 +109,9 @@ func (e *Egress) applyPage(s *Subscription, p *page) bool {
 	}
 	confirmSubscription(s)
 	s.isAtReplicaHead = p.isEmpty()
+	if p.start.Before(s.cursor) {
+		invariant.Panicf("topic %q: a page that starts at %s would move the cursor back from %s", s.topic.name, p.start, s.cursor)
+	}
 	if s.cursor != p.start {
 		s.cursor = p.start
 		e.statistics.GapCount++

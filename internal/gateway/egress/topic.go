@@ -3,6 +3,7 @@ package egress
 import (
 	"unique"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -128,6 +129,9 @@ func (table *topicTable) allocate(name string) *topic {
 }
 
 func (table *topicTable) releaseReference(t *topic) {
+	if t.referenceCount <= 0 {
+		invariant.Panicf("topic %q is released with referenceCount=%d", t.name, t.referenceCount)
+	}
 	t.referenceCount--
 	if t.referenceCount == 0 {
 		table.freeSlots = append(table.freeSlots, t.getSlot())
