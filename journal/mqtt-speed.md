@@ -102,3 +102,27 @@ The gap was garbage, since a gateway's collection stalls it for up to 10 ms at a
 | Records are put into the buffer of `crypto/tls`, which allocated for each read from beneath it, and the read that finds no input is skipped. | 20% |
 
 The CPU time of these two changes was not measured; their functions were under 3% of the profile.
+
+### Results
+
+`peak.toml` on 20 server cores of a quiet 32-core VM, **one run** of 10 s each. The build was 3440123 with the changes of 15ed1f2 and the backlog pauses of ac365d4. Every run was correct.
+
+| Phones | Scale | Per core | Small topics' p99, ms | Surge p99, ms |
+|---|---|---|---|---|
+| MQTT 5, QoS 1, TLS, tokens | 0.055 | 0.00275 | 2.3 | 33 |
+| The same at QoS 0 | 0.07 | 0.0035 | 3.6 | 30 |
+| Native without TLS | 0.02 | 0.001 | 0.37 | 4.8 |
+
+No higher scale was tried. Five runs at 0.02 on the shared VM, beside 25 to 120 runnable threads, were correct and all failed, with 22 to 185 ms; they say nothing about the target.
+
+The peers with TLS on one core, one run each. A star marks the shared VM, where a pass counts and a failure may be the host's.
+
+| Peer | Passed at | Failed at |
+|---|---|---|
+| Mosquitto, QoS 1 | 0.002, with 2.1 ms; no higher scale ran on the quiet VM | 0.0028\* (17 ms) |
+| Mosquitto, QoS 0 | Not found | 0.0035\* (6.7 ms) |
+| NATS's MQTT listener, QoS 1 | 0.0001\* | 0.0003\* (5.6 ms), and 0.001\* with a saturated core |
+| NATS's MQTT listener, QoS 0 | 0.00175\*, with 4.4 ms | Not found |
+
+On 20 cores at 0.0275 and QoS 1, NATS refused subscriptions during the setup. Twice the capacity per core therefore holds against NATS at QoS 1, is not shown at QoS 0, and is **missed**
+against Mosquitto, where the scales that passed differ by 1.4 times. Mosquitto makes the same socket calls per message, which are most of the cost, and does not replicate.
