@@ -2,6 +2,7 @@ package retention
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 //
 // A packed chunk is a series of extents: an offset within the chunk, and AppendBytes16 of the bytes there.
 const (
-	// Zeros are omitted in aligned words.
+	// An extent ends at an aligned word of zeros.
 	wordBytes = 8
 	// maxPackedBytes is the size above which packing gains too little.
 	maxPackedBytes = ChunkBytes * 7 / 8
@@ -29,7 +30,10 @@ func appendExtents(buffer, chunk []byte) []byte {
 			end += wordBytes
 		}
 		if end > start {
-			buffer = wire.AppendBytes16(wire.AppendUint16(buffer, uint16(start)), chunk[start:end])
+			// An erased message's header is about one word long, and usually lies in two.
+			extentStart := start + bits.TrailingZeros64(binary.LittleEndian.Uint64(chunk[start:]))/8
+			extentEnd := end - bits.LeadingZeros64(binary.LittleEndian.Uint64(chunk[end-wordBytes:]))/8
+			buffer = wire.AppendBytes16(wire.AppendUint16(buffer, uint16(extentStart)), chunk[extentStart:extentEnd])
 		}
 		start = end
 	}

@@ -17,8 +17,8 @@ const (
 	samplesPerRetention = 10
 	// maxStoredRuleCount includes the unset rules whose expired messages are still in the stream.
 	maxStoredRuleCount = 8 * wire.MaxRetentionRuleCount
-	// erasedMessageBytes estimates what packing leaves of a message: its header, padding and an extent's header.
-	erasedMessageBytes = 24
+	// erasedMessageBytes estimates what packing leaves of a message: its header and an extent's.
+	erasedMessageBytes = 14
 )
 
 // streamSample says that the messages before endOffset were appended no later than takenAt.
