@@ -48,10 +48,11 @@ A `tls.Conn` keeps 0.9 KiB itself, 1.8 KiB for two AES-GCM states, 0.3 KiB of se
 | A record layer of our own | Not built: it would reimplement key updates and alerts in security-critical code. |
 | Kernel TLS | Not built: the test kernel lacks it, `crypto/tls` exports keys only as a debugging log and no sequence numbers, and the states would only move to the kernel. |
 | Cutting the ClientHello into small records | Not built: the message buffer still grows to its size, and the record buffer with the first large publish. |
-| **Replacing the two buffers between reads** | They are unexported, so their offsets come from `reflect` and their types are checked. The loop lends one buffer to whichever connection decrypts. |
+| Replacing the two buffers between reads (c97be72, removed again) | They are unexported, so their offsets come from `reflect` and their types are checked. The loop lends one buffer to whichever connection decrypts. |
 
-The price is a dependence on two private fields. If Go changes them, connections keep their own buffers, and a test fails. A partial record is now charged
-to its client, and the gateway reserves 8 KiB. A Go release that changed their meaning but not their types would have to be caught by the tests of partial records.
+That was removed again. It wrote two private fields of `tls.Conn` through `unsafe`, and decrypted every client's records in one buffer. A Go release that changed the
+fields' meaning but not their types could have shown one client another's plaintext, and resident memory still missed 6 KiB. The figures below with a shared buffer
+show what a supported call in `crypto/tls` would gain.
 
 Peak resident memory of one gateway with 13,499 connections less that with 340 (`peak.toml --tls`, scales 0.004 and 0.0001), in KiB per connection:
 

@@ -22,7 +22,7 @@ const (
 // These estimates of what a client's state costs are rounded up from the sizes in docs/performance.md.
 const (
 	plainConnectionBytes = 4 << 10
-	tlsConnectionBytes   = 8 << 10
+	tlsConnectionBytes   = 24 << 10
 	// subscriptionBytes includes a topic's feed, and cursorBytes one shard of a filter's feed.
 	subscriptionBytes = 640
 	cursorBytes       = 40

@@ -29,9 +29,6 @@ type codec struct {
 	websocket *websocketDecoder // Nil without WebSocket.
 	// encoded holds whole records or frames that wait for the socket.
 	encoded sendQueue
-	// partialRecord holds the start of a TLS record between reads, or is nil.
-	partialRecord     *chunk
-	chargedInputBytes int
 	// inputErr is set once the other end has ended its stream or violated the protocol.
 	inputErr error
 }
@@ -113,7 +110,7 @@ func (k *codec) decode(c *conn, data []byte) {
 }
 
 func (k *codec) decrypt(c *conn, data []byte) {
-	k.lendRecordBuffer(&c.loop.reader.records, data)
+	k.records.input = data
 	buffer := c.loop.reader.plaintext[:]
 	var err error
 	for err == nil && k.inputErr == nil {
@@ -122,15 +119,10 @@ func (k *codec) decrypt(c *conn, data []byte) {
 			var byteCount int
 			byteCount, err = k.tls.Read(buffer[length:])
 			length += byteCount
-			// A short read has emptied its record. Another would allocate, only to find no input.
-			if err == nil && length < len(buffer) && k.isRecordBufferEmpty() {
-				err = errNoInput
-			}
 		}
 		k.deliverPlaintext(c, buffer[:length])
 	}
 	k.records.input = nil
-	k.chargeInput(k.reclaimRecordBuffer(&c.loop.reader.records))
 	if k.inputErr == nil && !errors.Is(err, errNoInput) {
 		k.inputErr = err
 	}
@@ -171,13 +163,6 @@ func (k *codec) writePlaintext(data []byte) {
 		// A write to memory fails only after a fatal alert, which a read has reported already.
 		k.inputErr = err
 	}
-}
-
-// release returns the buffers to their pools. The connection must not read afterwards.
-func (k *codec) release() {
-	k.encoded.clear()
-	k.releasePartialRecord()
-	k.chargeInput(0)
 }
 
 // encodeClose queues the orderly end of the WebSocket and TLS streams.

@@ -186,7 +186,7 @@ func (c *conn) release() {
 			c.codec.encodeClose()
 			c.writeUntilBlocked()
 		}
-		c.codec.release()
+		c.codec.encoded.clear()
 	}
 	if c.closeErr == nil {
 		discardInput(c.descriptor, c.loop.reader.buffer[:])

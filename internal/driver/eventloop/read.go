@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"bytes"
 	"io"
 	"os"
 	"time"
@@ -24,8 +23,6 @@ type reader struct {
 	// clientDuration is how long this iteration's client reads took.
 	clientDuration time.Duration
 	buffer         [maxPeerReadBytes]byte
-	// records is lent to the TLS connection that decrypts.
-	records bytes.Buffer
 	// plaintext receives what TLS decrypts from buffer.
 	plaintext [maxPeerReadBytes]byte
 }
