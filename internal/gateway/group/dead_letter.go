@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"time"
@@ -16,6 +17,13 @@ const deadLetterRetryDelay = time.Second
 // publishDeadLetter acknowledges the one delivery in flight once the dead-letter topic has stored it.
 func (m *Member) publishDeadLetter(message *wire.GroupMessage) {
 	t := m.tier
+	t.config.Logger.Warn("a group gives up a message", "group", m.request.Name, "topic", string(message.Topic), "position", message.Position.String())
+	m.isDeadLettering = true
+	// The message is a dead letter already. Two groups that fail on it would otherwise pass it to each other without end.
+	if bytes.HasPrefix(message.Topic, []byte(wire.FormatDeadLetterTopic(""))) {
+		t.schedule(0, m.finishDeadLetter)
+		return
+	}
 	var content wire.Content
 	_ = content.Decode(message.Content) // Ingress has encoded it.
 	headers := wire.Headers(nil).Add("dead-letter-topic", string(message.Topic)).Add("dead-letter-position", message.Position.String()).
@@ -26,8 +34,6 @@ func (m *Member) publishDeadLetter(message *wire.GroupMessage) {
 	publish := wire.PublishCommand{
 		Producer: producer, PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: []byte(m.deadLetterTopic), Content: content.Append(nil),
 	}
-	t.config.Logger.Warn("a group gives up a message", "group", m.request.Name, "topic", string(message.Topic), "position", message.Position.String())
-	m.isDeadLettering = true
 	m.proposeDeadLetter(wire.FindShard(publish.Topic, t.shardCount), publish.Append(nil))
 }
 
@@ -38,9 +44,16 @@ func (m *Member) proposeDeadLetter(shard wire.ShardID, command []byte) {
 		case answer.status != wire.StatusAcknowledged:
 			m.tier.schedule(deadLetterRetryDelay, func() { m.proposeDeadLetter(shard, command) })
 		default:
-			m.isDeadLettering, m.inFlight.GetPointer(0).isAcknowledged = false, true
-			m.retireEntries()
-			m.Resume()
+			m.finishDeadLetter()
 		}
 	})
+}
+
+func (m *Member) finishDeadLetter() {
+	if m.sink == nil {
+		return
+	}
+	m.isDeadLettering, m.inFlight.GetPointer(0).isAcknowledged = false, true
+	m.retireEntries()
+	m.Resume()
 }

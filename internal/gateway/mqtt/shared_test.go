@@ -84,6 +84,23 @@ func TestSharedMessageIsRepeatedUntilItIsADeadLetter(t *testing.T) {
 	worker.expectPayloads("next")
 }
 
+func TestDeadLetterIsNotPublishedAgainByAnotherGroup(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	observer := c.connect(1, "observer")
+	observer.subscribe("dead-letter/audit")
+	worker := c.connect(0, "worker", withSession(60))
+	worker.subscribe("$share/audit/dead-letter/#")
+	observer.publish("dead-letter/pricing", "poison")
+	for attempt := range wire.DefaultMaxAttemptCount {
+		expect[*packets.Publish](worker)
+		worker.closeSocket()
+		worker = c.resume(attempt%2, "worker", withSession(60))
+	}
+	observer.publish("dead-letter/pricing", "next")
+	worker.expectPayloads("next")
+	observer.expectPayloads()
+}
+
 func TestShareOfAMemberThatStopsReadingMoves(t *testing.T) {
 	for qos := range byte(2) {
 		c := newCluster(t, 1, gateway.Config{})
