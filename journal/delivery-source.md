@@ -22,7 +22,7 @@ feed bytes and the brokers' feed tables, which on a fleet with unbatched links m
 **One commit point.** It is the node's own broker if that is one, and otherwise chosen by a hash of the shard and the
 broker that all egress nodes share, so that one broker sends all copies of a message.
 
-Later the first commit point became the source for everyone: see [secondary-chains.md](secondary-chains.md).
+Later the first commit point became the source for everyone: see [secondary-chains.md](secondary-chains.md). Hosts with several nodes now use their own replica: see [lanes.md](lanes.md).
 
 ## Moving a feed
 

@@ -36,3 +36,57 @@ is annealed, since it would move most leaderships of a running one. After growin
 
 Moving every replica home at once would break minimal movement while machines are unequal, so that waits until they are equal. Growing from 150 to 300 brokers
 on 100 machines, which ends in that state, moves 1.19 times the new brokers' share instead of 0.98.
+
+## Each option's own gain
+
+`hivelane-bench run bench/workloads/backend.toml --scale 0.6 --server-cores 18 --hosts 3`, which is 900,000 publishes/s, on an otherwise idle 32-core VM.
+A throwaway build switched the parts off. Each cell is one run of 4 s, as the median and the p99 of the class `cell`, in ms. Every run was correct.
+
+| Variant | Rings of 64 KiB | Another VM; rings of 512 KiB, profile-guided build |
+|---|---|---|
+| TCP only | 3.42, 5.5 | |
+| Rings | 3.16, 5.8 | 2.74, 5.2 |
+| Rings and placement | 2.83, 5.3 | |
+| Those and publishing through the host; deliveries from the first commit point | 3.41, 5.8 | 2.88, 5.5 |
+| Those and deliveries from the host; publishing straight to the leader | 2.87, 5.1 | 2.39, 4.8 |
+| All of it (chosen) | 2.64, 7.2 (0.6% steal) | 1.72, 3.7 and 1.67, 3.2 |
+| All of it, with `--shards 144` | | 1.51, 3.3 |
+
+Half of the path gains little or nothing, since the other half keeps every link busy and the half adds a hop. So the source is the subscriber's host.
+The first column's gain is far smaller than I expected; which of the later changes raised it was not separated.
+
+### Roles
+
+| Publishes/s | All roles on each core (chosen) | 3 brokers + 3 gateways per host | 2 + 4 |
+|---|---|---|---|
+| 900,000 | 1.67, 3.2 | 1.20, 2.9 | 1.79, 3.6 (against 2.64, 7.2 on its VM) |
+| 1,100,000 | 3.36, 8.4 and 2.69, 6.7 | 2.54, 7.3 and 2.38, 6.4 | Saturated at 850,000 to 880,000/s |
+| 1,100,000 with 144 shards | 2.72, 6.1 | 2.23, 8.5 | 2.24, 7.3 |
+
+Dedicated brokers shorten the median, because a hop waits for no client socket, but not reliably the p99, and a wrong ratio collapses. `serve --broker-cores` keeps the option.
+Lanes cost a broker time: a publish has about ten frames instead of five, as every replica needs each entry and commit at once. Six dedicated brokers carried
+1,100,000/s without lanes (p99 60 ms) and 850,000/s with them, with rings of 64 KiB.
+
+### What did not help
+
+Variants alternated each second at 1,100,000/s with 144 shards; each list has the p99 of four seconds.
+
+| Variant | p99 (ms) |
+|---|---|
+| As committed | 3.6, 3.7, 3.7, 4.7 |
+| Read slices of 100 µs, write quantum from 50 µs | 3.3, 3.4, 4.5, 9.3 |
+| 50 and 25 µs | 3.5, 3.5, 4.9, 5.0 |
+| Both slices at 30 µs plus twice the peer writes | 3.4, 3.7, 3.7, 7.3 |
+| No immediate report from the secondary follower | 3.5, 3.9, 4.1, 9.5 |
+
+## What limits it now
+
+At 1,100,000/s a node spends 57% of its time in system calls, mostly for its 80 client sockets, 11% prefetching and 12% applying; no other part is large. It stalls for
+more than 2 ms during 0.2 to 0.4% of the time, in every phase, and a message passes four or five nodes. The do-nothing server had a p99 of 5.0 ms at that rate,
+because 14 generator cores are near their limit too.
+
+| Load | Runs of 60 s: worst p99 of a group or class (ms) |
+|---|---|
+| 900,000/s, defaults | 4.9; 5.4; 121 with 5% steal |
+| 1,100,000/s, 144 shards | 166 with 5% steal. A run of 20 s on a quiet VM had 4.7 |
+| The same as 2 + 4 | Three runs failed, with two thirds of the publishes refused or unknown. The brokers' memory limit is the likely cause, and was not checked |

@@ -7,6 +7,8 @@ the failure spreads. The placement must also respect machines and zones, and mov
 
 ## Options
 
+These figures precede [lanes](lanes.md), which narrow the width to one broker per machine and choose the first leaders by annealing.
+
 All rows are 60 brokers, 1,024 shards and 3 replicas, from `go test -v -run TestStaggeringSpreadsACrashThinly ./internal/catalog/placement`.
 "Cells" narrow the scatter width by staggering only inside disjoint sets of brokers. The last column is a model, not a load
 test: equal traffic per shard, with the dead replica's share split between the two survivors.
