@@ -94,6 +94,10 @@ quarter of the core, which five survivors at 84% do not have. Its slices grow wi
 
 The earlier pace took 4.9 to 9.0 s. What the lower rate gains in latency was not measured by itself.
 
+**A long repair,** one run at 0098366: the same load with the kill at 29 s, when the broker held about 1 GB, on a host with 3% of steal time. By the servers' resident memory,
+the copy ended about 9 s after the kill. The p99 by second from then on was 16, 5.2, 7.7, 7.4, 14, 24, 12, 5.6, 5.2 and 3.9 ms, against 3.6 to 5.7 before: **a miss**.
+The run's longest pause was 265 ms. It was not located in time; the p99 of the kill's second is that of the runs above with a pause of 50 ms.
+
 **`peak.toml` at 0.1** on 20 cores for 60 s, at 8013a18: it passed, with 1.5 ms for the small topics. The nodes had 49 stalls above 5 ms, 47 of them the host's (up to 21 ms) and 2 the
 collector's (6 ms). The slowest small message took 21 ms, in a second in which the probe saw 18. The report's pause, which includes the warm-up and reconnects, was 65 ms for the trips
 and 112 ms for the surge topics. The pauses of 300 to 416 ms did not recur, and their cause remains unknown.
