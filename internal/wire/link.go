@@ -57,8 +57,11 @@ type Heartbeat struct {
 	// Echo is the latest Clock that the sender has received on this session, or 0.
 	Echo             time.Duration
 	DirectoryVersion uint64
-	// EchoDelay is the time from the receipt of Echo to Clock. It is not encoded if it is 0, as in peer protocol 2.
+	// EchoDelay is the time from the receipt of Echo to Clock. Peer protocol 2 ends before it.
 	EchoDelay time.Duration
+	// IsReceiverHostSuspected is set if the sender suspects the brokers on the receiver's machine.
+	// Trailing fields with zero values are not encoded.
+	IsReceiverHostSuspected bool
 }
 
 // Append appends the frame.
@@ -66,8 +69,11 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeHeartbeat)
 	buffer = AppendUint64(AppendUint64(buffer, uint64(f.Clock)), uint64(f.Echo))
 	buffer = AppendUint64(buffer, f.DirectoryVersion)
-	if f.EchoDelay != 0 {
+	if f.EchoDelay != 0 || f.IsReceiverHostSuspected {
 		buffer = AppendUint64(buffer, uint64(f.EchoDelay))
+	}
+	if f.IsReceiverHostSuspected {
+		buffer = AppendBool(buffer, true)
 	}
 	return EndFrame(buffer, start)
 }
@@ -80,6 +86,7 @@ func (f *Heartbeat) Decode(body []byte) error {
 	if r.HasMore() {
 		f.EchoDelay = time.Duration(r.ReadUint64())
 	}
+	f.IsReceiverHostSuspected = r.HasMore() && r.ReadBool()
 	return r.Finish("heartbeat frame")
 }
 

@@ -84,6 +84,8 @@ type liveness struct {
 	roundTrip roundTripMeter
 	// host is set if the peer is a broker that is compared with others.
 	host *host
+	// reportsThisHostSuspected is Heartbeat.IsReceiverHostSuspected of the peer's latest heartbeat.
+	reportsThisHostSuspected bool
 }
 
 type detector struct {
@@ -171,6 +173,7 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	if peer.version >= wire.PeerProtocolVersion {
 		heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
+		heartbeat.IsReceiverHostSuspected = m.isHostSuspected(peer.Info.Machine)
 	}
 	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
 	// The receiver would take a wait in this node for queueing in the network.
@@ -183,6 +186,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		return err
 	}
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
+	peer.liveness.reportsThisHostSuspected = heartbeat.IsReceiverHostSuspected
 	peer.liveness.roundTrip.addEcho(m.clock.Now, &heartbeat)
 	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
 	// A ring does not show the network's queues, and would hide them.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -11,23 +12,37 @@ import (
 // AreMostBrokersSlowerThan reports whether the round trip to more than half of the other machines with brokers exceeds limit.
 // No host is then slow in comparison: the bottleneck is this node's network, or the whole cluster's. A machine is as slow as
 // its slowest broker, because lanes put a node's traffic on one session per machine, and a fair queue delays only those.
+//
+// A fair queue also leaves this node's less busy machines fast. Once one round trip exceeds limit, a machine therefore counts
+// as slow too if one of its brokers suspects this node's host. One slow host is still only one machine for the others.
 func (m *Manager) AreMostBrokersSlowerThan(limit time.Duration) bool {
 	if m.hostTable.isSlowByMachine == nil {
 		m.hostTable.isSlowByMachine = map[string]bool{}
 	}
-	isSlowByMachine, slowCount := m.hostTable.isSlowByMachine, 0
+	isSlowByMachine, slowCount, isLimitExceeded := m.hostTable.isSlowByMachine, 0, false
 	clear(isSlowByMachine)
 	for _, peer := range m.sessions {
-		if peer.state != sessionEstablished || peer.isLocal || !peer.Info.Roles.Has(wire.RoleBroker) || isSlowByMachine[peer.Info.Machine] {
+		if peer.state != sessionEstablished || peer.isLocal || !peer.Info.Roles.Has(wire.RoleBroker) {
 			continue
 		}
 		isSlow := peer.liveness.host != nil && max(peer.getRoundTrip(), peer.getInheritedRoundTrip()) > limit
-		isSlowByMachine[peer.Info.Machine] = isSlow
-		if isSlow {
-			slowCount++
+		isLimitExceeded = isLimitExceeded || isSlow
+		if !isSlowByMachine[peer.Info.Machine] {
+			isSlowByMachine[peer.Info.Machine] = isSlow || peer.liveness.reportsThisHostSuspected
+			if isSlowByMachine[peer.Info.Machine] {
+				slowCount++
+			}
 		}
 	}
-	return 2*slowCount > len(isSlowByMachine)
+	return isLimitExceeded && 2*slowCount > len(isSlowByMachine)
+}
+
+// isHostSuspected reports whether this node suspects the brokers on machine. A quarantine is no evidence of a
+// current fault: it outlasts the last slow round trip by minQuarantineDuration or more.
+func (m *Manager) isHostSuspected(machine string) bool {
+	return slices.ContainsFunc(m.hostTable.hosts, func(h *host) bool {
+		return m.clock.Now < h.suspectedUntil && h.machine == machine
+	})
 }
 
 // A sudden delay can end a gateway's sessions, which return before it counts as isolated. So that this does not

@@ -50,3 +50,67 @@ func TestLagIsMeasuredByMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsOfOtherMachinesCountTowardsTheLag(t *testing.T) {
+	const aboveLimit, belowLimit = failover.MaxPause / 2, 200 * time.Millisecond
+	// The observer and its neighbor share a machine.
+	const observer, neighbor, second, third, all = 0, 1, 2, 3, -1
+	type outputDelay struct {
+		sender, receiver int
+		delay            time.Duration
+	}
+	for name, test := range map[string]struct {
+		delays   []outputDelay
+		expected bool
+	}{
+		"busy links of this host":   {[]outputDelay{{observer, second, aboveLimit}, {neighbor, third, belowLimit}}, true},
+		"this host below the limit": {[]outputDelay{{observer, all, belowLimit}, {neighbor, all, belowLimit}}, false},
+		"one link":                  {[]outputDelay{{observer, second, aboveLimit}}, false},
+		"another host":              {[]outputDelay{{second, all, aboveLimit}}, false},
+		"another host in a congested network": {[]outputDelay{
+			{observer, all, belowLimit}, {neighbor, all, belowLimit}, {second, all, aboveLimit}, {third, all, belowLimit},
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			nodes := f.startBrokersOn("a", "a", "b", "c")
+			// The delays rise slowly, so that no session times out.
+			const stepCount = 50
+			isLagging := false
+			for step := range time.Duration(stepCount + 1) {
+				for _, link := range test.delays {
+					output := &nodes[link.sender].Output
+					output.Delay = link.delay * step / stepCount
+					if link.receiver != all {
+						output.PeerAddress = nodes[link.receiver].Address
+					}
+				}
+				f.run(100 * time.Millisecond)
+				isLagging = isLagging || nodes[observer].manager.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip)
+			}
+			if isLagging != test.expected {
+				t.Errorf("AreMostBrokersSlowerThan = %t, expected %t", isLagging, test.expected)
+			}
+		})
+	}
+}
+
+func TestQuarantineOfARecoveredHostDoesNotCountTowardsTheLag(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	nodes[0].Output = slowOutput
+	f.run(2 * time.Second)
+	nodes[0].Output.Delay = 0
+	f.run(3 * failover.SuspicionDuration)
+	nodes[1].Output.PeerAddress = nodes[0].Address
+	for delay := time.Duration(0); delay <= failover.MaxPause/2; delay += 20 * time.Millisecond {
+		nodes[1].Output.Delay = delay
+		f.run(100 * time.Millisecond)
+	}
+	if machine := nodes[2].manager.GetStatistics().QuarantinedMachine; machine != "a" {
+		t.Fatalf("QuarantinedMachine = %q, expected %q", machine, "a")
+	}
+	if nodes[0].manager.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip) {
+		t.Error("AreMostBrokersSlowerThan = true with one slow link, expected false")
+	}
+}
