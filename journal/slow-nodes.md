@@ -113,6 +113,25 @@ Runs of 200 s or more, one each, at several commits of this change, with a load 
 | 983417941, slow only | 1; 2 | 2,004; not run | 1,209; 1,414 |
 | 7, inbound caps only | 1 | Not run | 1,312 |
 
+## A capped host's own clients
+
+With three hosts, a gateway lagged only if both other machines were slow. Under a fair cap it measured 2.6 s to one and 87 ms to the other,
+quarantined the healthy one and kept its clients. Its own round trips cannot tell this from one slow neighbor, but the other hosts' brokers can:
+they had quarantined the capped host within 0.6 s. Their heartbeats now carry that opinion, and it counts like a slow round trip to their machine.
+A slow neighbor is still one machine, and uniform congestion makes no host suspected.
+
+`verify --hosts 3 --cores 3 --broker-cores 2 --seed 484233589`, at a load average of 15 to 100 on 32 cores:
+
+| The heartbeat reports | Longest pause of each run, ms | With `--faults cap-outbound,cap-inbound`, ms |
+|---|---|---|
+| Nothing | 6,398; 4,830; 4,458 | Not run |
+| A suspicion or a quarantine | 1,627; 2,109 | 2,329 |
+| A suspicion (kept) | 1,991; 1,716 | 1,936 |
+
+A quarantine outlasts the fault by 30 s. With it, both healthy gateways moved their clients when the third host fell silent after a cap.
+One healthy gateway still did so in 12 consecutive caps, 3 s after another host's cap had ended. The margin to 2 s is small, because the
+gateway needs 1 to 1.5 s to measure a round trip of 600 ms.
+
 ## Full CPU load
 
 `backend.toml` on 6 cores that other programs also used had no quarantine at 60,000 to 375,000 publishes/s, with up to 5.99 cores busy.
