@@ -1,7 +1,59 @@
 # Measuring the release
 
-`bench/figures/measure` made every run. `docs/performance.md` has the series of dae4ebb. This file has the other ones. 539938e differs from
-dae4ebb in one condition of the reply to a backfill request. Latencies are p99 in ms, and every Hivelane run was correct.
+`bench/figures/measure` made every run. Latencies are in ms, and every Hivelane run was correct.
+
+## The rounds of a6e4b8c
+
+`bench/figures/measure hosts services peak`, three times on one 32-core AMD EPYC VM; `docs/performance.md` has the medians. *previous* is bc64e2f, and *host* is the longest pause
+of the benchmark's probe. The VM's CPUs waited 964, 103 and 2 s for the host's during the three rounds, so the first round and the start of the second mostly describe the host.
+Unlike in the series below, the VM's memory was not written beforehand, apart from the benchmark's own reserve.
+
+```text
+Round 1
+hivelane backend 0.6: correct 828k/s p50 206 p99 3741 pause 6295 host 95 steal 24%
+previous backend 0.6: correct 905k/s p50 40 p99 512 pause 952 host 68 steal 26%
+previous backend 0.42: correct 628k/s p50 9.6 p99 117 pause 355 host 42 steal 15%
+nats backend 0.29: INCORRECT 435k/s p50 4.2 p99 176 pause 1442 host 31 steal 12%
+hivelane backend 0.26: correct 390k/s p50 2.7 p99 8.1 pause 103 host 0 steal 0%
+previous backend 0.26: correct 390k/s p50 3.1 p99 8.9 pause 63 host 7.4 steal 1%
+nats backend 0.18: correct 270k/s p50 2.3 p99 15 pause 111 host 6.8 steal 1%
+hivelane peak 0.1: correct 151k/s p50 40 p99 600 surge 261 pause 1227 host 69 steal 22%
+previous peak 0.1: correct 150k/s p50 9.4 p99 127 surge 95 pause 438 host 65 steal 12%
+hivelane peak 0.055 MQTT, QoS 1, TLS: correct 82k/s p50 5 p99 216 surge 113 pause 607 host 192 steal 10%
+hivelane hot-overload 1: correct 10k/s p50 129 p99 1.3 surge 327 pause 459 host 12 steal 1%
+
+Round 2
+hivelane backend 0.6: correct 909k/s p50 9.3 p99 153 pause 901 host 53 steal 9%
+previous backend 0.6: correct 906k/s p50 7 p99 583 pause 1415 host 62 steal 8%
+previous backend 0.42: passed 630k/s p50 2.1 p99 3.6 pause 18 host 5.2 steal 0%
+nats backend 0.29: correct 435k/s p50 1.3 p99 19 pause 78 host 10 steal 0%
+hivelane backend 0.26: passed 390k/s p50 1.4 p99 2.7 pause 10 host 0 steal 0%
+previous backend 0.26: passed 390k/s p50 1.5 p99 2.7 pause 9.5 host 0 steal 0%
+nats backend 0.18: passed 270k/s p50 0.75 p99 3.7 pause 41 host 5.9 steal 0%
+hivelane peak 0.1: passed 150k/s p50 0.393 p99 0.954 surge 27 pause 43 host 0 steal 0%
+previous peak 0.1: passed 150k/s p50 0.766 p99 1.9 surge 27 pause 302 host 5.3 steal 0%
+hivelane peak 0.055 MQTT, QoS 1, TLS: correct 82k/s p50 0.696 p99 1.7 surge 64 pause 98 host 0 steal 0%
+hivelane hot-overload 1: correct 10k/s p50 92 p99 0.322 surge 242 pause 312 host 0 steal 0%
+
+Round 3
+hivelane backend 0.6: passed 900k/s p50 1.9 p99 4 pause 36 host 20 steal 0%
+previous backend 0.6: correct 900k/s p50 3.3 p99 5.6 pause 31 host 5.2 steal 0%
+previous backend 0.42: passed 630k/s p50 2.1 p99 3.7 pause 15 host 5.1 steal 0%
+nats backend 0.29: correct 435k/s p50 1.3 p99 15 pause 57 host 10 steal 0%
+hivelane backend 0.26: passed 390k/s p50 1.5 p99 2.8 pause 12 host 0 steal 0%
+previous backend 0.26: passed 390k/s p50 1.4 p99 2.5 pause 11 host 5.1 steal 0%
+nats backend 0.18: passed 270k/s p50 0.659 p99 4 pause 64 host 7.2 steal 0%
+hivelane peak 0.1: passed 150k/s p50 0.336 p99 0.852 surge 27 pause 43 host 0 steal 0%
+previous peak 0.1: passed 150k/s p50 0.774 p99 2.5 surge 28 pause 58 host 5.6 steal 0%
+hivelane peak 0.055 MQTT, QoS 1, TLS: correct 82k/s p50 0.627 p99 20 surge 32 pause 212 host 43 steal 0%
+hivelane hot-overload 1: correct 10k/s p50 102 p99 0.324 surge 236 pause 306 host 0 steal 0%
+```
+
+In the first round, a6e4b8c had a higher p99 than bc64e2f in both pairs with heavy steal time, and in the second round a lower one. Whether lanes suffer more from a stolen core was not examined.
+
+## Earlier series
+
+The next three sections are the previous release's other series, as p99. 539938e differs from dae4ebb in one condition of the reply to a backfill request.
 
 ## Services, at 539938e
 
@@ -53,3 +105,160 @@ The searches were to be repeated at dae4ebb, but that VM's host was overloaded, 
 | MQTT at twice the rates: native, QoS 0, QoS 1 | 539938e, 32 | 6.0, 6.4, 8.5; then 55, 5.6, 34 |
 
 The first series of dae4ebb was confined to 14 cores by mistake. Its sections for 20 server cores were refused and then run on all 32.
+
+## The figures of the previous release
+
+These are the tables of dae4ebb, as `docs/performance.md` had them until a6e4b8c. *Baseline* is the first version that ran end to end. A cell lists three rounds
+in order, the products alternated within a round, latencies are in ms, and a star marks 1% or more of steal time. `retention`, `mqtt`, `sdk` and `cli` ran on 14 of the 32 cores.
+
+### Services (`services`)
+
+`backend.toml` on 6 cores. Each publish has about two deliveries.
+
+| Product | Scale | Publishes/s | p50 | p99 |
+|---|---|---|---|---|
+| Hivelane | 0.26 | 390,000 | 2.8, 2.5, 1.4 | 18\*, 5.0, 3.1 |
+| | 0.3 | 450,000 | 2.2, 2.8, 2.4 | 5.2, 6.5, 5.4 |
+| Baseline | 0.26 | 390,000 | 6.1, 3.6, 2.7 | 61\*, 9.5, 6.7 |
+| | 0.3 | 450,000 | 4.2, 3.2, 5.5 | 12, 8.3, 15 |
+| Core NATS | 0.16 | 240,000 | 0.7, 1.3, 0.5 | 3.9, 7.0, 2.6 |
+| | 0.19 | 285,000 | 1.8, 1.0, 1.6 | 8.2, 4.8, 7.6 |
+| | 0.22 | 330,000 | 1.9, 1.3, 1.8 | 14, 9.0, 11 |
+| JetStream, 3 replicas | 0.005 | 7,600 | 0.8, 1.0, 0.7 | 4.3, 4.3, 3.2 |
+| | 0.01 | 15,000 | 1.2, 0.9, 1.1 | 5.8, 3.6, 17 |
+
+These figures need a quiet host. On one with up to 18% of steal time, `hivelane-bench capacity bench/workloads/backend.toml --scale 0.15` ended at 22,000 publishes/s.
+[The journal](release-figures.md#capacity-searches) has the searches of the preceding commit, which confirmed this table's load for 60 s.
+
+### More replicas and cores (`scaling`)
+
+| `backend.toml` | Publishes/s | Hivelane, p99 | Baseline, p99 |
+|---|---|---|---|
+| 5 replicas, 6 cores | 270,000 | 5.3, 3.8, 3.6 | 11, 3.3, 3.5 |
+| 3 replicas, 12 cores | 570,000 | 5.7, 4.4, 4.9 | 8.1, 4.8, 5.8 |
+| 3 replicas, 18 cores | 630,000 | 21\*, 5.1, 6.3 | 11\*, 5.1, 5.9 |
+
+Each node writes to every other in each iteration, which is why the load per core falls as nodes are added. Most of a saturated node's
+time is the kernel's TCP stack; [the journal](node-time-budget.md) has the profile.
+
+### Low load (`low_load`)
+
+| 1,500 publishes/s | p50 (µs) | p99 (µs) |
+|---|---|---|
+| Hivelane | 105, 82, 86 | 285, 228, 301 |
+| Baseline | 289, 247, 276 | 635, 569, 522 |
+| Five-hop floor, spinning | 90, 65, 82 | 212, 112, 161 |
+| Five-hop floor, sleeping | 281, 251, 276 | 428, 391, 403 |
+
+A pinned node spins while messages flow, and with all roles on each node, some hops are local.
+
+### Expiry and large messages (`retention`)
+
+| Case | | Hivelane | Baseline |
+|---|---|---|---|
+| 270,000 publishes/s with a full, expiring window of 20 s | p99 | 3.2, 3.1, 4.4 | 3.6, 3.4, 3.7 |
+| | p99.9 | 4.1, 5.3, 8.8 | 4.7, 4.4, 5.4 |
+| 96 messages of 1 MiB per second beside 100,000 of 200 B | p99 of the large | 20, 15, 21 | 22, 17, 23 |
+| | p99 of the small | 4.9, 4.0, 5.3 | 6.5, 3.7, 5.1 |
+
+### Phones (`phones`)
+
+`peak.toml` on 20 cores. The generator drives Hivelane's phones with the SDK's protocol core on its own event loops, since 12 cores cannot
+otherwise read 337,000 sockets. `--phone-sdk` uses the SDK itself, as NATS uses its library. The baseline runs all roles on each node.
+
+| Scale and connections | Product | Small topics, p99 | Surge topics, p99 |
+|---|---|---|---|
+| 0.02: 67,000 | Hivelane | 0.3, 0.4, 0.4 | 4.9, 5.4, 18 |
+| | Baseline | 3.4\*, 3.2\*, 7.8\* | 6.3\*, 4.6\*, 4.2\* |
+| | Core NATS | 2.9\*, 2.5\*, 2.6\* | 18\*, 12\*, 12\* |
+| 0.035: 118,000 | Core NATS, 7 servers | 2.4\*, 2.6\*, 3.1\* | 22\*, 21\*, 22\* |
+| 0.05: 169,000 | Core NATS, 10 servers | 16\*, 14\*, 11\* | 56\*, 50\*, 36\* |
+| 0.07: 236,000 | Hivelane, `--phone-sdk` | 3.6, 2.1, 4.1 | 28, 27, 28 |
+| 0.1: 337,000 | Hivelane | 3.3, 3.3, 2.8 | 28, 30, 31 |
+| | Baseline | 11, 4.0\*, 7.3 | 44, 46\*, 43 |
+
+Scale 0.1 is 150,000 publishes/s. There, the longest pause of any subscriber was 147, 54, 77 ms.
+
+### Hot topics (`hot_topics`)
+
+| Workload | Product | Small topics, p99 | Hot topics, p99 |
+|---|---|---|---|
+| `surge.toml` at 0.02, 20 cores | Hivelane | 0.6, 0.8, 0.6 | 9.9, 5.8, 15 |
+| | Hivelane without the hot topics | 19, 0.3, 0.3 | |
+| | Baseline | 7.4\*, 5.3\*, 1.8\* | 11\*, 10\*, 28\* |
+| | Core NATS | 8.5\*, 8.0\*, 6.6\* | 17\*, 14\*, 19\* |
+| `hot-topic.toml`: 200,000 subscribers, 20 cores | Hivelane | | 190, 192, 257 |
+| | Baseline | | 167\*, 165, 287 |
+| | Floor | | 192, 196, 190 |
+| `hot-overload.toml`: more writes than 3 gateways can make | Hivelane | 501, 1.1, 0.7 | 717, 223, 263 |
+| | Hivelane without the hot topic | 0.2, 0.2, 0.2 | |
+
+### Faults (`faults`)
+
+| Case | In ms | Hivelane | Baseline |
+|---|---|---|---|
+| One of 6 nodes killed at 270,000 publishes/s | Longest pause | 71, 99, 104 | 176, 212, 173 |
+| | p99 of the second after the kill's | 6.5, 3.1, 3.4 | 6.2, 9.2, 8.3 |
+| | p99 of the repair's worst second | 16, 13, 35 | 46, 160, 72 |
+| A third of 200,000 phones reconnect at once | Until all have caught up | 1,813, 1,446, 1,650 | 1,723\*, 1,543\*, 1,729\* |
+| | Dispatch p99 of the worst second | 4.7, 9.9, 13 | 135\*, 81\*, 92\* |
+| Brokers killed and paused at 50,000 subscribes/s | Longest pause | 323, 317, 335 | Not run |
+| `failover.toml` at 0.1, with its five faults within 38 s | Longest pause | 1,214\*, 1,389\*, 1,317 | Not run |
+| | Steady p99 of the small topics | 10\*, 11\*, 9.4 | |
+
+In the last two cases, no publish and no subscribe failed.
+
+### MQTT and TLS (`mqtt`)
+
+One gateway at its limit of 17,000 connections (`peak.toml` at 0.005, 4 cores), with the file's publish rates multiplied. The baseline was not run.
+
+| Phones | Small topics' p99 at 2 times | At 3 times | Gateway's memory at 2 times (MiB) |
+|---|---|---|---|
+| Native | 2.4, 1.6, 1.0 | 19, 5.3, 2.8 | 33, 33, 34 |
+| MQTT, QoS 0 | 1.6, 7.8, 0.4 | 8.4, 6.1, 2.6 | 57, 59, 57 |
+| MQTT, QoS 1 | 4.4, 7.4, 4.8 | 41, 14, 18 | 59, 59, 59 |
+| Native with TLS | 4.5, 6.1, 1.9 | 38, 35, 65 | 251, 255, 255 |
+
+On `backend.toml` at 330,000 publishes/s, the p50 is 2.7, 2.2, 3.1 with TLS and tokens, and 1.7, 2.0, 2.0 without; the p99 is
+5.7, 5.1, 8.0 and 3.6, 18, 9.9. An MQTT listener, tokens and a filter add at most 14, 63 and 90 ns to a publish, of about 15 µs in all.
+
+### The SDK and the CLI (`sdk`, `cli`)
+
+One connection to a local cluster. The ranges cover the three rounds; the baseline was not run.
+
+| SDK | Time per message (µs) | Client CPU time per message (µs) |
+|---|---|---|
+| Publish 32 B to one topic | 0.8 to 1.1 | 1.1 to 1.7 |
+| Publish 200 B to 10,000 topics | 1.9 to 2.2 | 2.8 to 3.4 |
+| Publish 64 KiB | 115 to 255 | 62 to 94 |
+| Publish 1 MiB | 2,600 to 3,800 | 1,100 to 1,200 |
+| Publish 200 B and wait for each acknowledgment | 320 to 440 | 155 to 195 |
+| Catch up on messages of 200 B | 0.7 to 0.8 | 0.3 |
+
+| Through a pipe, in seconds | `hivelane pub` | `hivelane sub` |
+|---|---|---|
+| One line | 0.012 to 0.017 | 0.011 to 0.017 |
+| A million lines of 32 B | 1.0 to 1.6 | 0.37 to 0.45 |
+| 100 lines of 1 MB | 0.54 to 0.67 | 0.23 to 0.26 |
+
+### Targets
+
+| Target | Result |
+|---|---|
+| 20 times JetStream's capacity | Met: JetStream held 15,000 publishes/s in one run of three. |
+| Twice core NATS's capacity on `backend.toml` | **Missed**: about 1.6 times. |
+| 85% of linear on 12 and 18 cores | **Missed**: about 70% and 50%. |
+| p50 at low load within 1.25 times the floor | Met in two of three runs: 1.17, 1.26 and 1.05 times the spinning floor. |
+| p99.9 under 10 ms with an expiring window | Met with a window of 20 s. |
+| Payload + 32 B per message and replica | Met. |
+| p99 under 5 ms within 3 s of a kill | Met until the repair starts, and **missed** during it. |
+| A pause of at most 100 ms after a kill | **Missed** in some runs; the longest in three runs of `hivelane verify --duration 30m` was 360 ms ([record](verification.md)). |
+| `peak.toml` at 0.02 with every group under 5 ms | **Missed** in two of three runs, by the surge topics. |
+| `peak.toml` at 0.1 with surge under 50 ms, twice core NATS | Met: 2.9 times, or 2 times with the SDK itself. |
+| Small topics within 1 ms of the load without a hot topic | Met on `surge.toml`. On `hot-overload.toml`, one run had 501 ms, from an unbounded write queue. [The scheduler that replaced it](write-scheduler.md#measurements) has 0.4 to 0.8 ms in runs without steal time. |
+| 200,000 subscribers within 1.25 times the floor | Met in two of three runs. |
+| A reconnect storm caught up in 10 s, others under 5 ms | Caught up in 2 s; the worst second **misses** 5 ms in some runs. |
+| 2 KiB per idle connection | Met on the native protocol without TLS. |
+| 50,000 subscribes/s through a failover | Met. |
+| MQTT at QoS 0 within 20% of the native capacity | The latencies at two loads overlap; the capacities were not searched. |
+| MQTT, filters and tokens slow the main job by at most 3% | Met, apart from TLS, which tokens require. |
