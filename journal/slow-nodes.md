@@ -145,3 +145,10 @@ with p99 above 10 s. The noise hid whether the quarantines make an overload wors
   With three brokers and consecutive fair caps of 1 Mbit/s, 2 of 40 seeds paused for 2.0 and 2.2 s. Three random slow faults in a row passed 160 seeds,
   but paused for 2.4 s in 1 of 40 with the dropped median rule.
 - Peers of protocol 2 are not measured, so a rolling upgrade has this protection only among the upgraded nodes.
+
+## The interval between moves outlived its fault
+
+`verify --hosts 3 --cores 3 --faults cap-inbound,cap-outbound --duration 200s --seed 380765804` still paused for 7,554 ms on 72f2b7d. The interval between
+a gateway's moves was reset only after two minutes without one, so it doubled across separate faults, and the sixth found it at 32 s. It is now reset after
+10 s without a lag. In one run each, that seed's longest pause was 2,314 ms, on one subscription, which **still fails**; seed 484233589 passed with 1,592 ms.
+The independent check saw three more pauses of 2.3 to 2.7 s on one or two subscriptions. None is explained.

@@ -12,7 +12,7 @@ const (
 	// evenly over shedDuration, until the lag ends.
 	shedDuration = 10 * time.Second
 	// The interval between two moves of the clients doubles up to maxShedInterval, so that gateways that all lag
-	// do not pass their clients back and forth. It is reset after twice that time without a move.
+	// do not pass their clients back and forth. A lag that follows shedDuration without one is a new fault, and resets it.
 	minShedInterval = time.Second
 	maxShedInterval = time.Minute
 )
@@ -25,7 +25,9 @@ type shedder struct {
 	// found no better gateway.
 	hasMoved          bool
 	movedAt, interval time.Duration
-	nextCheckAt       time.Duration
+	// laggedAt is the time of the last check that found a lag.
+	laggedAt    time.Duration
+	nextCheckAt time.Duration
 }
 
 // checkLag needs no wake-up besides the link's ticks.
@@ -44,6 +46,7 @@ func (g *Gateway) checkLag() {
 		}
 		s.searchingSince, s.hasMoved = nil, false
 	default:
+		s.recordLag(now)
 		if s.searchingSince == nil {
 			s.searchingSince = make(map[uint64]time.Duration)
 		}
@@ -53,12 +56,16 @@ func (g *Gateway) checkLag() {
 	}
 }
 
+func (s *shedder) recordLag(now time.Duration) {
+	if now-s.laggedAt > shedDuration {
+		s.interval = 0
+	}
+	s.laggedAt = now
+}
+
 func (g *Gateway) shedClients() {
 	m, s, now := &g.mover, &g.mover.shedder, g.Clock.Now
 	g.Logger.Warn("the links to most brokers are slow, moving clients to other gateways", "max_round_trip", failover.MaxGatewayRoundTrip, "client_count", len(g.clients))
-	if now-s.movedAt > 2*maxShedInterval {
-		s.interval = 0
-	}
 	s.hasMoved, s.movedAt = true, now
 	s.interval = min(max(2*s.interval, minShedInterval), maxShedInterval)
 	serviceCount := g.startMoves(shedDuration)
