@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

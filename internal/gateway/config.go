@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

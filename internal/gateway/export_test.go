@@ -1,6 +1,6 @@
 package gateway
 
-import "github.com/hivelane/hivelane/internal/node/auth"
+import "github.com/hivelane/hivelane/internal/auth"
 
 // The tests speak the native protocol, whose package imports this one, so they are external and need these names.
 const (

@@ -3,8 +3,8 @@ package node
 import (
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/httppublish"
 	"github.com/hivelane/hivelane/internal/node/engine"
-	"github.com/hivelane/hivelane/internal/node/httppublish"
 )
 
 // getWebAcceptor serves MQTT on the WebSocket port's upgraded connections, and HTTP publishes on the others.

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/driver/ring"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/node/hoststate"
-	"github.com/hivelane/hivelane/internal/peer/ring"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

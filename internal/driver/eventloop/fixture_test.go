@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/node/auth"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hivelane/hivelane/internal/peer/ring"
+	"github.com/hivelane/hivelane/internal/driver/ring"
 )
 
 // ringEnd replaces the socket beneath a peer conn by shared memory. It turns the state of the rings into

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"net"
 
+	"github.com/hivelane/hivelane/internal/driver/ring"
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/peer/ring"
 )
 
 // dialRing reports whether it has completed the dial. If not, the link uses TCP. It runs off the loop.

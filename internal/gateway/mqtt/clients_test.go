@@ -19,7 +19,7 @@ import (
 	paho311 "github.com/eclipse/paho.mqtt.golang"
 
 	sdk "github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )

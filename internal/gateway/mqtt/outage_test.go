@@ -7,8 +7,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/node/auth"
 )
 
 // expectPlainClose checks that the connection ends without a further packet.

@@ -20,8 +20,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/base/textfile"
-	"github.com/hivelane/hivelane/internal/node/auth"
 )
 
 const (

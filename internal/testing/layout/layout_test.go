@@ -28,12 +28,12 @@ var layers = []struct {
 	{"foundation", true, []string{"base", "catalog/assignment", "driver/scheduler", "driver/stream", "wire"}},
 	{"core", true, []string{"broker/replica", "broker/retention", "broker/topic", "catalog/control", "catalog/placement", "sdk"}},
 	{"SDK", false, []string{"client", "sdk/hostaddress"}},
-	{"credentials and files", false, []string{"base/textfile", "node/auth"}},
+	{"credentials and files", false, []string{"auth", "base/textfile"}},
 	{"peer session", true, []string{"peer"}},
 	{"tier", true, []string{"broker", "gateway/egress", "gateway/filterfeed", "gateway/group", "gateway/ingress", "gateway/reader"}},
 	{"client protocol", true, []string{"gateway"}},
 	{"engine", true, []string{"node/engine"}},
-	{"I/O", false, []string{"catalog", "driver", "node/admin", "node/host", "peer/ring"}},
+	{"I/O", false, []string{"catalog", "driver", "gateway/httppublish", "node/admin", "node/host"}},
 	{"node", false, []string{"node"}},
 	{"tool", false, []string{"catalog/fakegroups", "peer/route/routetest", "testing"}},
 	{"program", false, []string{"cmd", "examples"}},
@@ -102,6 +102,34 @@ func TestImportsPointDownward(t *testing.T) {
 		for _, imported := range own {
 			if other := findLayer(imported); other > layer {
 				t.Errorf("%s (%s) imports %s from the higher layer %q", name, layers[layer].name, imported, layers[other].name)
+			}
+		}
+	}
+}
+
+// directoryOrder lists the top-level directories from the bottom up, so that no two of them import each other.
+var directoryOrder = []string{
+	"base", "wire", "auth", "driver", "sdk", "client", "catalog", "peer", "broker", "gateway", "node", "testing", "cmd",
+	"examples",
+}
+
+// upwardImports are the exceptions to directoryOrder: the timers' clock interface, and a test fixture.
+var upwardImports = map[string]string{"base/timer": "driver/stream", "peer/route/routetest": "testing/sim/simnet"}
+
+func TestDirectoriesImportOneWay(t *testing.T) {
+	findRank := func(name string) int {
+		directory, _, _ := strings.Cut(name, "/")
+		return slices.Index(directoryOrder, directory)
+	}
+	for name, files := range parsePackages(t, token.NewFileSet()) {
+		if findRank(name) < 0 {
+			t.Errorf("the top-level directory of %s is not in directoryOrder", name)
+			continue
+		}
+		own, _ := listImports(files)
+		for _, imported := range own {
+			if findRank(imported) > findRank(name) && upwardImports[name] != imported {
+				t.Errorf("%s imports %s, which is later in directoryOrder", name, imported)
 			}
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/node/auth"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
