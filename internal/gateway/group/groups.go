@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
@@ -48,6 +49,14 @@ type Config struct {
 	Filters *filterfeed.Feeds
 }
 
+// Statistics are the counters of a Groups.
+type Statistics struct {
+	MemberCount int
+	// MaxLag is the highest MemberInfo.LagMillis.
+	MaxLag          time.Duration
+	DeadLetterCount uint64
+}
+
 // Groups is a node's tier of consumer groups.
 type Groups struct {
 	config     Config
@@ -55,25 +64,36 @@ type Groups struct {
 	// memberships has the groups with a member on this node, by record key.
 	memberships map[string]*membership
 	timers      timer.Queue[func()]
+	pacer       pacer
+	statistics  Statistics
+	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
+	phase time.Duration
 	// message is scratch space; a value on the stack would escape through the Sink interface.
 	message wire.GroupMessage
 }
 
 // New returns a Groups.
 func New(config Config) *Groups {
-	return &Groups{config: config, shardCount: config.Routes.GetCluster().ShardCount, memberships: make(map[string]*membership)}
+	return &Groups{
+		config: config, shardCount: config.Routes.GetCluster().ShardCount, memberships: make(map[string]*membership),
+		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
+	}
 }
 
 // Poll runs the due tasks and returns the next deadline. They call the tiers that were polled before this
 // one, so it asks for another Poll after running any.
 func (t *Groups) Poll() time.Duration {
-	deadline := t.timers.GetDeadline()
+	deadline := min(t.timers.GetDeadline(), t.pacer.getDeadline(t.getTime()))
 	for range tasksPerPoll {
 		task, isDue := t.timers.TakeExpired(t.getTime())
 		if !isDue {
 			break
 		}
 		task()
+	}
+	// The due tasks include the answers to earlier visits, which often propose again.
+	if t.timers.GetDeadline() > t.getTime() {
+		t.pacer.continueVisits(t.getTime())
 	}
 	return deadline
 }
@@ -82,6 +102,12 @@ func (t *Groups) getTime() time.Duration { return t.config.Clock.Now }
 
 // schedule runs task after delay, and never inside the call of another tier.
 func (t *Groups) schedule(delay time.Duration, task func()) { t.timers.Add(t.getTime()+delay, task) }
+
+// scheduleAligned runs task at the next multiple of interval. Periodic tasks thereby share one wake-up, and their
+// proposals one packet per broker.
+func (t *Groups) scheduleAligned(interval time.Duration, task func()) {
+	t.schedule(interval-(t.getTime()+t.phase)%interval, task)
+}
 
 func (t *Groups) computeBackoff(limit time.Duration, failureCount int) time.Duration {
 	return timer.ComputeBackoff(minRetryDelay, limit, failureCount, t.config.Random.Uint64())
@@ -109,6 +135,8 @@ type proposal struct {
 	// isAbandoned ends the repetitions, and suppresses done, once it is true.
 	isAbandoned *bool
 	done        func(answer result)
+	// slot is the latest attempt's slot in the pacer.
+	slot pacerSlot
 }
 
 func (t *Groups) propose(shard wire.ShardID, command []byte, isAbandoned *bool, done func(answer result)) {
@@ -116,13 +144,18 @@ func (t *Groups) propose(shard wire.ShardID, command []byte, isAbandoned *bool, 
 }
 
 func (p *proposal) send() {
-	if !*p.isAbandoned && !p.tier.config.Ingress.Propose(p, ingress.Tag{}, p.shard, p.command) {
+	if *p.isAbandoned {
+		return
+	}
+	p.slot = p.tier.pacer.acquireSlot(p.tier.getTime())
+	if !p.tier.config.Ingress.Propose(p, ingress.Tag{}, p.shard, p.command) {
 		p.HandleResult(ingress.Tag{}, wire.StatusBusy, wire.Position{}, nil)
 	}
 }
 
 // HandleResult implements ingress.Sink.
 func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
+	p.tier.pacer.releaseSlot(p.slot)
 	if status == wire.StatusRetry || status == wire.StatusUnavailable || status.IsTransient() {
 		p.tier.schedule(p.tier.computeBackoff(maxRetryDelay, p.failureCount), p.send)
 		p.failureCount++
