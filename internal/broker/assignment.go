@@ -27,9 +27,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 		return
 	}
 	b.tableVersion, b.sweep.retentionPolicy = table.Version, table.RetentionPolicy
-	if table.IsFinalized {
-		b.links.Finalize()
-	}
+	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)
 	for id := range min(len(table.Shards), len(b.shards)) {
 		b.applyRecord(wire.ShardID(id), &table.Shards[id])
@@ -159,7 +157,8 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 func (b *Broker) beginReport() assignment.Report {
 	report := assignment.Report{
 		Node: b.self, TableVersion: b.tableVersion, MemoryBytes: b.getMemoryBytes(), MemoryLimitBytes: b.config.MemoryLimitBytes,
-		Replicas: make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount), IsFinalized: b.links.IsFinalized(),
+		Replicas:    make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
+		IsFinalized: true, FinalizedVersion: b.links.GetFinalizedVersion(),
 	}
 	for _, peer := range b.links.GetDirectory().Brokers {
 		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {

@@ -66,8 +66,8 @@ type fixture struct {
 	table   assignment.Table
 	brokers []*testNode
 	gateway *testNode
-	// isUpgrading starts the nodes in a cluster that is not finalized.
-	isUpgrading bool
+	// finalizedVersion is the nodes' link.Config.FinalizedVersion.
+	finalizedVersion int
 
 	routes      []wire.Route
 	lastCounter uint64
@@ -109,7 +109,7 @@ func (f *fixture) startNode(id int, roles wire.Roles) *testNode {
 	address := fmt.Sprintf("node-%d", id)
 	n := &testNode{Process: f.world.StartProcess(address)}
 	n.links = link.New(link.Config{
-		Self: wire.NodeInfo{ID: wire.NodeID(id), Name: address, Address: address, Roles: roles}, ClusterID: f.cluster.ID, IsUpgrading: f.isUpgrading,
+		Self: wire.NodeInfo{ID: wire.NodeID(id), Name: address, Address: address, Roles: roles}, ClusterID: f.cluster.ID, FinalizedVersion: f.finalizedVersion,
 		Seeds: []string{"node-1"}, Clock: &n.Clock, Network: n, Random: f.random, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.Machine, n.AcceptPeer = n, n.measureAcceptor(n.links.Accept)

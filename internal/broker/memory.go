@@ -132,9 +132,9 @@ func (s *shard) findFullestPool() fairshare.Pool {
 }
 
 func (b *Broker) sendCredit(peer link.Session) {
-	credit := wire.Credit{IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes, GatewayCount: uint32(len(b.gateways))}
-	if peer.GetVersion() >= wire.PeerProtocolVersion {
-		credit.UsedBytes = b.memory.announcedBytes
+	credit := wire.Credit{
+		IsExhausted: b.memory.isExhausted, LimitBytes: b.config.MemoryLimitBytes,
+		UsedBytes: b.memory.announcedBytes, GatewayCount: uint32(len(b.gateways)),
 	}
 	peer.Send(&credit)
 }

@@ -46,8 +46,8 @@ type shard struct {
 	isErasing               bool
 	purge                   *purgeRequest
 	timeBound               logTimeBound
-	// upgradeTerm is the term in which this replica last appended a CommandUpgrade.
-	upgradeTerm uint64
+	// lastUpgrade is the latest one that this replica has appended.
+	lastUpgrade proposedUpgrade
 	// inheritanceTerm is the term in which this replica last started an inheritance.
 	inheritanceTerm uint64
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // propose is the only way in which a broker appends a command, so that whatever a node proposes after
-// it has learned that the cluster is finalized is applied by an upgraded shard.
+// it has learned of a finalized version is applied by a shard of that version.
 func (s *shard) propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
 	s.proposeUpgrade()
 	status := s.group.Propose(origin, cookie, command, isControl)
@@ -16,18 +16,29 @@ func (s *shard) propose(origin wire.NodeID, cookie uint64, command []byte, isCon
 	return status
 }
 
-// proposeUpgrade appends a CommandUpgrade if the cluster is finalized, the shard is not upgraded and
-// this replica leads. Once per term is enough, because a leader never drops its own entries.
+// proposedUpgrade is a command that raises a shard's version, and the term in which a leader appended it.
+type proposedUpgrade struct {
+	term    uint64
+	version int
+}
+
+// proposeUpgrade raises the shard's version to the finalized one, if this replica leads. Once per term and
+// version is enough, because a leader never drops its own entries.
 func (s *shard) proposeUpgrade() {
-	if s.state.IsUpgraded() || !s.broker.links.IsFinalized() || s.upgradeTerm == s.group.GetTerm() {
+	version := s.broker.links.GetFinalizedVersion()
+	if s.state.GetVersion() >= version {
 		return
 	}
-	if s.group.Propose(s.broker.self, 0, wire.UpgradeCommand, true) == wire.StatusAcknowledged {
-		s.upgradeTerm = s.group.GetTerm()
+	upgrade := proposedUpgrade{term: s.group.GetTerm(), version: version}
+	if upgrade == s.lastUpgrade {
+		return
+	}
+	if s.group.Propose(s.broker.self, 0, wire.AppendVersionCommand(nil, version), true) == wire.StatusAcknowledged {
+		s.lastUpgrade = upgrade
 	}
 }
 
-// BuildUpgradeReport lists the versions of the linked gateways and counts the replicas that are not upgraded.
+// BuildUpgradeReport lists the versions of the linked gateways and counts the replicas below this build's version.
 func (b *Broker) BuildUpgradeReport() (report assignment.UpgradeReport) {
 	for _, peer := range b.gateways {
 		if !peer.GetInfo().Roles.Has(wire.RoleBroker) {
@@ -35,7 +46,7 @@ func (b *Broker) BuildUpgradeReport() (report assignment.UpgradeReport) {
 		}
 	}
 	for _, s := range b.shards {
-		if s != nil && !s.state.IsUpgraded() {
+		if s != nil && s.state.GetVersion() < wire.PeerProtocolVersion {
 			report.PendingReplicaCount++
 		}
 	}

@@ -9,17 +9,17 @@ import (
 
 func TestProposalThatFollowsTheFinalizationIsAppliedByAnUpgradedShard(t *testing.T) {
 	const shardCount = 6
-	f := newFixture(t, shardCount, Config{}, func(f *fixture) { f.isUpgrading = true })
-	command := wire.RecordCommand{Operation: wire.RecordFindPastEnd, Key: []byte("trip/+")}
-	proposal := wire.Propose{Generation: 1, Cookie: 1, Command: command.Append(nil)}
-	f.send(f.gateway, f.routes[0].Leader, &proposal)
-
-	// Only the gateway knows, and the leader reads the announcement and the proposal in one iteration.
-	proposal.Cookie = 2
-	f.gateway.Call(f.gateway.links.Finalize)
-	f.send(f.gateway, f.routes[0].Leader, &proposal)
-	if f.results[1] != wire.StatusInvalid || f.results[2] != wire.StatusAcknowledged {
-		t.Errorf("statuses of a new operation are %v before the finalization and %v after it, expected invalid and acknowledged", f.results[1], f.results[2])
+	f := newFixture(t, shardCount, Config{}, func(f *fixture) { f.finalizedVersion = wire.MinPeerProtocolVersion })
+	leaderReplica := f.brokers[f.routes[0].Leader-1].broker.shards[0]
+	proposal := wire.Propose{Generation: 1, Command: wire.AppendTouchCommand(nil, []byte("trip/1"))}
+	for version := wire.MinPeerProtocolVersion; version <= wire.PeerProtocolVersion; version++ {
+		// Only the gateway knows, and the leader reads the announcement and the proposal in one iteration.
+		proposal.Cookie++
+		f.gateway.Call(func() { f.gateway.links.Finalize(version) })
+		f.send(f.gateway, f.routes[0].Leader, &proposal)
+		if status, actual := f.results[proposal.Cookie], leaderReplica.state.GetVersion(); status != wire.StatusAcknowledged || actual != version {
+			t.Errorf("the proposal has status %v at shard version %d, expected acknowledged at %d", status, actual, version)
+		}
 	}
 
 	f.run(2 * time.Second)

@@ -70,7 +70,7 @@ type Agent struct {
 	// diskSignal reports a new diskError to superviseDisk.
 	diskSignal signal
 
-	isFinalized        atomic.Bool
+	finalizedVersion   atomic.Int64
 	buildUpgradeReport atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
 
 	// raftMutex serializes opening and closing the Raft node and guards store and the data directory's
@@ -173,7 +173,7 @@ func (a *Agent) open() (err error) {
 	if a.dataDirectory, a.identity, err = openDataDirectory(a.config.DataDirectory, a.config.Self.Name); err != nil {
 		return err
 	}
-	a.isFinalized.Store(a.identity.FormatVersion == finalizedFormatVersion)
+	a.finalizedVersion.Store(int64(a.identity.FormatVersion + directoryFormatOffset))
 	if a.savedState, err = a.dataDirectory.loadState(); err != nil {
 		// The summary only helps to find peers and to rebuild the catalog.
 		a.logger.Warn("ignoring the saved cluster state", "error", err)
@@ -307,9 +307,7 @@ func (a *Agent) acceptState(state *control.State) error {
 	}
 	a.state = state
 	a.adoptBans(&state.Bans)
-	if state.IsFinalized() {
-		a.markFinalized()
-	}
+	a.raiseFinalizedVersion(state.FinalizedVersion)
 	if previous == nil || previous.DirectoryVersion != state.DirectoryVersion || len(previous.Shards) != len(state.Shards) {
 		a.directory = state.BuildDirectory()
 		clear(a.peerAddresses)

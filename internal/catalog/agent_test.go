@@ -329,9 +329,9 @@ func TestDataDirectoryChecks(t *testing.T) {
 	if second.DirectoryID != first.DirectoryID || second.StartCount != first.StartCount+1 {
 		t.Errorf("identity %+v follows %+v", second, first)
 	}
-	second.FormatVersion = finalizedFormatVersion + 1
+	second.FormatVersion = maxDirectoryFormat + 1
 	checkNoError(t, directory.saveIdentity(second))
 	directory.close()
 	_, _, err = openDataDirectory(path, "broker-0")
-	checkError(t, err, "format version 3")
+	checkError(t, err, fmt.Sprint("format version ", maxDirectoryFormat+1))
 }

@@ -22,12 +22,17 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// The layouts of the data directory that this build reads and writes. They differ only in their number:
-// the previous release opens formatVersion and refuses finalizedFormatVersion.
+// The formats of the data directory differ only in their number, which records the cluster's finalized
+// version. A release therefore refuses the directory of a cluster that was finalized after it.
 const (
-	formatVersion          = 1
-	finalizedFormatVersion = 2
+	// directoryFormatOffset is the difference between the finalized version and the format.
+	directoryFormatOffset = 1
+	// initialDirectoryFormat records no finalization. A directory has it until its broker enters a cluster.
+	initialDirectoryFormat = 1
+	maxDirectoryFormat     = wire.PeerProtocolVersion - directoryFormatOffset
 )
+
+func getDirectoryFormat(finalizedVersion int) int { return finalizedVersion - directoryFormatOffset }
 
 // lockTimeout lets a process that was killed just before this one started finish exiting.
 const lockTimeout = time.Second
@@ -126,12 +131,15 @@ func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 	var loaded identity
 	switch err := d.readFile(identityFileName, &loaded); {
 	case errors.Is(err, fs.ErrNotExist):
-		return identity{FormatVersion: formatVersion, Name: name, DirectoryID: newID()}, nil
+		return identity{FormatVersion: initialDirectoryFormat, Name: name, DirectoryID: newID()}, nil
 	case err != nil:
 		return identity{}, fmt.Errorf("%w; to join as a new broker, start with an empty data directory", err)
-	case loaded.FormatVersion != formatVersion && loaded.FormatVersion != finalizedFormatVersion:
-		return identity{}, fmt.Errorf("the data directory %s has format version %d, but this build supports versions %d and %d",
-			d.path, loaded.FormatVersion, formatVersion, finalizedFormatVersion)
+	case loaded.FormatVersion < initialDirectoryFormat || loaded.FormatVersion > maxDirectoryFormat:
+		return identity{}, fmt.Errorf("the data directory %s has format version %d, but this build supports versions %d to %d",
+			d.path, loaded.FormatVersion, initialDirectoryFormat, maxDirectoryFormat)
+	case loaded.Cluster.ID != 0 && loaded.FormatVersion < getDirectoryFormat(wire.MinPeerProtocolVersion):
+		return identity{}, fmt.Errorf("the data directory %s belongs to a cluster that is not finalized at peer protocol version %d; %s",
+			d.path, wire.MinPeerProtocolVersion, finalizationAdvice)
 	case loaded.Name != name:
 		return identity{}, fmt.Errorf("the data directory %s belongs to node %q, not to %q", d.path, loaded.Name, name)
 	}

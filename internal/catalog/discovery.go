@@ -32,7 +32,10 @@ type description struct {
 	PeerAddresses map[uint64]string `json:"peer_addresses,omitempty"`
 	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
 	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
-	IsFinalized        bool   `json:"is_finalized,omitempty"`
+	// IsFinalized means that the cluster is finalized at wire.VersionFinalization or later.
+	IsFinalized bool `json:"is_finalized,omitempty"`
+	// FinalizedVersion is 0 in an answer of the previous release.
+	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// Bans is set if it is more recent than the requester's.
 	Bans *control.BanList `json:"bans,omitempty"`
 	// Upgrade is set if the request has NeedsUpgradeReport.
@@ -50,7 +53,7 @@ func (a *Agent) buildDescription(message *request) description {
 		}
 		return answer
 	}
-	answer := description{Cluster: a.identity.Cluster, IsFinalized: a.IsFinalized()}
+	answer := description{Cluster: a.identity.Cluster, IsFinalized: true, FinalizedVersion: a.GetFinalizedVersion()}
 	switch {
 	case a.leader != nil:
 		answer.LeaderAddress = a.config.Self.Address
@@ -113,8 +116,15 @@ func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough 
 	if a.state != nil {
 		message.StateVersion = a.state.Version
 	}
+	isNew := a.identity.Cluster.ID == 0
 	a.mutex.Unlock()
-	return callAll(ctx, a, addresses, message, isEnough)
+	replies := callAll(ctx, a, addresses, message, isEnough)
+	for index := range replies {
+		if result := &replies[index]; isNew && result.err == nil {
+			result.err = result.body.checkFinalization(result.sender.Node.Name)
+		}
+	}
+	return replies
 }
 
 // listPeerAddresses returns the addresses of the brokers that this node has heard of, without the seeds.
@@ -265,9 +275,10 @@ func (a *Agent) createCluster(replies []reply[description]) error {
 	next := a.getIdentity()
 	next.Cluster = settings
 	state := control.NewState(settings, len(founders))
-	if slices.ContainsFunc(replies, func(result reply[description]) bool { return result.sender.MaxVersion < wire.PeerProtocolVersion }) {
-		state.FinalizedVersion = 0
+	for _, result := range replies {
+		state.FinalizedVersion = min(state.FinalizedVersion, result.sender.MaxVersion)
 	}
+	next.FormatVersion = getDirectoryFormat(state.FinalizedVersion)
 	if err := a.replaceIdentity(next, state); err != nil {
 		return fatalError{err}
 	}
@@ -283,6 +294,7 @@ func (a *Agent) enterCluster(members []description) error {
 	next := current
 	for _, member := range members {
 		next.Cluster = cmp.Or(next.Cluster, member.Cluster)
+		next.FormatVersion = max(next.FormatVersion, getDirectoryFormat(wire.MinPeerProtocolVersion))
 		if a.isBroker && !a.hasEnteredCluster.Load() && member.RecordedStartCount >= current.StartCount {
 			// The directory may have forgotten Raft votes and entries, so it becomes a new voter.
 			a.logger.Warn("the data directory is an old copy; discarding its catalog data", "start_count", current.StartCount, "recorded_start_count", member.RecordedStartCount)
@@ -300,8 +312,8 @@ func (a *Agent) enterCluster(members []description) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, member := range members {
-		if member.IsFinalized && member.Cluster.ID == next.Cluster.ID {
-			a.markFinalized()
+		if member.Cluster.ID == next.Cluster.ID {
+			a.raiseFinalizedVersion(member.FinalizedVersion)
 		}
 		a.adoptBans(member.Bans)
 		if member.Directory != nil && member.Directory.Version > a.directory.Version {

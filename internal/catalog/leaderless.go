@@ -149,7 +149,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 	status := view.BuildStatus()
 	status.MarkCatalogUnavailable()
 	// A saved summary can precede the finalization.
-	status.FinalizedVersion = max(status.FinalizedVersion, a.getMinVersion())
+	status.FinalizedVersion = max(status.FinalizedVersion, a.GetFinalizedVersion())
 	return status, nil
 }
 

@@ -54,7 +54,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 	var report assignment.Report
 	for {
 		var received nodeMessage
-		if stream.receive(&received) != nil || message.Sender.MaxVersion < l.agent.getMinVersion() {
+		if stream.receive(&received) != nil || message.Sender.MaxVersion < l.agent.GetFinalizedVersion() {
 			return
 		}
 		report = mergeReport(report, &received)

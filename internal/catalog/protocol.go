@@ -157,7 +157,7 @@ func readFrame(conn io.Reader, maxBytes uint32, value any) error {
 func (a *Agent) buildHeader() header {
 	own := a.getIdentity()
 	return header{
-		MinVersion: a.getMinVersion(), MaxVersion: wire.PeerProtocolVersion,
+		MinVersion: a.GetFinalizedVersion(), MaxVersion: wire.PeerProtocolVersion,
 		ClusterID: own.Cluster.ID, Epoch: own.Epoch, DirectoryID: own.DirectoryID, Node: a.config.Self,
 	}
 }

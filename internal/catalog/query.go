@@ -89,7 +89,7 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 	if err := a.queryAnyBroker(ctx, query{Operation: kind}, status); err != nil {
 		return nil, err
 	}
-	// A leader of the previous release reports no version.
+	// After a rebuild of the catalog, a leader of the previous release briefly reports an earlier version.
 	status.FinalizedVersion = max(status.FinalizedVersion, wire.MinPeerProtocolVersion)
 	if !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == a.config.Self.Name }) {
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(a.config.Self))

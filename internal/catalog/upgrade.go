@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -158,15 +157,15 @@ func (s *UpgradeStatus) checkFinalization() error {
 
 // Finalize enables this release's formats for good. It does nothing in a finalized cluster.
 func (a *Agent) Finalize(ctx context.Context) error {
-	err := a.queryLeaderWithRetry(ctx, query{Operation: operationFinalize}, nil)
-	if !errors.Is(err, errRefused) {
+	// A leader of the previous release would report success, since the cluster is finalized at its version.
+	status, err := a.GetUpgradeStatus(ctx)
+	if err != nil {
 		return err
 	}
-	// A leader of the previous release answers only that it does not support the operation.
-	if status, statusError := a.GetUpgradeStatus(ctx); statusError == nil && len(status.Blockers) > 0 {
-		return status.checkFinalization()
+	if err := status.checkFinalization(); err != nil {
+		return err
 	}
-	return err
+	return a.queryLeaderWithRetry(ctx, query{Operation: operationFinalize}, nil)
 }
 
 // finalize commits the finalization if every node runs this release.
@@ -179,7 +178,7 @@ func (l *leader) finalize() error {
 		if state.DirectoryVersion != checkedState.DirectoryVersion {
 			return nil, fmt.Errorf("a broker has started since the versions were checked: %w", control.ErrRetry)
 		}
-		return state.Finalize(), nil
+		return state.Finalize(wire.PeerProtocolVersion), nil
 	})
 	return err
 }

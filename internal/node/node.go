@@ -165,7 +165,7 @@ func (n *node) startAgent() (err error) {
 func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory) {
 	n.config.Gateway.Verifier = n.credentials.Verifier
 	e := engine.New(engine.Config{
-		Self: n.self, Cluster: cluster, Directory: directory, IsUpgrading: !n.agent.IsFinalized(),
+		Self: n.self, Cluster: cluster, Directory: directory, FinalizedVersion: n.agent.GetFinalizedVersion(),
 		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
 		Clock: n.loop.Clock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		TrunkCount: n.config.TrunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -27,9 +26,6 @@ func (n *node) newStorage(topology admin.Topology) *admin.Storage {
 	return &admin.Storage{
 		Topology: topology, ReadUsage: n.readUsage, Purge: n.purgeShards, DescribeKey: n.describePrincipalKey,
 		CheckPurge: func() error {
-			if !n.agent.IsFinalized() {
-				return errors.New("a purge needs a finalized cluster; see `hivelane upgrade status`")
-			}
 			return nil
 		},
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"time"
 )
 
@@ -33,7 +34,7 @@ const (
 	CommandSetQuota
 	// CommandRecord operates on a keyed record, such as a session or a checkpoint.
 	CommandRecord
-	// CommandUpgrade has no body. It switches the shard from the previous release's behavior to this one's.
+	// CommandUpgrade has no body. It raises the shard's version to VersionFinalization.
 	CommandUpgrade
 	// CommandInherit is an InheritCommand.
 	CommandInherit
@@ -44,6 +45,8 @@ const (
 	CommandPurge
 	// CommandSetRetention is a RetentionPolicy.
 	CommandSetRetention
+	// CommandSetVersion is followed by a peer protocol version in 2 bytes, to which it raises the shard's version.
+	CommandSetVersion
 )
 
 // IsTouch reports whether k is either kind of touch.
@@ -131,8 +134,26 @@ func (c *PublishCommand) Decode(command []byte) error {
 // TickCommand is an encoded CommandTick. It must not be modified.
 var TickCommand = []byte{byte(CommandTick)}
 
-// UpgradeCommand is an encoded CommandUpgrade. It must not be modified.
-var UpgradeCommand = []byte{byte(CommandUpgrade)}
+// AppendVersionCommand appends the command that raises a shard's version to version.
+func AppendVersionCommand(buffer []byte, version int) []byte {
+	if version < VersionNumberedFinalization {
+		return append(buffer, byte(CommandUpgrade))
+	}
+	return AppendUint16(append(buffer, byte(CommandSetVersion)), uint16(version))
+}
+
+// DecodeVersionCommand returns the version of a CommandUpgrade or a CommandSetVersion.
+func DecodeVersionCommand(command []byte) (int, error) {
+	r := NewReader(command)
+	if CommandKind(r.ReadUint8()) == CommandUpgrade {
+		return VersionFinalization, nil
+	}
+	version := int(r.ReadUint16())
+	if version < VersionNumberedFinalization || version > PeerProtocolVersion {
+		return 0, fmt.Errorf("version is %d, expected %d to %d", version, VersionNumberedFinalization, PeerProtocolVersion)
+	}
+	return version, nil
+}
 
 // AppendTouchCommand appends a CommandTouch.
 func AppendTouchCommand(buffer, topic []byte) []byte {

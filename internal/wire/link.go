@@ -9,7 +9,6 @@ const (
 	// TypeDirectoryRequest has no body. The peer answers with its Directory.
 	TypeDirectoryRequest
 	TypeDirectory
-	// TypeFinalized has no body. It says that the cluster is finalized at PeerProtocolVersion.
 	TypeFinalized
 )
 
@@ -48,6 +47,30 @@ func (n *NodeInfo) read(r *Reader) {
 	n.ID, n.Roles = NodeID(r.ReadUint64()), Roles(r.ReadUint8())
 	n.Name, n.Address, n.AdminAddress = r.ReadString(), r.ReadString(), r.ReadString()
 	n.Machine, n.Zone = r.ReadString(), r.ReadString()
+}
+
+// Finalized announces the cluster's finalized version.
+type Finalized struct {
+	Version int
+}
+
+// Append appends the frame.
+func (f *Finalized) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeFinalized)
+	if f.Version >= VersionNumberedFinalization {
+		buffer = AppendUint16(buffer, uint16(f.Version))
+	}
+	return EndFrame(buffer, start)
+}
+
+// Decode parses the frame's body.
+func (f *Finalized) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Version = VersionFinalization
+	if r.HasMore() {
+		f.Version = int(r.ReadUint16())
+	}
+	return r.Finish("finalized frame")
 }
 
 // Heartbeat proves that a peer is alive and bounds the age of the frames behind it.

@@ -5,20 +5,31 @@ import "fmt"
 // A build speaks its own peer protocol version and that of the previous release. The version covers
 // link frames, log entries, snapshots, the results of applying a command, and the catalog's messages.
 //
-// A cluster is finalized once its catalog has recorded that every node speaks PeerProtocolVersion.
-// From then on, its nodes refuse MinPeerProtocolVersion.
+// A cluster's finalized version is the one that its catalog has recorded for every node. Nodes refuse
+// earlier versions, and this build refuses a cluster that is not finalized at MinPeerProtocolVersion.
 const (
-	MinPeerProtocolVersion = 2
-	PeerProtocolVersion    = 3
+	MinPeerProtocolVersion = 3
+	PeerProtocolVersion    = 4
 )
 
-// GetMinVersion returns the lowest peer protocol version that a node accepts.
-func GetMinVersion(isFinalized bool) int {
-	if isFinalized {
-		return PeerProtocolVersion
-	}
-	return MinPeerProtocolVersion
-}
+// InitialShardVersion is the version at which each generation of a shard starts, as in the previous release.
+// Its leader raises it to the finalized version before it appends a command that stores anything.
+const InitialShardVersion = 2
+
+// Each feature has a constant, declared beside its frame or command, for the version that introduced it.
+// Code compares that constant, never PeerProtocolVersion, with one of three versions:
+//
+//   - link.Session.GetVersion, before it sends a new frame or field;
+//   - the GetFinalizedVersion of link.Manager, route.Table or control.State, before it proposes a new
+//     command or stores a new field;
+//   - topic.Shard.GetVersion, wherever the result of applying a command or a snapshot changes.
+const (
+	// VersionFinalization is the version that the messages without a number stand for: an empty Finalized
+	// frame, CommandUpgrade, and the catalog's is_finalized fields.
+	VersionFinalization = 3
+	// VersionNumberedFinalization adds the body of Finalized, and CommandSetVersion.
+	VersionNumberedFinalization = 4
+)
 
 // NegotiateVersion returns the highest version that both this node, which accepts ownMinVersion and
 // later, and a peer speak. Its error tells the operator which node to change.

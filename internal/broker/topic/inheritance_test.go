@@ -12,7 +12,7 @@ import (
 
 func newInheritingFixture(t *testing.T) *fixture {
 	f := newFixture(t, topic.Config{Recreated: true, Inherits: true})
-	f.Apply(0, wire.UpgradeCommand)
+	f.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	return f
 }
 

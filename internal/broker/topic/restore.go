@@ -86,14 +86,14 @@ func isTruncated(r *wire.Reader) bool { return r.Finish("snapshot") != nil }
 func readEntryCount(_ *Shard, r *wire.Reader) (uint64, error) { return uint64(r.ReadUint32()), nil }
 
 func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
-	format, generation := r.ReadUint8(), wire.Generation(r.ReadUint32())
-	if format != previousSnapshotFormat && format != upgradedSnapshotFormat {
-		return 0, newSnapshotError("format is %d, expected %d or %d", format, previousSnapshotFormat, upgradedSnapshotFormat)
+	version, generation := int(r.ReadUint8())-snapshotFormatOffset, wire.Generation(r.ReadUint32())
+	if version < wire.InitialShardVersion || version > wire.PeerProtocolVersion {
+		return 0, newSnapshotError("version is %d, expected %d to %d", version, wire.InitialShardVersion, wire.PeerProtocolVersion)
 	}
 	if generation != s.config.Generation {
 		return 0, newSnapshotError("generation is %d, expected %d", generation, s.config.Generation)
 	}
-	s.isUpgraded = format == upgradedSnapshotFormat
+	s.version, s.isUpgraded = uint16(version), version > wire.InitialShardVersion
 	s.now, s.creationCount, s.records.lastVersion = readTime(r), r.ReadUint32(), r.ReadUint64()
 	s.topics.sweep, s.producers.sweep = readSweep(r), readSweep(r)
 	return s.store.ReadSnapshotHeader(r)

@@ -14,7 +14,7 @@ import (
 
 func newUpgradedFixture(t testing.TB) *fixture {
 	f := newFixture(t, topic.Config{})
-	f.Apply(0, wire.UpgradeCommand)
+	f.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	return f
 }
 
@@ -55,7 +55,7 @@ func TestRetainedMessagesExpireFromTheUpgrade(t *testing.T) {
 	f.retain("invalid", "soon")
 	f.retain("permanent", "")
 	f.advance(time.Hour)
-	f.Apply(f.now, wire.UpgradeCommand)
+	f.Apply(f.now, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	f.checkRetained("[expiring invalid permanent]")
 	checkEqual(t, "NextDeadline()", f.NextDeadline(), f.now+5*time.Second)
 	f.advance(5 * time.Second)

@@ -61,6 +61,7 @@ type Message struct {
 type Shard struct {
 	// isInheriting is read by each proposal, which prefetches only the start of the Shard.
 	isUpgraded, isInheriting bool
+	version                  uint16
 	now                      time.Duration
 	// deadline is never later than the earliest deadline of the parts below.
 	deadline      time.Duration
@@ -83,7 +84,7 @@ type Shard struct {
 	recordChargeBytes int64
 }
 
-// New returns an empty shard that is not upgraded.
+// New returns an empty shard of wire.InitialShardVersion.
 func New(config Config) *Shard {
 	if config.Ledger == nil {
 		config.Ledger = new(Ledger)
@@ -93,6 +94,7 @@ func New(config Config) *Shard {
 		deadline:      stream.Never,
 		topicLifetime: config.Retention + 2*GetRefreshInterval(config.Retention),
 		config:        config,
+		version:       wire.InitialShardVersion,
 		isInheriting:  config.Inherits,
 		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
 		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
@@ -163,8 +165,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		status = s.applySetRetention(command)
 	case wire.CommandInherit:
 		status = s.applyInherit(command)
-	case wire.CommandUpgrade:
-		status = s.applyUpgrade()
+	case wire.CommandUpgrade, wire.CommandSetVersion:
+		status = s.applyVersion(command)
 	case wire.CommandTick, wire.CommandConfiguration:
 		status = wire.StatusAcknowledged
 	default:

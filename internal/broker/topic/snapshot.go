@@ -8,11 +8,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// The first byte of a snapshot names its encoding, and with it whether the shard is upgraded.
-const (
-	previousSnapshotFormat = 3
-	upgradedSnapshotFormat = 4
-)
+// snapshotFormatOffset is the difference between a snapshot's first byte, its format, and the shard's version.
+const snapshotFormatOffset = 1
 
 // snapshotSection is a header and a list of entries. Each is small, so a snapshot is written and read
 // in slices. A read function has no effect on the state if its input is truncated.
@@ -110,10 +107,7 @@ func (w *SnapshotWriter) AppendPart(buffer []byte, limitBytes int) (extended []b
 }
 
 func (s *Shard) appendHeader(buffer []byte) []byte {
-	format := byte(previousSnapshotFormat)
-	if s.isUpgraded {
-		format = upgradedSnapshotFormat
-	}
+	format := byte(s.version + snapshotFormatOffset)
 	buffer = wire.AppendUint32(append(buffer, format), uint32(s.config.Generation))
 	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
 	return s.store.AppendSnapshotHeader(s.producers.sweep.append(s.topics.sweep.append(buffer)))

@@ -2,16 +2,24 @@ package topic
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// IsUpgraded reports whether the shard has applied a CommandUpgrade. Until then a replica may run the
-// previous release, so every result, every limit and every byte of a snapshot must equal that release's.
+// GetVersion returns the peer protocol version whose behavior the shard has. It changes only by a log entry.
+// Below wire.PeerProtocolVersion another replica may run the previous release, so every result, every limit
+// and every byte of a snapshot must equal that release's.
+func (s *Shard) GetVersion() int { return int(s.version) }
+
+// IsUpgraded reports whether the shard has left wire.InitialShardVersion.
 func (s *Shard) IsUpgraded() bool { return s.isUpgraded }
 
-// applyUpgrade converts the state once. A later leader may repeat the command.
-func (s *Shard) applyUpgrade() wire.Status {
-	if s.isUpgraded {
-		return wire.StatusAcknowledged
+// applyVersion raises the shard's version. A later leader may repeat the command, also with a lower version.
+func (s *Shard) applyVersion(command []byte) wire.Status {
+	version, err := wire.DecodeVersionCommand(command)
+	if err != nil {
+		return wire.StatusInvalid
 	}
-	s.isUpgraded = true
-	s.startRetainedExpiry()
+	s.version = max(s.version, uint16(version))
+	if !s.isUpgraded {
+		s.isUpgraded = true
+		s.startRetainedExpiry()
+	}
 	return wire.StatusAcknowledged
 }

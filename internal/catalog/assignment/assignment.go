@@ -9,8 +9,8 @@ import "github.com/hivelane/hivelane/internal/wire"
 type Table struct {
 	Version   uint64         `json:"version"`
 	Directory wire.Directory `json:"directory"`
-	// IsFinalized means that every node speaks wire.PeerProtocolVersion.
-	IsFinalized bool `json:"is_finalized,omitempty"`
+	// FinalizedVersion is the peer protocol version that every node speaks.
+	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// DownBrokers are the brokers in Directory that are excluded from the placement as unreachable or partitioned.
 	DownBrokers     []wire.NodeID        `json:"down_brokers,omitempty"`
 	RetentionPolicy wire.RetentionPolicy `json:"retention_policy,omitzero"`
@@ -54,8 +54,10 @@ type Report struct {
 	TableVersion     uint64 `json:"table_version"`
 	MemoryBytes      int64  `json:"memory_bytes"`
 	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
-	// IsFinalized means that the broker knows that the cluster is finalized.
+	// IsFinalized tells a leader of the previous release that the cluster is finalized at wire.VersionFinalization.
 	IsFinalized bool `json:"is_finalized,omitempty"`
+	// FinalizedVersion is the highest one that the broker knows of. The previous release leaves it 0.
+	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.

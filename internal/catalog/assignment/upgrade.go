@@ -6,7 +6,7 @@ import "github.com/hivelane/hivelane/internal/wire"
 type UpgradeReport struct {
 	// Gateways are the linked nodes without the broker role.
 	Gateways []LinkedGateway `json:"gateways,omitempty"`
-	// PendingReplicaCount counts the broker's replicas that have not applied a wire.CommandUpgrade.
+	// PendingReplicaCount counts the broker's replicas whose version is below that of the broker's build.
 	PendingReplicaCount int `json:"pending_replica_count,omitempty"`
 }
 

@@ -4,14 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func TestLanesFormOnlyAfterFinalization(t *testing.T) {
+func TestGroupsOnTwoLanesAreRealigned(t *testing.T) {
 	c := newEmptyCluster(t, 6, 3)
-	c.state.FinalizedVersion = 0
 	for index := range 6 {
 		c.addBroker().Info.Machine = fmt.Sprint("machine-", index%3)
 	}
@@ -28,7 +26,7 @@ func TestLanesFormOnlyAfterFinalization(t *testing.T) {
 		}
 		return count
 	}
-	// Exchanging two brokers' names gives a placement without lanes, like the previous release's.
+	// Exchanging two brokers' names gives a placement without lanes.
 	renamed := *c.state
 	renamed.Brokers = slices.Clone(c.state.Brokers)
 	exchangeNames := func(a, b *wire.NodeInfo) { a.Name, b.Name = b.Name, a.Name }
@@ -36,10 +34,8 @@ func TestLanesFormOnlyAfterFinalization(t *testing.T) {
 	exchangeNames(&renamed.Brokers[0].Info, &renamed.Brokers[3].Info)
 	renamed.Brokers[0], renamed.Brokers[3] = renamed.Brokers[3], renamed.Brokers[0]
 	c.state = &renamed
-	c.run(time.Minute)
-	checkEqual(t, "groups on two lanes before the finalization", countSplitGroups(), testShardCount)
+	checkEqual(t, "groups on two lanes after the exchange", countSplitGroups(), testShardCount)
 
-	c.commit(c.state.Finalize(), nil)
 	c.settle()
-	checkEqual(t, "groups on two lanes after the finalization", countSplitGroups(), 0)
+	checkEqual(t, "groups on two lanes after the rebalancing", countSplitGroups(), 0)
 }

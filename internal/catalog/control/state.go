@@ -33,7 +33,7 @@ type State struct {
 	// Version increases by one with each Change.
 	Version uint64
 	Cluster wire.Cluster
-	// FinalizedVersion is the peer protocol version that every node speaks. The previous release left it 0.
+	// FinalizedVersion is the peer protocol version that every node speaks. Read it with GetFinalizedVersion.
 	FinalizedVersion int
 	// FounderCount is the number of brokers that the first placement waits for.
 	FounderCount int
@@ -232,7 +232,7 @@ func (s *State) BuildDirectory() wire.Directory {
 
 // BuildTable returns the state as brokers need it. The table shares the state's immutable shards.
 func (s *State) BuildTable() *assignment.Table {
-	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), IsFinalized: s.IsFinalized(), Shards: s.Shards, RetentionPolicy: s.RetentionPolicy}
+	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), FinalizedVersion: s.GetFinalizedVersion(), Shards: s.Shards, RetentionPolicy: s.RetentionPolicy}
 	for _, broker := range s.Brokers {
 		if broker.Down {
 			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)

@@ -2,36 +2,40 @@ package control
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// GetFinalizedVersion returns the peer protocol version whose formats the cluster uses.
+// GetFinalizedVersion returns the peer protocol version whose formats the cluster uses. A voter may run the
+// release of that version, which silently drops the fields of a Change that it does not know.
+//
+// A state that was rebuilt from an old summary can record less than wire.MinPeerProtocolVersion, but a node of
+// this build enters only a cluster that has been finalized at that version.
 func (s *State) GetFinalizedVersion() int {
 	return max(s.FinalizedVersion, wire.MinPeerProtocolVersion)
 }
 
-// IsFinalized reports whether every node speaks this build's peer protocol version. Until then a voter
-// may run the previous release, which silently drops the fields of a Change that it does not know.
-func (s *State) IsFinalized() bool { return s.FinalizedVersion >= wire.PeerProtocolVersion }
+// IsFinalized reports whether the cluster is finalized at wire.VersionFinalization.
+func (s *State) IsFinalized() bool { return s.FinalizedVersion >= wire.VersionFinalization }
 
-// Finalize returns the change that finalizes the cluster, or nil if it is finalized. The caller has
-// checked that no node runs the previous release.
-func (s *State) Finalize() *Change {
-	if s.IsFinalized() {
+// Finalize returns the change that raises the finalized version to version, or nil if it is that high. The
+// caller has checked that every node speaks version.
+func (s *State) Finalize(version int) *Change {
+	if s.FinalizedVersion >= version {
 		return nil
 	}
 	change := s.newChange()
-	change.FinalizedVersion = wire.PeerProtocolVersion
+	change.FinalizedVersion = version
 	return change
 }
 
 // planFinalization repeats a finalization that a broker remembers and the state lacks. A catalog that
 // is rebuilt from an old state can forget one, but the shards cannot return to the previous formats.
 func (c *Controller) planFinalization(state *State) *Change {
-	if state.IsFinalized() {
+	if state.FinalizedVersion >= wire.PeerProtocolVersion {
 		return nil
 	}
+	version := state.GetFinalizedVersion()
 	for _, broker := range state.Brokers {
-		if o := c.observations[broker.Info.ID]; o != nil && o.report.IsFinalized {
-			return state.Finalize()
+		if o := c.observations[broker.Info.ID]; o != nil {
+			version = max(version, o.report.FinalizedVersion)
 		}
 	}
-	return nil
+	return state.Finalize(version)
 }

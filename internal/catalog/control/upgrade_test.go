@@ -3,6 +3,8 @@ package control
 import (
 	"testing"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestFinalizationIsRepeatedOnlyIfABrokerRemembersIt(t *testing.T) {
@@ -11,15 +13,19 @@ func TestFinalizationIsRepeatedOnlyIfABrokerRemembersIt(t *testing.T) {
 	forgetful.FinalizedVersion = 0
 	c.state = &forgetful
 	c.run(time.Minute)
-	checkEqual(t, "IsFinalized without a request", c.state.BuildTable().IsFinalized, false)
+	checkEqual(t, "FinalizedVersion without a request", c.state.FinalizedVersion, wire.MinPeerProtocolVersion)
 
 	report := c.world.BuildReport(c.brokers[1].Info.ID)
 	report.IsFinalized = true
 	c.controller.HandleReport(c.now, report)
+	checkEqual(t, "change after a report of the previous release", c.controller.planFinalization(c.state), nil)
+
+	report.FinalizedVersion = wire.PeerProtocolVersion
+	c.controller.HandleReport(c.now, report)
 	c.commit(c.controller.Plan(c.now, c.getUnixSeconds(), c.state), nil)
-	checkEqual(t, "IsFinalized after the report", c.state.BuildTable().IsFinalized, true)
+	checkEqual(t, "FinalizedVersion after the report", c.state.BuildTable().FinalizedVersion, wire.PeerProtocolVersion)
 
 	rebuilt, err := c.state.Rebuild(1, nil)
 	checkEqual(t, "error of Rebuild", err, nil)
-	checkEqual(t, "IsFinalized after a rebuild", rebuilt.IsFinalized(), true)
+	checkEqual(t, "FinalizedVersion after a rebuild", rebuilt.FinalizedVersion, wire.PeerProtocolVersion)
 }

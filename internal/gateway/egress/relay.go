@@ -63,7 +63,7 @@ func (t *topic) hasParent() bool { return t.relay != nil && t.relay.parent != 0 
 
 // selectFrameType returns relayType if the source is a relay that knows it.
 func (t *topic) selectFrameType(brokerType, relayType wire.Type) wire.Type {
-	if t.hasParent() && t.getSource().GetVersion() >= wire.PeerProtocolVersion {
+	if t.hasParent() {
 		return relayType
 	}
 	return brokerType

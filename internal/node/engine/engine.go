@@ -33,8 +33,8 @@ type Config struct {
 	Self      wire.NodeInfo
 	Cluster   wire.Cluster
 	Directory wire.Directory
-	// IsUpgrading means that the cluster is not known to be finalized.
-	IsUpgrading bool
+	// FinalizedVersion is the cluster's finalized version at the start. 0 stands for wire.PeerProtocolVersion.
+	FinalizedVersion int
 	// Seeds are broker addresses, dialed while no broker of the directory is reachable.
 	Seeds   []string
 	Clock   *stream.Clock
@@ -73,7 +73,7 @@ type Engine struct {
 func New(config Config) *Engine {
 	clock, roles, logger := config.Clock, config.Self.Roles, config.Logger
 	e := &Engine{clock: clock, memoryLimitBytes: config.Broker.MemoryLimitBytes, Links: link.New(link.Config{
-		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, IsUpgrading: config.IsUpgrading, Seeds: config.Seeds,
+		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, FinalizedVersion: config.FinalizedVersion, Seeds: config.Seeds,
 		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
 	})}
 	e.Trunks = trunk.New(trunk.Config{

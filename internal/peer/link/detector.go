@@ -171,10 +171,8 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 func (m *Manager) sendHeartbeat(peer *Peer) {
 	peer.liveness.lastHeartbeatAt = m.clock.Now
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
-	if peer.version >= wire.PeerProtocolVersion {
-		heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
-		heartbeat.IsReceiverHostSuspected = m.isHostSuspected(peer.Info.Machine)
-	}
+	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
+	heartbeat.IsReceiverHostSuspected = m.isHostSuspected(peer.Info.Machine)
 	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
 	// The receiver would take a wait in this node for queueing in the network.
 	peer.paced.flush()

@@ -7,6 +7,7 @@
 package link
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -22,8 +23,8 @@ type Config struct {
 	Self      wire.NodeInfo
 	ClusterID uint64
 	Directory wire.Directory
-	// IsUpgrading means that the cluster is not known to be finalized.
-	IsUpgrading bool
+	// FinalizedVersion is the cluster's finalized version at the start. 0 stands for wire.PeerProtocolVersion.
+	FinalizedVersion int
 	// Seeds are broker addresses that a gateway dials while no broker is linked.
 	Seeds   []string
 	Clock   *stream.Clock
@@ -62,7 +63,7 @@ type Manager struct {
 	observers []Observer
 	prefetch  prefetchState
 
-	isFinalized bool
+	finalizedVersion int
 
 	// sessions includes those in their handshake; peers has the established ones.
 	sessions []*Peer
@@ -83,7 +84,8 @@ type Manager struct {
 
 // New returns a Manager that starts to dial in its first Poll.
 func New(config Config) *Manager {
-	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer), isFinalized: !config.IsUpgrading}
+	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer)}
+	m.finalizedVersion = cmp.Or(config.FinalizedVersion, wire.PeerProtocolVersion)
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
 	m.detector.nextTickAt = m.clock.Now
 	m.handleLinkFrame(wire.TypeHeartbeat, m.handleHeartbeat)

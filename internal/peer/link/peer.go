@@ -114,7 +114,7 @@ func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
 func (p *Peer) sendHandshake() {
 	m := p.manager
 	p.Send(&wire.Handshake{
-		MinVersion: uint16(m.getMinVersion()), MaxVersion: wire.PeerProtocolVersion,
+		MinVersion: uint16(m.finalizedVersion), MaxVersion: wire.PeerProtocolVersion,
 		ClusterID: m.config.ClusterID, Node: m.config.Self,
 	})
 }
@@ -196,7 +196,7 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		}
 	}
 	p.isDown = slices.Contains(m.hostTable.downBrokers, p.Info.ID)
-	version, err := wire.NegotiateVersion(m.getMinVersion(), int(handshake.MinVersion), int(handshake.MaxVersion))
+	version, err := wire.NegotiateVersion(m.finalizedVersion, int(handshake.MinVersion), int(handshake.MaxVersion))
 	switch {
 	case err != nil:
 		return err
@@ -216,9 +216,7 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 	m.config.Logger.Debug("peer linked", "peer", p.Info.Name, "peer_id", p.Info.ID)
 	m.detector.notePeerReturn(p.Info.ID, m.clock.Now)
 	m.sendHeartbeat(p)
-	if m.isFinalized {
-		p.sendFinalized()
-	}
+	p.sendFinalized()
 	m.addPeer(p)
 	return nil
 }

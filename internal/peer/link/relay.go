@@ -45,7 +45,7 @@ func (m *Manager) ChooseRelay(requester Session, children iter.Seq[Session], fan
 // CanRelay reports whether the node of relay can feed that of child. In protocol 2, a node with the broker
 // role cannot, because its broker tier takes the only frame that opens a feed.
 func CanRelay(relay, child Session) bool {
-	isCurrent := min(relay.GetVersion(), child.GetVersion()) >= wire.PeerProtocolVersion
+	isCurrent := min(relay.GetVersion(), child.GetVersion()) >= wire.VersionFinalization
 	return isCurrent || !relay.GetInfo().Roles.Has(wire.RoleBroker)
 }
 

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -13,24 +14,27 @@ var errOutdatedPeer = errors.New("the cluster was finalized, and the node runs t
 // has added must not be sent on the session.
 func (p *Peer) GetVersion() int { return p.version }
 
-// IsFinalized reports whether this node knows that the cluster is finalized. Once it is true, every
-// session has wire.PeerProtocolVersion, and each peer knows it too before it dispatches this node's
-// next frame.
-func (m *Manager) IsFinalized() bool { return m.isFinalized }
+// GetFinalizedVersion returns the highest version at which this node knows the cluster to be finalized. Every
+// session has at least that version, and each peer knows it too before it dispatches this node's next frame.
+func (m *Manager) GetFinalizedVersion() int { return m.finalizedVersion }
 
-// Finalize ends the sessions with the previous release, refuses new ones, and tells the other peers.
-func (m *Manager) Finalize() {
-	if m.isFinalized {
+// IsFinalized reports whether the cluster is finalized at wire.VersionFinalization, which this build requires.
+func (m *Manager) IsFinalized() bool { return m.finalizedVersion >= wire.VersionFinalization }
+
+// Finalize raises the finalized version to version. It ends the sessions of earlier versions, refuses new
+// ones, and tells the other peers.
+func (m *Manager) Finalize(version int) {
+	if version <= m.finalizedVersion {
 		return
 	}
-	m.isFinalized = true
-	m.config.Logger.Info("cluster finalized", "peer_protocol", wire.PeerProtocolVersion)
+	m.finalizedVersion = version
+	m.config.Logger.Info("cluster finalized", "peer_protocol", version)
 	// The observers of a closing session send frames, which must follow the announcement.
 	var outdatedPeers []*Peer
 	for _, peer := range m.sessions {
 		switch {
 		case peer.state != sessionEstablished:
-		case peer.version < wire.PeerProtocolVersion:
+		case peer.version < version:
 			outdatedPeers = append(outdatedPeers, peer)
 		default:
 			peer.sendFinalized()
@@ -41,13 +45,19 @@ func (m *Manager) Finalize() {
 	}
 }
 
-func (m *Manager) getMinVersion() int { return wire.GetMinVersion(m.isFinalized) }
-
 func (p *Peer) sendFinalized() {
-	p.Commit(wire.AppendEmptyFrame(p.Buffer(0), wire.TypeFinalized), stream.Immediate)
+	frame := wire.Finalized{Version: p.manager.finalizedVersion}
+	p.Commit(frame.Append(p.Buffer(0)), stream.Immediate)
 }
 
-func (m *Manager) handleFinalized(*Peer, []byte) error {
-	m.Finalize()
+func (m *Manager) handleFinalized(peer *Peer, body []byte) error {
+	var frame wire.Finalized
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if frame.Version > peer.version {
+		return fmt.Errorf("the finalized version %d exceeds the session's version %d", frame.Version, peer.version)
+	}
+	m.Finalize(frame.Version)
 	return nil
 }

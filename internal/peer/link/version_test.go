@@ -10,7 +10,7 @@ import (
 // startUpgradingNode starts a node that does not know of a finalization.
 func (f fixture) startUpgradingNode(id int, roles wire.Roles, directory wire.Directory) *testNode {
 	n := f.startNode(id, roles, 1, directory)
-	n.manager.isFinalized = false
+	n.manager.finalizedVersion = wire.MinPeerProtocolVersion
 	return n
 }
 
@@ -31,7 +31,7 @@ func TestFinalizingEndsAndRefusesSessionsWithThePreviousRelease(t *testing.T) {
 	if version := n.manager.GetPeer(7).GetVersion(); version != wire.MinPeerProtocolVersion {
 		t.Fatalf("the session has version %d, expected %d", version, wire.MinPeerProtocolVersion)
 	}
-	n.manager.Finalize()
+	n.manager.Finalize(wire.PeerProtocolVersion)
 	if laterConn := n.acceptPreviousRelease(8); !conn.isClosed || !laterConn.isClosed {
 		t.Errorf("isClosed is %t for the open session and %t for a later one, expected true", conn.isClosed, laterConn.isClosed)
 	}
@@ -42,19 +42,20 @@ func TestPeersLearnOfTheFinalizationBeforeTheNextFrame(t *testing.T) {
 	f := newFixture()
 	broker, gateway := f.startUpgradingNode(1, wire.RoleBroker, makeDirectory(1)), f.startUpgradingNode(8, wire.RoleIngress, wire.Directory{})
 	f.run(time.Second)
-	wasFinalized := false
+	brokerVersion := 0
 	broker.manager.Handle(wire.TypeFetch, func(Session, []byte) error {
-		wasFinalized = broker.manager.IsFinalized()
+		brokerVersion = broker.manager.GetFinalizedVersion()
 		return nil
 	})
 	gateway.Call(func() {
-		gateway.manager.Finalize()
+		gateway.manager.Finalize(wire.PeerProtocolVersion)
 		gateway.manager.GetPeer(1).Send(&wire.Fetch{})
 	})
 	laterGateway := f.startUpgradingNode(9, wire.RoleIngress, wire.Directory{})
 	f.run(time.Second)
-	if !wasFinalized || !laterGateway.manager.IsFinalized() {
-		t.Errorf("IsFinalized was %t on the broker and is %t on a later gateway, expected true", wasFinalized, laterGateway.manager.IsFinalized())
+	if gatewayVersion := laterGateway.manager.GetFinalizedVersion(); min(brokerVersion, gatewayVersion) != wire.PeerProtocolVersion {
+		t.Errorf("the finalized version was %d on the broker and is %d on a later gateway, expected %d",
+			brokerVersion, gatewayVersion, wire.PeerProtocolVersion)
 	}
 	broker.expectEvents(t, "up 8", "up 9")
 }

@@ -103,7 +103,7 @@ func NewTable(clock *stream.Clock, links *link.Manager) *Table {
 
 // HandlePeerUp implements link.Observer.
 func (t *Table) HandlePeerUp(peer link.Session) {
-	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetVersion() >= wire.PeerProtocolVersion {
+	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		t.brokers, t.uncheckedCount = append(t.brokers, peer), t.rotation.Len()
 	}
 }

@@ -45,7 +45,7 @@ func (t *Table) selectBrokers(predicate func(link.Session) bool) (ids []wire.Nod
 }
 
 func (p *proxyTable) sendSlowBrokers(peer link.Session) {
-	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetVersion() >= wire.PeerProtocolVersion {
+	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		peer.Send(&wire.SlowBrokers{UnlinkedBrokers: wire.UnlinkedBrokers{Nodes: p.slow}})
 	}
 }

@@ -1,4 +1,7 @@
 package route
 
-// IsFinalized reports whether this node knows that every node runs this build's formats.
+// GetFinalizedVersion returns link.Manager.GetFinalizedVersion.
+func (t *Table) GetFinalizedVersion() int { return t.links.GetFinalizedVersion() }
+
+// IsFinalized returns link.Manager.IsFinalized.
 func (t *Table) IsFinalized() bool { return t.links.IsFinalized() }

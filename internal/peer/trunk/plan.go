@@ -85,7 +85,7 @@ func (t *Trunks) listHosts() map[string]*host {
 func (t *Trunks) findOwner(h *host, index int, isLocal bool) *wire.NodeInfo {
 	for step := range h.owners {
 		node := h.owners[(index+step)%len(h.owners)]
-		if peer := t.links.FindPeer(node.ID); peer != nil && peer.IsLocal() == isLocal && peer.GetVersion() >= wire.PeerProtocolVersion {
+		if peer := t.links.FindPeer(node.ID); peer != nil && peer.IsLocal() == isLocal {
 			return node
 		}
 	}
@@ -153,7 +153,7 @@ func (t *Trunks) planTunnels() {
 	for peer := range t.links.ListPeers() {
 		remote := hosts[peer.Info.Machine]
 		isOfferer := !isBroker(&peer.Info) || t.self < peer.Info.ID
-		if !isOfferer || local == nil || remote == nil || remote == local || peer.GetVersion() < wire.PeerProtocolVersion {
+		if !isOfferer || local == nil || remote == nil || remote == local {
 			continue
 		}
 		localOwner, remoteOwner := t.selectOwners(peer, local, remote, t.selectTrunkCount(len(hosts), local, remote, remoteLinkCount))

@@ -76,7 +76,7 @@ func (n *node) start() {
 	n.engine = engine.New(engine.Config{
 		Self: n.info, Cluster: s.catalog.state.Cluster, Directory: s.catalog.state.BuildDirectory(), Seeds: seeds,
 		Clock: &n.process.Clock, Network: n.process, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-		Logger: s.newLogger(n.info.Name), TrunkCount: s.config.TrunkCount, Broker: s.config.Broker, IsUpgrading: !s.catalog.state.IsFinalized(),
+		Logger: s.newLogger(n.info.Name), TrunkCount: s.config.TrunkCount, Broker: s.config.Broker, FinalizedVersion: s.catalog.state.GetFinalizedVersion(),
 	})
 	n.process.Machine, n.process.AcceptPeer = n, n.engine.AcceptPeer
 	if n.engine.Gateway != nil {

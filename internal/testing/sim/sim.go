@@ -100,7 +100,7 @@ func runScenario(config Config, logOutput io.Writer, scenario func(s *Simulation
 func (s *Simulation) startCluster() {
 	s.catalog = newCatalog(s)
 	if s.config.IsUpgrading {
-		s.catalog.state.FinalizedVersion = 0
+		s.catalog.state.FinalizedVersion = wire.MinPeerProtocolVersion
 	}
 	for index := range s.config.BrokerCount {
 		roles := wire.RoleBroker

@@ -21,14 +21,14 @@ func (s *Simulation) scheduleFinalization(delay time.Duration) {
 			}
 		}
 		s.logger.Info("finalize")
-		s.catalog.commit(s.catalog.state.Finalize())
+		s.catalog.commit(s.catalog.state.Finalize(wire.PeerProtocolVersion))
 	})
 }
 
 // waitUntilUpgraded fails unless every node learns of the finalization and every replica applies it.
 func (s *Simulation) waitUntilUpgraded() {
 	isPending := func(n *node) bool {
-		return !n.isDead() && (!n.engine.Links.IsFinalized() || n.isBroker() && n.engine.Broker.BuildUpgradeReport().PendingReplicaCount > 0)
+		return !n.isDead() && (n.engine.Links.GetFinalizedVersion() < wire.PeerProtocolVersion || n.isBroker() && n.engine.Broker.BuildUpgradeReport().PendingReplicaCount > 0)
 	}
 	if !s.pollUntil(livenessTimeout, func() bool { return !slices.ContainsFunc(s.nodes, isPending) }) {
 		s.abortf("liveness: %s is not upgraded after %s: %s", s.nodes[slices.IndexFunc(s.nodes, isPending)].info.Name, livenessTimeout, s.catalog.describe())

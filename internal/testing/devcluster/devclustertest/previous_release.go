@@ -12,7 +12,7 @@ import (
 )
 
 // previousReleaseCommit is the release from which this one must upgrade.
-const previousReleaseCommit = "bc64e2f989e0499e5a642b1749b8aef8cc5d9584"
+const previousReleaseCommit = "4feb3439c7bd672fa60ca5f0a665e9db48802bcd"
 
 var errNoHistory = errors.New("the Git history lacks the previous release, commit " + previousReleaseCommit + "; run `git fetch --unshallow`")
 
