@@ -81,9 +81,10 @@ func newTrial(command *cobra.Command, label string, options runner.Options, repo
 			fmt.Fprintf(options.Progress, "%s at scale %g: %v\n", label, scale, err)
 			return nil, err
 		}
-		fmt.Fprintf(options.Progress, "%s at scale %g: %.0f publishes/s, worst steady p99 %.2f ms, send lag p99 %.2f ms, server CPU %.0f%%, steal %.1f%%: %s\n",
+		fmt.Fprintf(options.Progress, "%s at scale %g: %.0f publishes/s, worst steady p99 %.2f ms, send lag p99 %.2f ms, server CPU %.0f%%, steal %.1f%%, calibration %.1f and %.1f ms: %s\n",
 			label, scale, result.PublishRate, result.GetWorstSteadyLatency().P99, result.Generator.SendLag.P99,
-			result.Servers.BusyPercent, result.Servers.StealPercent, result.FormatVerdict())
+			result.Servers.BusyPercent, result.Servers.StealPercent,
+			result.Calibration.Before.MedianMilliseconds, result.Calibration.After.MedianMilliseconds, result.FormatVerdict())
 		return result, json.NewEncoder(reports).Encode(result)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/bench/internal/generator"
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/runner"
 	"github.com/hivelane/hivelane/bench/internal/servers"
@@ -73,6 +74,7 @@ func (f *runFlags) registerCommon(command *cobra.Command) {
 	flags.Float64Var(&options.Workload.DurationSeconds.Value, "duration-s", 0, "replace the file's duration_s")
 	flags.Float64Var(&options.Workload.WarmupSeconds.Value, "warmup-s", 0, "replace the file's warmup_s")
 	flags.Float64Var(&options.Workload.DrainSeconds.Value, "drain-s", 0, "replace the file's drain_s")
+	flags.StringVar((*string)(&options.PayloadFormat), "payload", string(generator.PayloadRandom), "`FORMAT` of the payloads: random (incompressible) or json (varied events)")
 	flags.StringToStringVar(&f.p99Limits, "p99-limit", nil, "replace the 5 ms limit of a subscriber group, as `GROUP=MS`")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
 	flags.IntVar(&options.GeneratorProcessCount, "generator-processes", 0, "generator processes, apart from those for the phones of hot topics (default: by load and sockets)")
@@ -138,6 +140,8 @@ func (f *runFlags) validate() error {
 		return fmt.Errorf("a count of hosts, nodes, streams or processes is %d, expected at least 0", lowestCount)
 	case options.WaitMode != "" && !slices.Contains(host.WaitModes, options.WaitMode):
 		return fmt.Errorf("--generator-wait=%s is not one of %q", options.WaitMode, host.WaitModes)
+	case !slices.Contains(generator.PayloadFormats, options.PayloadFormat):
+		return fmt.Errorf("--payload=%s is not one of %q", options.PayloadFormat, generator.PayloadFormats)
 	case name == target.NATSJetStream && isRunning:
 		return fmt.Errorf("--target=%s creates its own streams and does not support --server", name)
 	case serverOptions.HostCount > 0 && isRunning:

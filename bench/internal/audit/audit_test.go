@@ -112,6 +112,7 @@ func TestSubscriptions(t *testing.T) {
 		{"hole", "1 2 3", "0=1 2=3 leave@2", GroupResult{DeliveredCount: 2, LostCount: 1, GapCount: 1, MaxPause: second}},
 		{"first message missing", "1 2", "1=2 leave@1", GroupResult{DeliveredCount: 1, LostCount: 1, GapCount: 1, MaxPause: second}},
 		{"last message missing", complete, "0=1 1=2 2=3 3=4 4=5", GroupResult{DeliveredCount: 5, LostCount: 1, MaxPause: second}},
+		{"late is not lost", "1 2 3", "0=1 1=2@36 2=3@37", GroupResult{DeliveredCount: 3, LateCount: 1, MaxPause: 35 * second}},
 		{"churn owes no tail", complete, "0=1 1=2 leave@1.5", GroupResult{DeliveredCount: 2}},
 		{"churn during a stall", complete, "0=1 leave@3.5", GroupResult{DeliveredCount: 1, MaxPause: 2500 * time.Millisecond}},
 		{"late subscribe", complete, "start=4@3.5 4=5 5=6", GroupResult{DeliveredCount: 2}},

@@ -49,7 +49,7 @@ func (a *auditor) checkSubscription(log *SubscriptionLog) {
 		event := pauseEvent{time: time.Duration(reader.key) * timeUnit, dueTime: workload.Never, endsOffline: isOffline}
 		switch kind {
 		case kindMessage:
-			event.dueTime = c.checkMessage(reader.readPosition(), reader.readUnsigned(), reader.readUnsigned())
+			event.dueTime = c.checkMessage(event.time, reader.readPosition(), reader.readUnsigned(), reader.readUnsigned())
 		case kindNotice:
 			next := reader.readPosition()
 			c.checkNotice(event.time, target.Position{Epoch: reader.readUnsigned(), Sequence: reader.readUnsigned()}, next)
@@ -63,7 +63,7 @@ func (a *auditor) checkSubscription(log *SubscriptionLog) {
 }
 
 // checkMessage returns the dueTime of the delivery.
-func (c *subscriptionCheck) checkMessage(position target.Position, publisher, counter uint64) time.Duration {
+func (c *subscriptionCheck) checkMessage(now time.Duration, position target.Position, publisher, counter uint64) time.Duration {
 	if publisher >= uint64(len(c.progress)) || counter >= uint64(c.firstIndexes[publisher+1]-c.firstIndexes[publisher]) {
 		c.counts.MismatchCount++
 		return workload.Never
@@ -82,6 +82,9 @@ func (c *subscriptionCheck) checkMessage(position target.Position, publisher, co
 	}
 	p.receiver = c.subscriptionID
 	c.counts.DeliveredCount++
+	if now > c.plan.End+c.plan.Drain {
+		c.counts.LateCount++
+	}
 	c.checkOrder(index, position)
 	if !p.isAcknowledged() || p.scheduled <= c.expectedAfter {
 		return workload.Never

@@ -27,6 +27,7 @@ type GroupResult struct {
 	MaxPause          time.Duration `json:"-"`
 	DeliveredCount    int64         `json:"delivered_count"`
 	DuplicateCount    int64         `json:"duplicate_count"`
+	LateCount         int64         `json:"late_count"`
 	LostCount         int64         `json:"lost_count"`
 	GapCount          int64         `json:"gap_count"`
 	ReorderedCount    int64         `json:"reordered_count"`
@@ -40,6 +41,7 @@ func (r *GroupResult) Merge(other GroupResult) {
 	r.MaxPause = max(r.MaxPause, other.MaxPause)
 	r.DeliveredCount += other.DeliveredCount
 	r.DuplicateCount += other.DuplicateCount
+	r.LateCount += other.LateCount
 	r.LostCount += other.LostCount
 	r.GapCount += other.GapCount
 	r.ReorderedCount += other.ReorderedCount

@@ -41,6 +41,7 @@ type Config struct {
 	Addresses      target.Addresses
 	PhoneKeepalive time.Duration
 	WaitMode       host.WaitMode
+	PayloadFormat  PayloadFormat
 }
 
 // Generator is the state of one process. Call Connect, Start, Finish and Close, in that order.
@@ -98,7 +99,7 @@ func New(config Config, client target.Client) (*Generator, error) {
 	g := &Generator{
 		config: config, plan: plan, weightedIndexes: weightedIndexes, client: client, guarantees: client.GetGuarantees(),
 		connectSlots: make(chan struct{}, maxSetupConnects), subscribeSlots: make(chan struct{}, maxSetupSubscribes),
-		events: newEventQueue(plan.Begin), encoder: newPayloadEncoder(plan.Seed), statistics: NewStatistics(plan),
+		events: newEventQueue(plan.Begin), encoder: newPayloadEncoder(config.PayloadFormat), statistics: NewStatistics(plan),
 	}
 	if g.timer, err = host.NewTimer(config.WaitMode); err != nil {
 		return nil, err

@@ -13,11 +13,11 @@ import (
 const (
 	checksumOffset = 24
 	headerBytes    = workload.MinPayloadBytes
-	// paddingOffsetCount is the number of distinct paddings of one length.
-	paddingOffsetCount = 64 << 10
+	// scratchBytes is the capacity after a body that fillRandom and fillJSON may overwrite.
+	scratchBytes = 128
 )
 
-// header identifies a publish. It is followed by a checksum of the whole payload, and by random bytes.
+// header identifies a publish. It is followed by a checksum of the whole payload, and by the body.
 type header struct {
 	class      uint32
 	publisher  uint32
@@ -26,18 +26,35 @@ type header struct {
 	scheduled  time.Duration
 }
 
-// payloadEncoder builds payloads in one reused buffer.
+// PayloadFormat selects the body of a payload, which follows its header.
+type PayloadFormat string
+
+// The payload formats.
+const (
+	PayloadRandom PayloadFormat = "random"
+	PayloadJSON   PayloadFormat = "json"
+)
+
+// PayloadFormats lists the valid formats.
+var PayloadFormats = []PayloadFormat{PayloadRandom, PayloadJSON}
+
+// payloadEncoder builds payloads in one reused buffer. Every body is generated anew, because bodies that are
+// cut from a pool overlap, and a server that compresses would gain from that.
 type payloadEncoder struct {
-	buffer  []byte
-	padding []byte
+	format PayloadFormat
+	buffer []byte
+	// header describes the current payload. As a local variable, it would escape to the heap.
+	header header
 }
 
-func newPayloadEncoder(seed int64) *payloadEncoder {
-	var key [32]byte
-	binary.LittleEndian.PutUint64(key[:], uint64(seed))
-	encoder := &payloadEncoder{make([]byte, workload.MaxPayloadBytes), make([]byte, workload.MaxPayloadBytes+paddingOffsetCount)}
-	_, _ = rand.NewChaCha8(key).Read(encoder.padding) // It cannot fail.
-	return encoder
+func newPayloadEncoder(format PayloadFormat) *payloadEncoder {
+	return &payloadEncoder{format: format, buffer: make([]byte, workload.MaxPayloadBytes+scratchBytes)}
+}
+
+func fillRandom(body []byte, random *rand.PCG) {
+	for offset := 0; offset < len(body); offset += 8 {
+		binary.LittleEndian.PutUint64(body[offset:offset+8], random.Uint64())
+	}
 }
 
 // encodePayload returns a slice that is valid until the next call.
@@ -48,7 +65,14 @@ func (e *payloadEncoder) encodePayload(h header, size int, random *workload.Rand
 	binary.LittleEndian.PutUint32(payload[8:], h.counter)
 	binary.LittleEndian.PutUint32(payload[12:], h.generation)
 	binary.LittleEndian.PutUint64(payload[16:], uint64(h.scheduled))
-	copy(payload[headerBytes:], e.padding[random.DrawIndex(paddingOffsetCount):])
+	// The body takes one draw from random in either format, so the format does not change the sizes of later payloads.
+	bodyRandom := random.DrawSource()
+	if e.format == PayloadJSON {
+		e.header = h
+		fillJSON(payload[headerBytes:], &e.header, &bodyRandom)
+	} else {
+		fillRandom(payload[headerBytes:], &bodyRandom)
+	}
 	binary.LittleEndian.PutUint64(payload[checksumOffset:], computeChecksum(payload))
 	return payload
 }

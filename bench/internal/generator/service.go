@@ -70,6 +70,11 @@ func (s *service) ReadClock(_ struct{}, now *time.Duration) error {
 	return nil
 }
 
+func (s *service) TimeCalibrationLoop(_ struct{}, elapsed *time.Duration) (err error) {
+	*elapsed, err = host.TimeCalibrationLoop()
+	return err
+}
+
 func (s *service) Start(origin time.Duration, _ *struct{}) error {
 	s.generator.Start(origin)
 	return nil
@@ -140,6 +145,11 @@ func (r *Remote) MeasureClock(ctx context.Context) (offset, bound time.Duration,
 		}
 	}
 	return offset, bound, nil
+}
+
+// TimeCalibrationLoop calls host.TimeCalibrationLoop in the process.
+func (r *Remote) TimeCalibrationLoop(ctx context.Context) (*time.Duration, error) {
+	return callRemote[time.Duration](ctx, r, "TimeCalibrationLoop", struct{}{})
 }
 
 // Start takes the origin on the process's clock.

@@ -293,10 +293,11 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 	}
 	current := a.subscription
 	current.log.AppendMessage(now, position, publisher, message.counter)
-	g.progress.DeliveredCount++
 	if !current.advance(position) {
 		return
 	}
+	// Duplicates are no progress: they could prolong the drain without end.
+	g.progress.DeliveredCount++
 	if g.plan.IsMeasured(now) {
 		g.statistics.DeliveryCount++
 	}

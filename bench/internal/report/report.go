@@ -23,6 +23,7 @@ type Report struct {
 	Seed            int64   `json:"seed"`
 	Scale           float64 `json:"scale"`
 	DurationSeconds float64 `json:"duration_s"`
+	PayloadFormat   string  `json:"payload"`
 	Valid           bool    `json:"valid"`
 	Correct         bool    `json:"correct"`
 	Passed          bool    `json:"passed"`
@@ -32,6 +33,7 @@ type Report struct {
 	Faults []string `json:"faults"`
 
 	SetupSeconds        float64 `json:"setup_s"`
+	DrainSeconds        float64 `json:"drain_s"`
 	PublishRate         float64 `json:"publishes_per_s"`
 	DeliveryRate        float64 `json:"deliveries_per_s"`
 	SubscribeRate       float64 `json:"subscribes_per_s"`
@@ -40,6 +42,7 @@ type Report struct {
 	Generator        Generator        `json:"generator"`
 	Servers          Servers          `json:"servers"`
 	HostPauses       HostPauses       `json:"host_pauses"`
+	Calibration      Calibration      `json:"calibration"`
 	Timeline         []Second         `json:"timeline"`
 	TopicClasses     map[string]Class `json:"topic_classes"`
 	SubscriberGroups map[string]Group `json:"subscriber_groups"`
@@ -82,6 +85,18 @@ type HostPauses struct {
 	MaxMilliseconds float64 `json:"max_ms"`
 	// GeneratorMaxMilliseconds is the longest pause of such a thread on the generator's cores.
 	GeneratorMaxMilliseconds float64 `json:"generator_max_ms"`
+}
+
+// Calibration has the CPU time of a fixed loop, which shows how fast the cores were around the run.
+type Calibration struct {
+	Before LoopTimes `json:"before"`
+	After  LoopTimes `json:"after"`
+}
+
+// LoopTimes summarizes the calibration loop over the cores that ran it.
+type LoopTimes struct {
+	MedianMilliseconds float64 `json:"median_ms"`
+	MaxMilliseconds    float64 `json:"max_ms"`
 }
 
 // Node describes one server.
@@ -154,6 +169,7 @@ func (r *Report) SetVerdicts(invalidReasons []string) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.SubscriberGroups)) {
 		group := r.SubscriberGroups[name]
+		addFailure(group.LateCount > 0, "group %s: %d messages arrived late, after drain_s", name, group.LateCount)
 		addFailure(group.SubscribeFailureCount > 0, "group %s: %d subscribes failed", name, group.SubscribeFailureCount)
 		if limit := group.P99LimitMilliseconds; limit > 0 {
 			addFailure(group.SteadyLatency.P99 >= limit, "group %s: steady p99 of %.2f ms, limit %g ms", name, group.SteadyLatency.P99, limit)

@@ -34,18 +34,18 @@ func formatQuantiles(summary histogram.Summary) string {
 // WriteText prints the report without its timeline, as tables.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "%s on %s at scale %g: %.0f publishes/s, %.0f deliveries/s, %.0f subscribes/s, %d connections\n",
-		r.Workload, r.Target, r.Scale, r.PublishRate, r.DeliveryRate, r.SubscribeRate, r.PeakConnectionCount)
+	fmt.Fprintf(table, "%s on %s at scale %g with %s payloads: %.0f publishes/s, %.0f deliveries/s, %.0f subscribes/s, %d connections\n",
+		r.Workload, r.Target, r.Scale, r.PayloadFormat, r.PublishRate, r.DeliveryRate, r.SubscribeRate, r.PeakConnectionCount)
 
 	fmt.Fprint(table, "\nclass\tacknowledged\trefused\tunknown\tack p50 ms\tp99\tp99.9\tmax\n")
 	for _, name := range slices.Sorted(maps.Keys(r.TopicClasses)) {
 		class := r.TopicClasses[name]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", name, class.AcknowledgedCount, class.RefusedCount, class.UnknownCount, formatQuantiles(class.AckLatency))
 	}
-	fmt.Fprint(table, "\ngroup\tdelivered\tlost\tgap notices\tp50 ms\tp99\tp99.9\tmax\tsteady p99\tpause\tsubscribe p99\tresume p99\treceive lag p99\tarrival p99\n")
+	fmt.Fprint(table, "\ngroup\tdelivered\tlate\tlost\tgap notices\tp50 ms\tp99\tp99.9\tmax\tsteady p99\tpause\tsubscribe p99\tresume p99\treceive lag p99\tarrival p99\n")
 	for _, name := range slices.Sorted(maps.Keys(r.SubscriberGroups)) {
 		group := r.SubscriberGroups[name]
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%.2f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\n", name, group.DeliveredCount, group.LostCount, group.ExpiredCount, formatQuantiles(group.Latency),
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%.2f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\n", name, group.DeliveredCount, group.LateCount, group.LostCount, group.ExpiredCount, formatQuantiles(group.Latency),
 			group.SteadyLatency.P99, group.MaxPauseMilliseconds, group.SubscribeLatency.P99, group.ResumeLatency.P99, group.ReceiveLag.P99, group.ArrivalLatency.P99)
 	}
 	if servers := r.Servers; len(servers.Nodes) > 0 {
@@ -61,6 +61,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		generator.format(generator.CPUSeconds/r.DurationSeconds), generator.SendLag.P50, generator.SendLag.P99, generator.SendLag.Max)
 	fmt.Fprintf(table, "host: a process that only sleeps had %d pauses on the servers' cores, max %.0f ms; max %.0f ms on the generator's\n",
 		r.HostPauses.Count, r.HostPauses.MaxMilliseconds, r.HostPauses.GeneratorMaxMilliseconds)
+	before, after := r.Calibration.Before, r.Calibration.After
+	fmt.Fprintf(table, "calibration loop: median %.1f ms before the run (max %.1f), %.1f ms after it (max %.1f)\n",
+		before.MedianMilliseconds, before.MaxMilliseconds, after.MedianMilliseconds, after.MaxMilliseconds)
+	fmt.Fprintf(table, "drain: %.1f s\n", r.DrainSeconds)
 	fmt.Fprintln(table, r.FormatVerdict())
 	return table.Flush()
 }

@@ -47,6 +47,10 @@ func (r *run) finish(ctx context.Context) (*report.Report, error) {
 	if err := r.fleet.measureClocks(ctx); err != nil {
 		return nil, err
 	}
+	var err error
+	if r.calibration.After, err = r.measureCoreSpeed(ctx); err != nil {
+		return nil, err
+	}
 	result, err := r.auditLogs(ctx, partitionCount)
 	if err != nil {
 		return nil, err
@@ -110,6 +114,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 	result := &report.Report{
 		Workload: r.options.WorkloadName, Target: r.options.Servers.Target.Name, Seed: plan.Seed, Scale: plan.Scale,
 		DurationSeconds: seconds, Faults: r.faults, SetupSeconds: r.setupDuration.Seconds(), PeakConnectionCount: r.peakConnectionCount,
+		PayloadFormat: string(r.options.PayloadFormat), DrainSeconds: r.drainDuration.Seconds(), Calibration: r.calibration,
 		PublishRate:   float64(statistics.PublishCount) / seconds,
 		DeliveryRate:  float64(statistics.DeliveryCount) / seconds,
 		SubscribeRate: float64(statistics.SubscribeCount) / seconds,

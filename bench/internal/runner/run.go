@@ -28,10 +28,7 @@ const (
 	// maxConnectionsPerCore stops a forgotten --scale from starting hundreds of servers.
 	maxConnectionsPerCore = 150_000
 
-	progressSeconds   = 5
-	drainPollInterval = 100 * time.Millisecond
-	// drainQuietTime without a delivery ends the drain of a target whose messages have no numbers.
-	drainQuietTime = time.Second
+	progressSeconds = 5
 )
 
 // ErrSetup marks a run whose clients could not all connect and subscribe.
@@ -44,6 +41,7 @@ type Options struct {
 	// P99Limits maps a group's name to the limit in milliseconds that replaces the default.
 	P99Limits      map[string]float64
 	PhoneKeepalive time.Duration
+	PayloadFormat  generator.PayloadFormat
 
 	// Servers has the target. Its other fields apply only if Addresses is empty.
 	Servers servers.Options
@@ -87,6 +85,8 @@ type run struct {
 	secondRSSBytes      []uint64
 	finalUsage          []servers.NodeUsage
 	hostPauses          []host.Pause
+	drainDuration       time.Duration
+	calibration         report.Calibration
 
 	mutex          sync.Mutex // Guards the fields below.
 	faults         []string
@@ -167,6 +167,10 @@ func (r *run) setUp(ctx context.Context) error {
 	if err := r.fleet.start(ctx, r.plan, options); err != nil {
 		return err
 	}
+	var err error
+	if r.calibration.Before, err = r.measureCoreSpeed(ctx); err != nil {
+		return err
+	}
 	publisherCount, subscriberCount := r.plan.CountConnections()
 	r.printProgress("scale %g: setting up %d connections from %d generator processes", r.plan.Scale, publisherCount+subscriberCount, len(r.fleet.remotes))
 	if err := r.fleet.callAll(ctx, func(ctx context.Context, index int, remote *generator.Remote) error {
@@ -175,7 +179,7 @@ func (r *run) setUp(ctx context.Context) error {
 			Config: generator.Config{
 				Workload: options.Workload, Layout: r.fleet.layout, ProcessIndex: index, Target: options.Servers.Target,
 				Addresses: options.Addresses, PhoneKeepalive: options.PhoneKeepalive,
-				WaitMode: r.fleet.selectWaitMode(options, index),
+				WaitMode: r.fleet.selectWaitMode(options, index), PayloadFormat: options.PayloadFormat,
 			},
 		})
 	}); err != nil {
@@ -211,7 +215,9 @@ func (r *run) followTimeline(ctx context.Context) error {
 		return err
 	}
 	faults.Wait()
-	return r.waitForDrain(ctx)
+	err := r.waitForDrain(ctx)
+	r.drainDuration = host.ReadClock() - r.origin - r.plan.End
+	return err
 }
 
 func (r *run) applyFaults(ctx context.Context) error {
@@ -297,37 +303,4 @@ func (r *run) pollGenerators(ctx context.Context) error {
 			printed = progress
 		}
 	}
-}
-
-// waitForDrain returns once nothing more is expected, or at the timeout of the drain.
-func (r *run) waitForDrain(ctx context.Context) error {
-	deliveredCount, lastDelivery := int64(-1), time.Duration(0)
-	for deadline := r.origin + r.plan.End + r.plan.Drain; host.ReadClock() < deadline; {
-		progress, err := r.getProgress(ctx)
-		if err != nil {
-			return err
-		}
-		now := host.ReadClock()
-		if progress.DeliveredCount != deliveredCount {
-			deliveredCount, lastDelivery = progress.DeliveredCount, now
-		} else if progress.PacingCount+progress.OfflineCount == 0 && (progress.PendingCount == 0 || now > r.origin+r.plan.End+workload.ResponseTimeout) {
-			if isComplete, err := r.isDrainComplete(ctx, now-lastDelivery); isComplete || err != nil {
-				return err
-			}
-		}
-		if err := host.SleepUntil(ctx, min(now+drainPollInterval, deadline)); err != nil {
-			return err
-		}
-	}
-	r.printProgress("the drain timed out after %s", r.plan.Drain)
-	return nil
-}
-
-func (r *run) isDrainComplete(ctx context.Context, quietTime time.Duration) (bool, error) {
-	if r.guarantees.Numbering == target.Unnumbered {
-		return quietTime >= drainQuietTime, nil
-	}
-	watermarks := generator.NewWatermarks()
-	err := collectReplies(ctx, &r.fleet, (*generator.Remote).GetWatermarks, watermarks.Merge)
-	return watermarks.IsCaughtUp(), err
 }

@@ -42,6 +42,12 @@ func (r *Random) DrawFraction() float64 {
 	return float64(r.source.Uint64()>>11) / (1 << 53)
 }
 
+// DrawSource returns a new generator that is seeded with one sample.
+func (r *Random) DrawSource() rand.PCG {
+	seed := r.source.Uint64()
+	return *rand.NewPCG(seed, seed)
+}
+
 // DrawIndex returns a uniform sample of [0, count).
 func (r *Random) DrawIndex(count int) int {
 	return int(r.DrawFraction() * float64(count))
