@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/MicahParks/jwkset"
 	"golang.org/x/time/rate"
 )
 
@@ -38,7 +38,9 @@ type jwks struct {
 	requests chan struct{}
 
 	mutex sync.Mutex // Guards the remaining fields.
-	keys  []verificationKey
+	keySet
+	// fetchedAt is the time of the last successful fetch, or of the start.
+	fetchedAt time.Time
 	// Fetches are numbered from 1. err is the failure of a fetch after lastSucceeded.
 	lastStarted, lastSucceeded uint64
 	err                        error
@@ -59,7 +61,7 @@ type unknownKey struct {
 // restart while the identity provider is down.
 func startJWKS(ctx context.Context, config Config, history *keyHistory) *jwks {
 	j := &jwks{
-		config: config, history: history, requests: make(chan struct{}, 1),
+		config: config, history: history, requests: make(chan struct{}, 1), fetchedAt: time.Now(),
 		fetchEnded: make(chan struct{}), unknownKeys: make(map[string]unknownKey),
 	}
 	go j.run(ctx)
@@ -86,11 +88,11 @@ func (j *jwks) run(ctx context.Context) {
 		j.mutex.Lock()
 		j.lastStarted++
 		j.mutex.Unlock()
-		keys, err := j.fetchKeys(ctx)
+		set, err := fetchKeySet(ctx, &j.config)
 		if ctx.Err() != nil {
 			return
 		}
-		j.recordFetch(keys, err)
+		j.recordFetch(set, err)
 		delay, requests := jwksRefreshInterval, j.requests
 		if err != nil {
 			delay, requests = jwksRetryDelay, nil
@@ -106,41 +108,24 @@ func (j *jwks) run(ctx context.Context) {
 	}
 }
 
-func (j *jwks) fetchKeys(ctx context.Context) (keys []verificationKey, err error) {
-	storage, err := jwkset.NewStorageFromHTTP(j.config.JWKSURL, jwkset.HTTPClientStorageOptions{Client: j.config.httpClient, Ctx: ctx, HTTPTimeout: jwksTimeout})
-	if err != nil {
-		return nil, err
-	}
-	listed, err := storage.KeyReadAll(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range listed {
-		fields := key.Marshal()
-		if public, isPublic := key.Key().(publicKey); isPublic && fields.USE != jwkset.UseEnc {
-			keys = append(keys, verificationKey{id: fields.KID, algorithm: fields.ALG.String(), public: public})
-		}
-	}
-	// An error page in JSON must not pass for the removal of every key.
-	if len(keys) == 0 {
-		return nil, errors.New("the answer has no public signing key")
-	}
-	return keys, nil
-}
-
-func (j *jwks) recordFetch(keys []verificationKey, err error) {
+func (j *jwks) recordFetch(set keySet, err error) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	switch logger := j.config.Logger; {
 	case err != nil && j.err == nil:
 		logger.Error("JWKS not fetched, the previous keys stay in use", "url", j.config.JWKSURL, "key_count", len(j.keys), "error", err)
 	case err == nil && j.err != nil:
-		logger.Info("JWKS fetched again", "url", j.config.JWKSURL, "key_count", len(keys))
+		logger.Info("JWKS fetched again", "url", j.config.JWKSURL, "key_count", len(set.keys))
 	}
 	j.err = err
 	if err == nil {
-		j.history.replaceKeys(keys)
-		j.keys, j.lastSucceeded = keys, j.lastStarted
+		if len(set.invalidKeys) > 0 && !slices.Equal(set.invalidKeys, j.invalidKeys) {
+			j.config.Logger.Warn("invalid keys of the JWKS are ignored", "url", j.config.JWKSURL,
+				"invalid_key_count", len(set.invalidKeys), "first_error", set.invalidKeys[0])
+		}
+		j.history.replaceKeys(set.keys)
+		j.keySet = set
+		j.lastSucceeded, j.fetchedAt = j.lastStarted, time.Now()
 	}
 	close(j.fetchEnded)
 	j.fetchEnded = make(chan struct{})
@@ -150,6 +135,32 @@ func (j *jwks) getKeys() []verificationKey {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return j.keys
+}
+
+// JWKSStatus describes a node's copy of the identity provider's keys.
+type JWKSStatus struct {
+	// Age is the time since the last successful fetch, or since the node's start.
+	Age time.Duration
+	// Problem is empty unless the latest fetch has failed or has found no usable key.
+	Problem string
+}
+
+// GetJWKSStatus returns false if the node has no JWKS URL.
+func (c *Credentials) GetJWKSStatus() (status JWKSStatus, hasJWKS bool) {
+	j, hasJWKS := c.keys.(*jwks)
+	if !hasJWKS {
+		return status, false
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	status.Age = time.Since(j.fetchedAt)
+	switch {
+	case j.err != nil:
+		status.Problem = fmt.Sprintf("--jwks-url fails, so removed keys stay valid and new ones are refused: %v", j.err)
+	case j.lastSucceeded > 0 && len(j.keys) == 0:
+		status.Problem = "--jwks-url lists no usable signing key, so every token is refused"
+	}
+	return status, true
 }
 
 // confirmUnknownKey waits for a fetch that started after the key was first seen. Later tokens of that key
@@ -169,7 +180,7 @@ func (j *jwks) confirmUnknownKey(name string) error {
 	if j.waiterCount < maxJWKSWaiterCount {
 		j.waitForFetch(key.nextFetch)
 	}
-	if j.err != nil || j.lastSucceeded < key.nextFetch {
+	if j.err != nil || j.lastSucceeded < key.nextFetch || len(j.keys) == 0 {
 		return fmt.Errorf("%w: the node is waiting for the identity provider", ErrKeysUnavailable)
 	}
 	return nil

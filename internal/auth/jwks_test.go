@@ -3,10 +3,12 @@ package auth
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,8 @@ import (
 type MockProvider struct {
 	delay        time.Duration
 	requestCount atomic.Int32
+	// extraKeys are JSON values that precede the numbered keys.
+	extraKeys []string
 
 	mutex      sync.Mutex // Guards the remaining fields.
 	keyNumbers []int
@@ -29,6 +33,12 @@ type MockProvider struct {
 
 func deriveKey(number int) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%032d", number))
+}
+
+// formatKey returns a JWK. extraMembers is empty or ends with a comma.
+func formatKey(number int, extraMembers string) string {
+	return fmt.Sprintf(`{%s"kty":"OKP","crv":"Ed25519","kid":"%d","x":%q}`, extraMembers, number,
+		base64.RawURLEncoding.EncodeToString(deriveKey(number).Public().(ed25519.PublicKey)))
 }
 
 // SetKeys makes the provider list these keys.
@@ -53,10 +63,9 @@ func (p *MockProvider) ServeHTTP(response http.ResponseWriter, _ *http.Request) 
 		response.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	var keys []string
+	keys := slices.Clone(p.extraKeys)
 	for _, number := range p.keyNumbers {
-		keys = append(keys, fmt.Sprintf(`{"kty":"OKP","crv":"Ed25519","kid":"%d","x":%q}`, number,
-			base64.RawURLEncoding.EncodeToString(deriveKey(number).Public().(ed25519.PublicKey))))
+		keys = append(keys, formatKey(number, ""))
 	}
 	fmt.Fprintf(response, `{"keys":[%s]}`, strings.Join(keys, ","))
 }
@@ -145,6 +154,9 @@ func TestOutageOfTheProviderIsTransient(t *testing.T) {
 			time.Sleep(2 * jwksRefreshInterval)
 			expectVerdict(t, credentials, 0, nil)
 			expectVerdict(t, credentials, 1, ErrKeysUnavailable)
+			if status, _ := credentials.GetJWKSStatus(); status.Problem == "" || status.Age < 2*jwksRefreshInterval {
+				t.Errorf("status = %+v, expected a problem and the age of the outage", status)
+			}
 		}
 	})
 }
@@ -170,4 +182,52 @@ func TestJWKSNeedsHTTPSAndAnAudience(t *testing.T) {
 	expectError(t, "plain HTTP", err, "not an https URL")
 	_, err = Load(t.Context(), Config{Directory: directory, JWKSURL: "https://provider.test"})
 	expectError(t, "no audience", err, "--token-audience")
+}
+
+var unusableKeys = []string{
+	`{"kty":"EC","crv":"secp256k1","x":"AA","y":"AA"}`, `{"kty":"RSA","n":"!","e":"AQAB"}`, `{"kty":"oct","k":"AA"}`,
+	`{"kty":"OKP","crv":"Ed25519","x":"AA"}`, `{"kid":7}`, `null`, `"text"`, formatKey(0, `"use":"jwt-svid",`),
+	formatKey(0, `"key_ops":["encrypt"],`), `{"kty":"EC","crv":"P-256","y":"AQ","x":"` + strings.Repeat("B", 64) + `"}`,
+}
+
+func TestUnusableKeysDoNotFreezeTheKeySet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wrongThumbprint := formatKey(2, `"x5c":["AA=="],"x5t":"QUJD",`)
+		provider := &MockProvider{keyNumbers: []int{0}, extraKeys: append(slices.Clone(unusableKeys), wrongThumbprint)}
+		credentials := provider.load(t)
+		expectVerdict(t, credentials, 0, nil)
+		expectVerdict(t, credentials, 2, nil)
+		provider.SetKeys(1)
+		expectVerdict(t, credentials, 1, nil)
+		expectVerdict(t, credentials, 0, errUnknownKey)
+	})
+}
+
+func TestKeySetWithoutUsableKeyRevokesAndIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		provider := &MockProvider{keyNumbers: []int{0}, extraKeys: unusableKeys}
+		credentials := provider.load(t)
+		identity := expectVerdict(t, credentials, 0, nil)
+		provider.SetKeys()
+		time.Sleep(2 * jwksRefreshInterval)
+		expectVerdict(t, credentials, 0, ErrKeysUnavailable)
+		if status, _ := credentials.GetJWKSStatus(); status.Problem == "" || !identity.IsRevoked() {
+			t.Errorf("status = %+v and IsRevoked = %t, expected a problem and true", status, identity.IsRevoked())
+		}
+	})
+}
+
+func FuzzDecodeKeySet(f *testing.F) {
+	for _, key := range unusableKeys {
+		f.Add(key)
+	}
+	f.Fuzz(func(t *testing.T, key string) {
+		if !json.Valid([]byte(key)) {
+			return
+		}
+		set, err := decodeKeySet(json.NewDecoder(strings.NewReader(`{"keys":[` + key + "," + formatKey(1, "") + "]}")))
+		if err != nil || len(set.keys) == 0 || !set.keys[len(set.keys)-1].public.Equal(deriveKey(1).Public()) {
+			t.Errorf("key set = %+v and error = %v, expected the valid key after %q", set, err, key)
+		}
+	})
 }

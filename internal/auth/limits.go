@@ -1,10 +1,6 @@
 package auth
 
-import (
-	"bytes"
-	"encoding/json"
-	"fmt"
-)
+import "fmt"
 
 // maxRate keeps the arithmetic of a token bucket within 64 bits.
 const maxRate = 1 << 50
@@ -15,17 +11,6 @@ type Limits struct {
 	// BytesPerSecond counts published payloads.
 	BytesPerSecond int64 `json:"bytes_per_second,omitempty"`
 	Connections    int   `json:"connections,omitempty"`
-}
-
-// UnmarshalJSON refuses unknown keys, because a misspelled limit must not leave a client unlimited.
-func (l *Limits) UnmarshalJSON(encoded []byte) error {
-	type plainLimits Limits
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode((*plainLimits)(l)); err != nil {
-		return fmt.Errorf("hivelane.limits: %w", err)
-	}
-	return nil
 }
 
 func (l *Limits) validate() error {

@@ -24,11 +24,6 @@ const (
 // signingMethods excludes HMAC: a node holds only public keys, so it cannot issue tokens.
 var signingMethods = []string{"ES256", "ES384", "ES512", "EdDSA", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
 
-type claims struct {
-	jwt.RegisteredClaims
-	Permissions Permissions `json:"hivelane"`
-}
-
 var errUnknownKey = errors.New("the token's signature matches none of the node's keys")
 
 type jwtVerifier struct {

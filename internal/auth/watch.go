@@ -36,7 +36,7 @@ func (c *Credentials) Watch(ctx context.Context, handleKeyRemoval func()) {
 // CheckTokenKeys returns an error while the node can verify no token. The zero Credentials needs no keys.
 func (c *Credentials) CheckTokenKeys() error {
 	if c.keys != nil && len(c.keys.getKeys()) == 0 {
-		return errors.New("the node has not fetched the token keys from --jwks-url yet")
+		return errors.New("the node has not fetched a usable token key from --jwks-url yet")
 	}
 	return nil
 }

@@ -18,12 +18,15 @@ func (n *node) watchCredentials(ctx context.Context) {
 	})
 }
 
-// listCertificateProblems describes the certificates that are due for renewal.
-func (n *node) listCertificateProblems() (problems []string) {
+// listCredentialProblems describes the certificates that are due for renewal, and a failing identity provider.
+func (n *node) listCredentialProblems() (problems []string) {
 	for _, expiry := range n.credentials.ListCertificateExpiries() {
 		if problem := expiry.DescribeProblem(time.Now()); problem != "" {
 			problems = append(problems, problem)
 		}
+	}
+	if status, _ := n.credentials.GetJWKSStatus(); status.Problem != "" {
+		problems = append(problems, status.Problem)
 	}
 	return problems
 }
@@ -36,6 +39,9 @@ func (credentialCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c credentialCollector) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
+	if status, hasJWKS := c.credentials.GetJWKSStatus(); hasJWKS {
+		w.writeGauge("jwks_age_seconds", "Time since the token keys were last fetched from --jwks-url.", status.Age.Seconds())
+	}
 	for _, expiry := range c.credentials.ListCertificateExpiries() {
 		w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate expires.",
 			float64(expiry.ExpiresAt.Unix()), "certificate", expiry.Name)

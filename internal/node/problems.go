@@ -13,7 +13,7 @@ const problemsTimeout = 500 * time.Millisecond
 
 // listOwnProblems describes what only this node knows.
 func (n *node) listOwnProblems() []string {
-	problems := append(n.listCertificateProblems(), n.listSiblingProblems()...)
+	problems := append(n.listCredentialProblems(), n.listSiblingProblems()...)
 	ctx, cancel := context.WithTimeout(context.Background(), problemsTimeout)
 	defer cancel()
 	var machine string
