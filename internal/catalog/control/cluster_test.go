@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/internal/fakegroups"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -28,6 +29,8 @@ type testCluster struct {
 	lastID     uint64
 	// admitted records every member ID that has been issued.
 	admitted map[wire.MemberID]wire.Member
+	// editReport, if set, adds the fields that the modeled groups do not report.
+	editReport func(*testBroker, *assignment.Report)
 }
 
 type testBroker struct {
@@ -152,7 +155,11 @@ func (c *testCluster) step() {
 	}
 	for _, broker := range active {
 		if broker.WasRegistered {
-			c.controller.HandleReport(c.now, c.world.BuildReport(broker.Info.ID))
+			report := c.world.BuildReport(broker.Info.ID)
+			if c.editReport != nil {
+				c.editReport(broker, &report)
+			}
+			c.controller.HandleReport(c.now, report)
 		}
 	}
 	for changeCount := 0; ; changeCount++ {

@@ -26,10 +26,10 @@ const (
 // Options are the controller's delays.
 type Options struct {
 	// RepairDelay is how long a broker must be unreachable before its replicas are rebuilt elsewhere.
-	// Half of it is how long a link between two reporting brokers may be broken.
+	// Half of it is how long a reporting broker may lack sessions to most machines.
 	RepairDelay time.Duration
-	// MassFailureDelay replaces a shorter RepairDelay while half of the brokers or more are
-	// unreachable: a network fault is then more likely, and the rest may not have room for their data.
+	// MassFailureDelay replaces a shorter RepairDelay when congestion or a network fault is more likely than
+	// a crash: half of the brokers or more are unreachable, or the broker still has sessions to most machines.
 	MassFailureDelay time.Duration
 	// RebalanceDelay is how long no broker must have joined before a rebalance, so that a batch of new
 	// brokers causes only one. MaxRebalanceDelay bounds the total wait.
@@ -58,6 +58,8 @@ type Controller struct {
 	observations       map[wire.NodeID]*observation
 	// partitionedSince has the uptime from which each broker that lacks links has been a candidate for Down.
 	partitionedSince map[wire.NodeID]time.Duration
+	// linkedUptimes has the last uptime at which most machines had a session to each candidate for Down.
+	linkedUptimes map[wire.NodeID]time.Duration
 	// voters and leader are the data directories in the catalog's Raft configuration.
 	voters []uint64
 	leader uint64
@@ -101,6 +103,7 @@ func NewController(options Options, now time.Duration, unixSeconds int64) *Contr
 		lastCallAt:       now,
 		lastJoinAt:       now,
 		observations:     map[wire.NodeID]*observation{},
+		linkedUptimes:    map[wire.NodeID]time.Duration{},
 	}
 }
 
@@ -225,41 +228,3 @@ func (c *Controller) observeState(now time.Duration, state *State) {
 }
 
 func (b *Broker) isExcluded() bool { return b.Down || b.Draining }
-
-// planLiveness sets and clears Broker.Down.
-func (c *Controller) planLiveness(now time.Duration, state *State) *Change {
-	var returned, silent []Broker
-	upCount, longestSilence := 0, time.Duration(0)
-	for _, broker := range state.Brokers {
-		isLive := c.isLive(now, broker.Info.ID)
-		if broker.Down {
-			if isLive && !broker.Lost && c.hasAllLinks(state, broker.Info.ID) {
-				broker.Down = false
-				returned = append(returned, broker)
-			}
-			continue
-		}
-		upCount++
-		if silence := c.getSilence(broker.Info.ID); silence > SilenceTimeout || !isLive && silence > ReportInterval {
-			broker.Down = true
-			silent = append(silent, broker)
-			longestSilence = max(longestSilence, silence)
-		}
-	}
-	delay := c.options.RepairDelay
-	if len(silent) > 1 && 2*len(silent) >= upCount {
-		delay = max(delay, c.options.MassFailureDelay)
-	}
-	// Brokers that failed shortly after the first one go down with it, so that they receive none of
-	// its replicas.
-	if longestSilence < delay {
-		silent = nil
-	}
-	changed := slices.Concat(returned, silent, c.findPartitionedBrokers(now, state))
-	if len(changed) == 0 {
-		return nil
-	}
-	change := state.newChange()
-	change.Brokers = changed
-	return change
-}

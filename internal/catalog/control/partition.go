@@ -7,8 +7,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// getPartitionDelay returns how long a link between two reporting brokers may be broken. A group that has
-// both ends stops at the next crash, so the delay is short; unlike RepairDelay, it need not outlast a restart.
+// getPartitionDelay returns how long a reporting broker may lack sessions to most machines. Its groups stop at
+// the next crash, so the delay is short; unlike RepairDelay, it need not outlast a restart.
 func (c *Controller) getPartitionDelay(state *State) time.Duration {
 	if len(state.Shards) == 0 {
 		return c.options.MassFailureDelay // The brokers of a new cluster are still dialing each other.
@@ -17,8 +17,8 @@ func (c *Controller) getPartitionDelay(state *State) time.Duration {
 }
 
 // findPartitionedBrokers returns the brokers that report to the catalog but have lacked links to their
-// peers for getPartitionDelay. Such a broker's replicas cannot stay in sync, and its learners would block
-// every change of their groups.
+// peers for getPartitionDelay, or for longer if congestion may be the cause. Such a broker's replicas cannot
+// stay in sync, and its learners would block every change of their groups.
 func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (partitioned []Broker) {
 	previous := c.partitionedSince
 	c.partitionedSince = map[wire.NodeID]time.Duration{}
@@ -28,7 +28,7 @@ func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (pa
 			since = c.uptime
 		}
 		c.partitionedSince[broker.Info.ID] = since
-		if c.uptime-since >= c.getPartitionDelay(state) {
+		if !c.mayBeCongested(now, state, &broker, c.uptime-since) && c.uptime-since >= c.getPartitionDelay(state) {
 			broker.Down = true
 			partitioned = append(partitioned, broker)
 		}

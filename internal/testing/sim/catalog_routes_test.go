@@ -31,11 +31,17 @@ func (s *Simulation) expectRecoveryRefusal(n *node) {
 }
 
 func TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken(t *testing.T) {
+	options := control.DefaultOptions()
 	for _, test := range []struct {
 		name            string
 		brokenLinkCount int
 		isOneWay        bool
-	}{{"one link", 1, false}, {"one direction", 1, true}, {"most links", 4, false}} {
+		repairDelay     time.Duration
+	}{
+		{"one link", 1, false, options.MassFailureDelay},
+		{"one direction", 1, true, options.MassFailureDelay},
+		{"most links", 4, false, options.RepairDelay / 2},
+	} {
 		t.Run(test.name, func(t *testing.T) {
 			testScenario(t, useSevenBrokers, func(s *Simulation) {
 				brokers := s.selectNodes(wire.RoleBroker)
@@ -43,7 +49,7 @@ func TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken(t *testing.T) {
 				for _, n := range brokers[1 : 1+test.brokenLinkCount] {
 					defer s.cutCatalogLink(n, brokers[0], test.isOneWay)()
 				}
-				s.runFor(6 * time.Second)
+				s.runFor(test.repairDelay + 4*time.Second)
 				s.expectPartitionedCount(1)
 				s.expectRecoveryRefusal(brokers[1])
 				for _, n := range []*node{brokers[6], brokers[2]} {
@@ -63,7 +69,8 @@ func TestLeaderWithoutACatalogRouteCountsAsServingAndIsReplaced(t *testing.T) {
 	testScenario(t, useSevenBrokers, func(s *Simulation) {
 		leader := s.findLeader(0)
 		defer s.cutCatalogRoutes(leader)()
-		for range 20 {
+		timeout := s.config.Controller.MassFailureDelay + 6*time.Second
+		for range timeout / (500 * time.Millisecond) {
 			s.runFor(500 * time.Millisecond)
 			status := s.getStatus()
 			if status.UnavailableShardCount > 0 || slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "recover") }) {
@@ -72,7 +79,7 @@ func TestLeaderWithoutACatalogRouteCountsAsServingAndIsReplaced(t *testing.T) {
 			s.expectRecoveryRefusal(leader)
 		}
 		if status := s.getStatus(); !status.Healthy {
-			s.abortf("10 s after %s lost its route, the problems are %q", leader.info.Name, status.Problems)
+			s.abortf("%s after %s lost its route, the problems are %q", timeout, leader.info.Name, status.Problems)
 		}
 		s.publishOnEveryTopic()
 	})

@@ -1,0 +1,50 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+)
+
+func TestBrokerWithSessionsToMostMachinesStaysUpLonger(t *testing.T) {
+	longDelay := DefaultOptions().MassFailureDelay
+	for _, test := range []struct {
+		name     string
+		isSilent bool
+		// unlinkedCounts is the number of the 6 other brokers that lack a session to broker 0, by second, repeated.
+		unlinkedCounts []int
+		expectedDelay  time.Duration
+	}{
+		{"no reports and all sessions", true, []int{0}, longDelay},
+		{"no reports and half of the sessions", true, []int{3}, DefaultRepairDelay},
+		{"no reports and sessions that reopen", true, []int{6, 0}, longDelay},
+		{"most sessions", false, []int{2}, longDelay},
+		{"half of the sessions", false, []int{3}, DefaultRepairDelay / 2},
+		{"most sessions reopen", false, []int{6, 2}, longDelay},
+		{"the last sessions close later", true, slices.Concat(make([]int, 8), []int{6, 6, 6}), 10 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newTestCluster(t, 7, 3)
+			faulty, startedAt := c.brokers[0], c.now
+			faulty.isPaused = test.isSilent
+			c.editReport = func(reporter *testBroker, report *assignment.Report) {
+				second := int((c.now - startedAt) / time.Second)
+				unlinked := c.brokers[1:][:test.unlinkedCounts[second%len(test.unlinkedCounts)]]
+				for _, peer := range c.brokers {
+					switch {
+					case reporter == faulty && slices.Contains(unlinked, peer), peer == faulty && slices.Contains(unlinked, reporter):
+						report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.Info.ID)
+					case peer != reporter:
+						report.HeardBrokers = append(report.HeardBrokers, peer.Info.ID)
+					}
+				}
+			}
+			c.run(test.expectedDelay - 2*testStep)
+			checkEqual(t, "down before the delay", c.state.Brokers[0].Down, false)
+			c.run(4 * testStep)
+			checkEqual(t, "down after the delay", c.state.Brokers[0].Down, true)
+		})
+	}
+}
