@@ -39,13 +39,13 @@ func addBanAction(method string, command *cobra.Command) *cobra.Command {
 		if method == http.MethodPut && adminFlags.token == "" {
 			// Only a cluster without credentials answers without the admin token.
 			if err := adminFlags.call(command.Context(), http.MethodGet, catalog.BansPath, nil, nil); err != nil {
-				return explainOutdatedNode(err)
+				return err
 			}
 			return errors.New("the cluster has no credentials, so its clients have no subject and a ban would have no effect")
 		}
 		var response catalog.BanResponse
 		if err := adminFlags.call(command.Context(), method, catalog.BansPath+"?subject="+url.QueryEscape(arguments[0]), nil, &response); err != nil {
-			return explainOutdatedNode(err)
+			return err
 		}
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), response)
@@ -73,7 +73,7 @@ func newBansCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var bans control.BanList
 		if err := adminFlags.call(command.Context(), http.MethodGet, catalog.BansPath, nil, &bans); err != nil {
-			return explainOutdatedNode(err)
+			return err
 		}
 		for _, subject := range bans.Subjects {
 			if *asJSON {

@@ -71,7 +71,7 @@ func printClients(output io.Writer, list *admin.ClientList, asJSON bool) error {
 
 func checkGatewaysAnswered(list *admin.ClientList) error {
 	if len(list.UnansweredGateways) > 0 {
-		return fmt.Errorf("the result lacks the connections of %s, which did not answer or run the previous release", strings.Join(list.UnansweredGateways, ", "))
+		return fmt.Errorf("the result lacks the connections of %s, which did not answer", strings.Join(list.UnansweredGateways, ", "))
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func addRetentionAction(method string, command *cobra.Command) *cobra.Command {
 		}
 		var response catalog.RetentionResponse
 		if err := adminFlags.call(command.Context(), method, catalog.RetentionPath+"?"+query.Encode(), nil, &response); err != nil {
-			return explainOutdatedNode(err)
+			return err
 		}
 		if method == http.MethodDelete && !response.Changed {
 			fmt.Fprintf(command.ErrOrStderr(), "No rule has the filter %q.\n", arguments[0])

@@ -176,7 +176,7 @@ func printStatus(output io.Writer, status *control.Status) error {
 		status.UnavailableShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)
 	fmt.Fprintf(output, "Retention: %s\n", cmp.Or(status.Retention, "not reported by this version"))
 	fmt.Fprintf(output, "Catalog: %s\n", catalogState)
-	if status.FinalizedVersion == wire.MinPeerProtocolVersion {
+	if status.FinalizedVersion < wire.PeerProtocolVersion {
 		fmt.Fprintln(output, "Upgrade: not finalized, so the previous release's formats apply; see `hivelane upgrade status`")
 	}
 	for _, problem := range status.Problems {

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func newUpgradeCommand() *cobra.Command {
@@ -33,11 +33,11 @@ func newUpgradeStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show each node's version and what prevents finalizing", Args: cobra.NoArgs}
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var status catalog.UpgradeStatus
-		if err := admin.call(command.Context(), http.MethodGet, catalog.UpgradePath, nil, &status); err != nil {
-			return explainOutdatedNode(err)
+		status, err := fetchUpgradeStatus(command.Context(), admin)
+		if err != nil {
+			return err
 		}
-		return printUpgradeStatus(command.OutOrStdout(), &status, *asJSON)
+		return printUpgradeStatus(command.OutOrStdout(), status, *asJSON)
 	}
 	return command
 }
@@ -55,13 +55,15 @@ undone: the cluster refuses the previous release afterwards. Repeating it is har
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	timeout := addWaitTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := admin.call(command.Context(), http.MethodPost, catalog.FinalizePath, struct{}{}, nil); err != nil {
-			return explainOutdatedNode(err)
+		status, err := fetchUpgradeStatus(command.Context(), admin)
+		if err != nil {
+			return err
 		}
-		var status catalog.UpgradeStatus
-		err := waitUntilMet(command, *timeout, func(ctx context.Context) (string, error) {
-			status = catalog.UpgradeStatus{}
-			if err := admin.call(ctx, http.MethodGet, catalog.UpgradePath, nil, &status); err != nil {
+		if err := admin.call(command.Context(), http.MethodPost, catalog.FinalizePath, struct{}{}, nil); err != nil {
+			return err
+		}
+		err = waitUntilMet(command, *timeout, func(ctx context.Context) (reason string, err error) {
+			if status, err = fetchUpgradeStatus(ctx, admin); err != nil {
 				return describeCallError(err)
 			}
 			if !status.Finalized || status.PendingReplicaCount > 0 {
@@ -72,17 +74,23 @@ undone: the cluster refuses the previous release afterwards. Repeating it is har
 		if err != nil {
 			return err
 		}
-		return printUpgradeStatus(command.OutOrStdout(), &status, *asJSON)
+		return printUpgradeStatus(command.OutOrStdout(), status, *asJSON)
 	}
 	return command
 }
 
-// explainOutdatedNode adds the reason why a node does not know the paths of an upgrade.
-func explainOutdatedNode(err error) error {
-	if answer, found := errors.AsType[*adminError](err); found && answer.statusCode == http.StatusNotFound {
-		return fmt.Errorf("%w; that node runs the previous release, so set --admin to an upgraded one", err)
+// fetchUpgradeStatus refuses the answer of a node of the previous release, which calls the cluster finalized
+// because it knows no later version.
+func fetchUpgradeStatus(ctx context.Context, admin *adminFlags) (*catalog.UpgradeStatus, error) {
+	status := new(catalog.UpgradeStatus)
+	if err := admin.call(ctx, http.MethodGet, catalog.UpgradePath, nil, status); err != nil {
+		return nil, err
 	}
-	return err
+	if status.TargetVersion < wire.PeerProtocolVersion {
+		return nil, fmt.Errorf("the node runs the previous release, and the cluster uses version %d; set --admin to an upgraded one",
+			status.FinalizedVersion)
+	}
+	return status, nil
 }
 
 func printUpgradeStatus(output io.Writer, status *catalog.UpgradeStatus, asJSON bool) error {

@@ -95,7 +95,7 @@ func (c *confirmations) drawCookie(now time.Duration) uint64 {
 // proposeTouch charges a new record to an encoded principal, unless that is empty.
 func (s *shard) proposeTouch(name, principal []byte) (cookie uint64) {
 	table := &s.broker.confirmations
-	if len(principal) > 0 && s.broker.links.IsFinalized() {
+	if len(principal) > 0 {
 		table.command = wire.AppendChargedTouchCommand(table.command[:0], principal, name)
 	} else {
 		table.command = wire.AppendTouchCommand(table.command[:0], name)

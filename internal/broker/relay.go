@@ -34,7 +34,7 @@ func (s *shard) keepOneFeedPerHost(tag uint32) {
 	s.removeFeeds(tag, func(f feed) bool {
 		info := f.peer.GetInfo()
 		index := slices.IndexFunc(kept, func(relay link.Session) bool {
-			return info.SharesMachineWith(relay.GetInfo()) && !relay.IsClosed() && link.CanRelay(relay, f.peer)
+			return info.SharesMachineWith(relay.GetInfo()) && !relay.IsClosed()
 		})
 		if index < 0 || info.SharesMachineWith(&self) {
 			kept = append(kept, f.peer)

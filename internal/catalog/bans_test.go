@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -69,12 +68,4 @@ func TestBansReachEveryNodeAndSurviveRestartsWithoutALeader(t *testing.T) {
 			t.Errorf("the restarted gateway has the bans %q, expected ann and eve", subjects)
 		}
 	})
-}
-
-func TestBanNeedsAFinalizedCluster(t *testing.T) {
-	state := control.NewState(wire.Cluster{}, 1)
-	state.FinalizedVersion = 0
-	if change, err := state.SetBanned("eve", true); change != nil || err == nil {
-		t.Errorf("SetBanned() = %+v, %v, expected an error", change, err)
-	}
 }

@@ -9,12 +9,8 @@ import (
 	"slices"
 )
 
-const (
-	// relayProtocolVersion is the first peer protocol version with kindRelay.
-	relayProtocolVersion = 3
-	// maxRelayCount bounds the relays of one connection.
-	maxRelayCount = 4
-)
+// maxRelayCount bounds the relays of one connection.
+const maxRelayCount = 4
 
 // relayTarget is where a kindRelay connection leads.
 type relayTarget struct {

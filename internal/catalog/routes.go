@@ -187,27 +187,16 @@ func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]stri
 // probeRoute returns nil if the broker that advertises address answers through relay. While a name
 // resolves to a previous IP address on this node, it can be up to date on the relay.
 func (a *Agent) probeRoute(ctx context.Context, address, relay string) error {
-	describe := func(address, relay string) (header, error) {
-		conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, address, relay, request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64}, nil)
-		if err == nil {
-			conn.Close()
-		}
-		return sender, err
+	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64}
+	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, address, relay, message, nil)
+	if err != nil {
+		return err
 	}
-	if relay != directRoute {
-		sender, err := describe(relay, directRoute)
-		if err != nil {
-			return err
-		}
-		if version := sender.getCommonVersion(); version < relayProtocolVersion {
-			return fmt.Errorf("broker %q speaks protocol version %d, and a relay needs %d", sender.Node.Name, version, relayProtocolVersion)
-		}
-	}
-	sender, err := describe(address, relay)
-	if err == nil && sender.Node.Address != address {
+	conn.Close()
+	if sender.Node.Address != address {
 		return fmt.Errorf("node %q, which advertises %s, answered at %s", sender.Node.Name, sender.Node.Address, address)
 	}
-	return err
+	return nil
 }
 
 // openOnRoute is openConnection on the route through relay.

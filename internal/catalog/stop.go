@@ -42,7 +42,6 @@ func (a *Agent) ReserveMachineStop(ctx context.Context) error {
 }
 
 func (a *Agent) reserveStop(ctx context.Context, names []string) error {
-	// A leader of protocol version 2 ignores Node, and answers as it does for `hivelane safe-to-stop`.
 	q := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
 	var verdict control.StopVerdict
 	if err := a.queryLeader(ctx, q, &verdict); err != nil {

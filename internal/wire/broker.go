@@ -36,7 +36,7 @@ type Credit struct {
 	// GatewayCount is the number of ingress and egress nodes that the sender is linked to.
 	GatewayCount uint32
 	// UsedBytes is 0 while the sender has so much free memory that it limits no principal. It is then not
-	// encoded, as in peer protocol 2.
+	// encoded.
 	UsedBytes int64
 }
 
@@ -80,8 +80,7 @@ func (s *RetentionRange) read(r *Reader) {
 // BackfillRequest asks a replica for a range. It is answered unless the session ends.
 type BackfillRequest struct {
 	RetentionRange
-	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0,
-	// as in peer protocol 2.
+	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0.
 	PurgeCount uint32
 }
 

@@ -9,7 +9,7 @@ const (
 	TypeCloseFeed
 	TypeFetch
 	TypeFetchResult
-	// In protocol 3, a relay gets OpenFeed and CloseFeed with these types, because its node may be a broker too.
+	// A relay gets OpenFeed and CloseFeed with these types, because its node may be a broker too.
 	TypeOpenRelayFeed
 	TypeCloseRelayFeed
 )
@@ -26,7 +26,7 @@ type OpenFeed struct {
 	Direct bool
 	Topic  []byte
 	// Principal is the encoded fairshare.Principal that is charged if the topic has no record yet. Only then
-	// can the feed be refused. It is empty, and not encoded, until the cluster is finalized.
+	// can the feed be refused. It is not encoded if it is empty.
 	Principal []byte
 }
 

@@ -36,7 +36,7 @@ func (f *UpdateFilterFeed) Decode(body []byte) error {
 	return r.Finish("update filter feed frame")
 }
 
-// ChargedFilterFeed replaces an UpdateFilterFeed once the cluster is finalized, and names who is charged for the feed.
+// ChargedFilterFeed is an UpdateFilterFeed that names who is charged for the feed.
 type ChargedFilterFeed struct {
 	// Principal is an encoded fairshare.Principal.
 	Principal []byte
@@ -113,7 +113,6 @@ type ScanResult struct {
 	// Gap says why Range starts after the cursor.
 	Gap GapReason
 	// RuleRetention is set if a scan from the oldest message has skipped what a retention rule of that length had expired.
-	// Only a finalized cluster has rules, so a peer of protocol 2 never gets it.
 	RuleRetention time.Duration
 	// Range is the part of the stream that was read.
 	Range Span

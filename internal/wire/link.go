@@ -80,7 +80,7 @@ type Heartbeat struct {
 	// Echo is the latest Clock that the sender has received on this session, or 0.
 	Echo             time.Duration
 	DirectoryVersion uint64
-	// EchoDelay is the time from the receipt of Echo to Clock. Peer protocol 2 ends before it.
+	// EchoDelay is the time from the receipt of Echo to Clock.
 	EchoDelay time.Duration
 	// IsReceiverHostSuspected is set if the sender suspects the brokers on the receiver's machine.
 	// Trailing fields with zero values are not encoded.

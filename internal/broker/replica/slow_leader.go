@@ -17,7 +17,7 @@ import (
 // otherwise keep it in a chain, and return the leadership to it.
 
 // challenge is a pre-vote without a log position. The leader still extends the logs, so only the vote in the
-// next term compares them. A member of peer protocol 2 refuses it, as it would any candidate with an empty log.
+// next term compares them.
 var challenge = wire.VoteRequest{IsPreVote: true}
 
 // HandleQuarantineChange must be called after the result of a Link's IsQuarantined has changed.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
@@ -26,8 +25,6 @@ func (s *State) SetBanned(subject string, isBanned bool) (*Change, error) {
 		return nil, nil
 	case !isBanned:
 		change.UnbannedSubject = subject
-	case !s.IsFinalized():
-		return nil, errors.New("bans need a finalized cluster, since the previous release would ignore them; run `hivelane upgrade finalize`")
 	case len(s.Bans.Subjects) >= MaxBanCount:
 		return nil, fmt.Errorf("%d subjects are banned, which is the limit; unban those whose tokens have expired", MaxBanCount)
 	default:

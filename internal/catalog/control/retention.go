@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,8 +30,6 @@ func (s *State) checkRetentionRule(rule wire.RetentionRule, rules []wire.Retenti
 	switch err := filter.Validate(rule.Filter); {
 	case err != nil:
 		return err
-	case !s.IsFinalized():
-		return errors.New("retention rules need a finalized cluster, since the previous release would ignore them; run `hivelane upgrade finalize`")
 	case rule.Retention < wire.MinRuleRetention || rule.Retention > s.Cluster.Retention:
 		return fmt.Errorf("retention is %s, expected %s to %s, the cluster's --retention", rule.Retention, wire.MinRuleRetention, s.Cluster.Retention)
 	case len(rules) > wire.MaxRetentionRuleCount:

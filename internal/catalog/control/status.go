@@ -30,8 +30,7 @@ type Status struct {
 	// that stands in for a quarantined broker.
 	MovingShardCount int           `json:"moving_shard_count"`
 	Catalog          CatalogStatus `json:"catalog"`
-	// FinalizedVersion is the peer protocol version whose formats the cluster uses. It is 0 if the
-	// answering node runs a release without `hivelane upgrade`.
+	// FinalizedVersion is the peer protocol version whose formats the cluster uses.
 	FinalizedVersion int `json:"finalized_version"`
 	// Problems explains, for an operator, what is wrong.
 	Problems []string     `json:"problems"`

@@ -32,9 +32,6 @@ type Config struct {
 	Network stream.Network
 	Random  *rand.Rand
 	Logger  *slog.Logger
-	// CanRelay makes the node serve feeds to egress nodes of protocol 2 as well. It must be false on a node
-	// with the broker role, where their frames belong to the broker.
-	CanRelay bool
 }
 
 // Statistics are the counters of an Egress.
@@ -104,10 +101,6 @@ func New(config Config) *Egress {
 	e.links.Handle(wire.TypeFetchResult, e.handleFetchResult)
 	e.links.Handle(wire.TypeOpenRelayFeed, e.handleOpenFeed)
 	e.links.Handle(wire.TypeCloseRelayFeed, e.handleCloseFeed)
-	if config.CanRelay {
-		e.links.Handle(wire.TypeOpenFeed, e.handleOpenFeed)
-		e.links.Handle(wire.TypeCloseFeed, e.handleCloseFeed)
-	}
 	e.links.Observe(e)
 	e.links.AddPrefetcher(e.prefetchTopics)
 	e.routes.Observe(e)

@@ -66,7 +66,7 @@ func newFixture(t *testing.T, nodeCount int) *fixture {
 	}
 	for range nodeCount {
 		node := f.AddGateway()
-		egress := New(Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger, CanRelay: true})
+		egress := New(Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger})
 		node.Tiers = append(node.Tiers, egress)
 		f.nodes = append(f.nodes, &egressNode{node, egress})
 	}

@@ -10,7 +10,7 @@ import (
 // borrowPrincipal returns who is charged if a feed creates its topic's record, as bytes that are valid until
 // the next call. A feed that was open before is charged to nobody, so no broker refuses to continue it.
 func (e *Egress) borrowPrincipal(t *topic) []byte {
-	if !t.head.IsZero() || len(t.subscriptions) == 0 || !e.links.IsFinalized() {
+	if !t.head.IsZero() || len(t.subscriptions) == 0 {
 		return nil
 	}
 	e.principalBuffer = t.subscriptions[0].subscriber.Sink.AppendPrincipal(e.principalBuffer[:0])

@@ -61,7 +61,7 @@ func (t *topic) hasChildren() bool { return t.relay != nil && len(t.relay.childr
 
 func (t *topic) hasParent() bool { return t.relay != nil && t.relay.parent != 0 }
 
-// selectFrameType returns relayType if the source is a relay that knows it.
+// selectFrameType returns relayType if the source is a relay.
 func (t *topic) selectFrameType(brokerType, relayType wire.Type) wire.Type {
 	if t.hasParent() {
 		return relayType

@@ -22,12 +22,8 @@ type pastEndSearch struct {
 	cursor wire.ShardCursor
 }
 
-// findPastEnd moves a cursor to the end that its stream had at confirmedAt. A cluster that is being
-// upgraded cannot answer, so the earlier cursor stays.
+// findPastEnd moves a cursor to the end that its stream had at confirmedAt.
 func (s *Subscription) findPastEnd(index int, confirmedAt time.Duration) {
-	if !s.feed.tier.links.IsFinalized() {
-		return
-	}
 	if s.startup == nil {
 		s.startup = newStartup(s, false)
 	}

@@ -9,7 +9,7 @@ import (
 // sendUpdate has the feed charged to the principal of its oldest subscription.
 func (f *feed) sendUpdate(peer link.Session, update *wire.UpdateFilterFeed) {
 	buffer := peer.Buffer(len(update.Filter) + len(update.Added) + len(update.Removed))
-	if len(f.subscriptions) > 0 && f.subscriptions[0].principal != "" && f.tier.links.IsFinalized() {
+	if len(f.subscriptions) > 0 && f.subscriptions[0].principal != "" {
 		charged := wire.ChargedFilterFeed{Principal: []byte(f.subscriptions[0].principal), IsNew: !f.wasRequested, Update: *update}
 		buffer = charged.Append(buffer)
 	} else {

@@ -70,7 +70,7 @@ func (u *startup) getChosenStart(index int) wire.ShardCursor {
 // canReadPage reports whether the cursor is known or the page can choose it.
 func (p *shardStartup) canReadPage() bool {
 	s := p.startup.subscription
-	return s.isConfirmed || s.start == wire.StartNext && s.feed.tier.links.IsFinalized()
+	return s.isConfirmed || s.start == wire.StartNext
 }
 
 func (p *shardStartup) preparePageCommand() *wire.RecordCommand {
@@ -78,9 +78,6 @@ func (p *shardStartup) preparePageCommand() *wire.RecordCommand {
 	command := &wire.RecordCommand{Operation: wire.RecordListRetainedBefore, Key: []byte(s.feed.filter), Value: p.retained.afterTopic}
 	p.retained.isFirstPage = !s.isConfirmed
 	switch {
-	case !s.feed.tier.links.IsFinalized():
-		// The previous release has only this operation, which omits nothing.
-		command.Operation, p.retained.needsStreamEnd = wire.RecordListRetained, false
 	case p.retained.isFirstPage:
 		command.Expected = streamEnd.ConvertToPosition()
 	case p.retained.needsStreamEnd:

@@ -129,12 +129,8 @@ func (h *handshake) accept() {
 		return
 	}
 	s := h.server
-	var sharedAvailability uint32
-	if s.gateway.Routes.IsFinalized() {
-		sharedAvailability = 1
-	}
 	properties := s.properties[:0].AddInteger(packet.ReceiveMaximum, maxPendingAckCount).
-		AddInteger(packet.MaximumPacketSize, uint32(s.maxPacketBytes)).AddInteger(packet.SharedSubscriptionAvailable, sharedAvailability).
+		AddInteger(packet.MaximumPacketSize, uint32(s.maxPacketBytes)).AddInteger(packet.SharedSubscriptionAvailable, 1).
 		AddInteger(packet.TopicAliasMaximum, maxAliasCount)
 	if h.isExpiryCapped {
 		properties = properties.AddInteger(packet.SessionExpiry, uint32(h.session.expiry/time.Second))

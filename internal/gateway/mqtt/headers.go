@@ -41,10 +41,10 @@ func (s *Server) getPublishFlags(request *packet.Publish) (flags wire.PublishFla
 	if request.Retain {
 		flags |= wire.PublishRetain
 	}
-	switch {
-	case request.QoS == 0:
+	switch request.QoS {
+	case 0:
 		flags |= wire.PublishAtMostOnce
-	case request.QoS == 1 && s.isUpgraded():
+	case 1:
 		flags |= wire.PublishAtLeastOnce
 	}
 	return flags

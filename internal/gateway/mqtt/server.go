@@ -54,8 +54,6 @@ type Server struct {
 	// connections is indexed by token, from the CONNECT until the session has been released.
 	connections map[uint64]*connection
 	notices     noticeSink
-	// hasReadUpgradedRecord is set once a session record has shown that another gateway knows of the finalization.
-	hasReadUpgradedRecord bool
 
 	// backlogContent is the last result of copyBacklogContent.
 	backlogContent []byte
@@ -126,17 +124,6 @@ func (s *Server) schedule(delay time.Duration, task func()) {
 func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
 	const granularity = 20 * time.Millisecond
 	s.timers.Add((s.clock.Now + interval - time.Duration(s.random.Int64N(int64(interval/4)))).Truncate(granularity), task)
-}
-
-// isUpgraded reports whether every gateway reads session records of upgradedSessionFormat.
-func (s *Server) isUpgraded() bool { return s.hasReadUpgradedRecord || s.gateway.Routes.IsFinalized() }
-
-// getMaxQoS returns the highest QoS that a subscription is granted. QoS 2 needs upgradedSessionFormat.
-func (s *Server) getMaxQoS() uint8 {
-	if s.isUpgraded() {
-		return 2
-	}
-	return 1
 }
 
 // drawID returns a random value that is not zero.

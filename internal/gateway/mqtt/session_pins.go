@@ -14,7 +14,7 @@ const pinRenewalsPerExpiry = 4
 // getPinMillis returns the time to live of the session's pins, or 0 if it needs none or cannot have any.
 func (c *connection) getPinMillis() uint64 {
 	s, expiry := c.server, c.session.expiry
-	if expiry <= s.gateway.Cluster.Retention || !s.gateway.Routes.IsFinalized() {
+	if expiry <= s.gateway.Cluster.Retention {
 		return 0
 	}
 	return uint64((expiry + expiry/pinRenewalsPerExpiry + s.getSaveInterval() + s.getSessionLease()).Milliseconds())

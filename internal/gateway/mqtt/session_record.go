@@ -9,19 +9,18 @@ import (
 )
 
 const (
-	// The first byte of a session record is its format. A record of an unknown format is no session, so
-	// gateways write previousSessionFormat until the cluster is finalized.
-	previousSessionFormat = 3
-	upgradedSessionFormat = 4
+	// The first byte of a session record is its format. A record of an unknown format is no session.
+	sessionFormat = 4
+	// earlierSessionFormat is only read: a record that was written before the cluster was finalized at peer
+	// protocol 3 lasts until its session expires. It has no isWillImmediate, atMostOnceUntilUnixMicro,
+	// subscription.arrivedUntil or QoS 2.
+	earlierSessionFormat = 3
 	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
 	maxSavedSubscriptionBytes = 512 << 10
 )
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
-	// isUpgraded selects the format. The previous one has no isWillImmediate, atMostOnceUntilUnixMicro,
-	// subscription.arrivedUntil or QoS 2.
-	isUpgraded bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
 	ownerNode wire.NodeID
@@ -45,7 +44,7 @@ type sessionRecord struct {
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
-	record := &sessionRecord{isUpgraded: c.server.isUpgraded(), producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
+	record := &sessionRecord{producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}
@@ -71,12 +70,8 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 
 func (r *sessionRecord) encode() []byte {
 	buffer := make([]byte, 0, 256)
-	if r.isUpgraded {
-		buffer = wire.AppendBool(append(buffer, upgradedSessionFormat), r.isWillImmediate)
-		buffer = wire.AppendUint64(buffer, uint64(r.atMostOnceUntilUnixMicro))
-	} else {
-		buffer = append(buffer, previousSessionFormat)
-	}
+	buffer = wire.AppendBool(append(buffer, sessionFormat), r.isWillImmediate)
+	buffer = wire.AppendUint64(buffer, uint64(r.atMostOnceUntilUnixMicro))
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
@@ -85,9 +80,7 @@ func (r *sessionRecord) encode() []byte {
 	buffer = wire.AppendUint16(buffer, uint16(len(r.packetIDs)))
 	for _, saved := range r.packetIDs {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
-		if r.isUpgraded {
-			buffer = append(buffer, byte(saved.stage))
-		}
+		buffer = append(buffer, byte(saved.stage))
 	}
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
@@ -96,11 +89,9 @@ func (r *sessionRecord) encode() []byte {
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, cursor)
 		}
-		if r.isUpgraded {
-			buffer = wire.AppendUint32(buffer, uint32(len(saved.arrivedUntil)))
-			for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
-				buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
-			}
+		buffer = wire.AppendUint32(buffer, uint32(len(saved.arrivedUntil)))
+		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
+			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
 		}
 	}
 	for _, saved := range r.receipts {
@@ -114,10 +105,11 @@ func (r *sessionRecord) encode() []byte {
 func decodeSessionRecord(value []byte) *sessionRecord {
 	r := wire.NewReader(value)
 	record := new(sessionRecord)
-	switch r.ReadUint8() {
-	case upgradedSessionFormat:
-		record.isUpgraded, record.isWillImmediate, record.atMostOnceUntilUnixMicro = true, r.ReadBool(), int64(r.ReadUint64())
-	case previousSessionFormat:
+	format := r.ReadUint8()
+	switch format {
+	case sessionFormat:
+		record.isWillImmediate, record.atMostOnceUntilUnixMicro = r.ReadBool(), int64(r.ReadUint64())
+	case earlierSessionFormat:
 	default:
 		return nil
 	}
@@ -126,7 +118,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(), int64(r.ReadUint64())
 	for range r.ReadUint16() {
 		saved := savedPacketID{key: deliveryKey(r.ReadUint64()), packetID: r.ReadUint16()}
-		if record.isUpgraded {
+		if format == sessionFormat {
 			saved.stage = deliveryStage(r.ReadUint8())
 		}
 		record.packetIDs = append(record.packetIDs, saved)
@@ -138,7 +130,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, r.ReadPosition())
 		}
-		if record.isUpgraded {
+		if format == sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
 				saved.setArrivedUntil(wire.ShardID(r.ReadUint16()), r.ReadPosition())
 			}

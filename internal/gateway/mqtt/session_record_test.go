@@ -2,17 +2,18 @@ package mqtt
 
 import (
 	"encoding/hex"
+	"reflect"
 	"strings"
 	"testing"
 )
 
-// previousRecord has a will, a QoS 1 delivery in flight, and a subscription to "a" that asked for QoS 2.
-const previousRecord = "03 0100000000000000 0200000000000000 0300000000000000 0400000000000000 0100000000000000 0500 00" +
+// earlierRecord has a will, a QoS 1 delivery in flight, and a subscription to "a" that asked for QoS 2.
+const earlierRecord = "03 0100000000000000 0200000000000000 0300000000000000 0400000000000000 0100000000000000 0500 00" +
 	"01 0600 0700000000000000 0100 0800000000000000 0900" +
 	"01000000 010061 02 00000000 0000 00 01000000 0a00000000000000 0b00000000000000"
 
-func TestPreviousSessionFormatIsReadAndWritten(t *testing.T) {
-	encoded, err := hex.DecodeString(strings.ReplaceAll(previousRecord, " ", ""))
+func TestEarlierSessionFormatIsRead(t *testing.T) {
+	encoded, err := hex.DecodeString(strings.ReplaceAll(earlierRecord, " ", ""))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -20,12 +21,10 @@ func TestPreviousSessionFormatIsReadAndWritten(t *testing.T) {
 	if record == nil {
 		t.Fatal("the record was not decoded")
 	}
-	if qos := record.subscriptions[0].options.GetQoS(); qos != 1 || record.isUpgraded || record.isWillImmediate {
-		t.Errorf("QoS = %d, isUpgraded = %t, isWillImmediate = %t, expected the granted QoS 1 and false twice", qos, record.isUpgraded, record.isWillImmediate)
+	if qos := record.subscriptions[0].options.GetQoS(); qos != 1 || record.isWillImmediate {
+		t.Errorf("QoS = %d, isWillImmediate = %t, expected the granted QoS 1 and false", qos, record.isWillImmediate)
 	}
-	record.subscriptions[0].options, record.isWillImmediate, record.atMostOnceUntilUnixMicro = 2, true, 1
-	record.subscriptions[0].setArrivedUntil(0, record.subscriptions[0].cursors[0])
-	if actual, expected := hex.EncodeToString(record.encode()), hex.EncodeToString(encoded); actual != expected {
-		t.Errorf("encode() = %s, expected %s", actual, expected)
+	if rewritten := decodeSessionRecord(record.encode()); !reflect.DeepEqual(rewritten, record) {
+		t.Errorf("the rewritten record is %+v, expected %+v", rewritten, record)
 	}
 }

@@ -111,7 +111,6 @@ func (c *connection) checkEntries(entries []*entry, properties packet.Properties
 		}
 	}
 	for index, next := range entries {
-		next.Options = next.Options.LimitQoS(c.server.getMaxQoS())
 		next.reason = packet.Reason(next.Options.GetQoS())
 		switch {
 		case next.Text == gapTopic:

@@ -53,9 +53,6 @@ func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
 // before the claim, because the claim overwrites the only reference to it.
 func (h *handshake) prepareTakeover(current result) {
 	stored := decodeSessionRecord(current.value)
-	if stored != nil && stored.isUpgraded {
-		h.server.hasReadUpgradedRecord = true
-	}
 	switch {
 	case h.IsClosed():
 		h.abort("claim the session", wire.StatusRetry)

@@ -62,7 +62,7 @@ type ClientList struct {
 	ConnectionCount int                  `json:"connection_count"`
 	Clients         []gateway.ClientInfo `json:"clients,omitempty"`
 	Members         []group.MemberInfo   `json:"members,omitempty"`
-	// UnansweredGateways are unreachable or run the previous release.
+	// UnansweredGateways are unreachable.
 	UnansweredGateways []string `json:"unanswered_gateways,omitempty"`
 }
 
@@ -114,12 +114,8 @@ func (c *Clients) callGateways(ctx context.Context, path string, request any, ma
 			continue
 		}
 		calls.Go(func() {
-			// The previous release answers every path with its Activity, which has this field.
-			answer := struct {
-				ClientList
-				CPUCores *float64 `json:"cpu_cores"`
-			}{}
-			isAnswered := callNode(ctx, client, "http://"+node.Address+path, body, &answer) && answer.CPUCores == nil
+			var answer ClientList
+			isAnswered := callNode(ctx, client, "http://"+node.Address+path, body, &answer)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if !isAnswered {

@@ -98,7 +98,6 @@ func New(config Config) *Engine {
 	if roles.Has(wire.RoleEgress) {
 		e.Egress = egress.New(egress.Config{
 			Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Random: config.Random, Logger: logger,
-			CanRelay: e.Broker == nil,
 		})
 		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Ingress: proposer})
 		e.Groups = group.New(group.Config{

@@ -26,9 +26,6 @@ func (m *Manager) ChooseRelay(requester Session, children iter.Seq[Session], fan
 			continue
 		}
 		remoteCount++
-		if !CanRelay(child, requester) {
-			continue
-		}
 		if info.SharesMachineWith(child.GetInfo()) {
 			return child
 		}
@@ -40,13 +37,6 @@ func (m *Manager) ChooseRelay(requester Session, children iter.Seq[Session], fan
 		return nil
 	}
 	return best
-}
-
-// CanRelay reports whether the node of relay can feed that of child. In protocol 2, a node with the broker
-// role cannot, because its broker tier takes the only frame that opens a feed.
-func CanRelay(relay, child Session) bool {
-	isCurrent := min(relay.GetVersion(), child.GetVersion()) >= wire.VersionFinalization
-	return isCurrent || !relay.GetInfo().Roles.Has(wire.RoleBroker)
 }
 
 // scoreRelay is a rendezvous hash, so that another child changes the choice for few hosts.

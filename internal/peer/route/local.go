@@ -19,9 +19,6 @@ func (t *Table) IsLaneReplica(peer link.Session) bool { return t.sharesHost && p
 // Other followers are not used, because only a commit point's failure is announced: the leader drops it
 // from the route, sooner than this node's own link would time out.
 func (t *Table) findLocalProxy(shard wire.ShardID) link.Session {
-	if !t.isFinalized {
-		return nil
-	}
 	for _, id := range t.routes[shard].CommitPoints {
 		if peer := t.links.GetPeer(id); peer != nil && t.IsLaneReplica(peer) && !peer.IsQuarantined() {
 			return peer
@@ -33,18 +30,17 @@ func (t *Table) findLocalProxy(shard wire.ShardID) link.Session {
 // IsAnsweredLocally reports whether the shard's proposals carry wire.CookieAnswerLocally. An interruption
 // follows if the session of GetLeader can no longer answer them.
 func (t *Table) IsAnsweredLocally(shard wire.ShardID) bool {
-	return t.isFinalized && t.IsLaneReplica(t.leaders[shard])
+	return t.IsLaneReplica(t.leaders[shard])
 }
 
-// updateLanes chooses every shard's sessions again once all brokers answer locally, and when this host
-// gains or loses its other brokers.
+// updateLanes chooses every shard's sessions again when this host gains or loses its other brokers.
 func (t *Table) updateLanes() {
-	if t.isFinalized == t.links.IsFinalized() && t.directoryVersion == t.links.GetDirectory().Version {
+	if t.directoryVersion == t.links.GetDirectory().Version {
 		return
 	}
-	wasFinalized, wasSharingHost := t.isFinalized, t.sharesHost
+	wasSharingHost := t.sharesHost
 	t.readLaneState()
-	if t.isFinalized == wasFinalized && t.sharesHost == wasSharingHost {
+	if t.sharesHost == wasSharingHost {
 		return
 	}
 	for shard := range t.routes {
@@ -54,7 +50,7 @@ func (t *Table) updateLanes() {
 
 func (t *Table) readLaneState() {
 	self, directory := t.links.Self(), t.links.GetDirectory()
-	t.isFinalized, t.directoryVersion = t.links.IsFinalized(), directory.Version
+	t.directoryVersion = directory.Version
 	// An earlier incarnation of this node has another ID and the same name.
 	t.sharesHost = slices.ContainsFunc(directory.Brokers, func(broker wire.NodeInfo) bool {
 		return broker.Machine == self.Machine && broker.Name != self.Name

@@ -51,8 +51,6 @@ type Table struct {
 	// spare lends its lists to the decoder.
 	spare           wire.Route
 	leaderlessCount int
-	// isFinalized follows the links, and leaders was resolved with it.
-	isFinalized bool
 	// sharesHost is set if the directory of directoryVersion lists another broker on this node's host.
 	sharesHost       bool
 	directoryVersion uint64
