@@ -15,6 +15,9 @@ import (
 // subjectTemplate in a pattern stands for the token's subject.
 const subjectTemplate = "{sub}"
 
+// patternOverheadBytes is a slice header, and the spare capacity of its patternSet.
+const patternOverheadBytes = 48
+
 // Verifier authenticates clients.
 type Verifier interface {
 	// VerifyToken checks a token's signature and claims. It is safe for concurrent use. It is slow
@@ -49,6 +52,7 @@ type Identity struct {
 	Limits    Limits
 
 	publish, subscribe, filter, group patternSet
+	memoryBytes                       int64
 	// isKeyRemoved is nil unless the identity is from a token.
 	isKeyRemoved *atomic.Bool
 }
@@ -72,7 +76,18 @@ func NewIdentity(subject string, expiresAt time.Time, permissions Permissions) (
 	if identity.group, err = compilePatterns(permissions.Group, subject); err != nil {
 		return nil, fmt.Errorf("group permission: %w", err)
 	}
+	for _, pattern := range slices.Concat(identity.publish, identity.subscribe, identity.filter, identity.group) {
+		identity.memoryBytes += int64(cap(pattern)) + patternOverheadBytes
+	}
 	return identity, nil
+}
+
+// GetMemoryBytes estimates the heap that the patterns use. With a long subject, that is many times the token's size.
+func (i *Identity) GetMemoryBytes() int64 {
+	if i == nil {
+		return 0
+	}
+	return i.memoryBytes
 }
 
 // IsRevoked reports whether the key that signed the client's token has been removed.

@@ -19,6 +19,7 @@ type sweep struct {
 	nextStepAt      time.Duration
 	// retentionPolicy is the catalog's.
 	retentionPolicy wire.RetentionPolicy
+	bans            banList
 	// name is scratch space.
 	name []byte
 }
@@ -63,6 +64,7 @@ func (s *shard) maintain() {
 	s.maintainFeeds()
 	s.updateTopicQuota()
 	s.proposeRetentionPolicy()
+	s.cancelBannedWills()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}

@@ -14,7 +14,11 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const maxNameBytes = 128
+const (
+	maxNameBytes = 128
+	// maxWillDebt lets a client with a will connect while its subject's other connections publish at the token's rate.
+	maxWillDebt = time.Second
+)
 
 // Protocol is the protocol-specific side of a Client.
 type Protocol interface {
@@ -129,10 +133,7 @@ func (c *Client) Release() {
 	heap.Remove(&c.gateway.clients, int(c.heapIndex))
 	c.UpdateUsage()
 	c.leaveAccount()
-	if c.quota != nil {
-		c.quota.RemoveConnection()
-		c.quota = nil
-	}
+	c.LeaveQuota()
 }
 
 // Disconnect tells the client why, and closes the connection.
@@ -165,6 +166,17 @@ func (c *Client) BindProducer(producer uint64) uint64 {
 
 // CheckPublish counts a publish against the rate limits. It returns nil if the publish is allowed.
 func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
+	return c.chargePublish(topic, payloadBytes, 0)
+}
+
+// CheckWill is CheckPublish for a will. A will counts when it is stored, since the shard publishes it later
+// without a gateway.
+func (c *Client) CheckWill(topic []byte, payloadBytes int) *Refusal {
+	return c.chargePublish(topic, payloadBytes, maxWillDebt)
+}
+
+// chargePublish refuses a subject whose next publish is due later than in maxDebt.
+func (c *Client) chargePublish(topic []byte, payloadBytes int, maxDebt time.Duration) *Refusal {
 	g := c.gateway
 	tokensFullAt := max(c.publishTokensFullAt, g.Clock.Now) + g.publishInterval
 	switch {
@@ -176,8 +188,8 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
 		return g.refuse(wire.StatusRateLimit, "the connection is above its limit of %d publishes per second", g.config.MaxPublishRate)
 	case !c.identity.CanPublish(topic):
 		return g.refuse(wire.StatusForbidden, "the token of subject %q does not permit publishing to topic %.256q", c.identity.Subject, string(topic))
-	case c.quota == nil || !c.isActive: // A will, which is checked in the handshake, is not yet a publish.
-	case c.quota.GetDelay() > 0:
+	case c.quota == nil:
+	case c.quota.GetDelay() > maxDebt:
 		return c.refuseTokenRate()
 	default:
 		c.quota.ChargePublish(payloadBytes, c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)

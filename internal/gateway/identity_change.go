@@ -6,10 +6,8 @@ import "github.com/hivelane/hivelane/internal/driver/stream"
 // Authenticate and Activate can give it another. An HTTP proxy sends many subjects' requests on one connection.
 func (c *Client) RestartHandshake() {
 	c.leaveAccount()
-	if c.quota != nil {
-		c.quota.RemoveConnection()
-	}
-	c.quota, c.identity, c.publisher, c.expiresAt = nil, nil, nil, stream.Never
+	c.LeaveQuota()
+	c.identity, c.publisher, c.expiresAt = nil, nil, stream.Never
 	c.isActive, c.isMoving, c.closeAt = false, false, c.gateway.Clock.Now+c.gateway.config.HandshakeTimeout
 	c.scheduleCheck()
 }

@@ -132,7 +132,7 @@ func (c *Client) UpdateUsage() {
 	}
 	growth := holdings{stateBytes: -c.charged.stateBytes, cursorCount: -c.charged.cursorCount}
 	if !c.isClosed {
-		growth.stateBytes += c.gateway.config.getConnectionBytes() + usage.countStateBytes()
+		growth.stateBytes += c.gateway.config.getConnectionBytes() + c.identity.GetMemoryBytes() + usage.countStateBytes()
 		growth.cursorCount += int64(usage.CursorCount)
 	}
 	if growth != (holdings{}) {

@@ -11,7 +11,7 @@ import (
 // SetBannedSubjects replaces the bans by a sorted list, which it retains, and closes the banned connections.
 func (g *Gateway) SetBannedSubjects(subjects []string) {
 	g.bannedSubjects = subjects
-	g.endTokens(func(c *Client) bool { return c.identity != nil && g.checkBan(c.identity.Subject) != nil })
+	g.endTokens((*Client).IsBanned)
 }
 
 func (g *Gateway) checkBan(subject string) error {
@@ -21,25 +21,55 @@ func (g *Gateway) checkBan(subject string) error {
 	return nil
 }
 
-// joinQuota counts the connection against the limits of its token, and then calls done, unless it has closed
-// the connection. A connection that is open already is not refused for a new token's limit.
-func (c *Client) joinQuota(done func()) {
-	limits := c.identity.Limits
-	if c.quota != nil || limits == (auth.Limits{}) {
+// IsBanned reports whether the client's subject is banned.
+func (c *Client) IsBanned() bool {
+	return c.identity != nil && c.gateway.checkBan(c.identity.Subject) != nil
+}
+
+// LeaveQuota stops counting the connection against the limits of its token, until RejoinQuota.
+func (c *Client) LeaveQuota() {
+	if c.quota != nil {
+		c.quota.RemoveConnection()
+		c.quota = nil
+	}
+}
+
+// RejoinQuota counts the connection again, as a new one. Reads pause meanwhile. It calls done unless the
+// connection closes, as it does at the token's limit.
+func (c *Client) RejoinQuota(done func()) {
+	if c.identity == nil || c.identity.Limits == (auth.Limits{}) {
 		done()
 		return
 	}
-	maxConnectionCount := limits.Connections
-	if c.isActive {
-		maxConnectionCount = 0
+	c.pauseReads(pausedForToken)
+	c.addToQuota(c.identity.Limits.Connections, func() {
+		done()
+		c.resumeReads(pausedForToken)
+	})
+}
+
+// joinQuota counts the connection against the limits of its token, and then calls done, unless it has closed
+// the connection. A connection that is open already is not refused for a new token's limit.
+func (c *Client) joinQuota(done func()) {
+	switch limits := c.identity.Limits; {
+	case c.quota != nil || limits == (auth.Limits{}):
+		done()
+	case c.isActive:
+		c.addToQuota(0, done)
+	default:
+		c.addToQuota(limits.Connections, done)
 	}
+}
+
+// addToQuota closes the connection if its subject has maxConnectionCount others; 0 is unlimited.
+func (c *Client) addToQuota(maxConnectionCount int, done func()) {
 	joined := c.gateway.Quotas.Open(c.identity.Subject)
 	joined.AddConnection(maxConnectionCount, func(isAdmitted bool) {
 		switch {
 		case !isAdmitted:
 			c.reportRefusal("token connections", "is refused further connections by its token's limit")
 			// The status is transient, since the limit may be used up by a connection that is about to time out.
-			c.Disconnect(wire.StatusBusy, fmt.Sprintf("subject %q is at its token's limit of %d connections", c.identity.Subject, limits.Connections))
+			c.Disconnect(wire.StatusBusy, fmt.Sprintf("subject %q is at its token's limit of %d connections", c.identity.Subject, maxConnectionCount))
 		case c.isClosed:
 			joined.RemoveConnection()
 		default:

@@ -191,9 +191,9 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 			func(table *assignment.Table) { n.loop.Post(func() { e.Broker.ApplyTable(table) }) },
 		)
 	}
+	// The loop runs this task before those that start the listeners.
+	n.agent.AttachBanListener(func(subjects []string) { n.loop.Post(func() { e.SetBannedSubjects(subjects) }) })
 	if e.Gateway != nil {
-		// The loop runs this task before those that start the listeners.
-		n.agent.AttachBanListener(func(subjects []string) { n.loop.Post(func() { e.Gateway.SetBannedSubjects(subjects) }) })
 		n.loop.SetStandby(true)
 		n.goroutines.Go(func() { n.waitForRoutes(ctx) })
 	}

@@ -97,11 +97,9 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 
 func (h *handshake) begin() {
 	s := h.server
-	if h.willContent != nil {
-		if err := translateRefusal(h.CheckPublish(h.will.topic, len(h.willContent.Payload))); err != nil {
-			h.disconnect(err)
-			return
-		}
+	if err := h.admitWill(); err != nil {
+		h.disconnect(err)
+		return
 	}
 	h.phase = phaseConnecting
 	h.session.key = slices.Concat([]byte("mqtt/session/"), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))

@@ -198,6 +198,9 @@ func (c *connection) HandleClose(error) {
 		}
 	}
 	statistics.ClosingCount++
+	if c.session.token != 0 && c.IsBanned() {
+		c.discardWill()
+	}
 	c.isClosing = true
 	c.continueClosing()
 }

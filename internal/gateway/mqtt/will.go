@@ -54,6 +54,19 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
 }
 
+// admitWill returns nil if the connection has no will, or its token permits the will and has the rate for it.
+func (h *handshake) admitWill() *packet.Error {
+	if h.willContent == nil {
+		return nil
+	}
+	refusal := h.CheckWill(h.will.topic, len(h.willContent.Payload))
+	if refusal != nil && refusal.Status == wire.StatusRateLimit {
+		// The reason is transient, because stock clients stop at a refusing CONNACK.
+		return &packet.Error{Reason: packet.ReasonServerUnavailable, Detail: refusal.Detail}
+	}
+	return translateRefusal(refusal)
+}
+
 // checkWillPermission returns nil unless the connection has a will that its current token does not permit.
 func (c *connection) checkWillPermission() *packet.Error {
 	if !c.will.isPending || c.CanPublish(c.will.topic) {
