@@ -36,6 +36,9 @@ func TestSystemdUnit(t *testing.T) {
 	unit := readFile(t, deployDirectory, "systemd/hivelane.service")
 	_, commandLine, _ := strings.Cut(unit, "ExecStart=/usr/local/bin/hivelane ")
 	commandLine, _, _ = strings.Cut(commandLine, "\n")
+	if !strings.Contains(unit, "\nTimeoutStopSec=infinity\n") {
+		t.Error("systemd would kill a host that waits for a safe stop")
+	}
 	t.Setenv("HIVELANE_MACHINE", "host")
 	for _, instance := range []string{"host", "gateway"} {
 		specifiers := strings.NewReplacer("/etc/hivelane/host", deployDirectory+"/systemd/"+instance, "%S", t.TempDir())

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/pflag"
 )
@@ -18,6 +20,10 @@ func (f *logFlags) addFlags(flags *pflag.FlagSet) {
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.Var(newChoice(&f.logFormat, "text", "json"), "log-format", "format of the log on stderr")
 }
+
+// ignoreClosedLogOutput keeps a server process running after the reader of its stderr has exited. The Go runtime
+// would end it at its next log record, and all hosts of a cluster log the same events.
+func ignoreClosedLogOutput() { signal.Ignore(syscall.SIGPIPE) }
 
 func (f *logFlags) newLogger(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.logLevel}

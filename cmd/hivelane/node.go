@@ -20,7 +20,10 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const exitOnStdinCloseFlagName = "exit-on-stdin-close"
+const (
+	exitOnStdinCloseFlagName = "exit-on-stdin-close"
+	safeStopFlagName         = "safe-stop-timeout"
+)
 
 // nodeFlags are the settings of `hivelane node`, which `hivelane serve` has too.
 type nodeFlags struct {
@@ -39,8 +42,8 @@ func newNodeCommand() *cobra.Command {
 Each flag is also a variable (--data-dir is HIVELANE_DATA_DIR) and a key of the --config file. The command
 line overrides the environment, which overrides the file.
 
-SIGTERM hands the node's work to the others. In a rolling restart, wait for /readyz on the admin port
-before you stop the next node: the replicas are in memory.`,
+SIGTERM hands the node's work to the others. The replicas are in memory, so a broker first keeps serving
+until its stop is safe. To stop a whole cluster, which loses its messages, send a second signal.`,
 		Example: `  # One of three founding brokers
   hivelane node --name broker-a --roles broker --data-dir /var/lib/hivelane --credentials secrets/node \
     --listen 10.0.0.1 --bootstrap 10.0.0.1,10.0.0.2,10.0.0.3
@@ -59,6 +62,7 @@ before you stop the next node: the replicas are in memory.`,
 	command.Flags().Lookup(supervisor.NodeIndexFlag).Hidden = true
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		f.resolveSafeStop(flags)
 		if err := f.config.Resolve(); err != nil {
 			return usageError{err}
 		}
@@ -90,6 +94,15 @@ func (f *nodeFlags) newFlagSet() *pflag.FlagSet {
 	f.addFlags(flags)
 	flags.BoolVar(&f.exitOnStdinClose, exitOnStdinCloseFlagName, false, "stop when a supervisor's pipe on stdin closes")
 	return flags
+}
+
+// resolveSafeStop adapts the default of --safe-stop-timeout to the other flags.
+func (f *nodeFlags) resolveSafeStop(flags *pflag.FlagSet) {
+	f.config.IsSafeStopExplicit = flags.Changed(safeStopFlagName)
+	// A closed stdin means that the parent process has ended, so nothing would restart a broker or send it a second signal.
+	if f.exitOnStdinClose && !f.config.IsSafeStopExplicit {
+		f.config.SafeStopTimeout = 0
+	}
 }
 
 func addCheckConfigFlag(command *cobra.Command) *bool {
@@ -165,19 +178,18 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.DurationVar(&config.Gateway.HandshakeTimeout, "handshake-timeout", gateway.DefaultHandshakeTimeout, "time for a client's transport handshakes, and again for its first packet")
 	flags.IntVar(&config.DrainRate, "drain-rate", node.DefaultDrainRate, "clients per second that a stopping gateway moves away, or more to meet --shutdown-timeout")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", node.DefaultShutdownTimeout, "longest time from SIGTERM to exit, after --safe-stop-timeout")
-	flags.DurationVar(&config.SafeStopTimeout, "safe-stop-timeout", 0, "how long a broker keeps serving after SIGTERM while another one is stopping or under-replicated")
+	flags.DurationVar(&config.SafeStopTimeout, safeStopFlagName, node.DefaultSafeStopTimeout,
+		"how long a broker keeps serving after SIGTERM while another one is stopping or under-replicated; 0 lets a whole cluster stop")
 }
 
 func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
+	ignoreClosedLogOutput()
 	logs := startLogQueue(logOutput, f.newLogger(logOutput).With("node", f.config.Name))
 	defer logs.close()
 	f.config.Logger, f.config.Version = f.newLogger(logs).With("node", f.config.Name), getVersion()
 	if f.config.Roles.Has(wire.RoleBroker) {
 		host.ExtendHeapHeadroom()
 		f.config.Broker.LimitHeap = host.LimitBrokerHeap
-	}
-	if err := host.StartMemoryHolder(); err != nil {
-		f.config.Logger.Warn("peers and clients will detect a crash of this node later", "error", err)
 	}
 	host.RequestHugePageHeap()
 	if !f.config.Roles.Has(wire.RoleBroker) {

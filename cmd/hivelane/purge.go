@@ -21,15 +21,22 @@ func newPurgeCommand() *cobra.Command {
 		Short: "Remove the messages of the matching topics and free their memory",
 		Long: `Remove the stored and the retained messages of the topics that match FILTER, on every replica. This cannot
 be undone. A subscriber that had not received them gets a gap with the reason "purged". Later publishes are
-stored as usual, so stop a runaway client first. 'hivelane usage FILTER' shows what would be removed.`,
-		Example: "  hivelane purge 'driver/4711/#'",
+stored as usual, so stop a runaway client first. The command first shows how much it would remove, and asks
+for confirmation.`,
+		Example: "  hivelane purge 'driver/4711/#'\n  hivelane purge 'driver/4711/#' --yes",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request := admin.PurgeRequest{Filter: arguments[0]}
 		if err := request.Validate(); err != nil {
 			return usageError{err}
+		}
+		if !*isConfirmed {
+			if err := confirmPurge(command, flags, request.Filter); err != nil {
+				return err
+			}
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), storageTimeout)
 		defer cancel()
@@ -44,4 +51,16 @@ stored as usual, so stop a runaway client first. 'hivelane usage FILTER' shows w
 		return err
 	}
 	return command
+}
+
+func confirmPurge(command *cobra.Command, flags *adminFlags, filter string) error {
+	ctx, cancel := context.WithTimeout(command.Context(), storageTimeout)
+	defer cancel()
+	var usage admin.Usage
+	if err := flags.call(ctx, http.MethodPost, admin.UsagePath, admin.UsageRequest{Filter: filter, Depth: 1}, &usage); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "This removes every stored and retained message of %q: about %s per replica, by a sample of %d of the %d shards.\n",
+		filter, humanize.IBytes(uint64(usage.Total.MessageBytes+usage.Total.RetainedBytes)), usage.SampledShardCount, usage.ShardCount)
+	return askConfirmation(command)
 }

@@ -18,19 +18,19 @@ import (
 
 // hostFlagUsages replaces the help of the flags whose meaning differs from that for one node.
 var hostFlagUsages = map[string]string{
-	"name":              "`name` of the host; its nodes are NAME-0, NAME-1 and so on (default --machine)",
-	"roles":             "one or more of broker, ingress and egress (default all three)",
-	"data-dir":          "`directory` for the brokers' identities and catalog; messages are never on disk",
-	"bootstrap":         "peer `addresses` of all founding hosts; creates the cluster if none of them has one",
-	"join":              "peer `addresses` of some hosts with brokers; never creates a cluster",
-	"listen":            "`address` of the first node for other nodes; the other nodes use the ports above it, and the next four flags default to those below",
-	"advertise":         "`address` at which other nodes dial the first node; the other nodes use the ports above it (default --listen)",
-	"reuse-port":        "share the client ports with other processes that set it, such as the gateways that this host replaces",
-	"memory-limit":      "memory of the host, divided equally among its nodes (default 60% of the cgroup or host)",
-	"topic-quota":       "retained bytes of one topic (default a quarter of one node's memory)",
-	"max-connections":   "client connections of the host (default as many as the file limit and --memory-limit allow)",
-	"drain-rate":        "clients per second that a stopping host moves away, or more to meet --shutdown-timeout",
-	"safe-stop-timeout": "how long the host keeps serving after SIGTERM while another one is stopping or under-replicated",
+	"name":            "`name` of the host; its nodes are NAME-0, NAME-1 and so on (default --machine)",
+	"roles":           "one or more of broker, ingress and egress (default all three)",
+	"data-dir":        "`directory` for the brokers' identities and catalog; messages are never on disk",
+	"bootstrap":       "peer `addresses` of all founding hosts; creates the cluster if none of them has one",
+	"join":            "peer `addresses` of some hosts with brokers; never creates a cluster",
+	"listen":          "`address` of the first node for other nodes; the other nodes use the ports above it, and the next four flags default to those below",
+	"advertise":       "`address` at which other nodes dial the first node; the other nodes use the ports above it (default --listen)",
+	"reuse-port":      "share the client ports with other processes that set it, such as the gateways that this host replaces",
+	"memory-limit":    "memory of the host, divided among its nodes (default 60% of the cgroup or host)",
+	"topic-quota":     "retained bytes of one topic (default a quarter of one node's memory)",
+	"max-connections": "client connections of the host (default as many as the file limit and --memory-limit allow)",
+	"drain-rate":      "clients per second that a stopping host moves away, or more to meet --shutdown-timeout",
+	safeStopFlagName:  "how long the host keeps serving after SIGTERM while another one is stopping or under-replicated; 0 lets a whole cluster stop",
 }
 
 func newServeCommand() *cobra.Command {
@@ -43,8 +43,8 @@ Each flag is also a variable (--data-dir is HIVELANE_DATA_DIR) and a key of the 
 line overrides the environment, which overrides the file.
 
 A node that dies is restarted. After three crashes in a row it stays down until SIGHUP. SIGTERM hands
-the host's work to the others. In a rolling restart, wait for /readyz on the admin port before you stop
-the next host: the replicas are in memory.
+the host's work to the others. The replicas are in memory, so a host with brokers first keeps serving until
+its stop is safe. To stop a whole cluster, which loses its messages, send a second signal.
 
 At its first start, the host takes over the brokers of 'hivelane node' whose data directories are
 --data-dir or its subdirectories.`,
@@ -72,6 +72,7 @@ At its first start, the host takes over the brokers of 'hivelane node' whose dat
 	checkOnly := addCheckConfigFlag(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		f.resolveSafeStop(flags)
 		config.Node, config.Settings = f.config, collectChangedValues(inheritedFlags)
 		delete(config.Settings, exitOnStdinCloseFlagName)
 		config.LogArguments = []string{"--log-level=" + f.logLevel.String(), "--log-format=" + f.logFormat}
@@ -111,6 +112,7 @@ func collectChangedValues(flags *pflag.FlagSet) map[string]string {
 }
 
 func (f *nodeFlags) runHost(ctx context.Context, config *supervisor.Config, logOutput io.Writer) error {
+	ignoreClosedLogOutput()
 	logs := startLogQueue(logOutput, f.newLogger(logOutput).With("host", config.Node.Name))
 	defer logs.close()
 	config.Node.Logger, config.Node.Version = f.newLogger(logs).With("host", config.Node.Name), getVersion()
@@ -128,6 +130,7 @@ func newServeAdminCommand() *cobra.Command {
 	command := &cobra.Command{Use: supervisor.AdminCommand, Hidden: true, Args: cobra.ExactArgs(1)}
 	f.addFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ignoreClosedLogOutput()
 		return supervisor.RunAdmin(command.Context(), arguments[0], f.newLogger(command.ErrOrStderr()))
 	}
 	return command

@@ -31,6 +31,8 @@ const (
 	DefaultDrainRate = 2000
 	// DefaultShutdownTimeout is below the 30 s after which Kubernetes kills a pod.
 	DefaultShutdownTimeout = 20 * time.Second
+	// DefaultSafeStopTimeout outlasts any outage of another host, because a stop that is not safe loses messages.
+	DefaultSafeStopTimeout = 30 * 24 * time.Hour
 
 	minRetention = time.Second
 	// minMemoryLimitBytes catches a size that lacks its unit.
@@ -74,6 +76,8 @@ type Config struct {
 	ShutdownTimeout time.Duration
 	// SafeStopTimeout is how long a broker defers its shutdown while that is not safe.
 	SafeStopTimeout time.Duration
+	// IsSafeStopExplicit is true if the operator has set SafeStopTimeout.
+	IsSafeStopExplicit bool
 
 	// Supervision is nil unless `hivelane serve` has started the node.
 	Supervision *Supervision

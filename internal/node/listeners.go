@@ -118,7 +118,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	registry := n.newMetricRegistry()
 	registry.MustRegister(credentialCollector{n})
 	config := admin.Config{
-		Node: n, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage, Clients: clients,
+		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage, Clients: clients,
 		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
 	}
 	listener := n.adminListener

@@ -13,14 +13,14 @@ const safeStopPollInterval = 500 * time.Millisecond
 // waitForSafeStop keeps a broker serving after SIGTERM until the catalog lets it stop, for at most
 // Config.SafeStopTimeout. It returns the agent's error if that fails meanwhile.
 func (n *node) waitForSafeStop(ctx context.Context) error {
-	if n.config.SafeStopTimeout == 0 || !n.config.isBroker() {
+	if n.config.SafeStopTimeout == 0 || !n.config.isBroker() || n.isHostStopping() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.config.SafeStopTimeout)
 	defer cancel()
 	reasons := make(chan string, 1)
 	go func() {
-		reasons <- n.waitForStopAdmission(ctx, n.agent.ReserveStop, func() bool { return n.hasNoReplica(ctx) })
+		reasons <- n.waitForStopAdmission(ctx, n.agent.ReserveStop, func() bool { return n.isHostStopping() || n.canSkipSafeStop(ctx) })
 	}()
 	select {
 	case err := <-n.agent.Failed():
@@ -45,7 +45,7 @@ func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Co
 		}
 		if refusal.Error() != reason && (ctx.Err() == nil || reason == "") {
 			reason = refusal.Error()
-			n.logger.Warn("waiting until it is safe to stop; a second signal stops the node at once", "reason", reason)
+			n.logger.Warn("waiting until it is safe to stop; a second signal stops at once, and can lose messages", "reason", reason)
 		}
 		select {
 		case <-time.After(safeStopPollInterval):
@@ -55,9 +55,16 @@ func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Co
 	}
 }
 
-// hasNoReplica reports whether the broker has no message to lose, as before the first placement.
-func (n *node) hasNoReplica(ctx context.Context) bool {
+// canSkipSafeStop reports whether waiting would save no message: the broker has no replica, as before the first
+// placement, or the cluster keeps no second one. In the latter case only a drain ends the wait, so a broker waits
+// only if its operator has asked for that.
+func (n *node) canSkipSafeStop(ctx context.Context) bool {
+	// The node has joined, so this call does not wait.
+	cluster, _, err := n.agent.WaitForCluster(ctx)
+	if err == nil && cluster.ReplicaCount == 1 && !n.config.IsSafeStopExplicit {
+		return true
+	}
 	replicaCount := 0
-	err := n.callEngine(ctx, func(e *engine.Engine) { replicaCount = e.Broker.GetStatistics().ReplicaCount })
+	err = n.callEngine(ctx, func(e *engine.Engine) { replicaCount = e.Broker.GetStatistics().ReplicaCount })
 	return err == nil && replicaCount == 0
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestBrokersThatAreTerminatedTogetherStopInTurn(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 16, NodeArguments: []string{"--safe-stop-timeout=1h"}})
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 16, WaitsForSafeStop: true})
 	ctx, brokers, server := newTestContext(t), cluster.Nodes[:3], "--server="+cluster.Nodes[3].ClientAddress
 	expectOutput(t, 0, "", "pub", "trip/42", "first", server)
 	exits := make(chan error, len(brokers))

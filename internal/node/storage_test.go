@@ -105,7 +105,7 @@ func TestRunawaySubjectIsRefusedNamedAndPurged(t *testing.T) {
 		t.Fatalf("usage = %+v, expected driver/# and driver-7 first, with most of the memory", usage)
 	}
 
-	c.runAdminCommand("purge", "driver/#")
+	c.runAdminCommand("purge", "driver/#", "--yes")
 	if remaining := c.readUsage().Total; remaining.MessageBytes > 200<<10 || remaining.RetainedBytes > 0 {
 		t.Fatalf("usage after the purge = %+v, expected only the rider's message", remaining)
 	}

@@ -40,6 +40,12 @@ func (n *node) listSiblingProblems() (problems []string) {
 	return problems
 }
 
+// isHostStopping reports whether the supervisor has finished its wait for a safe stop. A SIGTERM before that is
+// from another sender, such as a service manager that signals every process, so the broker must wait by itself.
+func (n *node) isHostStopping() bool {
+	return n.config.Supervision != nil && n.config.Supervision.Table.IsStopping.Load()
+}
+
 // answerStopRequest publishes, from the supervisor's request until ctx ends, whether this broker's host may stop.
 // The supervisor has the timeout, and sends SIGTERM to all nodes at once.
 func (n *node) answerStopRequest(ctx context.Context) {
@@ -52,7 +58,7 @@ func (n *node) answerStopRequest(ctx context.Context) {
 	verdict := &supervision.getEntry().StopVerdict
 	// A broker without replicas goes on asking, because its siblings may have some.
 	publishHarmlessness := func() bool {
-		if n.hasNoReplica(ctx) {
+		if n.canSkipSafeStop(ctx) {
 			verdict.Store(hoststate.StopHarmless)
 		} else {
 			verdict.Store(hoststate.StopRefused)

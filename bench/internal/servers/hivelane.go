@@ -20,7 +20,9 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 	topology := completeTopology(options.Topology, plan, len(options.Cores))
 	clusterOptions := devcluster.Options{
 		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention, Credentials: c.credentials,
-		PeerProxy: slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action == workload.ActionIsolate }),
+		// Each build runs with its own default, and the oldest lack the flag. Close kills the servers, so it never waits.
+		WaitsForSafeStop: true,
+		PeerProxy:        slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action == workload.ActionIsolate }),
 	}
 	usesServe := options.HostCount > 0 && !options.UsesPlainNodes
 	if usesServe {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
@@ -40,6 +41,8 @@ type Node interface {
 type Config struct {
 	Node    Node
 	Metrics prometheus.Gatherer
+	// Logger receives a record of each administrative action.
+	Logger *slog.Logger
 	// GetOverview samples the whole cluster.
 	GetOverview func(ctx context.Context) (*Overview, error)
 	// ListProblems answers ProblemsPath.
@@ -72,7 +75,7 @@ func NewHandler(config Config) http.Handler {
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
 	protected.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	protected.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return config.addPublicRoutes(protected)
+	return config.addPublicRoutes(logActions(config.Logger, protected))
 }
 
 // addPublicRoutes returns a handler for the probes, the metrics and the page, and for protected behind the admin token.

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -19,6 +20,7 @@ func (catchingUpNode) CheckReadiness(context.Context) error { return errors.New(
 func newTestConfig() Config {
 	return Config{
 		Node:        catchingUpNode{},
+		Logger:      slog.New(slog.DiscardHandler),
 		Metrics:     prometheus.NewRegistry(),
 		GetOverview: func(context.Context) (*Overview, error) { return &Overview{}, nil },
 		ClusterAPI:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),

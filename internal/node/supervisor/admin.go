@@ -204,6 +204,7 @@ func (p *adminProcess) forwardRequest(response http.ResponseWriter, request *htt
 		// The Host header stays, since the node compares it with Origin.
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.Out.URL = &url.URL{Scheme: "http", Host: p.Nodes[index].Address, Path: path, RawQuery: request.URL.RawQuery}
+			proxied.SetXForwarded()
 		},
 		ErrorHandler: func(response http.ResponseWriter, _ *http.Request, err error) {
 			http.Error(response, fmt.Sprintf("node %s: %v", p.Nodes[index].Name, err), http.StatusServiceUnavailable)

@@ -35,6 +35,9 @@ type Config struct {
 	// CoreCount is 0 for the saved node count, or else the CPUs that the process may use.
 	CoreCount int
 	// BrokerCoreCount, unless 0, gives that many nodes only the broker role, and the others the other roles.
+	// That shortens the median latency by 10 to 30%, because replication waits for no client socket. It is off because it does not
+	// reliably shorten the p99, and a wrong ratio overloads one kind of node. Set it on a host that serves phones,
+	// after measuring the ratio. journal/lanes.md has the figures.
 	BrokerCoreCount int
 	// AdoptedDirectories are data directories of `hivelane node` outside of Node.DataDirectory.
 	AdoptedDirectories []string
@@ -128,18 +131,17 @@ func (c *Config) validatePeerPorts() error {
 	return nil
 }
 
-// validateNodeLimits checks one node's share of the limits, so that no node fails for a setting after its start.
+// validateNodeLimits checks each node's share of the limits, so that no node fails for a setting after its start.
 func (c *Config) validateNodeLimits() error {
-	share := c.Node
-	share.Broker.MemoryLimitBytes, share.Loop.MaxClientConnections = c.divideMemoryLimit(), c.divideAmongGateways(c.Node.Loop.MaxClientConnections)
-	if err := share.ResolveLimits(); err != nil {
-		return fmt.Errorf("the share of each of the %d nodes: %w", len(c.Nodes), err)
+	for _, plan := range c.Nodes {
+		share := c.Node
+		share.Broker.MemoryLimitBytes = c.divideMemoryLimit(&plan)
+		share.Loop.MaxClientConnections = c.divideAmongGateways(c.Node.Loop.MaxClientConnections)
+		if err := share.ResolveLimits(); err != nil {
+			return fmt.Errorf("the share of one of the %d nodes: %w", len(c.Nodes), err)
+		}
 	}
 	return nil
-}
-
-func (c *Config) divideMemoryLimit() int64 {
-	return max(c.Node.Broker.MemoryLimitBytes/int64(len(c.Nodes)), 1)
 }
 
 // divideAmongGateways rounds up, so that only 0 gives 0.
@@ -173,10 +175,8 @@ func (c *Config) buildNodeArguments(index int, ports *ports) []string {
 		"machine": c.Node.Machine, "listen": offsetPort(c.Node.PeerListen, index), "advertise": offsetPort(c.Node.Advertise, index),
 		"client-listen": cmp.Or(ports.client.address, node.DisabledAddress), "admin-listen": cmp.Or(ports.admin.address, node.DisabledAddress),
 		"mqtt-listen": cmp.Or(ports.mqtt.address, node.DisabledAddress), "websocket-listen": cmp.Or(ports.webSocket.address, node.DisabledAddress),
-		"memory-limit": c.divideMemoryLimit(), "max-connections": c.divideAmongGateways(c.Node.Loop.MaxClientConnections),
+		"memory-limit": c.divideMemoryLimit(&plan), "max-connections": c.divideAmongGateways(c.Node.Loop.MaxClientConnections),
 		"drain-rate": c.divideAmongGateways(c.Node.DrainRate),
-		// The supervisor waits for the admission of the whole host, and then signals all nodes.
-		"safe-stop-timeout": "0s",
 	} {
 		settings[name] = fmt.Sprint(value)
 	}

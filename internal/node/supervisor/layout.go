@@ -233,6 +233,11 @@ func (c *Config) saveLayout() error {
 	if previous, err := os.ReadFile(path); err == nil && slices.Equal(previous, content) {
 		return nil
 	}
+	for _, plan := range c.Nodes {
+		if plan.DataDirectory != "" && catalog.IsDataDirectoryInUse(plan.DataDirectory) {
+			return fmt.Errorf("broker %q is running with the data directory %s: stop it first", plan.Name, plan.DataDirectory)
+		}
+	}
 	if err = os.MkdirAll(c.Node.DataDirectory, 0o700); err == nil {
 		err = renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(c.Node.DataDirectory))
 	}

@@ -91,7 +91,7 @@ func TestInvalidHostsAreRefused(t *testing.T) {
 		"--roles needs broker":       func(c *Config) { c.BrokerCoreCount, c.Node.Roles = 1, wire.RoleBroker },
 		"no room for the peer ports": func(c *Config) { c.Node.PeerListen = "127.0.0.1:65535" },
 		"among the peer ports":       func(c *Config) { c.Node.AdminListen = "127.0.0.1:7405" },
-		"each of the 2 nodes":        func(c *Config) { c.Node.Broker.MemoryLimitBytes = 6 << 20 },
+		"one of the 2 nodes":        func(c *Config) { c.Node.Broker.MemoryLimitBytes = 6 << 20 },
 		"not a broker's":             func(c *Config) { c.AdoptedDirectories = []string{t.TempDir()} },
 		`of machine "other"`: func(c *Config) {
 			writeBrokerDirectory(t, c.resolvePath("a"), "a", "m", false)
@@ -117,7 +117,7 @@ func TestNodesGetTheirSharesAndOnlyExplicitSettings(t *testing.T) {
 	config.Settings = map[string]string{"bootstrap": "127.0.0.1", "shards": "8", "memory-limit": "300MiB", "name": "m"}
 	requireSuccess(t, config.Resolve())
 	for index, expected := range [][]string{
-		{"--name=m-0", "--roles=broker", "--bootstrap=127.0.0.1", "--listen=127.0.0.1:7404", "--shards=8", "--memory-limit=104857600"},
+		{"--name=m-0", "--roles=broker", "--bootstrap=127.0.0.1", "--listen=127.0.0.1:7404", "--shards=8", "--memory-limit=235929600"},
 		{"--name=m-1", "--roles=ingress,egress", "--join=127.0.0.1", "--listen=127.0.0.1:7405", "--advertise=127.0.0.1:7405", "--max-connections=50"},
 	} {
 		arguments := config.buildNodeArguments(index, &ports{})
@@ -128,6 +128,29 @@ func TestNodesGetTheirSharesAndOnlyExplicitSettings(t *testing.T) {
 		}
 		if line := strings.Join(arguments, " "); strings.Contains(line, "--replicas") || strings.Count(line, "--name") != 1 || index > 0 && strings.Contains(line, "--bootstrap") {
 			t.Errorf("node %d has %q, expected one --name, no --replicas and --bootstrap only for node 0", index, arguments)
+		}
+	}
+}
+
+func TestBrokerCoresGetMostOfTheMemory(t *testing.T) {
+	for _, test := range []struct {
+		name                                  string
+		brokerCoreCount, connectionCount      int
+		expectedBrokerMiB, expectedGatewayMiB int64
+	}{
+		{"all roles", 0, 0, 3072, 3072},
+		{"gateways share a quarter", 2, 0, 9216, 1024},
+		{"few connections need no more", 2, 1000, 9216, 1024},
+		{"one gateway gets no more than a broker", 7, 0, 3072, 3072},
+		{"many connections get up to an equal share", 2, 6_000_000, 3072, 3072},
+	} {
+		config := newConfig(t.TempDir(), 8, test.brokerCoreCount)
+		config.Node.Broker.MemoryLimitBytes = 24 << 30
+		requireSuccess(t, config.Resolve())
+		config.Node.Loop.MaxClientConnections = test.connectionCount
+		brokerMiB, gatewayMiB := config.divideMemoryLimit(&config.Nodes[0])>>20, config.divideMemoryLimit(&config.Nodes[7])>>20
+		if brokerMiB != test.expectedBrokerMiB || gatewayMiB != test.expectedGatewayMiB {
+			t.Errorf("%s: a broker has %d MiB and a gateway %d, expected %d and %d", test.name, brokerMiB, gatewayMiB, test.expectedBrokerMiB, test.expectedGatewayMiB)
 		}
 	}
 }

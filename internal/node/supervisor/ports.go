@@ -11,8 +11,8 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 )
 
-// bindTimeout lets the children of a supervisor that was killed just before this one started finish exiting.
-const bindTimeout = 2 * time.Second
+// predecessorExitTimeout lets the children of a supervisor that was killed just before this one started finish exiting.
+const predecessorExitTimeout = 2 * time.Second
 
 // port is a listener that the supervisor keeps open for its children, so that it outlasts their restarts.
 type port struct {
@@ -32,7 +32,7 @@ type ports struct {
 func (p *ports) bind(config *Config) error {
 	p.client.address, p.mqtt.address, p.webSocket.address = config.Node.ClientListen, config.Node.MQTTListen, config.Node.WebSocketListen
 	p.admin.address, p.reusePort = config.Node.AdminListen, config.Node.ReusePort
-	deadline := time.Now().Add(bindTimeout)
+	deadline := time.Now().Add(predecessorExitTimeout)
 	errs := []error{p.bindClientPorts(deadline), p.admin.bind("--admin-listen", false, deadline)}
 	p.nodeAdmins = make([]port, len(config.Nodes))
 	for index := range p.nodeAdmins {

@@ -271,7 +271,7 @@ func TestHostFailsWhenNoNodeCanStart(t *testing.T) {
 }
 
 func TestHostsThatAreTerminatedTogetherStopInTurn(t *testing.T) {
-	hosts, ctx := startHosts(t, devcluster.Options{Hosts: 3, Cores: 2, NodeArguments: []string{"--safe-stop-timeout=1h"}}), newTestContext(t)
+	hosts, ctx := startHosts(t, devcluster.Options{Hosts: 3, Cores: 2, WaitsForSafeStop: true}), newTestContext(t)
 	adminFlag := "--admin=" + hosts[0].AdminAddress
 	expectOutput(t, "acknowledged", "pub", "trip/42", "first", "--json", "--server", hosts[0].ClientAddress)
 	expectOutput(t, "safe to stop: host-1-0, host-1-1\n", "safe-to-stop", "--wait", "host-1", adminFlag)

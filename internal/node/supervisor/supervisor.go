@@ -58,6 +58,11 @@ func (n *supervisedNode) isDown() bool { return n.entry.Phase.Load() == hoststat
 // Run runs the host of a resolved config until ctx ends, and then drains it. It fails if no node can start.
 // A value from revivals starts the nodes that stay down.
 func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err error) {
+	unlock, err := config.lockDataDirectory()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	s := &supervisor{config: config, logger: config.Node.Logger, exits: make(chan exit, len(config.Nodes)+1)}
 	if s.table, s.tableFile, err = hoststate.Create(); err != nil {
 		return err
@@ -193,9 +198,12 @@ func (s *supervisor) reviveNodes() {
 }
 
 // announceReadiness tells systemd when all nodes are first ready, so that `systemctl restart` returns only
-// when the next host may be restarted.
+// when the next host may be restarted. A node that stays down does not count, because systemd delivers
+// `systemctl reload`, which starts that node again, only to a unit that is ready.
 func (s *supervisor) announceReadiness() {
-	if s.isReady || slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return !n.entry.WasReady.Load() }) {
+	isReady := func(n *supervisedNode) bool { return n.entry.WasReady.Load() }
+	isStarting := func(n *supervisedNode) bool { return !isReady(n) && !n.isDown() }
+	if s.isReady || slices.ContainsFunc(s.nodes, isStarting) || !slices.ContainsFunc(s.nodes, isReady) {
 		return
 	}
 	s.isReady = true
@@ -211,6 +219,7 @@ func (s *supervisor) waitForSafeStop() {
 	if timeout == 0 {
 		return
 	}
+	s.logger.Info("stop requested; a second signal stops the host without waiting until that is safe", "safe_stop_timeout", timeout)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if s.superviseUntil(ctx, nil, s.checkStopAdmission) != nil {

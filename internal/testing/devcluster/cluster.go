@@ -243,6 +243,9 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 	if node.HasRole(RoleBroker) {
 		command = append(command, "--memory-limit", strconv.FormatInt(options.BrokerMemoryBytes, 10))
 	}
+	if !options.WaitsForSafeStop {
+		command = append(command, "--safe-stop-timeout=0s")
+	}
 	node.Command = append(command, options.NodeArguments...)
 }
 

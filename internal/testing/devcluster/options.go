@@ -53,6 +53,8 @@ type Options struct {
 	// Credentials, if set, is a directory from auth.Generate. The nodes then require TLS and tokens.
 	Credentials string
 
+	// WaitsForSafeStop keeps the default of --safe-stop-timeout. Otherwise SIGTERM stops any broker, and so a whole cluster.
+	WaitsForSafeStop bool
 	// NodeArguments are appended to every node's command.
 	NodeArguments []string
 	// ConfigureNode, if set, may change a node's Command, CPUs and Environment before its first start.
