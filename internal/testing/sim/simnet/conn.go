@@ -38,6 +38,8 @@ type conn struct {
 	isClosed     bool
 	isReleased   bool
 	isReadPaused bool
+	// isAwaitingArrival is set if congestion has prevented the latest write.
+	isAwaitingArrival bool
 	// unacknowledgedBytes were committed and have not reached an open connection.
 	unacknowledgedBytes int
 
@@ -128,8 +130,16 @@ func (c *conn) ReadOnce() {
 	if c.isFromClient {
 		c.flow.RecordClientRead(false)
 	}
+	readBytes := c.chargeRead()
 	c.mustOfferAgain = false
-	c.releaseInput(c.handler.HandleData(c.input[:c.arrivedBytes:c.arrivedBytes]))
+	c.releaseInput(readBytes, c.handler.HandleData(c.input[:readBytes:readBytes]))
+	if c.arrivedBytes > c.offeredBytes {
+		c.process.wake(0)
+	}
+	c.unblockSender()
+}
+
+func (c *conn) unblockSender() {
 	if sender := c.peer; sender.flow.IsBlocked {
 		sender.process.scheduler.Unblock(&sender.flow)
 		sender.process.wake(0)
@@ -151,6 +161,7 @@ func (c *conn) dispatchEvents() {
 	case c.isClosed:
 		c.isReleased = true
 		c.handler.HandleClose(nil)
+	case c.hasReceivedEnd && c.arrivedBytes > c.offeredBytes && !c.isReadPaused: // The end follows the unread bytes.
 	case c.hasReceivedEnd && (!c.isReadPaused || len(c.queue) > 0):
 		c.sendEnd()
 		c.isClosed, c.isReleased, c.queue = true, true, nil
@@ -162,9 +173,9 @@ func (c *conn) dispatchEvents() {
 	}
 }
 
-func (c *conn) releaseInput(consumedBytes int) {
+func (c *conn) releaseInput(readBytes, consumedBytes int) {
 	c.arrivedBytes -= consumedBytes
-	c.offeredBytes = c.arrivedBytes
+	c.offeredBytes = readBytes - consumedBytes
 	c.chargeBuffers()
 	if consumedBytes == 0 {
 		return
@@ -189,7 +200,10 @@ func (c *conn) getFreeWindow() int {
 
 // WriteOnce implements scheduler.Socket.
 func (c *conn) WriteOnce() (hasQueuedBytes bool) {
-	c.flush()
+	c.isAwaitingArrival = c.isCongested()
+	if !c.isAwaitingArrival {
+		c.flush()
+	}
 	c.chargeBuffers()
 	c.flow.IsBlocked = len(c.queue) > 0
 	if c.notifyDrain && len(c.queue) == 0 {
@@ -235,7 +249,8 @@ func (c *conn) flush() {
 		if maxDelay := p.MaxQueueingDelay + c.peer.process.MaxQueueingDelay; maxDelay > 0 {
 			delay += w.DrawDuration(maxDelay)
 		}
-		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: c.passBottlenecks(p.sendableAt, byteCount) + delay})
+		passedAt := c.passBottlenecks(c.passInterfaces(p.sendableAt, byteCount), byteCount)
+		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: passedAt + delay})
 		remainingBytes -= byteCount
 	}
 }
@@ -285,6 +300,9 @@ func (c *conn) receiveSegment() {
 	c.isReceiving = len(c.segments) > 0
 	if c.isReceiving {
 		w.Schedule(c.segments[0].arrivesAt-w.now, c.receive)
+	}
+	if c.peer.isAwaitingArrival && !c.peer.isClosed && !c.peer.isCongested() {
+		c.unblockSender()
 	}
 	if !c.isClosed {
 		p.wake(0)

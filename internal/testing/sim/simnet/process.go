@@ -39,6 +39,8 @@ type Process struct {
 
 	world     *World
 	scheduler *scheduler.Scheduler
+	// resources is nil unless the process's host has a Budget.
+	resources *hostResources
 	// busyUntil is the World's time at which the writes and steps so far have ended.
 	busyUntil time.Duration
 	startedAt time.Duration
@@ -67,6 +69,7 @@ type Process struct {
 func (w *World) StartProcess(address string) *Process {
 	p := &Process{Address: address, world: w, startedAt: w.now, wakeAt: stream.Never}
 	p.iterate = p.runIteration
+	p.resources = w.resources[w.hosts[address]]
 	p.scheduler = scheduler.New(&p.Clock, func() time.Duration { return p.spendTime(stepCost) - p.startedAt })
 	p.readClock()
 	w.processes[address] = p

@@ -58,6 +58,9 @@ type World struct {
 	processes map[string]*Process
 	// hosts maps an address to its host, if SetHost has named one.
 	hosts map[string]string
+	// resources has the hosts of SetBudget.
+	resources map[string]*hostResources
+	traffic   Traffic
 	// bytesBetweenHosts were written from one such host to another.
 	bytesBetweenHosts int
 	blocked           map[direction]int
@@ -75,6 +78,7 @@ func NewWorld(random *rand.Rand) *World {
 		random:     random,
 		processes:  map[string]*Process{},
 		hosts:      map[string]string{},
+		resources:  map[string]*hostResources{},
 		blocked:    map[direction]int{},
 		trace:      xxhash.New(),
 	}
