@@ -69,8 +69,8 @@ type Client struct {
 	isClosed     bool
 	isMoving     bool
 	heapIndex    int32
-	// remainingTurnCost is the rest of the client's turn in the fairQueue.
-	remainingTurnCost int32
+	// turnRequestedAt is the start of the client's latest wait in the fairQueue, or 0.
+	turnRequestedAt time.Duration
 
 	protocol Protocol
 	name     string

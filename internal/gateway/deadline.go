@@ -73,7 +73,7 @@ func (c *Client) needsHeartbeat() bool {
 }
 
 func (c *Client) computeCheckTime() time.Duration {
-	checkAt := min(c.closeAt, c.expiresAt, c.getIdleDeadline())
+	checkAt := min(c.closeAt, c.expiresAt, c.getIdleDeadline(), c.getTurnDeadline())
 	if c.needsHeartbeat() {
 		checkAt = min(checkAt, c.gateway.Clock.Now+c.GetHeartbeatInterval())
 	}
@@ -110,6 +110,9 @@ func (g *Gateway) checkDeadlines() {
 		default:
 			if c.needsHeartbeat() {
 				c.protocol.SendHeartbeat()
+			}
+			if now >= c.getTurnDeadline() {
+				c.endTurnWait()
 			}
 			c.checkAt = c.computeCheckTime()
 			heap.Fix(&g.clients, 0)

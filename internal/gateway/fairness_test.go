@@ -153,8 +153,8 @@ func TestOverloadSlowsSubjectsEquallyAndNotALightClient(t *testing.T) {
 	bobCount, eveCount = countResults(heavy[0])-bobCount, countResults(heavy[1:]...)-eveCount
 	capacity := int((f.node.Clock.Now - startedAt) / serviceTime)
 	summary := fmt.Sprintf("bob has %d and eve %d of a capacity of %d; the light client waited %s", bobCount, eveCount, capacity, maxLatency)
-	// Without the window, the wait is that for all backlogs, 600 ms.
-	if bobCount+eveCount < capacity*9/10 || min(bobCount, eveCount) < capacity*4/10 || maxLatency > 20*time.Millisecond {
+	// Without the window, the wait is that for all backlogs, 600 ms. The window keeps 250 ms of work queued.
+	if bobCount+eveCount < capacity*9/10 || min(bobCount, eveCount) < capacity*4/10 || maxLatency > 300*time.Millisecond {
 		t.Fatal(summary)
 	}
 	t.Log(summary)

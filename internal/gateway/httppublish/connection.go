@@ -68,7 +68,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	if failure != nil {
 		c.failRequest(failure)
 	}
-	if requestBytes == 0 || !c.AdmitPublish(len(payload)) {
+	if requestBytes == 0 || !c.AdmitPublish([]byte(c.request.topic), len(payload)) {
 		return 0
 	}
 	// The driver offers the next request once sendResponse has resumed the reads.

@@ -34,6 +34,11 @@ type holdQueue struct {
 	byteCount int
 }
 
+// LimitHeldBytes lowers the limit of the proposals that wait for a leader to limitBytes.
+func (i *Ingress) LimitHeldBytes(limitBytes int64) {
+	i.heldLimitBytes = int(min(limitBytes, maxHeldBytes))
+}
+
 func (i *Ingress) holdProposal(shard wire.ShardID, proposal heldProposal) {
 	state, byteCount := &i.shards[shard], proposal.countBytes()
 	switch {

@@ -63,6 +63,9 @@ type Statistics struct {
 
 type shardState struct {
 	pending pendingList
+	// window is that of the shard's leader, or nil. It includes pendingCost.
+	window      *Window
+	pendingCost int64
 	// acknowledgedCookie and acknowledgedAt describe the shard's latest acknowledgment.
 	acknowledgedCookie uint64
 	acknowledgedAt     time.Duration
@@ -98,6 +101,13 @@ type Ingress struct {
 	timeoutCheckAt time.Duration
 	heldLimitBytes int
 
+	// windows has the leader of each shard. floorCost is the part of a window that does not depend on its rate.
+	windows     map[wire.NodeID]*Window
+	floorCost   int64
+	pendingCost int64
+	// pacingDelay is the most that link pacing adds to a proposal's latency.
+	pacingDelay time.Duration
+
 	congestedLinks []congestedLink
 	// pendingWaiters wait for the pending table to have room.
 	pendingWaiters fifo.Queue[Sink]
@@ -110,6 +120,7 @@ func New(config Config) *Ingress {
 	i := &Ingress{
 		clock: config.Clock, links: config.Links, routes: config.Routes, logger: config.Logger,
 		shards: make([]shardState, config.Routes.GetCluster().ShardCount), pending: newPendingTable(), heldLimitBytes: maxHeldBytes,
+		windows: make(map[wire.NodeID]*Window),
 	}
 	for shard := range i.shards {
 		i.shards[shard].leaderlessSince = i.clock.Now
@@ -140,6 +151,11 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 		state.leaderlessSince = i.clock.Now
 	}
 	state.hasLeader = i.routes.GetLeader(change.Shard) != nil
+	if state.hasLeader {
+		i.assignWindow(state, i.routes.GetRoute(change.Shard).Leader)
+	} else {
+		i.assignWindow(state, 0)
+	}
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
 		state.generation, state.generationSince = generation, i.clock.Now
 	}

@@ -22,6 +22,8 @@ const (
 	timeoutCheckInterval = 100 * time.Millisecond
 
 	latencySampleInterval = 16
+	// pacedHopCount is the number of links between a proposal and its result.
+	pacedHopCount = 3
 )
 
 // pendingEntry is a forwarded proposal. It fills one cache line.
@@ -46,7 +48,6 @@ type pendingTable struct {
 	firstFree  uint32
 	count      int
 	lastCookie uint64
-	flight     Flight
 }
 
 func newPendingTable() pendingTable { return pendingTable{entries: make([]pendingEntry, 1, 1024)} }
@@ -61,7 +62,6 @@ func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag
 	t.firstFree = entry.next
 	t.count++
 	entry.cost = uint32(cost)
-	t.flight.PendingCost += int64(cost)
 	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits&^wire.CookieAnswerLocally | uint64(slot)
 	entry.cookie, entry.sink, entry.tag, entry.forwardedAt = t.lastCookie, sink, tag, now
 	entry.previous, entry.next, entry.shard = list.last, 0, shard
@@ -109,7 +109,6 @@ func (t *pendingTable) remove(list *pendingList, entry *pendingEntry) (Sink, Tag
 	entry.next, t.firstFree = t.firstFree, slot
 	entry.cookie, entry.sink = 0, nil
 	t.count--
-	t.flight.PendingCost -= int64(entry.cost)
 	return sink, entry.tag
 }
 
@@ -129,14 +128,24 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 		if i.clock.Now-entry.forwardedAt < i.getResultTimeout()/2 {
 			state.timeoutCount = 0
 		}
-		i.pending.flight.recordAcknowledgment(entry, i.clock.Now-entry.forwardedAt)
+		if state.window != nil {
+			state.window.recordLatency(i.clock.Now, i.clock.Now-entry.forwardedAt, i.pacingDelay)
+		}
 		if result.Cookie>>slotBits%latencySampleInterval == 0 {
 			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)
 		}
 	}
-	sink, tag := i.pending.remove(&state.pending, entry)
+	if state.window != nil && !result.Status.IsTransient() {
+		state.window.recordResult(i.clock.Now, int64(entry.cost))
+	}
+	sink, tag := i.removePending(state, entry)
 	i.answer(sink, tag, result.Status, result.Position, result.Value)
 	return nil
+}
+
+func (i *Ingress) removePending(state *shardState, entry *pendingEntry) (Sink, Tag) {
+	i.addPendingCost(state, -int64(entry.cost))
+	return i.pending.remove(&state.pending, entry)
 }
 
 // getResultTimeout covers three hops: to the leader, to a commit point, and back.
@@ -149,6 +158,7 @@ func (i *Ingress) getResultTimeout() time.Duration {
 func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
+	i.pacingDelay = pacedHopCount * i.links.GetStatistics().FlushInterval
 	for index := range i.shards {
 		shard, state := wire.ShardID(index), &i.shards[index]
 		oldest, timeout := i.pending.getOldest(state.pending), i.getResultTimeout()<<state.timeoutCount
@@ -177,7 +187,7 @@ func (i *Ingress) answerAbandonedProposals() {
 	for budget := proposalsPerPoll; budget > 0 && i.abandoning.Len() > 0; budget-- {
 		state := &i.shards[i.abandoning.Get(0)]
 		if oldest := i.pending.getOldest(state.pending); oldest != nil && oldest.cookie <= state.abandonedCookie {
-			sink, tag := i.pending.remove(&state.pending, oldest)
+			sink, tag := i.removePending(state, oldest)
 			i.answer(sink, tag, wire.StatusRetry, wire.Position{}, nil)
 		} else {
 			state.isAbandoning = false

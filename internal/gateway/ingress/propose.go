@@ -116,7 +116,9 @@ func (i *Ingress) forwardCommand(leader link.Session, shard wire.ShardID, sink S
 func (i *Ingress) beginProposal(leader link.Session, sizeHint int, shard wire.ShardID, sink Sink, tag Tag) (buffer []byte, start int) {
 	state := &i.shards[shard]
 	propose := wire.Propose{Shard: shard, Generation: state.generation}
-	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, ComputeCost(sizeHint), i.clock.Now)
+	cost := ComputeCost(sizeHint)
+	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, cost, i.clock.Now)
+	i.addPendingCost(state, int64(cost))
 	if i.routes.IsAnsweredLocally(shard) {
 		propose.Cookie |= wire.CookieAnswerLocally
 	}

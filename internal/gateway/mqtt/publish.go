@@ -87,7 +87,7 @@ type pendingAck struct {
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes(len(raw.Body)) || !c.AdmitPublish(len(raw.Body)) {
+	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes(len(raw.Body)) {
 		return false, nil
 	}
 	var request packet.Publish
@@ -106,6 +106,9 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	}
 	if request.QoS == 2 && len(c.inbox.receipts) >= maxReceiptCount {
 		return true, packet.NewError(packet.ReasonReceiveMaximum, "%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
+	}
+	if !c.AdmitPublish(request.Topic, len(raw.Body)) {
+		return false, nil
 	}
 	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: c.server.getPublishFlags(&request)}
 	target, refusal := c.preparePublish(&request, &message)

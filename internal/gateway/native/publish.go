@@ -17,7 +17,7 @@ func (c *connection) handlePublish(body []byte) error {
 	transitAge := time.Duration(max(int32(c.getClockMillis()-frame.SentAtMillis), 0)) * time.Millisecond
 	refusal := c.shedPublish(&frame, transitAge)
 	if refusal == nil {
-		if !c.AdmitPublish(len(frame.Payload)) {
+		if !c.AdmitPublish(frame.Topic, len(frame.Payload)) {
 			return nil
 		}
 		refusal = c.CheckPublish(frame.Topic, len(frame.Payload))

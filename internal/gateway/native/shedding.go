@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// A heavy client's publish is rejected once it has waited maxOverloadWait for its turn. Otherwise a long
-	// backlog would consist of publishes that time out in the client just before they are acknowledged.
-	maxOverloadWait = 4 * time.Second
 	// maxRejectedCount bounds connection.rejected. On overflow it is emptied, which only wastes proposals.
 	maxRejectedCount = 16 << 10
 	// rejectedCounterBytes is the memory of one entry.
@@ -24,9 +21,9 @@ func (c *connection) shedPublish(frame *wire.Publish, transitAge time.Duration) 
 	if c.rejected != nil && c.followsRejectedPublish(frame) {
 		// The shard would give the same answer, after it has replicated the publish.
 		refusal = &predecessorMissing
-	} else if transitAge >= maxOverloadWait {
+	} else {
 		// "Busy" shrinks the producer's window for the topic and loses nothing, but no window is below one publish.
-		refusal = c.ShedPublish(frame.PreviousCounter != 0)
+		refusal = c.ShedPublish(transitAge, frame.PreviousCounter != 0)
 	}
 	// A PreviousCounter of 0 means that there is none, so that invalid counter must not be remembered.
 	if refusal == nil || frame.Counter == 0 {
