@@ -147,7 +147,8 @@ func New(config Config) *Core {
 	c.pingDelay = selectPingDelay(config.Keepalive, len(config.Servers))
 	c.config.Random, c.config.Servers = nil, nil
 	c.producer = *producer.New(producer.Config{
-		Timeout: config.PublishTimeout, MaxBufferedBytes: config.MaxBufferedBytes, HandleOutcome: c.handleOutcome,
+		Timeout: config.PublishTimeout, MaxBufferedBytes: config.MaxBufferedBytes, IsRemote: true,
+		HandleOutcome: c.handleOutcome,
 	})
 	return c
 }

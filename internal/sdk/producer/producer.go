@@ -39,7 +39,7 @@ const (
 )
 
 var (
-	// ErrTimeout is the Outcome.Err of a publish that was unresolved for Config.Timeout.
+	// ErrTimeout is the Outcome.Err of a publish that was unresolved for Config.Timeout, or unsent for half of it.
 	ErrTimeout = errors.New("no acknowledgment within the publish timeout")
 	// ErrBufferFull means that Config.MaxBufferedBytes is reached. The next outcome frees space.
 	ErrBufferFull = errors.New("the buffer of unresolved publishes is full")
@@ -57,6 +57,10 @@ type Config struct {
 	// MaxBufferedBytes bounds the unresolved publishes; Add rejects more. One publish may exceed it.
 	// The default is DefaultMaxBufferedBytes.
 	MaxBufferedBytes int
+	// IsRemote means that the attempts travel on a connection, which an overloaded gateway does not read. The Producer
+	// then limits its unanswered attempts, and refuses a publish that has no attempt with a possible effect at half
+	// of Timeout: a later attempt might not be answered in time.
+	IsRemote bool
 	// HandleOutcome is called exactly once for each added publish. It must not call the Producer.
 	HandleOutcome func(outcome Outcome)
 }
@@ -73,13 +77,15 @@ type Producer struct {
 	// delayed holds the hashes of the topics that wait for their backoff.
 	delayed        timer.Queue[uint64]
 	nextExpiryScan time.Duration
+	window         attemptWindow
+	retries        retryBudget
 }
 
 // New returns an empty Producer.
 func New(config Config) *Producer {
 	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), wire.MaxRetryAge)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, DefaultMaxBufferedBytes)
-	return &Producer{config: config, nextExpiryScan: stream.Never}
+	return &Producer{config: config, nextExpiryScan: stream.Never, retries: retryBudget{emptyAt: -maxRetryCredit}}
 }
 
 // Add copies and queues a publish and returns its counter. After an error there is no outcome.
@@ -97,7 +103,7 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 	entry := newPublish(request, counter)
 	entry.deadline = now + min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
 	entry.firstSentAt, entry.isAmbiguous = now-request.RetryAge, request.RetryAge > 0
-	p.nextExpiryScan = min(p.nextExpiryScan, entry.deadline)
+	p.nextExpiryScan = min(p.nextExpiryScan, p.getSendDeadline(entry))
 	p.bufferedBytes += len(entry.data) + overheadBytes
 	p.byCounter.insert(&entry.byCounter)
 	insertInOrder(&p.unresolved, &entry.inProducer)
@@ -134,16 +140,18 @@ func (p *Producer) GetLowestCounter() uint64 {
 }
 
 // HasAttempt reports whether a publish waits for TakeAttempt.
-func (p *Producer) HasAttempt() bool { return p.ready.head != nil }
+func (p *Producer) HasAttempt() bool {
+	return p.ready.head != nil && (!p.config.IsRemote || !p.window.isFull())
+}
 
 // TakeAttempt fills frame, except SentAtMillis, with the next attempt and reports whether there was
 // one. Topics take turns. The frame's slices are valid until the next call to the Producer.
 func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
-	for p.ready.head != nil {
+	for p.HasAttempt() {
 		topic := p.ready.head.owner
 		entry := topic.nextUnsent
 		// Poll may be late, and no attempt may be older than wire.MaxRetryAge.
-		if now >= entry.deadline {
+		if p.isExpired(now, entry) {
 			p.resolveWithError(now, entry, ErrTimeout)
 			continue
 		}
@@ -159,14 +167,13 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 		entry.attempt++
 		entry.unansweredCount++
 		entry.isInFlight = true
+		p.window.addAttempt(entry)
 		frame.Attempt = entry.attempt
 		frame.Topic, frame.Headers, frame.Payload = entry.splitData()
 
 		topic.inFlightCount++
 		topic.nextUnsent = entry.inTopic.next.getOwner()
-		p.ready.remove(&topic.inReady)
-		topic.isReady = false
-		p.updateTopic(topic)
+		p.requeueTopic(topic)
 		return true
 	}
 	return false
@@ -180,12 +187,19 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	}
 	entry.unansweredCount--
 	entry.status = result.Status
+	if result.Attempt == entry.attempt {
+		p.window.releaseAttempts(entry)
+	}
 	// A status that this build does not know promises nothing.
 	hadNoEffect := result.Status.IsTransient() || result.Status.IsRefusal()
 	entry.isAmbiguous = entry.isAmbiguous || !hadNoEffect
 	// While another attempt is unanswered, it can still be acknowledged.
 	isFinal := entry.unansweredCount == 0 && (result.Status.IsRefusal() || result.Status == wire.StatusUnknown)
 	topic := entry.topic
+	if result.Status == wire.StatusAcknowledged {
+		p.window.recordAcknowledgment(now, entry)
+		p.retries.recordAcknowledgment(now, topic.failureCount > 0)
+	}
 	switch {
 	case result.Status == wire.StatusAcknowledged || isFinal:
 		topic.failureCount = 0
@@ -213,14 +227,14 @@ func selectRestartWindow(status wire.Status, failureCount int32) int32 {
 // delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.
 func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire.PublishResult) {
 	topic.failureCount++
-	limit := maxRetryDelay
+	limit, state := maxRetryDelay, topicInBackoff
 	if result.Status == wire.StatusBusy {
-		limit = maxBusyDelay
+		limit, state = maxBusyDelay, topicInBusyBackoff
 	} else if topic.failureCount == 1 {
 		return
 	}
-	if !topic.isDelayed {
-		topic.isDelayed = true
+	if !topic.state.isDelayed() {
+		p.setTopicState(topic, state)
 		entropy := topic.byHash.key + result.Counter + uint64(now)
 		p.delayed.Add(now+timer.ComputeBackoff(initialRetryDelay, limit, int(topic.failureCount), entropy), topic.byHash.key)
 	}
@@ -230,13 +244,14 @@ func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire
 // without their backoff: an isolated gateway answers StatusBusy just before it sends its clients away.
 func (p *Producer) HandleDisconnect() {
 	p.delayed = timer.Queue[uint64]{}
+	p.window.readCost = p.window.sentCost
 	for link := p.unresolved.head; link != nil; link = link.next {
 		entry := link.owner
 		entry.isAmbiguous, entry.unansweredCount = entry.mayHaveEffect(), 0
 		if topic := entry.topic; entry.inTopic.previous == nil {
 			topic.rewind(entry)
-			topic.isDelayed, topic.failureCount = false, 0
-			p.updateTopic(topic)
+			topic.failureCount = 0
+			p.requeueTopic(topic)
 		}
 	}
 }
@@ -258,22 +273,43 @@ func (p *Producer) AbandonAll(now time.Duration, err error) {
 // Poll runs the timers that are due.
 func (p *Producer) Poll(now time.Duration) {
 	for hash, found := p.delayed.TakeExpired(now); found; hash, found = p.delayed.TakeExpired(now) {
-		if topic := p.topics.find(hash); topic != nil {
-			topic.isDelayed = false
-			p.updateTopic(topic)
+		switch topic := p.topics.find(hash); {
+		case topic == nil:
+		case topic.state == topicInBackoff:
+			p.requeueTopic(topic)
+		case topic.state == topicInBusyBackoff:
+			p.setTopicState(topic, topicAwaitingBudget)
 		}
 	}
-	if now < p.nextExpiryScan {
-		return
+	for topic := p.retries.takeTopic(now); topic != nil; topic = p.retries.takeTopic(now) {
+		p.requeueTopic(topic)
 	}
+	if now >= p.nextExpiryScan {
+		p.expirePublishes(now)
+	}
+}
+
+// getSendDeadline returns the time from which entry is refused, unless an attempt may have an effect.
+func (p *Producer) getSendDeadline(entry *publish) time.Duration {
+	if p.config.IsRemote && !entry.isAmbiguous {
+		return entry.deadline - p.config.Timeout/2
+	}
+	return entry.deadline
+}
+
+func (p *Producer) isExpired(now time.Duration, entry *publish) bool {
+	return now >= entry.deadline || now >= p.getSendDeadline(entry) && !entry.mayHaveEffect()
+}
+
+func (p *Producer) expirePublishes(now time.Duration) {
 	earliestDeadline := stream.Never
 	for link := p.unresolved.head; link != nil; {
 		entry := link.owner
 		link = link.next
-		if now >= entry.deadline {
+		if p.isExpired(now, entry) {
 			p.resolveWithError(now, entry, ErrTimeout)
 		} else {
-			earliestDeadline = min(earliestDeadline, entry.deadline)
+			earliestDeadline = min(earliestDeadline, p.getSendDeadline(entry))
 		}
 	}
 	p.nextExpiryScan = max(earliestDeadline, now+p.config.Timeout/expiryScansPerTimeout)
@@ -284,7 +320,11 @@ func (p *Producer) GetDeadline() time.Duration {
 	if p.unresolved.head == nil {
 		return stream.Never
 	}
-	return min(p.nextExpiryScan, p.delayed.GetDeadline())
+	deadline := min(p.nextExpiryScan, p.delayed.GetDeadline())
+	if p.retries.waiting.head != nil {
+		return min(deadline, p.retries.getNextRetryTime())
+	}
+	return deadline
 }
 
 // Trim releases the indexes that a burst has grown, if nothing is unresolved.

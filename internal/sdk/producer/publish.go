@@ -62,6 +62,8 @@ type publish struct {
 	headersBytes uint16
 	deadline     time.Duration
 	firstSentAt  time.Duration
+	// windowOffset is attemptWindow.sentCost after the latest attempt.
+	windowOffset int64
 	// attempt numbers the latest attempt; unansweredCount also covers superseded attempts.
 	attempt         uint16
 	unansweredCount uint16
@@ -74,6 +76,8 @@ type publish struct {
 }
 
 func (p *publish) getCounter() uint64 { return p.byCounter.key }
+
+func (p *publish) getCost() int64 { return 1 + int64(len(p.data))/bytesPerCost }
 
 func (p *publish) mayHaveEffect() bool { return p.isAmbiguous || p.unansweredCount > 0 }
 

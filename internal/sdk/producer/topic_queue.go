@@ -9,12 +9,29 @@ import (
 
 const unlimitedWindow = math.MaxInt32
 
+type topicState uint8
+
+const (
+	// topicIdle has no unsent publish, or a full window.
+	topicIdle topicState = iota
+	// topicReady is in Producer.ready.
+	topicReady
+	// topicInBackoff is in Producer.delayed. So is topicInBusyBackoff, which then needs the retry budget.
+	topicInBackoff
+	topicInBusyBackoff
+	// topicAwaitingBudget is in retryBudget.waiting.
+	topicAwaitingBudget
+)
+
+func (s topicState) isDelayed() bool { return s >= topicInBackoff }
+
 // topicQueue holds one topic's unresolved publishes in counter order, and exists only while there
 // are some. Topics are told apart by a 64-bit hash: after a collision a publish names a later
 // predecessor than it needs, which delays it until that one is resolved and reorders nothing.
 type topicQueue struct {
-	byHash    tableLink[topicQueue]
-	inReady   listLink[topicQueue]
+	byHash tableLink[topicQueue]
+	// inState links the topics of a state that has a list.
+	inState   listLink[topicQueue]
 	publishes list[publish]
 	// nextUnsent is the first publish without a current attempt, or nil.
 	nextUnsent    *publish
@@ -24,8 +41,7 @@ type topicQueue struct {
 	window int32
 	// failureCount counts rewinds since the last answered publish.
 	failureCount int32
-	isReady      bool
-	isDelayed    bool
+	state        topicState
 }
 
 var topicQueuePool = sync.Pool{New: func() any { return new(topicQueue) }}
@@ -36,7 +52,7 @@ func (p *Producer) findOrCreateTopic(name []byte) *topicQueue {
 	if topic == nil {
 		topic = topicQueuePool.Get().(*topicQueue)
 		*topic = topicQueue{window: unlimitedWindow}
-		topic.byHash.key, topic.byHash.owner, topic.inReady.owner = hash, topic, topic
+		topic.byHash.key, topic.byHash.owner, topic.inState.owner = hash, topic, topic
 		p.topics.insert(&topic.byHash)
 	}
 	return topic
@@ -54,16 +70,46 @@ func (t *topicQueue) rewind(first *publish) {
 // updateTopic restores the invariant that the ready list has exactly the topics that can send, and
 // releases an empty topic.
 func (p *Producer) updateTopic(topic *topicQueue) {
-	isReady := topic.nextUnsent != nil && !topic.isDelayed && topic.inFlightCount < topic.window
-	if isReady && !topic.isReady {
-		p.ready.insertAfter(p.ready.tail, &topic.inReady)
-	} else if !isReady && topic.isReady {
-		p.ready.remove(&topic.inReady)
-	}
-	topic.isReady = isReady
-	if topic.publishes.head == nil {
+	switch {
+	case topic.publishes.head == nil:
+		p.setTopicState(topic, topicIdle)
 		p.topics.remove(&topic.byHash)
 		topicQueuePool.Put(topic)
+	case topic.state.isDelayed():
+	case topic.nextUnsent != nil && topic.inFlightCount < topic.window:
+		p.setTopicState(topic, topicReady)
+	default:
+		p.setTopicState(topic, topicIdle)
+	}
+}
+
+// requeueTopic ends topic's delay or its turn.
+func (p *Producer) requeueTopic(topic *topicQueue) {
+	p.setTopicState(topic, topicIdle)
+	p.updateTopic(topic)
+}
+
+func (p *Producer) setTopicState(topic *topicQueue, state topicState) {
+	if state == topic.state {
+		return
+	}
+	if topics := p.getStateList(topic.state); topics != nil {
+		topics.remove(&topic.inState)
+	}
+	topic.state = state
+	if topics := p.getStateList(state); topics != nil {
+		topics.insertAfter(topics.tail, &topic.inState)
+	}
+}
+
+func (p *Producer) getStateList(state topicState) *list[topicQueue] {
+	switch state {
+	case topicReady:
+		return &p.ready
+	case topicAwaitingBudget:
+		return &p.retries.waiting
+	default:
+		return nil
 	}
 }
 
