@@ -44,11 +44,11 @@ A TOPIC with wildcards is a filter: + matches one level, and a final # any numbe
 --json, a filter's last line on exit is a cursor, from which --after resumes.
 
 With --exec, the lines go to the stdin of COMMAND instead, which /bin/sh runs once for each batch. Exit
-code 0 acknowledges the batch. Any other ends sub with exit code 1, and a run with the same --checkpoint
-starts with that batch.
+code 0 acknowledges the batch, and 75 repeats it later. Any other ends sub with exit code 1, and a run
+with the same --checkpoint starts with that batch.
 
 With --group, all members share the topics of one filter, and each topic stays in order. A batch that is
-not acknowledged goes to another member. Without --exec, printing a message acknowledges it.`,
+not acknowledged goes to another member. Both --checkpoint and --group need --exec.`,
 		Example: `  hivelane sub trip/42
   hivelane sub trip/42 trip/43 --after trip/42=17:3 --json
   hivelane sub 'city/7/+/location' --partition 0/8 --checkpoint dispatch --exec ./handle.py
@@ -114,14 +114,18 @@ func (o *subOptions) validateFlags(flags *pflag.FlagSet) error {
 	case flags.Changed("checkpoint") && o.checkpoint == "":
 		return newUsageError("--checkpoint is empty, expected a name")
 	case o.checkpoint != "" && o.exec == "":
-		return newUsageError("--checkpoint needs --exec COMMAND, whose exit code acknowledges the messages: " +
-			"a pipe acknowledges nothing, so the lines in it would be lost if its reader failed. Replace `| COMMAND` with `--exec COMMAND`")
+		return newMissingExecError("--checkpoint")
 	case flags.Changed("batch-size") && o.exec == "":
 		return newUsageError("--batch-size needs --exec")
 	case o.batchSize < 1:
 		return newUsageError("--batch-size is %d, expected at least 1", o.batchSize)
 	}
 	return nil
+}
+
+func newMissingExecError(flag string) error {
+	return newUsageError("%s needs --exec COMMAND, whose exit code acknowledges the messages: a pipe acknowledges nothing, "+
+		"so the lines in it would be lost if its reader failed. Replace `| COMMAND` with `--exec COMMAND`", flag)
 }
 
 // buildSources turns the arguments into one source per distinct topic.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os/exec"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/base/timer"
 )
 
 const (
@@ -26,6 +28,11 @@ const (
 	maxExecBatchBytes = 4 << 20
 	batchLinger       = 10 * time.Millisecond
 
+	// exitTemporaryFailure is EX_TEMPFAIL of sysexits.h. Outside a group, its batch is repeated after a backoff.
+	exitTemporaryFailure = 75
+	minExecBackoff       = 100 * time.Millisecond
+	maxExecBackoff       = 2 * time.Second
+
 	checkpointInterval = time.Second
 	// finalSaveTimeout outlasts a failover.
 	finalSaveTimeout = 5 * time.Second
@@ -33,7 +40,10 @@ const (
 	concurrentSaveCount = 8
 )
 
-var errBatchEnded = errors.New("the batch is complete")
+var (
+	errBatchEnded     = errors.New("the batch is complete")
+	errRetryRequested = errors.New("the command has asked for its batch again")
+)
 
 // batchExecutor runs the command of --exec for each batch of a source's messages. A source's cursor
 // covers a batch only after the command has exited with code 0.
@@ -103,7 +113,7 @@ func (e *batchExecutor) runBatches(ctx context.Context, source *execSource) (err
 	for ctx.Err() == nil && !e.isCountTaken() {
 		var messageCount int64
 		batch, messageCount = e.collectBatch(ctx, source, batch[:0])
-		if isAcknowledged, err := e.runCommand(ctx, source, batch, messageCount); !isAcknowledged {
+		if isAcknowledged, err := e.runCommandWithRetries(ctx, source, batch, messageCount); !isAcknowledged {
 			return err
 		}
 		source.acknowledge()
@@ -124,11 +134,11 @@ func (e *batchExecutor) collectBatch(ctx context.Context, source *execSource, ba
 	ctx, endBatch := context.WithCancelCause(ctx)
 	defer endBatch(nil)
 	// An empty batch ends too, since the cursor also moves past messages that the filter does not match.
-	timer := time.AfterFunc(checkpointInterval, func() { endBatch(errBatchEnded) })
-	defer timer.Stop()
+	batchTimer := time.AfterFunc(checkpointInterval, func() { endBatch(errBatchEnded) })
+	defer batchTimer.Stop()
 	for message, err := range source.subscription.ReceiveMessages(ctx) {
 		if len(batch) == 0 {
-			timer.Reset(batchLinger)
+			batchTimer.Reset(batchLinger)
 		}
 		gap, isGap := errors.AsType[*client.GapError](err)
 		switch {
@@ -152,6 +162,19 @@ func (e *batchExecutor) collectBatch(ctx context.Context, source *execSource, ba
 	return batch, messageCount
 }
 
+func (e *batchExecutor) runCommandWithRetries(ctx context.Context, source *execSource, batch []byte, messageCount int64) (bool, error) {
+	for failureCount := 0; ; failureCount++ {
+		isAcknowledged, err := e.runCommand(ctx, source, batch, messageCount)
+		if !errors.Is(err, errRetryRequested) {
+			return isAcknowledged, err
+		}
+		select {
+		case <-time.After(timer.ComputeBackoff(minExecBackoff, maxExecBackoff, failureCount, rand.Uint64())):
+		case <-ctx.Done():
+		}
+	}
+}
+
 // runCommand starts no command once ctx has ended or another run has failed.
 func (e *batchExecutor) runCommand(ctx context.Context, source *execSource, batch []byte, messageCount int64) (isAcknowledged bool, err error) {
 	if len(batch) == 0 {
@@ -162,7 +185,9 @@ func (e *batchExecutor) runCommand(ctx context.Context, source *execSource, batc
 	if ctx.Err() != nil || e.hasFailed {
 		return false, nil
 	}
-	if err := runShellCommand(e.options.exec, batch, e.output, e.diagnostics); err != nil {
+	if err := runShellCommand(e.options.exec, batch, e.output, e.diagnostics); errors.Is(err, errRetryRequested) {
+		return false, err
+	} else if err != nil {
 		e.hasFailed = true
 		return false, fmt.Errorf("%w, so its batch of %d messages from %q is not acknowledged", err, messageCount, source.topic)
 	}
@@ -175,7 +200,9 @@ func runShellCommand(command string, input []byte, output, diagnostics io.Writer
 	// In its own process group the command does not get the terminal's SIGINT, after which it might exit
 	// with code 0 in the middle of the batch.
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := process.Run(); err != nil {
+	if err := process.Run(); process.ProcessState.ExitCode() == exitTemporaryFailure {
+		return errRetryRequested
+	} else if err != nil {
 		return fmt.Errorf("--exec: %w", err)
 	}
 	return nil

@@ -3,8 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,28 +24,35 @@ type groupFlags struct {
 	name            string
 	timeout         time.Duration
 	maxAttemptCount int
+	concurrency     int
 }
 
 func (f *groupFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.name, "group", "", "share the filter's topics with the other members of the consumer group `NAME`; a new group starts at the oldest message")
 	flags.DurationVar(&f.timeout, "group-timeout", wire.DefaultGroupTimeout, "give this member's topics to others if one batch takes longer than `DURATION`")
-	flags.IntVar(&f.maxAttemptCount, "max-attempts", wire.DefaultMaxAttemptCount, "publish a message to dead-letter/NAME after `N` failed attempts")
+	flags.IntVar(&f.maxAttemptCount, "max-attempts", wire.DefaultMaxAttemptCount,
+		"publish a message to dead-letter/NAME/TOPIC after `N` failed attempts, if other messages succeed")
+	flags.IntVar(&f.concurrency, "concurrency", 1, "run up to `N` commands of a group's member at a time, each with other shards")
 	for _, other := range []string{"after", "earliest", "latest", "checkpoint", "partition"} {
 		command.MarkFlagsMutuallyExclusive("group", other)
 	}
 }
 
 func (f *groupFlags) listOptions() []client.GroupOption {
-	return []client.GroupOption{client.WithGroupTimeout(f.timeout), client.WithMaxAttempts(f.maxAttemptCount)}
+	return []client.GroupOption{
+		client.WithGroupTimeout(f.timeout), client.WithMaxAttempts(f.maxAttemptCount), client.WithConcurrency(f.concurrency),
+	}
 }
 
 func (f *groupFlags) validate(flags *pflag.FlagSet, filters []string) error {
 	switch {
-	case !flags.Changed("group") && (flags.Changed("group-timeout") || flags.Changed("max-attempts")):
-		return newUsageError("--group-timeout and --max-attempts need --group")
+	case !flags.Changed("group") && slices.ContainsFunc([]string{"group-timeout", "max-attempts", "concurrency"}, flags.Changed):
+		return newUsageError("--group-timeout, --max-attempts and --concurrency need --group")
 	case !flags.Changed("group"):
 		return nil
+	case !flags.Changed("exec"):
+		return newMissingExecError("--group")
 	case len(filters) != 1:
 		return newUsageError("--group has %d filters, expected 1", len(filters))
 	}
@@ -50,49 +62,65 @@ func (f *groupFlags) validate(flags *pflag.FlagSet, filters []string) error {
 	return nil
 }
 
-// runGroup acknowledges each batch once the command of --exec has succeeded, or else once stdout has taken it.
+// runGroup acknowledges each batch once the command of --exec has succeeded.
 func (o *subOptions) runGroup(ctx context.Context, command *cobra.Command, stop context.CancelCauseFunc, conn *client.Conn, pattern string) error {
-	member, err := conn.JoinGroup(ctx, pattern, o.group.name, o.group.listOptions()...)
+	options := o.group.listOptions()
+	if o.count > 0 {
+		options = append(options, client.WithMessageLimit(o.count))
+	}
+	member, err := conn.JoinGroup(ctx, pattern, o.group.name, options...)
 	if err != nil {
 		stop(err)
 		return nil
 	}
 	defer member.Close()
-	output, diagnostics := command.OutOrStdout(), command.ErrOrStderr()
+	output, diagnostics := synchronizeWriter(command.OutOrStdout()), synchronizeWriter(command.ErrOrStderr())
 	if *o.json {
 		if err := printJSON(output, &subscriptionRecord{Type: "subscribed", Topic: pattern}); err != nil {
 			return err
 		}
 	}
-	batchSize := int(o.batchSize)
-	if o.count > 0 {
-		// A batch is acknowledged as a whole, so it must not pass the count.
-		batchSize = 1
-	}
-	var lines bytes.Buffer
-	var handledCount int64
-	return member.ConsumeBatches(ctx, batchSize, func(messages []client.GroupMessage, gap *client.GapError) (err error) {
-		lines.Reset()
+	return member.ConsumeBatches(ctx, int(o.batchSize), func(messages []client.GroupMessage, gap *client.GapError) error {
+		var lines bytes.Buffer
 		if gap != nil {
 			_ = o.printGap(&lines, diagnostics, gap) // A Buffer does not fail.
 		}
 		for index := range messages {
 			lines.Write(o.appendGroupLine(lines.AvailableBuffer(), &messages[index]))
 		}
-		if o.exec == "" {
-			_, err = output.Write(lines.Bytes())
-		} else if lines.Len() > 0 {
-			err = runShellCommand(o.exec, lines.Bytes(), output, diagnostics)
+		if lines.Len() == 0 {
+			return nil
+		}
+		err := runShellCommand(o.exec, lines.Bytes(), output, diagnostics)
+		if errors.Is(err, errRetryRequested) {
+			return client.RetryAfter(0)
 		}
 		if err != nil {
 			return fmt.Errorf("%w, so a batch of %d messages from %q is not acknowledged", err, len(messages), pattern)
 		}
-		handledCount += int64(len(messages))
-		if o.count > 0 && handledCount == o.count {
-			stop(errCountReached)
-		}
 		return nil
 	})
+}
+
+// synchronizedWriter lets concurrent commands share a writer.
+type synchronizedWriter struct {
+	// mutex guards writer.
+	mutex  sync.Mutex
+	writer io.Writer
+}
+
+// synchronizeWriter returns a file unchanged, so that commands inherit its descriptor.
+func synchronizeWriter(writer io.Writer) io.Writer {
+	if _, isFile := writer.(*os.File); isFile {
+		return writer
+	}
+	return &synchronizedWriter{writer: writer}
+}
+
+func (w *synchronizedWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.writer.Write(data)
 }
 
 // appendGroupLine adds the group's fields to a JSON line.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -75,6 +76,8 @@ func TestConsumerGroups(t *testing.T) {
 	t.Run("a rolling deploy repeats nothing", func(t *testing.T) { testRollingDeploy(ctx, t, f) })
 	t.Run("a hung handler loses its share", func(t *testing.T) { testHungHandler(ctx, t, f) })
 	t.Run("a failing command gives a dead letter", func(t *testing.T) { testFailingCommand(ctx, t, f) })
+	t.Run("exit code 75 repeats a batch", func(t *testing.T) { testRetryExitCode(ctx, t, f) })
+	t.Run("concurrent calls keep the order through retries", func(t *testing.T) { testConcurrentRetries(ctx, t, f) })
 }
 
 func testRollingDeploy(ctx context.Context, t *testing.T, f *groupFixture) {
@@ -158,21 +161,66 @@ func testFailingCommand(ctx context.Context, t *testing.T, f *groupFixture) {
 		output += f.runSub(ctx, t, exitFailure, arguments...)
 	}
 	output += f.runSub(ctx, t, exitSuccess, append(arguments, "--count", "1")...)
-	if deadLetter := f.runSub(ctx, t, exitSuccess, "dead-letter/exec", "--earliest", "--count", "1"); output != "1\n3\n" || deadLetter != "poison\n" {
+	if deadLetter := f.runSub(ctx, t, exitSuccess, client.DeadLetterTopic("exec"), "--earliest", "--count", "1"); output != "1\n3\n" || deadLetter != "poison\n" {
 		t.Errorf("the command handled %q and the dead letter is %q, expected 1, 3 and poison", output, deadLetter)
 	}
 	f.publish(ctx, t, "exec/1", "4")
-	if line := f.runSub(ctx, t, exitSuccess, "exec/+", "--group", "exec", "--count", "1", "--json"); !strings.Contains(line, `"payload":"4","attempt":1,"shard":`) {
+	if line := f.runSub(ctx, t, exitSuccess, "exec/+", "--group", "exec", "--exec", "cat", "--count", "1", "--json"); !strings.Contains(line, `"payload":"4","attempt":1,"shard":`) {
 		t.Errorf("the output is %q, expected message 4 with the group's fields", line)
 	}
 }
 
+func testRetryExitCode(ctx context.Context, t *testing.T, f *groupFixture) {
+	f.publish(ctx, t, "retry/1", "1", "2", "3", "4")
+	for _, flag := range []string{"--group", "--checkpoint"} {
+		handler := fmt.Sprintf(`if mkdir %q 2>/dev/null; then exit 75; fi; cat`, filepath.Join(t.TempDir(), "failed"))
+		if output := f.runSub(ctx, t, exitSuccess, "retry/+", flag, "retry", "--count", "3", "--exec", handler); output != "1\n2\n3\n" {
+			t.Errorf("with %s the command handled %q, expected 1 to 3", flag, output)
+		}
+	}
+}
+
+func testConcurrentRetries(ctx context.Context, t *testing.T, f *groupFixture) {
+	const topicCount, concurrency = 20, 4
+	for topic := range topicCount {
+		f.publish(ctx, t, fmt.Sprint("concurrent/", topic), "1", "2", "3")
+	}
+	var mutex sync.Mutex
+	calls, callCount, allStarted := make(map[string]string), 0, make(chan struct{})
+	member := f.join(ctx, t, "concurrent/+", client.WithConcurrency(concurrency), client.WithMessageLimit(3*topicCount))
+	err := member.Consume(ctx, func(message client.GroupMessage, _ *client.GapError) error {
+		mutex.Lock()
+		calls[message.Topic] += string(message.Payload)
+		if callCount++; callCount == concurrency {
+			close(allStarted)
+		}
+		mutex.Unlock()
+		select {
+		case <-allStarted:
+		case <-ctx.Done():
+		}
+		if string(message.Payload) == "2" && message.Attempt == 1 {
+			return fmt.Errorf("the database is down: %w", client.RetryAfter(time.Millisecond))
+		}
+		return nil
+	})
+	for topic := range topicCount {
+		if actual := calls[fmt.Sprint("concurrent/", topic)]; actual != "1223" || err != nil {
+			t.Errorf("topic %d had the calls %q and Consume returned %v, expected 1223 and nil", topic, actual, err)
+		}
+	}
+}
+
 func TestGroupFlagsAreValidated(t *testing.T) {
+	if exitCode, _, stderr := executeInProcess(t, "sub", "--server", "no-port", "a/+", "--group", "g"); !strings.Contains(stderr, "--group needs --exec") {
+		t.Errorf("without --exec: exit code %d with %q, expected a usage error", exitCode, stderr)
+	}
 	for _, arguments := range [][]string{
 		{"a/+", "--group", ""}, {"a/+", "--group", "a/b"}, {"a/+", "b/+", "--group", "g"}, {"a/+", "--max-attempts", "3"},
+		{"a/+", "--group", "g", "--concurrency", "0"}, {"a/+", "--concurrency", "2"},
 		{"a/+", "--group", "g", "--max-attempts", "1"}, {"a/+", "--group", "g", "--group-timeout", "1ms"}, {"a/+", "--group", "g", "--partition", "0/2"},
 	} {
-		if exitCode, _, stderr := executeInProcess(t, append([]string{"sub", "--server", "no-port"}, arguments...)...); exitCode != exitUsage || !strings.Contains(stderr, "group") {
+		if exitCode, _, stderr := executeInProcess(t, append([]string{"sub", "--server", "no-port", "--exec", "cat"}, arguments...)...); exitCode != exitUsage || !strings.Contains(stderr, "group") {
 			t.Errorf("%q: exit code %d with %q, expected a usage error about the group", arguments, exitCode, stderr)
 		}
 	}

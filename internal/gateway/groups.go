@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -22,10 +23,43 @@ func (c *Client) CheckGroup(pattern, name string, filterCount, subscriptionCount
 
 // JoinGroup adds a member that CheckGroup has allowed. It sets the request's Principal and Label.
 func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.Member, *Refusal) {
+	if c.gateway.mover.isDraining {
+		return nil, &Refusal{Status: wire.StatusBusy, Detail: "the gateway is shutting down"}
+	}
 	request.Principal, request.Label = string(c.AppendPrincipal(nil)), c.formatLabel()
 	member, err := c.gateway.Groups.Join(sink, request)
 	if err != nil {
 		return nil, &Refusal{Status: err.Status, Detail: err.Detail}
 	}
 	return member, nil
+}
+
+// HandOverMembers precedes the request to move a connection that has members. While the gateway drains, it calls
+// sendGoAway only once their handlers have finished and their shards are released, which each member's timeout bounds.
+// Any other move is due to a fault of this gateway, and waits for nothing.
+func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
+	if len(members) == 0 || !c.gateway.mover.isDraining {
+		sendGoAway()
+		return
+	}
+	c.closeAt = stream.Never
+	remainingCount := len(members)
+	for _, member := range members {
+		member.Drain(func() {
+			remainingCount--
+			if remainingCount == 0 && !c.isClosed {
+				c.closeAt = c.gateway.Clock.Now + goAwayTimeout
+				c.scheduleCheck()
+				sendGoAway()
+			}
+		})
+	}
+}
+
+// GetMemberCloseReason returns the reason for the members of a connection that has ended without leaving its groups.
+func (c *Client) GetMemberCloseReason() group.CloseReason {
+	if c.isMoving {
+		return group.Left
+	}
+	return group.Failed
 }

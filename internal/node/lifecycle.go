@@ -139,12 +139,23 @@ func (n *node) drainClients(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, period+drainGracePeriod)
-	defer cancel()
-	return n.waitForEngine(ctx, func(e *engine.Engine) bool {
-		// A closed MQTT connection may still be saving its session.
-		return countClients() == 0 && (e.MQTT == nil || e.MQTT.GetStatistics().ClosingCount == 0)
+	haveClientsLeft := func(e *engine.Engine) bool {
+		// A closed connection may still be saving its MQTT session, or leaving its consumer groups.
+		isSaving := e.MQTT != nil && e.MQTT.GetStatistics().ClosingCount > 0
+		return countClients() == 0 && !isSaving && (e.Groups == nil || !e.Groups.HasGroups())
+	}
+	// The members of consumer groups are asked to move only once their handlers have finished.
+	periodEnd := time.Now().Add(period)
+	err = n.waitForEngine(ctx, func(e *engine.Engine) bool {
+		hasRunningHandlers := e.Groups != nil && e.Groups.HasPendingDeliveries()
+		return haveClientsLeft(e) || time.Now().After(periodEnd) && !hasRunningHandlers
 	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, drainGracePeriod)
+	defer cancel()
+	return n.waitForEngine(ctx, haveClientsLeft)
 }
 
 func (n *node) transferLeaderships(ctx context.Context) error {

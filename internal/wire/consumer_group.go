@@ -2,19 +2,27 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 )
 
 // The frames of consumer groups. A JoinGroup has TypeSubscribeFilter.
 const (
-	// TypeGroupJoined and TypeGroupLeft have only the subscription's ID, as a GroupEvent.
+	// TypeGroupJoined and TypeGroupLeft are the types of a GroupEvent.
 	TypeGroupJoined Type = 40 + iota
 	TypeGroupLeft
 	TypeGroupMessage
 	TypeGroupAcknowledgment
 	TypeLeaveGroup
+	// A client sends TypeGroupCredit and TypeGroupResult only after a GroupEvent with AcceptsResults.
+	TypeGroupCredit
+	TypeGroupResult
+	TypeGroupRecall
 )
+
+// VersionGroupDelivery adds the topic to the names of dead letters, and lets members lend shards to each other.
+const VersionGroupDelivery = 4
 
 const (
 	// MaxGroupNameBytes limits the name of a consumer group.
@@ -24,10 +32,16 @@ const (
 	// MinGroupTimeout and MaxGroupTimeout bound that time.
 	MinGroupTimeout = 100 * time.Millisecond
 	MaxGroupTimeout = time.Hour
-	// DefaultMaxAttemptCount is the number of failed deliveries after which a message is a dead letter.
+	// DefaultMaxAttemptCount is the number of failed deliveries after which a message can be a dead letter.
 	DefaultMaxAttemptCount = 5
 	// MinMaxAttemptCount is the lowest limit. A first failure counts for all of a member's messages.
 	MinMaxAttemptCount = 2
+	// MaxMaxAttemptCount is the highest limit.
+	MaxMaxAttemptCount = math.MaxInt16
+	// MaxGroupRetryDelay limits the delay that a handler can request.
+	MaxGroupRetryDelay = time.Hour
+	// MaxGroupBatchBytes ends a batch. A gateway keeps twice as much in flight.
+	MaxGroupBatchBytes = 4 << 20
 
 	// startGroup takes the place of SubscribeFilter.Start.
 	startGroup = 128
@@ -41,7 +55,18 @@ func ValidateGroupName(name string) error {
 	return nil
 }
 
-// FormatDeadLetterTopic returns the topic for the messages that a group gives up.
+// ValidateGroupLimits checks a member's timeout and attempt limit.
+func ValidateGroupLimits(timeout time.Duration, maxAttemptCount int) error {
+	switch {
+	case timeout < MinGroupTimeout || timeout > MaxGroupTimeout:
+		return fmt.Errorf("group timeout is %v, expected %v to %v", timeout, MinGroupTimeout, MaxGroupTimeout)
+	case maxAttemptCount < MinMaxAttemptCount || maxAttemptCount > MaxMaxAttemptCount:
+		return fmt.Errorf("attempt limit is %d, expected %d to %d", maxAttemptCount, MinMaxAttemptCount, MaxMaxAttemptCount)
+	}
+	return nil
+}
+
+// FormatDeadLetterTopic returns the first two levels of the topics of a group's dead letters.
 func FormatDeadLetterTopic(group string) string { return "dead-letter/" + group }
 
 // JoinGroup makes a subscription a member of the consumer group of Filter and Name. It has the layout of a
@@ -81,12 +106,37 @@ func (f *JoinGroup) Decode(body []byte) error {
 type GroupEvent struct {
 	Type Type
 	ID   uint32
+	// AcceptsResults is absent from the frames of the previous release, which accepts only GroupAcknowledgment.
+	AcceptsResults bool
 }
 
 // Append appends the frame.
 func (f *GroupEvent) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, f.Type)
-	return EndFrame(AppendUint32(buffer, f.ID), start)
+	return EndFrame(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), start)
+}
+
+// Decode parses the frame's body.
+func (f *GroupEvent) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID = r.ReadUint32()
+	f.AcceptsResults = r.HasMore() && r.ReadBool()
+	return r.Finish("group event frame")
+}
+
+// ShardList is an encoded list of shards.
+type ShardList []byte
+
+// Add appends one shard.
+func (l ShardList) Add(shard ShardID) ShardList { return AppendUint16(l, uint16(shard)) }
+
+// All is an iterator over the shards.
+func (l ShardList) All(yield func(ShardID) bool) {
+	for r := NewReader(l[:len(l)&^1]); r.HasMore(); {
+		if !yield(ShardID(r.ReadUint16())) {
+			return
+		}
+	}
 }
 
 // GroupMessage delivers a message to a member, or a gap notice if Gap is not GapNone.
@@ -97,12 +147,12 @@ type GroupMessage struct {
 	Shard    ShardID
 	// Token is the fencing token: it is higher for each later holder of the shard's lease.
 	Token Position
-	// Attempt is 1 plus the number of members that failed while they had the message.
+	// Attempt is 1 plus the number of failed attempts.
 	Attempt  uint16
 	Gap      GapReason
 	Position Position
 	Topic    []byte
-	// Content is an encoded Content.
+	// Content is an encoded Content. In a gap notice it is the ShardList of all affected shards, including Shard.
 	Content []byte
 }
 
@@ -121,6 +171,14 @@ func (f *GroupMessage) Decode(body []byte) error {
 	f.Attempt, f.Gap, f.Position = r.ReadUint16(), GapReason(r.ReadUint8()), r.ReadPosition()
 	f.Topic, f.Content = r.ReadBytes16(), r.ReadRest()
 	return r.Finish("group message frame")
+}
+
+// GetGapShards returns the shards of a gap notice. The previous release sends no list.
+func (f *GroupMessage) GetGapShards() ShardList {
+	if len(f.Content) == 0 {
+		return ShardList(nil).Add(f.Shard)
+	}
+	return f.Content
 }
 
 // GroupAcknowledgment acknowledges a member's deliveries up to and including Sequence.
@@ -161,4 +219,96 @@ func (f *LeaveGroup) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.HasFailed = r.ReadUint32(), r.ReadBool()
 	return r.Finish("leave group frame")
+}
+
+// GroupCredit describes a member's handler. The gateway keeps enough deliveries in flight to fill its calls.
+type GroupCredit struct {
+	ID uint32
+	// BatchSize is the most messages in one call, and Concurrency the most calls at a time.
+	BatchSize   uint32
+	Concurrency uint16
+}
+
+// Append appends the frame.
+func (f *GroupCredit) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeGroupCredit)
+	return EndFrame(AppendUint16(AppendUint32(AppendUint32(buffer, f.ID), f.BatchSize), f.Concurrency), start)
+}
+
+// Decode parses the frame's body.
+func (f *GroupCredit) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.BatchSize, f.Concurrency = r.ReadUint32(), r.ReadUint32(), r.ReadUint16()
+	if err := r.Finish("group credit frame"); err != nil || f.BatchSize > 0 && f.Concurrency > 0 {
+		return err
+	}
+	return fmt.Errorf("%w group credit frame: batch size is %d and concurrency %d, expected at least 1",
+		ErrMalformed, f.BatchSize, f.Concurrency)
+}
+
+// GroupOutcome is what a member did with a delivery.
+type GroupOutcome uint8
+
+const (
+	// GroupAcknowledged means that the handler succeeded.
+	GroupAcknowledged GroupOutcome = 1 + iota
+	// GroupReturned means that the member does not call the handler. It counts no attempt.
+	GroupReturned
+	// GroupFailed counts a failed attempt. The member then returns the shard's deliveries until a GroupRecall.
+	GroupFailed
+)
+
+// GroupResult gives the outcome of the deliveries FirstSequence to LastSequence.
+type GroupResult struct {
+	ID                          uint32
+	Outcome                     GroupOutcome
+	FirstSequence, LastSequence uint64
+
+	// The remaining fields apply to GroupFailed. A DelayMillis of 0 selects the gateway's backoff.
+	DelayMillis uint32
+	// StartedSequence is the highest sequence that a handler had received at the failure.
+	StartedSequence uint64
+	// IsSingle means that the failed call had one message.
+	IsSingle bool
+}
+
+// Append appends the frame.
+func (f *GroupResult) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeGroupResult)
+	buffer = append(AppendUint32(buffer, f.ID), byte(f.Outcome))
+	buffer = AppendUint64(AppendUint64(buffer, f.FirstSequence), f.LastSequence)
+	return EndFrame(AppendBool(AppendUint64(AppendUint32(buffer, f.DelayMillis), f.StartedSequence), f.IsSingle), start)
+}
+
+// Decode parses the frame's body.
+func (f *GroupResult) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Outcome = r.ReadUint32(), GroupOutcome(r.ReadUint8())
+	f.FirstSequence, f.LastSequence = r.ReadUint64(), r.ReadUint64()
+	f.DelayMillis, f.StartedSequence, f.IsSingle = r.ReadUint32(), r.ReadUint64(), r.ReadBool()
+	if err := r.Finish("group result frame"); err != nil || GroupAcknowledged <= f.Outcome && f.Outcome <= GroupFailed {
+		return err
+	}
+	return fmt.Errorf("%w group result frame: outcome is %d, expected %d to %d",
+		ErrMalformed, f.Outcome, GroupAcknowledged, GroupFailed)
+}
+
+// GroupRecall asks a member to return the deliveries of Shards that no handler has received. Each of those
+// shards gets no further delivery until all of its deliveries have a result.
+type GroupRecall struct {
+	ID     uint32
+	Shards ShardList
+}
+
+// Append appends the frame.
+func (f *GroupRecall) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeGroupRecall)
+	return EndFrame(append(AppendUint32(buffer, f.ID), f.Shards...), start)
+}
+
+// Decode parses the frame's body. Shards aliases it.
+func (f *GroupRecall) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Shards = r.ReadUint32(), r.ReadRest()
+	return r.Finish("group recall frame")
 }

@@ -8,52 +8,133 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// deadLetterRetryDelay paces a dead letter that a quota refuses.
-const deadLetterRetryDelay = time.Second
+const (
+	// permitInterval is both the duration of failures after which a message needs no evidence to become a dead letter,
+	// and the least time between two such messages of a group. A group with one topic can never have evidence.
+	permitInterval = 2 * time.Minute
 
-// publishDeadLetter acknowledges the one delivery in flight once the dead-letter topic has stored it.
-func (m *Member) publishDeadLetter(message *wire.GroupMessage) {
-	t := m.tier
-	t.config.Logger.Warn("a group gives up a message", "group", m.request.Name, "topic", string(message.Topic), "position", message.Position.String())
-	m.isDeadLettering = true
-	// The message is a dead letter already. Two groups that fail on it would otherwise pass it to each other without end.
-	if bytes.HasPrefix(message.Topic, []byte(wire.FormatDeadLetterTopic(""))) {
-		t.schedule(0, m.finishDeadLetter)
-		return
-	}
-	var content wire.Content
-	_ = content.Decode(message.Content) // Ingress has encoded it.
-	headers := wire.Headers(nil).Add("dead-letter-topic", string(message.Topic)).Add("dead-letter-position", message.Position.String()).
-		Add("dead-letter-attempts", strconv.Itoa(int(message.Attempt-1)))
-	content.UnixMicro, content.Flags, content.Headers = t.config.Clock.UnixMicro, content.Flags&^wire.PublishRetain, slices.Concat(headers, content.Headers)
-	// Each holder of the lease derives the same producer, so the shard drops a second copy.
-	producer := xxhash.Sum64(wire.AppendPosition(append([]byte(m.group.id), message.Topic...), message.Position))
-	publish := wire.PublishCommand{
-		Producer: producer, PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: []byte(m.deadLetterTopic), Content: content.Append(nil),
-	}
-	m.proposeDeadLetter(wire.FindShard(publish.Topic, t.shardCount), publish.Append(nil))
+	deadLetterHeaderPrefix = "dead-letter-"
+	// These are the values of the header dead-letter-reason.
+	reasonFailed   = "failed"
+	reasonTooLarge = "too_large"
+)
+
+func (t *Groups) isDeliveryVersionFinalized() bool {
+	return t.config.Routes.GetFinalizedVersion() >= wire.VersionGroupDelivery
 }
 
-func (m *Member) proposeDeadLetter(shard wire.ShardID, command []byte) {
-	m.tier.propose(shard, command, &m.isRemoved, func(answer result) {
-		switch {
-		case m.sink == nil:
-		case answer.status != wire.StatusAcknowledged:
-			m.tier.schedule(deadLetterRetryDelay, func() { m.proposeDeadLetter(shard, command) })
-		default:
-			m.finishDeadLetter()
+func (l *lease) needsPermit() bool {
+	return l.isAtLastAttempt() && !l.failure.hasEvidence && l.failure.duration >= permitInterval
+}
+
+// requestPermit tries to create the group's permit record, which expires after permitInterval. Success replaces the
+// evidence, so the message becomes a dead letter if it fails once more.
+func (l *lease) requestPermit(done func()) {
+	m, waiting := l.member, l.issueTicket()
+	create := wire.RecordCommand{
+		Operation: wire.RecordSwap, Request: m.tier.drawID(), TimeToLiveMillis: uint64(permitInterval.Milliseconds()),
+		Key: []byte("dead-letter/permit/" + m.group.id), Owner: []byte("dead-letter/" + m.request.Principal),
+		MaxOwnedCount: maxOwnedRecordCount, Value: wire.AppendUint16(nil, uint16(l.shard)),
+	}
+	m.tier.propose(m.group.shard, create.Append(nil), &m.isRemoved, func(answer result) {
+		if !waiting.isValid() {
+			return
 		}
+		if answer.status == wire.StatusAcknowledged {
+			l.failure.hasEvidence = true
+			l.scheduleCommit()
+		}
+		done()
 	})
 }
 
-func (m *Member) finishDeadLetter() {
-	if m.sink == nil {
+func (m *Member) isOwnDeadLetter(topic []byte) bool {
+	rest, found := bytes.CutPrefix(topic, m.deadLetterTopic)
+	return found && (len(rest) == 0 || rest[0] == '/')
+}
+
+// publishDeadLetter passes the first queued message once its dead letter is stored. A refusal delays only this shard.
+func (l *lease) publishDeadLetter(reason string) {
+	m, t, waiting := l.member, l.member.tier, l.issueTicket()
+	l.head = headDeadLetter
+	finish := func(answer result) {
+		switch {
+		case !waiting.isValid():
+		case answer.status == wire.StatusAcknowledged:
+			l.passDeadLetter(reason)
+		default:
+			if l.failure.delay == 0 {
+				t.config.Logger.Warn("a dead letter is refused, so its shard waits",
+					"group", m.request.Name, "shard", l.shard, "status", answer.status.String())
+			}
+			l.increaseBackoff()
+			l.rewind()
+			l.continueIfIdle()
+		}
+	}
+	// Two groups that fail on each other's dead letters would otherwise exchange them without end.
+	if topic, _ := l.queue.getHeadData(); bytes.HasPrefix(topic, []byte(wire.FormatDeadLetterTopic(""))) {
+		t.schedule(0, func() { finish(result{status: wire.StatusAcknowledged}) })
 		return
 	}
-	m.isDeadLettering, m.inFlight.GetPointer(0).isAcknowledged = false, true
-	m.retireEntries()
+	publish := l.buildDeadLetter(reason)
+	t.propose(wire.FindShard(publish.Topic, t.shardCount), publish.Append(nil), &m.isRemoved, finish)
+}
+
+func (l *lease) passDeadLetter(reason string) {
+	m, head := l.member, *l.queue.getHead()
+	topic, _ := l.queue.getHeadData()
+	m.tier.statistics.DeadLetterCount++
+	m.tier.config.Logger.Warn("a group gives up a message",
+		"group", m.request.Name, "topic", string(topic), "position", head.position.String(), "reason", reason)
+	if reason == reasonTooLarge && m.state < memberClosed {
+		m.sink.ReportOversizeMessage(string(topic), head.position)
+	}
+	l.popEntry()
+	l.passEntry(head.end)
+	l.applyResults()
 	m.Resume()
+}
+
+func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
+	m, position := l.member, l.queue.getHead().position
+	topic, encodedContent := l.queue.getHeadData()
+	var content wire.Content
+	_ = content.Decode(encodedContent) // Ingress has encoded it.
+	headers := wire.Headers(nil).
+		Add(deadLetterHeaderPrefix+"topic", string(topic)).
+		Add(deadLetterHeaderPrefix+"position", position.String()).
+		Add(deadLetterHeaderPrefix+"attempts", strconv.Itoa(int(l.failure.count))).
+		Add(deadLetterHeaderPrefix+"reason", reason).
+		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher))
+	for name, value := range content.Headers.All() {
+		// A reader would take a publisher's own header with the prefix for the gateway's.
+		if !bytes.HasPrefix(name, []byte(deadLetterHeaderPrefix)) {
+			headers = headers.Add(string(name), string(value))
+		}
+	}
+	content.Headers = headers
+	content.UnixMicro = m.tier.config.Clock.UnixMicro
+	content.Flags &^= wire.PublishRetain
+	// Brokers charge a message to its publisher.
+	content.Publisher = fairshare.DecodePrincipal([]byte(m.request.Principal)).Subject
+	return wire.PublishCommand{
+		// Each holder of the lease derives the same producer, so the shard drops a second copy.
+		Producer:      xxhash.Sum64(wire.AppendPosition(append([]byte(m.group.id), topic...), position)),
+		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
+		Topic:         m.selectDeadLetterTopic(topic), Content: content.Append(nil),
+	}
+}
+
+// selectDeadLetterTopic includes the message's topic, so that permissions and topic quotas can follow it.
+func (m *Member) selectDeadLetterTopic(topic []byte) []byte {
+	selected := slices.Concat(m.deadLetterTopic, []byte("/"), topic)
+	if len(selected) > wire.MaxTopicBytes || !m.tier.isDeliveryVersionFinalized() {
+		return m.deadLetterTopic
+	}
+	return selected
 }

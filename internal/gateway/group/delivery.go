@@ -1,255 +1,316 @@
 package group
 
 import (
-	"bytes"
-	"math"
 	"time"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// maxQueuedBytes limits the entries that wait for a member's window. On overflow the feed stops, and
-	// catches up by scans once the queue is below resumeQueuedBytes.
-	maxQueuedBytes    = 1 << 20
-	resumeQueuedBytes = maxQueuedBytes / 4
-	// maxInFlightBytes bounds what a worker buffers.
-	maxInFlightBytes = 4 << 20
-	entryBytes       = int(unsafe.Sizeof(entry{}))
+	// maxPendingBytes bounds what a worker buffers: one batch in its handler, and the next.
+	maxPendingBytes = 2 * wire.MaxGroupBatchBytes
+	// maxSentCount bounds the records behind one slow call of a concurrent handler. Further deliveries wait for it.
+	maxSentCount  = 2 * maxGrantedCredit
+	deliveryBytes = int(unsafe.Sizeof(delivery{}))
 )
 
-// entry is a message or a gap notice, from the feed until its acknowledgment.
-type entry struct {
+type deliveryState uint8
+
+const (
+	// deliveryPending has no result yet. It changes once, to one of the other states.
+	deliveryPending deliveryState = iota
+	deliveryAcknowledged
+	// deliveryReturned is repeated at once, and counts no attempt.
+	deliveryReturned
+	// deliveryInterrupted is repeated after a backoff, and counts no attempt.
+	deliveryInterrupted
+	deliveryFailed
+)
+
+// delivery is a message or a gap notice that the sink has taken.
+type delivery struct {
+	// lease is nil for a gap notice.
 	lease *lease
-	// end is the cursor after the entry.
-	end      wire.ShardCursor
-	position wire.Position
-	// unixMicro is the message's timestamp.
-	unixMicro                int64
-	sentAt                   time.Duration
-	topicBytes, contentBytes int32
-	gap                      wire.GapReason
-	isAcknowledged           bool
+	// report is set in deliveryFailed.
+	report *failureReport
+	// end is the cursor after the message, and unixMicro its timestamp.
+	end       wire.ShardCursor
+	unixMicro int64
+	sentAt    time.Duration
+	// nextSequence is the lease's next delivery.
+	nextSequence uint64
+	contentBytes int32
+	state        deliveryState
+	// followsSuccess is lease.hasMemberSucceeded for a suspect when it was sent.
+	isIsolated, followsSuccess bool
 }
 
-// deliveries is the message path of a Member.
+// failureReport describes one failure of a member.
+type failureReport struct {
+	// delay is what the handler has requested, or 0.
+	delay time.Duration
+	// startedSequence is the highest delivery that a handler may have received before the failure.
+	startedSequence uint64
+	// isSingle means that only one message can be the cause. isCrash means that the member has ended without a result.
+	isSingle, isCrash bool
+}
+
+// deliveries tracks a member's deliveries from the sink to their results.
 type deliveries struct {
-	// queued wait for the window. queuedData has their topics and contents.
-	queued     fifo.Queue[entry]
-	queuedData bytes.Buffer
-	// inFlight has the deliveries after acknowledgedCount, in order.
-	inFlight          fifo.Queue[entry]
-	inFlightBytes     int
-	acknowledgedCount uint64
-	// progressedAt is the time of the last acknowledgment, or of the delivery that ended an idle period.
-	progressedAt    time.Duration
-	window          window
-	deadLetterTopic string
-	// isIsolating is set while the one entry in flight is a suspect, and isDeadLettering if the gateway publishes it.
-	isIsolating, isDeadLettering, isFeedBlocked bool
-	// isSinkFull is set while the first queued entry waits for the sink. A client that acknowledges nothing
-	// shows only by this that it is hung.
+	// sent has the deliveries after retiredCount, in order. The first is pending.
+	sent         fifo.Queue[delivery]
+	retiredCount uint64
+	credit       credit
+	// These count the deliveries in deliveryPending.
+	pendingCount, pendingBytes, pendingSuspectCount int
+	acknowledgedCount                               uint64
+	// lastSuccessSequence is the highest sequence of an acknowledged message.
+	lastSuccessSequence uint64
+	// progressedAt is the time at which the first of sent became the first.
+	progressedAt time.Duration
+	// recalledShards wait for the next sendRecalls.
+	recalledShards wire.ShardList
+	// isSinkFull is set while an entry waits for the sink. A client at QoS 0 shows only by this that it is hung.
 	isSinkFull bool
 }
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
-func (m *Member) CountBufferedBytes() int { return m.countQueuedBytes() + m.inFlight.Len()*entryBytes }
+func (m *Member) CountBufferedBytes() int { return m.queuedBytes + m.sent.Len()*deliveryBytes }
 
-func (m *Member) countQueuedBytes() int { return m.queuedData.Len() + m.queued.Len()*entryBytes }
+func (m *Member) getLastSequence() uint64 { return m.retiredCount + uint64(m.sent.Len()) }
 
-// addEntry sends or copies the next entry of an active lease.
-func (m *Member) addEntry(added entry, topic, content []byte) {
-	added.lease.receivedEnd = added.end
-	added.lease.pendingCount++
-	added.topicBytes, added.contentBytes = int32(len(topic)), int32(len(content))
-	if m.queued.Len() == 0 && m.sendEntry(&added, topic, content) {
-		return
+// getDelivery returns a pointer that is valid until the next delivery.
+func (m *Member) getDelivery(sequence uint64) *delivery {
+	if sequence <= m.retiredCount || sequence > m.getLastSequence() {
+		invariant.Panicf("sequence=%d is outside the deliveries %d to %d", sequence, m.retiredCount+1, m.getLastSequence())
 	}
-	m.queuedData.Write(topic)
-	m.queuedData.Write(content)
-	m.queued.Push(added)
+	return m.sent.GetPointer(int(sequence - m.retiredCount - 1))
 }
 
-// sendEntry returns false if the entry has to wait.
-func (m *Member) sendEntry(next *entry, topic, content []byte) bool {
-	l, now := next.lease, m.tier.getTime()
-	isSuspect := l.isSuspect(next)
-	isWindowFull := m.inFlight.Len() >= m.window.size || m.inFlightBytes >= maxInFlightBytes
-	mustWaitForIdle := m.inFlight.Len() > 0 && (isSuspect || m.isIsolating)
-	if isWindowFull || mustWaitForIdle || now >= m.group.validUntil {
-		return false
-	}
-	message := &m.tier.message
-	*message = wire.GroupMessage{
-		Sequence: m.acknowledgedCount + uint64(m.inFlight.Len()) + 1, Shard: l.shard, Token: l.token, Attempt: 1,
-		Gap: next.gap, Position: next.position, Topic: topic, Content: content,
-	}
-	outcome := Sent
-	if isSuspect {
-		message.Attempt += l.failureCount
-	}
-	if isSuspect && next.gap == wire.GapNone && l.failureCount >= m.request.MaxAttemptCount {
-		m.publishDeadLetter(message)
-	} else if outcome = m.sink.DeliverGroupMessage(message); outcome == Refused {
-		if !m.isSinkFull && m.inFlight.Len() == 0 {
-			m.progressedAt = now
-		}
-		m.isSinkFull = true
-		return false
-	}
-	m.isSinkFull = false
-	if m.inFlight.Len() == 0 {
-		m.progressedAt = now
-	}
-	next.sentAt, next.isAcknowledged, m.isIsolating = now, outcome == Completed, isSuspect
-	l.inFlightCount++
-	m.inFlightBytes += int(next.contentBytes)
-	m.inFlight.Push(*next)
-	m.retireEntries()
-	return true
-}
-
-// retireEntries moves the cursors past the acknowledged entries that no unacknowledged one precedes.
-func (m *Member) retireEntries() {
-	for m.inFlight.Len() > 0 && m.inFlight.GetPointer(0).isAcknowledged {
-		retired := m.inFlight.Pop()
-		m.acknowledgedCount++
-		m.inFlightBytes -= int(retired.contentBytes)
-		m.progressedAt, m.isIsolating = m.tier.getTime(), false
-		retired.lease.advanceCursor(&retired)
-	}
-}
-
-// Acknowledge records the acknowledgments of the deliveries firstSequence to lastSequence. It ignores those
-// that are not in flight. The caller then calls Resume.
-func (m *Member) Acknowledge(firstSequence, lastSequence uint64) {
-	if m.isDeadLettering {
-		return
-	}
-	now, inFlightCount := m.tier.getTime(), m.inFlight.Len()
-	lastSequence = min(lastSequence, m.acknowledgedCount+uint64(inFlightCount))
-	for sequence := max(firstSequence, m.acknowledgedCount+1); sequence <= lastSequence; sequence++ {
-		acknowledged := m.inFlight.GetPointer(int(sequence - m.acknowledgedCount - 1))
-		acknowledged.isAcknowledged = true
-		m.window.recordAcknowledgment(now, now-acknowledged.sentAt, inFlightCount)
-	}
-	m.retireEntries()
-}
-
-// Resume sends the entries that waited for the window or for the sink.
-func (m *Member) Resume() {
-	for m.queued.Len() > 0 {
-		next, data := m.queued.Get(0), m.queuedData.Bytes()
-		dataBytes := int(next.topicBytes + next.contentBytes)
-		// The entries of a revoked lease stay in its pendingCount, so its cursor does not pass them.
-		if next.lease.state == leaseActive && !m.sendEntry(&next, data[:next.topicBytes], data[next.topicBytes:dataBytes]) {
-			break
-		}
-		m.queued.Pop()
-		m.isSinkFull = false
-		m.queuedData.Next(dataBytes)
-	}
-	if m.isFeedBlocked && m.countQueuedBytes() < resumeQueuedBytes {
-		m.isFeedBlocked = false
-		m.subscription.Resume()
-	}
-}
-
-// trimQueue frees the buffer of an earlier backlog.
-func (m *Member) trimQueue() {
-	if m.queued.Len() == 0 {
-		m.queuedData = bytes.Buffer{}
-	}
-}
+func (m *Member) isAwaitingWorker() bool { return m.pendingCount > 0 || m.isSinkFull }
 
 func (m *Member) getAcknowledgmentDeadline() time.Duration {
-	if m.inFlight.Len() == 0 && !m.isSinkFull || m.isDeadLettering {
+	if !m.isAwaitingWorker() {
 		return stream.Never
 	}
 	return m.progressedAt + m.request.Timeout
 }
 
-// abandonDeliveries forgets all entries. With hasFailed, those in flight become suspects.
-func (m *Member) abandonDeliveries(hasFailed bool) {
-	for m.inFlight.Len() > 0 {
-		abandoned := m.inFlight.Pop()
-		l := abandoned.lease
-		l.inFlightCount--
-		if !hasFailed || m.isDeadLettering || abandoned.gap != wire.GapNone {
-			continue
-		}
-		if !l.isSuspect(&abandoned) {
-			l.failureCount, l.suspectEnd = 1, abandoned.end
-		} else if l.failureCount < math.MaxUint16-1 {
-			l.failureCount++
+// deliver passes message to the sink, and keeps record if the sink takes it.
+func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
+	now := m.tier.getTime()
+	if !m.isAwaitingWorker() {
+		m.progressedAt = now
+	}
+	m.scheduleTick()
+	message.Sequence = m.getLastSequence() + 1
+	outcome := m.sink.DeliverGroupMessage(message)
+	m.isSinkFull = outcome == Refused
+	switch outcome {
+	case Refused, TooLarge:
+		return outcome
+	case Completed:
+		record.state = deliveryAcknowledged
+		m.acknowledgedCount++
+	case Sent:
+		m.countPending(&record, 1)
+	}
+	if m.sent.Len() == 0 {
+		m.progressedAt = now
+	}
+	record.sentAt = now
+	m.sent.Push(record)
+	return outcome
+}
+
+func (m *Member) countPending(counted *delivery, sign int) {
+	m.pendingCount += sign
+	m.pendingBytes += sign * int(counted.contentBytes)
+	if counted.isIsolated {
+		m.pendingSuspectCount += sign
+	}
+	if m.pendingSuspectCount < 0 || m.pendingCount < m.pendingSuspectCount {
+		invariant.Panicf("pendingSuspectCount=%d, expected 0 to pendingCount=%d", m.pendingSuspectCount, m.pendingCount)
+	}
+}
+
+func readTimestamp(content []byte) (unixMicro int64) {
+	r := wire.NewReader(content)
+	return int64(r.ReadUint64())
+}
+
+// sendMessage delivers the lease's next message. The caller removes it from the queue, and calls applyResults.
+func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
+	if l.state != leaseActive {
+		invariant.Panicf("lease of shard %d: a delivery starts in state %d", l.shard, l.state)
+	}
+	m, message := l.member, &l.member.tier.message
+	*message = wire.GroupMessage{Shard: l.shard, Token: l.token, Attempt: 1, Position: next.position, Topic: topic, Content: content}
+	record := delivery{lease: l, end: next.end, unixMicro: readTimestamp(content), contentBytes: int32(len(content))}
+	record.isIsolated = l.isIsolated()
+	if l.isSuspect(next.end) {
+		record.followsSuccess = l.failure.count > 0 && l.hasMemberSucceeded()
+		message.Attempt += l.failure.count
+		if l.inFlightCount > 0 {
+			message.Attempt = min(message.Attempt, m.getIsolationCount()+1)
 		}
 	}
-	m.queued, m.queuedData = fifo.Queue[entry]{}, bytes.Buffer{}
-}
-
-// feedSink is a Member as a filterfeed.Sink.
-type feedSink Member
-
-func (k *feedSink) findActiveLease(shard wire.ShardID) *lease {
-	if l := k.leases[shard]; l != nil && l.state == leaseActive {
-		return l
+	outcome := m.deliver(message, record)
+	next.isOversize = outcome == TooLarge
+	if outcome == Refused || outcome == TooLarge {
+		return outcome
 	}
-	return nil
+	m.isExclusive = outcome == Sent && l.needsExclusiveAttempt()
+	if l.inFlightCount == 0 {
+		l.oldestSequence = message.Sequence
+	} else {
+		m.getDelivery(l.newestSequence).nextSequence = message.Sequence
+	}
+	l.newestSequence = message.Sequence
+	l.inFlightCount++
+	return outcome
 }
 
-func (k *feedSink) checkCapacity() bool {
-	k.isFeedBlocked = (*Member)(k).countQueuedBytes() >= maxQueuedBytes
-	return !k.isFeedBlocked
+// Acknowledge is HandleResult for a success.
+func (m *Member) Acknowledge(firstSequence, lastSequence uint64) {
+	m.resolveDeliveries(firstSequence, lastSequence, deliveryAcknowledged, nil)
 }
 
-// HandleFilterMessage implements filterfeed.Sink.
-func (k *feedSink) HandleFilterMessage(message wire.FilterMessage) bool {
-	l := k.findActiveLease(message.Span.Shard)
+// HandleResult records a worker's result. It ignores deliveries that are not pending. The caller then calls Resume.
+func (m *Member) HandleResult(result *wire.GroupResult) {
+	switch result.Outcome {
+	case wire.GroupAcknowledged:
+		m.Acknowledge(result.FirstSequence, result.LastSequence)
+	case wire.GroupReturned:
+		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryReturned, nil)
+	case wire.GroupFailed:
+		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryFailed, &failureReport{
+			delay:           min(time.Duration(result.DelayMillis)*time.Millisecond, wire.MaxGroupRetryDelay),
+			startedSequence: max(result.StartedSequence, m.lastSuccessSequence),
+			isSingle:        result.IsSingle,
+		})
+	}
+}
+
+func (m *Member) resolveDeliveries(firstSequence, lastSequence uint64, state deliveryState, report *failureReport) {
+	for sequence := firstSequence; ; sequence++ {
+		sequence = max(sequence, m.retiredCount+1)
+		if sequence > min(lastSequence, m.getLastSequence()) {
+			return
+		}
+		if resolved := m.getDelivery(sequence); resolved.state == deliveryPending {
+			resolved.state, resolved.report = state, report
+			m.finishDelivery(sequence, resolved)
+		}
+	}
+}
+
+func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
+	m.countPending(resolved, -1)
+	m.isExclusive = false
+	l, now := resolved.lease, m.tier.getTime()
 	switch {
 	case l == nil:
-	case string(message.Topic) == k.deadLetterTopic:
-		// A group whose filter matches its own dead letters would fail on them without end.
-		l.skipTo(message.Span.GetEnd())
-	case !k.checkCapacity():
-		return false
-	default:
-		timestamp := wire.NewReader(message.Content)
-		added := entry{lease: l, end: message.Span.GetEnd(), position: message.Position, unixMicro: int64(timestamp.ReadUint64())}
-		(*Member)(k).addEntry(added, message.Topic, message.Content)
-	}
-	return true
-}
-
-// HandleFilterProgress implements filterfeed.Sink.
-func (k *feedSink) HandleFilterProgress(progress wire.FilterProgress) bool {
-	if progress.Kind == wire.ProgressGap && !k.checkCapacity() {
-		return false
-	}
-	for span := range progress.Spans.All() {
-		switch l := k.findActiveLease(span.Shard); {
-		case l == nil:
-		case progress.Kind == wire.ProgressGap:
-			(*Member)(k).addEntry(entry{lease: l, end: span.GetEnd(), gap: progress.Gap}, nil, nil)
-		default:
-			l.skipTo(span.GetEnd())
+		m.finishNotice(resolved)
+		m.retireDeliveries()
+		return
+	case resolved.state == deliveryAcknowledged:
+		m.acknowledgedCount++
+		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
+		m.credit.recordAcknowledgment(now, now-resolved.sentAt)
+		if resolved.isIsolated {
+			m.suspectSuccessCount++
+		}
+	case resolved.state == deliveryFailed:
+		m.recallShard(l.shard)
+		m.suspectSuccessCount = 0
+		if resolved.isIsolated {
+			m.pauseSuspects(suspectPause)
 		}
 	}
-	return true
+	l.applyResults()
 }
 
-// skipTo passes a part of the stream that has no message for the group.
-func (l *lease) skipTo(end wire.ShardCursor) {
-	l.receivedEnd = end
-	if l.pendingCount == 0 {
-		l.cursor = end
+// applyResults applies the results of the lease's deliveries in order, up to the first pending one.
+func (l *lease) applyResults() {
+	m := l.member
+	for l.inFlightCount > 0 && m.getDelivery(l.oldestSequence).state != deliveryPending {
+		oldest := m.getDelivery(l.oldestSequence)
+		l.oldestSequence = oldest.nextSequence
+		l.inFlightCount--
+		l.applyResult(oldest)
+	}
+	m.retireDeliveries()
+	l.continueIfIdle()
+	l.listHead()
+}
+
+func (l *lease) applyResult(oldest *delivery) {
+	if l.isCursorHeld {
+		// All the messages of a first failure are suspects.
+		if oldest.state == deliveryFailed && l.failure != nil && l.failure.count == 1 && !l.isSuspect(oldest.end) {
+			l.failure.suspectEnd = oldest.end
+		}
+		return
+	}
+	switch oldest.state {
+	case deliveryAcknowledged:
+		l.passEntry(oldest.end)
+		return
+	case deliveryFailed:
+		l.recordFailure(oldest)
+	case deliveryInterrupted:
+		l.ensureFailure(oldest.end)
+		l.increaseBackoff()
+	case deliveryReturned, deliveryPending:
+	}
+	l.rewind()
+}
+
+func (m *Member) retireDeliveries() {
+	for m.sent.Len() > 0 && m.sent.GetPointer(0).state != deliveryPending {
+		m.sent.Pop()
+		m.retiredCount++
+		m.progressedAt = m.tier.getTime()
 	}
 }
 
-// HandleFilterFailure implements filterfeed.Sink.
-func (k *feedSink) HandleFilterFailure(err *filterfeed.RequestError) {
-	(*Member)(k).fail(err.Status, err.Detail)
+// abandonDeliveries resolves the pending deliveries of a closed member.
+func (m *Member) abandonDeliveries(reason CloseReason) {
+	lastSequence := m.getLastSequence()
+	switch reason {
+	case Failed:
+		report := &failureReport{startedSequence: lastSequence, isSingle: m.pendingCount == 1, isCrash: true}
+		m.resolveDeliveries(1, lastSequence, deliveryFailed, report)
+	case Disconnected:
+		m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, nil)
+	case Left:
+	}
+	m.resolveDeliveries(1, lastSequence, deliveryReturned, nil)
+	m.isSinkFull = false
+}
+
+// recallDeliveries asks the worker for the lease's deliveries that it has not started.
+func (l *lease) recallDeliveries() {
+	if l.inFlightCount > 0 {
+		l.member.recallShard(l.shard)
+	}
+}
+
+func (m *Member) recallShard(shard wire.ShardID) {
+	if len(m.recalledShards) == 0 {
+		m.tier.schedule(0, m.sendRecalls)
+	}
+	m.recalledShards = m.recalledShards.Add(shard)
+}
+
+func (m *Member) sendRecalls() {
+	if len(m.recalledShards) > 0 && m.state < memberClosed {
+		m.sink.RecallShards(m.recalledShards)
+	}
+	m.recalledShards = nil
 }

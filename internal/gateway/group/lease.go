@@ -1,217 +1,210 @@
 package group
 
 import (
-	"time"
+	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
-)
-
-const (
-	// commitInterval bounds the acknowledged messages that are repeated after a gateway's death.
-	commitInterval = 500 * time.Millisecond
-	// maxIdleCommitInterval applies to a cursor that has only passed other topics' messages.
-	maxIdleCommitInterval = 30 * time.Second
-	// renewalInterval keeps the record of an idle shard from expiring.
-	renewalInterval = time.Hour
-	// maxPollDelay is the longest time between two reads of a lease that its holder still has.
-	maxPollDelay = 40 * time.Millisecond
-	// takeoverDelay lets the gateway of a removed member commit its last acknowledgments, if it is alive.
-	takeoverDelay = 100 * time.Millisecond
 )
 
 type leaseState uint8
 
 const (
+	// leaseAcquiring reads and writes the record until the member is its holder (lease_storage.go).
 	leaseAcquiring leaseState = iota
+	// leaseDelayed waits before it reads the shard from the cursor.
+	leaseDelayed
+	// leaseActive is the only state that has queued entries and starts deliveries.
 	leaseActive
-	// leaseRevoked starts no delivery, and is released after the last acknowledgment.
+	// leaseRewinding follows a delivery without success, and waits for the results of the others.
+	leaseRewinding
+	// leaseRevoked waits for the results too, and then releases the record.
 	leaseRevoked
+	// leaseLost is leaseRevoked for a record that the member can no longer write.
+	leaseLost
 	leaseEnded
 )
 
-// lease is a member's hold on one shard. It has one proposal in flight at most.
+// leaseTransitions has the states that may follow each state.
+var leaseTransitions = [...][]leaseState{
+	leaseAcquiring: {leaseDelayed, leaseRevoked, leaseEnded},
+	leaseDelayed:   {leaseActive, leaseRevoked, leaseLost},
+	leaseActive:    {leaseRewinding, leaseRevoked, leaseLost},
+	leaseRewinding: {leaseDelayed, leaseRevoked, leaseLost},
+	leaseRevoked:   {leaseLost, leaseEnded},
+	leaseLost:      {leaseEnded},
+	leaseEnded:     {},
+}
+
+// lease is a member's hold on one shard.
 type lease struct {
 	member *Member
-	shard  wire.ShardID
-	state  leaseState
 	// leaseRecord is the current state, which the next commit stores.
 	leaseRecord
-	version, token wire.Position
-	// receivedEnd follows everything that the feed has passed. It becomes the cursor once pendingCount is 0.
+	leaseStorage
+	token wire.Position
+
+	// queue is nil while no entry waits. receivedEnd follows everything that the feed has passed.
+	queue       *entryQueue
 	receivedEnd wire.ShardCursor
-	// pendingCount counts the unacknowledged entries, and inFlightCount those of them that were sent.
-	pendingCount, inFlightCount int
+	// The inFlightCount deliveries from oldestSequence to newestSequence are linked by delivery.nextSequence.
+	oldestSequence, newestSequence uint64
+	// sequenceAtFailure is the member's last delivery that may have started before the first failure.
+	sequenceAtFailure uint64
+	inFlightCount     int32
+	// epoch invalidates the lease's tickets.
+	epoch uint32
 
-	committedCursor wire.ShardCursor
-	committedAt     time.Duration
-	pollCount       int
-	// overdueHolder is the removed member for which takeoverDelay has been spent.
-	overdueHolder                 uint64
-	isWriting, hasAcknowledgments bool
+	shard wire.ShardID
+	state leaseState
+	head  headState
+	feed  feedState
+	// isCursorHeld is set by a delivery without success. The later ones are repeated, whatever their results.
+	isCursorHeld bool
+	// isBorrowed means that another member has offered the shard (offer.go), so it need not be assigned to this one.
+	isBorrowed bool
 }
 
-func (l *lease) propose(command []byte, done func(answer result)) {
-	l.member.tier.propose(l.shard, command, &l.member.isRemoved, done)
+// ticket refers to a lease from a queue or a callback. It is valid until the lease changes its state.
+type ticket struct {
+	*lease
+	issuedEpoch uint32
 }
 
-func (l *lease) writeRecord(record leaseRecord, done func(answer result)) {
-	m := l.member
-	l.propose(m.tier.buildSwap(m.group.leaseKey, m.request.Principal, l.version, record.encode()), done)
+func (l *lease) issueTicket() ticket { return ticket{l, l.epoch} }
+
+func (t ticket) isValid() bool { return t.epoch == t.issuedEpoch }
+
+func (l *lease) setState(next leaseState) {
+	if !slices.Contains(leaseTransitions[l.state], next) {
+		invariant.Panicf("lease of shard %d: state %d cannot follow state %d", l.shard, next, l.state)
+	}
+	if l.inFlightCount > 0 && (next == leaseDelayed || next == leaseEnded) {
+		invariant.Panicf("lease of shard %d: inFlightCount=%d on entering state %d", l.shard, l.inFlightCount, next)
+	}
+	if l.state == leaseActive {
+		l.closeFeed()
+		l.discardQueue()
+		l.recallDeliveries()
+	}
+	l.state = next
+	l.epoch++
 }
 
-// readRecord starts an attempt to acquire the lease.
-func (l *lease) readRecord() {
-	if l.member.isAssigned(l.shard) {
-		l.propose(buildRead(wire.RecordGetOrStart, l.member.group.leaseKey), l.acquireIfFree)
-	} else {
-		l.end()
-	}
+// shouldHold reports whether the member should have the lease.
+func (l *lease) shouldHold() bool {
+	return l.member.isAssigned(l.shard) || l.isBorrowed && !l.member.isLeaving()
 }
 
-func (l *lease) acquireIfFree(stored result) {
-	m, g := l.member, l.member.group
-	if stored.isRefused() {
-		m.failForRefusal(stored)
-	}
-	if !m.isAssigned(l.shard) {
-		l.end()
-		return
-	}
-	l.leaseRecord, l.version = decodeLease(stored.value), stored.position
-	if len(stored.value) == 0 {
-		l.cursor, l.isGapPending, l.version = wire.ConvertToShardCursor(stored.position), stored.status == wire.StatusUnknown, wire.Position{}
-	}
-	if delay := l.computeAcquisitionDelay(); delay > 0 {
-		m.tier.schedule(delay, l.readRecord)
-		return
-	}
-	l.holder, l.revision = m.id, convertToRevision(g.version)
-	l.writeRecord(l.leaseRecord, func(answer result) {
-		switch answer.status {
-		case wire.StatusAcknowledged:
-			l.activate(answer.position)
-		case wire.StatusConflict:
-			l.readRecord()
+// startAfterDelay reads the shard from the cursor once the backoff has passed.
+func (l *lease) startAfterDelay() {
+	l.setState(leaseDelayed)
+	waiting := l.issueTicket()
+	l.member.tier.schedule(l.computeRemainingDelay(), func() {
+		switch {
+		case !waiting.isValid():
+		case l.needsPermit():
+			l.requestPermit(l.activate)
 		default:
-			m.failForRefusal(answer)
-			l.end()
+			l.activate()
 		}
 	})
 }
 
-// computeAcquisitionDelay returns 0 if the stored holder does not prevent an acquisition.
-func (l *lease) computeAcquisitionDelay() time.Duration {
-	m, g := l.member, l.member.group
-	switch {
-	case l.holder == 0 || l.holder == m.id:
-		return 0
-	case convertToRevision(g.version).Before(l.revision):
-		// This gateway's view is too old to show whether the holder is a member.
-		g.requestRead()
-	case g.record.hasMember(l.holder) && l.version.Sequence&wire.InheritedVersionFlag == 0:
-		// An inherited record may have missed its release, so it does not wait for one.
-	case l.overdueHolder == l.holder:
-		return 0
-	default:
-		l.overdueHolder = l.holder
-		return takeoverDelay
-	}
-	l.pollCount++
-	return m.tier.computeBackoff(maxPollDelay, l.pollCount)
-}
-
-func (l *lease) activate(version wire.Position) {
-	m := l.member
-	l.state, l.version, l.token = leaseActive, version, convertToRevision(version)
-	l.receivedEnd, l.committedCursor, l.committedAt = l.cursor, l.cursor, m.tier.getTime()
-	if !m.isAssigned(l.shard) {
+func (l *lease) activate() {
+	if !l.shouldHold() {
 		l.revoke()
 		return
 	}
-	m.subscription.OpenShard(l.shard, l.cursor)
+	l.setState(leaseActive)
+	l.isCursorHeld = false
+	l.receivedEnd = l.cursor
+	// After a failure, the worker returns the shard's deliveries until it gets the recall.
+	l.member.sendRecalls()
+	l.openFeed()
 	if l.isGapPending {
-		m.addEntry(entry{lease: l, end: l.cursor, gap: wire.GapNoCheckpoint}, nil, nil)
+		l.addGap(wire.GapNoCheckpoint, l.cursor)
+	}
+}
+
+// rewind repeats everything after the cursor.
+func (l *lease) rewind() {
+	l.isCursorHeld = true
+	if l.state == leaseActive {
+		l.setState(leaseRewinding)
 	}
 }
 
 func (l *lease) revoke() {
-	l.state = leaseRevoked
-	l.member.subscription.CloseShard(l.shard)
-	l.releaseIfIdle()
-}
-
-func (l *lease) releaseIfIdle() {
-	if l.state == leaseRevoked && l.inFlightCount == 0 && !l.isWriting {
-		l.holder = 0
-		l.commit()
+	if l.state < leaseRevoked {
+		l.setState(leaseRevoked)
+		l.continueIfIdle()
 	}
 }
 
-func (l *lease) commitIfDue() {
-	t, interval := l.member.tier, renewalInterval
-	if l.hasAcknowledgments {
-		interval = commitInterval
-	} else if l.cursor != l.committedCursor {
-		interval = min(t.config.Routes.GetCluster().Retention/4, maxIdleCommitInterval)
-	}
-	if l.state != leaseAcquiring && !l.isWriting && t.getTime()-l.committedAt >= interval {
-		l.commit()
-	}
+func (l *lease) lose() {
+	l.setState(leaseLost)
+	l.continueIfIdle()
 }
 
-// commit stores the state, and so releases the lease if holder is 0.
-func (l *lease) commit() {
-	m := l.member
-	l.isWriting, l.hasAcknowledgments = true, false
-	l.committedCursor, l.committedAt = l.cursor, m.tier.getTime()
-	l.writeRecord(l.leaseRecord, func(answer result) {
-		l.isWriting, l.version = false, answer.position
-		switch {
-		case answer.isRefused():
-			m.failForRefusal(answer)
-			l.end()
-		case answer.status == wire.StatusConflict && (len(answer.value) == 0 || decodeLease(answer.value).holder == m.id):
-			// A re-created shard has lost the record, or inherited it under another version.
-			l.commit()
-		case answer.status == wire.StatusConflict || l.holder == 0:
-			l.end()
-		default:
-			l.releaseIfIdle()
+// continueIfIdle makes the transitions that wait for the last result.
+func (l *lease) continueIfIdle() {
+	if l.inFlightCount > 0 || l.head == headInNotice {
+		return
+	}
+	switch l.state {
+	case leaseActive:
+		if l.queue != nil {
+			return
 		}
-	})
+		l.moveCursor(l.receivedEnd)
+		if l.failure == nil {
+			l.returnIfBorrowed()
+		}
+	case leaseRewinding:
+		if !l.returnIfBorrowed() {
+			l.startAfterDelay()
+		}
+	case leaseRevoked:
+		l.release()
+	case leaseLost:
+		l.end()
+	case leaseAcquiring, leaseDelayed, leaseEnded:
+	}
 }
 
 // end forgets the lease, and acquires it again if the shard is still assigned to the member.
 func (l *lease) end() {
-	if l.state == leaseEnded {
-		return
-	}
 	m := l.member
-	l.state, m.leases[l.shard] = leaseEnded, nil
+	l.setState(leaseEnded)
+	m.leases[l.shard] = nil
 	m.leaseCount--
-	m.subscription.CloseShard(l.shard)
 	m.reconcileLease(l.shard)
 	m.removeIfReleased()
 }
 
-// advanceCursor follows the acknowledgment of the lease's oldest entry.
-func (l *lease) advanceCursor(acknowledged *entry) {
-	l.pendingCount--
-	l.inFlightCount--
-	l.cursor, l.hasAcknowledgments, l.isGapPending = acknowledged.end, true, false
-	if l.pendingCount == 0 {
-		l.cursor = l.receivedEnd
+// passEntry follows the acknowledgment of the first entry after the cursor.
+func (l *lease) passEntry(end wire.ShardCursor) {
+	if end != l.cursor {
+		l.resetFailure()
 	}
-	if acknowledged.gap != wire.GapNoCheckpoint && l.failureCount > 0 {
-		// The remaining suspects were in flight at the first failure only.
-		l.failureCount = 1
-		if l.cursor.Compare(l.suspectEnd) >= 0 {
-			l.failureCount = 0
-		}
-	}
-	l.releaseIfIdle()
+	l.isGapPending = false
+	l.moveCursor(end)
+	l.scheduleCommit()
 }
 
-func (l *lease) isSuspect(e *entry) bool {
-	return l.failureCount > 0 && e.end.Compare(l.suspectEnd) <= 0
+func (l *lease) moveCursor(end wire.ShardCursor) {
+	if l.isCursorHeld {
+		invariant.Panicf("lease of shard %d: the cursor moves from %v to %v past an unacknowledged message", l.shard, l.cursor, end)
+	}
+	l.cursor = end
+	if l.failure == nil || end.Compare(l.failure.suspectEnd) < 0 {
+		return
+	}
+	l.failure = nil
+	if l.head == headSuspect {
+		// The head is no suspect, so it need not wait behind those of other shards.
+		l.head = headUnlisted
+		l.epoch++
+	}
 }

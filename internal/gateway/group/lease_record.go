@@ -1,6 +1,10 @@
 package group
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // leaseRecord is a group's state on one shard.
 type leaseRecord struct {
@@ -9,24 +13,48 @@ type leaseRecord struct {
 	revision wire.Position
 	// cursor follows the last acknowledged message.
 	cursor wire.ShardCursor
-	// The messages from cursor to suspectEnd are suspects: a member failed while it had them. failureCount
-	// is the number of such members for the first one.
-	suspectEnd   wire.ShardCursor
-	failureCount uint16
+	// failure is nil unless the first message after cursor was delivered without success.
+	failure *failure
 	// isGapPending means that an earlier record was lost, and that no member has acknowledged the notice.
 	isGapPending bool
+	// isOffered means that another member has named holder, which has not acquired the lease yet. It needs a failure.
+	isOffered bool
 }
 
+// encode ends with the fields that the previous release ignores, and omits them without a failure.
 func (r *leaseRecord) encode() []byte {
+	var f failure
+	if r.failure != nil {
+		f = *r.failure
+	}
 	buffer := wire.AppendPosition(wire.AppendUint64(nil, r.holder), r.revision)
-	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), r.suspectEnd.ConvertToPosition())
-	return wire.AppendBool(wire.AppendUint16(buffer, r.failureCount), r.isGapPending)
+	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.suspectEnd.ConvertToPosition())
+	buffer = wire.AppendBool(wire.AppendUint16(buffer, f.count), r.isGapPending)
+	if r.failure == nil {
+		return buffer
+	}
+	buffer = wire.AppendUint64(buffer, uint64(f.messageUnixMicro))
+	buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(f.lastUnixMicro)), uint64(f.delay))
+	buffer = wire.AppendPosition(wire.AppendUint64(buffer, uint64(f.duration)), f.deadLetterEnd.ConvertToPosition())
+	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.countAtOffer), f.sizeRefusalCount)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(buffer, f.hasEvidence), f.wasReportedSingly), r.isOffered)
 }
 
+// decodeLease leaves absent fields zero.
 func decodeLease(value []byte) leaseRecord {
 	r := wire.NewReader(value)
-	return leaseRecord{
-		holder: r.ReadUint64(), revision: r.ReadPosition(), cursor: wire.ConvertToShardCursor(r.ReadPosition()),
-		suspectEnd: wire.ConvertToShardCursor(r.ReadPosition()), failureCount: r.ReadUint16(), isGapPending: r.ReadBool(),
+	record := leaseRecord{holder: r.ReadUint64(), revision: r.ReadPosition(), cursor: wire.ConvertToShardCursor(r.ReadPosition())}
+	f := failure{suspectEnd: wire.ConvertToShardCursor(r.ReadPosition()), count: r.ReadUint16()}
+	record.isGapPending = r.ReadBool()
+	if f.count == 0 && !r.HasMore() {
+		return record
 	}
+	f.messageUnixMicro = int64(r.ReadUint64())
+	f.lastUnixMicro, f.delay = int64(r.ReadUint64()), time.Duration(r.ReadUint64())
+	f.duration, f.deadLetterEnd = time.Duration(r.ReadUint64()), wire.ConvertToShardCursor(r.ReadPosition())
+	f.countAtOffer, f.sizeRefusalCount = r.ReadUint16(), r.ReadUint16()
+	f.hasEvidence, f.wasReportedSingly = r.ReadBool(), r.ReadBool()
+	record.isOffered = r.ReadBool()
+	record.failure = new(f)
+	return record
 }

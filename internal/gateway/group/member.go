@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -25,6 +27,36 @@ const (
 	Sent
 	// Completed means that the delivery needs no acknowledgment.
 	Completed
+	// TooLarge means that the client cannot receive the message. It does not apply to a gap notice.
+	TooLarge
+)
+
+// CloseReason decides what becomes of a closed member's unacknowledged messages.
+type CloseReason uint8
+
+const (
+	// Left repeats them at once, and counts no attempt.
+	Left CloseReason = iota
+	// Disconnected counts no attempt either, but delays the shard of the oldest: a client library may disconnect
+	// normally after its handler has crashed.
+	Disconnected
+	// Failed counts a failed attempt for each.
+	Failed
+)
+
+// memberState only increases.
+type memberState uint8
+
+const (
+	// memberJoining waits for the membership record, and for the lease records of a new group.
+	memberJoining memberState = iota
+	// memberActive is the only state that acquires leases and starts deliveries.
+	memberActive
+	// memberDraining releases each lease once its deliveries have results.
+	memberDraining
+	// memberClosed has no sink and no pending delivery, and releases its leases.
+	memberClosed
+	memberRemoved
 )
 
 // Sink is the client protocol's side of a member. No method is called during Join, and only
@@ -34,9 +66,13 @@ type Sink interface {
 	ConfirmJoin()
 	// DeliverGroupMessage sets the message's ID, and does not retain it.
 	DeliverGroupMessage(message *wire.GroupMessage) Outcome
+	// RecallShards asks the worker to return the deliveries of shards that it has not started, if its protocol can.
+	RecallShards(shards wire.ShardList)
+	// ReportOversizeMessage follows the dead letter of a message that was TooLarge for the members.
+	ReportOversizeMessage(topic string, position wire.Position)
 	// HandleGroupFailure ends the member. After a status that is not a refusal, the client may join again.
 	HandleGroupFailure(status wire.Status, detail string)
-	// UpdateUsage is called periodically, since CountBufferedBytes changes with each message.
+	// UpdateUsage is called periodically while the member has messages, since CountBufferedBytes changes with each.
 	UpdateUsage()
 }
 
@@ -60,31 +96,51 @@ type Member struct {
 	group   *membership
 	id      uint64
 	request JoinRequest
-	// sink is nil once the member is closed.
-	sink         Sink
-	subscription *filterfeed.Subscription
+	state   memberState
+	// sink is nil from memberClosed on.
+	sink            Sink
+	subscription    *filterfeed.Subscription
+	deadLetterTopic []byte
 	// leases is indexed by shard, and has nil for those that the member neither holds nor acquires.
 	leases     []*lease
 	leaseCount int
+	// changedLeases wait for their commit.
+	changedLeases []*lease
+	cancelRenewal func()
+	dispatcher
 	deliveries
-	// handleRemoval may be nil.
-	handleRemoval func()
+	notices
+	// removalHandlers are called in memberRemoved.
+	removalHandlers []func()
 
-	// isAdmitted is set once the membership record lists the member, and isRemoved once it need not any more.
-	isAdmitted, isInitializing, isConfirmed, isLeaving, isRemoved bool
+	// isAdmitted is set once the membership record lists the member, and isInitializing once it creates lease records.
+	isAdmitted, isInitializing bool
+	// isRemoved is set in memberRemoved. The member's proposals refer to it.
+	isRemoved bool
+	// isReconciliationQueued is set while a pass of reconcileLeases has not reached its first shard.
+	isReconciliationQueued, isTickScheduled bool
 }
+
+func (m *Member) setState(next memberState) {
+	if next <= m.state {
+		invariant.Panicf("member of group %q: state %d cannot follow state %d", m.request.Name, next, m.state)
+	}
+	m.state = next
+	if next >= memberClosed {
+		m.sink = nil
+		m.subscription.Close()
+	}
+}
+
+func (m *Member) isLeaving() bool { return m.state >= memberDraining }
 
 // Join adds a member.
 func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.RequestError) {
-	switch {
-	case !t.config.Routes.IsFinalized():
-		return nil, &filterfeed.RequestError{Status: wire.StatusUnavailable, Detail: "consumer groups need a finalized cluster; see `hivelane upgrade status`"}
-	case request.Timeout < wire.MinGroupTimeout || request.Timeout > wire.MaxGroupTimeout || request.MaxAttemptCount < wire.MinMaxAttemptCount:
-		return nil, &filterfeed.RequestError{Status: wire.StatusInvalid, Detail: fmt.Sprintf("timeout is %s and attempt limit %d, expected %s to %s and at least %d",
-			request.Timeout, request.MaxAttemptCount, wire.MinGroupTimeout, wire.MaxGroupTimeout, wire.MinMaxAttemptCount)}
+	if err := wire.ValidateGroupLimits(request.Timeout, int(request.MaxAttemptCount)); err != nil {
+		return nil, &filterfeed.RequestError{Status: wire.StatusInvalid, Detail: err.Error()}
 	}
 	m := &Member{tier: t, id: t.drawID(), request: request, sink: sink, leases: make([]*lease, t.shardCount)}
-	m.window, m.deadLetterTopic = newWindow(), wire.FormatDeadLetterTopic(request.Name)
+	m.credit, m.deadLetterTopic = newCredit(), []byte(wire.FormatDeadLetterTopic(request.Name))
 	subscription, err := t.config.Filters.SubscribeSelected((*feedSink)(m), request.Principal, request.Filter)
 	if err != nil {
 		return nil, err
@@ -92,36 +148,51 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 	m.subscription, m.group = subscription, t.findOrCreateMembership(request.Filter, request.Name)
 	m.group.members, m.group.principal = append(m.group.members, m), request.Principal
 	m.group.requestWrite()
-	t.schedule(tickInterval, m.runTick)
+	m.scheduleRenewal()
 	return m, nil
 }
 
-// Drain starts no further delivery. Each shard moves once its deliveries are acknowledged; done follows the last.
+// Drain starts no further delivery. Each shard moves once its deliveries have results. done may be nil, and is called
+// once the last shard is released.
 func (m *Member) Drain(done func()) {
-	if done != nil {
-		m.handleRemoval = done
+	m.addRemovalHandler(done)
+	if !m.isLeaving() {
+		m.setState(memberDraining)
+		m.announceLeave()
 	}
-	m.isLeaving = true
+}
+
+// Close gives the unacknowledged messages to other members. The sink gets no further call. done is as in Drain.
+func (m *Member) Close(reason CloseReason, done func()) {
+	m.addRemovalHandler(done)
+	if m.state >= memberClosed {
+		return
+	}
+	m.setState(memberClosed)
+	m.abandonDeliveries(reason)
+	m.announceLeave()
+	// The timeout starts after the pass that releases the leases, which may wait for those of other members.
+	m.tier.visitShards(m.request.Principal, func(wire.ShardID) {}, func() { m.tier.schedule(releaseTimeout, m.remove) })
+}
+
+func (m *Member) addRemovalHandler(handler func()) {
+	switch {
+	case handler == nil:
+	case m.state == memberRemoved:
+		m.tier.schedule(0, handler)
+	default:
+		m.removalHandlers = append(m.removalHandlers, handler)
+	}
+}
+
+func (m *Member) announceLeave() {
 	m.group.requestWrite()
 	m.reconcileLeases()
 }
 
-// Close gives the unacknowledged messages to other members; hasFailed counts a failed attempt for them. The sink
-// gets no further call. done may be nil, and is called once the acknowledgments are committed.
-func (m *Member) Close(hasFailed bool, done func()) {
-	if m.sink == nil {
-		return
-	}
-	m.sink = nil
-	m.abandonDeliveries(hasFailed)
-	m.Drain(done)
-	m.subscription.Close()
-	m.tier.schedule(releaseTimeout, m.remove)
-}
-
-func (m *Member) fail(status wire.Status, detail string) {
-	if sink := m.sink; sink != nil {
-		m.Close(true, nil)
+func (m *Member) fail(reason CloseReason, status wire.Status, detail string) {
+	if sink := m.sink; m.state < memberClosed {
+		m.Close(reason, nil)
 		sink.HandleGroupFailure(status, detail)
 	}
 }
@@ -131,19 +202,20 @@ func (m *Member) failForRefusal(answer result) {
 	if len(answer.value) > 0 {
 		detail += ": " + string(answer.value)
 	}
-	m.fail(answer.status, detail)
+	m.fail(Left, answer.status, detail)
 }
 
 func (m *Member) remove() {
-	if m.isRemoved {
+	if m.state == memberRemoved {
 		return
 	}
-	m.isRemoved, m.sink = true, nil
-	m.subscription.Close()
+	m.setState(memberRemoved)
+	m.isRemoved = true
+	m.cancelRenewal()
 	m.group.members = slices.DeleteFunc(m.group.members, func(other *Member) bool { return other == m })
 	m.group.requestWrite()
-	if m.handleRemoval != nil {
-		m.tier.schedule(0, m.handleRemoval)
+	for _, handler := range m.removalHandlers {
+		m.tier.schedule(0, handler)
 	}
 }
 
@@ -152,68 +224,88 @@ func (m *Member) applyMembership() {
 	record := &m.group.record
 	if !record.hasMember(m.id) {
 		if m.isAdmitted {
-			m.fail(wire.StatusRetry, fmt.Sprintf("group %q has removed the member, because its gateway was silent or the worker joined again", m.request.Name))
+			m.fail(Left, wire.StatusRetry, fmt.Sprintf(
+				"group %q has removed the member, because its gateway was silent or the worker joined again", m.request.Name))
 		}
 		return
 	}
 	m.isAdmitted = true
 	switch {
-	case m.isLeaving:
+	case m.isLeaving():
 	case !record.isInitialized:
 		m.createLeaseRecords()
-	case !m.isConfirmed:
-		m.isConfirmed = true
+	case m.state == memberJoining:
+		m.setState(memberActive)
+		m.pauseSuspects(initialSuspectPause)
 		m.sink.ConfirmJoin()
 	}
 	m.reconcileLeases()
 }
 
 func (m *Member) isAssigned(shard wire.ShardID) bool {
-	return !m.isLeaving && m.group.assignment != nil && m.group.assignment[shard] == m.id
+	return m.state == memberActive && m.group.assignment != nil && m.group.assignment[shard] == m.id
 }
 
+// reconcileLeases acquires and revokes leases until they match the assignment.
 func (m *Member) reconcileLeases() {
-	for shard := range m.leases {
-		m.reconcileLease(wire.ShardID(shard))
-	}
 	m.removeIfReleased()
+	if m.isReconciliationQueued || m.state == memberJoining || m.state == memberRemoved {
+		return
+	}
+	m.isReconciliationQueued = true
+	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
+		if shard == 0 {
+			m.isReconciliationQueued = false
+		}
+		m.reconcileLease(shard)
+	}, nil)
 }
 
 func (m *Member) reconcileLease(shard wire.ShardID) {
 	switch l := m.leases[shard]; {
-	case l == nil && m.isAssigned(shard):
-		l = &lease{member: m, shard: shard}
-		m.leases[shard] = l
-		m.leaseCount++
-		m.tier.schedule(0, l.readRecord)
-	case l != nil && l.state != leaseAcquiring && !m.isAssigned(shard):
+	case m.isAssigned(shard) && l == nil:
+		m.addLease(shard).readRecord()
+	case l != nil && l.state != leaseAcquiring && !l.shouldHold():
 		l.revoke()
 	}
 }
 
+func (m *Member) addLease(shard wire.ShardID) *lease {
+	l := &lease{member: m, shard: shard, sequenceAtFailure: m.getLastSequence()}
+	m.leases[shard] = l
+	m.leaseCount++
+	return l
+}
+
 func (m *Member) removeIfReleased() {
-	if m.isLeaving && m.leaseCount == 0 {
+	if m.isLeaving() && m.leaseCount == 0 {
 		m.remove()
 	}
 }
 
-// runTick commits cursors, and ends a member that has stopped acknowledging.
+func (m *Member) scheduleTick() {
+	if !m.isTickScheduled {
+		m.isTickScheduled = true
+		remaining := m.getAcknowledgmentDeadline() - m.tier.getTime()
+		m.tier.schedule(min(remaining, tickInterval, m.request.Timeout), m.runTick)
+	}
+}
+
+// runTick ends a member that has stopped acknowledging. It runs only while the member has messages.
 func (m *Member) runTick() {
-	if m.sink == nil {
+	m.isTickScheduled = false
+	if m.state >= memberClosed {
 		return
 	}
-	delay := m.getAcknowledgmentDeadline() - m.tier.getTime()
-	if delay <= 0 {
+	if m.tier.getTime() >= m.getAcknowledgmentDeadline() {
 		m.tier.config.Logger.Warn("a group member timed out", "group", m.request.Name, "member", m.request.Label, "timeout", m.request.Timeout)
-		m.fail(wire.StatusRetry, fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))
+		m.fail(Failed, wire.StatusRetry, fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))
 		return
 	}
-	for _, l := range m.leases {
-		if l != nil {
-			l.commitIfDue()
-		}
-	}
-	m.trimQueue()
 	m.sink.UpdateUsage()
-	m.tier.schedule(min(delay, tickInterval, m.request.Timeout), m.runTick)
+	if m.CountBufferedBytes() > 0 || m.isAwaitingWorker() {
+		m.scheduleTick()
+	} else {
+		m.sent = fifo.Queue[delivery]{} // This frees the buffer of an earlier backlog.
+	}
 }

@@ -1,5 +1,7 @@
 package group
 
+import "slices"
+
 // MemberInfo describes one member to an operator.
 type MemberInfo struct {
 	Group   string `json:"group"`
@@ -18,7 +20,12 @@ type MemberInfo struct {
 
 func (m *Member) describe() MemberInfo {
 	info := MemberInfo{
-		Group: m.request.Name, Filter: m.request.Filter, Member: m.request.Label, AcknowledgedCount: m.acknowledgedCount, InFlightCount: m.inFlight.Len(),
+		Group: m.request.Name, Filter: m.request.Filter, Member: m.request.Label, AcknowledgedCount: m.acknowledgedCount, InFlightCount: m.pendingCount,
+	}
+	addAge := func(unixMicro int64) {
+		if unixMicro != 0 {
+			info.LagMillis = max(info.LagMillis, (m.tier.config.Clock.UnixMicro-unixMicro)/1000)
+		}
 	}
 	for _, l := range m.leases {
 		if l == nil || l.state == leaseAcquiring {
@@ -28,17 +35,31 @@ func (m *Member) describe() MemberInfo {
 		if head := m.subscription.GetHead(l.shard); head.Generation == l.cursor.Generation && head.Offset > l.cursor.Offset {
 			info.LagBytes += head.Offset - l.cursor.Offset
 		}
-	}
-	addAge := func(e *entry) {
-		if e.unixMicro != 0 {
-			info.LagMillis = max(info.LagMillis, (m.tier.config.Clock.UnixMicro-e.unixMicro)/1000)
+		if l.queue != nil {
+			_, content := l.queue.getHeadData()
+			addAge(readTimestamp(content))
+		}
+		if l.failure != nil {
+			addAge(l.failure.messageUnixMicro)
 		}
 	}
-	for index := range m.inFlight.Len() {
-		addAge(m.inFlight.GetPointer(index))
-	}
-	for index := range m.queued.Len() {
-		addAge(m.queued.GetPointer(index))
+	for index := range m.sent.Len() {
+		if sent := m.sent.GetPointer(index); sent.state == deliveryPending {
+			addAge(sent.unixMicro)
+		}
 	}
 	return info
+}
+
+// HasGroups reports whether the node has a member, or has yet to remove one from its membership record.
+func (t *Groups) HasGroups() bool { return len(t.memberships) > 0 }
+
+// HasPendingDeliveries reports whether a worker has yet to report the result of a delivery.
+func (t *Groups) HasPendingDeliveries() bool {
+	for _, g := range t.memberships {
+		if slices.ContainsFunc(g.members, func(m *Member) bool { return m.pendingCount > 0 }) {
+			return true
+		}
+	}
+	return false
 }

@@ -173,7 +173,7 @@ func (g *membership) buildNextRecord() membershipRecord {
 		switch {
 		case index >= 0:
 			entry.heartbeat++
-			entry.isLeaving = g.members[index].isLeaving
+			entry.isLeaving = g.members[index].isLeaving()
 		case entry.node == self, g.answeredAt-g.heartbeats[entry.id].changedAt > heartbeatTimeout:
 			continue
 		}
@@ -186,7 +186,7 @@ func (g *membership) buildNextRecord() membershipRecord {
 		// The worker has given up its earlier connection, whose gateway may be dead.
 		next.entries = slices.DeleteFunc(next.entries, func(entry memberEntry) bool { return entry.client == m.request.Client && !entry.isLeaving })
 		if len(next.entries) >= maxMemberCount {
-			m.fail(wire.StatusRateLimit, fmt.Sprintf("group %q is at its limit of %d members", g.name, maxMemberCount))
+			m.fail(Left, wire.StatusRateLimit, fmt.Sprintf("group %q is at its limit of %d members", g.name, maxMemberCount))
 		} else {
 			next.entries = append(next.entries, memberEntry{id: m.id, client: m.request.Client, node: self})
 		}
@@ -234,8 +234,12 @@ func (g *membership) publishNotice() {
 		return
 	}
 	g.needsNotice = false
+	g.publishOnNoticeTopic(nil)
+}
+
+func (g *membership) publishOnNoticeTopic(payload []byte) {
 	t := g.tier
-	content := wire.Content{UnixMicro: t.config.Clock.UnixMicro}
+	content := wire.Content{UnixMicro: t.config.Clock.UnixMicro, Payload: payload}
 	notice := wire.PublishCommand{
 		Producer: t.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: g.getNoticeTopic(), Content: content.Append(nil),
 	}
@@ -248,8 +252,10 @@ func (g *membership) publishNotice() {
 func (g *membership) ConfirmSubscription(*egress.Subscription) { g.requestRead() }
 
 // DeliverMessage implements egress.Sink.
-func (g *membership) DeliverMessage(*egress.Subscription, uint64, []byte) bool {
-	g.requestRead()
+func (g *membership) DeliverMessage(_ *egress.Subscription, _ uint64, content []byte) bool {
+	if !g.handleOffer(content) {
+		g.requestRead()
+	}
 	return true
 }
 

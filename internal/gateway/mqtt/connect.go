@@ -84,6 +84,11 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 	h.sendsPositions, h.sendsDetails = string(positions) == "true", properties.GetInteger(packet.RequestProblemInformation, 1) == 1
 	h.outbox.receiveMaximum = uint16(min(properties.GetInteger(packet.ReceiveMaximum, maxInFlightCount), maxInFlightCount))
 	h.aliases.maxOutboundCount = uint16(min(properties.GetInteger(packet.TopicAliasMaximum, 0), maxAliasCount))
+	limits, limitsErr := parseMemberLimits(properties, h.keepAlive)
+	if limitsErr != nil {
+		return &packet.Error{Reason: packet.ReasonImplementationError, Detail: limitsErr.Error()}
+	}
+	h.memberLimits = limits
 	if name, found := properties.FindUser(propertyProducerID); found {
 		h.inbox.producerName = string(name)
 	}

@@ -50,6 +50,9 @@ type connection struct {
 	isMoving, isTakenOver bool
 	// isClosing is set from HandleClose until the release of the session begins.
 	isClosing bool
+	// hasDisconnectedNormally is set by a DISCONNECT without a failure code.
+	hasDisconnectedNormally bool
+	memberLimits            memberLimits
 }
 
 // HandleData implements stream.Handler.
@@ -137,6 +140,7 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 	if expiry.Integer > 0 && !c.session.wasPersistent {
 		return true, packet.NewError(packet.ReasonProtocolError, "DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
 	}
+	c.hasDisconnectedNormally = !reason.IsFailure()
 	if reason == packet.ReasonSuccess {
 		c.discardWill()
 	}
@@ -171,7 +175,9 @@ func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency st
 
 // SendGoAway implements gateway.Protocol. MQTT has no such packet, so the connection closes as soon as
 // no publish awaits its answer.
-func (c *connection) SendGoAway() {
+func (c *connection) SendGoAway() { c.HandOverMembers(c.listMembers(), c.closeAfterAnswers) }
+
+func (c *connection) closeAfterAnswers() {
 	c.isMoving = true
 	c.sendDueAcks()
 }

@@ -19,6 +19,8 @@ const (
 	maxBacklogBytes = 256 << 10
 	// queuedDeliveryBytes is charged for each entry of the backlog besides its bytes.
 	queuedDeliveryBytes = 128
+	// reasonTooLarge is the reason of the notice for a message above the client's Maximum Packet Size.
+	reasonTooLarge = "too_large"
 )
 
 type deliveryKind uint8
@@ -200,7 +202,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case verdict.isExpired:
 		return c.replaceDelivery(next, wire.GapExpired.String())
 	case packetBytes > int(c.maxPacketBytes):
-		return c.replaceDelivery(next, "too_large")
+		return c.replaceDelivery(next, reasonTooLarge)
 	case message.QoS > 0:
 		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
 		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
@@ -261,7 +263,12 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 // replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
 // unless that is too large for it as well.
 func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
-	if !c.sendsPositions || dropped.kind != kindLive || dropped.position.IsZero() {
+	if dropped.kind == kindShared && reason == reasonTooLarge && !dropped.position.IsZero() {
+		// Another member of the group may accept the message.
+		dropped.subscription.member.isOversize = true
+		return true
+	}
+	if !c.sendsPositions || dropped.kind == kindRetained || dropped.position.IsZero() {
 		c.completeDelivery(&dropped.origin)
 		return true
 	}

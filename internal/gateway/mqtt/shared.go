@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,10 +40,7 @@ func splitShared(text string) (name, pattern string) {
 func (c *connection) checkShared(requested *entry) *packet.Error {
 	requested.Options = requested.Options.LimitQoS(1)
 	requested.reason = packet.Reason(requested.Options.GetQoS())
-	switch {
-	case !c.server.gateway.Routes.IsFinalized():
-		return packet.NewError(packet.ReasonSharedNotSupported, "shared subscription %.256q needs a finalized cluster", requested.Text)
-	case requested.Options&packet.OptionNoLocal != 0:
+	if requested.Options&packet.OptionNoLocal != 0 {
 		return packet.NewError(packet.ReasonInvalidFilter, "shared subscription %.256q has the option No Local", requested.Text)
 	}
 	return nil
@@ -55,8 +53,9 @@ type sharedMember struct {
 	connection   *connection
 	// bufferedBytes is the member's part of subscriptionSet.memberBytes.
 	bufferedBytes int32
-	// message is set while it is being delivered.
-	message *wire.GroupMessage
+	// message is set while it is being delivered. isOversize means that it exceeds the client's packet size.
+	message    *wire.GroupMessage
+	isOversize bool
 }
 
 func (c *connection) joinGroup(joined *subscription) *packet.Error {
@@ -64,10 +63,13 @@ func (c *connection) joinGroup(joined *subscription) *packet.Error {
 	sink := &sharedMember{subscription: joined, connection: c}
 	member, refusal := c.JoinGroup(sink, group.JoinRequest{
 		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true,
-		Timeout: wire.DefaultGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		Timeout: time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond, MaxAttemptCount: c.memberLimits.maxAttemptCount,
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
+	} else if refusal.Status.IsTransient() {
+		// No client repeats a refused SUBSCRIBE.
+		c.disconnect(translateRefusal(refusal))
 	}
 	return translateRefusal(refusal)
 }
@@ -96,17 +98,31 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 		return group.Completed
 	}
 	lastOrder := c.outbox.lastOrder
-	m.message = message
+	m.message, m.isOversize = message, false
 	isSent := c.sendDelivery(&next)
 	m.message = nil
 	switch {
 	case !isSent:
 		return m.block()
+	case m.isOversize:
+		return group.TooLarge
 	case c.outbox.lastOrder == lastOrder:
-		// The message went out at QoS 0, or was dropped as MQTT requires.
+		// The message went out at QoS 0, or has expired and the client takes no notices.
 		return group.Completed
 	}
 	return group.Sent
+}
+
+// RecallShards implements group.Sink. MQTT cannot take back a delivery.
+func (m *sharedMember) RecallShards(wire.ShardList) {}
+
+// ReportOversizeMessage implements group.Sink.
+func (m *sharedMember) ReportOversizeMessage(topic string, position wire.Position) {
+	if c := m.connection; c.sendsPositions && !c.IsClosed() {
+		// The notice has no sequence, so its PUBACK acknowledges nothing in the group.
+		c.queueDelivery(makeGapNotice(origin{subscription: m.subscription, kind: kindShared}, topic, reasonTooLarge, position))
+		c.server.schedule(0, c.resumeDeliveries)
+	}
 }
 
 func (m *sharedMember) block() group.Outcome {
@@ -134,7 +150,20 @@ func (m *sharedMember) acknowledge(acknowledged *origin) {
 	m.Resume()
 }
 
+// requestRetry counts a failed attempt for a kindShared delivery. Its PUBACK then has no effect.
+func (m *sharedMember) requestRetry(failed *origin, delay time.Duration) {
+	sequence := failed.cursorBefore.Sequence
+	m.HandleResult(&wire.GroupResult{
+		Outcome: wire.GroupFailed, FirstSequence: sequence, LastSequence: sequence,
+		DelayMillis: uint32(delay.Milliseconds()), StartedSequence: sequence, IsSingle: true,
+	})
+	m.Resume()
+}
+
 func (m *sharedMember) appendProperties(properties packet.Properties) packet.Properties {
+	if m.message == nil {
+		return properties
+	}
 	s := m.connection.server
 	s.text = strconv.AppendUint(s.text[:0], uint64(m.message.Shard), 10)
 	properties = properties.AddUser([]byte(propertyShard), s.text)
@@ -157,7 +186,7 @@ func (m *sharedMember) HandleGroupFailure(status wire.Status, detail string) {
 func (m *sharedMember) UpdateUsage() {
 	if m.connection.IsClosed() {
 		// After an UNSUBSCRIBE the connection no longer lists the member, which waits for its last PUBACKs.
-		m.connection.server.schedule(0, func() { m.Close(true, nil) })
+		m.connection.server.schedule(0, func() { m.Close(m.connection.selectMemberCloseReason(), nil) })
 		return
 	}
 	m.setBufferedBytes(m.CountBufferedBytes())
@@ -171,3 +200,19 @@ func (m *sharedMember) setBufferedBytes(byteCount int) {
 
 // leave follows an UNSUBSCRIBE. The client still acknowledges what it has received, so nothing is repeated.
 func (m *sharedMember) leave() { m.Drain(func() { m.setBufferedBytes(0) }) }
+
+func (c *connection) selectMemberCloseReason() group.CloseReason {
+	if c.hasDisconnectedNormally {
+		return group.Disconnected
+	}
+	return c.GetMemberCloseReason()
+}
+
+func (c *connection) listMembers() (members []*group.Member) {
+	for _, listed := range c.subscriptions.byID {
+		if listed != nil && listed.member != nil {
+			members = append(members, listed.member.Member)
+		}
+	}
+	return members
+}

@@ -3,6 +3,7 @@ package mqtt_test
 import (
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -60,15 +61,36 @@ func TestSharedSubscriptionDeliversEachMessageOnce(t *testing.T) {
 	}
 }
 
+// requestRetry asks for message again, and then acknowledges it as a stock client does.
+func (c *client) requestRetry(message *packets.Publish, delayText string) {
+	c.send(&packets.Publish{Topic: "$hivelane/retry", Payload: fmt.Append(nil, message.PacketID, delayText)})
+	c.send(&packets.Puback{PacketID: message.PacketID})
+}
+
+func withUserProperties(texts ...string) connectOption {
+	return func(request *packets.Connect) {
+		request.Properties.User = append(request.Properties.User, makeUser(texts...).User...)
+	}
+}
+
+func withMaximumPacketSize(byteCount uint32) connectOption {
+	return func(request *packets.Connect) { request.Properties.MaximumPacketSize = &byteCount }
+}
+
 func TestSharedMessageIsRepeatedUntilItIsADeadLetter(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	observer := c.connect(1, "observer")
-	observer.subscribe("dead-letter/pricing")
+	observer.subscribe("dead-letter/pricing/quote/1")
 	worker := c.connect(0, "worker", withSession(60), withPositions)
 	worker.subscribe(sharedFilter)
 	c.connect(1, "publisher").publish("quote/1", "poison")
 	var lastToken wire.Position
 	for attempt := 1; attempt <= wire.DefaultMaxAttemptCount; attempt++ {
+		if attempt == 4 {
+			// A success on another shard during the backoff shows that the failures are no outage.
+			observer.publish("quote/3", "valid")
+			worker.send(&packets.Puback{PacketID: expect[*packets.Publish](worker).PacketID})
+		}
 		properties := expect[*packets.Publish](worker).Properties
 		checkEqual(t, "attempt", getUser(properties, "attempt"), fmt.Sprint(attempt))
 		token, err := wire.ParsePosition(getUser(properties, "fencing_token"))
@@ -84,21 +106,85 @@ func TestSharedMessageIsRepeatedUntilItIsADeadLetter(t *testing.T) {
 	worker.expectPayloads("next")
 }
 
-func TestDeadLetterIsNotPublishedAgainByAnotherGroup(t *testing.T) {
+func TestMemberLimitsAreValidatedAndApplied(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
-	observer := c.connect(1, "observer")
-	observer.subscribe("dead-letter/audit")
-	worker := c.connect(0, "worker", withSession(60))
-	worker.subscribe("$share/audit/dead-letter/#")
-	observer.publish("dead-letter/pricing", "poison")
-	for attempt := range wire.DefaultMaxAttemptCount {
-		expect[*packets.Publish](worker)
-		worker.closeSocket()
-		worker = c.resume(attempt%2, "worker", withSession(60))
+	for _, property := range [][]string{{"group_timeout", "90"}, {"group_timeout", "2h"}, {"max_attempts", "1"}, {"max_attempts", "many"}} {
+		_, answer := c.tryConnect(0, "refused", withUserProperties(property...))
+		checkEqual(t, fmt.Sprint("CONNACK reason for ", property), answer.ReasonCode, packets.ConnackImplementationSpecificError)
 	}
-	observer.publish("dead-letter/pricing", "next")
-	worker.expectPayloads("next")
-	observer.expectPayloads()
+	worker := c.connect(0, "worker", withUserProperties("group_timeout", "45s"))
+	worker.subscribe(sharedFilter)
+	c.connect(1, "publisher").publish("quote/1", "slow")
+	c.run(44 * time.Second)
+	checkEqual(t, "closed before the timeout", worker.isClosed, false)
+	c.run(2 * time.Second)
+	checkEqual(t, "closed after the timeout", worker.isClosed, true)
+}
+
+func TestNormalDisconnectCountsNoAttempt(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	for index := range 2 * wire.DefaultMaxAttemptCount {
+		worker := c.connect(0, "worker", withPositions)
+		worker.subscribe(sharedFilter)
+		if index == 0 {
+			c.connect(1, "publisher").publish("quote/1", "valid")
+		}
+		checkEqual(t, "attempt", getUser(expect[*packets.Publish](worker).Properties, "attempt"), "1")
+		worker.send(&packets.Disconnect{})
+		c.waitUntil("the close", func() bool { return worker.isClosed })
+	}
+}
+
+func TestSharedMessageAboveThePacketSizeGoesToAnotherMember(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	for index := range 3 {
+		c.connect(0, fmt.Sprint("limited-", index), withMaximumPacketSize(500)).subscribe(sharedFilter)
+	}
+	unlimited, publisher := c.connect(1, "unlimited"), c.connect(0, "publisher")
+	unlimited.subscribe(sharedFilter)
+	payloads := unlimited.recordPayloads()
+	c.run(100 * time.Millisecond)
+	for index := range 40 {
+		publisher.publish(fmt.Sprint("quote/", index), strings.Repeat("x", 1000))
+	}
+	c.run(500 * time.Millisecond)
+	checkEqual(t, "messages of the member without a limit", len(*payloads), 40)
+}
+
+func TestSharedMessageThatNoMemberCanReceiveGivesANotice(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	options := []connectOption{withSession(60), withPositions, withMaximumPacketSize(500)}
+	worker, observer, publisher := c.connect(0, "worker", options...), c.connect(1, "observer"), c.connect(1, "publisher")
+	observer.subscribe("dead-letter/pricing/#")
+	worker.subscribe(sharedFilter)
+	worker.closeSocket()
+	c.run(100 * time.Millisecond)
+	large := strings.Repeat("x", 1000)
+	publisher.publish("quote/1", large)
+	publisher.tryPublish(packets.Publish{Topic: "quote/1", Properties: &packets.Properties{MessageExpiry: new(uint32(1))}})
+	publisher.publish("quote/1", "last")
+	c.run(2 * time.Second)
+	payloads := c.resume(0, "worker", options...).recordPayloads()
+	checkEqual(t, "reason", getUser(observer.expectPayloads(large)[0].Properties, "dead-letter-reason"), "too_large")
+	if !regexp.MustCompile(`^\[{\S*"too_large"\S*} {\S*"expired"\S*} last]$`).MatchString(fmt.Sprint(*payloads)) {
+		t.Errorf("the member received %q, expected the notices too_large and expired, and the last message", *payloads)
+	}
+}
+
+func TestDrainWaitsForTheAcknowledgmentOfASharedMessage(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, successor := c.connect(0, "worker"), c.connect(1, "successor")
+	worker.subscribe(sharedFilter)
+	successor.publish("quote/1", "slow")
+	message := expect[*packets.Publish](worker)
+	c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+	successor.subscribe(sharedFilter)
+	c.run(5 * time.Second)
+	worker.publish("quote/1", "result")
+	successor.expectPayloads()
+	worker.send(&packets.Puback{PacketID: message.PacketID})
+	successor.expectPayloads("result")
+	checkEqual(t, "closed after the handover", worker.isClosed, true)
 }
 
 func TestShareOfAMemberThatStopsReadingMoves(t *testing.T) {

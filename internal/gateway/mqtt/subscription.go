@@ -224,8 +224,7 @@ func (c *connection) stopSubscriptions() {
 			stopped.feed.Close()
 		}
 		if stopped != nil && stopped.member != nil {
-			// A DISCONNECT counts as a failure too, since a client library may send one after its callback has crashed.
-			stopped.member.Close(true, nil)
+			stopped.member.Close(c.selectMemberCloseReason(), nil)
 		}
 	}
 }

@@ -117,6 +117,10 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 		return c.handleSubscribeFilter(body)
 	case wire.TypeGroupAcknowledgment:
 		return c.handleGroupAcknowledgment(body)
+	case wire.TypeGroupResult:
+		return c.handleGroupResult(body)
+	case wire.TypeGroupCredit:
+		return c.handleGroupCredit(body)
 	case wire.TypeLeaveGroup:
 		return c.handleLeaveGroup(body)
 	case wire.TypeSaveCheckpoint:
@@ -216,7 +220,9 @@ func (c *connection) SendFailure(status wire.Status, detail string) {
 }
 
 // SendGoAway implements gateway.Protocol.
-func (c *connection) SendGoAway() {
+func (c *connection) SendGoAway() { c.HandOverMembers(c.filters.listMembers(), c.writeGoAway) }
+
+func (c *connection) writeGoAway() {
 	c.Conn.Commit(wire.AppendEmptyFrame(c.Conn.Buffer(0), wire.TypeGoAway), stream.Normal)
 }
 

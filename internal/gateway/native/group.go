@@ -63,6 +63,15 @@ func (f *filterSet) findMember(id uint32) *memberSink {
 	return f.byID[id].group
 }
 
+func (f *filterSet) listMembers() (members []*group.Member) {
+	for _, id := range f.listIDs() {
+		if sink := f.findMember(id); sink != nil {
+			members = append(members, sink.member)
+		}
+	}
+	return members
+}
+
 func (c *connection) handleGroupAcknowledgment(body []byte) error {
 	var frame wire.GroupAcknowledgment
 	if err := frame.Decode(body); err != nil {
@@ -75,6 +84,31 @@ func (c *connection) handleGroupAcknowledgment(body []byte) error {
 	return nil
 }
 
+func (c *connection) handleGroupResult(body []byte) error {
+	var frame wire.GroupResult
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if sink := c.filters.findMember(frame.ID); sink != nil {
+		sink.member.HandleResult(&frame)
+		sink.member.Resume()
+	}
+	return nil
+}
+
+func (c *connection) handleGroupCredit(body []byte) error {
+	var frame wire.GroupCredit
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if sink := c.filters.findMember(frame.ID); sink != nil {
+		// The request costs work for every delivery in flight.
+		c.Yield()
+		sink.member.GrantCredit(int(frame.BatchSize), int(frame.Concurrency))
+	}
+	return nil
+}
+
 func (c *connection) handleLeaveGroup(body []byte) error {
 	var frame wire.LeaveGroup
 	if err := frame.Decode(body); err != nil {
@@ -82,21 +116,25 @@ func (c *connection) handleLeaveGroup(body []byte) error {
 	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {
 		c.Yield()
-		sink.member.Close(frame.HasFailed, func() { sink.sendEvent(wire.TypeGroupLeft) })
+		reason := group.Left
+		if frame.HasFailed {
+			reason = group.Failed
+		}
+		sink.member.Close(reason, func() { sink.sendEvent(wire.TypeGroupLeft) })
 		c.filters.unsubscribe(frame.ID)
 	}
 	return nil
 }
 
-// close counts a failed attempt, unless a LeaveGroup has closed the member already.
+// close has no effect on a member that a LeaveGroup has closed.
 func (k *memberSink) close() {
-	k.member.Close(true, nil)
+	k.member.Close(k.connection.GetMemberCloseReason(), nil)
 	k.setBufferedBytes(0)
 }
 
 func (k *memberSink) sendEvent(frameType wire.Type) {
 	if c := k.connection; !c.IsClosed() {
-		c.Conn.Commit((&wire.GroupEvent{Type: frameType, ID: k.id}).Append(c.Conn.Buffer(0)), stream.Normal)
+		c.Conn.Commit((&wire.GroupEvent{Type: frameType, ID: k.id, AcceptsResults: true}).Append(c.Conn.Buffer(0)), stream.Normal)
 	}
 }
 
@@ -118,6 +156,16 @@ func (k *memberSink) DeliverGroupMessage(message *wire.GroupMessage) group.Outco
 	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
 	return group.Sent
 }
+
+// RecallShards implements group.Sink. The SDK of the previous release ignores the frame.
+func (k *memberSink) RecallShards(shards wire.ShardList) {
+	if c := k.connection; !c.IsClosed() {
+		c.Conn.Commit((&wire.GroupRecall{ID: k.id, Shards: shards}).Append(c.Conn.Buffer(len(shards))), stream.Normal)
+	}
+}
+
+// ReportOversizeMessage implements group.Sink. No message is too large for the native protocol.
+func (k *memberSink) ReportOversizeMessage(string, wire.Position) {}
 
 func (k *memberSink) resume() {
 	k.isBlocked = false

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -11,9 +12,16 @@ import (
 // so after a reconnect it joins as a new member.
 type groupState struct {
 	request wire.JoinGroup
-	// The sequence numbers are those of the current join.
-	receivedSequence, acknowledgedSequence uint64
-	isLeaving                              bool
+	// credit has no BatchSize until GrantCredit.
+	credit wire.GroupCredit
+	join   *groupJoin
+	// runningCount counts the batches between TakeBatch and FinishBatch, including those of an earlier join.
+	runningCount int
+	isLeaving    bool
+}
+
+func newGroupJoin() *groupJoin {
+	return &groupJoin{runningKeys: make(map[int32]bool), failedKeys: make(map[int32]bool)}
 }
 
 // JoinGroup opens a subscription as a member. It sets the request's ID and Slot.
@@ -25,7 +33,8 @@ func (c *Core) JoinGroup(request wire.JoinGroup, context any) (*Subscription, er
 	for c.isSlotUsed(&request) {
 		request.Slot++
 	}
-	return c.addSubscription(&Subscription{context: context, topic: request.Filter, group: &groupState{request: request}}), nil
+	group := &groupState{request: request, join: newGroupJoin()}
+	return c.addSubscription(&Subscription{context: context, topic: request.Filter, group: group}), nil
 }
 
 func (c *Core) isSlotUsed(request *wire.JoinGroup) bool {
@@ -38,15 +47,20 @@ func (c *Core) isSlotUsed(request *wire.JoinGroup) bool {
 }
 
 func (g *groupState) appendJoin(buffer []byte, id uint32) []byte {
-	g.request.ID, g.receivedSequence, g.acknowledgedSequence = id, 0, 0
+	g.request.ID = id
 	return g.request.Append(buffer)
 }
 
-// Acknowledge acknowledges a member's deliveries up to sequence. After an EventGroupReset it does nothing.
-func (c *Core) Acknowledge(s *Subscription, sequence uint64) {
-	if s.isSent && sequence > s.group.acknowledgedSequence {
-		s.group.acknowledgedSequence = sequence
-		c.egress.control = (&wire.GroupAcknowledgment{ID: s.id, Sequence: sequence}).Append(c.egress.control)
+// GrantCredit tells each gateway of a member that it runs up to concurrency batches of batchSize messages at a time.
+func (c *Core) GrantCredit(s *Subscription, batchSize, concurrency int) {
+	s.group.credit = wire.GroupCredit{BatchSize: uint32(min(batchSize, math.MaxInt32)), Concurrency: uint16(concurrency)}
+	c.sendCredit(s)
+}
+
+func (c *Core) sendCredit(s *Subscription) {
+	if g := s.group; s.isSent && g.join.acceptsResults && g.credit.BatchSize > 0 {
+		g.credit.ID = s.id
+		c.egress.control = g.credit.Append(c.egress.control)
 	}
 }
 
@@ -58,47 +72,51 @@ func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
 	case !s.isSent:
 		c.endSubscription(s, nil)
 	default:
+		c.FlushResults(s)
 		s.group.isLeaving = true
 		c.egress.control = (&wire.LeaveGroup{ID: s.id, HasFailed: hasFailed}).Append(c.egress.control)
 	}
 }
 
-// resetMember follows the end of a join. A member with unacknowledged deliveries may be hung, and would then
-// stop a share again, so it stays paused until the application is idle.
+// resetMember follows the end of a join. A member with a running batch may be hung, and would then stop a share
+// again, so it stays paused until its last batch has finished.
 func (c *Core) resetMember(s *Subscription) {
 	switch g := s.group; {
 	case g == nil:
 	case g.isLeaving:
 		c.endSubscription(s, nil)
-	case g.receivedSequence > g.acknowledgedSequence:
-		s.isPaused, g.receivedSequence = true, 0
-		c.config.HandleEvent(Event{Kind: EventGroupReset, Context: s.context})
+	default:
+		g.join = newGroupJoin()
+		s.isPaused = g.runningCount > 0
 	}
 }
 
 func (c *Core) handleGroupFrame(s *Subscription, frameType wire.Type, body []byte) error {
 	switch frameType {
 	case wire.TypeGroupJoined:
-		s.failureCount = 0
-		if !s.isConfirmed {
-			s.isConfirmed = true
-			c.config.HandleEvent(Event{Kind: EventSubscribed, Context: s.context})
-		}
+		return c.handleGroupJoined(s, body)
 	case wire.TypeGroupLeft:
 		s.isSent = false
 		c.endSubscription(s, nil)
 	case wire.TypeGroupMessage:
-		var frame wire.GroupMessage
-		if err := frame.Decode(body); err != nil {
-			return err
-		}
-		if frame.Gap == wire.GapNone {
-			if err := new(wire.Content).Decode(frame.Content); err != nil {
-				return err
-			}
-		}
-		s.group.receivedSequence = frame.Sequence
-		c.config.HandleEvent(Event{Kind: EventGroupMessage, Context: s.context, Content: body})
+		return c.handleGroupMessage(s, body)
+	case wire.TypeGroupRecall:
+		return c.handleGroupRecall(s, body)
+	}
+	return nil
+}
+
+func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
+	var frame wire.GroupEvent
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	s.failureCount = 0
+	s.group.join.acceptsResults = frame.AcceptsResults
+	c.sendCredit(s)
+	if !s.isConfirmed {
+		s.isConfirmed = true
+		c.config.HandleEvent(Event{Kind: EventSubscribed, Context: s.context})
 	}
 	return nil
 }

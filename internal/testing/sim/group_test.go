@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	sdksubscription "github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -20,8 +21,11 @@ type groupService struct {
 	workers []*groupWorker
 	// maxHandlingTime bounds one call of a worker's handler, and timeout is the members' limit for it.
 	maxHandlingTime, timeout time.Duration
-	// poisonTopic is a topic whose first message kills each worker.
-	poisonTopic string
+	// handler is that of the next workers.
+	handler groupHandler
+	// Every call fails that has the first message of poisonTopic, or starts while isDependencyDown.
+	poisonTopic      string
+	isDependencyDown bool
 
 	acknowledged []topicPosition
 	publishedAt  map[topicPosition]time.Duration
@@ -40,17 +44,6 @@ type shardToken struct {
 	token wire.Position
 }
 
-// groupWorker handles one message at a time, as the SDK's Consume does.
-type groupWorker struct {
-	*client
-	service      *groupService
-	state        *clientcore.Subscription
-	received     []wire.GroupMessage
-	handledCount int
-
-	isConfirmed, isHandling, isReset, isHung, isStopping bool
-}
-
 func newGroupService(s *Simulation) *groupService {
 	return &groupService{
 		sim: s, maxHandlingTime: time.Millisecond, timeout: 2 * time.Second, publishedAt: make(map[topicPosition]time.Duration),
@@ -59,124 +52,49 @@ func newGroupService(s *Simulation) *groupService {
 	}
 }
 
-func (g *groupService) startWorker(servers ...*node) *groupWorker {
-	s := g.sim
-	w := &groupWorker{client: &client{sim: s, process: s.world.StartProcess(fmt.Sprintf("worker-%d", s.random.Uint64()))}, service: g}
-	if servers == nil {
-		servers = s.selectNodes(wire.RoleEgress)
-	}
-	w.sockets.process, w.process.Machine = w.process, w.client
-	w.core = clientcore.New(clientcore.Config{
-		Servers: listAddresses(servers...), Driver: &w.sockets, HandleEvent: w.handleGroupEvent, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-	})
-	var err error
-	w.state, err = w.core.JoinGroup(wire.JoinGroup{
-		Filter: "job/+", Name: groupName, TimeoutMillis: uint32(g.timeout.Milliseconds()), MaxAttemptCount: wire.DefaultMaxAttemptCount,
-	}, w)
-	if err != nil {
-		s.abortf("join the group: %v", err)
-	}
-	w.process.Call(func() {})
-	g.workers = append(g.workers, w)
-	return w
+func getMessageKey(message *wire.GroupMessage) topicPosition {
+	return topicPosition{string(message.Topic), message.Position}
 }
 
-func (g *groupService) startConfirmedWorker(servers ...*node) *groupWorker {
-	w := g.startWorker(servers...)
-	if !g.sim.runUntil(livenessTimeout, func() bool { return w.isConfirmed }) {
-		g.sim.abortf("liveness: a join is not confirmed after %s", livenessTimeout)
-	}
-	return w
+func (g *groupService) isPoison(key topicPosition) bool {
+	return key.topic == g.poisonTopic && key.position.Sequence == 1
 }
 
-func (g *groupService) forgetWorker(w *groupWorker) {
-	g.workers = slices.DeleteFunc(g.workers, func(other *groupWorker) bool { return other == w })
-}
-
-func (w *groupWorker) stop() {
-	w.service.forgetWorker(w)
-	w.isStopping = true
-	w.process.Call(w.handleNext)
-}
-
-func (w *groupWorker) kill() {
-	w.service.forgetWorker(w)
-	w.process.Kill()
-}
-
-func (w *groupWorker) handleGroupEvent(event clientcore.Event) {
-	switch event.Kind {
-	case clientcore.EventSubscribed:
-		w.isConfirmed = true
-	case clientcore.EventGroupMessage:
-		var message wire.GroupMessage
-		_ = message.Decode(slices.Clone(event.Content))
-		w.received = append(w.received, message)
-	case clientcore.EventGroupReset:
-		w.received, w.isReset = nil, true
-	case clientcore.EventSubscriptionEnded:
-		if event.Err != nil && (w.isConfirmed || !isOutage(event.Err)) {
-			w.sim.failf("liveness: a member has ended: %v", event.Err)
-		}
-		w.service.forgetWorker(w)
-	}
-	w.sim.world.Schedule(0, func() { w.process.Call(w.handleNext) })
-}
-
-func (w *groupWorker) handleNext() {
-	switch {
-	case w.isHandling:
-	case w.isStopping:
-		w.core.LeaveGroup(w.state, false)
-	case w.isReset:
-		w.isReset = false
-		w.core.SetPaused(w.state, false)
-	case len(w.received) > 0:
-		message := w.received[0]
-		w.received, w.isHandling = w.received[1:], true
-		w.startHandler(&message)
-	}
-}
-
-func (w *groupWorker) startHandler(message *wire.GroupMessage) {
-	s, g, key := w.sim, w.service, topicPosition{string(message.Topic), message.Position}
+// recordStart checks a message that w passes to its handler.
+func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
+	s, key := g.sim, getMessageKey(message)
 	if holder := g.tokenHolders[shardToken{message.Shard, message.Token}]; holder != nil && holder != w {
 		s.failf("two workers have the fencing token %s of shard %d", message.Token, message.Shard)
 	}
 	g.tokenHolders[shardToken{message.Shard, message.Token}] = w
-	if message.Gap != wire.GapNone {
-		g.gapCounts[message.Shard]++
-		// One such notice covers many shards.
-		for shard := 0; message.Gap == wire.GapNoCheckpoint && shard < s.config.ShardCount; shard++ {
-			g.gapCounts[wire.ShardID(shard)]++
-		}
-		if !s.mayHaveGap(message.Gap) {
-			s.failf("the group got a gap (%s) on shard %d without a cause", message.Gap, message.Shard)
-		}
-	} else {
-		g.checkOrder(key, message.Shard)
-	}
-	if key.topic == g.poisonTopic && key.position.Sequence == 1 {
+	if g.isPoison(key) {
 		g.poisonAttempts = append(g.poisonAttempts, message.Attempt)
-		s.world.Schedule(0, func() { w.kill(); g.startWorker() })
+	}
+	if message.Gap == wire.GapNone {
+		g.checkOrder(key, message.Shard, w)
 		return
 	}
-	finish := func() {
-		if _, found := g.finishedAt[key]; !found {
-			g.finishedAt[key] = s.world.Now()
-		}
-		w.isHandling = false
-		w.handledCount++
-		w.core.Acknowledge(w.state, message.Sequence)
-		w.handleNext()
+	for shard := range message.GetGapShards().All {
+		g.gapCounts[shard]++
 	}
-	if !w.isHung {
-		s.world.Schedule(s.world.DrawDuration(g.maxHandlingTime), func() { w.process.Call(finish) })
+	// One such notice covers all shards.
+	for shard := 0; message.Gap == wire.GapNoCheckpoint && shard < s.config.ShardCount; shard++ {
+		g.gapCounts[wire.ShardID(shard)]++
+	}
+	if !s.mayHaveGap(message.Gap) {
+		s.failf("the group got a gap (%s) on shard %d without a cause", message.Gap, message.Shard)
 	}
 }
 
-// checkOrder fails unless a handler has returned from the topic's previous message.
-func (g *groupService) checkOrder(key topicPosition, shard wire.ShardID) {
+func (g *groupService) recordEnd(message *wire.GroupMessage, hasFailed bool) {
+	if _, found := g.finishedAt[getMessageKey(message)]; !found && !hasFailed {
+		g.finishedAt[getMessageKey(message)] = g.sim.world.Now()
+	}
+}
+
+// checkOrder fails unless a handler has succeeded with the topic's previous message, or has it in the same call.
+func (g *groupService) checkOrder(key topicPosition, shard wire.ShardID, w *groupWorker) {
+	w.batchKeys[key] = true
 	if _, found := g.startedAt[key]; found {
 		g.repetitionCount++
 	} else {
@@ -185,8 +103,7 @@ func (g *groupService) checkOrder(key topicPosition, shard wire.ShardID) {
 	previous := key
 	previous.position.Sequence--
 	_, isFinished := g.finishedAt[previous]
-	isPoison := key.topic == g.poisonTopic && previous.position.Sequence == 1
-	if previous.position.Sequence > 0 && !isFinished && !isPoison && g.gapCounts[shard] == 0 {
+	if previous.position.Sequence > 0 && !isFinished && !w.batchKeys[previous] && !g.isPoison(previous) && g.gapCounts[shard] == 0 {
 		g.sim.failf("%v is delivered before its predecessor is handled", key)
 	}
 }
@@ -217,8 +134,7 @@ func (g *groupService) startPublishing(drawInterval func() time.Duration) {
 func (g *groupService) findUnhandled() (key topicPosition, found bool) {
 	for _, key := range g.acknowledged {
 		_, isFinished := g.finishedAt[key]
-		isPoison := key.topic == g.poisonTopic && key.position.Sequence == 1
-		if !isFinished && !isPoison && g.gapCounts[wire.FindShard([]byte(key.topic), g.sim.config.ShardCount)] == 0 {
+		if !isFinished && !g.isPoison(key) && g.gapCounts[wire.FindShard([]byte(key.topic), g.sim.config.ShardCount)] == 0 {
 			return key, true
 		}
 	}
@@ -249,6 +165,11 @@ func (g *groupService) expect(maxDelay time.Duration, maxRepetitionCount int) {
 // testGroup runs scenario while three workers handle 500 messages per second.
 func testGroup(t *testing.T, configure func(config *Config), scenario func(s *Simulation, g *groupService)) {
 	t.Helper()
+	testGroupWithHandler(t, configure, groupHandler{}, scenario)
+}
+
+func testGroupWithHandler(t *testing.T, configure func(config *Config), handler groupHandler, scenario func(s *Simulation, g *groupService)) {
+	t.Helper()
 	testScenario(t, func(config *Config) {
 		config.ShardCount = 16
 		if configure != nil {
@@ -256,6 +177,7 @@ func testGroup(t *testing.T, configure func(config *Config), scenario func(s *Si
 		}
 	}, func(s *Simulation) {
 		g := newGroupService(s)
+		g.handler = handler
 		for range 3 {
 			g.startConfirmedWorker()
 		}
@@ -291,12 +213,17 @@ func TestGroupMovesTheShareOfAKilledWorker(t *testing.T) {
 	})
 }
 
-func TestGroupMovesTheShareOfAHungWorker(t *testing.T) {
-	testGroup(t, nil, func(s *Simulation, g *groupService) {
-		g.workers[0].isHung = true
-		s.runFor(3 * g.timeout)
-		g.expect(g.timeout+100*time.Millisecond, 1)
-	})
+func runHungWorkerScenario(s *Simulation, g *groupService) {
+	g.workers[0].isHung = true
+	s.runFor(3 * g.timeout)
+	g.expect(g.timeout+100*time.Millisecond, 1)
+}
+
+func TestGroupMovesTheShareOfAHungWorker(t *testing.T) { testGroup(t, nil, runHungWorkerScenario) }
+
+// With seed 6, one member takes over several shards with a backlog, so the limit holds only if they take turns.
+func TestGroupDeliversTheBacklogsOfMovedShardsInTurns(t *testing.T) {
+	testGroup(t, func(config *Config) { config.Seed = 6 }, runHungWorkerScenario)
 }
 
 func TestGroupSurvivesTheDeathOfAGatewayWithItsWorker(t *testing.T) {
@@ -311,29 +238,38 @@ func TestGroupSurvivesTheDeathOfAGatewayWithItsWorker(t *testing.T) {
 	})
 }
 
+// recordDeadLetters returns a list that receives the topic of each dead letter.
+func (g *groupService) recordDeadLetters() *[]string {
+	s, topics := g.sim, new([]string)
+	reader := s.newClient(s.getGateway(0))
+	reader.core = clientcore.New(clientcore.Config{
+		Servers: listAddresses(s.getGateway(0)), Driver: &reader.sockets, Random: rand.New(rand.NewPCG(1, 0)),
+		HandleEvent: func(event clientcore.Event) {
+			if event.Kind == clientcore.EventMessage {
+				*topics = append(*topics, string(event.Topic))
+			}
+		},
+	})
+	reader.process.Call(func() {
+		cursor := sdksubscription.NewFilterCursor(wire.AllShards)
+		if _, err := reader.core.SubscribeFilter(wire.FormatDeadLetterTopic(groupName)+"/#", wire.StartEarliest, "", cursor, nil); err != nil {
+			s.failf("subscribe to the dead letters: %v", err)
+		}
+	})
+	return topics
+}
+
 func TestGroupGivesUpOnlyTheMessageThatKillsItsWorkers(t *testing.T) {
 	testGroup(t, nil, func(s *Simulation, g *groupService) {
-		deadLetters := s.newClient(s.getGateway(0))
-		var payloadCount int
-		deadLetters.core = clientcore.New(clientcore.Config{
-			Servers: listAddresses(s.getGateway(0)), Driver: &deadLetters.sockets, Random: rand.New(rand.NewPCG(1, 0)),
-			HandleEvent: func(event clientcore.Event) {
-				if event.Kind == clientcore.EventMessage {
-					payloadCount++
-				}
-			},
-		})
-		deadLetters.process.Call(func() {
-			_, _ = deadLetters.core.Subscribe(wire.FormatDeadLetterTopic(groupName), wire.StartEarliest, wire.Position{}, nil)
-		})
+		topics := g.recordDeadLetters()
 		g.poisonTopic = "job/poison"
 		for range 3 {
 			g.publish(g.poisonTopic)
 		}
 		s.runFor(2 * time.Second)
 		g.finish()
-		if expected := []uint16{1, 2, 3, 4, 5}; payloadCount != 1 || !slices.Equal(g.poisonAttempts, expected) {
-			s.abortf("there are %d dead letters after the attempts %v, expected 1 after %v", payloadCount, g.poisonAttempts, expected)
+		if expected := []uint16{1, 2, 3, 4, 5}; len(*topics) != 1 || !slices.Equal(g.poisonAttempts, expected) {
+			s.abortf("there are %d dead letters after the attempts %v, expected 1 after %v", len(*topics), g.poisonAttempts, expected)
 		}
 	})
 }
@@ -368,6 +304,14 @@ func TestIdleGroupGetsNoGapFromOtherTraffic(t *testing.T) {
 	})
 }
 
+func drawGroupHandler(s *Simulation) groupHandler {
+	return groupHandler{
+		batchSize: chooseOne(s.random, 1, 1, 3, 1000), concurrency: chooseOne(s.random, 1, 1, 4),
+		minHandlingTime: chooseOne(s.random, 0, 0, 20*time.Millisecond),
+		requestsRetry:   true, failureProbability: chooseOne(s.random, 0, 0, 0.002),
+	}
+}
+
 func runGroupScenario(s *Simulation) {
 	s.waitUntilRepaired()
 	g := newGroupService(s)
@@ -381,7 +325,7 @@ func runGroupScenario(s *Simulation) {
 		}
 		s.world.Schedule(s.world.DrawDuration(time.Second), changeWorkers)
 		if len(g.workers) < 1+s.random.IntN(5) {
-			g.startWorker()
+			g.startWorkerWithHandler(drawGroupHandler(s))
 			return
 		}
 		switch w := chooseOne(s.random, g.workers...); s.random.IntN(4) {

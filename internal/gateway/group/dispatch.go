@@ -1,0 +1,195 @@
+package group
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A member has one isolated suspect in flight, and one more for each successesPerSuspect that it has acknowledged
+	// since its last failure. At one per call, the 20,000 suspects of an outage would take a batch handler an hour.
+	successesPerSuspect = 8
+	// suspectPause follows each failure of an isolated suspect, so that an outage costs a member at most 100
+	// repeated calls per second, however many shards it has.
+	suspectPause = 10 * time.Millisecond
+	// initialSuspectPause lets a new member receive other shards' messages first. A suspect that crashes each
+	// restarted worker at once would otherwise stop the whole group, and leave no evidence against itself.
+	initialSuspectPause = 200 * time.Millisecond
+)
+
+// headState says what the first entry of a lease's queue waits for.
+type headState uint8
+
+const (
+	// headUnlisted means that there is no entry, or that it waits for the results of earlier ones.
+	headUnlisted headState = iota
+	// headReady and headSuspect have a ticket in the dispatcher.
+	headReady
+	headSuspect
+	// headAwaitsNotice and headInNotice are a gap before and after its notice is sent.
+	headAwaitsNotice
+	headInNotice
+	// headDeadLetter waits for the answer to its publish.
+	headDeadLetter
+)
+
+// dispatcher selects a member's next delivery. Leases take turns, so no shard waits for another's backlog.
+type dispatcher struct {
+	ready, suspects fifo.Queue[ticket]
+	// suspectSuccessCount counts the acknowledged isolated suspects since the last failed one.
+	suspectSuccessCount int
+	suspectsPausedUntil time.Duration
+	// queuedBytes is the sum over the leases' queues.
+	queuedBytes int
+	// isExclusive is set while an exclusive attempt is in flight.
+	isExclusive, isFeedBlocked, isResumeScheduled bool
+}
+
+// listHead starts the next step of the first queued entry.
+func (l *lease) listHead() {
+	if l.queue == nil || l.head != headUnlisted {
+		return
+	}
+	m, head := l.member, l.queue.getHead()
+	isDeadLetter := l.failure != nil && l.failure.deadLetterEnd == head.end
+	isOrdinary := head.gap == wire.GapNone && !isDeadLetter && !head.isOversize
+	switch {
+	case !isOrdinary && l.inFlightCount > 0:
+	case head.gap != wire.GapNone:
+		m.addWaitingGap(l)
+	case isDeadLetter:
+		l.publishDeadLetter(reasonFailed)
+	case head.isOversize:
+		l.handleOversizeHead()
+	case int(l.inFlightCount) >= m.credit.computeShardLimit(m.tier.getTime()):
+	case !l.isIsolated():
+		l.head = headReady
+		m.ready.Push(l.issueTicket())
+	default:
+		if borrower := l.selectBorrower(); borrower != 0 {
+			l.failure.countAtOffer = l.failure.count
+			l.offerTo(borrower)
+			return
+		}
+		l.head = headSuspect
+		m.suspects.Push(l.issueTicket())
+	}
+}
+
+// canDeliver reports whether the member may start a delivery.
+func (m *Member) canDeliver() bool {
+	now := m.tier.getTime()
+	if m.state != memberActive || now >= m.group.validUntil || m.isExclusive {
+		return false
+	}
+	return m.pendingCount < m.credit.computeLimit(now) && m.pendingBytes < maxPendingBytes && m.sent.Len() < maxSentCount
+}
+
+func (l *lease) canBypassQueue() bool {
+	m := l.member
+	if l.queue != nil || l.failure != nil || m.isSinkFull || m.hasWaitingDeliveries() {
+		return false
+	}
+	return m.canDeliver() && int(l.inFlightCount) < m.credit.computeShardLimit(m.tier.getTime())
+}
+
+func (m *Member) hasWaitingDeliveries() bool {
+	return m.ready.Len() > 0 || m.suspects.Len() > 0 || m.notice == noticeDue
+}
+
+// findFirstLease drops the invalid tickets at the front of tickets. It returns nil if none is left.
+func findFirstLease(tickets *fifo.Queue[ticket]) *lease {
+	for ; tickets.Len() > 0; tickets.Pop() {
+		if first := tickets.Get(0); first.isValid() {
+			return first.lease
+		}
+	}
+	return nil
+}
+
+// selectTickets returns the queue whose first lease sends next, or nil.
+func (m *Member) selectTickets() *fifo.Queue[ticket] {
+	switch l := findFirstLease(&m.suspects); {
+	case l == nil || m.tier.getTime() < m.suspectsPausedUntil:
+	case l.lacksEvidence() && m.pendingCount > m.pendingSuspectCount:
+		// After a success of those deliveries, a failure of the suspect is evidence.
+	case l.needsExclusiveAttempt() && m.pendingCount > 0:
+		return nil
+	case m.pendingSuspectCount <= m.suspectSuccessCount/successesPerSuspect:
+		return &m.suspects
+	}
+	if findFirstLease(&m.ready) == nil {
+		return nil
+	}
+	return &m.ready
+}
+
+// sendNext returns false if nothing can be sent now.
+func (m *Member) sendNext() bool {
+	if m.notice == noticeDue {
+		return m.sendNotice()
+	}
+	tickets := m.selectTickets()
+	if tickets == nil {
+		m.isSinkFull = false
+		return false
+	}
+	l := tickets.Get(0).lease
+	topic, content := l.queue.getHeadData()
+	switch l.sendMessage(l.queue.getHead(), topic, content) {
+	case Refused:
+		return false
+	case TooLarge:
+		l.head = headUnlisted
+	case Sent, Completed:
+		l.popEntry()
+	}
+	tickets.Pop()
+	l.applyResults()
+	return true
+}
+
+// Resume sends the entries that waited for credit or for the sink.
+func (m *Member) Resume() {
+	for m.canDeliver() {
+		if !m.sendNext() {
+			break
+		}
+	}
+	if m.isFeedBlocked && m.queuedBytes < resumeQueuedBytes {
+		m.isFeedBlocked = false
+		m.subscription.Resume()
+	}
+}
+
+func (m *Member) scheduleResume() {
+	if m.isResumeScheduled {
+		return
+	}
+	m.isResumeScheduled = true
+	m.tier.schedule(0, func() {
+		m.isResumeScheduled = false
+		m.Resume()
+	})
+}
+
+// GrantCredit keeps concurrency calls of batchSize messages supplied. Both are at least 1.
+func (m *Member) GrantCredit(batchSize, concurrency int) {
+	m.credit.grant(batchSize, concurrency)
+	// Only a lease with deliveries in flight can be waiting at its previous limit.
+	for index := range m.sent.Len() {
+		if l := m.sent.GetPointer(index).lease; l != nil {
+			l.listHead()
+		}
+	}
+	m.Resume()
+}
+
+func (m *Member) pauseSuspects(duration time.Duration) {
+	if until := m.tier.getTime() + duration; until > m.suspectsPausedUntil {
+		m.suspectsPausedUntil = until
+		m.tier.schedule(duration, m.Resume)
+	}
+}

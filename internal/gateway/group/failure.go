@@ -1,0 +1,137 @@
+package group
+
+import (
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A shard's backoff doubles from minBackoff to maxBackoff, which is also its delay after an outage has ended.
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = 2 * time.Second
+	// isolationFailureCount is the number of failures from which suspects are isolated. One failure is usually a
+	// killed process, after which whole batches are much faster.
+	isolationFailureCount = 2
+	// maxFailureInterval limits what the time between two failures adds to failure.duration, since the group may
+	// have had no member meanwhile.
+	maxFailureInterval = time.Minute
+)
+
+// failure is the history of the first message after a lease's cursor. It is part of the lease record.
+//
+// A suspect is a message that a member had when it failed. Isolated suspects are delivered few at a time
+// (dispatch.go), so that a further failure shows which one is at fault.
+type failure struct {
+	// The messages up to suspectEnd are suspects, and count is the number of failed attempts of the first.
+	suspectEnd wire.ShardCursor
+	count      uint16
+	// messageUnixMicro is the message's timestamp, which gives the lag while the shard is not read.
+	messageUnixMicro int64
+	// The next attempt waits for delay after lastUnixMicro. A wrong clock can only shorten or restart that wait.
+	lastUnixMicro int64
+	delay         time.Duration
+	// duration is the time for which the attempts have kept failing.
+	duration time.Duration
+	// hasEvidence excludes an outage as the cause: a member has failed on the message although it had handled another
+	// since the first failure. A permit (dead_letter.go) also sets it.
+	hasEvidence bool
+	// wasReportedSingly means that the last failure was a handler's result for this message alone, and no crash.
+	wasReportedSingly bool
+	// countAtOffer is count at the last offer to another member (offer.go), or 0.
+	countAtOffer uint16
+	// sizeRefusalCount is the number of members for which the message was too large.
+	sizeRefusalCount uint16
+	// deadLetterEnd is the cursor after the message once it is to become a dead letter.
+	deadLetterEnd wire.ShardCursor
+}
+
+func (l *lease) ensureFailure(end wire.ShardCursor) *failure {
+	if !l.isSuspect(end) {
+		l.failure = &failure{suspectEnd: end}
+	}
+	return l.failure
+}
+
+func (l *lease) isSuspect(end wire.ShardCursor) bool {
+	return l.failure != nil && end.Compare(l.failure.suspectEnd) <= 0
+}
+
+func (l *lease) isIsolated() bool {
+	return l.failure != nil && l.failure.count >= l.member.getIsolationCount()
+}
+
+func (m *Member) getIsolationCount() uint16 {
+	return min(isolationFailureCount, m.request.MaxAttemptCount-1)
+}
+
+// isAtLastAttempt reports whether one more failure reaches the member's attempt limit.
+func (l *lease) isAtLastAttempt() bool {
+	return l.failure != nil && l.failure.count >= l.member.request.MaxAttemptCount-1
+}
+
+// needsExclusiveAttempt reports whether the next message must be the member's only delivery, because a crash
+// would make it a dead letter.
+func (l *lease) needsExclusiveAttempt() bool {
+	return l.isAtLastAttempt() && l.inFlightCount == 0 && l.failure.hasEvidence && !l.failure.wasReportedSingly
+}
+
+// hasMemberSucceeded reports whether the member has handled a message that it started after the first failure.
+func (l *lease) hasMemberSucceeded() bool { return l.member.lastSuccessSequence > l.sequenceAtFailure }
+
+func (l *lease) lacksEvidence() bool { return !l.failure.hasEvidence && !l.hasMemberSucceeded() }
+
+// recordFailure counts a failed attempt of the first message after the cursor.
+func (l *lease) recordFailure(failed *delivery) {
+	m, f, report := l.member, l.ensureFailure(failed.end), failed.report
+	if f.count == 0 {
+		l.sequenceAtFailure = report.startedSequence
+	} else {
+		f.duration += min(l.measureTimeSinceFailure(), maxFailureInterval)
+	}
+	f.count = min(f.count+1, math.MaxUint16-1)
+	f.messageUnixMicro = failed.unixMicro
+	f.hasEvidence = f.hasEvidence || failed.followsSuccess
+	f.wasReportedSingly = report.isSingle && !report.isCrash
+	hasTriedEnoughMembers := f.countAtOffer > 0 || len(m.listOtherMembers()) == 0
+	switch {
+	case f.count >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence && hasTriedEnoughMembers:
+		f.deadLetterEnd = failed.end
+		l.setDelay(0)
+	case report.delay > 0:
+		l.setDelay(report.delay)
+	case f.count == 1 && report.isCrash:
+		l.setDelay(0)
+	default:
+		l.increaseBackoff()
+	}
+}
+
+func (l *lease) increaseBackoff() { l.setDelay(min(max(2*l.failure.delay, minBackoff), maxBackoff)) }
+
+func (l *lease) setDelay(delay time.Duration) {
+	l.failure.delay = delay
+	l.failure.lastUnixMicro = l.member.tier.config.Clock.UnixMicro
+	l.scheduleCommit()
+}
+
+func (l *lease) measureTimeSinceFailure() time.Duration {
+	elapsedMicros := l.member.tier.config.Clock.UnixMicro - l.failure.lastUnixMicro
+	return time.Duration(min(max(elapsedMicros, 0), wire.MaxGroupRetryDelay.Microseconds())) * time.Microsecond
+}
+
+func (l *lease) computeRemainingDelay() time.Duration {
+	if l.failure == nil {
+		return 0
+	}
+	return max(l.failure.delay-l.measureTimeSinceFailure(), 0)
+}
+
+// resetFailure follows the acknowledgment of the first suspect. The others have shared only its failures before the
+// isolation.
+func (l *lease) resetFailure() {
+	if f := l.failure; f != nil {
+		*f = failure{suspectEnd: f.suspectEnd, count: min(f.count, l.member.getIsolationCount())}
+	}
+}

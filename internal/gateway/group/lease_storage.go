@@ -1,0 +1,229 @@
+package group
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// commitInterval bounds the acknowledged messages that are repeated after a gateway's death.
+	commitInterval = 500 * time.Millisecond
+	// maxRenewalInterval limits the time between two writes of an idle lease under a long retention window.
+	maxRenewalInterval = time.Hour
+	// maxPollDelay is the longest time between two reads of a lease that its holder still has. maxLentPollDelay
+	// applies to a shard that another member has borrowed, as hundreds are during an outage.
+	maxPollDelay     = 40 * time.Millisecond
+	maxLentPollDelay = 500 * time.Millisecond
+	// takeoverDelay lets the gateway of a removed member commit its last acknowledgments, if it is alive.
+	takeoverDelay = 100 * time.Millisecond
+)
+
+// leaseStorage is the state of a lease's reads and writes. At most one is in flight.
+type leaseStorage struct {
+	version wire.Position
+	// takeoverAt is the time from which the stored holder is ignored, or 0.
+	takeoverAt time.Duration
+	pollCount  uint8
+	// isCommitDue means that the lease has changed since the start of its last write.
+	isWriting, isCommitDue bool
+}
+
+func (l *lease) propose(command []byte, done func(answer result)) {
+	l.member.tier.propose(l.shard, command, &l.member.isRemoved, done)
+}
+
+func (l *lease) writeRecord(done func(answer result)) {
+	m := l.member
+	l.propose(m.tier.buildSwap(m.group.leaseKey, m.request.Principal, l.version, l.encode()), done)
+}
+
+// readRecord starts an attempt to acquire the lease.
+func (l *lease) readRecord() {
+	if l.shouldHold() {
+		l.propose(buildRead(wire.RecordGetOrStart, l.member.group.leaseKey), l.acquireIfFree)
+	} else {
+		l.end()
+	}
+}
+
+func (l *lease) acquireIfFree(stored result) {
+	m, record := l.member, decodeLease(stored.value)
+	if stored.isRefused() {
+		m.failForRefusal(stored)
+	}
+	l.isBorrowed = record.holder == m.id && (record.isOffered || l.isBorrowed)
+	if !l.shouldHold() {
+		l.end()
+		return
+	}
+	if record.holder != l.holder || record.isOffered != l.isOffered {
+		l.takeoverAt = 0
+	}
+	l.leaseRecord, l.version = record, stored.position
+	if len(stored.value) == 0 {
+		l.cursor = wire.ConvertToShardCursor(stored.position)
+		l.isGapPending = stored.status == wire.StatusUnknown
+		l.version = wire.Position{}
+	}
+	if l.pollCount > 0 {
+		// The previous holder may have failed just now.
+		l.sequenceAtFailure = m.getLastSequence()
+	}
+	if !l.checkAvailability() {
+		m.tier.schedule(l.computePollDelay(), l.readRecord)
+		return
+	}
+	l.holder, l.revision = m.id, convertToRevision(m.group.version)
+	l.isOffered = false
+	l.writeRecord(l.finishAcquisition)
+}
+
+// checkAvailability reports whether the stored holder permits an acquisition.
+func (l *lease) checkAvailability() bool {
+	m, g, delay := l.member, l.member.group, takeoverDelay
+	switch {
+	case l.holder == 0 || l.holder == m.id:
+		return true
+	case convertToRevision(g.version).Before(l.revision):
+		// This gateway's view is too old to show whether the holder is a member.
+		g.requestRead()
+		return false
+	case !g.record.hasMember(l.holder):
+	case l.version.Sequence&wire.InheritedVersionFlag != 0:
+		// An inherited record may have missed its release.
+	case l.isOffered:
+		delay = offerTimeout
+	default:
+		return false
+	}
+	if l.takeoverAt == 0 {
+		l.takeoverAt = m.tier.getTime() + delay
+	}
+	return m.tier.getTime() >= l.takeoverAt
+}
+
+func (l *lease) computePollDelay() time.Duration {
+	const maxPollCount = 20
+	t, limit := l.member.tier, maxPollDelay
+	if f := l.failure; f != nil && f.count > 0 && f.count == f.countAtOffer {
+		limit = maxLentPollDelay
+	}
+	l.pollCount = min(l.pollCount+1, maxPollCount)
+	delay := t.computeBackoff(limit, int(l.pollCount))
+	if remaining := l.takeoverAt - t.getTime(); remaining > 0 {
+		return min(delay, remaining)
+	}
+	return delay
+}
+
+func (l *lease) finishAcquisition(answer result) {
+	switch answer.status {
+	case wire.StatusAcknowledged:
+		l.version, l.token = answer.position, convertToRevision(answer.position)
+		if l.shouldHold() {
+			l.startAfterDelay()
+		} else {
+			l.revoke()
+		}
+	case wire.StatusConflict:
+		l.readRecord()
+	default:
+		l.member.failForRefusal(answer)
+		l.end()
+	}
+}
+
+// scheduleCommit stores the lease within commitInterval.
+func (l *lease) scheduleCommit() {
+	if l.isCommitDue {
+		return
+	}
+	m := l.member
+	l.isCommitDue = true
+	if len(m.changedLeases) == 0 {
+		m.tier.schedule(commitInterval, m.commitChangedLeases)
+	}
+	m.changedLeases = append(m.changedLeases, l)
+}
+
+func (m *Member) commitChangedLeases() {
+	changed := m.changedLeases
+	m.changedLeases = nil
+	for _, l := range changed {
+		if !l.isCommitDue {
+			continue
+		}
+		l.isCommitDue = false
+		if l.isWriting {
+			l.scheduleCommit()
+		} else {
+			l.commitIfHeld()
+		}
+	}
+}
+
+// scheduleRenewal writes each lease once per quarter of the retention window. An idle lease's stored cursor would
+// otherwise leave the window, and its record could be evicted.
+func (m *Member) scheduleRenewal() {
+	t := m.tier
+	renewLease := func(shard wire.ShardID) {
+		if l := m.leases[shard]; l != nil {
+			l.commitIfHeld()
+		}
+	}
+	// The timer outlives a member by minutes, so remove clears its reference to the member.
+	renew := new(func() {
+		t.visitShards(m.request.Principal, renewLease, nil)
+		m.scheduleRenewal()
+	})
+	m.cancelRenewal = func() { *renew = func() {} }
+	t.schedule(min(t.config.Routes.GetCluster().Retention/4, maxRenewalInterval), func() { (*renew)() })
+}
+
+func (l *lease) commitIfHeld() {
+	if leaseAcquiring < l.state && l.state < leaseLost && !l.isWriting {
+		l.commit(l.continueIfIdle)
+	}
+}
+
+// release gives up the record, unless a write is in flight, whose answer leads here again.
+func (l *lease) release() {
+	if l.isWriting {
+		return
+	}
+	if !l.isOffered {
+		l.holder = 0
+	}
+	l.commit(func() {
+		if l.isOffered {
+			l.announceOffer()
+		}
+		l.end()
+	})
+}
+
+func (l *lease) commit(done func()) {
+	if l.isWriting {
+		invariant.Panicf("lease of shard %d: a second write starts in state %d", l.shard, l.state)
+	}
+	m := l.member
+	l.isWriting, l.isCommitDue = true, false
+	l.writeRecord(func(answer result) {
+		l.isWriting, l.version = false, answer.position
+		switch {
+		case answer.isRefused():
+			l.setState(leaseLost)
+			m.failForRefusal(answer)
+			l.continueIfIdle()
+		case answer.status != wire.StatusConflict:
+			done()
+		case len(answer.value) == 0 || decodeLease(answer.value).holder == m.id:
+			// A re-created shard has lost the record, or inherited it under another version.
+			l.commit(done)
+		default:
+			l.lose()
+		}
+	})
+}

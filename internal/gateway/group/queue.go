@@ -1,0 +1,202 @@
+package group
+
+import (
+	"bytes"
+	"unsafe"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxQueuedBytes limits the queues of all of a member's leases. On overflow the feed stops, and catches up by
+	// scans once they are below resumeQueuedBytes.
+	maxQueuedBytes    = 1 << 20
+	resumeQueuedBytes = maxQueuedBytes / 2
+	entryBytes        = int(unsafe.Sizeof(entry{}))
+)
+
+// entry is a message or a gap that waits for its delivery.
+type entry struct {
+	// end is the cursor after the entry.
+	end                      wire.ShardCursor
+	position                 wire.Position
+	topicBytes, contentBytes int32
+	gap                      wire.GapReason
+	// isOversize means that the sink has answered TooLarge.
+	isOversize bool
+}
+
+// entryQueue has the entries of one lease. data has their topics and contents.
+type entryQueue struct {
+	entries  fifo.Queue[entry]
+	data     bytes.Buffer
+	gapCount int
+}
+
+func (q *entryQueue) getHead() *entry { return q.entries.GetPointer(0) }
+
+// getHeadData returns slices that are valid until the next change of the queue.
+func (q *entryQueue) getHeadData() (topic, content []byte) {
+	head, data := q.getHead(), q.data.Bytes()
+	return data[:head.topicBytes], data[head.topicBytes : head.topicBytes+head.contentBytes]
+}
+
+type feedState uint8
+
+const (
+	feedClosed feedState = iota
+	// feedOpening waits for a task, since no filterfeed.Sink method may open a shard.
+	feedOpening
+	feedOpen
+)
+
+func (l *lease) openFeed() {
+	l.feed = feedOpen
+	l.member.subscription.OpenShard(l.shard, l.receivedEnd)
+}
+
+func (l *lease) closeFeed() {
+	l.feed = feedClosed
+	l.member.subscription.CloseShard(l.shard)
+}
+
+func (l *lease) pushEntry(added entry, topic, content []byte) {
+	if l.queue == nil {
+		l.queue = new(entryQueue)
+	}
+	added.topicBytes, added.contentBytes = int32(len(topic)), int32(len(content))
+	l.queue.entries.Push(added)
+	l.queue.data.Write(topic)
+	l.queue.data.Write(content)
+	l.member.queuedBytes += entryBytes + len(topic) + len(content)
+	l.member.scheduleTick()
+}
+
+// popEntry removes the head, and opens a closed feed once less than the member's credit is left.
+func (l *lease) popEntry() {
+	m, q := l.member, l.queue
+	removed := q.entries.Pop()
+	m.queuedBytes -= entryBytes + len(q.data.Next(int(removed.topicBytes+removed.contentBytes)))
+	l.head = headUnlisted
+	if removed.gap != wire.GapNone {
+		q.gapCount--
+	}
+	if q.entries.Len() == 0 {
+		l.queue = nil
+	}
+	if l.feed == feedClosed && q.entries.Len() < m.credit.computeLimit(m.tier.getTime()) {
+		l.feed = feedOpening
+		m.tier.schedule(0, func() {
+			if l.feed == feedOpening {
+				l.openFeed()
+			}
+		})
+	}
+}
+
+func (l *lease) discardQueue() {
+	if q := l.queue; q != nil {
+		l.member.queuedBytes -= q.entries.Len()*entryBytes + q.data.Len()
+		l.queue = nil
+		l.member.scheduleResume()
+	}
+	if l.head != headInNotice {
+		l.head = headUnlisted
+	}
+}
+
+// addMessage sends or copies the next message of an active lease.
+func (l *lease) addMessage(message *wire.FilterMessage) {
+	m, added := l.member, entry{end: message.Span.GetEnd(), position: message.Position}
+	l.receivedEnd = added.end
+	if l.canBypassQueue() {
+		if outcome := l.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {
+			l.applyResults()
+			return
+		}
+	}
+	l.pushEntry(added, message.Topic, message.Content)
+	// One shard's backlog must not fill the member's queues. The messages after a gap are the next to expire, so
+	// reading them later would give another gap.
+	if l.queue.gapCount == 0 && l.queue.entries.Len() >= 2*m.credit.computeLimit(m.tier.getTime()) {
+		l.closeFeed()
+	}
+	if l.head == headUnlisted {
+		l.listHead()
+		m.scheduleResume()
+	}
+}
+
+// addGap merges consecutive gaps of one reason, unless the notice of the first has been sent.
+func (l *lease) addGap(reason wire.GapReason, end wire.ShardCursor) {
+	l.receivedEnd = end
+	if q := l.queue; q != nil && (q.entries.Len() > 1 || l.head != headInNotice) {
+		if last := q.entries.GetPointer(q.entries.Len() - 1); last.gap == reason {
+			last.end = end
+			return
+		}
+	}
+	l.pushEntry(entry{end: end, gap: reason}, nil, nil)
+	l.queue.gapCount++
+	l.listHead()
+}
+
+// skipTo passes a part of the stream that has no message for the group.
+func (l *lease) skipTo(end wire.ShardCursor) {
+	l.receivedEnd = end
+	l.continueIfIdle()
+}
+
+// feedSink is a Member as a filterfeed.Sink.
+type feedSink Member
+
+func (k *feedSink) findReadingLease(shard wire.ShardID) *lease {
+	if l := k.leases[shard]; l != nil && l.feed == feedOpen {
+		return l
+	}
+	return nil
+}
+
+func (k *feedSink) checkCapacity() bool {
+	k.isFeedBlocked = k.queuedBytes >= maxQueuedBytes
+	return !k.isFeedBlocked
+}
+
+// HandleFilterMessage implements filterfeed.Sink.
+func (k *feedSink) HandleFilterMessage(message wire.FilterMessage) bool {
+	switch l := k.findReadingLease(message.Span.Shard); {
+	case l == nil:
+	case (*Member)(k).isOwnDeadLetter(message.Topic):
+		// A group whose filter matches its own dead letters would fail on each a second time.
+		l.skipTo(message.Span.GetEnd())
+	case !k.checkCapacity():
+		return false
+	default:
+		l.addMessage(&message)
+	}
+	return true
+}
+
+// HandleFilterProgress implements filterfeed.Sink.
+func (k *feedSink) HandleFilterProgress(progress wire.FilterProgress) bool {
+	if progress.Kind == wire.ProgressGap && !k.checkCapacity() {
+		return false
+	}
+	for span := range progress.Spans.All() {
+		switch l := k.findReadingLease(span.Shard); {
+		case l == nil:
+		case progress.Kind == wire.ProgressGap:
+			l.addGap(progress.Gap, span.GetEnd())
+		default:
+			l.skipTo(span.GetEnd())
+		}
+	}
+	return true
+}
+
+// HandleFilterFailure implements filterfeed.Sink.
+func (k *feedSink) HandleFilterFailure(err *filterfeed.RequestError) {
+	(*Member)(k).fail(Left, err.Status, err.Detail)
+}

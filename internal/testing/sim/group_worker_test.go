@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// groupHandler describes the handler of a worker. The zero value takes one message at a time, and never fails.
+type groupHandler struct {
+	batchSize, concurrency int
+	// minHandlingTime is added to each call's random time.
+	minHandlingTime time.Duration
+	// A failed call asks for a retry if requestsRetry. Otherwise it kills the worker, which restarts after restartDelay.
+	restartDelay  time.Duration
+	requestsRetry bool
+	// failureProbability is 1 for a broken worker.
+	failureProbability float64
+}
+
+// groupWorker calls its handler as the SDK's ConsumeBatches does.
+type groupWorker struct {
+	*client
+	groupHandler
+	service                    *groupService
+	state                      *clientcore.Subscription
+	handledCount, runningCount int
+	// batchKeys has the messages of the latest call.
+	batchKeys map[topicPosition]bool
+
+	isConfirmed, isHung, isStopping bool
+}
+
+func (g *groupService) startWorker(servers ...*node) *groupWorker {
+	return g.startWorkerWithHandler(g.handler, servers...)
+}
+
+func (g *groupService) startWorkerWithHandler(handler groupHandler, servers ...*node) *groupWorker {
+	s := g.sim
+	handler.batchSize, handler.concurrency = cmp.Or(handler.batchSize, 1), cmp.Or(handler.concurrency, 1)
+	process := s.world.StartProcess(fmt.Sprintf("worker-%d", s.random.Uint64()))
+	w := &groupWorker{client: &client{sim: s, process: process}, groupHandler: handler, service: g}
+	if servers == nil {
+		servers = s.selectNodes(wire.RoleEgress)
+	}
+	w.sockets.process, w.process.Machine = w.process, w.client
+	w.core = clientcore.New(clientcore.Config{
+		Servers: listAddresses(servers...), Driver: &w.sockets, HandleEvent: w.handleGroupEvent, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+	})
+	var err error
+	w.state, err = w.core.JoinGroup(wire.JoinGroup{
+		Filter: "job/+", Name: groupName, TimeoutMillis: uint32(g.timeout.Milliseconds()), MaxAttemptCount: wire.DefaultMaxAttemptCount,
+	}, w)
+	if err != nil {
+		s.abortf("join the group: %v", err)
+	}
+	w.core.GrantCredit(w.state, w.batchSize, w.concurrency)
+	w.process.Call(func() {})
+	g.workers = append(g.workers, w)
+	return w
+}
+
+func (g *groupService) startConfirmedWorker(servers ...*node) *groupWorker {
+	w := g.startWorker(servers...)
+	if !g.sim.runUntil(livenessTimeout, func() bool { return w.isConfirmed }) {
+		g.sim.abortf("liveness: a join is not confirmed after %s", livenessTimeout)
+	}
+	return w
+}
+
+func (g *groupService) forgetWorker(w *groupWorker) {
+	g.workers = slices.DeleteFunc(g.workers, func(other *groupWorker) bool { return other == w })
+}
+
+func (w *groupWorker) stop() {
+	w.service.forgetWorker(w)
+	w.isStopping = true
+	w.process.Call(w.startCalls)
+}
+
+func (w *groupWorker) kill() {
+	w.service.forgetWorker(w)
+	w.process.Kill()
+}
+
+func (w *groupWorker) handleGroupEvent(event clientcore.Event) {
+	switch event.Kind {
+	case clientcore.EventSubscribed:
+		w.isConfirmed = true
+	case clientcore.EventSubscriptionEnded:
+		if event.Err != nil && (w.isConfirmed || !isOutage(event.Err)) {
+			w.sim.failf("liveness: a member has ended: %v", event.Err)
+		}
+		w.service.forgetWorker(w)
+	}
+	w.sim.world.Schedule(0, func() { w.process.Call(w.startCalls) })
+}
+
+func (w *groupWorker) startCalls() {
+	if w.isStopping && w.runningCount == 0 {
+		w.core.LeaveGroup(w.state, false)
+	}
+	for !w.isStopping && w.runningCount < w.concurrency {
+		batch := new(clientcore.GroupBatch)
+		if !w.core.TakeBatch(w.process.Clock.Now, w.state, w.batchSize, batch) {
+			w.core.FlushResults(w.state)
+			return
+		}
+		w.runningCount++
+		w.startCall(batch)
+	}
+}
+
+func (w *groupWorker) startCall(batch *clientcore.GroupBatch) {
+	s, g := w.sim, w.service
+	w.batchKeys = make(map[topicPosition]bool)
+	hasFailed := g.isDependencyDown || w.failureProbability > 0 && s.random.Float64() < w.failureProbability
+	for index := range batch.Messages {
+		g.recordStart(w, &batch.Messages[index])
+		hasFailed = hasFailed || g.isPoison(getMessageKey(&batch.Messages[index]))
+	}
+	if !w.isHung {
+		s.world.Schedule(w.minHandlingTime+s.world.DrawDuration(g.maxHandlingTime), func() {
+			w.process.Call(func() { w.finishCall(batch, hasFailed) })
+		})
+	}
+}
+
+func (w *groupWorker) finishCall(batch *clientcore.GroupBatch, hasFailed bool) {
+	g, outcome := w.service, wire.GroupFailed
+	for index := range batch.Messages {
+		g.recordEnd(&batch.Messages[index], hasFailed)
+	}
+	switch {
+	case !hasFailed:
+		outcome = wire.GroupAcknowledged
+		w.handledCount += len(batch.Messages)
+	case !w.requestsRetry:
+		w.sim.world.Schedule(0, w.crash)
+		return
+	}
+	w.runningCount--
+	w.core.FinishBatch(w.process.Clock.Now, w.state, batch, outcome, 0)
+	w.startCalls()
+}
+
+func (w *groupWorker) crash() {
+	if slices.Contains(w.service.workers, w) {
+		w.sim.world.Schedule(w.restartDelay, func() { w.service.startWorkerWithHandler(w.groupHandler) })
+	}
+	w.kill()
+}
