@@ -62,9 +62,19 @@ const (
 	PublishAtMostOnce
 	// PublishAtLeastOnce marks an MQTT publish at QoS 1, which MQTT subscribers receive at no higher QoS.
 	PublishAtLeastOnce
+	// PublishFingerprint marks the only publish of its producer on the topic, whose Counter is a hash of the
+	// message. If the shard has accepted another hash, it answers StatusConflict. The flag is not part of a Content.
+	PublishFingerprint
 
 	// PublishFlagsMask has all defined flags.
-	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce
+	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint
+)
+
+const (
+	// VersionFingerprint adds PublishFingerprint.
+	VersionFingerprint = 4
+	// UnknownFingerprint is the Counter of such a publish before VersionFingerprint. Every hash matches it.
+	UnknownFingerprint = 1
 )
 
 // PublishHeader holds the fields that make a publish idempotent and ordered.

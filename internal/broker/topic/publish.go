@@ -24,6 +24,8 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		lastCounter = producer.latest.lastCounter
 	}
 	switch {
+	case publish.Flags&wire.PublishFingerprint != 0 && producer != nil && s.GetVersion() >= wire.VersionFingerprint:
+		return s.compareFingerprint(producer.latest, publish.Counter)
 	case publish.Counter <= lastCounter:
 		if creation, sequence, found := s.producers.findAccepted(producer, publish.Counter); found {
 			return wire.StatusAcknowledged, s.makePosition(creation, sequence)
@@ -57,6 +59,14 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		s.chargeRecord(fairshare.Principal{Key: producer.principal}, growthBytes)
 	}
 	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// compareFingerprint answers a publish with wire.PublishFingerprint whose producer has an accepted one.
+func (s *Shard) compareFingerprint(accepted run, fingerprint uint64) (wire.Status, wire.Position) {
+	if accepted.lastCounter != fingerprint && accepted.lastCounter != wire.UnknownFingerprint {
+		return wire.StatusConflict, wire.Position{}
+	}
+	return wire.StatusAcknowledged, s.makePosition(accepted.creation, accepted.lastSequence)
 }
 
 // remembersAttempts reports whether an accepted first attempt of that age would still be on record.
