@@ -166,6 +166,10 @@ func (h *handshake) finish(c *conn, err error) {
 	if c.codec.tls == nil && c.codec.websocket == nil {
 		c.codec = nil // It only carried the bytes behind the PROXY header.
 	}
+	// The start of an HTTP request may be all that the client has sent.
+	if !c.closing {
+		c.offerUnconsumed()
+	}
 	c.scheduleRead()
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
@@ -15,21 +16,37 @@ func IsWebSocket(accepted stream.Conn) bool {
 	return isSocket && c.codec != nil && c.codec.websocket != nil
 }
 
-// negotiateWebSocket upgrades a connection whose first request is a GET. Any other connection stays a raw
-// stream, whose handler gets the whole request. No other method starts with the same letter.
-func (s *Listener) negotiateWebSocket(c *conn, socket io.ReadWriter) error {
-	firstByte := make([]byte, 1)
-	if _, err := io.ReadFull(socket, firstByte); err != nil {
-		return fmt.Errorf("first HTTP request: %w", err)
+// upgradePrefix is the start of every request that may upgrade.
+const upgradePrefix = http.MethodGet + " " + WebSocketPath
+
+// readRequestPrefix reads until it has upgradePrefix, or a byte that differs from it.
+func readRequestPrefix(socket io.Reader) ([]byte, error) {
+	prefix := make([]byte, 0, len(upgradePrefix))
+	for len(prefix) < len(upgradePrefix) && strings.HasPrefix(upgradePrefix, string(prefix)) {
+		byteCount, err := io.ReadAtLeast(socket, prefix[len(prefix):cap(prefix)], 1)
+		if err != nil {
+			return nil, fmt.Errorf("first HTTP request: %w", err)
+		}
+		prefix = prefix[:len(prefix)+byteCount]
 	}
-	if s.config.WebSocket.AcceptsHTTP && firstByte[0] != http.MethodGet[0] {
-		c.unconsumed = appendToChunk(nil, firstByte)
+	return prefix, nil
+}
+
+// negotiateWebSocket upgrades a connection whose first request is a GET of WebSocketPath. Any other connection
+// stays a raw stream, whose handler gets the whole request.
+func (s *Listener) negotiateWebSocket(c *conn, socket io.ReadWriter) error {
+	prefix, err := readRequestPrefix(socket)
+	if err != nil {
+		return err
+	}
+	if s.config.WebSocket.AcceptsHTTP && string(prefix) != upgradePrefix {
+		c.unconsumed = appendToChunk(nil, prefix)
 		return nil
 	}
 	replayed := struct {
 		io.Reader
 		io.Writer
-	}{io.MultiReader(bytes.NewReader(firstByte), socket), socket}
+	}{io.MultiReader(bytes.NewReader(prefix), socket), socket}
 	if err := s.config.WebSocket.upgrade(replayed, IsLoopbackHost(s.address)); err != nil {
 		return fmt.Errorf("WebSocket upgrade: %w", err)
 	}

@@ -27,7 +27,7 @@ type WebSocketConfig struct {
 	// AllowedOrigins lists the web pages that may connect, as "https://example.com[:port]", or "*".
 	// Pages served from loopback may always connect, and so may programs.
 	AllowedOrigins []string
-	// AcceptsHTTP passes connections that do not start with a GET to the acceptor too; see IsWebSocket.
+	// AcceptsHTTP passes connections that start with another request to the acceptor too; see IsWebSocket.
 	AcceptsHTTP bool
 }
 

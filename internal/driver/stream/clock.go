@@ -5,6 +5,9 @@ import "time"
 // minPause is the shortest delay of a node that counts as a pause. Shorter ones are ordinary jitter.
 const minPause = 50 * time.Millisecond
 
+// MinLongPause is the shortest pause after which the unread input may be too old to act on.
+const MinLongPause = 20 * time.Second
+
 // Clock is the time as the driver last read it. Tiers share one Clock and only read it.
 type Clock struct {
 	// Now is monotonic and starts near zero with the process.
@@ -15,6 +18,8 @@ type Clock struct {
 	PausedTime time.Duration
 	// ResumedAt is the value of Now at the end of the latest pause.
 	ResumedAt time.Duration
+	// LongPauseEndedAt is the ResumedAt of the latest pause of at least MinLongPause, or 0.
+	LongPauseEndedAt time.Duration
 }
 
 // GetRunningTime returns Now without the node's own pauses. A paused node reads nothing and refreshes
@@ -26,6 +31,9 @@ func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
 	if delay := now - max(c.Now, deadline); delay > minPause {
 		c.PausedTime += delay
 		c.ResumedAt = now
+		if delay >= MinLongPause {
+			c.LongPauseEndedAt = now
+		}
 	}
 	c.Now, c.UnixMicro = now, unixMicro
 }

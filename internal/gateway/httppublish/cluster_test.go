@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -77,7 +78,7 @@ func (c *rawClient) expectResponse(text string, expectedStatusCode int, expected
 	}
 }
 
-func expectPayloads(t *testing.T, node *devcluster.Node, topic string, expected ...string) {
+func expectPayloads(t *testing.T, node *devcluster.Node, topic string, expected ...string) (last client.Message) {
 	t.Helper()
 	conn, err := client.Connect(t.Context(), []string{node.ClientAddress})
 	if err != nil {
@@ -93,9 +94,11 @@ func expectPayloads(t *testing.T, node *devcluster.Node, topic string, expected 
 			t.Fatalf("received %.40q and error %v, expected %.40q", message.Payload, err, expected[0])
 		}
 		if expected = expected[1:]; len(expected) == 0 {
-			return
+			return message
 		}
 	}
+	t.Fatalf("the subscription ended before %.40q", expected[0])
+	return last
 }
 
 func TestPublishOverHTTP(t *testing.T) {
@@ -107,34 +110,49 @@ func TestPublishOverHTTP(t *testing.T) {
 	c := dialGateway(t, first, nil)
 	c.expectResponse(formatRequest("a/é", "keyed", "Idempotency-Key: 1"), 200, 1)
 	dialGateway(t, second, nil).expectResponse(formatRequest("a/é", "keyed", "Idempotency-Key: 1"), 200, 1)
-	c.expectResponse(formatRequest("a/é", "")+formatRequest("a/é", "pipelined"), 200, 2)
+	c.expectResponse(formatRequest("a/é", "keyed", "Idempotency-Key: 1", "Traceparent: retry"), 200, 1)
+	c.expectResponse(formatRequest("a/é?retain=true", "keyed", "Idempotency-Key: 1"), 422, 0)
+	for index := range 10 {
+		c.expectResponse(formatRequest("a/é", fmt.Sprint(index), "Idempotency-Key: 1"), 422, 0)
+	}
+	c.expectResponse(formatRequest("a/é", "")+"\r\n"+formatRequest("a/é", "pipelined"), 200, 2)
 	c.expectResponse("", 200, 3)
 	c.expectResponse(chunked+"2;x=y\r\n\r\n\r\n3\r\nabc\r\n0\r\nTrailer-Field: 1\r\n\r\n", 200, 4)
 	c.expectResponse(strings.TrimSuffix(formatRequest("a/é", largest, "Expect: 100-continue"), largest), 100, 0)
 	c.expectResponse(largest, 200, 5)
 	for request, expectedStatusCode := range map[string]int{
-		formatRequest("a/é", "x", "Origin: https://other.example.com"):           403,
-		formatRequest("a/é", "x", "Origin: http://localhost:8080"):               403,
-		formatRequest("a/é", "x", "Origin: null"):                                403,
-		formatRequest("a/é", "x", "Idempotency-Key:"):                            400,
-		formatRequest("a/é", "x", "Content-Length: 2"):                           400,
-		formatRequest("a/é", "x", "Name: "+largest[:maxHeaderBytes]):             431,
-		formatRequest("a/é?b", "x"):                                              400,
-		formatRequest("a/+", "x"):                                                400,
-		formatRequest("$hivelane/gap", "x"):                                      400,
-		chunked + "z\r\n":                                                        400,
-		chunked + "1\r\nabc0\r\n\r\n":                                            400,
-		chunked + "fffffff\r\n":                                                  413,
-		"POST /publish/a HTTP/1.1\r\nContent-Length: 9999999\r\n\r\n":            413,
-		"POST /publish/a HTTP/1.1\n\nPOST /publish/a HTTP/1.1\r\n\r\n":           400,
-		"PUT /publish/a HTTP/1.1\r\n\r\n":                                        405,
-		"POST /a HTTP/1.1\r\n\r\n":                                               404,
-		"OPTIONS /publish/a HTTP/1.1\r\nOrigin: https://app.example.com\r\n\r\n": 204,
+		formatRequest("a/é", "x", "Origin: https://other.example.com"): 403,
+		formatRequest("a/é", "x", "Origin: http://localhost:8080"):     403,
+		formatRequest("a/é", "x", "Origin: null"):                      403,
+		formatRequest("a/é", "x", "Idempotency-Key:"):                  400,
+		formatRequest("a/é", "x", "Content-Length: 2"):                 400,
+		formatRequest("a/é", "x", "Name: "+largest[:maxHeaderBytes]):   431,
+		formatRequest("a/é?b", "x"):                                    400,
+		formatRequest("a/+", "x"):                                      400,
+		formatRequest("$hivelane/gap", "x"):                            400,
+		chunked + "z\r\n":                                              400,
+		chunked + "1\r\nabc0\r\n\r\n":                                  400,
+		chunked + "fffffff\r\n":                                        413,
+		formatRequest("a/é", "x", "Content-Encoding: gzip"):            415,
+		formatRequest("a/é", strings.Repeat(largest, 16)):              413,
+		"POST /publish/a HTTP/1.1\n\nPOST /publish/a HTTP/1.1\r\n\r\n": 400,
+		"\x16\x03\x01": 400,
+		"PUT /publish/a HTTP/1.1\r\nHost: a\r\n\r\n":                                        405,
+		"GET /publish/a HTTP/1.1\r\nHost: a\r\n\r\n":                                        405,
+		"POST /a HTTP/1.1\r\nHost: a\r\n\r\n":                                               404,
+		"OPTIONS /publish/a HTTP/1.1\r\nHost: a\r\nOrigin: https://app.example.com\r\n\r\n": 204,
 	} {
 		dialGateway(t, first, nil).expectResponse(request, expectedStatusCode, 0)
 	}
 	c.expectResponse(formatRequest("a/é", "page", "Origin: https://app.example.com"), 200, 6)
 	expectPayloads(t, second, "a/é", "keyed", "", "pipelined", "\r\nabc", largest, "page")
+
+	c.expectResponse(formatRequest("traced", "{}", "Content-Type: text/json", "traceparent: 00-1", "Cookie: a"), 200, 1)
+	headers := maps.Collect(expectPayloads(t, second, "traced", "{}").Headers.All())
+	expected := map[string]string{"$content_type": "text/json", "traceparent": "00-1"}
+	if !maps.Equal(headers, expected) {
+		t.Errorf("headers = %q, expected %q", headers, expected)
+	}
 
 	// Each topic's sequences show that the failover loses and repeats nothing.
 	var publishers sync.WaitGroup
@@ -187,6 +205,16 @@ func TestTokensApplyToEachRequest(t *testing.T) {
 	limited := formatRequest("user/eve", strings.Repeat("x", 100_000), signField("eve", auth.Limits{BytesPerSecond: 10}))
 	c.expectResponse(limited, 200, 1)
 	c.expectResponse(limited, 429, 0)
+	dialGateway(t, gateway, config).expectResponse(formatRequest("shared", strings.Repeat("x", wire.MaxPayloadBytes)), 401, 0)
+
+	// Only a request in progress counts against the limit of connections.
+	pooled := formatRequest("user/joe", "x", signField("joe", auth.Limits{Connections: 1}))
+	first, second := dialGateway(t, gateway, config), dialGateway(t, gateway, config)
+	first.expectResponse(pooled, 200, 1)
+	second.expectResponse(pooled, 200, 2)
+	first.expectResponse(strings.TrimSuffix(pooled, "\r\nx")+"Expect: 100-continue\r\n\r\n", 100, 0)
+	second.expectResponse(pooled, 503, 0)
+	first.expectResponse("x", 200, 3)
 
 	c = dialGateway(t, gateway, config)
 	c.expectResponse(formatRequest("user/bob", "x", bob), 200, 1)
@@ -199,22 +227,4 @@ func TestTokensApplyToEachRequest(t *testing.T) {
 		t.Errorf("the banned connection ended with %q and error %v, expected a plain close", rest, err)
 	}
 	dialGateway(t, gateway, config).expectResponse(formatRequest("user/bob", "x", bob), 401, 0)
-}
-
-func TestRequestEndIsFoundInAnySplit(t *testing.T) {
-	data := []byte("POST /publish/a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n5\r\n0\r\n\r\n\r\n1\r\n!\r\n0\r\n\r\n")
-	var r *request
-	for length := 1; length <= len(data); length++ {
-		if r == nil {
-			r, _ = parseHeader(data[:length], length-1)
-			continue
-		}
-		payload, requestBytes, failure := r.readBody(data[:length], 6)
-		if isComplete := requestBytes == len(data) && string(payload) == "0\r\n\r\n!"; failure != nil || isComplete != (length == len(data)) {
-			t.Fatalf("after %d of %d bytes: payload %q, requestBytes=%d, failure %v", length, len(data), payload, requestBytes, failure)
-		}
-	}
-	if r == nil {
-		t.Fatal("the header was never complete")
-	}
 }

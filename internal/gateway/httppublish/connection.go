@@ -6,12 +6,15 @@
 package httppublish
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -32,8 +35,11 @@ type Server struct {
 type connection struct {
 	gateway.Client
 	server *Server
-	// token is the one with which the connection is active.
-	token string
+	socket lingeringConn
+	// tokenDigest identifies the token with which the connection is active, in constant memory.
+	tokenDigest [sha256.Size]byte
+	// requestStartedAt is the time at which the first byte of the latest request was read.
+	acceptedAt, requestStartedAt time.Duration
 	// producer and lastCounter name the publishes without an idempotency key.
 	producer, lastCounter uint64
 	// scannedBytes is the length of the input that is known to contain no end of a header.
@@ -47,17 +53,32 @@ type connection struct {
 
 // Accept is the stream.Acceptor for HTTP connections.
 func (s *Server) Accept(conn stream.Conn) stream.Handler {
-	c := &connection{server: s, producer: rand.Uint64()}
-	s.Gateway.Register(&c.Client, conn, c)
+	c := &connection{server: s, producer: rand.Uint64(), acceptedAt: s.Gateway.Clock.Now}
+	c.socket = lingeringConn{Conn: conn, post: s.Post}
+	s.Gateway.Register(&c.Client, &c.socket, c)
 	return c
 }
 
 // HandleData implements stream.Handler.
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
+	if c.socket.isLingering() {
+		return c.socket.discardInput(data)
+	}
 	c.NoteData(0)
 	if !c.CanRead() {
 		return 0
 	}
+	// Empty lines before a request are ignored (RFC 9112 section 2.2).
+	rest := bytes.TrimLeft(data, "\r\n")
+	if len(rest) == 0 {
+		return len(data)
+	}
+	emptyLineBytes := len(data) - len(rest)
+	return emptyLineBytes + c.continueRequest(rest)
+}
+
+// continueRequest consumes the request at the start of data once it is complete and admitted.
+func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 	if c.request == nil {
 		c.beginRequest(data)
 	}
@@ -65,12 +86,20 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		return 0
 	}
 	payload, requestBytes, failure := c.request.readBody(data, c.server.Gateway.GetConfig().MaxPayloadBytes)
+	if failure != nil && failure.statusCode == http.StatusBadRequest {
+		c.socket.unreadBytes = 0 // A malformed body has no end to wait for.
+	}
+	if failure == nil {
+		failure = c.checkRequestAge()
+	}
 	if failure != nil {
 		c.failRequest(failure)
+		return 0
 	}
 	if requestBytes == 0 || !c.AdmitPublish([]byte(c.request.topic), len(payload)) {
 		return 0
 	}
+	c.socket.unreadBytes = 0
 	// The driver offers the next request once sendResponse has resumed the reads.
 	c.PauseProposals()
 	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload)); refusal != nil {
@@ -83,21 +112,26 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 
 // beginRequest checks a complete header and its token, so that a stranger's body is never buffered.
 func (c *connection) beginRequest(data []byte) {
-	r, failure := parseHeader(data, c.scannedBytes)
-	if r == nil {
-		c.scannedBytes = len(data)
-		return
+	if c.scannedBytes == 0 {
+		c.requestStartedAt = c.server.Gateway.Clock.Now
 	}
-	c.request, c.scannedBytes = r, 0
-	if failure != nil {
+	r, failure := parseHeader(data, c.scannedBytes)
+	switch {
+	case failure != nil:
+		c.request = &request{}
 		c.failRequest(failure)
 		return
-	}
-	if r.header.Get("Upgrade") == "websocket" {
+	case r == nil:
+		c.scannedBytes = len(data)
+		return
+	case r.url.Path == eventloop.WebSocketPath && strings.EqualFold(r.header.Get("Upgrade"), "websocket"):
 		// A proxy has reused this connection. Without a response, it repeats a GET on a new one.
 		c.closeConnection()
 		return
 	}
+	c.request, c.scannedBytes = r, 0
+	c.socket.unreadBytes = r.getLength()
+	c.UpdateUsage()
 	c.isClosing = c.isClosing || r.isLast
 	if failure := c.server.checkRequest(r); failure != nil {
 		c.failRequest(failure)
@@ -125,19 +159,19 @@ func (s *Server) checkRequest(r *request) *failure {
 }
 
 func (c *connection) authenticateRequest() {
-	token := c.request.token
-	if c.IsActive() && token == c.token {
-		c.requestBody()
+	tokenDigest := sha256.Sum256([]byte(c.request.token))
+	if c.IsActive() && tokenDigest == c.tokenDigest {
+		c.RejoinQuota(c.requestBody)
 		return
 	}
 	if c.IsActive() {
 		c.RestartHandshake()
 	}
-	c.Authenticate(token, func(err error) {
+	c.Authenticate(c.request.token, func(err error) {
 		if err != nil {
 			c.Disconnect(wire.StatusForbidden, err.Error())
 		} else if c.Activate(c.request.header.Get("User-Agent"), idleTimeout, 0) {
-			c.token = strings.Clone(token)
+			c.tokenDigest = tokenDigest
 			c.requestBody()
 		}
 	})
@@ -155,6 +189,13 @@ func (c *connection) failRequest(failure *failure) {
 	c.sendFailure(failure)
 }
 
+// endRequest leaves the connection idle. It then belongs to no subject's limit, since it may be in a proxy's pool.
+func (c *connection) endRequest() {
+	c.request = nil
+	c.LeaveQuota()
+	c.UpdateUsage()
+}
+
 func (c *connection) closeConnection() {
 	c.Conn.Close()
 	c.Release()
@@ -166,9 +207,11 @@ func (c *connection) HandleDrain() { c.NoteDrain() }
 // HandleClose implements stream.Handler.
 func (c *connection) HandleClose(error) {
 	c.Release()
+	c.socket.stopTimer()
 	if c.publish != nil {
 		c.publish.abandon("the connection was closed")
 	}
+	c.endRequest()
 }
 
 // SendFailure implements gateway.Protocol. An idle connection gets no response, since none is due.
@@ -193,8 +236,11 @@ func (*connection) SendHeartbeat() {}
 
 // MeasureUsage implements gateway.Protocol.
 func (c *connection) MeasureUsage() (usage gateway.Usage) {
+	if c.request != nil {
+		usage.MessageBytes = c.request.estimateMemoryBytes()
+	}
 	if c.publish != nil {
-		usage.MessageBytes = c.publish.heldBytes
+		usage.MessageBytes += c.publish.heldBytes
 	}
 	return usage
 }

@@ -2,8 +2,6 @@ package httppublish
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"net/http"
 	"time"
@@ -30,17 +28,13 @@ type publish struct {
 }
 
 func (c *connection) startPublish(payload []byte) {
-	p := &publish{connection: c, heldBytes: len(payload)}
+	p := &publish{connection: c}
 	p.producer = producer.New(producer.Config{Timeout: publishTimeout, HandleOutcome: p.handleOutcome})
-	message := producer.Request{Topic: []byte(c.request.topic), Payload: payload, Flags: c.request.flags}
-	if key := c.request.idempotencyKey; key != "" {
-		// The shard's record of this producer answers a repetition, from any gateway, with the first position.
-		digest := sha256.Sum256([]byte(key))
-		p.producerID, message.Counter = c.BindProducer(binary.LittleEndian.Uint64(digest[:])), 1
-	} else {
-		c.lastCounter++
-		p.producerID, message.Counter = c.BindProducer(c.producer), c.lastCounter
+	message := producer.Request{
+		Topic: []byte(c.request.topic), Headers: c.request.buildMessageHeaders(), Payload: payload, Flags: c.request.flags,
 	}
+	p.producerID = c.identifyMessage(&message)
+	p.heldBytes = len(message.Headers) + len(payload)
 	c.publish = p
 	c.UpdateUsage()
 	_, _ = p.producer.Add(p.getTime(), &message) // An empty producer accepts any request.
@@ -63,7 +57,8 @@ func (p *publish) sendAttempts() {
 	for !p.isResolved() && !p.isBlocked && p.producer.TakeAttempt(p.getTime(), &p.attempt) {
 		p.isBlocked = !p.connection.server.Gateway.Ingress.Publish(p, p.getTag(), &ingress.Publish{
 			Producer: p.producerID, PublishHeader: p.attempt.PublishHeader,
-			Topic: p.attempt.Topic, Publisher: p.connection.GetPublisher(), Payload: p.attempt.Payload,
+			Topic: p.attempt.Topic, Publisher: p.connection.GetPublisher(),
+			Headers: p.attempt.Headers, Payload: p.attempt.Payload,
 		})
 		if p.isBlocked {
 			p.producer.HandleResult(p.getTime(), &wire.PublishResult{Counter: p.attempt.Counter, Attempt: p.attempt.Attempt, Status: wire.StatusBusy})
@@ -100,10 +95,15 @@ func (p *publish) handleOutcome(outcome producer.Outcome) {
 	c := p.connection
 	p.timer.Stop()
 	c.publish = nil
-	c.UpdateUsage()
 	if outcome.Kind == producer.Acknowledged {
 		position := string(wire.AppendPositionText(nil, outcome.Position))
 		c.sendResponse(http.StatusOK, &outcomeLine{Outcome: "acknowledged", Topic: c.request.topic, Position: position, Sequence: outcome.Position.Sequence})
+		return
+	}
+	// The shard has another message for the key, so it has accepted no earlier attempt either.
+	if outcome.Status == wire.StatusConflict {
+		c.sendFailure(newFailure(http.StatusUnprocessableEntity,
+			"Idempotency-Key %q was used for another body or retain option", c.request.idempotencyKey))
 		return
 	}
 	failure := convertRefusal(outcome.Status, cmp.Or(string(outcome.Detail), outcome.Status.String()))

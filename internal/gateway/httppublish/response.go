@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -53,11 +54,12 @@ func (c *connection) sendResponse(statusCode int, line *outcomeLine) {
 	response := http.Response{
 		StatusCode: statusCode, ProtoMajor: 1, ProtoMinor: 1, Header: buildHeader(statusCode, c.request.allowedOrigin),
 		Body: io.NopCloser(&body), ContentLength: int64(body.Len()), Close: c.isClosing,
+		Request: &http.Request{Method: c.request.method},
 	}
 	output := bytes.NewBuffer(c.Conn.Buffer(body.Len() + len(c.request.allowedOrigin)))
 	_ = response.Write(output) // A write to memory cannot fail.
 	c.Conn.Commit(output.Bytes(), stream.Normal)
-	c.request = nil
+	c.endRequest()
 	if c.isClosing {
 		c.closeConnection()
 	} else {
@@ -67,17 +69,20 @@ func (c *connection) sendResponse(statusCode int, line *outcomeLine) {
 
 func buildHeader(statusCode int, allowedOrigin string) http.Header {
 	header := http.Header{"Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}}
+	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
 	if allowedOrigin != "" {
 		header.Set("Access-Control-Allow-Origin", allowedOrigin)
 	}
 	switch statusCode {
 	case http.StatusNoContent:
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, Traceparent, Tracestate")
 		header.Set("Access-Control-Max-Age", "600")
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
 	case http.StatusMethodNotAllowed:
 		header.Set("Allow", "POST, OPTIONS")
+	case http.StatusUnsupportedMediaType:
+		header.Set("Accept-Encoding", "identity")
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		header.Set("Retry-After", "1")
 	}

@@ -1,0 +1,63 @@
+package httppublish
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A request must reach its shard while that still has the key of a copy that the client sent later, which it
+// keeps for more than wire.MaxRetryAge + wire.MaxTransitAge + wire.MaxLinkAge. Those three bound the request's
+// known age, its unknown wait in a paused gateway's socket, and publishTimeout.
+const (
+	maxRequestAge = wire.MaxRetryAge
+	_             = uint64(wire.MaxTransitAge - stream.MinLongPause)
+	_             = uint64(wire.MaxLinkAge - publishTimeout)
+)
+
+// identifyMessage sets message's counter and returns its producer. An idempotency key is a producer with one
+// publish, so the shard answers a repetition, from any gateway, with the first position.
+func (c *connection) identifyMessage(message *producer.Request) (producerID uint64) {
+	key := c.request.idempotencyKey
+	if key == "" {
+		c.lastCounter++
+		message.Counter = c.lastCounter
+		return c.BindProducer(c.producer)
+	}
+	message.Counter = wire.UnknownFingerprint
+	if c.server.Gateway.Routes.GetFinalizedVersion() >= wire.VersionFingerprint {
+		message.Counter = computeFingerprint(message)
+		message.Flags |= wire.PublishFingerprint
+	}
+	digest := sha256.Sum256([]byte(key))
+	return c.BindProducer(binary.LittleEndian.Uint64(digest[:]))
+}
+
+// computeFingerprint omits the headers, because each attempt may have its own traceparent. The hash need not
+// resist collisions, since only the key's own subject could cause one.
+func computeFingerprint(message *producer.Request) uint64 {
+	digest := xxhash.NewWithSeed(uint64(message.Flags))
+	_, _ = digest.Write(message.Payload) // A hash never fails.
+	return digest.Sum64()>>1 + wire.UnknownFingerprint + 1
+}
+
+// checkRequestAge refuses a request that its client may have repeated on another gateway long ago.
+func (c *connection) checkRequestAge() *failure {
+	g := c.server.Gateway
+	// A connection that waited in the accept queue during the pause can take a whole handshake to get here.
+	if pauseEnd := g.Clock.LongPauseEndedAt; pauseEnd > 0 && c.acceptedAt < pauseEnd+g.GetConfig().HandshakeTimeout {
+		return newFailure(http.StatusServiceUnavailable,
+			"gateway %q was paused for more than %s, and the request may be that old", g.Self.Name, stream.MinLongPause)
+	}
+	if c.request.idempotencyKey != "" && g.Clock.Now-c.requestStartedAt > maxRequestAge {
+		return newFailure(http.StatusServiceUnavailable,
+			"the request has an Idempotency-Key, and began more than %s ago", maxRequestAge)
+	}
+	return nil
+}
