@@ -32,3 +32,20 @@ the exit code the acknowledgment. Time to drain 1,000,000 short messages of one 
 
 A batch size that adapts to the run time was considered and not built: a command that is slow only to start would stay at small batches.
 The checkpoint is saved once a second and not per batch, because a save is one replicated write per shard whose cursor moved.
+
+## Unusable keys and claim names
+
+jwkset's HTTP storage fails a whole fetch for one invalid key, such as an `x5t` in hexadecimal, so a key that was removed 70 s earlier still verified tokens.
+Each key is now decoded by itself, from its public parameters only. A list of only unusable keys removes the previous ones; an empty list still counts as an
+outage, because an error page can look like one. Keys have no age limit during an outage, which would make the provider's outage the cluster's. `status` reports it instead.
+
+`encoding/json` matches struct fields in any letter case, so a custom claim `Sub` replaced `sub`. Claims are now selected from a map by their exact names.
+
+## Wills under limits and bans
+
+Connecting with a 60 kB will and closing, in a loop, published 44 MB in 10 s at a limit of 1 kB/s. The shard publishes a will, possibly after its gateway has died,
+so the only certain time to charge it is the CONNECT. The same loop now publishes one will. A CONNECT may add to a debt of up to one second: otherwise another connection
+that publishes at the limit would keep it out for good.
+
+A gateway cannot cancel the will of a connection that has ended. So after a ban each shard's leader scans its records and cancels the subject's wills with an ordinary
+record write. Replicating the bans in every shard would also stop a will that is due within that half second, but costs a copy of the list per shard.

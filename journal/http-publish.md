@@ -11,12 +11,39 @@ A bridge in front of the cluster publishes under its own identity, so the caller
 | Hand the socket to an `http.Server` | Not built: the connection would leave the gateway's memory accounts, connection limit and overload queue, and TLS and PROXY would need a second path. |
 | **A handler on the event loop** | Chosen. It finds the end of a request in the driver's buffer, and `net/http` parses it. Each connection is a gateway client. |
 
-The first byte tells a WebSocket upgrade, which is a GET, from the rest. A proxy mixes subjects on one connection, so a new token restarts the client's handshake.
+The prefix `GET /mqtt` tells a WebSocket upgrade from the rest. A proxy mixes subjects on one connection, so a new token restarts the client's handshake.
 
-An idempotency key is hashed into a producer ID with counter 1, so the shard's deduplication serves it, on any gateway and with no new format. It costs a producer record for 3 minutes.
+An idempotency key is hashed into a producer ID, so the shard's deduplication serves it, on any gateway and with no new format. It costs a producer record for 3 minutes.
 Hashing the body too would publish a retry again if the caller regenerates a timestamp in it.
 
 The WebSocket listener admits pages from loopback, but a POST is refused for any origin that is not listed: a plain form can send one.
+
+## Who checks a header
+
+`http.ReadRequest` lacks the server's checks: `Content-Length : N` published an empty message, and ran the body as a second request.
+
+| Option | Verdict |
+|---|---|
+| Copy the missing checks | Not built: they would fall behind the standard library's. |
+| An `http.Server` that owns the connection | Not built. It keeps a goroutine and buffers per idle connection, and a partial header, outside the memory account. It also accepts `Transfer-Encoding` with `Content-Length` or in HTTP/1.0, and deletes the field before a handler can see it. |
+| **An `http.Server` that reads each complete header from memory** | Chosen. A header takes 10 to 15 µs on one core of a shared machine (`BenchmarkParseHeader`). Those two cases and bare LF remain checks of our own. |
+
+## A key with another body
+
+The bodies were not compared, so the second message of a key got 200 and was never published.
+
+| Option | Verdict |
+|---|---|
+| Hash the body into the producer ID | Publishes both, so a retry with a new timestamp is a duplicate. |
+| A keyed record with the hash | A second commit per request, and keys would compete with sessions for a shard's 50,000 records. |
+| Read the stored message and compare | Fails once a short retention rule has removed it, and needs the egress role. |
+| **The hash as the producer's counter** | Chosen: no further memory, commit or snapshot field. It changes a result of apply, so it needs version 4. A record with the earlier counter 1 matches any hash. |
+
+## A request that waited in a paused gateway
+
+A key lasts about 3 minutes. After a pause of 205 s, the original of a request that had long been repeated elsewhere was published again, over a newer
+retained message. HTTP carries no send time. `TCP_INFO` has only the age of the newest byte, and only on Linux. So after a pause of 20 s the gateway
+refuses every connection that may have had unread bytes, including those of the accept queue. That costs 10 s of 503s from a gateway that was just absent for longer.
 
 ## Results
 
