@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,95 +11,177 @@ import (
 )
 
 const (
-	// backfillRequestBytes take well under a millisecond at either end.
-	backfillRequestBytes = 128 << 10
-	// maxBackfillTaskCount shards are copied at a time, each from a source of its own choice.
-	maxBackfillTaskCount = 8
+	// maxBackfillRequestBytes take well under a millisecond at either end. The link pacer holds no reply of
+	// minBackfillRequestBytes.
+	minBackfillRequestBytes = 32 << 10
+	maxBackfillRequestBytes = 128 << 10
+	// maxBackfillBytesPerSecond costs about 40% of the broker's core. A loop that runs late may catch up
+	// with maxBackfillBurst of that rate.
+	maxBackfillBytesPerSecond = 256e6
+	maxBackfillBurst          = 2 * time.Millisecond
+	// maxBackfillShardCount shards are copied at a time, so that many brokers serve as sources.
+	maxBackfillShardCount = 8
 	// backfillRetryDelay spaces the attempts while a possible source is unreachable or lagging.
 	backfillRetryDelay = 100 * time.Millisecond
 )
 
 // backfill copies the retained messages that a snapshot left out.
 type backfill struct {
-	waiting       []*shard
+	// shards may have missing bytes that belong to no task. The first maxBackfillShardCount get tasks in turn.
+	shards        []*shard
+	turnCount     int
 	tasks         []*backfillTask
 	nextRequestAt time.Duration
-	pace          backfillPace
-	host          hostBackfills
+	window        backfillWindow
 }
 
-// backfillTask has at most one request in flight.
+// backfillTask copies the missing bytes in [startOffset, endOffset) of a shard, with at most one request in flight.
 type backfillTask struct {
-	shard *shard
+	shard                  *shard
+	startOffset, endOffset uint64
 	// source is set while request awaits its reply.
 	source  link.Session
 	request wire.BackfillRequest
 	sentAt  time.Duration
+	sample  backfillSample
 	members []wire.Member
 	// The members that were asked for request: those that lack all of it, and those that cannot tell yet.
 	lacking, deferred []wire.NodeID
 }
 
+func (t *backfillTask) isIdle() bool { return t.source == nil || t.source.IsClosed() }
+
+// findMissingRange returns the newest range that the task has yet to copy. Its Length is 0 if there is none.
+func (t *backfillTask) findMissingRange() wire.RetentionRange {
+	s := t.shard
+	offset, length := s.findMissingRange(t.endOffset)
+	startOffset, endOffset := max(offset, t.startOffset), offset+uint64(length)
+	if startOffset >= endOffset {
+		return wire.RetentionRange{}
+	}
+	return wire.RetentionRange{Shard: s.id, Generation: s.generation, Offset: startOffset, Length: uint32(endOffset - startOffset)}
+}
+
+// findMissingRange returns the newest missing range before endOffset. A destroyed shard has none.
+func (s *shard) findMissingRange(endOffset uint64) (offset uint64, length int64) {
+	if s.broker.shards[s.id] != s {
+		return 0, 0
+	}
+	return s.state.FindMissingRange(endOffset)
+}
+
 func (b *Broker) requestBackfill(s *shard) {
-	if !s.isBackfilling && s.state.MissingBytes() > 0 {
-		if len(b.backfill.waiting)+len(b.backfill.tasks) == 0 {
-			b.backfill.pace = newBackfillPace()
-		}
+	if f := &b.backfill; len(f.shards)+len(f.tasks) == 0 {
+		f.window = newBackfillWindow()
+	}
+	b.backfill.addShard(s)
+}
+
+func (f *backfill) addShard(s *shard) {
+	if _, length := s.findMissingRange(math.MaxUint64); length > 0 && !s.isBackfilling {
 		s.isBackfilling = true
-		b.backfill.pace.totalBytes += s.state.MissingBytes()
-		b.backfill.waiting = append(b.backfill.waiting, s)
+		f.shards = append(f.shards, s)
 	}
 }
 
-func (b *Broker) continueBackfill() time.Duration {
-	f := &b.backfill
-	b.setBackfillActivity(len(f.waiting)+len(f.tasks) > 0)
-	if !f.host.isActive {
-		return stream.Never
+func (f *backfill) removeShard(s *shard) {
+	s.isBackfilling = false
+	f.shards = slices.DeleteFunc(f.shards, func(other *shard) bool { return other == s })
+}
+
+// removeTask lists the task's shard again if that still has missing bytes, which may now belong to no task.
+func (f *backfill) removeTask(task *backfillTask) {
+	f.tasks = slices.DeleteFunc(f.tasks, func(other *backfillTask) bool { return other == task })
+	f.addShard(task.shard)
+}
+
+// selectTask returns an idle task or a new one of up to requestBytes. It returns nil if all missing bytes are requested.
+func (f *backfill) selectTask(requestBytes int64) *backfillTask {
+	if index := slices.IndexFunc(f.tasks, (*backfillTask).isIdle); index >= 0 {
+		return f.tasks[index]
 	}
-	if b.clock.Now < f.nextRequestAt {
-		return f.nextRequestAt
-	}
-	f.nextRequestAt = b.clock.Now + minBackfillInterval
-	for len(f.tasks) < maxBackfillTaskCount && len(f.waiting) > 0 {
-		f.tasks, f.waiting = append(f.tasks, &backfillTask{shard: f.waiting[0]}), f.waiting[1:]
-	}
-	index := slices.IndexFunc(f.tasks, func(task *backfillTask) bool { return task.source == nil || task.source.IsClosed() })
-	if index < 0 {
-		return f.nextRequestAt
-	}
-	task := f.tasks[index]
-	f.tasks = slices.Delete(f.tasks, index, index+1)
-	s := task.shard
-	switch {
-	case b.shards[s.id] != s || s.state.MissingBytes() == 0:
-		s.isBackfilling = false
-	case b.hasBackfillMemory() && b.advanceTask(task):
-		f.tasks = append(f.tasks, task)
-		if task.source != nil {
-			f.nextRequestAt = b.clock.Now + f.host.stretchInterval(f.pace.getInterval(task.request.Length, b.pool.UsedBytes()))
+	for len(f.shards) > 0 {
+		f.turnCount++
+		s, endOffset := f.shards[f.turnCount%min(len(f.shards), maxBackfillShardCount)], uint64(math.MaxUint64)
+		for _, task := range f.tasks {
+			if task.shard == s {
+				endOffset = min(endOffset, task.startOffset)
+			}
 		}
-	default:
-		// The shard gives way to the others, and each has its turn again within the retry delay.
-		f.waiting = append(f.waiting, s)
-		f.nextRequestAt += backfillRetryDelay / time.Duration(len(f.waiting)+len(f.tasks))
+		if offset, length := s.findMissingRange(endOffset); length > 0 {
+			task := &backfillTask{shard: s, endOffset: offset + uint64(length)}
+			task.startOffset = task.endOffset - uint64(min(length, requestBytes))
+			f.tasks = append(f.tasks, task)
+			return task
+		}
+		f.removeShard(s)
 	}
-	return f.nextRequestAt
+	return nil
 }
 
-// advanceTask asks the next member for the newest missing bytes. It returns false if it must wait.
-func (b *Broker) advanceTask(task *backfillTask) bool {
+func (f *backfill) countInFlightBytes() (inFlightBytes int64) {
+	for _, task := range f.tasks {
+		if !task.isIdle() {
+			inFlightBytes += int64(task.request.Length)
+		}
+	}
+	return inFlightBytes
+}
+
+// measureSourceLoad returns the total age of the requests that source has yet to answer. A slow source has old
+// requests, and so gets few new ones.
+func (f *backfill) measureSourceLoad(source link.Session, now time.Duration) (load time.Duration) {
+	for _, task := range f.tasks {
+		if task.source == source {
+			load += max(now-task.sentAt, 1)
+		}
+	}
+	return load
+}
+
+// continueBackfill sends the requests that the window and the rate limit allow, and returns the next deadline.
+func (b *Broker) continueBackfill() time.Duration {
+	f, now := &b.backfill, b.clock.Now
+	for len(f.shards)+len(f.tasks) > 0 {
+		if now < f.nextRequestAt {
+			return f.nextRequestAt
+		}
+		inFlightBytes := f.countInFlightBytes()
+		requestBytes := f.window.selectRequestBytes(inFlightBytes, isBackfillProbing(b.clock))
+		if requestBytes == 0 {
+			break
+		}
+		task := f.selectTask(requestBytes)
+		if task == nil {
+			break
+		}
+		switch missing := task.findMissingRange(); {
+		case missing.Length == 0:
+			f.removeTask(task)
+		case b.hasBackfillMemory(inFlightBytes) && b.advanceTask(task, missing):
+			interval := time.Duration(missing.Length) * time.Second / maxBackfillBytesPerSecond
+			f.nextRequestAt = max(f.nextRequestAt, now-maxBackfillBurst) + interval
+		default:
+			// The shard gives way to the others, and each has its turn again within the retry delay.
+			f.removeShard(task.shard)
+			f.removeTask(task)
+			f.nextRequestAt = now + backfillRetryDelay/time.Duration(len(f.shards))
+		}
+	}
+	return stream.Never
+}
+
+// advanceTask asks the least loaded member that may have the missing range. It returns false if it must wait.
+func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bool {
 	s := task.shard
-	offset, length := s.state.NextMissingRange()
-	requestBytes := min(length, backfillRequestBytes)
-	missing := wire.RetentionRange{Shard: s.id, Generation: s.generation, Offset: offset + uint64(length-requestBytes), Length: uint32(requestBytes)}
 	// A member that lacked the range may have copied it from one that has since left the record.
 	members, isLost := s.group.GetRecord().Members, true
 	if missing != task.request.RetentionRange || !slices.Equal(members, task.members) {
 		task.request.RetentionRange, task.members, task.lacking, task.deferred = missing, members, nil, nil
 	}
 	task.source = nil
-	start := b.random.IntN(len(members))
+	var source link.Session
+	lowestLoad, start := stream.Never, b.random.IntN(len(members))
 	for step := range members {
 		node := members[(start+step)%len(members)].Node
 		if node == b.self || slices.Contains(task.lacking, node) {
@@ -106,17 +189,32 @@ func (b *Broker) advanceTask(task *backfillTask) bool {
 		}
 		isLost = false
 		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) {
-			task.source, task.sentAt, task.request.PurgeCount = peer, b.clock.Now, s.state.CountPurges()
-			peer.Send(&task.request)
-			return true
+			if load := b.backfill.measureSourceLoad(peer, b.clock.Now); load < lowestLoad {
+				source, lowestLoad = peer, load
+			}
 		}
+	}
+	if source != nil {
+		b.sendBackfillRequest(task, source)
+		return true
 	}
 	// The catalog deletes a member only once it is dead or no backfill needs it.
 	if isLost {
 		b.logger.Error("retained messages are lost", "shard", s.id, "offset", missing.Offset, "length_bytes", missing.Length)
-		s.state.AbandonRange(missing.Offset, requestBytes)
+		s.state.AbandonRange(missing.Offset, int64(missing.Length))
 	}
 	return isLost
+}
+
+func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
+	f := &b.backfill
+	task.source, task.sentAt = source, b.clock.Now
+	task.request.PurgeCount = task.shard.state.CountPurges()
+	task.sample = backfillSample{
+		source: source.GetInfo().ID, inFlightBytes: f.countInFlightBytes(), isProbe: isBackfillProbing(b.clock),
+	}
+	f.window.recordRequest(int64(task.request.Length))
+	source.Send(&task.request)
 }
 
 func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
@@ -133,7 +231,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 		isPurgePending := request.PurgeCount < s.state.CountPurges()
 		reply.IsLagging = (isApplyPending || isPurgePending) && !s.group.GetRecord().Fenced
 		if !isPurgePending {
-			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), backfillRequestBytes))
+			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), maxBackfillRequestBytes))
 		}
 	}
 	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))
@@ -154,12 +252,13 @@ func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 			continue
 		}
 		task.source = nil
-		b.backfill.pace.recordRoundTrip(peer.GetInfo().ID, len(reply.Data), b.clock.Now-task.sentAt)
 		switch {
 		case b.shards[task.shard.id] != task.shard:
 		case len(reply.Data) > 0:
 			task.shard.state.WriteRaw(reply.DataOffset, reply.Data)
 			b.statistics.BackfilledBytes += uint64(len(reply.Data))
+			task.sample.roundTrip, task.sample.replyBytes = b.clock.Now-task.sentAt, int64(len(reply.Data))
+			b.backfill.window.recordReply(task.sample)
 		case reply.IsLagging:
 			task.deferred = append(task.deferred, peer.GetInfo().ID)
 		default:

@@ -145,7 +145,6 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeCredit, b.handleCredit)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
-	links.Handle(wire.TypeBackfillActivity, b.handleBackfillActivity)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
 	links.Handle(wire.TypeInheritanceReply, b.handleInheritanceReply)
 	b.registerFilterHandlers()
@@ -161,7 +160,6 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetInfo().ID != b.self {
 		b.brokers = append(b.brokers, peer)
 		b.sendCredit(peer)
-		b.sendBackfillActivity(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
@@ -179,7 +177,6 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
 		b.setCredit(peer.GetInfo().ID, wire.Credit{})
-		b.backfill.host.removeSibling(peer)
 		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}
 }

@@ -17,6 +17,7 @@ const (
 func (s *shard) HandleMessage(message topic.Message) {
 	b := s.broker
 	b.statistics.MessageCount++
+	b.backfill.window.liveBytes += int64(message.EndOffset - message.Offset)
 	if s.filterFeedCount > 0 {
 		s.sendToFilters(&message)
 	}

@@ -95,8 +95,8 @@ func (b *Broker) getMemoryBytes() int64 { return b.GetOwnMemoryBytes() + b.memor
 
 func (b *Broker) isReserveExhausted() bool { return b.getMemoryBytes() >= b.config.MemoryLimitBytes }
 
-func (b *Broker) hasBackfillMemory() bool {
-	return b.getMemoryBytes() < b.config.MemoryLimitBytes/100*backfillPercent
+func (b *Broker) hasBackfillMemory(inFlightBytes int64) bool {
+	return b.getMemoryBytes()+inFlightBytes < b.config.MemoryLimitBytes/100*backfillPercent
 }
 
 // makeClientPool returns the part of a broker's memory that clients share.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/bulkwork"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -69,7 +68,6 @@ func (g *Group) continueEncoding(f *follower) (partBytes int) {
 		part, isDone := snapshot.writer.AppendPart(snapshot.header, catchUpSliceBytes)
 		snapshot.header, snapshot.parts, partBytes = nil, append(snapshot.parts, part), len(part)
 		f.snapshotBytes += partBytes
-		bulkwork.SnapshotBytes.Add(int64(partBytes))
 		if !isDone {
 			return partBytes
 		}
@@ -138,7 +136,6 @@ func (g *Group) readSnapshotChunk(chunk *wire.SnapshotChunk) error {
 		return nil
 	}
 	snapshot.receivedBytes += uint64(len(chunk.Data))
-	bulkwork.SnapshotBytes.Add(int64(len(chunk.Data)))
 	if err := snapshot.reader.ReadPart(r.ReadRest()); err != nil || !chunk.IsLast {
 		return err
 	}

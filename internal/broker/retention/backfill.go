@@ -66,11 +66,11 @@ func (s *Store) MissingBytes() (missingBytes int64) {
 	return missingBytes
 }
 
-// NextMissingRange returns the newest range that awaits backfill, or length 0.
-func (s *Store) NextMissingRange() (offset uint64, length int64) {
+// FindMissingRange returns the newest range before endOffset that awaits backfill, or length 0.
+func (s *Store) FindMissingRange(endOffset uint64) (offset uint64, length int64) {
 	for _, next := range slices.Backward(s.holes) {
-		if !next.isAbandoned {
-			return next.start, int64(next.end - next.start)
+		if !next.isAbandoned && next.start < endOffset {
+			return next.start, int64(min(next.end, endOffset) - next.start)
 		}
 	}
 	return 0, 0

@@ -266,7 +266,7 @@ func (m *model) restoreReplica(replica *topic.Shard) {
 
 // backfillPiece copies or abandons a random part of the newest missing range.
 func (m *model) backfillPiece(replica *topic.Shard, abandons bool) {
-	offset, length := replica.NextMissingRange()
+	offset, length := replica.FindMissingRange(replica.EndOffset())
 	if length == 0 {
 		return
 	}

@@ -41,7 +41,7 @@ func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Sh
 	replica := topic.New(config)
 	checkEqual(t, "Restore error", replica.Restore(source.AppendSnapshot(nil)), nil)
 	for replica.MissingBytes() > 0 {
-		offset, length := replica.NextMissingRange()
+		offset, length := replica.FindMissingRange(replica.EndOffset())
 		partBytes := min(length, 20_000)
 		offset += uint64(length - partBytes)
 		data, _ := source.AppendRaw(nil, offset, int(partBytes))

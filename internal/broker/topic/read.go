@@ -172,9 +172,11 @@ func (s *Shard) locateMessage(offset uint64, message *Message) (stored retention
 // MissingBytes returns the size of the ranges that await backfill.
 func (s *Shard) MissingBytes() int64 { return s.store.MissingBytes() }
 
-// NextMissingRange returns the newest range that awaits backfill, or length 0. Reads follow back
-// links, so filling a range from its end makes messages readable soonest.
-func (s *Shard) NextMissingRange() (offset uint64, length int64) { return s.store.NextMissingRange() }
+// FindMissingRange returns the newest range before endOffset that awaits backfill, or length 0. Reads follow
+// back links, so filling a range from its end makes messages readable soonest.
+func (s *Shard) FindMissingRange(endOffset uint64) (offset uint64, length int64) {
+	return s.store.FindMissingRange(endOffset)
+}
 
 // AppendRaw appends a range of the message stream to buffer. It returns false if a byte of the range
 // is missing, expired or past the end.

@@ -5,7 +5,6 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/bitset"
-	"github.com/hivelane/hivelane/internal/base/bulkwork"
 	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 )
@@ -124,7 +123,6 @@ func (t *table[Record]) insertBucket(entry bucket) {
 
 func (t *table[Record]) resizeIndex(bucketCount int) {
 	previous := t.buckets
-	bulkwork.RehashedBucketCount.Add(int64(len(previous) + bucketCount))
 	t.buckets = make([]bucket, bucketCount)
 	for _, entry := range previous {
 		if entry.slotPlusOne != 0 {

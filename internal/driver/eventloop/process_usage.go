@@ -6,21 +6,17 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/hivelane/hivelane/internal/base/bulkwork"
 )
 
 // collectorIdleInterval exceeds the mark phase of a garbage collection.
 const collectorIdleInterval = 5 * time.Second
 
-// processUsage holds the kernel's counters for all threads of the process, and those of package bulkwork.
+// processUsage holds the kernel's counters for all threads of the process.
 type processUsage struct {
 	cpuTime                          time.Duration
 	minorFaultCount, majorFaultCount int64
 	// preemptionCount counts the times that the kernel gave the core to another thread. A hypervisor's are not counted.
 	preemptionCount int64
-
-	snapshotBytes, rehashedBucketCount int64
 }
 
 func readProcessUsage() processUsage {
@@ -29,7 +25,6 @@ func readProcessUsage() processUsage {
 	return processUsage{
 		cpuTime:         time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 		minorFaultCount: usage.Minflt, majorFaultCount: usage.Majflt, preemptionCount: usage.Nivcsw,
-		snapshotBytes: bulkwork.SnapshotBytes.Load(), rehashedBucketCount: bulkwork.RehashedBucketCount.Load(),
 	}
 }
 
@@ -37,7 +32,6 @@ func (u processUsage) subtract(earlier processUsage) processUsage {
 	return processUsage{
 		cpuTime: u.cpuTime - earlier.cpuTime, preemptionCount: u.preemptionCount - earlier.preemptionCount,
 		minorFaultCount: u.minorFaultCount - earlier.minorFaultCount, majorFaultCount: u.majorFaultCount - earlier.majorFaultCount,
-		snapshotBytes: u.snapshotBytes - earlier.snapshotBytes, rehashedBucketCount: u.rehashedBucketCount - earlier.rehashedBucketCount,
 	}
 }
 

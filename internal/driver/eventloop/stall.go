@@ -13,10 +13,8 @@ const (
 	// usageSampleInterval is the highest age of the usage sample at the start of an iteration. It is the
 	// error of a stall's CPU time. A sample costs one system call.
 	usageSampleInterval = time.Millisecond
-	// These are estimates of the time per small page, per byte of a snapshot and per bucket of a resized table.
-	pageFaultCost      = 2 * time.Microsecond
-	snapshotByteCost   = 10 * time.Nanosecond
-	rehashedBucketCost = 4 * time.Nanosecond
+	// pageFaultCost estimates the time per small page.
+	pageFaultCost = 2 * time.Microsecond
 	// stallLogPeriod is the time for which a logged stall lowers the level of those less than twice as long.
 	stallLogPeriod = time.Minute
 )
@@ -43,10 +41,6 @@ const (
 	StallHost
 	// StallPageFaults means that page faults explain at least half of the stall.
 	StallPageFaults
-	// StallSnapshot means the same of the encoding or decoding of snapshots.
-	StallSnapshot
-	// StallTableGrowth means the same of the resizing of a shard's hash tables.
-	StallTableGrowth
 	// StallCollector means that the garbage collector was active.
 	StallCollector
 	// StallCauseCount is the number of causes.
@@ -58,7 +52,7 @@ const (
 // String returns the value of the cause in logs and metrics.
 func (c StallCause) String() string {
 	return [StallCauseCount]string{
-		"wait", "tasks", "reads", "poll", "writes", "goroutines", "host", "page_faults", "snapshot", "table_growth", "collector",
+		"wait", "tasks", "reads", "poll", "writes", "goroutines", "host", "page_faults", "collector",
 	}[c]
 }
 
@@ -90,10 +84,6 @@ func (s *stall) findCause() StallCause {
 		return StallPageFaults
 	case !isCPUBound:
 		return StallHost
-	case s.isExplainedBy(snapshotByteCost * time.Duration(s.usage.snapshotBytes)):
-		return StallSnapshot
-	case s.isExplainedBy(rehashedBucketCost * time.Duration(s.usage.rehashedBucketCount)):
-		return StallTableGrowth
 	case s.isExplainedBy(pageFaultCost * time.Duration(s.usage.minorFaultCount)):
 		return StallPageFaults
 	case s.wasCollectorActive:

@@ -19,8 +19,6 @@ func TestStallCauses(t *testing.T) {
 		{"without CPU", stall{usage: processUsage{cpuTime: short, minorFaultCount: 9000}, wasCollectorActive: true}, StallHost},
 		{"swapped out", stall{usage: processUsage{cpuTime: short, majorFaultCount: 1}}, StallPageFaults},
 		{"many faults", stall{usage: processUsage{cpuTime: long, minorFaultCount: 2000}}, StallPageFaults},
-		{"snapshot", stall{usage: processUsage{cpuTime: long, snapshotBytes: 1 << 20}}, StallSnapshot},
-		{"resize", stall{usage: processUsage{cpuTime: long, rehashedBucketCount: 1 << 20}}, StallTableGrowth},
 		{"collector", stall{usage: processUsage{cpuTime: long}, wasCollectorActive: true}, StallCollector},
 		{"few faults", stall{usage: processUsage{cpuTime: long, minorFaultCount: 10}}, StallTasks},
 	} {

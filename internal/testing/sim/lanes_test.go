@@ -158,35 +158,3 @@ func TestHotTopicCrossesTheNetworkOncePerHost(t *testing.T) {
 		})
 	}
 }
-
-func TestBackfillsOfAHostShareOneRate(t *testing.T) {
-	const window, maxBytesPerSecond = 20 * time.Millisecond, 300e6
-	configure := func(config *Config) {
-		config.HostCount, config.BrokerCount, config.ShardCount, config.TopicCount, config.ClientCount = 3, 9, 6, 60, 1
-	}
-	testScenario(t, configure, func(s *Simulation) {
-		for _, topic := range s.topics {
-			if _, err := s.clients[0].publishAndWait(topic, 400<<10); err != nil {
-				s.abortf("publish: %v", err)
-			}
-		}
-		for _, n := range s.nodes[2].listHostNodes() {
-			s.catalog.oracle.isCrashTolerated(n.info.ID)
-			n.crash(false)
-			n.start()
-		}
-		for previousBytes := uint64(0); previousBytes < 20<<20; {
-			if s.runFor(window); s.world.Now() > time.Minute {
-				s.abortf("the host has backfilled only %d bytes", previousBytes)
-			}
-			totalBytes := uint64(0)
-			for _, n := range s.nodes[2].listHostNodes() {
-				totalBytes += n.engine.Broker.GetStatistics().BackfilledBytes
-			}
-			if rate := float64(totalBytes-previousBytes) / window.Seconds(); rate > maxBytesPerSecond {
-				s.abortf("the host backfills %.0f bytes/s, expected at most %.0f", rate, maxBytesPerSecond)
-			}
-			previousBytes = totalBytes
-		}
-	})
-}

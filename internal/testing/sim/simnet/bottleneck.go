@@ -17,6 +17,9 @@ type Bottleneck struct {
 	idleAt map[*Process]time.Duration
 }
 
+// GetQueueDelay returns how long a segment that enters at now waits, unless IsFair.
+func (b *Bottleneck) GetQueueDelay(now time.Duration) time.Duration { return max(b.idleAt[nil]-now, 0) }
+
 // pass returns the time at which a segment that enters at enteredAt leaves.
 func (b *Bottleneck) pass(enteredAt time.Duration, byteCount int, peer *Process) time.Duration {
 	if b.PeerAddress != "" && b.PeerAddress != peer.Address {
