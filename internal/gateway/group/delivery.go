@@ -153,7 +153,7 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	record := delivery{lease: l, end: next.end, unixMicro: readTimestamp(content), contentBytes: int32(len(content))}
 	record.isIsolated = l.isIsolated()
 	if l.isSuspect(next.end) {
-		record.followsSuccess = l.failure.count > 0 && l.hasMemberSucceeded()
+		record.followsSuccess = l.canGainEvidence() && l.hasMemberSucceeded()
 		message.Attempt += l.failure.count
 		if l.inFlightCount > 0 {
 			message.Attempt = min(message.Attempt, m.getIsolationCount()+1)

@@ -77,6 +77,10 @@ func (l *lease) needsExclusiveAttempt() bool {
 	return l.isAtLastAttempt() && l.inFlightCount == 0 && l.failure.hasEvidence && !l.failure.wasReportedSingly
 }
 
+// canGainEvidence reports whether successes from now on count against the message. They do not after one failure of a
+// whole member, which says nothing about the message: an outage that follows a kill must not give dead letters.
+func (l *lease) canGainEvidence() bool { return l.isIsolated() || l.failure.wasReportedSingly }
+
 // hasMemberSucceeded reports whether the member has handled a message that it started after the first failure.
 func (l *lease) hasMemberSucceeded() bool { return l.member.lastSuccessSequence > l.sequenceAtFailure }
 
@@ -85,9 +89,10 @@ func (l *lease) lacksEvidence() bool { return !l.failure.hasEvidence && !l.hasMe
 // recordFailure counts a failed attempt of the first message after the cursor.
 func (l *lease) recordFailure(failed *delivery) {
 	m, f, report := l.member, l.ensureFailure(failed.end), failed.report
-	if f.count == 0 {
+	if !l.canGainEvidence() {
 		l.sequenceAtFailure = report.startedSequence
-	} else {
+	}
+	if f.count > 0 {
 		f.duration += min(l.measureTimeSinceFailure(), maxFailureInterval)
 	}
 	f.count = min(f.count+1, math.MaxUint16-1)
@@ -125,7 +130,12 @@ func (l *lease) computeRemainingDelay() time.Duration {
 	if l.failure == nil {
 		return 0
 	}
-	return max(l.failure.delay-l.measureTimeSinceFailure(), 0)
+	m, delay := l.member, max(l.failure.delay-l.measureTimeSinceFailure(), 0)
+	if l.failure.count > m.getIsolationCount() {
+		// A message that has failed in isolation takes its turn after a new member's other suspects.
+		return max(delay, m.suspectsPausedUntil-m.tier.getTime())
+	}
+	return delay
 }
 
 // resetFailure follows the acknowledgment of the first suspect. The others have shared only its failures before the
