@@ -83,7 +83,7 @@ func (m *Member) CountBufferedBytes() int { return m.queuedBytes + m.sent.Len()*
 
 func (m *Member) getLastSequence() uint64 { return m.retiredCount + uint64(m.sent.Len()) }
 
-// getDelivery returns a pointer that is valid until the next delivery.
+// getDelivery returns a pointer that is valid until the next deliver or retireDeliveries.
 func (m *Member) getDelivery(sequence uint64) *delivery {
 	if sequence <= m.retiredCount || sequence > m.getLastSequence() {
 		invariant.Panicf("sequence=%d is outside the deliveries %d to %d", sequence, m.retiredCount+1, m.getLastSequence())
@@ -215,7 +215,7 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 	l, now := resolved.lease, m.tier.getTime()
 	switch {
 	case l == nil:
-		m.finishNotice(resolved)
+		m.finishNotice(*resolved)
 		m.retireDeliveries()
 		return
 	case resolved.state == deliveryAcknowledged:

@@ -84,14 +84,14 @@ func (m *Member) sendNotice() bool {
 		l.head = headInNotice
 	}
 	if outcome == Completed {
-		m.finishNotice(m.getDelivery(m.getLastSequence()))
+		m.finishNotice(*m.getDelivery(m.getLastSequence()))
 		m.retireDeliveries()
 	}
 	return true
 }
 
 // finishNotice moves the cursors past the gaps of an acknowledged notice, and repeats any other.
-func (m *Member) finishNotice(resolved *delivery) {
+func (m *Member) finishNotice(resolved delivery) {
 	if m.notice != noticeInFlight {
 		invariant.Panicf("a gap notice has a result in state %d", m.notice)
 	}
