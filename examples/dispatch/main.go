@@ -8,10 +8,16 @@
 //	python3 examples/dispatch/worker.py &
 //	hivelane sub 'city/7/+/offer' --with-topic &
 //	hivelane pub city/7/driver-1/location '{"latitude": 52.52, "longitude": 13.405}'
+//
+// For a secured cluster, both read $HIVELANE_TLS_CA and $HIVELANE_TOKEN, as hivelane does. The token needs:
+//
+//	hivelane token --key KEY --subject dispatch --group dispatch --filter 'city/7/+/location' --publish 'city/7/+/offer'
 package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -45,8 +51,26 @@ func main() {
 	}
 }
 
+// loadTLSConfig returns nil for an empty authorityPath, which selects plaintext.
+func loadTLSConfig(authorityPath string) (*tls.Config, error) {
+	if authorityPath == "" {
+		return nil, nil
+	}
+	roots := x509.NewCertPool()
+	certificates, err := os.ReadFile(authorityPath)
+	if err == nil && !roots.AppendCertsFromPEM(certificates) {
+		err = fmt.Errorf("%s has no PEM certificate", authorityPath)
+	}
+	return &tls.Config{RootCAs: roots}, err
+}
+
 func runService(ctx context.Context, servers []string) error {
-	conn, err := client.Connect(ctx, servers, client.WithName("dispatch"), client.WithLogger(slog.Default()))
+	tlsConfig, err := loadTLSConfig(os.Getenv("HIVELANE_TLS_CA"))
+	if err != nil {
+		return fmt.Errorf("HIVELANE_TLS_CA: %w", err)
+	}
+	conn, err := client.Connect(ctx, servers, client.WithName("dispatch"), client.WithLogger(slog.Default()),
+		client.WithTLS(tlsConfig), client.WithToken(os.Getenv("HIVELANE_TOKEN")))
 	if err != nil {
 		return err
 	}
@@ -94,6 +118,10 @@ func (d *dispatcher) handleLocation(ctx context.Context, message client.GroupMes
 	if errors.Is(err, client.ErrUnknown) {
 		_, err = d.conn.RetryPublish(ctx, err)
 	}
+	if err != nil {
+		slog.Warn("offer failed", "topic", message.Topic, "attempt", message.Attempt, "error", err)
+		return client.RetryAfter(0)
+	}
 	d.offerTokens[driver] = message.FencingToken
-	return err
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
@@ -35,9 +37,23 @@ type dispatchTest struct {
 }
 
 func startDispatchTest(ctx context.Context, t *testing.T) *dispatchTest {
-	d := &dispatchTest{T: t, cluster: devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1})}
-	var err error
-	if d.conn, err = client.Connect(ctx, d.listServers()); err != nil {
+	credentials, patterns := filepath.Join(t.TempDir(), "secrets"), []string{"city/7/#"}
+	if err := auth.Generate(credentials, nil); err != nil {
+		t.Fatal(err)
+	}
+	token, tokenErr := auth.SignToken(filepath.Join(credentials, "issuer", "token-key.pem"), auth.TokenRequest{
+		Subject: "dispatch", ExpiresAt: time.Now().Add(time.Hour),
+		Permissions: auth.Permissions{Publish: patterns, Filter: patterns, Group: []string{"dispatch"}},
+	})
+	authorityPath := filepath.Join(credentials, "client", "ca.pem")
+	tlsConfig, err := loadTLSConfig(authorityPath)
+	if err := errors.Join(tokenErr, err); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("HIVELANE_TLS_CA", authorityPath)
+	t.Setenv("HIVELANE_TOKEN", token)
+	d := &dispatchTest{T: t, cluster: devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Credentials: credentials})}
+	if d.conn, err = client.Connect(ctx, d.listServers(), client.WithTLS(tlsConfig), client.WithToken(token)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { d.conn.Close() })

@@ -3,11 +3,12 @@
 Usage: worker.py [HOST:PORT]
 
 It needs the package paho-mqtt. Paho acknowledges a message when on_message returns, so an exception or a
-crash gives the message to another member.
+crash gives the message to another member. For a secured cluster, set HIVELANE_TLS_CA and HIVELANE_TOKEN.
 """
 
 import json
 import math
+import os
 import sys
 
 import paho.mqtt.client as mqtt
@@ -43,6 +44,10 @@ def main() -> None:
     """Handle locations until the process is stopped."""
     host, _, port = (sys.argv[1] if len(sys.argv) > 1 else "127.0.0.1:7402").rpartition(":")
     client = mqtt.Client(protocol=mqtt.MQTTv5)
+    if authority_path := os.environ.get("HIVELANE_TLS_CA"):
+        client.tls_set(ca_certs=authority_path)
+    if token := os.environ.get("HIVELANE_TOKEN"):
+        client.username_pw_set("token", token)
     client.on_connect = lambda *_: client.subscribe(SHARED_FILTER, qos=1)
     client.on_subscribe = lambda *arguments: print("subscribed:", *arguments[3], flush=True)
     client.on_message = handle_location
