@@ -107,9 +107,6 @@ func (c *Core) returnDeliveries(s *Subscription, keys map[int32]bool) {
 	c.FlushResults(s)
 }
 
-// CountWaitingDeliveries returns the number of a member's deliveries that no batch has taken.
-func (c *Core) CountWaitingDeliveries(s *Subscription) int { return len(s.group.join.waiting) }
-
 // TakeBatch fills batch with up to maxCount of the oldest deliveries whose shards are in no running batch. If it
 // returns true, the caller runs the handler and calls FinishBatch.
 func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch *GroupBatch) bool {

@@ -29,6 +29,7 @@ type Checker struct {
 	topics        []*topic
 	publishers    map[uint32]*publisher
 	subscriptions map[uint64]*subscription
+	groupCalls    groupCalls
 	latencyMicros *hdrhistogram.Histogram
 	report        Report
 }
@@ -41,6 +42,7 @@ func NewChecker(limits Limits) *Checker {
 		topicsByName:  map[string]*topic{},
 		publishers:    map[uint32]*publisher{},
 		subscriptions: map[uint64]*subscription{},
+		groupCalls:    groupCalls{running: map[string]Event{}, overlaps: map[uint64]string{}},
 		latencyMicros: hdrhistogram.New(1, maxLatency.Microseconds(), 2),
 	}
 }
@@ -57,6 +59,8 @@ func (c *Checker) Add(event *Event) {
 		c.startSubscription(event)
 	case Confirmed, Delivered, Gap, Unsubscribed, Failed:
 		c.updateSubscription(event)
+	case CallStarted, CallEnded, WorkerLeft, DeadLetter:
+		c.updateGroup(event)
 	case Fault:
 		c.report.Faults = append(c.report.Faults, FaultReport{Time: c.now, Detail: event.Detail})
 	case LossPermitted:

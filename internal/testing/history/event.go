@@ -46,6 +46,17 @@ const (
 	Failed Kind = "failed"
 )
 
+// The events of a consumer group.
+const (
+	// CallStarted and CallEnded enclose the time for which Worker handles messages of Topic under FencingToken.
+	CallStarted Kind = "call_started"
+	CallEnded   Kind = "call_ended"
+	// WorkerLeft says that Worker has left the group, and that no fault had interrupted its connection.
+	WorkerLeft Kind = "worker_left"
+	// DeadLetter reports a dead letter on Topic. No message of the workload deserves one.
+	DeadLetter Kind = "dead_letter"
+)
+
 // The events of the environment.
 const (
 	// Fault marks the start of the fault named by Detail. Later pauses are attributed to it.
@@ -75,6 +86,8 @@ type Event struct {
 	Start        wire.Start      `json:"start,omitempty"`
 	Reason       wire.GapReason  `json:"reason,omitempty"`
 	Generation   wire.Generation `json:"generation,omitempty"`
+	Worker       uint64          `json:"worker,omitempty"`
+	FencingToken wire.Position   `json:"fencing_token,omitzero"`
 	// Slow marks a client that the pause limit does not cover, such as one with a long keepalive. It
 	// exempts a subscription, or a publish's whole topic, from the pause and latency figures.
 	Slow bool `json:"slow,omitempty"`

@@ -25,6 +25,8 @@ const (
 	CheckFalseAcknowledgment Check = "P5 acknowledged without a majority"
 	CheckPause               Check = "P5 pause"
 	CheckOutcome             Check = "P5 one outcome per publish"
+	CheckOverlap             Check = "group overlap"
+	CheckDeadLetter          Check = "needless dead letter"
 	// CheckRecord reports a record that the workload cannot have produced.
 	CheckRecord Check = "malformed record"
 )

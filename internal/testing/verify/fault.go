@@ -70,6 +70,8 @@ func (r *Run) InjectFault(ctx context.Context, cluster *devcluster.Cluster, faul
 // holdFault is InjectFault for a fault that lasts until waitForEnd returns.
 func (r *Run) holdFault(ctx context.Context, cluster *devcluster.Cluster, fault Fault, waitForEnd func() error) error {
 	r.MarkFault(fault.String())
+	r.isRestarting.Store(fault.Kind == devcluster.FaultRestart)
+	defer r.isRestarting.Store(false)
 	var ends []func() error
 	// Each node fails by itself, so a partition also separates the nodes from each other.
 	for _, node := range fault.Nodes {

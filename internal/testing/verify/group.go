@@ -3,12 +3,17 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -16,13 +21,23 @@ const (
 	// maxWorkerLifetime bounds the time after which a worker is replaced, and rejoinDelay paces failed joins.
 	maxWorkerLifetime = 10 * time.Second
 	rejoinDelay       = 100 * time.Millisecond
+	// A call takes up to maxCallDuration, so that most handovers find one running.
+	maxCallDuration      = 100 * time.Millisecond
+	groupBatchSize       = 10_000
+	maxWorkerConcurrency = 3
+	// All calls fail for handlerOutageDuration at the end of each handlerOutagePeriod, as during an outage of a
+	// database. That is long enough for the default number of attempts.
+	handlerOutagePeriod   = 8 * time.Second
+	handlerOutageDuration = 2500 * time.Millisecond
 )
 
-// consumerGroup records a group as one subscription per trip, which has the first delivery of each message.
+// consumerGroup records a group as one subscription per trip, which has the first successful call of each message.
 // The checker thereby finds a message that is skipped or overtakes another. A repetition is permitted only
 // under another fencing token; any other reaches the checker as a duplicate.
 type consumerGroup struct {
-	traffic *traffic
+	traffic     *traffic
+	startTime   time.Time
+	workerCount atomic.Uint64
 	// mutex guards the values of trips, and hasCreationNotice.
 	mutex             sync.Mutex
 	trips             map[string]*groupTrip
@@ -37,13 +52,15 @@ type groupTrip struct {
 
 // startGroup returns once the group exists. Its workers keep being replaced until the Run closes.
 func (t *traffic) startGroup(ctx context.Context) error {
-	g := &consumerGroup{traffic: t, trips: make(map[string]*groupTrip, len(t.trips))}
-	conn, member, err := g.joinGroup(ctx)
+	g := &consumerGroup{traffic: t, startTime: time.Now(), trips: make(map[string]*groupTrip, len(t.trips))}
+	conn, member, err := g.joinGroup(ctx, 1)
 	if err != nil {
 		return err
 	}
 	member.Close()
-	t.run.disconnect(conn)
+	if err := g.subscribeToDeadLetters(ctx, conn); err != nil {
+		return err
+	}
 	for _, topic := range t.trips {
 		// A handover after a gateway's death may take longer than P5 allows a subscription.
 		g.trips[topic] = &groupTrip{Subscription: t.run.recordSubscribe(history.Event{Topic: topic, Slow: true})}
@@ -60,13 +77,28 @@ func (t *traffic) startGroup(ctx context.Context) error {
 	return nil
 }
 
-func (g *consumerGroup) joinGroup(ctx context.Context) (*client.Conn, *client.GroupMember, error) {
+// subscribeToDeadLetters ignores a refusal for the token, since a dead letter also shows as a missing message.
+func (g *consumerGroup) subscribeToDeadLetters(ctx context.Context, conn *client.Conn) error {
 	r := g.traffic.run
-	conn, err := r.Connect(ctx, r.config.SubscribeServers)
+	pattern := wire.FormatDeadLetterTopic(groupName) + "/" + r.topicPrefix + "#"
+	_, err := conn.Subscribe(ctx, pattern, client.WithHandler(func(message client.Message, err error) {
+		if err == nil {
+			r.recorder.add(history.Event{Kind: history.DeadLetter, Topic: message.Topic})
+		}
+	}))
+	if errors.Is(err, client.ErrForbidden) {
+		return nil
+	}
+	return err
+}
+
+func (g *consumerGroup) joinGroup(ctx context.Context, concurrency int, options ...client.Option) (*client.Conn, *client.GroupMember, error) {
+	r := g.traffic.run
+	conn, err := r.Connect(ctx, r.config.SubscribeServers, options...)
 	if err != nil {
 		return nil, nil, err
 	}
-	member, err := conn.JoinGroup(ctx, r.topicPrefix+"trip/+", groupName)
+	member, err := conn.JoinGroup(ctx, r.topicPrefix+"trip/+", groupName, client.WithConcurrency(concurrency))
 	if err != nil {
 		r.disconnect(conn)
 	}
@@ -77,38 +109,76 @@ func (g *consumerGroup) joinGroup(ctx context.Context) (*client.Conn, *client.Gr
 // errors, since messages that no worker gets are a violation.
 func (g *consumerGroup) runWorker(random *rand.Rand) {
 	r := g.traffic.run
-	conn, member, err := g.joinGroup(r.operations)
+	var isInterrupted atomic.Bool
+	recordDial := client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		// A gateway that stops gracefully must wait for the running calls.
+		if !r.isRestarting.Load() {
+			isInterrupted.Store(true)
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	conn, member, err := g.joinGroup(r.operations, 1+random.IntN(maxWorkerConcurrency), recordDial)
 	if err != nil {
 		return
 	}
 	defer r.disconnect(conn)
+	isInterrupted.Store(false)
 	ctx, stop := context.WithCancel(r.operations)
 	defer stop()
 	end := func() { stop() }
 	if random.IntN(3) == 0 {
+		isInterrupted.Store(true)
 		end = func() { conn.Close() }
 	}
 	defer time.AfterFunc(time.Duration(random.Int64N(int64(maxWorkerLifetime))), end).Stop()
-	_ = member.Consume(ctx, g.recordDelivery)
+	worker := g.workerCount.Add(1)
+	err = member.ConsumeBatches(ctx, groupBatchSize, func(messages []client.GroupMessage, gap *client.GapError) error {
+		if gap != nil {
+			g.recordGap(gap)
+			return nil
+		}
+		return g.handleBatch(worker, messages)
+	})
+	if err == nil && !isInterrupted.Load() {
+		r.recorder.add(history.Event{Kind: history.WorkerLeft, Worker: worker})
+	}
 }
 
-func (g *consumerGroup) recordDelivery(message client.GroupMessage, gap *client.GapError) error {
+func (g *consumerGroup) handleBatch(worker uint64, messages []client.GroupMessage) error {
+	topics := slices.Clone(messages)
+	slices.SortFunc(topics, func(a, b client.GroupMessage) int { return cmp.Compare(a.Topic, b.Topic) })
+	topics = slices.CompactFunc(topics, func(a, b client.GroupMessage) bool { return a.Topic == b.Topic })
+	recordCalls := func(kind history.Kind) {
+		for _, message := range topics {
+			g.traffic.run.recorder.add(history.Event{Kind: kind, Worker: worker, Topic: message.Topic, FencingToken: message.FencingToken})
+		}
+	}
+	recordCalls(history.CallStarted)
+	defer recordCalls(history.CallEnded)
+	if time.Since(g.startTime)%handlerOutagePeriod >= handlerOutagePeriod-handlerOutageDuration {
+		return client.RetryAfter(0)
+	}
+	for _, message := range messages {
+		g.recordDelivery(message)
+	}
+	time.Sleep(rand.N(maxCallDuration))
+	return nil
+}
+
+func (g *consumerGroup) recordDelivery(message client.GroupMessage) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if gap != nil {
-		g.recordGap(gap)
-		return nil
-	}
 	// The checker reports a message of another topic as a violation of integrity.
 	trip := cmp.Or(g.trips[message.Topic], g.trips[g.traffic.trips[0]])
 	if trip.position.Before(message.Position) || trip.token == message.FencingToken {
 		trip.position, trip.token = message.Position, message.FencingToken
 		trip.handleMessage(message.Message, nil)
 	}
-	return nil
 }
 
 func (g *consumerGroup) recordGap(gap *client.GapError) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	if gap.Reason == client.GapNoCheckpoint {
 		// A new group gets one such notice from a cluster with older traffic. Later ones are losses.
 		if !g.hasCreationNotice && !g.traffic.run.isLossPermitted.Load() {

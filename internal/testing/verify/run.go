@@ -51,6 +51,8 @@ type Run struct {
 	// workers end with generating, and listeners with operations.
 	workers, listeners sync.WaitGroup
 	isLossPermitted    atomic.Bool
+	// isRestarting is set during a fault that stops nodes gracefully.
+	isRestarting atomic.Bool
 	// readRetained, if set, runs once all other operations have completed.
 	readRetained func(ctx context.Context)
 
