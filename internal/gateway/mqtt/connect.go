@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -106,12 +107,20 @@ func (h *handshake) begin() {
 		h.disconnect(err)
 		return
 	}
-	h.phase = phaseConnecting
+	h.changePhase(phaseRefused, phaseConnecting)
 	h.session.key = slices.Concat([]byte("mqtt/session/"), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
 	h.claimSession(wire.Position{}, nil)
+}
+
+// changePhase asserts that a handshake begins and ends only once.
+func (h *handshake) changePhase(expected, next phase) {
+	if h.phase != expected {
+		invariant.Panicf("client %q enters phase=%d from phase=%d, expected %d", h.clientID, next, h.phase, expected)
+	}
+	h.phase = next
 }
 
 // abort ends the handshake after a failed proposal, or after the connection has closed.
@@ -121,7 +130,7 @@ func (h *handshake) abort(operation string, status wire.Status) {
 		reason = packet.ReasonQuotaExceeded
 	}
 	h.disconnect(packet.NewError(reason, "%s of client %q: %s", operation, h.clientID, status))
-	h.phase = phaseRefused
+	h.changePhase(phaseConnecting, phaseRefused)
 	h.continueClosing()
 }
 
@@ -142,7 +151,7 @@ func (h *handshake) accept() {
 		properties = properties.AddBytes(packet.AssignedClientID, []byte(h.clientID))
 	}
 	h.sendAnswer(&packet.Answer{Type: packet.TypeConnack, SessionPresent: h.isSessionPresent, Properties: properties}, "", stream.Normal)
-	h.phase = phaseConnected
+	h.changePhase(phaseConnecting, phaseConnected)
 	s.statistics.ConnectionCount++
 	if h.session.wasPersistent {
 		s.statistics.PersistentSessionCount++

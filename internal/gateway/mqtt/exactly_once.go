@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
@@ -99,6 +100,9 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, hasO
 // resolveReceipt keeps a receipt whose publish a retry can still resolve. StatusUnknown for a counter
 // that the shard had to remember means that it was never accepted, so the repetition needs a new one.
 func (c *connection) resolveReceipt(resolved *receipt, outcome *producer.Outcome) {
+	if !resolved.isUnresolved {
+		invariant.Panicf("the publish with packetID=%d and counter=%d has a second outcome", resolved.packetID, resolved.counter)
+	}
 	resolved.isUnresolved, resolved.isPublished = false, outcome.Kind == producer.Acknowledged
 	// A shard that answers with a refusal of its own has also found no duplicate.
 	isNeverAccepted := outcome.Status == wire.StatusUnknown || outcome.Status == wire.StatusTopicQuota
@@ -125,6 +129,9 @@ func (c *connection) handlePubrel(body []byte) (isHandled bool, err *packet.Erro
 	c.inbox.pendingReleaseCount++
 	c.requireSavedSession(func() {
 		c.inbox.pendingReleaseCount--
+		if c.inbox.pendingReleaseCount < 0 {
+			invariant.Panicf("the PUBREL with packetID=%d is answered twice", answer.PacketID)
+		}
 		c.sendAnswer(&answer, "", stream.Deferred)
 		c.ResumeProposals()
 	})

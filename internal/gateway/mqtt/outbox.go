@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -152,6 +153,9 @@ func (c *connection) resumeDeliveries() {
 	if waiting := o.backlog; waiting != nil {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
 			waiting.byteCount -= waiting.deliveries.Pop().countBytes()
+		}
+		if (waiting.deliveries.Len() == 0) != (waiting.byteCount == 0) {
+			invariant.Panicf("the backlog has %d deliveries and byteCount=%d", waiting.deliveries.Len(), waiting.byteCount)
 		}
 		c.continueRetainedScans()
 		if !o.hasBacklog() && len(waiting.scans) == 0 {
@@ -312,6 +316,9 @@ func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason,
 func (c *connection) completeDelivery(completed *origin) {
 	if target := completed.subscription; completed.kind == kindGapNotice {
 		target.gapCount--
+		if target.gapCount < 0 {
+			invariant.Panicf("subscription %q completes more gap notices than it has queued", target.filter)
+		}
 		if target.gapCount == 0 {
 			target.cursorsBeforeGap = nil
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/base/invariant"
 )
 
 // A repeated delivery must have its original packet identifier (MQTT-4.4.0-1), and a late PUBACK of the
@@ -91,6 +93,9 @@ func (c *connection) drawIDBase() uint16 {
 func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (packetID uint16, isRepeated bool) {
 	key := next.computeKey()
 	if packetID, isRepeated = o.reservedIDs[key]; isRepeated {
+		if o.inFlight[packetID].subscription != nil {
+			invariant.Panicf("reserved packetID=%d belongs to another delivery", packetID)
+		}
 		delete(o.reservedIDs, key)
 	} else {
 		if base := next.subscription.idBase; base != 0 && next.kind == kindLive && qos == 1 {

@@ -3,6 +3,7 @@ package mqtt
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -154,6 +155,9 @@ func (c *connection) saveSession(done func(isSaved bool)) {
 
 func (c *connection) writeSession() {
 	state := &c.session
+	if !state.isWriting || len(state.waiters) == 0 {
+		invariant.Panicf("session %q is written with isWriting=%t and %d waiters", state.key, state.isWriting, len(state.waiters))
+	}
 	waiters := state.waiters
 	state.waiters, state.changeCount = nil, 0
 	finish := func(isSaved bool) {
@@ -216,6 +220,10 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 
 // releaseSession saves the final state. If that fails, the record keeps its earlier one until its lease ends.
 func (c *connection) releaseSession(done func()) {
+	if c.session.isReleased || !c.IsClosed() {
+		invariant.Panicf("session %q is released with isReleased=%t and isClosed=%t",
+			c.session.key, c.session.isReleased, c.IsClosed())
+	}
 	c.session.isReleased = true
 	if c.phase == phaseConnected && !c.isTakenOver {
 		c.renewPins()

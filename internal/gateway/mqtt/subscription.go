@@ -3,6 +3,7 @@ package mqtt
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
@@ -103,6 +104,9 @@ func (c *connection) addSubscription(added *subscription) {
 	} else {
 		added.id, set.byID = uint32(len(set.byID)), append(set.byID, nil)
 	}
+	if set.byID[added.id] != nil {
+		invariant.Panicf("subscription %q takes id=%d, which is in use", added.filter, added.id)
+	}
 	added.connection, set.byID[added.id] = c, added
 	if set.byFilter != nil {
 		set.byFilter[added.filter] = added
@@ -126,6 +130,9 @@ func (c *connection) addSubscription(added *subscription) {
 
 func (c *connection) removeSubscription(removed *subscription) {
 	set := &c.subscriptions
+	if set.byID[removed.id] != removed {
+		invariant.Panicf("subscription %q with id=%d is removed twice", removed.filter, removed.id)
+	}
 	delete(set.byFilter, removed.filter)
 	set.byID[removed.id], set.freeIDs = nil, append(set.freeIDs, removed.id)
 	set.savedBytes -= countSavedBytes(removed.filter, len(removed.cursors))
