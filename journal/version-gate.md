@@ -64,8 +64,31 @@ Single runs on a shared 32-core machine:
 The tests were also run against six deliberately broken builds. That found one wrong guess: `status` took the higher of the leader's version and the
 answering node's own, which hid a catalog that had forgotten the finalization. It now reports the leader's.
 
+## Version numbers
+
+The advice at this place used to be "raise both constants". A build that followed it took "finalized at 3" for "finalized at 4",
+rejected every broker and exited; as the catalog's leader it would have committed 4 and locked out all older nodes for good. The cause
+was that the finalization travelled as a boolean, the very flaw for which the fourth option above was rejected.
+
+| Carrier | Means version 3, and is still written | From version 4 |
+|---|---|---|
+| Link | `TypeFinalized` without a body | The version in the body |
+| Catalog descriptions and reports | `is_finalized` | `finalized_version` |
+| Shard log | `CommandUpgrade` | `CommandSetVersion` |
+| Snapshot | Format 4 | Format = version + 1 |
+| Data directory | Format 2 | Format = version − 1 |
+
+| Option | Why not |
+|---|---|
+| Start a new generation at version 3, and delete `CommandUpgrade` | A follower of 4feb343 starts it at 2 and would never switch, so the replicas would diverge. Version 2 remains as the empty state before that command, and its snapshot is refused if it holds anything. |
+| Give a new data directory format 2 at once | If its node is refused by a cluster that is not finalized and then started with 4feb343, it would finalize that cluster. The format is raised together with the cluster's ID. |
+| Exit whenever a seed says "not finalized" | A founder of 4feb343 says so for a moment after it has created a cluster. Only an answer that also has a directory is final. |
+| Forward `finalize` to the catalog's leader, as before | A leader of 4feb343 answers with success, since it is finalized at its own version. The receiving node checks the versions first. |
+
+`TestShardEqualsThePreviousReleaseUntilItIsUpgraded` now has the digests of 4feb343, with purges, retention rules and the erased bytes that a
+backfill copies. The rolling upgrade runs on plain nodes and on hosts with trunks, with either release as the catalog's leader.
+
 ## For the next release
 
-Raise both constants in `internal/wire/version.go` and the data directory's format, delete the branches for version 2, and point the two
-tests above at the new previous release. A finalized shard's `isUpgraded` then means the previous version, so the switch needs a new
-command and snapshot format.
+Raise both constants in `internal/wire/version.go`, delete the comparisons with each feature constant that is no longer above the minimum,
+and point the tests above at the new previous release. A node must then also refuse a cluster whose `finalized_version` is below the new minimum.

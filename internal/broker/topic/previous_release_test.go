@@ -17,8 +17,8 @@ import (
 
 // TestShardEqualsThePreviousReleaseUntilItIsUpgraded compares digests of everything that a replica
 // computes. The expected ones come from this file, run unchanged in a checkout of the previous release
-// (commit bc64e2f). A failure means that a mixed group would diverge: make the change depend on
-// Shard.IsUpgraded, and never take the digests from this build.
+// (commit 4feb343). A failure means that a mixed group would diverge: make the change depend on
+// Shard.GetVersion, and never take the digests from this build.
 func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 	for _, test := range []struct {
 		name                               string
@@ -26,15 +26,19 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 		run                                func(*transcript)
 		expectedResults, expectedSnapshots string
 	}{
-		{"short window", topic.Config{Generation: 7, Retention: 2 * time.Second}, (*transcript).runRandomCommands, "257a965e5d6135d5", "d6fd52384b1602e1"},
-		{"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute}, (*transcript).runRandomCommands, "2a18c9ef7b84cc47", "5ec540d40025aed6"},
-		{"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true}, (*transcript).runRandomCommands, "0355740c996c921e", "43ef87c8768776fa"},
-		{"limits", topic.Config{Generation: 10, Retention: time.Minute}, (*transcript).runIntoLimits, "ed69a785bdb0a446", "2ef8474706d5f217"},
+		{"short window", topic.Config{Generation: 7, Retention: 2 * time.Second}, (*transcript).runRandomCommands, "4ca83567e5620103", "2a0809470e87fd4e"},
+		{"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute}, (*transcript).runRandomCommands, "f054f01da5e44459", "c316bfa315b8e53c"},
+		{"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true}, (*transcript).runRandomCommands, "daf69499c8afb3f9", "d63b42ce259eec2d"},
+		{"limits", topic.Config{Generation: 10, Retention: time.Minute}, (*transcript).runIntoLimits, "49ab0fcf0ac64bb5", "a8a1e4ed3ceb7355"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			tr := &transcript{t: t, random: rand.New(rand.NewPCG(uint64(test.config.Generation), 0)), results: sha256.New(), snapshots: sha256.New()}
 			test.config.Pool, test.config.Observer = retention.NewPool(false), tr
 			tr.shard = topic.New(test.config)
+			// Each generation starts with a leader's tick, which a snapshot can follow, and then this command.
+			tr.apply(wire.TickCommand)
+			tr.cycleSnapshot()
+			tr.apply([]byte{byte(wire.CommandUpgrade)})
 			test.run(tr)
 			results, snapshots := fmt.Sprintf("%.8x", tr.results.Sum(nil)), fmt.Sprintf("%.8x", tr.snapshots.Sum(nil))
 			if results != test.expectedResults || snapshots != test.expectedSnapshots {
@@ -86,6 +90,10 @@ func (tr *transcript) drawTopic() []byte {
 	return fmt.Appendf(nil, "%s/%d", drawValue(tr.random, "trip", "city/7", "$hivelane"), tr.random.IntN(6))
 }
 
+func (tr *transcript) drawFilter() string {
+	return drawValue(tr.random, "#", "trip/+", "city/#", "+/3", "trip/1", "city/7/2", "#/invalid")
+}
+
 func (tr *transcript) drawContent(flags wire.PublishFlags) []byte {
 	content := wire.Content{
 		UnixMicro: 1.7e15 + tr.now.Microseconds(), Flags: flags, Publisher: []byte(drawValue(tr.random, "", "alice", "bob")),
@@ -112,8 +120,8 @@ func (tr *transcript) drawPublish() []byte {
 func (tr *transcript) applyRandomRecord() {
 	keyIndex := tr.random.IntN(len(tr.versions))
 	command := wire.RecordCommand{
-		// The previous release has 8 operations, and must stay the only meaning of the others.
-		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(8), tr.random.IntN(32))),
+		// The previous release has 11 operations, and must stay the only meaning of the others.
+		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(11), tr.random.IntN(32))),
 		Request:   tr.random.Uint64N(20), Expected: drawValue(tr.random, wire.Position{}, tr.versions[keyIndex], tr.versions[keyIndex]),
 		TimeToLiveMillis: drawValue[uint64](tr.random, 0, 50, 3000, 600_000, 1<<50),
 		Key:              fmt.Appendf(nil, "%s/%d", []string{"mqtt/session", "mqtt/will", "checkpoint"}[keyIndex%3], keyIndex),
@@ -123,8 +131,8 @@ func (tr *transcript) applyRandomRecord() {
 	switch {
 	case command.Operation == wire.RecordGetRetained:
 		command.Key = tr.drawTopic()
-	case command.Operation == wire.RecordListRetained:
-		command.Key, command.Value = []byte(drawValue(tr.random, "#", "trip/+", "city/#", "+/3")), drawValue(tr.random, nil, tr.drawTopic())
+	case command.Operation == wire.RecordListRetained || command.Operation >= wire.RecordListRetainedBefore:
+		command.Key, command.Value = []byte(tr.drawFilter()), drawValue(tr.random, nil, tr.drawTopic())
 	case tr.random.IntN(3) == 0:
 		command.WillTopic, command.WillFlags = tr.drawTopic(), wire.PublishFlags(drawValue(tr.random, 0, 1, 3, tr.random.IntN(256)))
 	}
@@ -137,18 +145,45 @@ func (tr *transcript) readRandomTopic() {
 	tr.results.Write(slices.Concat(result.Contents...))
 }
 
+func (tr *transcript) applyRandomRemoval(step int) {
+	if tr.random.IntN(2) == 0 {
+		tr.apply((&wire.PurgeCommand{FirstSlot: drawValue[uint32](tr.random, 0, 0, 3), Filter: []byte(tr.drawFilter())}).Append(nil))
+		return
+	}
+	policy := wire.RetentionPolicy{Version: uint64(drawValue(tr.random, step, step, step/2))}
+	for range tr.random.IntN(4) {
+		lifetime := drawValue(tr.random, wire.MinRuleRetention, 7*time.Second, 30*time.Second)
+		policy.Rules = append(policy.Rules, wire.RetentionRule{Filter: tr.drawFilter(), Retention: lifetime})
+	}
+	tr.apply(policy.Append(nil))
+}
+
+// readErasedStream covers the bytes that a backfill copies to another replica.
+func (tr *transcript) readErasedStream() {
+	eraseAll(tr.shard)
+	raw, _ := tr.shard.AppendRaw(nil, tr.shard.StartOffset(), int(tr.shard.RetainedBytes()))
+	tr.results.Write(raw)
+	fmt.Fprintln(tr.results, tr.shard.CountPurges())
+}
+
 func (tr *transcript) runRandomCommands() {
-	// firstUnknownKind skips kind 6, which upgrades the shard.
-	const stepCount, firstUnknownKind = 20_000, 7
+	// The kinds from firstMalformedKind on also get the body of a publish. The previous release has 11 kinds.
+	const stepCount, firstMalformedKind = 20_000, 6
 	for step := range stepCount {
 		tr.now += drawValue(tr.random, 0, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond)
 		switch choice := tr.random.IntN(100); {
 		case step%2500 == 2499:
 			tr.now += drawValue(tr.random, time.Minute, 20*time.Minute, 400*24*time.Hour)
+		case step%100 == 50:
+			tr.applyRandomRemoval(step)
+		case step%100 == 90:
+			tr.readErasedStream()
 		case choice < 45:
 			tr.apply(tr.drawPublish())
 		case choice < 75:
 			tr.applyRandomRecord()
+		case choice < 77:
+			tr.apply(wire.AppendChargedTouchCommand(nil, []byte("alice"), tr.drawTopic()))
 		case choice < 80:
 			tr.apply(wire.AppendTouchCommand(nil, drawValue(tr.random, nil, tr.drawTopic(), tr.drawTopic())))
 		case choice < 85:
@@ -160,7 +195,7 @@ func (tr *transcript) runRandomCommands() {
 			tr.apply(command[:tr.random.IntN(len(command))])
 		case choice < 93:
 			command := tr.drawPublish()
-			command[0] = byte(firstUnknownKind + tr.random.IntN(16))
+			command[0] = byte(firstMalformedKind + tr.random.IntN(16))
 			tr.apply(command[:drawValue(tr.random, 1, 9, len(command))])
 		case choice < 99:
 			tr.readRandomTopic()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
+
+	"github.com/hivelane/hivelane/internal/catalog"
 )
 
 const (
@@ -24,10 +27,13 @@ const (
 )
 
 // previousClients are the previous release's pub and sub commands and a stock MQTT client. They keep one
-// stream running through an upgrade, and leave retained messages, a session and a checkpoint in the cluster.
+// stream running through an upgrade, and leave retained messages, a session, a checkpoint, retention rules and
+// bans in the cluster.
 type previousClients struct {
 	*upgradeFixture
 	stageCount int
+	// subjects have a ban, and the topics below each have a retention rule.
+	subjects []string
 	// finishStream ends the stream, and checks that the subscriber has printed each line once and in order.
 	finishStream func()
 }
@@ -110,6 +116,7 @@ func (c *previousClients) startStream() {
 func (c *previousClients) checkStoredState(stage string) {
 	c.t.Helper()
 	c.t.Logf("checking the stored state: %s", stage)
+	c.checkRulesAndBans(stage)
 	for _, server := range c.config.MQTTServers {
 		c.stageCount++
 		payload := "stage-" + strconv.Itoa(c.stageCount)
@@ -121,7 +128,7 @@ func (c *previousClients) checkStoredState(stage string) {
 		c.runClient("pub", "inbox", payload)
 
 		// A lost or an outdated checkpoint would return the jobs of an earlier stage.
-		resumed := c.runClient("sub", "job/+", "--checkpoint", "workers", "--with-topic", "--count", strconv.Itoa(len(jobs)))
+		resumed := c.runClient("sub", "job/+", "--checkpoint", "workers", "--exec", "cat", "--with-topic", "--count", strconv.Itoa(len(jobs)))
 		if !slices.Equal(resumed, jobs) {
 			c.t.Fatalf("%s: the checkpoint resumed with %q, expected %q", stage, resumed, jobs)
 		}
@@ -132,6 +139,30 @@ func (c *previousClients) checkStoredState(stage string) {
 		reader.subscribe("price/+")
 		reader.waitForMessages(prices)
 		reader.disconnect()
+	}
+}
+
+// checkRulesAndBans adds a retention rule and a ban, and expects those of all stages so far on every node.
+func (c *previousClients) checkRulesAndBans(stage string) {
+	c.t.Helper()
+	subject, target := fmt.Sprintf("subject-%02d", len(c.subjects)), c.cluster.Nodes[len(c.subjects)%len(c.cluster.Nodes)]
+	c.subjects = append(c.subjects, subject)
+	c.expectSuccess(target.Name, "retention", "set", subject+"/#", "5s")
+	c.runClient("pub", subject+"/location", stage)
+	// `hivelane ban` refuses a cluster without credentials, whose catalog stores bans all the same.
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodPut, target.GetAdminURL()+catalog.BansPath+"?subject="+subject, nil)
+	c.check(err)
+	response, err := http.DefaultClient.Do(request)
+	c.check(err)
+	c.check(response.Body.Close())
+
+	for _, node := range c.cluster.Nodes {
+		for _, arguments := range [][]string{{"retention", "list"}, {"bans"}} {
+			output := c.expectSuccess(node.Name, arguments...)
+			if slices.ContainsFunc(c.subjects, func(subject string) bool { return !strings.Contains(output, subject) }) {
+				c.t.Fatalf("%s: %v printed %q on %s, expected each of %q", stage, arguments, output, node.Name, c.subjects)
+			}
+		}
 	}
 }
 

@@ -6,11 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -22,14 +25,19 @@ type upgradeFixture struct {
 	previousBinary, currentBinary string
 }
 
-// startUpgradeFixture starts three brokers, so that every group has a member of each broker's release.
-func startUpgradeFixture(t *testing.T, isPrevious func(*devcluster.Node) bool) *upgradeFixture {
+// plainUpgradeOptions has three brokers, so that every group has a member of each broker's release.
+var plainUpgradeOptions = devcluster.Options{Brokers: 3, Gateways: 2}
+
+func selectEveryNode(*devcluster.Node) bool { return true }
+
+func startUpgradeFixture(t *testing.T, options devcluster.Options, groupWorkerCount int, isPrevious func(*devcluster.Node) bool) *upgradeFixture {
 	f := &upgradeFixture{previousBinary: devclustertest.BuildPreviousRelease(t), currentBinary: devclustertest.BuildBinary(t)}
-	f.fixture = startFixture(t, devcluster.Options{Brokers: 3, Gateways: 2, ConfigureNode: func(node *devcluster.Node) {
+	options.ConfigureNode = func(node *devcluster.Node) {
 		if isPrevious(node) {
 			node.Command[0] = f.previousBinary
 		}
-	}})
+	}
+	f.fixture = startFixtureWithGroup(t, options, groupWorkerCount)
 	return f
 }
 
@@ -109,6 +117,36 @@ func (f *upgradeFixture) expectFinalized(name string, expected bool) {
 	}
 }
 
+// expectCatalogLeader checks which binary the catalog's leader runs, and that the cluster is still not finalized
+// once that leader has the reports of all brokers.
+func (f *upgradeFixture) expectCatalogLeader(binary string) {
+	f.t.Helper()
+	status := f.waitForStatus(func(status *control.Status) bool { return status.Healthy })
+	leaderIndex := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == status.Catalog.Leader })
+	isLeader := func(node *devcluster.Node) bool { return node.Machine == status.Nodes[leaderIndex].Machine }
+	leader := f.cluster.Nodes[slices.IndexFunc(f.cluster.Nodes, isLeader)]
+	if leader.Command[0] != binary || status.FinalizedVersion != wire.MinPeerProtocolVersion {
+		f.t.Fatalf("the catalog's leader runs %s at version %d, expected %s at version %d",
+			leader.Command[0], status.FinalizedVersion, binary, wire.MinPeerProtocolVersion)
+	}
+}
+
+// waitForTunnels returns once every host has a link that sends through a trunk.
+func (f *upgradeFixture) waitForTunnels() {
+	f.t.Helper()
+	pattern := regexp.MustCompile(`\nhivelane_tunnels(\{.*\})? [1-9]`)
+	for _, host := range f.cluster.Nodes {
+		for {
+			if metrics, err := host.FetchAdminPath(f.ctx, "/metrics"); err == nil && pattern.Match(metrics) {
+				break
+			}
+			if err := Sleep(f.ctx, statusInterval); err != nil {
+				f.t.Fatalf("%s has no tunnel: %v", host.Name, err)
+			}
+		}
+	}
+}
+
 // finalize also waits for the data directories, which the brokers write in the background.
 func (f *upgradeFixture) finalize(name string) {
 	f.t.Helper()
@@ -117,7 +155,7 @@ func (f *upgradeFixture) finalize(name string) {
 		for {
 			identity, err := os.ReadFile(filepath.Join(broker.DataDirectory, "identity.json"))
 			f.check(err)
-			if strings.Contains(string(identity), `"format_version":2`) {
+			if strings.Contains(string(identity), `"format_version":3`) {
 				break
 			}
 			f.check(Sleep(f.ctx, pollInterval))
@@ -138,7 +176,7 @@ func (f *upgradeFixture) expectRollbackRefused(name, expectedReason string) {
 }
 
 func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
-	f := startUpgradeFixture(t, func(*devcluster.Node) bool { return true })
+	f := startUpgradeFixture(t, plainUpgradeOptions, 3, selectEveryNode)
 	clients := startPreviousClients(f)
 	clients.checkStoredState("previous release")
 
@@ -152,11 +190,16 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	// The restarted broker-2 runs the previous release, and gets its snapshots from this one.
 	f.replace(f.currentBinary, "broker-1")
 	f.surviveFault(devcluster.Fault{Kind: devcluster.FaultKill}, f.cluster.FindNode("broker-2"))
+	f.expectCatalogLeader(f.currentBinary)
+	clients.checkStoredState("an upgraded catalog leader")
 	f.surviveFault(devcluster.Fault{Kind: devcluster.FaultKill}, f.cluster.FindNode("broker-0"), f.cluster.FindNode("gateway-1"))
 	clients.checkStoredState("kills in the mixed state")
 
 	f.replace(f.previousBinary, "broker-1", "gateway-0")
+	f.replace(f.currentBinary, "broker-0")
+	f.expectCatalogLeader(f.previousBinary)
 	f.expectVersions("broker-0")
+	f.expectFinalizationRefused("broker-0", "the previous release still runs on broker-1")
 	clients.checkStoredState("rollback")
 
 	f.replace(f.currentBinary, "broker-1", "broker-2", "gateway-0")
@@ -173,9 +216,9 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	clients.checkStoredState("finalized")
 
 	// Afterwards every replica has come from a snapshot in the new format.
-	f.expectRollbackRefused("gateway-0", "speaks protocol versions 3 to 3")
+	f.expectRollbackRefused("gateway-0", "speaks protocol versions 4 to 4")
 	for _, broker := range f.cluster.FindNodes(devcluster.RoleBroker) {
-		f.expectRollbackRefused(broker.Name, "has format version 2")
+		f.expectRollbackRefused(broker.Name, "has format version 3")
 	}
 	f.expectFinalized("broker-0", true)
 	clients.checkStoredState("restarts after finalizing")
@@ -186,10 +229,46 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	}
 }
 
+func TestRollingUpgradeOfHostsWithTrunksLosesNothing(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("trunks need rings, which only Linux has")
+	}
+	options := devcluster.Options{Hosts: 3, Cores: 2, NodeArguments: []string{"--spin=off", "--trunks=1"}}
+	f := startUpgradeFixture(t, options, 3, selectEveryNode)
+	clients := startPreviousClients(f)
+	checkStage := func(stage string) {
+		t.Helper()
+		f.waitForTunnels()
+		clients.checkStoredState(stage)
+	}
+	first, second, third := f.cluster.Nodes[0], f.cluster.Nodes[1], f.cluster.Nodes[2]
+	checkStage("previous release")
+
+	f.replace(f.currentBinary, first.Name, second.Name)
+	f.surviveFault(devcluster.Fault{Kind: devcluster.FaultKill}, third)
+	f.expectCatalogLeader(f.currentBinary)
+	checkStage("an upgraded catalog leader")
+
+	f.replace(f.previousBinary, first.Name, second.Name)
+	f.expectCatalogLeader(f.previousBinary)
+	checkStage("complete rollback")
+
+	f.replace(f.currentBinary, first.Name, second.Name, third.Name)
+	f.expectSuccess(first.Name, "upgrade", "finalize")
+	f.expectFinalized(second.Name, true)
+	checkStage("finalized")
+
+	clients.finishStream()
+	f.check(f.cluster.CheckHostLogs())
+	if report := f.finish(); report.GapCount > 0 {
+		t.Errorf("%d gap notices, expected none", report.GapCount)
+	}
+}
+
 func TestFounderOfThePreviousReleaseDefersTheFinalizationAndARecoveryKeepsIt(t *testing.T) {
 	// The founder with the lowest address creates the cluster, and is the only node of this build.
 	var creator string
-	f := startUpgradeFixture(t, func(node *devcluster.Node) bool {
+	f := startUpgradeFixture(t, plainUpgradeOptions, 0, func(node *devcluster.Node) bool {
 		index := slices.Index(node.Command, "--bootstrap")
 		if index < 0 || node.PeerAddress != slices.Min(strings.Split(node.Command[index+1], ",")) {
 			return true
