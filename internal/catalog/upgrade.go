@@ -107,6 +107,10 @@ func buildUpgradeStatus(status *control.Status, self wire.NodeInfo, replies []re
 			continue
 		}
 		recordVersion(answer.sender.Node, answer.sender.MaxVersion)
+		if answer.sender.MaxVersion < result.TargetVersion {
+			// All its links have its own version, whatever the gateways run.
+			continue
+		}
 		result.PendingReplicaCount += answer.body.Upgrade.PendingReplicaCount
 		for _, gateway := range answer.body.Upgrade.Gateways {
 			recordVersion(gateway.Info, gateway.Version)

@@ -36,6 +36,7 @@ func TestBlockersOfAFinalization(t *testing.T) {
 		{"lost broker", []control.NodeStatus{lostBroker}, answer(self, current), ""},
 		{"upgraded gateway", []control.NodeStatus{control.NewNodeStatus(gateway)}, answer(self, current, current), ""},
 		{"gateway without a link", []control.NodeStatus{control.NewNodeStatus(gateway)}, answer(self, current), "has a link to gateway"},
+		{"gateway linked only to an outdated broker", []control.NodeStatus{control.NewNodeStatus(gateway)}, answer(other, previous, previous), "has a link to gateway"},
 		{"outdated gateway without a catalog session", nil, answer(self, current, previous), "still runs on gateway"},
 		{"two processes of one gateway", nil, answer(self, current, previous, current), "still runs on gateway"},
 	} {
