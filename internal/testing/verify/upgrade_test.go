@@ -117,17 +117,23 @@ func (f *upgradeFixture) expectFinalized(name string, expected bool) {
 	}
 }
 
-// expectCatalogLeader checks which binary the catalog's leader runs, and that the cluster is still not finalized
-// once that leader has the reports of all brokers.
-func (f *upgradeFixture) expectCatalogLeader(binary string) {
+// electCatalogLeader restarts the catalog's leader until a broker that runs binary wins the election. The cluster
+// must still not be finalized once that leader has the reports of all brokers.
+func (f *upgradeFixture) electCatalogLeader(binary string) {
 	f.t.Helper()
-	status := f.waitForStatus(func(status *control.Status) bool { return status.Healthy })
-	leaderIndex := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == status.Catalog.Leader })
-	isLeader := func(node *devcluster.Node) bool { return node.Machine == status.Nodes[leaderIndex].Machine }
-	leader := f.cluster.Nodes[slices.IndexFunc(f.cluster.Nodes, isLeader)]
-	if leader.Command[0] != binary || status.FinalizedVersion != wire.MinPeerProtocolVersion {
-		f.t.Fatalf("the catalog's leader runs %s at version %d, expected %s at version %d",
-			leader.Command[0], status.FinalizedVersion, binary, wire.MinPeerProtocolVersion)
+	for {
+		status := f.waitForStatus(func(status *control.Status) bool { return status.Healthy })
+		if status.FinalizedVersion != wire.MinPeerProtocolVersion {
+			f.t.Fatalf("%s reports the finalized version %d, expected %d",
+				status.Catalog.Leader, status.FinalizedVersion, wire.MinPeerProtocolVersion)
+		}
+		index := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == status.Catalog.Leader })
+		isLeader := func(node *devcluster.Node) bool { return node.Machine == status.Nodes[index].Machine }
+		leader := f.cluster.Nodes[slices.IndexFunc(f.cluster.Nodes, isLeader)]
+		if leader.Command[0] == binary {
+			return
+		}
+		f.replace(leader.Command[0], leader.Name)
 	}
 }
 
@@ -190,14 +196,14 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	// The restarted broker-2 runs the previous release, and gets its snapshots from this one.
 	f.replace(f.currentBinary, "broker-1")
 	f.surviveFault(devcluster.Fault{Kind: devcluster.FaultKill}, f.cluster.FindNode("broker-2"))
-	f.expectCatalogLeader(f.currentBinary)
+	f.electCatalogLeader(f.currentBinary)
 	clients.checkStoredState("an upgraded catalog leader")
 	f.surviveFault(devcluster.Fault{Kind: devcluster.FaultKill}, f.cluster.FindNode("broker-0"), f.cluster.FindNode("gateway-1"))
 	clients.checkStoredState("kills in the mixed state")
 
 	f.replace(f.previousBinary, "broker-1", "gateway-0")
 	f.replace(f.currentBinary, "broker-0")
-	f.expectCatalogLeader(f.previousBinary)
+	f.electCatalogLeader(f.previousBinary)
 	f.expectVersions("broker-0")
 	f.expectFinalizationRefused("broker-0", "the previous release still runs on broker-1")
 	clients.checkStoredState("rollback")
@@ -246,11 +252,11 @@ func TestRollingUpgradeOfHostsWithTrunksLosesNothing(t *testing.T) {
 
 	f.replace(f.currentBinary, first.Name, second.Name)
 	f.surviveFault(devcluster.Fault{Kind: devcluster.FaultKill}, third)
-	f.expectCatalogLeader(f.currentBinary)
+	f.electCatalogLeader(f.currentBinary)
 	checkStage("an upgraded catalog leader")
 
 	f.replace(f.previousBinary, first.Name, second.Name)
-	f.expectCatalogLeader(f.previousBinary)
+	f.electCatalogLeader(f.previousBinary)
 	checkStage("complete rollback")
 
 	f.replace(f.currentBinary, first.Name, second.Name, third.Name)
