@@ -88,10 +88,6 @@ func (b *Broker) admitFilterFeed(f *filterFeed, request *wire.ChargedFilterFeed)
 }
 
 func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
-	// Until the upgrade, most of what is stored is charged to the zero principal, as are sessions without tokens.
-	if !s.state.IsUpgraded() {
-		return 0
-	}
 	return s.broker.memory.ledger.Estimate(principal.Key)
 }
 

@@ -84,7 +84,7 @@ func (b *Broker) continueInheritances() {
 		pendingBytes += attempt.pendingBytes
 	}
 	for _, attempt := range b.inheritances.attempts {
-		if attempt.pendingBytes == 0 && pendingBytes < maxPendingInheritanceBytes && attempt.shard.state.IsUpgraded() {
+		if attempt.pendingBytes == 0 && pendingBytes < maxPendingInheritanceBytes && attempt.shard.state.GetVersion() > wire.InitialShardVersion {
 			attempt.advance()
 			pendingBytes += attempt.pendingBytes
 		}

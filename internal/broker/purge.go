@@ -11,7 +11,7 @@ import (
 // erasureInterval leaves most of the loop to messages, and erases about 1 GB/s.
 const erasureInterval = time.Millisecond
 
-// erasure frees the memory of purged messages, one shard at a time.
+// erasure frees the memory of removed messages, one shard at a time.
 type erasure struct {
 	waiting    []*shard
 	nextStepAt time.Duration
@@ -45,7 +45,7 @@ func (b *Broker) VisitUsage(id wire.ShardID, visit func(sample topic.UsageSample
 	return true
 }
 
-// ProposePurge appends command to a shard that this broker leads, in a finalized cluster. It calls done at
+// ProposePurge appends command to a shard that this broker leads. It calls done at
 // most once: not if the entry is lost with the leadership, or if another purge of the shard follows first.
 func (b *Broker) ProposePurge(id wire.ShardID, command *wire.PurgeCommand, done func(status wire.Status, result wire.PurgeResult)) {
 	s, status := b.shards[id], wire.StatusNotLeader
@@ -84,12 +84,13 @@ func (b *Broker) continueErasure() time.Duration {
 		return e.nextStepAt
 	}
 	e.nextStepAt = b.clock.Now + erasureInterval
-	s := e.waiting[0]
-	if s.state.NeedsErasure() {
-		s.state.ContinueErasure()
-	}
-	if !s.state.NeedsErasure() {
-		s.isErasing, e.waiting = false, e.waiting[1:]
+	// Shards share a step, since a retention rule gives each of them little work at a time.
+	for budgetBytes := topic.ErasureStepBytes; budgetBytes > 0 && len(e.waiting) > 0; {
+		s := e.waiting[0]
+		budgetBytes = s.state.ContinueErasure(budgetBytes)
+		if !s.state.NeedsErasure() {
+			s.isErasing, e.waiting = false, e.waiting[1:]
+		}
 	}
 	return e.nextStepAt
 }

@@ -30,8 +30,8 @@ const (
 	// RecordDelete removes the record without publishing its will, if Expected is zero or its version.
 	RecordDelete
 	// RecordGetRetained is a CommandTouch of the topic Key that also returns its retained message, as a
-	// RetainedList. Together with the head in Position, that starts a subscription atomically. On an
-	// upgraded shard, a TimeToLiveMillis above 0 adds a RecordPin.
+	// RetainedList. Together with the head in Position, that starts a subscription atomically.
+	// A TimeToLiveMillis above 0 adds a RecordPin.
 	RecordGetRetained
 	// RecordListRetained returns the retained messages that match the filter Key, as a RetainedList in
 	// order of topic name, starting after the name in Value.
@@ -41,7 +41,7 @@ const (
 	// StatusUnknown if messages may precede that start, in this generation or an earlier one.
 	RecordGetOrStart
 
-	// The remaining operations need an upgraded shard. A cursor in Expected or Position is a ShardCursor.
+	// In the remaining operations, a cursor in Expected or Position is a ShardCursor.
 
 	// RecordListRetainedBefore is a RecordListRetained that omits the messages that a reader of the stream
 	// gets from the cursor Expected, or from the stream's end if that is earlier. The Result's Position is

@@ -2,66 +2,84 @@ package topic
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// Purges and retention rules remove messages from the middle of the stream. Apply only records which, and each
-// replica then erases their contents at its own pace. One step of that ends at either limit, after about 300 µs.
+// Apply only records which messages are removed, and each replica then erases them at its own pace. The cost of
+// that is counted in bytes of content.
 const (
-	erasureStepBytes = 1 << 20
-	erasureStepCount = 2048
+	// ErasureStepBytes is the budget that takes about 300 µs.
+	ErasureStepBytes = 1 << 20
+	// minErasureCostBytes is the cost of visiting a small message.
+	minErasureCostBytes = 512
 )
 
-// getRemovalEndOffset returns the offset from which no message is removed.
-func (s *Shard) getRemovalEndOffset() uint64 {
-	return max(s.purges.getEndOffset(), s.retentionRules.endOffset)
-}
-
-// findRemovedOffset returns the offset before which a topic's messages are removed, and the reason for the last of them.
-func (s *Shard) findRemovedOffset(name []byte) (removedOffset uint64, reason wire.GapReason) {
-	purgedOffset, expiredOffset := s.purges.findPurgedOffset(name), s.retentionRules.findExpiredOffset(name)
-	if purgedOffset > expiredOffset {
-		return purgedOffset, wire.GapPurged
+// findUnerasedRule returns a rule whose messages this replica has yet to erase, or nil.
+func (s *removalSet) findUnerasedRule() *removalRule {
+	for _, rule := range s.rules {
+		if rule.erasedOffset < rule.endOffset {
+			return rule
+		}
 	}
-	return expiredOffset, wire.GapExpired
+	return nil
 }
 
-// NeedsErasure reports whether ContinueErasure has work. A backfill needs a second pass once it is complete.
+// markErased follows the erasure of all removed messages in a range, which thereby serves every rule.
+func (s *removalSet) markErased(startOffset, endOffset uint64) {
+	for _, rule := range s.rules {
+		if rule.erasedOffset >= startOffset {
+			rule.erasedOffset = max(rule.erasedOffset, min(endOffset, rule.endOffset))
+		}
+	}
+}
+
+func (s *removalSet) restartErasure() {
+	for _, rule := range s.rules {
+		rule.erasedOffset = 0
+	}
+}
+
+// needsSecondPass reports whether a backfill that may have copied removed messages is complete.
+func (s *Shard) needsSecondPass() bool { return s.removals.hasBackfilled && s.MissingBytes() == 0 }
+
+// NeedsErasure reports whether ContinueErasure has work.
 func (s *Shard) NeedsErasure() bool {
-	return s.purges.erasedOffset < s.purges.getEndOffset() || s.retentionRules.findUnerased() != nil || s.purges.hasBackfilled && s.MissingBytes() == 0
+	return s.removals.findUnerasedRule() != nil || s.needsSecondPass()
 }
 
-// ContinueErasure frees the memory of some removed messages. It changes no result.
-func (s *Shard) ContinueErasure() {
-	if s.purges.hasBackfilled && s.MissingBytes() == 0 {
-		s.purges.erasedOffset, s.purges.hasBackfilled = 0, false
-		for _, rule := range s.retentionRules.rules {
-			rule.erasedOffset = 0
-		}
+// ContinueErasure frees the memory of removed messages until none is left or it has spent budgetBytes, of which
+// it returns the rest. It changes no result of Apply.
+func (s *Shard) ContinueErasure(budgetBytes int) (remainingBytes int) {
+	set := &s.removals
+	if s.needsSecondPass() {
+		set.hasBackfilled = false
+		set.restartErasure()
 	}
-	if rule := s.retentionRules.findUnerased(); rule != nil {
-		rule.erasedOffset = s.eraseRange(rule.erasedOffset, rule.expiredOffset)
-	} else {
-		s.purges.erasedOffset = s.eraseRange(s.purges.erasedOffset, s.purges.getEndOffset())
+	set.markErased(0, s.StartOffset())
+	for rule := set.findUnerasedRule(); rule != nil && budgetBytes > 0; rule = set.findUnerasedRule() {
+		budgetBytes = s.eraseRange(rule.erasedOffset, rule.endOffset, budgetBytes)
 	}
+	return budgetBytes
 }
 
-// eraseRange returns the offset at which the next step starts.
-func (s *Shard) eraseRange(startOffset, endOffset uint64) (nextOffset uint64) {
-	startOffset = max(startOffset, s.StartOffset())
-	offset, hasErased := startOffset, false
+func (s *Shard) eraseRange(startOffset, endOffset uint64, budgetBytes int) (remainingBytes int) {
+	offset := startOffset
+	for offset < endOffset && budgetBytes > 0 {
+		nextOffset, costBytes := s.eraseMessage(offset)
+		offset = min(nextOffset, endOffset)
+		budgetBytes -= max(costBytes, minErasureCostBytes)
+	}
+	s.store.PackRange(startOffset, offset)
+	s.removals.markErased(startOffset, offset)
+	return budgetBytes
+}
+
+// eraseMessage erases the message at offset if it is removed.
+func (s *Shard) eraseMessage(offset uint64) (nextOffset uint64, costBytes int) {
 	var message Message
-	for count := 0; offset < endOffset && offset-startOffset < erasureStepBytes && count < erasureStepCount; count++ {
-		stored, record := s.locateMessage(offset, &message)
-		if record == nil {
-			offset = min(s.store.FindNextBoundary(offset), endOffset)
-			continue
-		}
-		if message.Removal != wire.GapNone {
-			s.store.EraseContent(&stored)
-			hasErased = true
-		}
-		offset = message.EndOffset
+	stored, record := s.locateMessage(offset, &message)
+	if record == nil {
+		return s.store.FindNextBoundary(offset), 0
 	}
-	if hasErased {
-		s.store.PackRange(startOffset, offset)
+	if message.Removal != wire.GapNone {
+		s.store.EraseContent(&stored)
 	}
-	return offset
+	return message.EndOffset, int(message.EndOffset - offset)
 }

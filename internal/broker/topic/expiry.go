@@ -48,7 +48,7 @@ func (s *Shard) scheduleSweep(progress *sweep, lifetime time.Duration, phase uin
 func (s *Shard) expire() {
 	s.store.Expire(s.now)
 	s.expireStreamCharges()
-	s.purges.removeRules(func(rule *purgeRule) bool { return rule.endOffset <= s.StartOffset() })
+	s.removals.deleteEndedRules(s.StartOffset())
 	s.advanceRules()
 	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
 		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)

@@ -58,7 +58,7 @@ func (r *keyedRecord) shiftTimes(offset time.Duration) {
 
 func (s *Shard) applyInherit(command []byte) wire.Status {
 	var part wire.InheritCommand
-	if !s.isUpgraded || part.Decode(command) != nil {
+	if part.Decode(command) != nil {
 		return wire.StatusInvalid
 	}
 	if !s.isInheriting {
@@ -92,7 +92,7 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		}
 		return isValid
 	}
-	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: shiftExpiry(readTime(r), s.now), principal: s.readPrincipal(r)}
+	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: shiftExpiry(readTime(r), s.now), principal: readPrincipal(r)}
 	if isTruncated(r) || !isValidName(message.Topic) {
 		return false
 	}

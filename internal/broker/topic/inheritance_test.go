@@ -12,7 +12,6 @@ import (
 
 func newInheritingFixture(t *testing.T) *fixture {
 	f := newFixture(t, topic.Config{Recreated: true, Inherits: true})
-	f.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	return f
 }
 
@@ -34,7 +33,7 @@ func (f *fixture) applyAll(commands [][]byte, expected wire.Status) {
 }
 
 func TestInheritedEntriesKeepTheirRemainingLifetimes(t *testing.T) {
-	source := newUpgradedFixture(t)
+	source := newFixture(t, topic.Config{})
 	source.now = time.Hour
 	source.retain("permanent", "")
 	source.retain("expiring", "100")
@@ -65,7 +64,7 @@ func TestInheritedEntriesKeepTheirRemainingLifetimes(t *testing.T) {
 }
 
 func TestInheritanceStartsOverAndEndsOnceOnEveryReplica(t *testing.T) {
-	abandoned, source := newUpgradedFixture(t), newUpgradedFixture(t)
+	abandoned, source := newFixture(t, topic.Config{}), newFixture(t, topic.Config{})
 	for index := range 3 {
 		abandoned.retain(fmt.Sprint("abandoned/", index), "")
 		source.retain(fmt.Sprint("kept/", index), "")

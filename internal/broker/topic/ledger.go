@@ -120,14 +120,6 @@ func (s *Shard) ChargedTableBytes() int64 {
 	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes
 }
 
-// findPublishPrincipal returns the zero Principal until the upgrade, since the earlier snapshots have none.
-func (s *Shard) findPublishPrincipal(publish *wire.PublishCommand) fairshare.Principal {
-	if !s.isUpgraded {
-		return fairshare.Principal{}
-	}
-	return decodePublishPrincipal(publish)
-}
-
 func decodePublishPrincipal(publish *wire.PublishCommand) fairshare.Principal {
 	var content wire.Content
 	_ = content.Decode(publish.Content) // Content that is malformed has no publisher.

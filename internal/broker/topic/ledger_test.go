@@ -46,7 +46,6 @@ func TestEveryKindOfStateIsChargedToItsPrincipalUntilItIsGone(t *testing.T) {
 func checkCharges(t *testing.T, principal fairshare.Principal, makeCommand func(index uint64) []byte) {
 	var ledger, replicaLedger topic.Ledger
 	f := newFixture(t, topic.Config{Ledger: &ledger})
-	f.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	for index := range uint64(5000) {
 		f.Apply(0, makeCommand(index+1))
 	}

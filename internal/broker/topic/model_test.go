@@ -57,6 +57,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		producers: map[modelProducerKey]*modelProducer{}, counters: map[uint64]uint64{},
 	}
 	m.shard = topic.New(topic.Config{Generation: testGeneration, Retention: testRetention, Pool: m.pool, Observer: m})
+	m.shard.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	for index := range 1 + m.random.IntN(150) {
 		m.names = append(m.names, fmt.Sprint("topic/", strings.Repeat("x", m.random.IntN(80)), index))
 	}

@@ -40,14 +40,14 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	}
 
 	if record == nil {
-		slot, record = s.findOrCreateTopic(publish.Topic, s.findPublishPrincipal(&publish))
+		slot, record = s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish))
 	}
 	if record == nil || producer == nil && s.producers.isFull() {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
 	if producer == nil {
 		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), target.key)
-		principal := s.findPublishPrincipal(&publish)
+		principal := decodePublishPrincipal(&publish)
 		producer.principal = principal.Key
 		s.chargeRecord(principal, producerChargeBytes)
 		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
@@ -80,8 +80,8 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 		chain = &record.chain
 	}
 	hasQuota := s.store.HasQuota(chain, len(publish.Content))
-	if !hasQuota && len(s.purges.rules)+len(s.retentionRules.rules) > 0 {
-		removedOffset, _ := s.findRemovedOffset(publish.Topic)
+	if !hasQuota && len(s.removals.rules) > 0 {
+		removedOffset, _ := s.removals.findRemovedOffset(publish.Topic)
 		hasQuota = s.store.RecountQuota(chain, len(publish.Content), removedOffset)
 	}
 	return hasQuota && (publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(s.makeRetainedEntry(publish, wire.Position{})))
@@ -93,8 +93,8 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 		s.deadline = min(s.deadline, s.store.NextDeadline())
 		s.restartSampling()
 	}
-	if chunkCount := countChunkStarts(offset, s.store.EndOffset()); chunkCount > 0 && s.isUpgraded {
-		principal := s.findPublishPrincipal(publish)
+	if chunkCount := countChunkStarts(offset, s.store.EndOffset()); chunkCount > 0 {
+		principal := decodePublishPrincipal(publish)
 		byteCount := chunkCount * retention.ChunkBytes
 		erasedBytes := min(byteCount, byteCount*erasedMessageBytes/(s.store.EndOffset()-offset))
 		s.addStreamCharge(principal, streamCharge{offset, principal.Key, uint32(slot), uint32(byteCount), uint32(erasedBytes)})

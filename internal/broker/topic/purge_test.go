@@ -31,7 +31,7 @@ func (f *fixture) purge(pattern string) (purgedBytes int64) {
 
 func eraseAll(shard *topic.Shard) {
 	for shard.NeedsErasure() {
-		shard.ContinueErasure()
+		shard.ContinueErasure(topic.ErasureStepBytes)
 	}
 }
 
@@ -83,7 +83,7 @@ func checkPurgedShard(t *testing.T, shard *topic.Shard, expected []topic.Message
 func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		f := newUpgradedFixture(t)
+		f := newFixture(t, topic.Config{})
 		for step := range 600 {
 			switch choice := random.IntN(100); {
 			case choice < 2:
@@ -96,7 +96,7 @@ func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
 					}
 				}
 			case choice < 6 && f.NeedsErasure():
-				f.ContinueErasure()
+				f.ContinueErasure(topic.ErasureStepBytes)
 			case choice < 9:
 				f.advance(time.Duration(random.Int64N(int64(testRetention / 5))))
 			default:
@@ -118,7 +118,7 @@ func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
 }
 
 func TestPurgeFreesInterleavedMessagesRetainedMessagesAndTheQuota(t *testing.T) {
-	f := newUpgradedFixture(t)
+	f := newFixture(t, topic.Config{})
 	f.Apply(0, wire.AppendSetQuotaCommand(nil, 3<<20))
 	flood, kept := encodeContent(strings.Repeat("x", 600)), encodeContent(strings.Repeat("y", 60))
 	for status := wire.StatusAcknowledged; status == wire.StatusAcknowledged; status, _ = f.tryPublish("flood/1", wire.PublishRetain, flood) {
@@ -138,7 +138,7 @@ func TestPurgeFreesInterleavedMessagesRetainedMessagesAndTheQuota(t *testing.T) 
 }
 
 func TestPurgeShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
-	f := newUpgradedFixture(t)
+	f := newFixture(t, topic.Config{})
 	for index := range 20_000 {
 		f.Apply(0, wire.AppendTouchCommand(nil, fmt.Append(nil, "reply/", index)))
 	}

@@ -53,7 +53,7 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 			gap = wire.GapLost
 		}
 	}
-	removedOffset, removal := s.findRemovedOffset(name)
+	removedOffset, removal := s.removals.findRemovedOffset(name)
 	stored := s.store.Read(&record.chain, sequence, removedOffset, maxBytes, acceptLoss, contents)
 	if stored.IsMissing {
 		result.Status = ReadMissing
@@ -161,8 +161,8 @@ func (s *Shard) locateMessage(offset uint64, message *Message) (stored retention
 	*message = Message{
 		Tag: record.tag, Topic: name, Position: s.makePosition(record.creation, stored.Sequence), Offset: offset, EndOffset: stored.EndOffset,
 	}
-	if offset < s.getRemovalEndOffset() {
-		if removedOffset, reason := s.findRemovedOffset(name); offset < removedOffset {
+	if offset < s.removals.endOffset {
+		if removedOffset, reason := s.removals.findRemovedOffset(name); offset < removedOffset {
 			message.Removal = reason
 		}
 	}
@@ -188,9 +188,9 @@ func (s *Shard) AppendRaw(buffer []byte, offset uint64, length int) ([]byte, boo
 func (s *Shard) WriteRaw(offset uint64, data []byte) {
 	s.store.WriteRaw(offset, data)
 	// The source may have erased removed messages, for which this replica may have no room either.
-	if offset < s.getRemovalEndOffset() {
+	if offset < s.removals.endOffset {
 		s.store.PackRange(offset, offset+uint64(len(data)))
-		s.purges.hasBackfilled = true
+		s.removals.hasBackfilled = true
 	}
 }
 

@@ -118,7 +118,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	switch command.Operation {
 	case wire.RecordGetRetained:
 		status, head := s.applyTouch(command.Key, decodeOwner(command.Owner))
-		if s.isUpgraded && command.TimeToLiveMillis > 0 {
+		if command.TimeToLiveMillis > 0 {
 			// A subscription without its pin only has less exact gaps.
 			s.applyPin(&command)
 		}
@@ -156,11 +156,7 @@ func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
 }
 
 func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
-	lastOperation := wire.RecordGetOrStart
-	if s.isUpgraded {
-		lastOperation = wire.RecordPin
-	}
-	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
+	return command.Operation <= wire.RecordPin && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
 }
 
@@ -248,7 +244,7 @@ func (s *Shard) expireRecord(record *keyedRecord) {
 	if s.retained.hasQuota(s.makeRetainedEntry(&publish, wire.Position{})) {
 		publish.Flags = record.willFlags
 	}
-	if slot, topic := s.findOrCreateTopic(publish.Topic, s.findPublishPrincipal(&publish)); topic != nil {
+	if slot, topic := s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish)); topic != nil {
 		s.appendMessage(slot, topic, &publish)
 	}
 }

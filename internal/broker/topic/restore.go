@@ -5,7 +5,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -54,6 +53,9 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 		if err != nil {
 			return err
 		}
+		if remainingCount > 0 && sr.restored.version == wire.InitialShardVersion {
+			return newSnapshotError("it has entries, and its shard has yet to be upgraded to version %d", wire.MinPeerProtocolVersion)
+		}
 		sr.nextSection, sr.remainingCount = nextSection, remainingCount
 	}
 	sr.pending = nil
@@ -93,7 +95,7 @@ func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 	if generation != s.config.Generation {
 		return 0, newSnapshotError("generation is %d, expected %d", generation, s.config.Generation)
 	}
-	s.version, s.isUpgraded = uint16(version), version > wire.InitialShardVersion
+	s.version = uint16(version)
 	s.now, s.creationCount, s.records.lastVersion = readTime(r), r.ReadUint32(), r.ReadUint64()
 	s.topics.sweep, s.producers.sweep = readSweep(r), readSweep(r)
 	return s.store.ReadSnapshotHeader(r)
@@ -101,7 +103,7 @@ func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 
 func (s *Shard) readTopic(r *wire.Reader) error {
 	slot, name, creation, expiresAt, chain := int(r.ReadUint32()), r.ReadBytes16(), r.ReadUint32(), readTime(r), retention.ReadChain(r)
-	principal := s.readPrincipal(r)
+	principal := readPrincipal(r)
 	if _, duplicate := s.topics.find(name); isTruncated(r) || duplicate != nil || !isValidName(name) || slot >= maxSlotCount ||
 		s.topics.used.Contains(slot) || creation > s.creationCount {
 		return newSnapshotError("topic %q with slot=%d and creation=%d is a duplicate or out of range", name, slot, creation)
@@ -115,7 +117,7 @@ func (s *Shard) readTopic(r *wire.Reader) error {
 func (s *Shard) readProducer(r *wire.Reader) error {
 	slot, key, lowestCounter, latest := int(r.ReadUint32()), producerKey{r.ReadUint64(), r.ReadUint64()}, r.ReadUint64(), readRun(r)
 	history := wire.NewReader(r.ReadBytes(int(r.ReadUint32()) * encodedRunBytes))
-	principal := s.readPrincipal(r)
+	principal := readPrincipal(r)
 	if isTruncated(r) || slot >= maxSlotCount || s.producers.used.Contains(slot) || s.producers.find(key, key.hash()) != nil {
 		return newSnapshotError("producer %d with slot=%d is a duplicate or out of range", key.producer, slot)
 	}
@@ -146,10 +148,7 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 }
 
 func (s *Shard) readRetained(r *wire.Reader) error {
-	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: stream.Never}
-	if s.isUpgraded {
-		message.expiresAt, message.principal = readTime(r), s.readPrincipal(r)
-	}
+	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: readTime(r), principal: readPrincipal(r)}
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
 	_, used := getRetainedUsage(&message)
 	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, retainedLimit) {

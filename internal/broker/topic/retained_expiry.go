@@ -18,23 +18,13 @@ func (s *Shard) computeCoarseExpiry(lifetime time.Duration) time.Duration {
 // computeRetainedExpiry returns the log time at which a retained message that is stored now is removed.
 func (s *Shard) computeRetainedExpiry(encodedContent []byte) time.Duration {
 	var content wire.Content
-	if !s.isUpgraded || content.Decode(encodedContent) != nil {
+	if content.Decode(encodedContent) != nil {
 		return stream.Never
 	}
 	if lifetime, found := content.Headers.GetMessageLifetime(); found {
 		return s.computeCoarseExpiry(lifetime)
 	}
 	return stream.Never
-}
-
-// startRetainedExpiry runs at the upgrade. The previous release kept no log time of a retained message,
-// so its whole interval counts from now.
-func (s *Shard) startRetainedExpiry() {
-	for _, entry := range s.retained.messages {
-		entry.expiresAt = s.computeRetainedExpiry(entry.Content)
-		s.retained.deadline = min(s.retained.deadline, entry.expiresAt)
-	}
-	s.updateDeadline()
 }
 
 // expire removes up to retainedExpiryBatchCount messages. If more have expired, the deadline stays due.

@@ -12,12 +12,6 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func newUpgradedFixture(t testing.TB) *fixture {
-	f := newFixture(t, topic.Config{})
-	f.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
-	return f
-}
-
 // retain publishes a retained message, with a Message Expiry Interval unless expirySeconds is empty.
 func (f *fixture) retain(name, expirySeconds string) {
 	f.t.Helper()
@@ -35,7 +29,7 @@ func (f *fixture) checkRetained(expected string) {
 }
 
 func TestIdleShardFreesExpiredRetainedMessages(t *testing.T) {
-	f := newUpgradedFixture(t)
+	f := newFixture(t, topic.Config{})
 	for index := range 10_000 {
 		f.retain(fmt.Sprint("trip/", index), "1")
 	}
@@ -49,13 +43,11 @@ func TestIdleShardFreesExpiredRetainedMessages(t *testing.T) {
 	checkEqual(t, "NextDeadline()", f.NextDeadline(), stream.Never)
 }
 
-func TestRetainedMessagesExpireFromTheUpgrade(t *testing.T) {
+func TestRetainedMessageWithAnInvalidLifetimeStays(t *testing.T) {
 	f := newFixture(t, topic.Config{})
 	f.retain("expiring", "5")
 	f.retain("invalid", "soon")
 	f.retain("permanent", "")
-	f.advance(time.Hour)
-	f.Apply(f.now, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	f.checkRetained("[expiring invalid permanent]")
 	checkEqual(t, "NextDeadline()", f.NextDeadline(), f.now+5*time.Second)
 	f.advance(5 * time.Second)
@@ -63,7 +55,7 @@ func TestRetainedMessagesExpireFromTheUpgrade(t *testing.T) {
 }
 
 func TestRetainedPageOmitsWhatFollowsTheCursor(t *testing.T) {
-	f := newUpgradedFixture(t)
+	f := newFixture(t, topic.Config{})
 	for _, name := range []string{"followed", "replaced", "unchanged"} {
 		f.retain(name, "")
 	}
@@ -90,7 +82,7 @@ func TestRetainedPageOmitsWhatFollowsTheCursor(t *testing.T) {
 }
 
 func TestPinnedTopicKeepsItsEpoch(t *testing.T) {
-	f := newUpgradedFixture(t)
+	f := newFixture(t, topic.Config{})
 	first := f.publish("trip", encodeContent("first"))
 	f.operate(wire.RecordCommand{Operation: wire.RecordPin, Key: []byte("trip"), TimeToLiveMillis: 3_600_000}, wire.StatusAcknowledged)
 	f.publish("trip", encodeContent("second"))
@@ -102,7 +94,7 @@ func TestPinnedTopicKeepsItsEpoch(t *testing.T) {
 
 func TestPinnedFilterKnowsWhetherAMatchHasExpired(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	f, pattern := newUpgradedFixture(t), []byte("trip/+")
+	f, pattern := newFixture(t, topic.Config{}), []byte("trip/+")
 	f.publish("trip/0", encodeContent("before the pin"))
 	cursors := []uint64{f.EndOffset()}
 	f.publish("other", encodeContent("before the pin"))

@@ -60,7 +60,7 @@ func (f *ruleFixture) checkRemovals() {
 func TestRetentionRulesExpireExactlyTheirMatchesOnEveryReplica(t *testing.T) {
 	for seed := range uint64(10) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		f := &ruleFixture{fixture: newUpgradedFixture(t)}
+		f := &ruleFixture{fixture: newFixture(t, topic.Config{})}
 		f.replica = copyShard(t, f.Shard, topic.Config{Pool: f.pool})
 		for step := range uint64(800) {
 			switch choice := random.IntN(200); {
@@ -77,7 +77,7 @@ func TestRetentionRulesExpireExactlyTheirMatchesOnEveryReplica(t *testing.T) {
 				f.now += 2 * testRetention
 				f.applyToBoth(wire.TickCommand)
 			case choice < 30:
-				f.ContinueErasure()
+				f.ContinueErasure(topic.ErasureStepBytes)
 			case choice < 70:
 				f.now += time.Duration(random.Int64N(int64(testRetention / 25)))
 				f.applyToBoth(wire.TickCommand)
@@ -105,7 +105,7 @@ func TestRetentionRulesExpireExactlyTheirMatchesOnEveryReplica(t *testing.T) {
 }
 
 func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
-	f := newUpgradedFixture(t)
+	f := newFixture(t, topic.Config{})
 	f.Apply(0, wire.AppendSetQuotaCommand(nil, 3<<20))
 	f.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "location/#", Retention: 5 * time.Second}}}).Append(nil))
 	location, trip := encodeContent(strings.Repeat("x", 600)), encodeContent(strings.Repeat("y", 60))

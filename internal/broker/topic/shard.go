@@ -60,9 +60,9 @@ type Message struct {
 // Shard is one replica's state. The fields that each publish uses come first.
 type Shard struct {
 	// isInheriting is read by each proposal, which prefetches only the start of the Shard.
-	isUpgraded, isInheriting bool
-	version                  uint16
-	now                      time.Duration
+	isInheriting bool
+	version      uint16
+	now          time.Duration
 	// deadline is never later than the earliest deadline of the parts below.
 	deadline      time.Duration
 	topicLifetime time.Duration
@@ -73,11 +73,10 @@ type Shard struct {
 	store         retention.Store
 
 	// creationCount is the number of topic records created in this generation.
-	creationCount  uint32
-	records        recordSet
-	retained       retainedSet
-	purges         purgeSet
-	retentionRules retentionRuleSet
+	creationCount uint32
+	records       recordSet
+	retained      retainedSet
+	removals      removalSet
 	// streamCharges is in order of offset.
 	streamCharges []streamCharge
 	// recordChargeBytes is the sum of the charges for topics and producers.
@@ -176,9 +175,6 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 }
 
 func (s *Shard) applyChargedTouch(body []byte) (wire.Status, wire.Position) {
-	if !s.isUpgraded {
-		return wire.StatusInvalid, wire.Position{}
-	}
 	r := wire.NewReader(body)
 	principal := fairshare.DecodePrincipal(r.ReadBytes16())
 	return s.applyTouch(r.ReadRest(), principal)

@@ -33,9 +33,14 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, config topic.Config) *fixture {
+	return newFixtureOfVersion(t, config, wire.PeerProtocolVersion)
+}
+
+func newFixtureOfVersion(t testing.TB, config topic.Config, version int) *fixture {
 	f := &fixture{t: t, pool: retention.NewPool(false)}
 	config.Generation, config.Retention, config.Pool, config.Observer = testGeneration, testRetention, f.pool, f
 	f.Shard = topic.New(config)
+	f.Apply(0, wire.AppendVersionCommand(nil, version))
 	return f
 }
 

@@ -22,13 +22,13 @@ type snapshotSection struct {
 	readEntry   func(s *Shard, r *wire.Reader) error
 }
 
-// upgradedSnapshotSections adds the state that only an upgraded shard has.
-var upgradedSnapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{
+// snapshotSections is the format from wire.MinPeerProtocolVersion on.
+var snapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
 	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection, retentionRuleSnapshotSection,
 })
 
-// previousSnapshotSections is the previous release's format, which a shard writes until it is upgraded.
-var previousSnapshotSections = []snapshotSection{{
+// initialSnapshotSections is the format of wire.InitialShardVersion, at which they have no entries.
+var initialSnapshotSections = []snapshotSection{{
 	appendHeader: (*Shard).appendHeader, readHeader: (*Shard).readHeader,
 	findEntry:   func(s *Shard, index int) int { return findBelow(index, s.store.IndexEntryCount()) },
 	appendEntry: func(s *Shard, buffer []byte, index int) []byte { return s.store.AppendIndexEntry(buffer, index) },
@@ -62,10 +62,10 @@ var previousSnapshotSections = []snapshotSection{{
 }}
 
 func (s *Shard) getSnapshotSections() []snapshotSection {
-	if s.isUpgraded {
-		return upgradedSnapshotSections
+	if s.version > wire.InitialShardVersion {
+		return snapshotSections
 	}
-	return previousSnapshotSections
+	return initialSnapshotSections
 }
 
 func findBelow(index, count int) int {
@@ -116,21 +116,14 @@ func (s *Shard) appendHeader(buffer []byte) []byte {
 func (s *Shard) appendTopic(buffer []byte, slot int) []byte {
 	record := s.topics.get(slot)
 	buffer = wire.AppendBytes16(wire.AppendUint32(buffer, uint32(slot)), s.topics.getName(slot, record))
-	return s.appendPrincipal(record.chain.Append(appendTime(wire.AppendUint32(buffer, record.creation), record.expiresAt)), record.principal)
+	return appendPrincipal(record.chain.Append(appendTime(wire.AppendUint32(buffer, record.creation), record.expiresAt)), record.principal)
 }
 
-// appendPrincipal appends nothing until the upgrade.
-func (s *Shard) appendPrincipal(buffer []byte, key fairshare.Key) []byte {
-	if !s.isUpgraded {
-		return buffer
-	}
+func appendPrincipal(buffer []byte, key fairshare.Key) []byte {
 	return wire.AppendUint32(buffer, uint32(key))
 }
 
-func (s *Shard) readPrincipal(r *wire.Reader) fairshare.Key {
-	if !s.isUpgraded {
-		return 0
-	}
+func readPrincipal(r *wire.Reader) fairshare.Key {
 	return fairshare.Key(r.ReadUint32())
 }
 
@@ -142,7 +135,7 @@ func (s *Shard) appendProducer(buffer []byte, slot int) []byte {
 	for index := range runs {
 		buffer = runs[index].append(buffer)
 	}
-	return s.appendPrincipal(buffer, record.principal)
+	return appendPrincipal(buffer, record.principal)
 }
 
 func (s *Shard) appendRecord(buffer []byte, index int) []byte {
@@ -158,10 +151,7 @@ func (r *keyedRecord) append(buffer []byte) []byte {
 
 func (s *Shard) appendRetained(buffer []byte, index int) []byte {
 	entry := s.retained.messages[index]
-	if !s.isUpgraded {
-		return entry.Append(buffer)
-	}
-	return s.appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
+	return appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

@@ -106,9 +106,6 @@ func (s *Shard) findOrCreateTopic(name []byte, principal fairshare.Principal) (s
 	s.creationCount++
 	slot = s.topics.used.FindFirstClear()
 	record = s.topics.add(s.config.Pool, slot, name)
-	if !s.isUpgraded {
-		principal = fairshare.Principal{}
-	}
 	record.creation, record.principal = s.creationCount, principal.Key
 	s.chargeRecord(principal, countTopicBytes(len(name)))
 	s.scheduleSweep(&s.topics.sweep, s.topicLifetime, xxhash.Sum64(name))

@@ -7,9 +7,6 @@ import "github.com/hivelane/hivelane/internal/wire"
 // and every byte of a snapshot must equal that release's.
 func (s *Shard) GetVersion() int { return int(s.version) }
 
-// IsUpgraded reports whether the shard has left wire.InitialShardVersion.
-func (s *Shard) IsUpgraded() bool { return s.isUpgraded }
-
 // applyVersion raises the shard's version. A later leader may repeat the command, also with a lower version.
 func (s *Shard) applyVersion(command []byte) wire.Status {
 	version, err := wire.DecodeVersionCommand(command)
@@ -17,9 +14,5 @@ func (s *Shard) applyVersion(command []byte) wire.Status {
 		return wire.StatusInvalid
 	}
 	s.version = max(s.version, uint16(version))
-	if !s.isUpgraded {
-		s.isUpgraded = true
-		s.startRetainedExpiry()
-	}
 	return wire.StatusAcknowledged
 }
