@@ -95,7 +95,7 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 // after idleTimeout without data, and gets a heartbeat each heartbeatInterval while the gateway holds back its
 // reads; 0 disables either. Activate returns false if it has closed the connection instead.
 func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Duration) bool {
-	if c.gateway.mover.isDraining {
+	if c.gateway.isDraining() {
 		c.rejectConnection()
 		return false
 	}

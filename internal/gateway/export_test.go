@@ -4,11 +4,9 @@ import "github.com/hivelane/hivelane/internal/auth"
 
 // The tests speak the native protocol, whose package imports this one, so they are external and need these names.
 const (
-	MaxHeartbeatInterval   = maxHeartbeatInterval
-	MaxAnswerQueueBytes    = maxAnswerQueueBytes
-	GoAwayTimeout          = goAwayTimeout
-	IsolationDelay         = isolationDelay
-	TimedOutIsolationDelay = timedOutIsolationDelay
+	MaxHeartbeatInterval = maxHeartbeatInterval
+	MaxAnswerQueueBytes  = maxAnswerQueueBytes
+	GoAwayTimeout        = goAwayTimeout
 )
 
 func (g *Gateway) GetFirstClient() *Client            { return g.clients[0] }

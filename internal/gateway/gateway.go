@@ -18,6 +18,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -33,6 +34,7 @@ type Dependencies struct {
 	Self    wire.NodeInfo
 	Cluster wire.Cluster
 	Routes  *route.Table
+	Health  *health.Monitor
 	Quotas  *quota.Table
 	// Ingress and Egress are nil on a node without that role.
 	Ingress *ingress.Ingress
@@ -53,6 +55,8 @@ type Statistics struct {
 	TimeoutCount uint64
 	// EvictedCount counts those that were closed for the memory limit.
 	EvictedCount uint64
+	// MovedCount counts the clients that were asked to move to another gateway.
+	MovedCount uint64
 	// ThrottledCount counts the waits of heavy publishers during overload.
 	ThrottledCount uint64
 	// MemoryBytes is what the clients hold of ClientLimitBytes, their part of the memory limit.
@@ -91,8 +95,9 @@ func New(dependencies Dependencies, config Config) *Gateway {
 	config = config.applyDefaults()
 	g := &Gateway{
 		Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate),
-		mover: mover{isolatedAt: stream.Never}, accounts: make(map[string]*account),
+		accounts: make(map[string]*account),
 	}
+	g.Health.Observe(g.handleHealthChange)
 	g.memory.cursors.Capacity = maxCursorCount
 	g.SetMemoryLimit(config.MemoryLimitBytes)
 	return g

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/native"
@@ -234,10 +235,10 @@ func TestIsolatedGatewayMovesClientsAndThenRefuses(t *testing.T) {
 	f := newFixture(t, gateway.Config{})
 	c := f.connect(newHello(""))
 	f.Brokers[0].Kill()
-	f.RunFor(gateway.IsolationDelay / 2)
+	f.RunFor(failover.IsolationDelay / 2)
 	c.send(f.newPublish(1, "a", 1))
 	c.expectResult(wire.StatusBusy, "")
-	f.WaitUntil(gateway.IsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
+	f.WaitUntil(failover.IsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
 	searching := f.dial()
 	searching.send(newHello(""))
 	searching.expectDisconnection(wire.StatusBusy, "cannot reach most brokers")
@@ -255,7 +256,7 @@ func TestSilentBrokersMoveClientsAtOnce(t *testing.T) {
 	c := f.connect(newHello(""))
 	f.Brokers[0].Pause()
 	f.WaitUntil(2*time.Second, "the link's timeout", f.node.Routes.IsIsolated)
-	f.WaitUntil(2*gateway.TimedOutIsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
+	f.WaitUntil(2*failover.TimedOutIsolationDelay, "a request to move", func() bool { return c.bodies[wire.TypeGoAway] != nil })
 }
 
 func TestTokenBindsPermissionsAndProducer(t *testing.T) {

@@ -23,7 +23,7 @@ func (c *Client) CheckGroup(pattern, name string, filterCount, subscriptionCount
 
 // JoinGroup adds a member that CheckGroup has allowed. It sets the request's Principal and Label.
 func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.Member, *Refusal) {
-	if c.gateway.mover.isDraining {
+	if c.gateway.isDraining() {
 		return nil, &Refusal{Status: wire.StatusBusy, Detail: "the gateway is shutting down"}
 	}
 	request.Principal, request.Label = string(c.AppendPrincipal(nil)), c.formatLabel()
@@ -38,7 +38,7 @@ func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.M
 // sendGoAway only once their handlers have finished and their shards are released, which each member's timeout bounds.
 // Any other move is due to a fault of this gateway, and waits for nothing.
 func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
-	if len(members) == 0 || !c.gateway.mover.isDraining {
+	if len(members) == 0 || !c.gateway.isDraining() {
 		sendGoAway()
 		return
 	}

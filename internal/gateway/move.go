@@ -6,17 +6,17 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
 	// goAwayTimeout is the time for which a client that was asked to move can collect its results.
 	goAwayTimeout = 2 * time.Second
-	// isolationDelay outlasts the redials after a reset or this node's own pause. Links that timed out
-	// have been silent for a second already, and the wait is only for ingress to answer what it holds.
-	isolationDelay         = failover.IsolationDelay
-	timedOutIsolationDelay = 10 * time.Millisecond
-	// An isolated gateway rejects a client for searchDuration. A client that still comes back has
+	// A degraded gateway moves its services at once, since they cause most of its traffic, and its other clients
+	// evenly over degradedMovePeriod, until it is healthy.
+	degradedMovePeriod = 10 * time.Second
+	// A degraded or isolated gateway rejects a client for searchDuration. A client that still comes back has
 	// found no better gateway, and is admitted so that it gets its refusals and what survivors hold.
 	searchDuration = 500 * time.Millisecond
 	// maxSearchingCount bounds the record of those clients. On overflow, clients are admitted.
@@ -25,26 +25,48 @@ const (
 	maxServiceHeartbeatInterval = time.Second
 )
 
-// mover sends the clients to other gateways when this one shuts down, is cut off from the brokers or lags.
+// mover sends the clients to other gateways, once for each change of the node's health state.
 type mover struct {
-	isDraining bool
-	// isolatedAt is the time from which the gateway counts as isolated, or stream.Never.
-	isolatedAt time.Duration
-	// searchingSince has the producers that were rejected. It is nil unless the gateway is isolated.
+	// drainPeriod is the argument of Drain.
+	drainPeriod time.Duration
+	// detail tells a client that is disconnected why.
+	detail string
+	// searchingSince has the producers that were rejected. It is nil unless the gateway is degraded or isolated.
 	searchingSince map[uint64]time.Duration
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining        []*Client
 	nextAt, interval time.Duration
-	shedder          shedder
+	// throttledCount is Statistics.ThrottledCount at the last Poll.
+	throttledCount uint64
 }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
 // reconnect storm, and rejects new clients. Each connection ends goAwayTimeout after its request.
 func (g *Gateway) Drain(period time.Duration) {
-	if !g.mover.isDraining {
-		g.mover.isDraining = true
-		g.startMoves(period)
+	g.mover.drainPeriod = period
+	g.Health.StartDraining()
+}
+
+func (g *Gateway) isDraining() bool { return g.Health.GetStatus().State == health.Draining }
+
+func (g *Gateway) handleHealthChange(status health.Status) {
+	m := &g.mover
+	m.remaining, m.searchingSince = nil, nil
+	if status.State == health.Healthy {
+		return
 	}
+	m.detail = "the gateway is " + status.String()
+	if status.State == health.Draining {
+		g.startMoves(m.drainPeriod)
+		return
+	}
+	m.searchingSince = make(map[uint64]time.Duration)
+	if status.State == health.Isolated {
+		g.startMoves(0)
+		return
+	}
+	serviceCount := g.startMoves(degradedMovePeriod)
+	m.nextAt -= time.Duration(serviceCount) * m.interval
 }
 
 // startMoves spreads the requests to move over period, and returns how many of the first are to services.
@@ -53,7 +75,7 @@ func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 	m.remaining, m.nextAt, m.interval = slices.Clone(g.clients), g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
 	// Services go first, so that their TLS handshakes do not queue behind those of the phones.
 	for index, c := range m.remaining {
-		if c.heartbeatInterval > 0 && c.heartbeatInterval <= maxServiceHeartbeatInterval {
+		if c.isService() {
 			m.remaining[index], m.remaining[serviceCount] = m.remaining[serviceCount], c
 			serviceCount++
 		}
@@ -61,36 +83,25 @@ func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 	return serviceCount
 }
 
+func (c *Client) isService() bool {
+	return c.heartbeatInterval > 0 && c.heartbeatInterval <= maxServiceHeartbeatInterval
+}
+
 // moveClients returns the next deadline.
 func (g *Gateway) moveClients() time.Duration {
-	m, now := &g.mover, g.Clock.Now
-	switch {
-	case !g.Routes.IsIsolated():
-		m.isolatedAt, m.searchingSince = stream.Never, nil
-	case m.isolatedAt == stream.Never && g.Routes.HasLastSessionTimedOut():
-		m.isolatedAt = now + timedOutIsolationDelay
-	case m.isolatedAt == stream.Never:
-		m.isolatedAt = now + isolationDelay
-	case now >= m.isolatedAt && m.searchingSince == nil:
-		m.searchingSince = make(map[uint64]time.Duration)
-		if len(g.clients) > 0 {
-			g.Logger.Warn("most brokers are unreachable, moving the clients to other gateways", "client_count", len(g.clients))
-			g.startMoves(0)
-		}
+	m := &g.mover
+	if m.throttledCount != g.statistics.ThrottledCount {
+		m.throttledCount = g.statistics.ThrottledCount
+		g.Health.NoteThrottling()
 	}
-	g.checkLag()
-	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && now >= m.nextAt; budget-- {
+	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && g.Clock.Now >= m.nextAt; budget-- {
 		m.remaining[0].requestMove()
 		m.remaining[0], m.remaining, m.nextAt = nil, m.remaining[1:], m.nextAt+m.interval
 	}
-	deadline := stream.Never
-	if m.searchingSince == nil {
-		deadline = m.isolatedAt
+	if len(m.remaining) == 0 {
+		return stream.Never
 	}
-	if len(m.remaining) > 0 {
-		deadline = min(deadline, m.nextAt)
-	}
-	return deadline
+	return m.nextAt
 }
 
 // AdmitProducer returns true if the client may connect. Otherwise it has closed the connection, so that
@@ -106,9 +117,6 @@ func (c *Client) AdmitProducer(producer uint64) bool {
 // shouldRejectConnection reports whether a connecting producer should try the other gateways first.
 func (g *Gateway) shouldRejectConnection(producer uint64) bool {
 	searchingSince := g.mover.searchingSince
-	if searchingSince == nil {
-		searchingSince = g.mover.shedder.searchingSince
-	}
 	since, found := searchingSince[producer]
 	if !found {
 		if searchingSince == nil || len(searchingSince) >= maxSearchingCount {
@@ -119,20 +127,28 @@ func (g *Gateway) shouldRejectConnection(producer uint64) bool {
 	return g.Clock.Now-since < searchDuration
 }
 
-func (c *Client) rejectConnection() {
-	if c.gateway.mover.isDraining {
-		c.Disconnect(wire.StatusBusy, "the gateway is shutting down")
-	} else {
-		c.Disconnect(wire.StatusBusy, "the gateway cannot reach most brokers")
-	}
-}
+func (c *Client) rejectConnection() { c.Disconnect(wire.StatusBusy, c.gateway.mover.detail) }
 
+// requestMove asks the client to move. The request follows the client's deliveries, which a slow host may need
+// seconds to send. So unless the gateway drains, the connection ends with a reset, which overtakes them.
 func (c *Client) requestMove() {
+	g := c.gateway
 	if !c.isActive {
 		c.rejectConnection()
-	} else if !c.isClosed && !c.isMoving {
-		c.isMoving, c.closeAt = true, c.gateway.Clock.Now+goAwayTimeout
-		c.scheduleCheck()
-		c.protocol.SendGoAway()
 	}
+	if c.isClosed || c.isMoving {
+		return
+	}
+	g.statistics.MovedCount++
+	c.isMoving, c.closeAt = true, g.Clock.Now+goAwayTimeout
+	switch {
+	case g.isDraining():
+	case c.isService():
+		c.closeAt = g.Clock.Now + failover.MoveTimeout
+		stream.ResetOnClose(c.Conn)
+	case c.Conn.UnacknowledgedBytes() > 0:
+		stream.ResetOnClose(c.Conn)
+	}
+	c.scheduleCheck()
+	c.protocol.SendGoAway()
 }

@@ -82,9 +82,7 @@ type Heartbeat struct {
 	DirectoryVersion uint64
 	// EchoDelay is the time from the receipt of Echo to Clock.
 	EchoDelay time.Duration
-	// IsReceiverHostSuspected is set if the sender suspects the brokers on the receiver's machine.
-	// Trailing fields with zero values are not encoded.
-	IsReceiverHostSuspected bool
+	Health    HealthReport
 }
 
 // Append appends the frame.
@@ -92,12 +90,7 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeHeartbeat)
 	buffer = AppendUint64(AppendUint64(buffer, uint64(f.Clock)), uint64(f.Echo))
 	buffer = AppendUint64(buffer, f.DirectoryVersion)
-	if f.EchoDelay != 0 || f.IsReceiverHostSuspected {
-		buffer = AppendUint64(buffer, uint64(f.EchoDelay))
-	}
-	if f.IsReceiverHostSuspected {
-		buffer = AppendBool(buffer, true)
-	}
+	buffer = f.Health.append(AppendUint64(buffer, uint64(f.EchoDelay)))
 	return EndFrame(buffer, start)
 }
 
@@ -109,7 +102,7 @@ func (f *Heartbeat) Decode(body []byte) error {
 	if r.HasMore() {
 		f.EchoDelay = time.Duration(r.ReadUint64())
 	}
-	f.IsReceiverHostSuspected = r.HasMore() && r.ReadBool()
+	f.Health.read(&r)
 	return r.Finish("heartbeat frame")
 }
 

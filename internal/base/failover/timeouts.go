@@ -18,6 +18,8 @@ const (
 	LargeClusterAllowance = MaxPause / 40
 	// MaxBrokerLinkTimeout applies on a congested network.
 	MaxBrokerLinkTimeout = MaxPause * 3 / 5
+	// MaxExcusedSilence is how long a link may be silent while nearly all others are silent or slow too.
+	MaxExcusedSilence = MaxPause / 2
 	// GatewayLinkTimeout is longer than BrokerLinkTimeout because a broker has hundreds of these links, and
 	// because gateways learn of a silent broker earlier, from the routes that its peers announce.
 	GatewayLinkTimeout = MaxPause / 2
@@ -38,6 +40,8 @@ const (
 	SlowRoundTrip = MaxPause / 20
 	// SuspicionDuration is how long a host stays suspected after its last slow round trip.
 	SuspicionDuration = MaxPause / 2
+	// DegradationDelay is how long a machine must be an outlier before its nodes are degraded.
+	DegradationDelay = MaxPause * 3 / 20
 	// ChallengeInterval spaces a follower's attempts to replace a quarantined leader.
 	ChallengeInterval = MaxPause / 10
 )
@@ -72,11 +76,13 @@ const (
 	HoldTimeout = MaxPause * 3 / 2
 	// LinkCheckInterval spaces a gateway's searches for missing links. It asks for a proxy after two of them.
 	LinkCheckInterval = MaxPause / 20
-	// IsolationDelay is how long a gateway lacks most brokers before it asks its clients to move.
+	// IsolationDelay is how long a gateway lacks leaders before it is isolated. It outlasts the redials after a reset.
 	IsolationDelay = MaxPause / 10
-	// MaxGatewayRoundTrip is the round trip to most brokers above which a gateway lags and moves its clients. Its
-	// links then carry less than they ask for, and TCP starves single links for seconds while they all stay open.
-	MaxGatewayRoundTrip = MaxPause * 3 / 10
+	// TimedOutIsolationDelay replaces IsolationDelay after links that timed out, and so were silent for long already.
+	// Ingress answers the proposals that it holds in that time.
+	TimedOutIsolationDelay = MaxPause / 200
+	// MoveTimeout is how long a degraded or isolated gateway waits for a service to leave, before it resets the connection.
+	MoveTimeout = MaxPause / 20
 )
 
 // Clients.

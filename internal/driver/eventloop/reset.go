@@ -35,3 +35,11 @@ func (c *conn) discardOutput() {
 		c.codec.encoded.clear()
 	}
 }
+
+// ResetOnClose implements stream.Resetter.
+func (c *conn) ResetOnClose() {
+	if !c.closed && c.ring == nil {
+		// If this fails, the connection ends in the usual way.
+		_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	}
+}

@@ -63,7 +63,7 @@ func newClusterWithBrokers(t testing.TB, seed uint64, config gateway.Config, bro
 	directory := &c.table.Directory
 	for index := range brokerCount {
 		name := fmt.Sprint("broker-", index)
-		directory.Brokers = append(directory.Brokers, wire.NodeInfo{ID: wire.NodeID(index + 1), Name: name, Address: name, Roles: wire.RoleBroker})
+		directory.Brokers = append(directory.Brokers, wire.NodeInfo{ID: wire.NodeID(index + 1), Name: name, Machine: name, Address: name, Roles: wire.RoleBroker})
 	}
 	directory.Version = 1
 	for shard := range testShardCount {
@@ -95,7 +95,7 @@ func (c *cluster) startNode(info wire.NodeInfo) *node {
 }
 
 func (c *cluster) startGateway(name string) *node {
-	started := c.startNode(wire.NodeInfo{ID: wire.NodeID(c.random.Uint64() | 8), Name: name, Address: name, Roles: wire.RoleIngress | wire.RoleEgress})
+	started := c.startNode(wire.NodeInfo{ID: wire.NodeID(c.random.Uint64() | 8), Name: name, Machine: name, Address: name, Roles: wire.RoleIngress | wire.RoleEgress})
 	started.AcceptClient = started.engine.MQTT.Accept
 	return started
 }

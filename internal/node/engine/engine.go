@@ -17,6 +17,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/gateway/native"
+	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
@@ -52,6 +53,7 @@ type Engine struct {
 	Links   *link.Manager
 	Trunks  *trunk.Trunks
 	Routes  *route.Table
+	Health  *health.Monitor
 	Broker  *broker.Broker
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
@@ -85,10 +87,13 @@ func New(config Config) *Engine {
 		}, config.Broker)
 		e.tiers = append(e.tiers, e.Broker, quota.NewLedger(clock, e.Links))
 	}
-	if !roles.Has(wire.RoleIngress | wire.RoleEgress) {
+	if roles.Has(wire.RoleIngress | wire.RoleEgress) {
+		e.Routes = route.New(e.Links, config.Cluster)
+	}
+	e.Health = health.New(health.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
+	if e.Routes == nil {
 		return e
 	}
-	e.Routes = route.New(e.Links, config.Cluster)
 	// A node without the ingress role still proposes its subscribers' checkpoints.
 	proposer := ingress.New(ingress.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
 	e.tiers = append(e.tiers, proposer)
@@ -107,7 +112,8 @@ func New(config Config) *Engine {
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
-		Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links), Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters, Groups: e.Groups,
+		Health: e.Health, Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links),
+		Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters, Groups: e.Groups,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))
@@ -145,6 +151,7 @@ func (e *Engine) Poll() time.Duration {
 	if e.Routes != nil {
 		e.Routes.Poll(e.clock.Now)
 	}
+	linkDeadline = min(linkDeadline, e.Health.Poll())
 	for range maxLocalRoundCount {
 		e.Links.DeliverLocalFrames()
 		deadline := linkDeadline

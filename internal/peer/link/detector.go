@@ -60,10 +60,6 @@ const (
 	maxQueuedBytes = 512 << 20
 	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
 	jitterMemory = 30 * time.Second
-	// A peer that links again within falsePositiveWindow of its timeout was only delayed. Each such false
-	// positive extends every timeout by falsePositivePenalty.
-	falsePositiveWindow  = 500 * time.Millisecond
-	falsePositivePenalty = 150 * time.Millisecond
 	// marginGain times the round trip's congestion margin raises the limit of a timeout above quietTimeout.
 	marginGain = 10
 )
@@ -79,28 +75,16 @@ type liveness struct {
 	// peerClock is the peer's latest clock, to be echoed. It arrived at peerClockAt.
 	peerClock, peerClockAt time.Duration
 	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
-	echoedAt  time.Duration
-	delay     linkDelay
-	roundTrip roundTripMeter
+	echoedAt time.Duration
+	delay    delayEstimator
 	// host is set if the peer is a broker that is compared with others.
 	host *host
-	// reportsThisHostSuspected is Heartbeat.IsReceiverHostSuspected of the peer's latest heartbeat.
-	reportsThisHostSuspected bool
+	// report is from the peer's latest heartbeat.
+	report wire.HealthReport
 }
 
 type detector struct {
 	nextTickAt time.Duration
-	penalty    time.Duration
-	// lastTimedOut and lastTimeoutAt name the latest suspicion.
-	lastTimedOut  wire.NodeID
-	lastTimeoutAt time.Duration
-}
-
-func (d *detector) notePeerReturn(id wire.NodeID, now time.Duration) {
-	if id == d.lastTimedOut && now-d.lastTimeoutAt < falsePositiveWindow {
-		d.penalty = min(d.penalty+falsePositivePenalty, betweenBrokers.maxTimeout)
-		d.lastTimedOut = 0
-	}
 }
 
 func (m *Manager) checkSessions() {
@@ -112,8 +96,6 @@ func (m *Manager) checkSessions() {
 		m.detector.nextTickAt -= max(time.Duration(m.clock.UnixMicro)*time.Microsecond%tickInterval, 0)
 	}
 	decayDivisor := jitterMemory / tickInterval
-	m.detector.penalty -= m.detector.penalty / decayDivisor
-
 	for _, peer := range m.sessions {
 		state := &peer.liveness
 		silence := m.clock.GetRunningTime() - state.lastReceivedAt
@@ -122,11 +104,14 @@ func (m *Manager) checkSessions() {
 			state.longestSilence = max(state.longestSilence, state.currentSilence)
 		}
 		state.currentSilence = silence
-		state.roundTrip.startedAt = max(state.roundTrip.startedAt, m.clock.ResumedAt)
-
+		state.delay.discardBefore(m.clock.ResumedAt)
+	}
+	m.compareHosts(tickInterval)
+	m.assessThisNode(tickInterval)
+	for _, peer := range m.sessions {
 		switch peer.state {
 		case sessionHandshaking:
-			if now-state.echoedAt > handshakeTimeout {
+			if now-peer.liveness.echoedAt > handshakeTimeout {
 				peer.close(fmt.Errorf("no handshake within %s", handshakeTimeout))
 			}
 		case sessionEstablished:
@@ -134,7 +119,6 @@ func (m *Manager) checkSessions() {
 		case sessionClosed:
 		}
 	}
-	m.compareHosts(tickInterval)
 }
 
 func (m *Manager) selectTiming(peer *Peer) timing {
@@ -152,14 +136,25 @@ func (m *Manager) selectTiming(peer *Peer) timing {
 	return withGateway
 }
 
+// isSilent reports whether the session's silence is longer than its own jitter explains.
+func (p *Peer) isSilent() bool {
+	budget := p.manager.selectTiming(p)
+	limit := min(budget.quietTimeout+marginGain*p.manager.GetRoundTripMargin(), budget.maxTimeout)
+	return p.liveness.currentSilence >= min(max(budget.minTimeout, 3*p.liveness.longestSilence), limit)
+}
+
+// isSilenceExcused reports whether most hosts are about as slow or silent as this peer. Ending the session would then
+// only add a handshake, elections and retries to the congestion. If the cause is this node's own input instead, the
+// peer learns of the silence from a heartbeat, does not excuse it, and ends the session.
+func (p *Peer) isSilenceExcused(silence time.Duration) bool {
+	return silence < min(2*p.GetHeartbeatPeriod()+slowFactor*p.manager.hostTable.commonRoundTrip, failover.MaxExcusedSilence)
+}
+
 func (m *Manager) checkEstablishedSession(peer *Peer) {
 	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
-	limit := min(budget.quietTimeout+marginGain*m.GetRoundTripMargin(), budget.maxTimeout)
-	timeout := min(max(budget.minTimeout, 3*state.longestSilence)+m.detector.penalty, limit)
 	switch {
-	case state.currentSilence >= timeout:
+	case peer.isSilent() && !peer.isSilenceExcused(state.currentSilence):
 		m.statistics.TimeoutCount++
-		m.detector.lastTimedOut, m.detector.lastTimeoutAt = peer.Info.ID, now
 		peer.close(fmt.Errorf("nothing received for %s", state.currentSilence))
 	case peer.QueuedBytes() > maxQueuedBytes:
 		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.QueuedBytes(), maxQueuedBytes))
@@ -172,7 +167,7 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	peer.liveness.lastHeartbeatAt = m.clock.Now
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
-	heartbeat.IsReceiverHostSuspected = m.isHostSuspected(peer.Info.Machine)
+	heartbeat.Health = m.buildHealthReport(peer)
 	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
 	// The receiver would take a wait in this node for queueing in the network.
 	peer.paced.flush()
@@ -183,13 +178,19 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	if err := heartbeat.Decode(body); err != nil {
 		return err
 	}
+	if silence := convertFromMillis(heartbeat.Health.ExcusedSilenceMillis); !peer.isSilenceExcused(silence) {
+		m.statistics.TimeoutCount++
+		peer.close(fmt.Errorf("the peer received nothing for %s", silence))
+		return nil
+	}
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
-	peer.liveness.reportsThisHostSuspected = heartbeat.IsReceiverHostSuspected
-	peer.liveness.roundTrip.addEcho(m.clock.Now, &heartbeat)
+	m.storeHealthReport(peer, heartbeat.Health)
+	peer.liveness.delay.discardBefore(m.clock.ResumedAt)
+	peer.liveness.delay.addEcho(m.clock.Now, &heartbeat)
 	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
 	// A ring does not show the network's queues, and would hide them.
 	if !peer.isLocal && !peer.IsSuspected() && !peer.IsQuarantined() {
-		m.queueing.addSample(&peer.liveness.delay, m.clock.Now, &heartbeat)
+		m.queueing.addSample(&peer.liveness.delay.inbound, m.clock.Now, &heartbeat)
 	}
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)

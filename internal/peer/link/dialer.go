@@ -35,7 +35,6 @@ type dialTarget struct {
 	// failureCount is the number of dials since the last established session.
 	failureCount int
 	nextDialAt   time.Duration
-	lastEcho     lastEcho
 }
 
 func (t *dialTarget) setNode(node wire.NodeID) {

@@ -77,6 +77,9 @@ type Manager struct {
 
 	detector   detector
 	hostTable  hostTable
+	assessment ownAssessment
+	pauses     pauseMeter
+	overload   overloadMeter
 	queueing   queueingMeter
 	pacer      pacer
 	statistics Statistics
@@ -88,6 +91,7 @@ func New(config Config) *Manager {
 	m.finalizedVersion = cmp.Or(config.FinalizedVersion, wire.PeerProtocolVersion)
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
 	m.detector.nextTickAt = m.clock.Now
+	m.hostTable.byMachine = make(map[string]*host)
 	m.handleLinkFrame(wire.TypeHeartbeat, m.handleHeartbeat)
 	m.handleLinkFrame(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
 	m.handleLinkFrame(wire.TypeDirectory, m.handleDirectory)
@@ -164,8 +168,7 @@ func (m *Manager) addPeer(peer *Peer) {
 	peer.state = sessionEstablished
 	// A handshake may have waited out a whole fault, which is not jitter.
 	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
-	peer.liveness.roundTrip.startedAt = m.clock.Now
-	peer.inheritLastEcho()
+	peer.liveness.delay.startedAt = m.clock.Now
 	peer.liveness.host = m.findHost(peer)
 	m.peers[peer.Info.ID] = peer
 	for _, observer := range m.observers {
@@ -175,6 +178,7 @@ func (m *Manager) addPeer(peer *Peer) {
 
 func (m *Manager) removePeer(peer *Peer) {
 	delete(m.peers, peer.Info.ID)
+	m.noteSessionEnd(peer)
 	for _, observer := range m.observers {
 		observer.HandlePeerDown(peer)
 	}

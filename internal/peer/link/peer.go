@@ -214,7 +214,6 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		existing.close(errDuplicateSession)
 	}
 	m.config.Logger.Debug("peer linked", "peer", p.Info.Name, "peer_id", p.Info.ID)
-	m.detector.notePeerReturn(p.Info.ID, m.clock.Now)
 	m.sendHeartbeat(p)
 	p.sendFinalized()
 	m.addPeer(p)
@@ -251,9 +250,6 @@ func (p *Peer) close(cause error) {
 	}
 	p.conn.Close()
 	if p.target != nil {
-		if previousState == sessionEstablished {
-			p.recordLastEcho()
-		}
 		p.manager.endDial(p.target, previousState == sessionEstablished)
 	}
 	if previousState == sessionEstablished {

@@ -8,16 +8,19 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Each node compares its round trips to the brokers on other hosts. A round trip includes both directions,
-// the send queues and the broker's event loop. A host is slow if its round trip is far above the median,
-// so congestion of the whole network, or of this node, makes no host slow (journal/slow-nodes.md).
+// Each node compares its round trips to the brokers on other hosts. A host is slow if its round trip is far above
+// those of nearly all others, so congestion of the network, or of this node, makes no host slow (journal/slow-nodes.md).
 //
 // A slow host is suspected at once, and quarantined if it stays slow. Both are opinions of this node:
 // they select routes, and a majority of a group must share them to replace its leader.
 
 const (
-	// A round trip is slow above failover.SlowRoundTrip plus slowFactor times the median host's recent peak.
-	slowFactor = 3
+	// A round trip is slow above failover.SlowRoundTrip plus slowFactor times the baseline. That is the highest recent
+	// peak of the hosts that remain without the slowest ones: minSkippedCount, and one more per hostsPerSkipped hosts.
+	// Congestion spreads the round trips of a large fleet so widely that some are always far above the median.
+	slowFactor      = 3
+	minSkippedCount = 2
+	hostsPerSkipped = 32
 	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
 	// one link at a time, and only the peaks show that it affects all hosts alike.
 	peakMemory = time.Second
@@ -28,42 +31,13 @@ const (
 	// of largeFrameBytes, which no heartbeat can overtake.
 	minSaturatedBytes = 512 << 10
 	largeFrameBytes   = 16 << 10
-	// A host's slowTime falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
+	// Evidence of a delay falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
 	recoveryDivisor = 4
 	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
 	// doubles each time, until the host has been out of quarantine for maxQuarantineDuration.
 	minQuarantineDuration = 30 * time.Second
 	maxQuarantineDuration = 2 * time.Minute
 )
-
-// roundTripMeter measures one session.
-type roundTripMeter struct {
-	// latest and previous are the round trips of the last two echoes.
-	latest, previous time.Duration
-	// startedAt is the end of the handshake or of this node's last pause. Earlier heartbeats are not measured.
-	startedAt time.Duration
-	// inheritedEchoAt is set by inheritLastEcho, and is 0 from the first echo on.
-	inheritedEchoAt time.Duration
-}
-
-func (r *roundTripMeter) addEcho(now time.Duration, heartbeat *wire.Heartbeat) {
-	if heartbeat.Echo >= r.startedAt {
-		r.inheritedEchoAt = 0
-		r.previous = r.latest
-		r.latest = now - heartbeat.Echo - heartbeat.EchoDelay
-	}
-}
-
-// getRoundTrip grows while an echo is overdue, so a blocked link is slow before its next heartbeat arrives.
-func (p *Peer) getRoundTrip() time.Duration {
-	meter := &p.liveness.roundTrip
-	return max(min(meter.latest, meter.previous), p.computeOverdueTime(max(p.liveness.echoedAt, meter.startedAt)), 0)
-}
-
-// computeOverdueTime allows a clock to wait for one heartbeat period before it is sent, and again before it is echoed.
-func (p *Peer) computeOverdueTime(echoedAt time.Duration) time.Duration {
-	return p.clock.Now - echoedAt - 2*p.manager.selectTiming(p).heartbeatPeriod
-}
 
 // host is the state of the brokers with one machine label. It outlives their sessions.
 type host struct {
@@ -83,6 +57,13 @@ type host struct {
 	isConfirmedByOthers, isQuarantined bool
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
+	// Once outlierTime reaches failover.DegradationDelay, the host is told that it is an outlier, until outlierUntil.
+	outlierTime, outlierUntil time.Duration
+
+	// These are about this node, as the host sees it. lagTime is the evidence that opinion.isLimitExceeded has given.
+	opinion                   hostOpinion
+	lagTime, outlierVoteUntil time.Duration
+	reportedSlowRoundTrip     time.Duration
 }
 
 // updateProvenBytes waits for an echo, because a burst that was just sent has not yet made the round trip slow.
@@ -107,10 +88,12 @@ func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
 }
 
 type hostTable struct {
-	// isSlowByMachine is scratch space for AreMostBrokersSlowerThan.
-	isSlowByMachine map[string]bool
-
-	hosts []*host
+	hosts     []*host
+	byMachine map[string]*host
+	// slowRoundTrip is the round trip above which a host is slow.
+	slowRoundTrip time.Duration
+	// commonRoundTrip is the recent peak that three quarters of the hosts reach, or 0 with fewer than two hosts.
+	commonRoundTrip time.Duration
 	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
 	// soon as they are no longer suspected, so that a series of faults does not fill it with healthy hosts.
 	lastSlowHost *host
@@ -150,61 +133,81 @@ func (m *Manager) ObserveQuarantine(observer func()) {
 	m.hostTable.observers = append(m.hostTable.observers, observer)
 }
 
-// findHost returns nil for a peer that is not compared. Peer protocol 2 has no Heartbeat.EchoDelay.
+// findHost returns nil for a peer that is not compared.
 func (m *Manager) findHost(peer *Peer) *host {
 	machine, table := peer.Info.Machine, &m.hostTable
-	if !peer.Info.Roles.Has(wire.RoleBroker) || machine == m.config.Self.Machine || peer.version < wire.PeerProtocolVersion {
+	if !peer.Info.Roles.Has(wire.RoleBroker) || machine == m.config.Self.Machine {
 		return nil
 	}
-	index := slices.IndexFunc(table.hosts, func(h *host) bool { return h.machine == machine })
-	if index < 0 {
-		index = len(table.hosts)
-		table.hosts = append(table.hosts, &host{machine: machine})
+	h := table.byMachine[machine]
+	if h == nil {
+		h = &host{machine: machine}
+		table.hosts = append(table.hosts, h)
+		table.byMachine[machine] = h
 	}
-	return table.hosts[index]
+	return h
+}
+
+// accumulateEvidence returns the time for which a condition has held, up to limit, after one more tick.
+func accumulateEvidence(evidence time.Duration, isConditionMet bool, tickInterval, limit time.Duration) time.Duration {
+	if isConditionMet {
+		return min(evidence+tickInterval, limit)
+	}
+	return max(evidence-tickInterval/recoveryDivisor, 0)
 }
 
 // compareHosts runs once per tickInterval.
 func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
-	median, medianBytes := m.measureHosts(tickInterval)
+	baseline, medianBytes := m.measureHosts(tickInterval)
+	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*baseline
+	if m.overload.isClusterOverloaded(now) {
+		table.slowRoundTrip += overloadAllowance
+	}
 	for _, h := range table.hosts {
-		isSlow := h.measuredAt == now && h.roundTrip > failover.SlowRoundTrip+slowFactor*median && !h.isSaturated(now, medianBytes)
-		if isSlow || h.isConfirmedByOthers {
-			h.isConfirmedByOthers = false
-			m.noteSlowHost(h, tickInterval, median)
-		} else {
-			h.slowTime = max(h.slowTime-tickInterval/recoveryDivisor, 0)
+		roundTrip := h.roundTrip
+		if h.measuredAt != now || h.isSaturated(now, medianBytes) {
+			roundTrip = 0
 		}
-		isReplaced := h != table.lastSlowHost && now >= h.suspectedUntil
-		if h.isQuarantined && (isReplaced || now >= h.quarantinedUntil) {
-			m.endQuarantine(h)
+		m.updateQuarantine(h, roundTrip > table.slowRoundTrip, tickInterval)
+		isOutlier := roundTrip > outlierFactor*table.slowRoundTrip
+		h.outlierTime = accumulateEvidence(h.outlierTime, isOutlier, tickInterval, failover.DegradationDelay)
+		if h.outlierTime == failover.DegradationDelay {
+			// Each of the host's sessions sends a heartbeat in this time.
+			h.outlierUntil = now + withManyGateways.heartbeatPeriod
+		}
+		if now-h.measuredAt > 2*maxQuarantineDuration {
+			delete(table.byMachine, h.machine)
 		}
 	}
-	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return now-h.measuredAt > 2*maxQuarantineDuration })
+	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return table.byMachine[h.machine] == nil })
 }
 
-// measureHosts updates the hosts that have a session, and returns the medians of their peak and recentBytes.
-func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Duration, medianBytes int) {
+// measureHosts updates the hosts that have a session, and returns their baseline and the median of their recentBytes.
+func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Duration, medianBytes int) {
 	now, table := m.clock.Now, &m.hostTable
 	for _, peer := range m.sessions {
-		h := peer.liveness.host
+		h, trafficBytes := peer.liveness.host, peer.trafficBytes
+		m.overload.tickBytes += trafficBytes
+		peer.trafficBytes = 0
 		if h == nil || peer.IsClosed() {
 			continue
 		}
 		if h.measuredAt != now {
 			h.roundTrip, h.measuredAt, h.echoedAt = 0, now, now
+			h.opinion = hostOpinion{}
 			// A single pause that lasts this long ends the session instead.
 			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
 		}
-		h.roundTrip = max(h.roundTrip, peer.getRoundTrip())
+		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
 		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
-		h.recentBytes += peer.trafficBytes
+		h.recentBytes += trafficBytes
 		if max(peer.unconsumedBytes, peer.largestCommitBytes) >= largeFrameBytes {
 			h.largeFrameUntil = now + peakMemory
 		}
-		peer.trafficBytes, peer.largestCommitBytes = 0, 0
+		peer.largestCommitBytes = 0
 	}
+	m.overload.finishTick(now, tickInterval)
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
 	decayDivisor := peakMemory / tickInterval
 	for _, h := range table.hosts {
@@ -217,32 +220,44 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (medianPeak time.Dura
 			table.byteCounts = append(table.byteCounts, h.recentBytes)
 		}
 	}
-	return findMedian(table.peaks), findMedian(table.byteCounts)
+	hostCount := len(table.peaks)
+	table.commonRoundTrip = 0
+	if hostCount == 0 {
+		return 0, 0
+	}
+	slices.Sort(table.peaks)
+	slices.Sort(table.byteCounts)
+	// The lower median lets one of two hosts be slow.
+	medianIndex := (hostCount - 1) / 2
+	if hostCount > 1 {
+		table.commonRoundTrip = table.peaks[(hostCount-1)/4]
+	}
+	skippedCount := minSkippedCount + hostCount/hostsPerSkipped
+	return table.peaks[max(hostCount-1-skippedCount, medianIndex)], table.byteCounts[medianIndex]
 }
 
-// findMedian sorts values and returns the lower median, so that one of two hosts can be slow. It returns 0 for none.
-func findMedian[T ~int | ~int64](values []T) T {
-	if len(values) == 0 {
-		return 0
+func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Duration) {
+	now, table := m.clock.Now, &m.hostTable
+	isSlow = isSlow || h.isConfirmedByOthers
+	h.isConfirmedByOthers = false
+	h.slowTime = accumulateEvidence(h.slowTime, isSlow, tickInterval, h.confirmationDelay)
+	if isSlow {
+		h.suspectedUntil = now + failover.SuspicionDuration
 	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
+	if isSlow && h.slowTime == h.confirmationDelay {
+		table.lastSlowHost = h
+		if !h.isQuarantined {
+			m.quarantineHost(h)
+		}
+		h.quarantinedUntil = now + h.quarantineDuration
+	}
+	isReplaced := h != table.lastSlowHost && now >= h.suspectedUntil
+	if h.isQuarantined && (isReplaced || now >= h.quarantinedUntil) {
+		m.endQuarantine(h)
+	}
 }
 
-func (m *Manager) noteSlowHost(h *host, tickInterval, median time.Duration) {
-	h.slowTime = min(h.slowTime+tickInterval, h.confirmationDelay)
-	h.suspectedUntil = m.clock.Now + failover.SuspicionDuration
-	if h.slowTime < h.confirmationDelay {
-		return
-	}
-	m.hostTable.lastSlowHost = h
-	if !h.isQuarantined {
-		m.quarantineHost(h, median)
-	}
-	h.quarantinedUntil = m.clock.Now + h.quarantineDuration
-}
-
-func (m *Manager) quarantineHost(h *host, median time.Duration) {
+func (m *Manager) quarantineHost(h *host) {
 	switch sinceEnd := m.clock.Now - h.quarantinedUntil; {
 	case h.quarantineDuration == 0 || sinceEnd > maxQuarantineDuration:
 		h.quarantineDuration = minQuarantineDuration
@@ -255,7 +270,7 @@ func (m *Manager) quarantineHost(h *host, median time.Duration) {
 	m.statistics.QuarantineCount++
 	m.hostTable.notifyObservers()
 	m.config.Logger.Warn("slow host quarantined", "machine", h.machine,
-		"round_trip", h.roundTrip, "median_round_trip", median, "duration", h.quarantineDuration)
+		"round_trip", h.roundTrip, "slow_round_trip", m.hostTable.slowRoundTrip, "duration", h.quarantineDuration)
 }
 
 func (m *Manager) endQuarantine(h *host) {

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -57,6 +56,7 @@ type Table struct {
 	// timeoutCount is the links' count when the latest session ended.
 	timeoutCount uint64
 	hasTimedOut  bool
+	reach        machineReach
 }
 
 // New returns a Table that learns its routes from links.
@@ -106,26 +106,6 @@ func (t *Table) handleQuarantineChange() {
 // GetStatistics returns the current counters.
 func (t *Table) GetStatistics() Statistics {
 	return Statistics{LeaderlessShardCount: t.leaderlessCount}
-}
-
-// IsIsolated reports whether most shards have no reachable leader and at most half of the brokers are
-// reachable. Either those brokers are down, or this node is cut off and another would serve its clients.
-func (t *Table) IsIsolated() bool {
-	if 2*t.leaderlessCount <= len(t.leaders) {
-		return false
-	}
-	brokers, linkedCount := t.links.GetDirectory().Brokers, 0
-	for index := range brokers {
-		if t.links.GetPeer(brokers[index].ID) != nil {
-			linkedCount++
-		}
-	}
-	return 2*linkedCount <= len(brokers)
-}
-
-// AreMostBrokersSlowerThan is link.Manager.AreMostBrokersSlowerThan.
-func (t *Table) AreMostBrokersSlowerThan(limit time.Duration) bool {
-	return t.links.AreMostBrokersSlowerThan(limit)
 }
 
 func (t *Table) handleRoute(peer link.Session, body []byte) error {
@@ -214,10 +194,8 @@ func (t *Table) HandlePeerDown(peer link.Session) {
 	t.refreshShardsOf(peer)
 }
 
-// HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
-func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }
-
 func (t *Table) refreshShardsOf(peer link.Session) {
+	t.reach.isValid = false
 	id := peer.GetInfo().ID
 	for shard := range t.routes {
 		route := &t.routes[shard]

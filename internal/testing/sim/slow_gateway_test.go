@@ -7,6 +7,17 @@ import (
 	"github.com/hivelane/hivelane/internal/base/failover"
 )
 
+func areMostBrokersSlowerThan(gateway *node, limit time.Duration) bool {
+	peerCount, slowCount := 0, 0
+	for peer := range gateway.engine.Links.ListPeers() {
+		peerCount++
+		if peer.EstimateRoundTrip() > limit {
+			slowCount++
+		}
+	}
+	return 2*slowCount > peerCount
+}
+
 func TestClientsLeaveAGatewayWithSlowLinks(t *testing.T) {
 	for name, b := range map[string]bottleneck{
 		"input-1mbit":  {isInput: true, bytesPerSecond: megabit},
@@ -21,7 +32,7 @@ func TestClientsLeaveAGatewayWithSlowLinks(t *testing.T) {
 				undo := s.startBottleneck(gateway, b)
 				for range 15 {
 					s.runFor(time.Second)
-					if gateway.engine.Links.AreMostBrokersSlowerThan(failover.MaxPause) && gateway.engine.Egress.GetStatistics().SubscriptionCount > 0 {
+					if areMostBrokersSlowerThan(gateway, failover.MaxPause) && gateway.engine.Egress.GetStatistics().SubscriptionCount > 0 {
 						s.abortf("%s has subscribers although its round trip exceeds %s", gateway.info.Name, failover.MaxPause)
 					}
 				}

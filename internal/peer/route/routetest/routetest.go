@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
@@ -24,8 +25,9 @@ type Node struct {
 	*simnet.Process
 	Info  wire.NodeInfo
 	Links *link.Manager
-	// Routes is nil on a broker.
+	// Routes and Health are nil on a broker.
 	Routes *route.Table
+	Health *health.Monitor
 	// Tiers are polled after Links.
 	Tiers []stream.Machine
 }
@@ -33,6 +35,9 @@ type Node struct {
 // Poll implements stream.Machine.
 func (n *Node) Poll() time.Duration {
 	deadline := n.Links.Poll()
+	if n.Health != nil {
+		deadline = min(deadline, n.Health.Poll())
+	}
 	for _, tier := range n.Tiers {
 		deadline = min(deadline, tier.Poll())
 	}
@@ -88,6 +93,7 @@ func (c *Cluster) startNode(info wire.NodeInfo) *Node {
 func (c *Cluster) AddGateway() *Node {
 	node := c.startNode(describeNode(wire.NodeID(100+len(c.Gateways)), wire.RoleIngress|wire.RoleEgress))
 	node.Routes = route.New(node.Links, c.Settings)
+	node.Health = health.New(health.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: c.Logger})
 	c.Gateways = append(c.Gateways, node)
 	return node
 }

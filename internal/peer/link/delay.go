@@ -22,6 +22,51 @@ const (
 	clockDriftDivisor = 2000
 )
 
+// delayEstimator measures one session from its heartbeats. Every reaction of this package to a delay reads it.
+type delayEstimator struct {
+	// latest and previous are the round trips of the last two echoes. A round trip includes both directions,
+	// the send queues and the peer's event loop.
+	latest, previous time.Duration
+	// minRoundTrip is the shortest round trip of the session, or 0 before the first.
+	minRoundTrip time.Duration
+	// startedAt is the end of the handshake or of this node's last pause. Earlier heartbeats are not measured.
+	startedAt time.Duration
+	// lastEcho is the latest time on this node's clock that the peer has returned.
+	lastEcho time.Duration
+	inbound  linkDelay
+}
+
+// discardBefore ignores the heartbeats that this node sent before its pause ended at resumedAt.
+func (e *delayEstimator) discardBefore(resumedAt time.Duration) {
+	if resumedAt > e.startedAt {
+		e.startedAt, e.lastEcho = resumedAt, max(e.lastEcho, resumedAt)
+	}
+}
+
+func (e *delayEstimator) addEcho(now time.Duration, heartbeat *wire.Heartbeat) {
+	if heartbeat.Echo < e.startedAt {
+		return
+	}
+	e.lastEcho = heartbeat.Echo
+	e.previous = e.latest
+	e.latest = now - heartbeat.Echo - heartbeat.EchoDelay
+	if e.minRoundTrip == 0 || e.latest < e.minRoundTrip {
+		e.minRoundTrip = e.latest
+	}
+}
+
+// estimateRoundTrip ignores a single late echo. The result grows while an echo is overdue, so a blocked link is slow
+// before its next heartbeat arrives. A clock waits for up to heartbeatPeriod to be sent, and again to be echoed.
+func (e *delayEstimator) estimateRoundTrip(now, heartbeatPeriod time.Duration) time.Duration {
+	overdueTime := now - max(e.lastEcho+heartbeatPeriod, e.startedAt) - heartbeatPeriod
+	return max(min(e.latest, e.previous), overdueTime, 0)
+}
+
+// EstimateRoundTrip returns the session's current round trip.
+func (p *Peer) EstimateRoundTrip() time.Duration {
+	return p.liveness.delay.estimateRoundTrip(p.clock.Now, p.GetHeartbeatPeriod())
+}
+
 // linkDelay measures the queueing on one link, in the direction of this node. A heartbeat's offset is the
 // difference between this node's clock at its arrival and the peer's clock in it.
 type linkDelay struct {

@@ -9,7 +9,6 @@ import (
 )
 
 func TestRedialDoesNotRestartTheLagMeasurement(t *testing.T) {
-	const limit = failover.MaxGatewayRoundTrip
 	for _, delay := range []time.Duration{0, 950 * time.Millisecond} {
 		f, directory := newFixture(), makeDirectory(3)
 		for id := 1; id <= 3; id++ {
@@ -21,9 +20,9 @@ func TestRedialDoesNotRestartTheLagMeasurement(t *testing.T) {
 		gateway.Output.Delay = delay
 		f.run(600 * time.Millisecond)
 		gateway.ResetConnections(1)
-		isSlow := f.RunUntil(900*time.Millisecond, func() bool { return gateway.manager.AreMostBrokersSlowerThan(limit) })
-		if isSlow != (delay > limit) {
-			t.Errorf("1.5 s after a delay of %s began, AreMostBrokersSlowerThan(%s) = %t", delay, limit, isSlow)
+		isSlow := f.RunUntil(900*time.Millisecond, func() bool { return gateway.manager.IsOutlier() })
+		if isSlow != (delay > 0) {
+			t.Errorf("1.5 s after a delay of %s began, IsOutlier() = %t", delay, isSlow)
 		}
 	}
 }
@@ -45,8 +44,8 @@ func TestLagIsMeasuredByMachine(t *testing.T) {
 			}
 			f.run(100 * time.Millisecond)
 		}
-		if actual := nodes[0].manager.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip); actual != test.expected {
-			t.Errorf("with slow sessions to the nodes %v, AreMostBrokersSlowerThan = %t, expected %t", test.slowIndexes, actual, test.expected)
+		if actual := nodes[0].manager.IsOutlier(); actual != test.expected {
+			t.Errorf("with slow sessions to the nodes %v, IsOutlier() = %t, expected %t", test.slowIndexes, actual, test.expected)
 		}
 	}
 }
@@ -86,10 +85,10 @@ func TestReportsOfOtherMachinesCountTowardsTheLag(t *testing.T) {
 					}
 				}
 				f.run(100 * time.Millisecond)
-				isLagging = isLagging || nodes[observer].manager.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip)
+				isLagging = isLagging || nodes[observer].manager.IsOutlier()
 			}
 			if isLagging != test.expected {
-				t.Errorf("AreMostBrokersSlowerThan = %t, expected %t", isLagging, test.expected)
+				t.Errorf("IsOutlier() = %t, expected %t", isLagging, test.expected)
 			}
 		})
 	}
@@ -110,7 +109,7 @@ func TestQuarantineOfARecoveredHostDoesNotCountTowardsTheLag(t *testing.T) {
 	if machine := nodes[2].manager.GetStatistics().QuarantinedMachine; machine != "a" {
 		t.Fatalf("QuarantinedMachine = %q, expected %q", machine, "a")
 	}
-	if nodes[0].manager.AreMostBrokersSlowerThan(failover.MaxGatewayRoundTrip) {
-		t.Error("AreMostBrokersSlowerThan = true with one slow link, expected false")
+	if nodes[0].manager.IsOutlier() {
+		t.Error("IsOutlier() = true with one slow link, expected false")
 	}
 }

@@ -1,0 +1,158 @@
+// Package health derives a node's one health state from its links and routes. Accepting, readiness and the moves of
+// clients all follow that state, and none of them measures anything itself.
+//
+// Every condition compares this node with the other machines, so a delay or a shortage that affects the whole cluster
+// leaves all nodes healthy. The package is sans-I/O and runs on the driver's goroutine.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/peer/route"
+)
+
+// State says how well a node can serve clients. A higher one takes precedence.
+type State uint8
+
+const (
+	// Healthy is the state in which nothing reacts.
+	Healthy State = iota
+	// Degraded means that other machines would serve the clients far better. The node stays ready.
+	Degraded
+	// Isolated means that the node cannot reach leaders that other machines may reach.
+	Isolated
+	// Draining means that the node shuts down. It is final.
+	Draining
+	// StateCount is the number of states.
+	StateCount
+)
+
+// String returns the state's name in logs, metrics and the status.
+func (s State) String() string {
+	return [StateCount]string{"healthy", "degraded", "isolated", "draining"}[s]
+}
+
+// Status is a state with its reason.
+type Status struct {
+	State State
+	// Reason is empty for Healthy. Otherwise it is a clause in which "it" is the node.
+	Reason string
+}
+
+// String returns the state, followed by the reason if there is one.
+func (s Status) String() string {
+	if s.Reason == "" {
+		return s.State.String()
+	}
+	return s.State.String() + ": " + s.Reason
+}
+
+var (
+	statusOutlier        = Status{Degraded, "most other machines find it far slower than the rest"}
+	statusStarved        = Status{Degraded, "it had no CPU for most of the last second"}
+	statusCutOff         = Status{Isolated, "it cannot reach most brokers"}
+	statusMissingLeaders = Status{Isolated, "it cannot reach leaders that other machines can"}
+	statusDraining       = Status{Draining, "it is shutting down"}
+)
+
+// Config holds a Monitor's dependencies.
+type Config struct {
+	Clock *stream.Clock
+	Links *link.Manager
+	// Routes is nil on a node that serves no clients.
+	Routes *route.Table
+	Logger *slog.Logger
+}
+
+// Monitor owns a node's Status.
+type Monitor struct {
+	config    Config
+	status    Status
+	observers []func(Status)
+	// isolatedAt is the time from which the current lack of leaders counts as isolation, or stream.Never.
+	isolatedAt time.Duration
+}
+
+// New returns the Monitor of a healthy node.
+func New(config Config) *Monitor { return &Monitor{config: config, isolatedAt: stream.Never} }
+
+// GetStatus returns the current state and its reason.
+func (m *Monitor) GetStatus() Status { return m.status }
+
+// Observe registers a function that is called after each change of the state.
+func (m *Monitor) Observe(observer func(Status)) { m.observers = append(m.observers, observer) }
+
+// StartDraining makes the state Draining.
+func (m *Monitor) StartDraining() { m.setStatus(statusDraining) }
+
+// NoteThrottling records that a client waits for admission, whose queues are no fault of any host.
+func (m *Monitor) NoteThrottling() { m.config.Links.NoteThrottling() }
+
+// Poll updates the status and returns the next deadline. It runs after the links' Poll.
+func (m *Monitor) Poll() time.Duration {
+	if m.status.State == Draining {
+		return stream.Never
+	}
+	status, now := m.findIsolation(), m.config.Clock.Now
+	switch {
+	case status.State != Isolated:
+		m.isolatedAt = stream.Never
+	case m.isolatedAt != stream.Never:
+	case m.config.Routes.HasLastSessionTimedOut():
+		m.isolatedAt = now + failover.TimedOutIsolationDelay
+	default:
+		m.isolatedAt = now + failover.IsolationDelay
+	}
+	if now >= m.isolatedAt {
+		m.setStatus(status)
+		return stream.Never
+	}
+	m.setStatus(m.findDegradation())
+	return m.isolatedAt
+}
+
+func (m *Monitor) findIsolation() Status {
+	switch routes := m.config.Routes; {
+	case routes == nil:
+	case routes.IsIsolated():
+		return statusCutOff
+	case m.config.Links.IsMissingBrokers() && routes.HasUnreachableShard():
+		return statusMissingLeaders
+	}
+	return Status{}
+}
+
+func (m *Monitor) findDegradation() Status {
+	switch links := m.config.Links; {
+	case links.IsStarved():
+		return statusStarved
+	case links.IsOutlier():
+		return statusOutlier
+	}
+	return Status{}
+}
+
+func (m *Monitor) setStatus(status Status) {
+	previous := m.status.State
+	m.status = status
+	if status.State == previous {
+		return
+	}
+	if previous == Draining {
+		invariant.Panicf("health state changes from %s to %s", previous, status.State)
+	}
+	level := slog.LevelInfo
+	if status.State == Degraded || status.State == Isolated {
+		level = slog.LevelWarn
+	}
+	m.config.Logger.Log(context.Background(), level, "health changed", "state", status.State, "reason", status.Reason)
+	for _, observer := range m.observers {
+		observer(status)
+	}
+}

@@ -1,0 +1,186 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A node with a slow network finds every other host slow, as it does when the whole cluster is congested. Only the
+// other machines can tell the two apart, so each heartbeat carries a wire.HealthReport of how its sender sees the
+// cluster. This file compares this node with those reports. Package health turns the results into a state.
+//
+// Each machine with brokers has one vote, and this node's own machine has none.
+
+const (
+	// A machine is an outlier above outlierFactor times the round trip that makes it slow. Moving its clients
+	// costs more than routing around its brokers, and so needs more evidence.
+	outlierFactor = 2
+	// maxDistance is the most that a session's shortest round trip excuses. A session that starts during a
+	// fault would otherwise take the fault for its distance.
+	maxDistance = 400 * time.Millisecond
+	// hearingTimeout is the silence after which a report no longer counts a broker. It is below every link timeout.
+	hearingTimeout = 250 * time.Millisecond
+
+	// maxCountedPause keeps one pause, which has ended when the node notices it, below minStarvedTime.
+	maxCountedPause = 400 * time.Millisecond
+	minStarvedTime  = time.Second / 2
+)
+
+// pauseMeter measures this node's pauses.
+type pauseMeter struct {
+	// recentTime is their sum, which decays with a time constant of one second.
+	recentTime time.Duration
+	// pausedTime and runningTime are the clock's values at the previous tick.
+	pausedTime, runningTime time.Duration
+}
+
+func (m *Manager) measurePauses() {
+	meter := &m.pauses
+	paused := min(m.clock.PausedTime-meter.pausedTime, maxCountedPause)
+	elapsed := min(paused+m.clock.GetRunningTime()-meter.runningTime, time.Second)
+	meter.recentTime += paused - meter.recentTime*elapsed/time.Second
+	meter.pausedTime, meter.runningTime = m.clock.PausedTime, m.clock.GetRunningTime()
+}
+
+// ownAssessment is what the reports of the other machines said about this node at the last tick.
+type ownAssessment struct {
+	isOutlier, isStarved, isMissingBrokers bool
+	// heardBrokerCount includes this node if it is a broker.
+	heardBrokerCount int
+	// lostBrokerHeardAt is the latest time at which a broker whose session has ended was heard.
+	lostBrokerHeardAt time.Duration
+}
+
+// IsOutlier reports whether most other machines find this node or its machine slow, and one of them an outlier.
+func (m *Manager) IsOutlier() bool { return m.assessment.isOutlier }
+
+// IsStarved reports whether this node was paused for most of the last second, and most other machines far less.
+func (m *Manager) IsStarved() bool { return m.assessment.isStarved }
+
+// IsMissingBrokers reports whether a node on another machine hears more brokers than this node has sessions with.
+func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers }
+
+func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
+	report := wire.HealthReport{
+		IsOverloaded:        m.shouldReportOverload(receiver),
+		SlowRoundTripMillis: convertToMillis(m.hostTable.slowRoundTrip),
+		PausedMillis:        convertToMillis(m.pauses.recentTime),
+		HeardBrokerCount:    uint16(m.assessment.heardBrokerCount),
+	}
+	if h := m.hostTable.byMachine[receiver.Info.Machine]; h != nil {
+		report.IsReceiverSlow = h.slowTime >= failover.DegradationDelay
+		report.IsReceiverOutlier = m.clock.Now < h.outlierUntil
+	}
+	if receiver.state == sessionEstablished && receiver.isSilent() {
+		report.ExcusedSilenceMillis = convertToMillis(receiver.liveness.currentSilence)
+	}
+	return report
+}
+
+func convertToMillis(duration time.Duration) uint16 {
+	return uint16(min(duration.Milliseconds(), math.MaxUint16))
+}
+
+func convertFromMillis(millis uint16) time.Duration { return time.Duration(millis) * time.Millisecond }
+
+func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
+	peer.liveness.report = report
+	if h := peer.liveness.host; h != nil {
+		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
+	}
+	if report.IsOverloaded {
+		m.overload.reportedUntil = m.clock.Now + overloadMemory
+	}
+}
+
+func (m *Manager) noteSessionEnd(peer *Peer) {
+	if peer.Info.Roles.Has(wire.RoleBroker) {
+		m.assessment.lostBrokerHeardAt = max(m.assessment.lostBrokerHeardAt, m.clock.Now-peer.liveness.currentSilence)
+	}
+}
+
+// exceedsPeersLimit reports whether the round trip makes this node an outlier by the peer's standard. The peer's
+// own verdict would have to cross the slow link first, and peers compare only the machines that have brokers.
+//
+// The time since the last received byte does not count, because the peer's report would be out of date.
+func (p *Peer) exceedsPeersLimit() bool {
+	state := &p.liveness
+	if state.report.SlowRoundTripMillis == 0 {
+		// The peer answers the handshake with its first report. A sudden delay ends sessions, and delays that answer.
+		limit := outlierFactor * state.host.reportedSlowRoundTrip
+		return limit > 0 && p.clock.Now-state.delay.startedAt > limit
+	}
+	roundTrip := state.delay.estimateRoundTrip(p.clock.Now-state.currentSilence, p.GetHeartbeatPeriod())
+	return roundTrip-min(state.delay.minRoundTrip, maxDistance) > outlierFactor*convertFromMillis(state.report.SlowRoundTripMillis)
+}
+
+// hostOpinion is the sum of the reports of one host's brokers at a tick.
+type hostOpinion struct {
+	isLimitExceeded, isReportingSlow, isReportingOutlier bool
+	pausedTime                                           time.Duration
+}
+
+// collectReports fills each host's opinion, and compares the numbers of brokers.
+func (m *Manager) collectReports() {
+	own := &m.assessment
+	linkedCount, heardCount, maxReportedCount := 0, 0, 0
+	if m.config.Self.Roles.Has(wire.RoleBroker) {
+		linkedCount, heardCount = 1, 1
+	}
+	for peer := range m.ListPeers() {
+		state := &peer.liveness
+		if !peer.Info.Roles.Has(wire.RoleBroker) {
+			continue
+		}
+		linkedCount++
+		if state.currentSilence < max(hearingTimeout, peer.GetHeartbeatPeriod()) {
+			heardCount++
+		}
+		if state.host == nil {
+			continue
+		}
+		opinion := &state.host.opinion
+		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
+		opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
+		opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
+		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
+		// An earlier report may still count a broker that has died.
+		if state.peerClockAt > own.lostBrokerHeardAt+hearingTimeout {
+			maxReportedCount = max(maxReportedCount, int(state.report.HeardBrokerCount))
+		}
+	}
+	own.heardBrokerCount, own.isMissingBrokers = heardCount, maxReportedCount > linkedCount
+}
+
+// assessThisNode runs once per tickInterval, after compareHosts.
+func (m *Manager) assessThisNode(tickInterval time.Duration) {
+	m.measurePauses()
+	m.collectReports()
+	now, hasOutlierVote := m.clock.Now, false
+	machineCount, slowVoteCount, starvedVoteCount := 0, 0, 0
+	for _, h := range m.hostTable.hosts {
+		if h.measuredAt == now {
+			h.lagTime = accumulateEvidence(h.lagTime, h.opinion.isLimitExceeded, tickInterval, failover.DegradationDelay)
+			if h.opinion.isReportingOutlier || h.lagTime == failover.DegradationDelay {
+				h.outlierVoteUntil = now + failover.SuspicionDuration
+			}
+		}
+		// A slow network and a starved CPU also end sessions, so a machine keeps its vote until they return.
+		if now-h.measuredAt > failover.MaxPause {
+			continue
+		}
+		machineCount++
+		hasOutlierVote = hasOutlierVote || now < h.outlierVoteUntil
+		if now < h.outlierVoteUntil || h.opinion.isReportingSlow {
+			slowVoteCount++
+		}
+		if m.pauses.recentTime > max(minStarvedTime, slowFactor*h.opinion.pausedTime) {
+			starvedVoteCount++
+		}
+	}
+	m.assessment.isOutlier = hasOutlierVote && 2*slowVoteCount > machineCount
+	m.assessment.isStarved = 2*starvedVoteCount > machineCount
+}

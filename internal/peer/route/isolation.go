@@ -1,0 +1,60 @@
+package route
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// machineReach counts the machines with brokers, since a count of brokers would let a large host outvote the others.
+type machineReach struct {
+	// isValid is cleared when a session starts or ends. directoryVersion is that of the counts.
+	isValid                   bool
+	directoryVersion          uint64
+	machineCount, linkedCount int
+}
+
+// IsIsolated reports whether most shards have no reachable leader and at most half of the machines with brokers are
+// reachable. Either those machines are down, or another node would serve this node's clients.
+func (t *Table) IsIsolated() bool {
+	if 2*t.leaderlessCount <= len(t.leaders) {
+		return false
+	}
+	if !t.reach.isValid || t.reach.directoryVersion != t.links.GetDirectory().Version {
+		t.countLinkedMachines()
+	}
+	return 2*t.reach.linkedCount <= t.reach.machineCount
+}
+
+func (t *Table) countLinkedMachines() {
+	directory, machines, linkedMachines := t.links.GetDirectory(), map[string]bool{}, map[string]bool{}
+	for _, broker := range directory.Brokers {
+		machines[broker.Machine] = true
+		if t.links.GetPeer(broker.ID) != nil {
+			linkedMachines[broker.Machine] = true
+		}
+	}
+	t.reach = machineReach{isValid: true, directoryVersion: directory.Version, machineCount: len(machines), linkedCount: len(linkedMachines)}
+}
+
+// HasUnreachableShard reports whether a shard has no reachable leader, and no linked replica on another machine.
+// Such a replica would offer to be a proxy if the shard had a leader.
+func (t *Table) HasUnreachableShard() bool {
+	if t.leaderlessCount == 0 {
+		return false
+	}
+	machine := t.links.Self().Machine
+	isLinkedRemotely := func(id wire.NodeID) bool {
+		peer := t.links.GetPeer(id)
+		return peer != nil && peer.GetInfo().Machine != machine
+	}
+	for shard, leader := range t.leaders {
+		if leader == nil && !slices.ContainsFunc(t.routes[shard].Replicas, isLinkedRemotely) {
+			return true
+		}
+	}
+	return false
+}
+
+// HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
+func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }

@@ -1,0 +1,38 @@
+package wire
+
+// assumedSlowRoundTripMillis is the HealthReport.SlowRoundTripMillis of a node of peer protocol 3.
+const assumedSlowRoundTripMillis = 300
+
+// HealthReport is the end of a Heartbeat: how its sender sees the cluster. Peer protocol 3 ends after the first
+// field at the latest, and ignores the others.
+type HealthReport struct {
+	// IsReceiverSlow is set if the sender's round trip to the receiver's machine stays above SlowRoundTripMillis,
+	// and IsReceiverOutlier if it stays far above.
+	IsReceiverSlow, IsReceiverOutlier bool
+	// IsOverloaded is set if clients wait for admission although the traffic has not fallen.
+	IsOverloaded        bool
+	SlowRoundTripMillis uint16
+	// PausedMillis is the time for which the sender had no CPU, per recent second.
+	PausedMillis uint16
+	// ExcusedSilenceMillis is the receiver's silence, if the sender tolerates it only because most hosts are slow.
+	ExcusedSilenceMillis uint16
+	// HeardBrokerCount is the number of brokers that are not silent for the sender, itself included.
+	HeardBrokerCount uint16
+}
+
+func (h *HealthReport) append(buffer []byte) []byte {
+	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsOverloaded)
+	buffer = AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.PausedMillis)
+	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.HeardBrokerCount)
+}
+
+func (h *HealthReport) read(r *Reader) {
+	h.IsReceiverSlow = r.HasMore() && r.ReadBool()
+	if !r.HasMore() {
+		*h = HealthReport{IsReceiverSlow: h.IsReceiverSlow, SlowRoundTripMillis: assumedSlowRoundTripMillis}
+		return
+	}
+	h.IsReceiverOutlier, h.IsOverloaded = r.ReadBool(), r.ReadBool()
+	h.SlowRoundTripMillis, h.PausedMillis = r.ReadUint16(), r.ReadUint16()
+	h.ExcusedSilenceMillis, h.HeardBrokerCount = r.ReadUint16(), r.ReadUint16()
+}
