@@ -97,6 +97,9 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	if err := c.aliases.resolveInbound(&request); err != nil {
 		return true, err
 	}
+	if string(request.Topic) == retryTopic {
+		return true, c.handleRetryRequest(&request)
+	}
 	if string(request.Topic) == tokenTopic {
 		c.refreshToken(&request)
 		return true, nil

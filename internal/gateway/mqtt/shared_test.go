@@ -106,6 +106,38 @@ func TestSharedMessageIsRepeatedUntilItIsADeadLetter(t *testing.T) {
 	worker.expectPayloads("next")
 }
 
+func TestDeadLetterIsNotPublishedAgainByAnotherGroup(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	observer := c.connect(1, "observer")
+	observer.subscribe("dead-letter/audit/#")
+	worker := c.connect(0, "worker", withUserProperties("max_attempts", "2"))
+	worker.subscribe("$share/audit/dead-letter/#")
+	observer.publish("dead-letter/pricing/quote/1", "poison")
+	worker.requestRetry(expect[*packets.Publish](worker), " 1s")
+	observer.publish("dead-letter/pricing/quote/2", "valid")
+	worker.expectPayloads("valid")
+	worker.requestRetry(expect[*packets.Publish](worker), "")
+	c.run(100 * time.Millisecond)
+	observer.publish("dead-letter/pricing/quote/1", "next")
+	worker.expectPayloads("next")
+	observer.expectPayloads()
+}
+
+func TestRetryRequestRepeatsASharedMessageAfterItsDelay(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, publisher := c.connect(0, "worker"), c.connect(1, "publisher")
+	worker.subscribe(sharedFilter)
+	publisher.publish("quote/1", "first")
+	worker.requestRetry(expect[*packets.Publish](worker), " 5s")
+	c.run(100 * time.Millisecond)
+	publisher.publish("quote/1", "second")
+	c.run(4 * time.Second)
+	checkEqual(t, "deliveries during the delay", len(worker.received), 0)
+	worker.expectPayloads("first", "second")
+	worker.send(&packets.Publish{Topic: "$hivelane/retry", Payload: []byte("1 soon")})
+	worker.expectDisconnect(packets.DisconnectImplementationSpecificError)
+}
+
 func TestMemberLimitsAreValidatedAndApplied(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	for _, property := range [][]string{{"group_timeout", "90"}, {"group_timeout", "2h"}, {"max_attempts", "1"}, {"max_attempts", "many"}} {

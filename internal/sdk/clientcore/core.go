@@ -81,10 +81,8 @@ const (
 	EventCheckpointSaved
 	// EventRetainedEnd is the end marker of wire.StartRetained.
 	EventRetainedEnd
-	// EventGroupMessage has the body of a valid wire.GroupMessage in Content.
+	// EventGroupMessage means that TakeBatch may have a batch for a member.
 	EventGroupMessage
-	// EventGroupReset gives a member's unacknowledged messages to the group. It joins again after SetPaused(false).
-	EventGroupReset
 )
 
 // Event is an output of the Core. Its byte slices alias the data passed to HandleData.
