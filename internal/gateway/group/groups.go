@@ -8,8 +8,10 @@
 //   - One lease record on each shard names its holder and has the committed cursor (lease.go). A lease ends
 //     when its holder releases it or is no longer in the membership record.
 //
-// A cursor moves only past acknowledged messages (delivery.go). A member that fails logs which messages it
-// had. Those are then delivered alone, so that only the one at fault reaches the dead-letter topic.
+// A member (member.go) and each of its leases are state machines. A message waits in its lease's queue (queue.go) for
+// a turn (dispatch.go) and for credit (credit.go), and the cursor passes it only after its acknowledgment (delivery.go).
+// A failure rewinds one shard and is stored in its lease record (failure.go). Repeated failures lead to another member
+// (offer.go), and with evidence against an outage to a dead letter (dead_letter.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group
