@@ -54,3 +54,11 @@ curl against `hivelane dev` with 3 brokers and a gateway, on a shared machine wi
 | 200 B, median of 200 on one connection | 1.2 ms | 1.0 ms |
 | 1 MiB, the same | 5.6 ms | 9.3 ms |
 | 20,000 of 200 B on 64 connections, with curl's core saturated | 1.4 s | 2.0 s |
+
+The server's checks have a price. This is the gateway's CPU time per request, for 30,000 requests of 200 B from curl on 64 connections, in three alternating runs.
+The difference includes the other changes above. It is larger with several processors, probably because each goroutine wakes a thread.
+
+| Gateway | `http.ReadRequest` | `http.Server` |
+|---|---|---|
+| `GOMAXPROCS=1` | 42 to 44 µs | 60 to 62 µs |
+| Unrestricted, on 32 cores | 45 to 49 µs | 94 to 101 µs |

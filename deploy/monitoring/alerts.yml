@@ -86,6 +86,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.node $labels.instance }} is at {{ $value | humanizePercentage }} of its connection limit"
+      - alert: HivelaneMQTTSessionsLost
+        expr: increase(hivelane_mqtt_lost_sessions_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.node $labels.instance }} has ended MQTT sessions that missed messages"
+      - alert: HivelaneTokenKeysStale
+        expr: hivelane_jwks_age_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.node $labels.instance }} has not fetched the token keys for {{ $value | humanizeDuration }}"
       - alert: HivelaneCertificateExpiring
         expr: hivelane_certificate_expiry_timestamp_seconds - time() and hivelane_certificate_renewal_timestamp_seconds < time()
         for: 5m

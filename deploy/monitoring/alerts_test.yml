@@ -38,6 +38,8 @@ tests:
       - {series: 'hivelane_loop_busy_seconds_total{job="hivelane", instance="g"}', values: 0+29.5x40}
       - {series: 'hivelane_lagging_subscriptions{job="hivelane", instance="g"}', values: 200x40}
       - {series: 'hivelane_subscriptions{job="hivelane", instance="g"}', values: 1000x40}
+      - {series: 'hivelane_mqtt_lost_sessions_total{job="hivelane", instance="g"}', values: 0+1x40}
+      - {series: 'hivelane_jwks_age_seconds{job="hivelane", instance="g"}', values: 0+30x40}
       - {series: 'hivelane_connections{job="hivelane", instance="g"}', values: 90x40}
       - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
       - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 86400x40}
@@ -47,7 +49,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 15}
+          - {labels: "{}", value: 17}
 
   - name: one node of a host stays down
     interval: 1m

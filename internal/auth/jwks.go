@@ -145,11 +145,11 @@ type JWKSStatus struct {
 	Problem string
 }
 
-// GetJWKSStatus returns false if the node has no JWKS URL.
-func (c *Credentials) GetJWKSStatus() (status JWKSStatus, hasJWKS bool) {
+// GetJWKSStatus returns the zero value if the node has no JWKS URL.
+func (c *Credentials) GetJWKSStatus() (status JWKSStatus) {
 	j, hasJWKS := c.keys.(*jwks)
 	if !hasJWKS {
-		return status, false
+		return status
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
@@ -160,7 +160,7 @@ func (c *Credentials) GetJWKSStatus() (status JWKSStatus, hasJWKS bool) {
 	case j.lastSucceeded > 0 && len(j.keys) == 0:
 		status.Problem = "--jwks-url lists no usable signing key, so every token is refused"
 	}
-	return status, true
+	return status
 }
 
 // confirmUnknownKey waits for a fetch that started after the key was first seen. Later tokens of that key

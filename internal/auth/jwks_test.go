@@ -154,7 +154,7 @@ func TestOutageOfTheProviderIsTransient(t *testing.T) {
 			time.Sleep(2 * jwksRefreshInterval)
 			expectVerdict(t, credentials, 0, nil)
 			expectVerdict(t, credentials, 1, ErrKeysUnavailable)
-			if status, _ := credentials.GetJWKSStatus(); status.Problem == "" || status.Age < 2*jwksRefreshInterval {
+			if status := credentials.GetJWKSStatus(); status.Problem == "" || status.Age < 2*jwksRefreshInterval {
 				t.Errorf("status = %+v, expected a problem and the age of the outage", status)
 			}
 		}
@@ -211,7 +211,7 @@ func TestKeySetWithoutUsableKeyRevokesAndIsReported(t *testing.T) {
 		provider.SetKeys()
 		time.Sleep(2 * jwksRefreshInterval)
 		expectVerdict(t, credentials, 0, ErrKeysUnavailable)
-		if status, _ := credentials.GetJWKSStatus(); status.Problem == "" || !identity.IsRevoked() {
+		if status := credentials.GetJWKSStatus(); status.Problem == "" || !identity.IsRevoked() {
 			t.Errorf("status = %+v and IsRevoked = %t, expected a problem and true", status, identity.IsRevoked())
 		}
 	})

@@ -25,7 +25,7 @@ func (n *node) listCredentialProblems() (problems []string) {
 			problems = append(problems, problem)
 		}
 	}
-	if status, _ := n.credentials.GetJWKSStatus(); status.Problem != "" {
+	if status := n.credentials.GetJWKSStatus(); status.Problem != "" {
 		problems = append(problems, status.Problem)
 	}
 	return problems
@@ -39,9 +39,8 @@ func (credentialCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c credentialCollector) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
-	if status, hasJWKS := c.credentials.GetJWKSStatus(); hasJWKS {
-		w.writeGauge("jwks_age_seconds", "Time since the token keys were last fetched from --jwks-url.", status.Age.Seconds())
-	}
+	w.writeGauge("jwks_age_seconds", "Time since the token keys were last fetched from --jwks-url, or 0 without it.",
+		c.credentials.GetJWKSStatus().Age.Seconds())
 	for _, expiry := range c.credentials.ListCertificateExpiries() {
 		w.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which a certificate expires.",
 			float64(expiry.ExpiresAt.Unix()), "certificate", expiry.Name)
