@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/peer/health"
 )
 
 const (
@@ -43,8 +45,10 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 	if err := n.credentials.CheckTokenKeys(); err != nil && n.config.servesClients() {
 		return err
 	}
+	var status health.Status
 	hasRoutes := true
 	err := n.callEngine(ctx, func(e *engine.Engine) {
+		status = e.Health.GetStatus()
 		hasRoutes = e.Routes == nil || e.Routes.GetStatistics().LeaderlessShardCount < e.Routes.GetCluster().ShardCount
 	})
 	switch {
@@ -56,6 +60,8 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 		return n.settingsError
 	case !hasRoutes:
 		return errors.New("the node reaches no shard's leader")
+	case status.State == health.Isolated:
+		return fmt.Errorf("the node is %s", status)
 	case n.config.servesClients() && !n.hasInitialRoutes.Load():
 		return errors.New("the node is waiting for the routes of all shards")
 	case n.config.isBroker():
@@ -76,7 +82,17 @@ func (n *node) waitForRoutes(ctx context.Context) {
 		n.logger.Warn("some shards have no reachable leader", "timeout", routeTimeout)
 	}
 	n.hasInitialRoutes.Store(true)
-	n.loop.SetStandby(false)
+	// The call fails only if the node stops.
+	_ = n.callEngine(ctx, func(e *engine.Engine) {
+		n.updateStandby(e.Health.GetStatus())
+		e.Health.Observe(n.updateStandby)
+	})
+}
+
+// updateStandby leaves new connections to the healthy siblings. A node that has sent its clients away has the
+// fewest, and would otherwise accept all of them.
+func (n *node) updateStandby(status health.Status) {
+	n.loop.SetStandby(status.State != health.Healthy)
 }
 
 // announceReadiness tells systemd when the node is first ready, so that `systemctl restart` returns

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/peer/health"
 )
 
 // problemsTimeout keeps a stuck event loop from hiding the problems that are known without it.
@@ -20,8 +21,11 @@ func (n *node) listOwnProblems() []string {
 	var tierProblems []string
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		machine = e.Links.GetStatistics().QuarantinedMachine
+		if status := e.Health.GetStatus(); status.State == health.Degraded || status.State == health.Isolated {
+			tierProblems = append(tierProblems, fmt.Sprintf("the node is %s; check its machine's network and CPU", status))
+		}
 		if e.Broker != nil {
-			tierProblems = e.Broker.ListProblems()
+			tierProblems = append(tierProblems, e.Broker.ListProblems()...)
 		}
 		if e.Gateway != nil {
 			tierProblems = append(tierProblems, e.Gateway.ListProblems()...)
