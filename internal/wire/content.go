@@ -37,7 +37,7 @@ type Content struct {
 
 // Append appends the encoded content, which extends to the end of its frame or field.
 func (c *Content) Append(buffer []byte) []byte {
-	buffer = append(AppendUint64(buffer, uint64(c.UnixMicro)), byte(c.Flags&^PublishFingerprint)<<contentFlagsShift)
+	buffer = append(AppendUint64(buffer, uint64(c.UnixMicro)), byte(c.Flags)<<contentFlagsShift)
 	flagsOffset := len(buffer) - 1
 	if len(c.Publisher) > 0 {
 		buffer[flagsOffset] |= contentHasPublisher

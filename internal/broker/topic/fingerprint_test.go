@@ -8,7 +8,7 @@ import (
 )
 
 func TestFingerprintsAreComparedFromTheirVersionOn(t *testing.T) {
-	f := newFixture(t, topic.Config{})
+	f := newFixtureOfVersion(t, topic.Config{}, wire.VersionFingerprint-1)
 	expectResult := func(name string, fingerprint uint64, expectedStatus wire.Status, expectedSequence uint64) {
 		t.Helper()
 		header := wire.PublishHeader{Counter: fingerprint, LowestCounter: fingerprint, Flags: wire.PublishFingerprint}

@@ -90,7 +90,7 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 		c.socket.unreadBytes = 0 // A malformed body has no end to wait for.
 	}
 	if failure == nil {
-		failure = c.checkRequestAge()
+		failure = c.checkRequestAge(c.server.Gateway.Clock, c.server.Gateway.GetConfig().HandshakeTimeout)
 	}
 	if failure != nil {
 		c.failRequest(failure)

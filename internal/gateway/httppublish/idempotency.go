@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net/http"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,14 +49,13 @@ func computeFingerprint(message *producer.Request) uint64 {
 }
 
 // checkRequestAge refuses a request that its client may have repeated on another gateway long ago.
-func (c *connection) checkRequestAge() *failure {
-	g := c.server.Gateway
+func (c *connection) checkRequestAge(clock *stream.Clock, handshakeTimeout time.Duration) *failure {
 	// A connection that waited in the accept queue during the pause can take a whole handshake to get here.
-	if pauseEnd := g.Clock.LongPauseEndedAt; pauseEnd > 0 && c.acceptedAt < pauseEnd+g.GetConfig().HandshakeTimeout {
+	if pauseEnd := clock.LongPauseEndedAt; pauseEnd > 0 && c.acceptedAt < pauseEnd+handshakeTimeout {
 		return newFailure(http.StatusServiceUnavailable,
-			"gateway %q was paused for more than %s, and the request may be that old", g.Self.Name, stream.MinLongPause)
+			"the gateway was paused for more than %s, and the request may be that old", stream.MinLongPause)
 	}
-	if c.request.idempotencyKey != "" && g.Clock.Now-c.requestStartedAt > maxRequestAge {
+	if c.request.idempotencyKey != "" && clock.Now-c.requestStartedAt > maxRequestAge {
 		return newFailure(http.StatusServiceUnavailable,
 			"the request has an Idempotency-Key, and began more than %s ago", maxRequestAge)
 	}

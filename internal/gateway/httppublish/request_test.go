@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/gateway"
 )
 
 const (
@@ -137,10 +136,9 @@ func TestRequestThatMayBeOldIsRefused(t *testing.T) {
 		clock.Advance(test.pause, 0, 0)
 		clock.Advance(test.now, test.now, 0)
 		c := connection{
-			server:  &Server{Gateway: gateway.New(gateway.Dependencies{Clock: clock}, gateway.Config{})},
 			request: &request{idempotencyKey: "1"}, acceptedAt: test.acceptedAt, requestStartedAt: test.startedAt,
 		}
-		if isRefused := c.checkRequestAge() != nil; isRefused != test.expected {
+		if isRefused := c.checkRequestAge(clock, 10*second) != nil; isRefused != test.expected {
 			t.Errorf("%s: isRefused = %t, expected %t", test.name, isRefused, test.expected)
 		}
 	}
