@@ -147,7 +147,7 @@ func addNetworkFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Advertise, "advertise", "", "`address` that other nodes dial (default --listen)")
 	flags.IPVar(&config.PeerSource, "peer-source", nil, "local address of the connections to other nodes")
 	flags.BoolVar(&config.UseRings, "rings", true, "link with the nodes of the same --machine through shared memory (Linux)")
-	flags.IntVar(&config.TrunkCount, "trunks", trunk.Automatic, "on brokers: connections that all links between two machines share; 0 for none, -1 to follow the fleet's size")
+	flags.IntVar(&config.TrunkCount, "trunks", trunk.Automatic, "connections that all links between two machines share; 0 for none, -1 to follow the fleet's size")
 	flags.BoolVar(&config.ReusePort, "reuse-port", false, "share the client ports with other gateways on this host")
 	flags.BoolVar(&config.ProxyProtocol, "proxy-protocol", false, "require a load balancer's PROXY header on the client ports")
 	flags.Var(choice{(*string)(&config.Loop.IOModel), []string{string(eventloop.IOModelEpoll), string(eventloop.IOModelGoroutines)}},

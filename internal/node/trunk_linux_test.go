@@ -42,20 +42,21 @@ func TestHungAndDeadTrunkOwnersLoseNothing(t *testing.T) {
 		waitUntil(t, "messages flow", func() bool { return run.GetReport().DeliveredCount > deliveredCount+500 })
 	}
 
-	// Two machines have three nodes, and one has two. Of the 20 sessions between them, 3 are the trunks.
-	const ringEndCount, tunnelEndCount = 2 * (3 + 3 + 1), 2 * (20 - 3)
+	// Two machines have three nodes, and one has two. They have 20 sessions between them.
+	const ringEndCount, tunnelEndCount = 2 * (3 + 3 + 1), 2 * 20
 	for _, kind := range []devcluster.FaultKind{devcluster.FaultPause, devcluster.FaultKill} {
-		waitUntil(t, "every session uses a ring, a trunk or a tunnel", func() bool {
-			return sumSeries("rings", cluster.Nodes...) == ringEndCount && sumSeries("tunnels", cluster.Nodes...) == tunnelEndCount
+		waitUntil(t, "every session uses a ring or one of three trunks", func() bool {
+			return sumSeries("rings", cluster.Nodes...) == ringEndCount && sumSeries("tunnels", cluster.Nodes...) == tunnelEndCount &&
+				sumSeries("trunks", cluster.Nodes...) == 2*3
 		})
 		waitForDeliveries()
-		index := slices.IndexFunc(cluster.Nodes, func(node *devcluster.Node) bool { return sumSeries("trunk_forwarded_bytes_total", node) > 0 })
+		index := slices.IndexFunc(cluster.Nodes, func(node *devcluster.Node) bool { return sumSeries("trunks", node) > 0 })
 		owner, others := cluster.Nodes[index], slices.Delete(slices.Clone(cluster.Nodes), index, index+1)
-		fallbackCount := sumSeries("tunnel_fallbacks_total", others...)
+		takeoverCount := sumSeries("trunk_takeovers_total", others...)
 		run.MarkFault(string(kind) + " " + owner.Name)
 		end, err := devcluster.Fault{Kind: kind}.Start(ctx, owner)
 		requireSuccess(t, err)
-		waitUntil(t, "sessions have left the trunk", func() bool { return sumSeries("tunnel_fallbacks_total", others...) > fallbackCount })
+		waitUntil(t, "a sibling has taken the trunk over", func() bool { return sumSeries("trunk_takeovers_total", others...) > takeoverCount })
 		waitForDeliveries()
 		requireSuccess(t, end())
 		requireSuccess(t, owner.WaitUntilReady(ctx))

@@ -73,6 +73,17 @@ func (r *Reader) ReadUint64() uint64 {
 	return binary.LittleEndian.Uint64(r.data[r.offset-8:])
 }
 
+// ReadUvarint returns the next variable-length integer.
+func (r *Reader) ReadUvarint() uint64 {
+	value, byteCount := binary.Uvarint(r.data[r.offset:])
+	if byteCount <= 0 {
+		r.failed = true
+		return 0
+	}
+	r.offset += byteCount
+	return value
+}
+
 // ReadBytes16 returns a field with a 2-byte length prefix.
 func (r *Reader) ReadBytes16() []byte { return r.ReadBytes(int(r.ReadUint16())) }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/gateway/native"
+	"github.com/hivelane/hivelane/internal/peer/diversion"
 	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/quota"
@@ -63,8 +64,9 @@ type Engine struct {
 	// MQTT needs both the ingress and the egress role.
 	MQTT *mqtt.Server
 
-	clock *stream.Clock
-	tiers []stream.Machine
+	clock      *stream.Clock
+	diversions *diversion.Trunks
+	tiers      []stream.Machine
 	// memorySharedAt is the time of the last shareMemory.
 	memorySharedAt time.Duration
 	// memoryLimitBytes is 0 if the broker has its default.
@@ -79,6 +81,9 @@ func New(config Config) *Engine {
 		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
 	})}
 	e.Trunks = trunk.New(trunk.Config{
+		Cluster: config.Cluster, Links: e.Links, Clock: clock, Network: config.Network, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount,
+	})
+	e.diversions = diversion.New(diversion.Config{
 		Links: e.Links, Clock: clock, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount, ReplicaCount: config.Cluster.ReplicaCount,
 	})
 	if roles.Has(wire.RoleBroker) {
@@ -125,7 +130,7 @@ func New(config Config) *Engine {
 }
 
 // AcceptPeer is the stream.Acceptor for link connections.
-func (e *Engine) AcceptPeer(conn stream.Conn) stream.Handler { return e.Links.Accept(conn) }
+func (e *Engine) AcceptPeer(conn stream.Conn) stream.Handler { return e.Trunks.Accept(conn) }
 
 // AcceptClient is the stream.Acceptor for native clients of a node with the ingress or egress role.
 func (e *Engine) AcceptClient(conn stream.Conn) stream.Handler { return native.Accept(e.Gateway, conn) }
@@ -148,6 +153,7 @@ func (e *Engine) CountMessages() (count uint64) {
 func (e *Engine) Poll() time.Duration {
 	e.shareMemory()
 	linkDeadline := e.Links.Poll()
+	e.Trunks.Poll()
 	if e.Routes != nil {
 		e.Routes.Poll(e.clock.Now)
 	}
@@ -168,6 +174,7 @@ func (e *Engine) Poll() time.Duration {
 
 // flushFrames passes the frames that tunnels and paced links hold to the driver, and returns the next deadline.
 func (e *Engine) flushFrames() time.Duration {
-	e.Trunks.Poll()
+	e.diversions.Poll()
+	e.Trunks.Flush()
 	return e.Links.FlushDueFrames()
 }

@@ -33,7 +33,7 @@ type delayEstimator struct {
 	startedAt time.Duration
 	// lastEcho is the latest time on this node's clock that the peer has returned.
 	lastEcho time.Duration
-	inbound  linkDelay
+	inbound  OneWayDelay
 }
 
 // discardBefore ignores the heartbeats that this node sent before its pause ended at resumedAt.
@@ -67,9 +67,9 @@ func (p *Peer) EstimateRoundTrip() time.Duration {
 	return p.liveness.delay.estimateRoundTrip(p.clock.Now, p.GetHeartbeatPeriod())
 }
 
-// linkDelay measures the queueing on one link, in the direction of this node. A heartbeat's offset is the
+// OneWayDelay measures the queueing on one link, in the direction of this node. A heartbeat's offset is the
 // difference between this node's clock at its arrival and the peer's clock in it.
-type linkDelay struct {
+type OneWayDelay struct {
 	// minOffset is the offset of a heartbeat that does not queue. One with a higher offset has waited that much.
 	minOffset time.Duration
 	// lastOffset and measuredAt are the offset and the arrival time of the previous heartbeat.
@@ -78,9 +78,9 @@ type linkDelay struct {
 	nextSampleAt           time.Duration
 }
 
-// addHeartbeat updates the estimates and returns the time that the heartbeat has waited.
-func (l *linkDelay) addHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) time.Duration {
-	offset, elapsed := now-heartbeat.Clock, now-l.measuredAt
+// AddReading takes the Clock and the Echo of a heartbeat or of a trunk's batch, and returns the time that it has waited.
+func (l *OneWayDelay) AddReading(now, peerClock, echo time.Duration) time.Duration {
+	offset, elapsed := now-peerClock, now-l.measuredAt
 	if !l.hasOffset {
 		l.minOffset, elapsed = stream.Never/2, 0
 	}
@@ -89,9 +89,9 @@ func (l *linkDelay) addHeartbeat(now time.Duration, heartbeat *wire.Heartbeat) t
 		// minOffset rises slowly, so an offset lowers it only if the previous read confirms it.
 		l.minOffset = min(l.minOffset, max(offset, l.lastOffset))
 	}
-	// The peer sent the heartbeat after it had received this node's clock heartbeat.Echo, which bounds the wait.
+	// The peer sent the heartbeat after it had received this node's clock echo, which bounds the wait.
 	// This corrects minOffset after one of the two clocks has stood still, as in a suspended virtual machine.
-	l.minOffset = max(l.minOffset, heartbeat.Echo-heartbeat.Clock)
+	l.minOffset = max(l.minOffset, echo-peerClock)
 	l.lastOffset, l.measuredAt, l.hasOffset = offset, now, true
 
 	return max(offset-l.minOffset, 0)
@@ -107,9 +107,14 @@ type queueingMeter struct {
 	samples         []time.Duration
 }
 
-func (q *queueingMeter) addSample(link *linkDelay, now time.Duration, heartbeat *wire.Heartbeat) {
+func (q *queueingMeter) addSample(peer *Peer, now time.Duration, heartbeat *wire.Heartbeat) {
+	link := &peer.liveness.delay.inbound
 	isFirst := !link.hasOffset
-	delay := link.addHeartbeat(now, heartbeat)
+	delay := link.AddReading(now, heartbeat.Clock, heartbeat.Echo)
+	if peer.tunnel != nil {
+		// The heartbeat has also waited for its trunk's pacer, which must not measure itself.
+		delay = peer.tunnel.GetNetworkDelay()
+	}
 	if !isFirst && now >= link.nextSampleAt {
 		q.samples = append(q.samples, delay)
 		link.nextSampleAt = now + minSampleInterval

@@ -3,13 +3,11 @@ package link
 import (
 	"testing"
 	"time"
-
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// heartbeatSource feeds a linkDelay with the heartbeats of a busy link.
+// heartbeatSource feeds a OneWayDelay with the heartbeats of a busy link.
 type heartbeatSource struct {
-	delay linkDelay
+	delay OneWayDelay
 	// now is the receiver's clock, and peerOffset what the sender's clock is behind it.
 	now, peerOffset time.Duration
 }
@@ -20,7 +18,7 @@ const echoAge = 5 * time.Millisecond
 // receive passes a heartbeat that has waited for queueing.
 func (s *heartbeatSource) receive(queueing time.Duration) time.Duration {
 	sentAt := s.now - queueing
-	return s.delay.addHeartbeat(s.now, &wire.Heartbeat{Clock: sentAt - s.peerOffset, Echo: sentAt - echoAge})
+	return s.delay.AddReading(s.now, sentAt-s.peerOffset, sentAt-echoAge)
 }
 
 // run passes one heartbeat per second, and returns the delay of the last.
@@ -37,7 +35,7 @@ func TestOneDisturbanceLeavesNoQueueingDelay(t *testing.T) {
 	for name, disturb := range map[string]func(s *heartbeatSource){
 		"one read with a stale clock": func(s *heartbeatSource) {
 			for staleness := time.Duration(0); staleness <= pause; staleness += 50 * time.Millisecond {
-				s.delay.addHeartbeat(s.now, &wire.Heartbeat{Clock: s.now + staleness - s.peerOffset})
+				s.delay.AddReading(s.now, s.now+staleness-s.peerOffset, 0)
 			}
 			s.now += pause
 		},

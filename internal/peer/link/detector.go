@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -35,6 +37,11 @@ var (
 		heartbeatPeriod: 200 * time.Millisecond, minTimeout: failover.RelayLinkTimeout,
 		quietTimeout: failover.GatewayLinkTimeout, maxTimeout: failover.MaxGatewayLinkTimeout,
 	}
+	// betweenSiblingGateways is for a ring, whose heartbeats show that the owner of a trunk runs.
+	betweenSiblingGateways = timing{
+		heartbeatPeriod: gatewayTickInterval, minTimeout: betweenGateways.minTimeout,
+		quietTimeout: betweenGateways.quietTimeout, maxTimeout: betweenGateways.maxTimeout,
+	}
 
 	// In a large cluster, heartbeats at those rates would take much of a broker's packets.
 	betweenManyBrokers = timing{
@@ -51,8 +58,8 @@ const (
 	// Sessions share a tick, so that a node wakes once for all its heartbeats.
 	brokerTickInterval  = 50 * time.Millisecond
 	gatewayTickInterval = 100 * time.Millisecond
-	// tickTolerance keeps a tick that follows a late one from skipping its heartbeats.
-	tickTolerance = brokerTickInterval / 2
+	// tickTolerance exceeds the drift between the wall clock and the monotonic clock within a heartbeat period.
+	tickTolerance = time.Millisecond
 	// largeClusterBrokerCount is the number of brokers above which heartbeats are less frequent.
 	largeClusterBrokerCount = 16
 	handshakeTimeout        = 3 * time.Second
@@ -85,16 +92,28 @@ type liveness struct {
 
 type detector struct {
 	nextTickAt time.Duration
+	// tickPhase is added to the wall clock, with which the ticks and the heartbeats are in step.
+	tickPhase time.Duration
+}
+
+// selectTickPhase lets all nodes of a host tick together, so that their heartbeats share a packet. All brokers do so
+// too, so that an idle one wakes rarely. Hosts of gateways do not, because there are enough of them to stall a broker.
+func selectTickPhase(self *wire.NodeInfo) time.Duration {
+	if self.Roles.Has(wire.RoleBroker) {
+		return 0
+	}
+	return time.Duration(xxhash.Sum64String(self.Machine) % uint64(withManyGateways.heartbeatPeriod))
+}
+
+// findPeriodStart returns the latest time at which the host's shared clock was a multiple of period.
+func (m *Manager) findPeriodStart(period time.Duration) time.Duration {
+	sharedTime := time.Duration(m.clock.UnixMicro)*time.Microsecond + m.detector.tickPhase
+	return m.clock.Now - max(sharedTime%period, 0)
 }
 
 func (m *Manager) checkSessions() {
 	now, tickInterval := m.clock.Now, selectTickInterval(m.config.Self.Roles)
-	m.detector.nextTickAt = now + tickInterval
-	if m.config.Self.Roles.Has(wire.RoleBroker) {
-		// Brokers tick in step with the wall clock, so that an idle one receives its peers' heartbeats
-		// in few wake-ups. Gateways do not, because there are enough of them to stall a broker.
-		m.detector.nextTickAt -= max(time.Duration(m.clock.UnixMicro)*time.Microsecond%tickInterval, 0)
-	}
+	m.detector.nextTickAt = m.findPeriodStart(tickInterval) + tickInterval
 	decayDivisor := jitterMemory / tickInterval
 	for _, peer := range m.sessions {
 		state := &peer.liveness
@@ -123,12 +142,15 @@ func (m *Manager) checkSessions() {
 
 func (m *Manager) selectTiming(peer *Peer) timing {
 	isBetweenBrokers := (m.config.Self.Roles & peer.Info.Roles).Has(wire.RoleBroker)
+	isBetweenGateways := !(m.config.Self.Roles | peer.Info.Roles).Has(wire.RoleBroker)
 	switch isLarge := len(m.directory.Brokers) > largeClusterBrokerCount; {
 	case isBetweenBrokers && isLarge:
 		return betweenManyBrokers
 	case isBetweenBrokers:
 		return betweenBrokers
-	case !(m.config.Self.Roles | peer.Info.Roles).Has(wire.RoleBroker):
+	case isBetweenGateways && peer.isLocal && peer.version >= wire.VersionTrunkConnections:
+		return betweenSiblingGateways
+	case isBetweenGateways:
 		return betweenGateways
 	case isLarge:
 		return withManyGateways
@@ -158,7 +180,8 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 		peer.close(fmt.Errorf("nothing received for %s", state.currentSilence))
 	case peer.QueuedBytes() > maxQueuedBytes:
 		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.QueuedBytes(), maxQueuedBytes))
-	case now-state.lastHeartbeatAt >= budget.heartbeatPeriod-tickTolerance:
+	case state.lastHeartbeatAt < m.findPeriodStart(budget.heartbeatPeriod)-tickTolerance,
+		now-state.lastHeartbeatAt >= budget.heartbeatPeriod:
 		m.sendHeartbeat(peer)
 	}
 }
@@ -168,9 +191,13 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
 	heartbeat.Health = m.buildHealthReport(peer)
+	if peer.tunnel != nil {
+		peer.tunnel.CommitHeartbeat(heartbeat.Append(peer.tunnel.Buffer(0)))
+		return
+	}
 	peer.Commit(heartbeat.Append(peer.Buffer(0)), stream.Immediate)
 	// The receiver would take a wait in this node for queueing in the network.
-	peer.paced.flush()
+	peer.paced.Flush()
 }
 
 func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
@@ -190,7 +217,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
 	// A ring does not show the network's queues, and would hide them.
 	if !peer.isLocal && !peer.IsSuspected() && !peer.IsQuarantined() {
-		m.queueing.addSample(&peer.liveness.delay.inbound, m.clock.Now, &heartbeat)
+		m.queueing.addSample(peer, m.clock.Now, &heartbeat)
 	}
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)

@@ -12,6 +12,8 @@ import (
 const (
 	minDialBackoff = 20 * time.Millisecond
 	maxDialBackoff = 500 * time.Millisecond
+	// stableSessionDuration without the end of a session resets the backoff.
+	stableSessionDuration = 10 * time.Second
 	// demandDuration is how long an on-demand link outlives the last Connect call for it.
 	demandDuration = time.Minute
 )
@@ -32,14 +34,15 @@ type dialTarget struct {
 	// isActive is set from the dial to the end of its session.
 	isActive bool
 	session  *Peer
-	// failureCount is the number of dials since the last established session.
-	failureCount int
-	nextDialAt   time.Duration
+	// failureCount is the number of dials since the last established session, plus the shortSessionCount before that.
+	failureCount, shortSessionCount int
+	nextDialAt, lastSessionEndAt    time.Duration
 }
 
 func (t *dialTarget) setNode(node wire.NodeID) {
 	if t.node != node {
-		t.node, t.failureCount, t.nextDialAt = node, 0, 0
+		t.node, t.nextDialAt = node, 0
+		t.failureCount, t.shortSessionCount = 0, 0
 	}
 }
 
@@ -62,14 +65,16 @@ func (m *Manager) ensureTarget(address string) *dialTarget {
 	return target
 }
 
-func (m *Manager) hasBroker() bool {
+// HasBroker reports whether this node has a session with another node that is a broker.
+func (m *Manager) HasBroker() bool {
 	return slices.ContainsFunc(m.sessions, func(peer *Peer) bool {
 		return peer.state == sessionEstablished && peer.Info.Roles.Has(wire.RoleBroker)
 	})
 }
 
 func (m *Manager) dialTargets() {
-	hasBroker := m.hasBroker()
+	m.isDialDue = false
+	hasBroker := m.HasBroker()
 	// An observer of a closing session may call Connect, which appends to m.targets.
 	for index := 0; index < len(m.targets); index++ { //nolint:intrange // The list can grow during the loop.
 		switch target := m.targets[index]; {
@@ -89,11 +94,19 @@ func (m *Manager) dialIfDue(target *dialTarget) {
 	if target.isActive || m.clock.Now < target.nextDialAt || m.peers[target.node] != nil {
 		return
 	}
-	target.isActive = true
-	accept := func(conn stream.Conn) stream.Handler {
+	openSession := func(conn sessionConn) stream.Handler {
+		target.isActive = true
 		target.session = m.openSession(conn, target)
 		return target.session
 	}
+	if m.transport != nil {
+		needsSocket := m.transport.OpenTunnel(target.node, func(tunnel Tunnel) stream.Handler { return openSession(tunnel) })
+		if !needsSocket {
+			return
+		}
+	}
+	target.isActive = true
+	accept := func(conn stream.Conn) stream.Handler { return openSession(conn) }
 	m.config.Network.DialPeer(target.address, accept, func(err error) {
 		m.config.Logger.Debug("dial failed", "address", target.address, "error", err)
 		m.endDial(target, false)
@@ -103,7 +116,12 @@ func (m *Manager) dialIfDue(target *dialTarget) {
 func (m *Manager) endDial(target *dialTarget, wasEstablished bool) {
 	target.isActive, target.session = false, nil
 	if wasEstablished {
-		target.failureCount = 0
+		// A session's start costs routes, feeds and retries, so sessions that keep ending back off too.
+		if m.clock.Now-target.lastSessionEndAt > stableSessionDuration {
+			target.shortSessionCount = 0
+		}
+		target.failureCount, target.lastSessionEndAt = target.shortSessionCount, m.clock.Now
+		target.shortSessionCount++
 	}
 	target.nextDialAt = m.clock.Now + timer.ComputeBackoff(minDialBackoff, maxDialBackoff, target.failureCount, m.config.Random.Uint64())
 	target.failureCount++

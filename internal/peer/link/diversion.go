@@ -1,28 +1,15 @@
 package link
 
 import (
-	"iter"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Package trunk moves the frames of a session off its connection and back. These methods are for it alone.
+// Package diversion moves the frames of a session off its connection and back. These methods are for it alone.
 
-// FindPeer is GetPeer for package trunk.
+// FindPeer is GetPeer for package diversion.
 func (m *Manager) FindPeer(id wire.NodeID) *Peer { return m.peers[id] }
-
-// ListPeers yields the established sessions with other nodes, in a deterministic order.
-func (m *Manager) ListPeers() iter.Seq[*Peer] {
-	return func(yield func(*Peer) bool) {
-		for _, peer := range m.sessions {
-			if peer.state == sessionEstablished && !yield(peer) {
-				return
-			}
-		}
-	}
-}
 
 // Divert makes queue receive the session's frames, heartbeats included. With nil, they use the connection again.
 func (p *Peer) Divert(queue SendQueue) {
@@ -37,13 +24,13 @@ func (p *Peer) selectQueue() {
 		p.queue = p.GetConnQueue()
 	}
 	if p.queue != &p.paced {
-		p.paced.flush()
+		p.paced.Flush()
 	}
 }
 
 // GetConnQueue returns the queue of the session's own connection, which is paced during congestion.
 func (p *Peer) GetConnQueue() SendQueue {
-	if p.manager.pacer.interval > 0 && !p.isLocal {
+	if p.manager.IsPacing() && p.hasSocket() {
 		return &p.paced
 	}
 	return p.conn
@@ -53,8 +40,8 @@ func (p *Peer) GetConnQueue() SendQueue {
 func (p *Peer) GetLastHeartbeatTime() time.Duration { return p.liveness.lastHeartbeatAt }
 
 // FlushToConn passes any paced frames to the session's connection, and returns that for whole frames that follow them.
-func (p *Peer) FlushToConn() stream.Conn {
-	p.paced.flush()
+func (p *Peer) FlushToConn() SendQueue {
+	p.paced.Flush()
 	return p.conn
 }
 

@@ -25,7 +25,7 @@ func (q *holdingQueue) Commit(buffer []byte, urgency stream.Urgency) {
 func TestFramesThatWaitDoNotSuppressHeartbeats(t *testing.T) {
 	f, first, second := startLinkedBrokers(t)
 	peer := first.manager.peers[2]
-	queue := &holdingQueue{conn: peer.conn}
+	queue := &holdingQueue{conn: peer.conn.(stream.Conn)}
 	for range 300 {
 		first.Call(func() {
 			peer.queue = queue

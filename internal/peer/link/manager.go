@@ -25,6 +25,8 @@ type Config struct {
 	Directory wire.Directory
 	// FinalizedVersion is the cluster's finalized version at the start. 0 stands for wire.PeerProtocolVersion.
 	FinalizedVersion int
+	// MaxVersion, unless 0, replaces wire.PeerProtocolVersion in the handshake. Tests set it on all nodes or on none.
+	MaxVersion int
 	// Seeds are broker addresses that a gateway dials while no broker is linked.
 	Seeds   []string
 	Clock   *stream.Clock
@@ -70,7 +72,10 @@ type Manager struct {
 	peers    map[wire.NodeID]*Peer
 	loopback loopback
 
+	// transport is nil if every session has its own connection.
+	transport Transport
 	targets   []*dialTarget
+	isDialDue bool
 	directory wire.Directory
 	// directoryRequestedAt spaces the requests, so that one broker answers rather than all of them.
 	directoryRequestedAt time.Duration
@@ -90,7 +95,7 @@ func New(config Config) *Manager {
 	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer)}
 	m.finalizedVersion = cmp.Or(config.FinalizedVersion, wire.PeerProtocolVersion)
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
-	m.detector.nextTickAt = m.clock.Now
+	m.detector = detector{nextTickAt: m.clock.Now, tickPhase: selectTickPhase(&config.Self)}
 	m.hostTable.byMachine = make(map[string]*host)
 	m.handleLinkFrame(wire.TypeHeartbeat, m.handleHeartbeat)
 	m.handleLinkFrame(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
@@ -159,6 +164,9 @@ func (m *Manager) Poll() time.Duration {
 		if m.queueing.finishWindow(m.clock.Now) {
 			m.adaptFlushInterval()
 		}
+		m.isDialDue = true
+	}
+	if m.isDialDue {
 		m.dialTargets()
 	}
 	return m.detector.nextTickAt

@@ -31,59 +31,91 @@ const (
 type pacer struct {
 	// interval is the shortest time between two writes of a link, or 0.
 	interval time.Duration
-	holding  []*pacedQueue
+	holding  []*PacedQueue
 	// deadline is no later than any flushAt in holding.
 	deadline time.Duration
 }
 
-// pacedQueue is a session's SendQueue while the pacer has an interval.
-type pacedQueue struct {
-	peer               *Peer
-	held               []byte
+// PacedQueue is a SendQueue that holds the bytes of one connection until the pacer lets them leave.
+type PacedQueue struct {
+	manager *Manager
+	write   func(held []byte, urgency stream.Urgency)
+	held    []byte
+	// urgency is the highest among the held bytes.
+	urgency            stream.Urgency
 	flushedAt, flushAt time.Duration
 	isListed           bool
 }
 
-func (q *pacedQueue) Buffer(sizeHint int) []byte { return growBuffer(q.held, sizeHint) }
+// NewPacedQueue returns a queue that passes its bytes to write, which must not retain them.
+func (m *Manager) NewPacedQueue(write func(held []byte, urgency stream.Urgency)) *PacedQueue {
+	return &PacedQueue{manager: m, write: write}
+}
 
-func (q *pacedQueue) Commit(buffer []byte, urgency stream.Urgency) {
-	p, flushAt := &q.peer.manager.pacer, q.flushedAt
+// Buffer implements SendQueue.
+func (q *PacedQueue) Buffer(sizeHint int) []byte { return growBuffer(q.held, sizeHint) }
+
+// Commit implements SendQueue.
+func (q *PacedQueue) Commit(buffer []byte, urgency stream.Urgency) {
+	var minDelay time.Duration
 	if urgency == stream.Deferred {
-		flushAt = q.peer.clock.Now + deferredIntervalCount*p.interval
-	} else {
-		flushAt += p.interval
+		minDelay = deferredIntervalCount * q.manager.pacer.interval
 	}
+	q.CommitAfter(buffer, urgency, minDelay)
+}
+
+// CommitAfter is Commit for bytes that cause no write within minDelay.
+func (q *PacedQueue) CommitAfter(buffer []byte, urgency stream.Urgency, minDelay time.Duration) {
+	p := &q.manager.pacer
+	flushAt := max((q.flushedAt + p.interval).Truncate(p.interval/flushSlotCount), q.manager.clock.Now+minDelay)
 	if len(q.held) == 0 || flushAt < q.flushAt {
-		q.flushAt = flushAt.Truncate(p.interval / flushSlotCount)
-		p.deadline = min(p.deadline, q.flushAt)
+		q.flushAt = flushAt
+		p.deadline = min(p.deadline, flushAt)
 	}
-	q.held = buffer
+	q.held, q.urgency = buffer, max(q.urgency, urgency)
 	if len(buffer) >= maxHeldBytes {
-		q.flush()
+		q.Flush()
 	} else if !q.isListed {
 		q.isListed, p.holding = true, append(p.holding, q)
 	}
 }
 
-func (q *pacedQueue) QueuedBytes() int { return len(q.held) + q.peer.conn.QueuedBytes() }
-
-func (q *pacedQueue) flush() {
+// Flush writes the held bytes now.
+func (q *PacedQueue) Flush() {
 	if len(q.held) == 0 {
 		return
 	}
-	conn := q.peer.conn
-	conn.Commit(append(conn.Buffer(len(q.held)), q.held...), stream.Immediate)
-	q.held, q.flushedAt = q.held[:0], q.peer.clock.Now
+	if q.manager.IsPacing() {
+		q.urgency = stream.Immediate // Deferred bytes have had their wait.
+	}
+	q.write(q.held, q.urgency)
+	q.held, q.urgency = q.held[:0], stream.Deferred
+	q.flushedAt = q.manager.clock.Now
 	if cap(q.held) > 2*maxHeldBytes {
 		q.held = nil
 	}
 }
 
+// pacedSocket is the SendQueue of a session with its own socket, while the pacer has an interval.
+type pacedSocket struct {
+	PacedQueue
+	conn SendQueue
+}
+
+func (s *pacedSocket) QueuedBytes() int { return len(s.held) + s.conn.QueuedBytes() }
+
+func (s *pacedSocket) writeToConn(held []byte, urgency stream.Urgency) {
+	s.conn.Commit(append(s.conn.Buffer(len(held)), held...), urgency)
+}
+
+// IsPacing reports whether the network queues enough for this node to space its writes.
+func (m *Manager) IsPacing() bool { return m.pacer.interval > 0 }
+
 // adaptFlushInterval lowers the interval more slowly than it raises it, since pacing removes its own signal.
 func (m *Manager) adaptFlushInterval() {
 	linkCount := 0
 	for _, peer := range m.sessions {
-		if !peer.isLocal && peer.diversion == nil {
+		if peer.hasSocket() && peer.diversion == nil {
 			linkCount++
 		}
 	}
@@ -113,7 +145,7 @@ func (m *Manager) FlushDueFrames() time.Duration {
 	p.deadline = stream.Never
 	for _, q := range p.holding {
 		if q.flushAt <= m.clock.Now {
-			q.flush()
+			q.Flush()
 		}
 		q.isListed = len(q.held) > 0
 		if q.isListed {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +34,7 @@ type SendQueue interface {
 	QueuedBytes() int
 }
 
-// Peer implements Session over a stream.Conn, or in memory for the session of a node with itself.
+// Peer implements Session over a stream.Conn or a Tunnel, or in memory for the session of a node with itself.
 type Peer struct {
 	queue SendQueue
 	clock *stream.Clock
@@ -49,8 +50,10 @@ type Peer struct {
 	// version is the negotiated peer protocol version.
 	version int
 
-	manager  *Manager
-	conn     stream.Conn
+	manager *Manager
+	conn    sessionConn
+	// tunnel is conn if the session is inside a trunk, and otherwise nil.
+	tunnel   Tunnel
 	isDialer bool
 	isLocal  bool
 	// isDown is set by SetDownBrokers.
@@ -58,7 +61,7 @@ type Peer struct {
 	// target is set if this node dialed, unless checkAnswer has released it.
 	target   *dialTarget
 	liveness liveness
-	paced    pacedQueue
+	paced    pacedSocket
 	// diversion is set by Divert.
 	diversion SendQueue
 }
@@ -100,10 +103,16 @@ func (p *Peer) IsClosed() bool { return p.state == sessionClosed }
 // IsLocal implements Session.
 func (p *Peer) IsLocal() bool { return p.isLocal }
 
-func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
-	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil, isLocal: stream.IsLocal(conn)}
+func (m *Manager) openSession(conn sessionConn, target *dialTarget) *Peer {
+	peer := &Peer{queue: conn, conn: conn, clock: m.clock, manager: m, target: target, isDialer: target != nil}
+	switch conn := conn.(type) {
+	case Tunnel:
+		peer.tunnel = conn
+	case stream.Conn:
+		peer.isLocal = stream.IsLocal(conn)
+	}
 	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.GetRunningTime(), m.clock.Now
-	peer.paced.peer = peer
+	peer.paced = pacedSocket{PacedQueue: PacedQueue{manager: m, write: peer.paced.writeToConn}, conn: conn}
 	m.sessions = append(m.sessions, peer)
 	if target == nil || !target.isMisdirected {
 		peer.sendHandshake()
@@ -114,7 +123,7 @@ func (m *Manager) openSession(conn stream.Conn, target *dialTarget) *Peer {
 func (p *Peer) sendHandshake() {
 	m := p.manager
 	p.Send(&wire.Handshake{
-		MinVersion: uint16(m.finalizedVersion), MaxVersion: wire.PeerProtocolVersion,
+		MinVersion: uint16(m.finalizedVersion), MaxVersion: uint16(cmp.Or(m.config.MaxVersion, wire.PeerProtocolVersion)),
 		ClusterID: m.config.ClusterID, Node: m.config.Self,
 	})
 }
@@ -246,7 +255,7 @@ func (p *Peer) close(cause error) {
 	}
 	p.state = sessionClosed
 	if previousState == sessionEstablished {
-		cause = p.addSocketState(cause)
+		cause = AddSocketState(p.conn, cause)
 	}
 	p.conn.Close()
 	if p.target != nil {
@@ -258,15 +267,15 @@ func (p *Peer) close(cause error) {
 	}
 }
 
-// addSocketState appends what shows where the bytes of a silent link were. If the other end has closed the
-// socket, the driver has done so already.
-func (p *Peer) addSocketState(cause error) error {
-	describer, hasSocket := p.conn.(stream.SocketDescriber)
+// AddSocketState appends to cause what shows where the bytes of a silent connection were. If the other end has
+// closed the socket, the driver has done so already.
+func AddSocketState(conn SendQueue, cause error) error {
+	describer, hasSocket := conn.(stream.SocketDescriber)
 	if !hasSocket {
 		return cause
 	}
 	if description := describer.DescribeSocket(); description != "" {
-		cause = fmt.Errorf("%w [%s]", cause, description)
+		return fmt.Errorf("%w [%s]", cause, description)
 	}
-	return fmt.Errorf("%w [paced_bytes=%d]", cause, len(p.paced.held))
+	return cause
 }

@@ -12,7 +12,7 @@ func (m *Manager) checkAnswer(peer *Peer) bool {
 	switch {
 	case peer.Info.Address == target.address || peer.Info.ID == target.node:
 		target.node, target.isMisdirected = peer.Info.ID, false
-	case target.isSeed && !m.hasBroker():
+	case target.isSeed && !m.HasBroker():
 		// A seed stands for any broker.
 		peer.target = nil
 		m.endDial(target, true)

@@ -1,193 +1,221 @@
 package trunk
 
 import (
-	"cmp"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Brokers choose the routes, because only they link with every node. Each derives the same owners from
-// the same nodes. While their views differ, two hosts merely have more trunks.
+// This file decides when a trunk is dialed, and which sessions use one.
 
 const (
-	// Automatic is the Config.TrunkCount that follows the size of the fleet.
-	Automatic = -1
-
-	// maxDirectLinkCount is the most links to other hosts for which Automatic uses no trunk. Forwarding costs
-	// two hops and CPU time, which only a larger fleet gains back.
-	maxDirectLinkCount = 16
-
 	planInterval = 500 * time.Millisecond
-	// The wait for another offer doubles from minRetryDelay with each tunnel that fails within maxRetryDelay.
-	minRetryDelay = time.Second
-	maxRetryDelay = 30 * time.Second
+	// dialInterval spaces a node's dials of one machine. A node of rank n waits n of them, and at most maxDialRank,
+	// so a host dials once if all goes well, and still connects if its preferred owner cannot.
+	dialInterval = 400 * time.Millisecond
+	maxDialRank  = 5
+	// maxDialsPerTick lets a new gateway learn of its siblings before it has dialed every machine.
+	maxDialsPerTick = 4
+	// ringWait is how long a node that has started or resumed waits for its rings, which may bring it trunks.
+	ringWait = 300 * time.Millisecond
 )
 
-type retry struct {
-	failureCount int
-	dueAt        time.Duration
+var errMovedToTrunk = errors.New("the session moves into a trunk")
+
+// machineDials is the state of a machine on which this node lacks a session.
+type machineDials struct {
+	// missing has the brokers that the links have asked for since the last Poll.
+	missing []*wire.NodeInfo
+	// The node has waited for its turn since waitStart, which is the time of its last dial if hasDialed.
+	waitStart, requestedAt time.Duration
+	hasDialed              bool
 }
 
 type planner struct {
-	nextPlanAt time.Duration
-	// retries has the sessions whose last tunnel failed.
-	retries map[link.Session]retry
+	fleet                 *fleet
+	startedAt, nextPlanAt time.Duration
+
+	dials map[string]*machineDials
+	// requested has the elements of dials that have missing brokers.
+	requested []*machineDials
+	// isDialing has the addresses from a dial until their Handshake.
+	isDialing map[string]bool
+	// needsSocket has the brokers that a trunk may not reach.
+	needsSocket map[wire.NodeID]bool
+
+	// advised has the last TrunkAdvice.TrunkCount sent on each session, and advisedTrunkCount the last one received.
+	advised           map[*link.Peer]int
+	advisedTrunkCount int
 }
 
-// host is the nodes with one machine label.
-type host struct {
-	// rank is the host's index among those with brokers, which the hosts without follow.
-	rank int
-	// owners are the host's brokers, or all of its nodes if it has none, in the order of their lanes.
-	owners    []*wire.NodeInfo
-	nodeCount int
+func newPlanner(now time.Duration) planner {
+	return planner{startedAt: now, dials: map[string]*machineDials{}, isDialing: map[string]bool{}, needsSocket: map[wire.NodeID]bool{}}
 }
 
-func isBroker(node *wire.NodeInfo) bool { return node.Roles.Has(wire.RoleBroker) }
-
-// listHosts returns the hosts by their labels. A broker that is down keeps its index, so that only its trunks move.
-func (t *Trunks) listHosts() map[string]*host {
-	var brokers, gateways []*wire.NodeInfo
-	directory := t.links.GetDirectory()
-	for index := range directory.Brokers {
-		brokers = append(brokers, &directory.Brokers[index])
+// OpenTunnel implements link.Transport.
+func (t *Trunks) OpenTunnel(id wire.NodeID, accept link.TunnelAcceptor) (needsSocket bool) {
+	if t.isReachable(id) {
+		t.openTunnel(t.table.nodes[id], 0, accept)
+		return false
 	}
-	for peer := range t.links.ListPeers() {
-		if !isBroker(&peer.Info) {
-			gateways = append(gateways, &peer.Info)
-		}
+	if t.planner.needsSocket[id] || t.countTrunksTo(id) == 0 {
+		return true
 	}
-	hosts := map[string]*host{}
-	for _, nodes := range [][]*wire.NodeInfo{brokers, gateways} {
-		slices.SortFunc(nodes, func(a, b *wire.NodeInfo) int {
-			return cmp.Or(cmp.Compare(a.Machine, b.Machine), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
-		})
-		for _, node := range nodes {
-			h := hosts[node.Machine]
-			if h == nil {
-				h = &host{rank: len(hosts)}
-				hosts[node.Machine] = h
-			}
-			h.nodeCount++
-			if len(h.owners) == 0 || isBroker(node) == isBroker(h.owners[0]) {
-				h.owners = append(h.owners, node)
-			}
-		}
-	}
-	return hosts
+	t.requestTrunk(t.getFleet().brokers[id])
+	return false
 }
 
-// findOwner returns the first node from index on that can forward chunks, or nil.
-func (t *Trunks) findOwner(h *host, index int, isLocal bool) *wire.NodeInfo {
-	for step := range h.owners {
-		node := h.owners[(index+step)%len(h.owners)]
-		if peer := t.links.FindPeer(node.ID); peer != nil && peer.IsLocal() == isLocal {
-			return node
-		}
-	}
-	return nil
+func (t *Trunks) isReachable(id wire.NodeID) bool {
+	node := t.table.nodes[id]
+	return node != nil && len(node.paths) > 0
 }
 
-// selectOwners returns the owners of the trunk for the session with peer, or nil. It prefers the trunk with
-// the fewest forwarders. The sum of the ranks gives a host's trunks to other hosts different owners.
-func (t *Trunks) selectOwners(peer *link.Peer, local, remote *host, trunkCount int) (localOwner, remoteOwner *wire.NodeInfo) {
-	trunkCount = min(trunkCount, len(local.owners), len(remote.owners))
-	fewestForwarders := 3
-	for step := range trunkCount {
-		// Sessions that no owner takes part in spread over the trunks.
-		trunkIndex := (int((t.self^peer.Info.ID)%wire.NodeID(trunkCount)) + step) % trunkCount
-		lane := (local.rank+remote.rank)*trunkCount + trunkIndex
-		first, second := t.findOwner(local, lane, true), t.findOwner(remote, lane, false)
-		if first == nil || second == nil {
-			continue
-		}
-		forwarderCount := 0
-		for _, isEnd := range [...]bool{first.ID == t.self, second.ID == peer.Info.ID} {
-			if !isEnd {
-				forwarderCount++
-			}
-		}
-		if forwarderCount < fewestForwarders {
-			fewestForwarders, localOwner, remoteOwner = forwarderCount, first, second
-		}
+func (t *Trunks) requestTrunk(broker *wire.NodeInfo) {
+	p, now := &t.planner, t.clock.GetRunningTime()
+	dials := p.dials[broker.Machine]
+	if dials == nil {
+		dials = &machineDials{waitStart: now}
+		p.dials[broker.Machine] = dials
 	}
-	if fewestForwarders == 0 {
-		return nil, nil
+	if len(dials.missing) == 0 {
+		p.requested = append(p.requested, dials)
 	}
-	return localOwner, remoteOwner
+	dials.missing = append(dials.missing, broker)
+	dials.requestedAt = now
 }
 
-// selectTrunkCount resolves Automatic (journal/trunks.md).
-func (t *Trunks) selectTrunkCount(hostCount int, local, remote *host, remoteLinkCount int) int {
-	ownerCount := min(len(local.owners), len(remote.owners))
-	switch {
-	case t.config.TrunkCount != Automatic:
-		return t.config.TrunkCount
-	case remoteLinkCount <= maxDirectLinkCount:
-		return 0
-	case hostCount <= t.config.ReplicaCount:
-		return 0 // Each host has a replica of every shard, so only the lanes' links are busy.
-	}
-	// The fewest that give each owner a trunk, so that they share the forwarding.
-	return (ownerCount + hostCount - 2) / (hostCount - 1)
-}
-
-// planTunnels offers the missing tunnels, and ends those whose route is out of date.
-func (t *Trunks) planTunnels() {
-	self := t.links.Self()
-	if t.clock.Now < t.planner.nextPlanAt || !isBroker(&self) || t.config.TrunkCount == 0 {
+func (t *Trunks) dialMissingTrunks() {
+	p, dialCount := &t.planner, 0
+	if len(p.requested) == 0 {
 		return
 	}
-	t.planner.nextPlanAt = t.clock.Now + planInterval
-	hosts := t.listHosts()
-	local, remoteLinkCount := hosts[self.Machine], 0
-	for machine, h := range hosts {
-		if machine != self.Machine {
-			remoteLinkCount += h.nodeCount
+	mayDial := !t.isWaitingForRings()
+	// A fixed order would let unreachable machines use up maxDialsPerTick.
+	t.config.Random.Shuffle(len(p.requested), func(i, j int) { p.requested[i], p.requested[j] = p.requested[j], p.requested[i] })
+	for _, dials := range p.requested {
+		if mayDial && dialCount < maxDialsPerTick && t.dialMachine(dials) {
+			dialCount++
 		}
+		dials.missing = nil
 	}
-	for peer := range t.links.ListPeers() {
-		remote := hosts[peer.Info.Machine]
-		isOfferer := !isBroker(&peer.Info) || t.self < peer.Info.ID
-		if !isOfferer || local == nil || remote == nil || remote == local {
-			continue
-		}
-		localOwner, remoteOwner := t.selectOwners(peer, local, remote, t.selectTrunkCount(len(hosts), local, remote, remoteLinkCount))
-		switch existing := t.tunnelsByPeer[peer]; {
-		case existing == nil:
-			if localOwner != nil && t.clock.Now >= t.planner.retries[peer].dueAt {
-				t.offerTunnel(peer, localOwner, remoteOwner)
-			}
-		case existing.state == tunnelEnded:
-		case localOwner == nil || existing.route != route{localOwner.ID, remoteOwner.ID}:
-			existing.isRerouted = true
-			existing.end()
-		}
-	}
+	p.requested = nil
 }
 
-func (t *Trunks) offerTunnel(peer *link.Peer, localOwner, remoteOwner *wire.NodeInfo) {
-	offer := wire.TunnelOffer{Tunnel: wire.TunnelID(t.config.Random.Uint64()), SenderOwner: localOwner.ID, ReceiverOwner: remoteOwner.ID}
-	if !isBroker(remoteOwner) {
-		offer.ReceiverOwnerAddress = remoteOwner.Address
+func (t *Trunks) isWaitingForRings() bool {
+	if t.clock.Now-max(t.planner.startedAt, t.clock.ResumedAt) > ringWait || len(t.table.routes) > 0 {
+		return false
 	}
-	t.addTunnel(peer, offer.Tunnel, route{localOwner.ID, remoteOwner.ID}).isOfferer = true
-	sendControlFrame(peer, offer.Append)
+	return slices.ContainsFunc(t.getFleet().machines[t.self.Machine].brokers, func(broker *wire.NodeInfo) bool {
+		return t.links.GetPeer(broker.ID) == nil
+	})
 }
 
-// recordEnd sets the time of the next offer, once both ends have ended a tunnel.
-func (p *planner) recordEnd(ended *tunnel) {
-	if !ended.isOfferer || ended.isRerouted {
+// dialMachine reports whether it was this node's turn.
+func (t *Trunks) dialMachine(dials *machineDials) bool {
+	now, label := t.clock.GetRunningTime(), dials.missing[0].Machine
+	rank, _ := t.computeRank(label)
+	intervalCount := min(rank, maxDialRank)
+	if dials.hasDialed {
+		intervalCount = max(intervalCount, 1)
+	}
+	if now-dials.waitStart < time.Duration(intervalCount)*dialInterval {
+		return false
+	}
+	// Generation 0 replaces no trunk, so a node that its host's trunk does not reach disturbs no other.
+	target, generation := dials.missing[t.config.Random.IntN(len(dials.missing))], uint32(0)
+	if rank == 0 && !t.hasTrunk(label, 0) {
+		generation = 1
+		if !dials.hasDialed && t.getFleet().brokers[target.ID] != nil {
+			target = t.selectRemoteOwner(label, 0)
+		}
+	}
+	dials.waitStart, dials.hasDialed = now, true
+	t.dialTrunk(*target, 0, generation)
+	return true
+}
+
+func (t *Trunks) hasTrunk(machine string, slot int) bool {
+	return slices.ContainsFunc(t.table.routes, func(r *route) bool { return int(r.Slot) == slot && r.remoteOwner.Machine == machine })
+}
+
+// selectRemoteOwner returns the broker of machine that owns slot while all are healthy.
+func (t *Trunks) selectRemoteOwner(machine string, slot int) *wire.NodeInfo {
+	brokers := slices.Clone(t.getFleet().machines[machine].brokers)
+	t.rankOwners(brokers, t.self.Machine)
+	return brokers[slot]
+}
+
+// checkAnswer reports whether the node that answered a dial can own a trunk. If not, the links get to dial sockets,
+// and so to negotiate with that node or to report why they cannot.
+func (t *Trunks) checkAnswer(dialed *wire.NodeInfo, answer *wire.Handshake) bool {
+	p := &t.planner
+	// Without a session, nothing else would tell this node that its directory is out of date.
+	isDirectoryStale := answer.Node.ID != dialed.ID && !t.links.HasBroker()
+	isCompatible := answer.ClusterID == t.config.Cluster.ID && answer.MaxVersion >= wire.VersionTrunkConnections
+	if isCompatible && !isDirectoryStale {
+		return answer.Node.Machine != t.self.Machine
+	}
+	if m := t.getFleet().machines[dialed.Machine]; m != nil {
+		for _, broker := range m.brokers {
+			p.needsSocket[broker.ID] = true
+		}
+	}
+	return false
+}
+
+func (t *Trunks) runPlan() {
+	p := &t.planner
+	if t.clock.Now < p.nextPlanAt {
 		return
 	}
-	clock, failureCount := ended.trunks.clock, p.retries[ended.peer].failureCount
-	if clock.GetRunningTime()-ended.createdAt > maxRetryDelay {
-		failureCount = 0
+	p.nextPlanAt = t.clock.Now + planInterval
+	t.updateFleet()
+	maps.DeleteFunc(p.needsSocket, func(id wire.NodeID, _ bool) bool { return p.fleet.brokers[id] == nil || t.isReachable(id) })
+	maps.DeleteFunc(p.dials, func(_ string, dials *machineDials) bool {
+		return t.clock.GetRunningTime()-dials.requestedAt > 2*planInterval
+	})
+	if isBroker(&t.self) {
+		t.adviseGateways()
+	} else {
+		t.keepSiblingRings()
 	}
-	delay := timer.ComputeBackoff(minRetryDelay, maxRetryDelay, failureCount, uint64(ended.id))
-	p.retries[ended.peer] = retry{failureCount: failureCount + 1, dueAt: clock.Now + delay}
+	t.rebalanceOwners()
+	t.fillSlots()
+	t.moveSessionsIntoTrunks()
+}
+
+// fillSlots dials the further trunks to the machines that have their first.
+func (t *Trunks) fillSlots() {
+	for _, r := range t.table.routes {
+		machine, trunkCount := r.remoteOwner.Machine, t.countTrunksTo(r.remoteOwner.ID)
+		if trunkCount < 2 {
+			continue
+		}
+		if slot, _ := t.computeRank(machine); slot < trunkCount && !t.hasTrunk(machine, slot) {
+			t.dialTrunk(*t.selectRemoteOwner(machine, slot), uint16(slot), 1)
+		}
+	}
+}
+
+// moveSessionsIntoTrunks redials the sessions that got sockets while the fleet was small. It ends one at a time, since
+// the tiers take each for a short failure.
+func (t *Trunks) moveSessionsIntoTrunks() {
+	var movable *link.Peer
+	for peer := range t.links.ListPeers() {
+		switch id := peer.Info.ID; {
+		case !peer.HasDialedSocket() || peer.GetVersion() < wire.VersionTrunkConnections || t.countTrunksTo(id) == 0:
+		case t.isReachable(id):
+			movable = peer
+		default:
+			t.requestTrunk(t.getFleet().brokers[id])
+		}
+	}
+	t.dialMissingTrunks()
+	if movable != nil {
+		movable.HandleClose(errMovedToTrunk)
+	}
 }

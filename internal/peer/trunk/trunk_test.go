@@ -1,242 +1,208 @@
 package trunk
 
 import (
-	"bytes"
-	"encoding/binary"
-	"fmt"
-	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/peer/link"
-	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
+	"github.com/hivelane/hivelane/internal/testing/linktest"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// testNode sends numbered frames on all of its sessions, and checks those that it receives.
-type testNode struct {
-	*simnet.Process
-	fleet  *fleet
-	info   wire.NodeInfo
-	links  *link.Manager
-	trunks *Trunks
-	// sentCounts and receivedCounts number the frames of each session.
-	sentCounts, receivedCounts map[link.Session]uint64
-	nextSendAt                 time.Duration
+type testNode = linktest.Node[*Trunks]
+
+type testFleet struct {
+	*linktest.Fleet[*Trunks]
+	// dialCount counts the dials of trunks.
+	dialCount int
 }
 
-type fleet struct {
-	*simnet.World
-	t      *testing.T
-	random *rand.Rand
-	nodes  []*testNode
-	// sendInterval is 0 while the nodes send only heartbeats.
-	sendInterval time.Duration
-	// faulty holds the nodes whose sessions may end or be slow.
-	faulty map[wire.NodeID]bool
-	// longestDelay and lostSessionCount cover the sessions between other nodes.
-	longestDelay     time.Duration
-	lostSessionCount int
+type countingNetwork struct {
+	stream.Network
+	fleet *testFleet
 }
 
-// startFleet starts brokerHostCount hosts with brokers and then one with gateways, all with nodesPerHost nodes.
-func startFleet(t *testing.T, seed uint64, brokerHostCount, nodesPerHost, trunkCount int) *fleet {
-	random := rand.New(rand.NewPCG(seed, 1))
-	f := &fleet{World: simnet.NewWorld(random), t: t, random: random, faulty: map[wire.NodeID]bool{}}
-	directory := wire.Directory{Version: 1}
-	for index := range (brokerHostCount + 1) * nodesPerHost {
-		name := fmt.Sprintf("node-%d", index)
-		info := wire.NodeInfo{
-			ID: wire.NodeID(random.Uint64()), Name: name, Address: name, Machine: fmt.Sprintf("host-%d", index/nodesPerHost), Roles: wire.RoleEgress,
-		}
-		if index < brokerHostCount*nodesPerHost {
-			info.Roles = wire.RoleBroker
-			directory.Brokers = append(directory.Brokers, info)
-		}
-		f.SetHost(info.Address, info.Machine)
-		f.nodes = append(f.nodes, &testNode{fleet: f, info: info, sentCounts: map[link.Session]uint64{}, receivedCounts: map[link.Session]uint64{}})
-	}
-	for _, n := range f.nodes {
-		logger := slog.New(slog.DiscardHandler)
-		n.Process = f.StartProcess(n.info.Address)
-		n.links = link.New(link.Config{Self: n.info, Directory: directory, Clock: &n.Clock, Network: n.Process, Random: random, Logger: logger})
-		n.trunks = New(Config{Links: n.links, Clock: &n.Clock, Random: random, Logger: logger, TrunkCount: trunkCount, ReplicaCount: 3})
-		n.links.Observe(n)
-		n.links.Handle(wire.TypePropose, n.checkFrame)
-		n.Machine, n.AcceptPeer = n, n.links.Accept
-	}
-	f.run(5 * time.Second)
-	f.lostSessionCount = 0 // Two gateways may have dialed each other.
+func (n countingNetwork) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
+	n.fleet.dialCount++
+	n.Network.DialPeer(address, accept, fail)
+}
+
+func startFleet(t testing.TB, seed uint64, brokerHostCount, nodesPerHost, trunkCount int) *testFleet {
+	f := &testFleet{}
+	f.Fleet = linktest.Start(t, seed, linktest.Shape{BrokerHostCount: brokerHostCount, NodesPerHost: nodesPerHost}, func(n *testNode) *Trunks {
+		trunks := New(Config{
+			Cluster: wire.Cluster{ReplicaCount: 3}, Links: n.Links, Clock: &n.Clock, Network: countingNetwork{n.Process, f},
+			Random: n.Fleet.Random, Logger: n.Fleet.Logger, TrunkCount: trunkCount,
+		})
+		n.AcceptPeer = trunks.Accept
+		return trunks
+	})
+	f.dialCount = 0
 	return f
 }
 
-func (f *fleet) run(duration time.Duration) { f.RunUntil(duration, func() bool { return false }) }
-
-func (n *testNode) Poll() time.Duration {
-	deadline := n.links.Poll()
-	if interval := n.fleet.sendInterval; interval > 0 {
-		if n.Clock.Now >= n.nextSendAt {
-			n.nextSendAt = n.Clock.Now + interval
-			for peer := range n.links.ListPeers() {
-				n.sendFrame(peer, n.fleet.random.IntN(1<<n.fleet.random.IntN(10)))
-			}
-		}
-		deadline = min(deadline, n.nextSendAt)
-	}
-	n.trunks.Poll()
-	return min(deadline, n.links.FlushDueFrames())
-}
-
-func (n *testNode) sendFrame(peer link.Session, paddingBytes int) {
-	number := n.sentCounts[peer]
-	n.sentCounts[peer]++
-	buffer, start := wire.BeginFrame(peer.Buffer(paddingBytes), wire.TypePropose)
-	buffer = wire.AppendUint64(wire.AppendUint64(buffer, number), uint64(n.fleet.Now()))
-	peer.Commit(wire.EndFrame(append(buffer, bytes.Repeat([]byte{byte(number)}, paddingBytes)...), start), stream.Immediate)
-}
-
-func (n *testNode) checkFrame(peer link.Session, body []byte) error {
-	number, padding := binary.LittleEndian.Uint64(body), body[16:]
-	if number != n.receivedCounts[peer] || bytes.Count(padding, []byte{byte(number)}) != len(padding) {
-		n.fleet.t.Fatalf("%s received frame %d from %s, expected an intact frame %d", n.Address, number, peer.GetInfo().Name, n.receivedCounts[peer])
-	}
-	n.receivedCounts[peer]++
-	if !n.isFaulty(peer) {
-		n.fleet.longestDelay = max(n.fleet.longestDelay, n.fleet.Now()-time.Duration(binary.LittleEndian.Uint64(body[8:])))
-	}
-	return nil
-}
-
-func (n *testNode) isFaulty(peer link.Session) bool {
-	return n.fleet.faulty[n.info.ID] || n.fleet.faulty[peer.GetInfo().ID]
-}
-
-func (n *testNode) HandlePeerUp(link.Session) {}
-
-func (n *testNode) HandlePeerDown(peer link.Session) {
-	if !n.isFaulty(peer) {
-		n.fleet.lostSessionCount++
-	}
-}
-
-// countBusyConnections returns, for each pair of hosts, the number of sessions that send on their own connection.
-func (f *fleet) countBusyConnections() map[[2]string]int {
+// expectConnectionCount checks the trunks and the sessions with sockets between each pair of hosts.
+func (f *testFleet) expectConnectionCount(expected int) {
+	f.Test.Helper()
 	counts := map[[2]string]int{}
-	for _, n := range f.nodes {
-		for peer := range n.links.ListPeers() {
-			tunnel := n.trunks.tunnelsByPeer[peer]
-			if n.IsRunning() && !peer.IsLocal() && (tunnel == nil || tunnel.state != tunnelSending) {
-				counts[[2]string{n.info.Machine, peer.Info.Machine}]++
+	for _, n := range f.Nodes {
+		if !n.IsRunning() {
+			continue
+		}
+		for _, c := range n.Transport.owner.connections {
+			if c.state == connectionOpen {
+				counts[[2]string{n.Info.Machine, c.remoteOwner.Machine}]++
+			}
+		}
+		for peer := range n.Links.ListPeers() {
+			if node := n.Transport.table.nodes[peer.Info.ID]; !peer.IsLocal() && (node == nil || len(node.tunnels) == 0) {
+				counts[[2]string{n.Info.Machine, peer.Info.Machine}]++
 			}
 		}
 	}
-	return counts
-}
-
-func (f *fleet) expectTrunkCount(expected int) {
-	f.t.Helper()
-	for hosts, count := range f.countBusyConnections() {
+	for hosts, count := range counts {
 		if count != expected {
-			f.t.Errorf("%v have %d busy connections, expected %d", hosts, count, expected)
+			f.Test.Errorf("%v have %d connections, expected %d", hosts, count, expected)
 		}
 	}
 }
 
-func (f *fleet) sumStatistics() (sum Statistics) {
-	for _, n := range f.nodes {
-		sum.FallbackCount += n.trunks.statistics.FallbackCount
-		sum.ForwardedBytes += n.trunks.statistics.ForwardedBytes
+func (f *testFleet) sumStatistics() (sum Statistics) {
+	for _, n := range f.Nodes {
+		sum.TakeoverCount += n.Transport.statistics.TakeoverCount
+		sum.BatchedBytes += n.Transport.statistics.BatchedBytes
+		sum.SavedBytes += n.Transport.statistics.SavedBytes
 	}
 	return sum
 }
 
-// expectAllDelivered stops the load and checks that each session has delivered what was sent.
-func (f *fleet) expectAllDelivered() {
-	f.t.Helper()
-	f.sendInterval = 0
-	f.run(2 * time.Second)
-	for _, sender := range f.nodes {
-		for _, receiver := range f.nodes {
-			outbound, inbound := sender.links.GetPeer(receiver.info.ID), receiver.links.GetPeer(sender.info.ID)
-			if sender.IsRunning() && receiver.IsRunning() && sender.sentCounts[outbound] != receiver.receivedCounts[inbound] {
-				f.t.Errorf("%s sent %d frames, and %s received %d", sender.Address, sender.sentCounts[outbound], receiver.Address, receiver.receivedCounts[inbound])
+// findTunnel returns a tunnel from one of nodes whose owners are both other nodes, and its sender.
+func (f *testFleet) findTunnel(nodes []*testNode) (*tunnel, *testNode) {
+	for _, n := range nodes {
+		for _, r := range n.Transport.table.routes {
+			for _, p := range r.paths {
+				if r.owner != nil && p.handle != 0 && len(p.node.tunnels) > 0 && f.FindNode(p.node.id).Transport.statistics.OwnedCount == 0 {
+					return p.node.tunnels[0], n
+				}
 			}
 		}
 	}
-}
-
-// findTunnel returns a sending tunnel from n whose owners are both other nodes, and the node at its other end.
-func (f *fleet) findTunnel(n *testNode) (*tunnel, *testNode) {
-	for _, candidate := range n.trunks.tunnels {
-		if candidate.route.localOwner != n.info.ID && candidate.route.remoteOwner != candidate.peer.Info.ID {
-			return candidate, f.findNode(candidate.peer.Info.ID)
-		}
-	}
-	f.t.Fatalf("%s has no tunnel with two forwarders", n.Address)
+	f.Test.Fatal("no tunnel has two forwarders and a destination that owns no trunk")
 	return nil, nil
 }
 
-func (f *fleet) findNode(id wire.NodeID) *testNode {
-	return f.nodes[slices.IndexFunc(f.nodes, func(n *testNode) bool { return n.info.ID == id })]
+func (f *testFleet) listOwners(t *tunnel) [2]*testNode {
+	return [2]*testNode{f.FindNode(t.path.route.owner.Info.ID), f.FindNode(t.path.route.remoteOwner.ID)}
 }
 
 func TestHostsShareTheConfiguredConnections(t *testing.T) {
-	for _, test := range []struct{ brokerHostCount, trunkCount, expected int }{{3, 1, 1}, {3, 2, 2}, {3, 100, 3}, {3, 0, 9}, {3, Automatic, 9}, {6, Automatic, 1}} {
+	for _, test := range []struct{ brokerHostCount, trunkCount, expected int }{
+		{3, 1, 1}, {3, 2, 2}, {3, 100, 3}, {3, 0, 9}, {3, Automatic, 9}, {6, Automatic, 1}, {7, Automatic, 1},
+	} {
 		f := startFleet(t, 1, test.brokerHostCount, 3, test.trunkCount)
-		f.run(20 * time.Second)
-		f.sendInterval = 5 * time.Millisecond
-		f.run(time.Second)
-		f.expectAllDelivered()
-		f.expectTrunkCount(test.expected)
-		if sum := f.sumStatistics(); sum.FallbackCount != 0 || (sum.ForwardedBytes == 0) != (test.expected == 9) || f.longestDelay > 5*time.Millisecond {
-			t.Errorf("%+v: %+v, longest delay %s, expected no fallback and at most 5ms", test, sum, f.longestDelay)
+		f.Run(20 * time.Second)
+		f.dialCount, f.LostSessionCount = 0, 0
+		f.SendInterval = 5 * time.Millisecond
+		f.Run(time.Second)
+		f.ExpectAllDelivered()
+		f.expectConnectionCount(test.expected)
+		if sum := f.sumStatistics(); f.dialCount+f.LostSessionCount != 0 || (sum.BatchedBytes == 0) != (test.expected == 9) || f.LongestDelay > 5*time.Millisecond {
+			t.Errorf("%+v: %+v, %d dials, %d lost sessions, longest delay %s; expected no dial, no loss and at most 5ms",
+				test, sum, f.dialCount, f.LostSessionCount, f.LongestDelay)
 		}
 	}
 }
 
-// If pacing held the heartbeats in chunks, their wait would keep it going.
-func TestTrunksArePacedOnlyWhileTheNetworkQueues(t *testing.T) {
+func TestGatewaysKeepTheirRings(t *testing.T) {
+	f := startFleet(t, 1, 2, 3, 1)
+	f.Run(150 * time.Second)
+	if f.dialCount+f.LostSessionCount != 0 {
+		t.Errorf("an idle fleet had %d dials and lost %d sessions, expected none", f.dialCount, f.LostSessionCount)
+	}
+}
+
+// If the pacer measured the wait that it causes, it would never stop.
+func TestTrunksArePacedAndCompressedOnlyWhileTheNetworkQueues(t *testing.T) {
 	f := startFleet(t, 1, 9, 2, 1)
-	f.sendInterval = 40 * time.Millisecond
+	f.SendInterval = 40 * time.Millisecond
 	for _, jitter := range []time.Duration{20 * time.Millisecond, 100 * time.Microsecond} {
 		f.Conditions.Jitter = jitter
-		f.run(15 * time.Second)
-		for _, n := range f.nodes {
-			if interval := n.links.GetStatistics().FlushInterval; (interval > 5*time.Millisecond) != (jitter > time.Millisecond) {
+		f.Run(15 * time.Second)
+		isQueueing, savedBytes := jitter > time.Millisecond, f.sumStatistics().SavedBytes
+		for _, n := range f.Nodes {
+			if interval := n.Links.GetStatistics().FlushInterval; (interval > 5*time.Millisecond) != isQueueing {
 				t.Errorf("%s has a flush interval of %s at a jitter of %s", n.Address, interval, jitter)
 			}
 		}
+		sender := f.Nodes[0]
+		sender.Call(func() { sender.SendFrame(sender.Links.GetPeer(f.Nodes[2].Info.ID), 100<<10) })
+		f.Run(time.Second)
+		if savedBytes = f.sumStatistics().SavedBytes - savedBytes; (savedBytes > 0) != isQueueing {
+			t.Errorf("compression saved %d bytes at a jitter of %s", savedBytes, jitter)
+		}
 	}
-	f.expectAllDelivered()
-	if count := f.sumStatistics().FallbackCount; count > 0 {
-		t.Errorf("%d fallbacks, expected none", count)
+	f.ExpectAllDelivered()
+	if f.dialCount > 0 {
+		t.Errorf("%d dials, expected none", f.dialCount)
+	}
+}
+
+func TestDelayReplacesNoTrunk(t *testing.T) {
+	f := startFleet(t, 1, 3, 6, 1)
+	f.SendInterval = 50 * time.Millisecond
+	for _, latency := range []time.Duration{200 * time.Millisecond, time.Millisecond} {
+		f.Conditions.Latency = latency
+		f.Run(3 * time.Second)
+	}
+	f.ExpectAllDelivered()
+	if f.dialCount+f.LostSessionCount != 0 {
+		t.Errorf("%d dials and %d lost sessions, expected none", f.dialCount, f.LostSessionCount)
+	}
+}
+
+func TestPausedHostReturnsWithFewDials(t *testing.T) {
+	const otherHostCount, nodesPerHost = 5, 6
+	f := startFleet(t, 1, otherHostCount, nodesPerHost, 1)
+	for _, n := range f.Nodes[:nodesPerHost] {
+		n.Pause()
+		f.Schedule(2*time.Second, n.Resume)
+	}
+	f.Run(2 * time.Second)
+	f.ExpectAllDelivered()
+	f.Run(10 * time.Second)
+	f.expectConnectionCount(1)
+	if limit := otherHostCount * nodesPerHost; f.LostSessionCount == 0 || f.dialCount > limit {
+		t.Errorf("%d ends of sessions took %d dials, expected some ends and at most %d dials", f.LostSessionCount, f.dialCount, limit)
 	}
 }
 
 func TestAutomaticTrunkCount(t *testing.T) {
-	trunks := &Trunks{config: Config{TrunkCount: Automatic, ReplicaCount: 3}}
-	for _, test := range []struct{ hostCount, nodesPerHost, expected int }{{3, 6, 0}, {6, 3, 0}, {3, 16, 0}, {6, 4, 1}, {6, 8, 2}, {37, 16, 1}} {
-		h := &host{owners: make([]*wire.NodeInfo, test.nodesPerHost)}
-		if actual := trunks.selectTrunkCount(test.hostCount, h, h, (test.hostCount-1)*test.nodesPerHost); actual != test.expected {
-			t.Errorf("%+v: selectTrunkCount() = %d", test, actual)
+	for _, test := range []struct{ hostCount, nodesPerHost, expected int }{
+		{3, 6, 0}, {6, 3, 0}, {3, 16, 0}, {6, 4, 1}, {6, 8, 2}, {37, 16, 1}, {100, 1, 0},
+	} {
+		trunks := &Trunks{config: Config{TrunkCount: Automatic, Cluster: wire.Cluster{ReplicaCount: 3}}}
+		f := &fleet{machines: map[string]*machine{}, brokers: map[wire.NodeID]*wire.NodeInfo{}}
+		for index := range test.hostCount * test.nodesPerHost {
+			f.addNode(&wire.NodeInfo{Roles: wire.RoleBroker, Machine: string(rune('a' + index%test.hostCount))})
+		}
+		trunks.planner.fleet = f
+		if actual := trunks.countTrunks(f.machines["a"], f.machines["b"]); actual != test.expected {
+			t.Errorf("%+v: countTrunks() = %d", test, actual)
 		}
 	}
 }
 
-func TestOwnersOfAHostAreDistinct(t *testing.T) {
-	f := startFleet(t, 1, 3, 4, 1)
-	for _, n := range f.nodes {
-		trunkCount := 0
-		for peer := range n.links.ListPeers() {
-			if !peer.IsLocal() && n.trunks.tunnelsByPeer[peer] == nil {
-				trunkCount++
+func TestTrunksToHostsOfBrokersHaveDistinctOwners(t *testing.T) {
+	f := startFleet(t, 1, 4, 4, 1)
+	for _, n := range f.Nodes {
+		count := 0
+		for _, c := range n.Transport.owner.connections {
+			if isBroker(&c.remoteOwner) {
+				count++
 			}
 		}
-		if trunkCount > 1 {
-			t.Errorf("%s owns %d of its host's 3 trunks, expected at most 1", n.Address, trunkCount)
+		if count > 1 {
+			t.Errorf("%s owns %d of its host's trunks to brokers, expected at most 1", n.Address, count)
 		}
 	}
 }
@@ -247,75 +213,100 @@ func TestHungOrDeadOwnerEndsNoOtherSession(t *testing.T) {
 		for _, sendInterval := range []time.Duration{0, 20 * time.Millisecond} {
 			for seed := range uint64(4) {
 				f := startFleet(t, seed, 3, nodesPerHost, 1)
-				f.sendInterval = sendInterval
-				f.run(f.DrawDuration(time.Second))
-				tunnel, _ := f.findTunnel(f.nodes[len(f.nodes)-1])
-				owner := f.findNode([]wire.NodeID{tunnel.route.localOwner, tunnel.route.remoteOwner}[seed%2])
-				f.faulty[owner.info.ID] = true
+				f.SendInterval = sendInterval
+				f.Run(f.DrawDuration(time.Second))
+				var owner *testNode
+				for _, r := range f.Nodes[len(f.Nodes)-1].Transport.table.routes {
+					if r.owner != nil {
+						owner = f.FindNode([]wire.NodeID{r.owner.Info.ID, r.remoteOwner.ID}[seed%2])
+					}
+				}
+				f.IsFaulty[owner.Info.ID] = true
 				stop, maxDelay := owner.Pause, 300*time.Millisecond
 				if seed >= 2 {
 					stop, maxDelay = owner.Kill, 10*time.Millisecond
 				}
 				owner.InterruptRingWrite(stop)
-				f.run(4 * time.Second)
-				f.expectAllDelivered()
-				f.expectTrunkCount(1)
-				if owner.IsRunning() || f.sumStatistics().FallbackCount == 0 || f.lostSessionCount > 0 || f.longestDelay > maxDelay {
-					t.Errorf("nodesPerHost=%d, sendInterval=%s, seed=%d: %+v, %d sessions lost, longest delay %s, expected a fallback within %s",
-						nodesPerHost, sendInterval, seed, f.sumStatistics(), f.lostSessionCount, f.longestDelay, maxDelay)
+				f.Run(4 * time.Second)
+				f.ExpectAllDelivered()
+				f.expectConnectionCount(1)
+				if owner.IsRunning() || f.sumStatistics().TakeoverCount == 0 || f.LostSessionCount > 0 || f.LongestDelay > maxDelay {
+					t.Errorf("nodesPerHost=%d, sendInterval=%s, seed=%d: %+v, %d sessions lost, longest delay %s, expected a takeover within %s",
+						nodesPerHost, sendInterval, seed, f.sumStatistics(), f.LostSessionCount, f.LongestDelay, maxDelay)
 				}
 			}
 		}
 	}
 }
 
-func TestFramesLargerThanTheWindowPass(t *testing.T) {
+func TestStarvedOwnerLosesItsTrunksUntilItRecovers(t *testing.T) {
 	f := startFleet(t, 1, 2, 3, 1)
-	sender := f.nodes[0]
-	tunnel, _ := f.findTunnel(sender)
+	tunnel, _ := f.findTunnel(f.Nodes)
+	owner := f.listOwners(tunnel)[0]
+	ownedCount := owner.Transport.statistics.OwnedCount
+	f.IsFaulty[owner.Info.ID], f.SendInterval = true, 10*time.Millisecond
+	for round := range 40 {
+		if round == 2 {
+			f.LongestDelay = 0
+		}
+		owner.Pause()
+		f.Run(247 * time.Millisecond)
+		owner.Resume()
+		f.Run(3 * time.Millisecond)
+	}
+	if f.LostSessionCount > 0 || f.LongestDelay > 5*time.Millisecond {
+		t.Errorf("%d other sessions ended, and their longest delay was %s; expected none and at most 5ms", f.LostSessionCount, f.LongestDelay)
+	}
+	f.Run(rebalanceDelay)
+	f.ExpectAllDelivered()
+	if actual := owner.Transport.statistics.OwnedCount; actual != ownedCount {
+		t.Errorf("the recovered node owns %d trunks, expected its %d", actual, ownedCount)
+	}
+}
+
+func TestFramesLargerThanTheCreditPass(t *testing.T) {
+	f := startFleet(t, 1, 2, 3, 1)
+	tunnel, sender := f.findTunnel(f.Nodes)
 	sender.Call(func() {
 		for range 3 {
-			sender.sendFrame(tunnel.peer, wire.MaxPeerBodyBytes-16)
+			sender.SendFrame(sender.Links.GetPeer(tunnel.node.id), wire.MaxPeerBodyBytes-16)
 		}
 	})
-	f.expectAllDelivered()
-	if sum := f.sumStatistics(); sum.FallbackCount != 0 || sum.ForwardedBytes < 6*wire.MaxPeerBodyBytes || cap(tunnel.output) > maxIdleBufferBytes {
-		t.Errorf("%+v with a buffer of %d bytes, expected all frames forwarded twice and a released buffer", sum, cap(tunnel.output))
+	f.ExpectAllDelivered()
+	if sum := f.sumStatistics(); f.LostSessionCount != 0 || sum.BatchedBytes < 3*wire.MaxPeerBodyBytes || cap(tunnel.output) > maxIdleBufferBytes {
+		t.Errorf("%+v, %d lost sessions, a buffer of %d bytes; expected all frames in a trunk and a released buffer", sum, f.LostSessionCount, cap(tunnel.output))
 	}
 }
 
 func TestPausedDestinationBlocksNoTrunkAndTimesOut(t *testing.T) {
-	f := startFleet(t, 1, 2, 3, 1)
-	sender := f.nodes[0]
-	tunnel, destination := f.findTunnel(sender)
-	for _, n := range f.nodes {
-		if n.trunks.statistics.ForwardedBytes > 0 && n == destination {
-			t.Fatalf("%s is an owner, expected a plain destination", n.Address)
-		}
-	}
-	f.faulty[destination.info.ID], f.sendInterval = true, 5*time.Millisecond
+	const nodesPerHost, creditBytes = 3, trunkCreditBytes / 3 / 2
+	f := startFleet(t, 1, 2, nodesPerHost, 1)
+	tunnel, sender := f.findTunnel(f.Nodes)
+	destination, session := f.FindNode(tunnel.node.id), sender.Links.GetPeer(tunnel.node.id)
+	f.IsFaulty[destination.Info.ID], f.SendInterval = true, 5*time.Millisecond
 	destination.Pause()
-	sender.Call(func() { sender.sendFrame(tunnel.peer, 3*windowBytes) })
-	f.run(100 * time.Millisecond)
-	if queuedBytes := f.findNode(tunnel.route.remoteOwner).links.GetPeer(destination.info.ID).QueuedBytes(); queuedBytes < windowBytes/2 || queuedBytes > windowBytes {
-		t.Errorf("the owner holds %d bytes for the destination, expected nearly %d", queuedBytes, windowBytes)
+	sender.Call(func() { sender.SendFrame(session, 3*creditBytes-16) })
+	f.Run(100 * time.Millisecond)
+	if queuedBytes := f.listOwners(tunnel)[1].Links.GetPeer(destination.Info.ID).QueuedBytes(); queuedBytes < creditBytes/2 || queuedBytes > creditBytes {
+		t.Errorf("the owner holds %d bytes for the destination, expected nearly %d", queuedBytes, creditBytes)
 	}
-	f.run(300 * time.Millisecond)
-	if !tunnel.peer.IsClosed() || f.longestDelay > 10*time.Millisecond {
-		t.Errorf("IsClosed=%t, longest delay of other sessions %s, expected a timeout and at most 10ms", tunnel.peer.IsClosed(), f.longestDelay)
+	f.Run(time.Second)
+	if !session.IsClosed() || f.LongestDelay > 10*time.Millisecond {
+		t.Errorf("IsClosed=%t, longest delay of other sessions %s, expected a timeout and at most 10ms", session.IsClosed(), f.LongestDelay)
 	}
 }
 
-// Short pauses make late copies race with the resent chunks, and resets make owners drop chunks.
+// Short pauses make late copies race with the resent chunks, and resets end trunks.
 func TestSessionsKeepTheirOrderUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(12) {
-		f := startFleet(t, seed, 2, 3, 1+int(seed%2))
+		trunkCount := 1 + int(seed%2)
+		f := startFleet(t, seed, 2, 3, trunkCount)
 		f.Conditions.SplitProbability, f.Conditions.Jitter, f.Conditions.WindowBytes = 0.2, 3*time.Millisecond, 2<<10<<(seed%6)
 		f.Conditions.StallProbability, f.Conditions.MaxStall = 0.002, 200*time.Millisecond
-		f.sendInterval = 20 * time.Millisecond
+		f.SendInterval = 20 * time.Millisecond
 		for range 30 {
-			n := f.nodes[f.random.IntN(len(f.nodes))]
-			if f.random.IntN(3) == 0 {
+			n := f.Nodes[f.Random.IntN(len(f.Nodes))]
+			if f.Random.IntN(3) == 0 {
 				n.ResetConnections(0.3)
 			} else {
 				n.InterruptRingWrite(func() {
@@ -323,32 +314,52 @@ func TestSessionsKeepTheirOrderUnderRandomFaults(t *testing.T) {
 					f.Schedule(f.DrawDuration(400*time.Millisecond), n.Resume)
 				})
 			}
-			f.run(f.DrawDuration(time.Second))
+			f.Run(f.DrawDuration(time.Second))
 		}
 		f.Conditions.StallProbability = 0
-		f.expectAllDelivered()
-		f.run(maxRetryDelay)
-		f.expectTrunkCount(1 + int(seed%2))
-		for _, n := range f.nodes {
-			if count := n.links.GetStatistics().RejectionCount; count > 0 || f.sumStatistics().FallbackCount == 0 {
-				t.Errorf("seed %d: %s rejected %d sessions, %+v; expected none, and some fallbacks", seed, n.Address, count, f.sumStatistics())
+		f.ExpectAllDelivered()
+		f.Run(2 * rebalanceDelay)
+		f.expectConnectionCount(trunkCount)
+		for _, n := range f.Nodes {
+			if count := n.Links.GetStatistics().RejectionCount; count > 0 || f.sumStatistics().TakeoverCount == 0 {
+				t.Errorf("seed %d: %s rejected %d sessions, %+v; expected none, and some takeovers", seed, n.Address, count, f.sumStatistics())
 			}
 		}
 	}
 }
 
-func TestMalformedTrunkFramesEndOnlyTheirSession(t *testing.T) {
-	for name, send := range map[string]func(tunnel *tunnel){
-		"a second offer":      func(tunnel *tunnel) { sendControlFrame(tunnel.peer, (&wire.TunnelOffer{Tunnel: 1}).Append) },
-		"an end beyond data":  func(tunnel *tunnel) { sendControlFrame(tunnel.peer, (&wire.TunnelEnd{Offset: 1 << 30}).Append) },
-		"a chunk in a tunnel": func(tunnel *tunnel) { tunnel.peer.Send(&wire.Chunk{}) },
+// FuzzTrunkFrames sends one frame behind a valid handshake, on a trunk and on a ring. No node may panic.
+func FuzzTrunkFrames(f *testing.F) {
+	attach := wire.Chunk{Destination: 1, Source: 1, Kind: wire.ChunkAttach, SenderEnd: 99, AttachCount: 1, Offset: 7}
+	data := wire.Chunk{Kind: wire.ChunkAcknowledgingData, Channel: 1, Acknowledged: 1 << 40, Data: []byte("data")}
+	for _, frame := range [][]byte{
+		(&wire.TrunkBatch{Chunks: attach.Append(data.Append(nil))}).Append(nil),
+		(&wire.TrunkBatch{IsCompressed: true, Chunks: []byte{0xff, 0xff, 0xff, 0x7f}}).Append(nil),
+		(&wire.TrunkEndpoints{Endpoints: []wire.Endpoint{{Handle: 1, Node: 5}}}).Append(nil),
+		(&wire.TrunkRoute{TrunkInfo: wire.TrunkInfo{Slot: 9}, RemoteEndpoints: []wire.Endpoint{{}}}).Append(nil),
+		(&wire.TrunkAdvice{TrunkCount: 500}).Append(nil),
 	} {
-		f := startFleet(t, 1, 2, 3, 1)
-		tunnel, receiver := f.findTunnel(f.nodes[0])
-		f.nodes[0].Call(func() { send(tunnel) })
-		f.run(time.Second)
-		if count := receiver.links.GetStatistics().RejectionCount; count != 1 || f.lostSessionCount != 2 {
-			t.Errorf("%s: %d rejections and %d ends of sessions, expected 1 and its 2", name, count, f.lostSessionCount)
-		}
+		f.Add(frame[0], frame[wire.HeaderBytes:])
 	}
+	f.Fuzz(func(t *testing.T, frameType byte, body []byte) {
+		fleet := startFleet(t, 1, 1, 2, 1)
+		frame, start := wire.BeginFrame(nil, wire.TypeTrunkOpen+wire.Type(frameType%8))
+		frame = wire.EndFrame(append(frame, body...), start)
+		for _, n := range fleet.Nodes {
+			n.Call(func() {
+				for _, c := range n.Transport.owner.connections {
+					c.conn.Commit(append(c.conn.Buffer(len(frame)), frame...), stream.Immediate)
+				}
+				ring := n.Transport.owner.siblings[0].peer
+				ring.Commit(append(ring.Buffer(len(frame)), frame...), stream.Immediate)
+			})
+			fleet.Run(3 * time.Second)
+		}
+		// A false list of endpoints lasts as long as its trunk.
+		for _, n := range fleet.Nodes {
+			n.ResetConnections(1)
+		}
+		fleet.Run(3 * time.Second)
+		fleet.ExpectAllDelivered()
+	})
 }

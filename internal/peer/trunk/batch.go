@@ -1,0 +1,93 @@
+package trunk
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// maxBatchBytes limits a frame on a trunk, also after decompression. A paced queue flushes far below it.
+	maxBatchBytes = 256 << 10
+	// heartbeatDelay lets the heartbeats of a host's nodes, which tick together, share a packet.
+	heartbeatDelay = 2 * time.Millisecond
+	// minCompressedBytes is the smallest batch that has enough repetition to be worth compressing.
+	minCompressedBytes = 2 << 10
+)
+
+// commit queues the chunks that the caller appended to the result of c.queue.Buffer.
+func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
+	switch urgency {
+	case wire.ChunkDeferred:
+		c.queue.Commit(buffer, stream.Deferred)
+	case wire.ChunkHeartbeat:
+		c.queue.CommitAfter(buffer, stream.Immediate, heartbeatDelay)
+	default:
+		c.queue.Commit(buffer, stream.Immediate)
+	}
+}
+
+// sendBatch compresses only while the node paces its links, which shows that the network is the limit and not the CPU.
+func (c *connection) sendBatch(chunks []byte, urgency stream.Urgency) {
+	t := c.trunks
+	batch := wire.TrunkBatch{Clock: t.clock.Now, Echo: c.remoteClock, Chunks: chunks}
+	if len(chunks) >= minCompressedBytes && t.links.IsPacing() {
+		t.owner.compressed = s2.Encode(t.owner.compressed, chunks)
+		if len(t.owner.compressed) < len(chunks) {
+			batch.IsCompressed, batch.Chunks = true, t.owner.compressed
+		}
+	}
+	t.statistics.BatchedBytes += uint64(len(chunks))
+	t.statistics.SavedBytes += uint64(len(chunks) - len(batch.Chunks))
+	c.conn.Commit(batch.Append(c.conn.Buffer(len(batch.Chunks))), urgency)
+	c.sentAt = t.clock.GetRunningTime()
+}
+
+func (c *connection) handleBatch(body []byte) error {
+	t := c.trunks
+	var batch wire.TrunkBatch
+	if err := batch.Decode(body); err != nil {
+		return err
+	}
+	chunks, err := t.decompressChunks(&batch)
+	if err != nil {
+		return err
+	}
+	c.remoteClock = batch.Clock
+	c.route.networkDelay = c.delay.AddReading(t.clock.Now, batch.Clock, batch.Echo)
+	for len(chunks) > 0 {
+		var chunk wire.Chunk
+		chunkBytes, err := chunk.DecodePrefix(chunks)
+		if err != nil {
+			return err
+		}
+		if chunk.Destination == 0 {
+			t.receiveChunk(c.route, &chunk)
+		} else {
+			t.forwardInput(chunk.Destination, &wire.TrunkInput{Trunk: c.info.ID, NetworkDelay: c.route.networkDelay, Chunk: chunks[:chunkBytes]})
+		}
+		chunks = chunks[chunkBytes:]
+	}
+	return nil
+}
+
+// decompressChunks returns bytes that are valid until its next call.
+func (t *Trunks) decompressChunks(batch *wire.TrunkBatch) ([]byte, error) {
+	if !batch.IsCompressed {
+		return batch.Chunks, nil
+	}
+	// Decode reports a malformed length.
+	if decodedBytes, _ := s2.DecodedLen(batch.Chunks); decodedBytes > maxBatchBytes {
+		return nil, fmt.Errorf("a batch decompresses to %d bytes, above the limit of %d bytes", decodedBytes, maxBatchBytes)
+	}
+	chunks, err := s2.Decode(t.owner.decompressed, batch.Chunks)
+	if err != nil {
+		return nil, fmt.Errorf("decompress a batch of %d bytes: %w", len(batch.Chunks), err)
+	}
+	t.owner.decompressed = chunks
+	return chunks, nil
+}

@@ -1,0 +1,118 @@
+package trunk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// This file decides which node of a host owns each trunk. For each remote machine, the responsive nodes are ranked,
+// and the node of rank n owns slot n. A node takes a trunk over by dialing one of the next generation. While two nodes
+// disagree, their hosts merely have another connection.
+
+// rebalanceDelay is how long a node must have run without a pause before it takes a trunk from a healthy sibling.
+const rebalanceDelay = 3 * time.Second
+
+// rankOwners sorts some nodes of one host by their rank for the trunks with remoteMachine. Brokers come first, since
+// every sibling has a ring with them. Each remote machine starts at another node, so that all share the forwarding.
+func (t *Trunks) rankOwners(nodes []*wire.NodeInfo, remoteMachine string) {
+	slices.SortFunc(nodes, func(a, b *wire.NodeInfo) int {
+		return cmp.Or(cmp.Compare(b.Roles&wire.RoleBroker, a.Roles&wire.RoleBroker), cmp.Compare(a.Name, b.Name))
+	})
+	preferred := nodes
+	if brokerCount := slices.IndexFunc(nodes, func(node *wire.NodeInfo) bool { return !isBroker(node) }); brokerCount > 0 {
+		preferred = nodes[:brokerCount]
+	}
+	first := t.getFleet().selectFirstOwner(nodes[0].Machine, remoteMachine, len(preferred))
+	copy(preferred, slices.Concat(preferred[first:], preferred[:first]))
+}
+
+// selectFirstOwner returns an index below ownerCount. It depends only on the directory, so the failure of a host
+// moves no other trunk.
+func (f *fleet) selectFirstOwner(ownMachine, remoteMachine string, ownerCount int) int {
+	index, hasBrokers := slices.BinarySearch(f.brokerMachines, remoteMachine)
+	if !hasBrokers {
+		return int(xxhash.Sum64String(remoteMachine) % uint64(ownerCount))
+	}
+	otherCount := len(f.brokerMachines)
+	if ownIndex, isListed := slices.BinarySearch(f.brokerMachines, ownMachine); isListed {
+		index = (index - ownIndex - 1 + otherCount) % otherCount
+		otherCount--
+	}
+	return index * ownerCount / max(otherCount, 1)
+}
+
+// isStalled reports whether a sibling is stopped or starved. The network cannot delay its ring.
+func isStalled(sibling *link.Peer) bool {
+	return sibling.GetSilence() > sibling.GetHeartbeatPeriod()+failover.TunnelAllowance
+}
+
+// computeRank returns this node's rank among the candidateCount responsive nodes of its host.
+func (t *Trunks) computeRank(remoteMachine string) (rank, candidateCount int) {
+	candidates := []*wire.NodeInfo{&t.self}
+	for _, s := range t.owner.siblings {
+		if !isStalled(s.peer) {
+			candidates = append(candidates, &s.peer.Info)
+		}
+	}
+	t.rankOwners(candidates, remoteMachine)
+	return slices.Index(candidates, &t.self), len(candidates)
+}
+
+func (t *Trunks) shouldTakeOver(r *route) bool {
+	if r.owner == nil || t.isReplaced(r) {
+		return false
+	}
+	rank, candidateCount := t.computeRank(r.remoteOwner.Machine)
+	return rank == int(r.Slot)%candidateCount
+}
+
+func (t *Trunks) takeOver(r *route) {
+	r.nextTakeoverAt, r.misplacedCount = t.clock.Now+dialInterval, 0
+	t.dialTrunk(r.remoteOwner, r.Slot, r.Generation+1)
+}
+
+func (t *Trunks) replaceOwner(owner *link.Peer) {
+	for _, r := range t.table.routes {
+		if r.owner == owner && t.clock.Now >= r.nextTakeoverAt && t.shouldTakeOver(r) {
+			t.statistics.TakeoverCount++
+			t.config.Logger.Debug("trunk taken over", "owner", owner.Info.Name, "machine", r.remoteOwner.Machine)
+			t.takeOver(r)
+		}
+	}
+}
+
+func (t *Trunks) replaceStalledOwners() {
+	for _, s := range t.owner.siblings {
+		if isStalled(s.peer) {
+			t.replaceOwner(s.peer)
+		}
+	}
+}
+
+// replaceLostOwner does nothing just after this node's own pause, which is then the reason that the ring has ended.
+func (t *Trunks) replaceLostOwner(owner *link.Peer) {
+	if t.clock.Now-t.clock.ResumedAt > checkInterval {
+		t.replaceOwner(owner)
+	}
+}
+
+// rebalanceOwners returns trunks to their preferred owners, so that takeovers do not pile them on a few nodes.
+func (t *Trunks) rebalanceOwners() {
+	for _, r := range t.table.routes {
+		r.misplacedCount++
+		if t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(r) {
+			r.misplacedCount = 0
+		}
+		// One plan may see a sibling's short stall, which shifts the ranks.
+		if r.misplacedCount > 1 {
+			t.takeOver(r)
+		}
+	}
+}
