@@ -20,6 +20,7 @@ func newSafeToStopCommand() *cobra.Command {
 		Short: "Check whether nodes or hosts can be stopped together without loss",
 		Long: `Exit 0 if, without the given nodes or hosts, every shard keeps a majority of in-sync replicas and a complete copy
 of its retained messages, and the catalog keeps its majority. Otherwise print the reasons and exit 1.
+A warning says if the other brokers lack the memory to rebuild the replicas during a long stop.
 
 The answer reserves nothing: two callers can each be told that their node is safe to stop.`,
 		Example: "  hivelane safe-to-stop broker-2 && systemctl restart hivelane\n  hivelane safe-to-stop --zone rack-7 --wait",
@@ -39,6 +40,7 @@ The answer reserves nothing: two callers can each be told that their node is saf
 			if err != nil {
 				return "", err
 			}
+			verdict = control.StopVerdict{}
 			path := catalog.SafeToStopPath + "?" + url.Values{"node": names, "zone": {*zone}}.Encode()
 			if err := admin.call(ctx, http.MethodGet, path, nil, &verdict); err != nil || verdict.Safe {
 				return "", err
@@ -56,6 +58,9 @@ The answer reserves nothing: two callers can each be told that their node is saf
 		}
 		if *asJSON {
 			return errors.Join(err, printJSON(command.OutOrStdout(), verdict))
+		}
+		for _, warning := range verdict.Warnings {
+			command.PrintErrln("warning:", warning)
 		}
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "safe to stop: %s\n", strings.Join(verdict.Nodes, ", "))

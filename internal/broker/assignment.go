@@ -149,6 +149,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 		replica := s.group.BuildReport()
 		replica.RetainedBytes, replica.MissingBytes = s.state.RetainedBytes(), s.state.MissingBytes()
 		report.Replicas = append(report.Replicas, replica)
+		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())
 	}
 	return true
 }
@@ -157,6 +158,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 func (b *Broker) beginReport() assignment.Report {
 	report := assignment.Report{
 		Node: b.self, TableVersion: b.tableVersion, MemoryBytes: b.getMemoryBytes(), MemoryLimitBytes: b.config.MemoryLimitBytes,
+		CompleteBytes: b.getCompleteBytes(), ReplicaBytes: make([]int64, 0, b.statistics.ReplicaCount),
 		Replicas:    make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
 		IsFinalized: true, FinalizedVersion: b.links.GetFinalizedVersion(),
 	}

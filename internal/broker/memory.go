@@ -3,21 +3,24 @@ package broker
 import (
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
 	// Clients share refusalPercent of the limit. From there, every publish is refused until the use falls below resumePercent.
-	// The rest is reserved for entries in flight, control entries and the replicas of a failed broker.
-	refusalPercent = 80
+	// The rest is reserved for entries in flight, control entries, and what was published while this broker was unreachable.
+	refusalPercent = assignment.RefusalPercent
 	resumePercent  = 78
 	// Transient memory comes from the reserve, and causes no refusal. From busyPercent on, the publishes of heavy
 	// principals wait for it, and at the limit all do.
 	busyPercent = 88
-	// Backfill waits for expiry from backfillPercent on. If it took the whole reserve, the survivors of a
-	// crash in a full cluster would refuse new subscriptions and sessions too.
+	// Backfill waits for expiry from backfillPercent on. If it took the whole reserve, the broker would refuse
+	// new subscriptions and sessions too.
 	backfillPercent = 92
+	// A principal that holds more than the largest share leaves the others 1/lightShareDivisor of the clients' part.
+	lightShareDivisor = 32
 	// defaultQuotaDivisor makes a runaway topic reach its quota long before its brokers are full.
 	defaultQuotaDivisor = 4
 	// The pool keeps free chunks of up to 1/spareDivisor of the limit, since expiry frees in steps what publishing refills.
@@ -63,21 +66,24 @@ func (b *Broker) getInFlightBytes() int64 {
 	return b.memory.logBytes + b.memory.snapshotBytes + b.backlog.queuedBytes
 }
 
-// getClientBytes returns what counts toward the clients' part of the limit. It leaves out the transient
-// memory: what is in flight, and the purged messages that are about to be erased.
+// getCompleteBytes returns the broker's memory with the messages that it has yet to copy. It leaves out the
+// transient memory: what is in flight, and the purged messages that are about to be erased.
+func (b *Broker) getCompleteBytes() int64 {
+	messageBytes := b.memory.ledger.GetTotal() - b.memory.ledger.TableBytes
+	if len(b.erasure.waiting) == 0 {
+		messageBytes = max(messageBytes, b.pool.UsedBytes())
+	}
+	return b.getMemoryBytes() - b.getInFlightBytes() - b.pool.UsedBytes() + messageBytes
+}
+
+// getClientBytes returns what counts toward the clients' part of the limit.
 func (b *Broker) getClientBytes() int64 {
-	clientBytes := b.getMemoryBytes() - b.getInFlightBytes()
-	if len(b.erasure.waiting) > 0 {
-		chargedBytes := b.memory.ledger.GetTotal() - b.memory.ledger.TableBytes
-		clientBytes -= max(b.pool.UsedBytes()-chargedBytes, 0)
-	}
-	// No principal is admitted beyond maxShareBytes, so any excess came with the replicas of a failed broker. It
-	// takes from the reserve for repair, or one runaway client and one crash would leave the others nothing.
-	maxShareBytes := makeClientPool(b.config.MemoryLimitBytes, 0, false).GetMaxShare()
-	if excessBytes := b.memory.ledger.GetLargestHolding() - maxShareBytes; excessBytes > 0 && clientBytes > maxShareBytes {
-		clientBytes = max(clientBytes-excessBytes, maxShareBytes)
-	}
-	return clientBytes
+	// No principal is admitted beyond the largest share, so any excess was published while this broker was
+	// unreachable. It takes from the reserve, or one runaway client would leave the others nothing. The result stays
+	// near the capacity, since other leaders learn only from it that they must refuse that principal.
+	pool := makeClientPool(b.config.MemoryLimitBytes, b.getCompleteBytes(), false)
+	excessBytes := max(b.memory.ledger.GetLargestHolding()-pool.GetMaxShare(), 0)
+	return min(pool.Used, max(pool.Used-excessBytes, pool.Capacity-pool.Capacity/lightShareDivisor))
 }
 
 // accountMemory replaces the shard's parts of overheadBytes and logBytes.

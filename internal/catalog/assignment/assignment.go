@@ -4,6 +4,18 @@ package assignment
 
 import "github.com/hivelane/hivelane/internal/wire"
 
+// The levels of a broker's memory use, in percent of its limit.
+const (
+	// RefusalPercent is the part that clients share. From there, every publish to the broker's shards is refused.
+	RefusalPercent = 80
+	// PlacementPercent is the most that new replicas may fill. From there, the heaviest clients are refused
+	// (fairshare.Pool.AdmitsAnyone).
+	PlacementPercent = RefusalPercent - RefusalPercent/8
+	// RestartPercent is the most at which a restarted broker gets all of its own replicas back. It covers a
+	// broker that was full, with the entries that were in flight then.
+	RestartPercent = RefusalPercent + 3
+)
+
 // Table is the catalog's state as brokers need it. A broker ignores a Table whose Version is not
 // higher than the last one, so it never re-creates a member that it has destroyed.
 type Table struct {
@@ -54,6 +66,10 @@ type Report struct {
 	TableVersion     uint64 `json:"table_version"`
 	MemoryBytes      int64  `json:"memory_bytes"`
 	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
+	// CompleteBytes is the memory that counts toward refusals once the broker's replicas are complete, and
+	// ReplicaBytes the part of each element of Replicas. The previous release reports neither.
+	CompleteBytes int64   `json:"complete_bytes,omitempty"`
+	ReplicaBytes  []int64 `json:"replica_bytes,omitempty"`
 	// IsFinalized tells a leader of the previous release that the cluster is finalized at wire.VersionFinalization.
 	IsFinalized bool `json:"is_finalized,omitempty"`
 	// FinalizedVersion is the highest one that the broker knows of. The previous release leaves it 0.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
-	"github.com/hivelane/hivelane/internal/catalog/placement"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -75,10 +74,14 @@ type Controller struct {
 	isPlacementStale bool
 	// pendingShards get their targets from groups, a batch at a time from nextBatchUptime on.
 	pendingShards   []wire.ShardID
-	groups          placement.Placement
+	groups          [][]slot
 	nextBatchUptime time.Duration
-	// deferredShards need a new target but have no leader to adopt it.
+	// deferredShards need a new target but have no leader to adopt it, or await the first report of its broker.
 	deferredShards []wire.ShardID
+	// noRoomShards need a replica for which no broker has the memory. Views share the map, so it is never modified.
+	// The placement tries again at nextRoomRetryUptime.
+	noRoomShards        map[wire.ShardID]bool
+	nextRoomRetryUptime time.Duration
 	// isRebalancePending is set while a rebalance waits for its delay, which began at rebalancePendingSince.
 	isRebalancePending                bool
 	rebalancePendingSince, lastJoinAt time.Duration
@@ -179,7 +182,9 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 		return c.planFirstPlacement(now, unixSeconds, state)
 	}
 	isRebalanceDue := c.isRebalancePending && c.canRebalance(now, state)
-	if !c.hasNewEvidence && !c.isPlacementStale && !isRebalanceDue {
+	isRoomRetryDue := len(c.noRoomShards) > 0 && c.uptime >= c.nextRoomRetryUptime
+	isPlacementDue := c.isPlacementStale || isRebalanceDue || isRoomRetryDue
+	if !c.hasNewEvidence && !isPlacementDue {
 		return nil
 	}
 	c.hasNewEvidence = false
@@ -190,7 +195,7 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 		return change
 	}
 	hasDeferredLeader := slices.ContainsFunc(c.deferredShards, func(id wire.ShardID) bool { return view.findLeader(id) != nil })
-	if len(resets) > 0 || len(c.pendingShards) == 0 && (c.isPlacementStale || isRebalanceDue || hasDeferredLeader) {
+	if len(resets) > 0 || len(c.pendingShards) == 0 && (isPlacementDue || hasDeferredLeader) {
 		c.planPlacement(now, view, resets, change)
 	}
 	c.planTargetBatch(view, change)
@@ -209,7 +214,7 @@ func (c *Controller) observeState(now time.Duration, state *State) {
 		return
 	}
 	c.plannedState, c.hasNewEvidence = state, true
-	if previous != nil && slices.Equal(previous.Brokers, state.Brokers) && previous.IsFinalized() == state.IsFinalized() {
+	if previous != nil && slices.Equal(previous.Brokers, state.Brokers) {
 		return
 	}
 	c.isPlacementStale, c.pendingShards = true, nil

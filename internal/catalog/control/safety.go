@@ -60,6 +60,8 @@ type StopVerdict struct {
 	Nodes []string `json:"nodes"`
 	// Reasons is empty if Safe.
 	Reasons []string `json:"reasons"`
+	// Warnings are the risks of a long stop. They do not affect Safe, since a restarted broker gets its replicas back.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // CheckStop decides whether every shard keeps a quorum and a complete copy of its retained messages,
@@ -73,7 +75,7 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 		quorumLossCount += countIf(losesQuorum)
 		dataLossCount += countIf(losesData)
 	}
-	verdict := &StopVerdict{Nodes: names, Reasons: []string{}}
+	verdict := &StopVerdict{Nodes: names, Reasons: []string{}, Warnings: v.listStopWarnings(names)}
 	if quorumLossCount > 0 {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would be without a majority of in-sync replicas", quorumLossCount))
 	}

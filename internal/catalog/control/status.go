@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type Status struct {
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
 	// UnavailableShardCount counts the shards that refuse publishes.
 	UnavailableShardCount int `json:"unavailable_shard_count"`
+	// NoRoomShardCount counts the shards whose repair or drain waits because no broker has the memory for a replica.
+	NoRoomShardCount int `json:"no_room_shard_count"`
 	// MovingShardCount counts the shards whose members or leader differ from the placement, except for a leader
 	// that stands in for a quarantined broker.
 	MovingShardCount int           `json:"moving_shard_count"`
@@ -70,6 +73,8 @@ type NodeStatus struct {
 	LeaderCount      int   `json:"leader_count"`
 	MemoryBytes      int64 `json:"memory_bytes"`
 	MemoryLimitBytes int64 `json:"memory_limit_bytes"`
+	// ProjectedMemoryBytes is what the broker would hold after a complete repair of the loss of any one machine.
+	ProjectedMemoryBytes int64 `json:"projected_memory_bytes"`
 	// MissingBytes is the retained data that the broker has yet to copy.
 	MissingBytes int64 `json:"missing_bytes"`
 	// DiskError is the reason why the broker cannot use its data directory. It then has no catalog vote.
@@ -97,8 +102,9 @@ func (v *View) BuildStatus() *Status {
 		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount, Retention: state.Cluster.Retention.String(),
 		Catalog: v.buildCatalogStatus(), Problems: []string{}, Nodes: make([]NodeStatus, len(state.Brokers)),
 	}
-	for index, broker := range state.Brokers {
-		status.Nodes[index] = NewNodeStatus(broker.Info)
+	for index, projectedBytes := range v.projectMachineLoss() {
+		status.Nodes[index] = NewNodeStatus(state.Brokers[index].Info)
+		status.Nodes[index].ProjectedMemoryBytes = projectedBytes
 	}
 	if len(state.Shards) == 0 {
 		status.UnavailableShardCount, status.UnderReplicatedShardCount = status.ShardCount, status.ShardCount
@@ -108,6 +114,7 @@ func (v *View) BuildStatus() *Status {
 		health := v.getShardHealth(id)
 		status.UnavailableShardCount += countIf(!health.isAvailable)
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
+		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && v.isCopyBlocked(id))
 		status.MovingShardCount += countIf(health.isMoving)
 		for _, member := range state.Shards[id].Members {
 			node := v.nodes[member.Node]
@@ -129,7 +136,7 @@ func (v *View) BuildStatus() *Status {
 		}
 	}
 	status.Healthy = status.UnderReplicatedShardCount == 0
-	status.Settled = status.Healthy && status.MovingShardCount == 0 && !v.hasPendingTargets
+	status.Settled = status.Healthy && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	if len(heardNames) > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("other nodes have links to %s, from which the catalog has no report; "+
@@ -230,6 +237,11 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 			"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
 	} else if status.UnavailableShardCount > 0 {
 		addProblem("%d shards are unavailable until they elect a leader or are re-created", status.UnavailableShardCount)
+	}
+	if status.NoRoomShardCount > 0 {
+		addProblem("%d shards cannot be repaired or drained: no broker has room for a replica below %d%% of its --memory-limit, "+
+			"and a missing replica counts as a failure; add brokers or memory, or see `hivelane usage`",
+			status.NoRoomShardCount, assignment.PlacementPercent)
 	}
 	if count := status.UnderReplicatedShardCount - status.UnavailableShardCount; count > 0 {
 		addProblem("%d available shards have fewer than %d complete replicas; those on %s are unreachable, behind or still copying",

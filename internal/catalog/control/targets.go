@@ -18,10 +18,20 @@ const (
 	// half of all shards, and doing that at once delays every broker's deliveries (journal/repair-latency.md).
 	maxBatchShardCount = 64
 	batchInterval      = 100 * time.Millisecond
+	// roomRetryInterval spaces the placements while a shard lacks the memory for a replica.
+	roomRetryInterval = 5 * time.Second
 )
 
+// slot is one position of a planned target.
+type slot struct {
+	// broker is an index of State.Brokers.
+	broker int
+	// isVacant is set if the broker is down or lacks the memory. It gets no new member then.
+	isVacant bool
+}
+
 func (s *State) buildPlacementInput() placement.Input {
-	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount, DefersRealignment: !s.IsFinalized()}
+	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount}
 	for _, broker := range s.Brokers {
 		input.Brokers = append(input.Brokers, placement.Broker{
 			Name: broker.Info.Name, Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded(),
@@ -99,7 +109,9 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	for id := range state.iterateShardIDs() {
 		input.Previous[id] = view.listPreferredBrokers(id)
 	}
-	input.Rebalance = true
+	memory := view.measureMemory()
+	memory.restoreReplicas(state, input.Previous)
+	input.Memory, input.Rebalance = memory.buildPlacementMemory(), true
 	groups := computePlacement(input)
 	isRebalancePending := false
 	if !c.canRebalance(now, state) {
@@ -111,19 +123,24 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	if isRebalancePending && !c.isRebalancePending {
 		c.rebalancePendingSince = now
 	}
-	c.isRebalancePending, c.groups, c.pendingShards, c.deferredShards = isRebalancePending, groups, nil, nil
+	c.isRebalancePending, c.pendingShards, c.deferredShards = isRebalancePending, nil, nil
+	c.groups = make([][]slot, len(groups))
+	c.noRoomShards, c.nextRoomRetryUptime = state.findShardsWithoutRoom(groups), c.uptime+roomRetryInterval
 
 	var reorderedShards []wire.ShardID
 	for id := range state.iterateShardIDs() {
-		group := groups[id]
+		group := view.buildSlots(id, groups[id])
+		c.groups[id] = group
 		generation, isReset := resets[id]
 		switch {
 		case len(group) < state.Cluster.ReplicaCount:
 		case isReset:
-			view.planGeneration(id, generation, group, change)
+			view.planGeneration(id, generation, groups[id], change)
 		case view.isTarget(id, group):
 		case view.findLeader(id) == nil:
 			// Learners could not catch up, and each one on record would be one more to fence.
+			c.deferredShards = append(c.deferredShards, id)
+		case memory.isRoomUnknown(id, group):
 			c.deferredShards = append(c.deferredShards, id)
 		case view.isTargetApartFromFollowerOrder(id, group):
 			reorderedShards = append(reorderedShards, id)
@@ -135,6 +152,44 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	if len(c.deferredShards) == 0 {
 		c.pendingShards = append(c.pendingShards, reorderedShards...)
 	}
+}
+
+// findShardsWithoutRoom returns the shards that lack an included broker although there are enough machines.
+func (s *State) findShardsWithoutRoom(groups placement.Placement) map[wire.ShardID]bool {
+	shards, possibleCount := map[wire.ShardID]bool{}, min(s.Cluster.ReplicaCount, s.countIncludedMachines())
+	for id, group := range groups {
+		if countMatches(group, func(broker int) bool { return !s.Brokers[broker].isExcluded() }) < possibleCount {
+			shards[wire.ShardID(id)] = true
+		}
+	}
+	return shards
+}
+
+// buildSlots completes a group that is short of a broker with room. The dead voter of a restarted broker stays then,
+// so that the group's other members can still be replaced.
+func (v *View) buildSlots(id wire.ShardID, group []int) []slot {
+	brokers, replicaCount := v.state.Brokers, v.state.Cluster.ReplicaCount
+	slots := make([]slot, 0, replicaCount)
+	for _, broker := range group {
+		slots = append(slots, slot{broker: broker, isVacant: brokers[broker].Down})
+	}
+	for _, member := range v.listVotersAndTarget(id) {
+		isOnSameMachine := func(s slot) bool { return brokers[s.broker].Info.Machine == v.getBrokerOf(member).Info.Machine }
+		if len(slots) < replicaCount && !slices.ContainsFunc(slots, isOnSameMachine) {
+			slots = append(slots, slot{broker: v.nodes[member.Node].brokerIndex, isVacant: true})
+		}
+	}
+	return slots
+}
+
+// listVotersAndTarget returns the members that can fill a vacant slot, best first. A learner there would never catch
+// up and would block every other change of the group, so the voter stays, even if it is a predecessor's.
+func (v *View) listVotersAndTarget(id wire.ShardID) []wire.Member {
+	shard, leader := &v.state.Shards[id], v.findLeader(id)
+	voters := slices.DeleteFunc(slices.Clone(shard.Members), func(member wire.Member) bool {
+		return leader == nil || !slices.Contains(leader.Voters, member.ID)
+	})
+	return append(voters, shard.Target...)
 }
 
 // planTargetBatch adds the next new targets to change, if they are due.
@@ -176,22 +231,14 @@ func (v *View) listPreferredBrokers(id wire.ShardID) []int {
 	return brokers
 }
 
-// findMember returns the member on record that can stand for the broker in a target.
-func (v *View) findMember(id wire.ShardID, brokerIndex int) (wire.Member, bool) {
-	shard, broker := &v.state.Shards[id], &v.state.Brokers[brokerIndex]
-	if broker.Down {
-		// A learner on it would never catch up and would block every other change of the group, so the
-		// voter stays, even if it is a predecessor's.
-		isOnBroker := func(member wire.Member) bool { return v.nodes[member.Node].brokerIndex == brokerIndex }
-		if leader := v.findLeader(id); leader != nil {
-			for _, member := range shard.Members {
-				if isOnBroker(member) && slices.Contains(leader.Voters, member.ID) {
-					return member, true
-				}
+// findMember returns the member on record that can fill a slot of a target.
+func (v *View) findMember(id wire.ShardID, s slot) (wire.Member, bool) {
+	shard, broker := &v.state.Shards[id], &v.state.Brokers[s.broker]
+	if s.isVacant {
+		for _, member := range v.listVotersAndTarget(id) {
+			if v.nodes[member.Node].brokerIndex == s.broker {
+				return member, true
 			}
-		}
-		if index := slices.IndexFunc(shard.Target, isOnBroker); index >= 0 {
-			return shard.Target[index], true
 		}
 	}
 	if index := slices.IndexFunc(shard.Members, func(member wire.Member) bool { return member.Node == broker.Info.ID }); index >= 0 {
@@ -200,17 +247,17 @@ func (v *View) findMember(id wire.ShardID, brokerIndex int) (wire.Member, bool) 
 	return wire.Member{}, false
 }
 
-func (v *View) isTarget(id wire.ShardID, group []int) bool {
-	return slices.EqualFunc(v.state.Shards[id].Target, group, func(target wire.Member, brokerIndex int) bool {
-		member, _ := v.findMember(id, brokerIndex)
+func (v *View) isTarget(id wire.ShardID, group []slot) bool {
+	return slices.EqualFunc(v.state.Shards[id].Target, group, func(target wire.Member, s slot) bool {
+		member, _ := v.findMember(id, s)
 		return member == target
 	})
 }
 
-func (v *View) isTargetApartFromFollowerOrder(id wire.ShardID, group []int) bool {
+func (v *View) isTargetApartFromFollowerOrder(id wire.ShardID, group []slot) bool {
 	target := v.state.Shards[id].Target
-	for rank, brokerIndex := range group {
-		member, _ := v.findMember(id, brokerIndex)
+	for rank, s := range group {
+		member, _ := v.findMember(id, s)
 		if index := slices.Index(target, member); index < 0 || (index == 0) != (rank == 0) {
 			return false
 		}
@@ -218,13 +265,13 @@ func (v *View) isTargetApartFromFollowerOrder(id wire.ShardID, group []int) bool
 	return len(target) == len(group)
 }
 
-func (v *View) planTarget(id wire.ShardID, group []int, change *Change) {
+func (v *View) planTarget(id wire.ShardID, group []slot, change *Change) {
 	shard := v.state.Shards[id]
 	shard.Members, shard.Target, shard.TargetVersion = slices.Clone(shard.Members), nil, change.Version
-	for _, brokerIndex := range group {
-		member, exists := v.findMember(id, brokerIndex)
+	for _, s := range group {
+		member, exists := v.findMember(id, s)
 		if !exists {
-			member = change.addMember(v.state.Brokers[brokerIndex].Info.ID)
+			member = change.addMember(v.state.Brokers[s.broker].Info.ID)
 			shard.Members = append(shard.Members, member)
 		}
 		shard.Target = append(shard.Target, member)
@@ -244,6 +291,6 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 			shard.Survivors = append(shard.Survivors, member.Node)
 		}
 	}
-	shard.Inherits = len(shard.Survivors) > 0 && v.state.IsFinalized()
+	shard.Inherits = len(shard.Survivors) > 0
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 }

@@ -19,6 +19,7 @@ type View struct {
 	voters            []uint64
 	leader            uint64
 	hasPendingTargets bool
+	noRoomShards      map[wire.ShardID]bool
 	// earlier is set by Include.
 	earlier *View
 	// These results are computed once, because hundreds of starting brokers ask for them.
@@ -47,6 +48,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		voters:            c.voters,
 		leader:            c.leader,
 		hasPendingTargets: c.hasPendingTargets(state),
+		noRoomShards:      c.noRoomShards,
 	}
 	view.isInconclusive, view.checkClusterReady = sync.OnceValue(view.findInconclusiveShard), sync.OnceValue(view.checkFailureTolerance)
 	for index, broker := range state.Brokers {

@@ -87,7 +87,7 @@ func (p *planner) countOffLaneReplicas() (count int) {
 func (p *planner) isRealignmentDue() bool {
 	isUnequal := func(l machineLanes) bool { return len(l.brokers) != len(p.lanes[0].brokers) }
 	isUniform := len(p.included) == len(p.Brokers) && !slices.ContainsFunc(p.lanes, isUnequal)
-	return p.Rebalance && !p.DefersRealignment && (isUniform || maxOffLaneDivisor*p.countOffLaneReplicas() > p.ShardCount*p.ReplicaCount)
+	return p.Rebalance && (isUniform || maxOffLaneDivisor*p.countOffLaneReplicas() > p.ShardCount*p.ReplicaCount)
 }
 
 // alignReplicas moves off-lane replicas home wherever that keeps the load as even, and reports whether it moved any.

@@ -42,13 +42,12 @@ type Input struct {
 	// Rebalance also moves replicas between included brokers, to even the load and restore the zone
 	// spread and the lanes. Without it, only missing and excluded replicas move.
 	Rebalance bool
-	// DefersRealignment keeps Rebalance from moving a replica only for its lane. The previous release had no
-	// lanes, and most of its replicas would move in the middle of a rolling upgrade.
-	DefersRealignment bool
+	// Memory limits the new replicas, unless it is nil.
+	Memory *Memory
 }
 
 // Compute returns the next placement. It fails only for a new cluster. With a previous placement, a
-// group is shorter than ReplicaCount when too few machines remain to complete it.
+// group is shorter than ReplicaCount when too few machines with room remain to complete it.
 func Compute(input Input) (Placement, error) {
 	p := newPlanner(input)
 	if input.Previous == nil && p.includedMachineCount < input.ReplicaCount {
@@ -88,6 +87,9 @@ type planner struct {
 	sharedGroups  pairCounter
 	machineGroups pairCounter
 
+	// addedBytes is, by broker, the size of the replicas that are not in Memory.Holders.
+	addedBytes []int64
+
 	stepCount int
 }
 
@@ -110,24 +112,18 @@ func newPlanner(input Input) *planner {
 		groups:       make(Placement, input.ShardCount),
 		brokerShards: make([][]int, brokerCount),
 		sharedGroups: newPairCounter(brokerCount),
+		addedBytes:   make([]int64, brokerCount),
 	}
-	machineNumbers, zoneNumbers := map[string]int{}, map[string]int{}
 	var machineZones []int
-	for _, broker := range input.Brokers {
-		machine := internName(machineNumbers, broker.Machine)
-		if machine == len(machineZones) {
-			// A machine has one zone even if its brokers disagree; otherwise a group could be left
-			// without any valid broker.
-			machineZones = append(machineZones, internName(zoneNumbers, broker.Zone))
-		}
-		p.machines = append(p.machines, machine)
+	p.machines, machineZones = NumberFailureDomains(input.Brokers)
+	for _, machine := range p.machines {
 		p.zones = append(p.zones, machineZones[machine])
 	}
 	p.machineGroups = newPairCounter(len(machineZones))
 	p.assignLanes(len(machineZones))
 
 	isCounted := make([]bool, len(machineZones))
-	zoneMachineCounts := make([]int, len(zoneNumbers))
+	zoneMachineCounts := make([]int, len(machineZones))
 	for index, broker := range input.Brokers {
 		if broker.Excluded {
 			continue
@@ -147,6 +143,21 @@ func newPlanner(input Input) *planner {
 		p.groups[shard] = storage[start : start : start+input.ReplicaCount]
 	}
 	return p
+}
+
+// NumberFailureDomains returns each broker's machine and each machine's zone, as dense numbers.
+func NumberFailureDomains(brokers []Broker) (machines, machineZones []int) {
+	machineNumbers, zoneNumbers := map[string]int{}, map[string]int{}
+	for _, broker := range brokers {
+		machine := internName(machineNumbers, broker.Machine)
+		if machine == len(machineZones) {
+			// A machine has one zone even if its brokers disagree; otherwise a group could be left
+			// without any valid broker.
+			machineZones = append(machineZones, internName(zoneNumbers, broker.Zone))
+		}
+		machines = append(machines, machine)
+	}
+	return machines, machineZones
 }
 
 func internName(numbers map[string]int, name string) int {
@@ -187,7 +198,7 @@ func (p *planner) canJoin(shard, broker, replaced, zoneLimit int) bool {
 			sameZoneCount++
 		}
 	}
-	return sameZoneCount < zoneLimit
+	return sameZoneCount < zoneLimit && p.hasRoom(shard, broker)
 }
 
 // holdsData reports whether broker had a replica of shard in the previous placement.
@@ -197,6 +208,7 @@ func (p *planner) holdsData(shard, broker int) bool {
 
 func (p *planner) addReplica(shard, broker int) {
 	p.countPairs(shard, broker, 1)
+	p.addedBytes[broker] += p.getRequiredBytes(shard, broker)
 	p.groups[shard] = append(p.groups[shard], broker)
 	p.brokerShards[broker] = append(p.brokerShards[broker], shard)
 }
@@ -209,6 +221,7 @@ func (p *planner) removeReplica(broker, index int) {
 	p.brokerShards[broker] = shards[:len(shards)-1]
 	p.groups[shard] = slices.DeleteFunc(p.groups[shard], func(member int) bool { return member == broker })
 	p.countPairs(shard, broker, -1)
+	p.addedBytes[broker] -= p.getRequiredBytes(shard, broker)
 }
 
 func (p *planner) countPairs(shard, broker, delta int) {

@@ -216,5 +216,11 @@ func (sub *subscription) handleEvent(event *clientcore.Event) {
 // isOutage reports whether err is one with which a cluster may refuse a new subscription.
 func isOutage(err error) bool {
 	refusal, isRefusal := errors.AsType[*clientcore.StatusError](err)
-	return isRefusal && (refusal.Status == wire.StatusUnavailable || refusal.Status == wire.StatusMemoryLimit)
+	return isRefusal && refusal.Status == wire.StatusUnavailable || isMemoryRefusal(err)
+}
+
+// isMemoryRefusal reports whether err says that the brokers are full, or that the client holds its share of them.
+func isMemoryRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*clientcore.StatusError](err)
+	return isRefusal && (refusal.Status == wire.StatusMemoryLimit || refusal.Status == wire.StatusSubjectQuota)
 }

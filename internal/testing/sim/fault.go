@@ -88,6 +88,9 @@ func (s *Simulation) runFaults() {
 	if s.catalog.oracle.hasPermittedLoss() {
 		s.runOperator()
 	}
+	if s.config.RunawayKind != "" {
+		s.addMemoryForRepair()
+	}
 }
 
 // waitUntilRouted waits for the gateways' links, which come back after a dial timeout and a backoff.
@@ -251,8 +254,7 @@ func (s *Simulation) crashNode(n *node, isSilent bool) (restart func()) {
 	n.crash(isSilent)
 	switch s.random.IntN(6) {
 	case 0:
-		// After a runaway client, the survivors have no room for the replicas of a broker that never returns.
-		if n.info.Roles == wire.RoleBroker && s.config.MaxPause == 0 && s.config.RunawayKind == "" {
+		if n.info.Roles == wire.RoleBroker && s.config.MaxPause == 0 {
 			return nil
 		}
 	case 1:

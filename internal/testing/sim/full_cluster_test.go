@@ -41,14 +41,13 @@ func TestFullClusterLosesABroker(t *testing.T) {
 		if !s.runUntil(time.Second, func() bool { return created.isConfirmed }) {
 			s.abortf("a subscription to a new topic is not confirmed after 1 s")
 		}
-		var missingBytes int64
 		for _, n := range slices.DeleteFunc(s.selectNodes(wire.RoleBroker), (*node).isDead) {
 			statistics := n.engine.Broker.GetStatistics()
-			if missingBytes += statistics.MissingBytes; statistics.MemoryBytes > limitBytes {
+			if statistics.MemoryBytes > limitBytes {
 				s.abortf("%s uses %d bytes, above its limit of %d bytes", n.info.Name, statistics.MemoryBytes, limitBytes)
 			}
 		}
-		if missingBytes == 0 {
+		if s.getStatus().NoRoomShardCount == 0 {
 			s.abortf("the repair has finished, expected it to wait for memory")
 		}
 	})

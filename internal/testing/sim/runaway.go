@@ -10,6 +10,7 @@ import (
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/testing/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -186,9 +187,29 @@ func (s *Simulation) purgeRunaway() {
 
 // checkServed fails if a client other than the runaway is refused for memory in a run that has one.
 func (s *Simulation) checkServed(err error) {
-	refusal, isRefusal := errors.AsType[*clientcore.StatusError](err)
-	if s.config.RunawayKind != "" && isRefusal && (refusal.Status == wire.StatusMemoryLimit || refusal.Status == wire.StatusSubjectQuota) {
+	if s.config.RunawayKind != "" && isMemoryRefusal(err) {
 		s.failf("isolation: a runaway client has caused another's refusal: %v", err)
+	}
+}
+
+// addMemoryForRepair acts as the operator of a cluster that a runaway client has filled: as long as the status says
+// that a repair lacks room, it checks that other clients can publish, and adds a broker.
+func (s *Simulation) addMemoryForRepair() {
+	const reactionTime = 10 * time.Second
+	lacksRoom := func() bool { return s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state).NoRoomShardCount > 0 }
+	// Twice the brokers have room for all that the first ones can have stored.
+	for range s.config.BrokerCount {
+		if s.pollUntil(livenessTimeout, func() bool { return lacksRoom() || s.catalog.isSettled() }); !lacksRoom() {
+			return
+		}
+		s.runFor(reactionTime)
+		for _, topic := range s.topics {
+			if _, err := s.clients[0].publishAndWait(topic, history.MinPayloadBytes); err != nil {
+				s.abortf("isolation: a publish has failed while a repair lacks room: %v", err)
+			}
+		}
+		s.addNode("broker", wire.RoleBroker).start()
+		s.runFor(reactionTime)
 	}
 }
 

@@ -1,0 +1,115 @@
+package control
+
+import (
+	"math"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/catalog/placement"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// memoryUse is the brokers' memory once all members on record are complete. Brokers are indexed as in State.Brokers.
+type memoryUse struct {
+	// shardBytes is the size of one replica, or 0 if no live member reports it.
+	shardBytes []int64
+	// holders lists, for each shard, the brokers whose latest incarnation has a member on record.
+	holders [][]int
+	// limitBytes is 0 for a broker that has not reported.
+	usedBytes, limitBytes []int64
+}
+
+func (v *View) measureMemory() *memoryUse {
+	state := v.state
+	m := &memoryUse{
+		shardBytes: make([]int64, len(state.Shards)), holders: make([][]int, len(state.Shards)),
+		usedBytes: make([]int64, len(state.Brokers)), limitBytes: make([]int64, len(state.Brokers)),
+	}
+	for index, broker := range state.Brokers {
+		node := v.nodes[broker.Info.ID]
+		m.usedBytes[index], m.limitBytes[index] = node.report.CompleteBytes, node.report.MemoryLimitBytes
+		for replicaIndex := range min(len(node.report.Replicas), len(node.report.ReplicaBytes)) {
+			replica, replicaBytes := &node.report.Replicas[replicaIndex], node.report.ReplicaBytes[replicaIndex]
+			// The members on record are added below, since the report can be of an earlier table.
+			m.usedBytes[index] -= replicaBytes
+			if node.isLive && state.isServing(replica) {
+				m.shardBytes[replica.Shard] = max(m.shardBytes[replica.Shard], replicaBytes)
+			}
+		}
+	}
+	for id := range state.iterateShardIDs() {
+		for _, member := range state.Shards[id].Members {
+			if v.getBrokerOf(member).Info.ID == member.Node {
+				m.addReplica(id, v.nodes[member.Node].brokerIndex)
+			}
+		}
+	}
+	return m
+}
+
+// isServing reports whether a new member of the replica's shard would copy the replica. A new generation starts empty.
+func (s *State) isServing(replica *assignment.ReplicaReport) bool {
+	return int(replica.Shard) < len(s.Shards) &&
+		s.Shards[replica.Shard].Generation == replica.Generation && !s.Shards[replica.Shard].Fenced
+}
+
+func (m *memoryUse) addReplica(id wire.ShardID, broker int) {
+	m.holders[id] = append(m.holders[id], broker)
+	m.usedBytes[broker] += m.shardBytes[id]
+}
+
+// getFreeBytes returns the broker's room below a percentage of its limit. A broker that has not reported has any
+// room: see isRoomUnknown.
+func (m *memoryUse) getFreeBytes(broker int, percent int64) int64 {
+	if m.limitBytes[broker] == 0 {
+		return math.MaxInt64
+	}
+	return m.limitBytes[broker]/100*percent - m.usedBytes[broker]
+}
+
+// isRoomUnknown reports whether group needs memory on a broker that has yet to send its first report.
+func (m *memoryUse) isRoomUnknown(id wire.ShardID, group []slot) bool {
+	return m.shardBytes[id] > 0 && slices.ContainsFunc(group, func(s slot) bool {
+		return !s.isVacant && m.limitBytes[s.broker] == 0 && !slices.Contains(m.holders[id], s.broker)
+	})
+}
+
+// restoreReplicas adds the replicas that previous has on each restarted broker. If they do not all fit, as when the
+// broker is smaller than the others and they were filled without it, it takes only as many as any other broker may.
+func (m *memoryUse) restoreReplicas(state *State, previous placement.Placement) {
+	shardsByBroker, missingBytes := make([][]wire.ShardID, len(state.Brokers)), make([]int64, len(state.Brokers))
+	for id := range state.iterateShardIDs() {
+		for _, broker := range previous[id] {
+			if m.limitBytes[broker] > 0 && !slices.Contains(m.holders[id], broker) {
+				shardsByBroker[broker] = append(shardsByBroker[broker], id)
+				missingBytes[broker] += m.shardBytes[id]
+			}
+		}
+	}
+	for broker, shards := range shardsByBroker {
+		hasRoomForAll := missingBytes[broker] <= m.getFreeBytes(broker, assignment.RestartPercent)
+		for _, id := range shards {
+			if hasRoomForAll || m.shardBytes[id] <= m.getFreeBytes(broker, assignment.PlacementPercent) {
+				m.addReplica(id, broker)
+			}
+		}
+	}
+}
+
+func (m *memoryUse) buildPlacementMemory() *placement.Memory {
+	freeBytes := make([]int64, len(m.usedBytes))
+	for broker := range freeBytes {
+		freeBytes[broker] = m.getFreeBytes(broker, assignment.PlacementPercent)
+	}
+	return &placement.Memory{ShardBytes: m.shardBytes, FreeBytes: freeBytes, Holders: m.holders}
+}
+
+// isCopyBlocked reports whether a member of the shard misses messages for which its broker has no room. They were
+// published while that broker was unreachable, and the others have more memory per replica.
+func (v *View) isCopyBlocked(id wire.ShardID) bool {
+	return slices.ContainsFunc(v.state.Shards[id].Target, func(member wire.Member) bool {
+		report, replica := v.nodes[member.Node].report, v.findLiveReplica(id, member)
+		return replica != nil && replica.MissingBytes > 0 &&
+			report.CompleteBytes > report.MemoryLimitBytes/100*assignment.RestartPercent
+	})
+}

@@ -1,0 +1,27 @@
+package placement
+
+import "slices"
+
+// Memory describes the room for new replicas. A replica that moves frees nothing, because its old broker keeps
+// it until the copy is complete.
+type Memory struct {
+	// ShardBytes is the size of a complete replica, by shard.
+	ShardBytes []int64
+	// FreeBytes is what each broker may take in addition to the replicas that Holders gives it. It can be negative.
+	FreeBytes []int64
+	// Holders lists, for each shard, the brokers whose FreeBytes already allow for a replica of it.
+	Holders [][]int
+}
+
+// getRequiredBytes returns how much of the broker's free memory a replica of shard takes.
+func (p *planner) getRequiredBytes(shard, broker int) int64 {
+	if p.Memory == nil || slices.Contains(p.Memory.Holders[shard], broker) {
+		return 0
+	}
+	return p.Memory.ShardBytes[shard]
+}
+
+func (p *planner) hasRoom(shard, broker int) bool {
+	requiredBytes := p.getRequiredBytes(shard, broker)
+	return requiredBytes == 0 || p.addedBytes[broker]+requiredBytes <= p.Memory.FreeBytes[broker]
+}
