@@ -21,12 +21,12 @@ func (m *Member) createLeaseRecords() {
 	if m.group.record.startsAtEnd {
 		read = buildRead(wire.RecordFindPastEnd, m.group.leaseKey)
 	}
-	for shard := range c.starts {
-		m.tier.propose(wire.ShardID(shard), read, &m.isRemoved, func(answer result) {
+	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
+		m.tier.propose(shard, read, &m.isRemoved, func(answer result) {
 			c.starts[shard] = answer
 			c.countAnswer(answer, c.writeRecords)
 		})
-	}
+	}, nil)
 }
 
 func (c *creation) countAnswer(answer result, handleLast func()) {
@@ -49,15 +49,15 @@ func (c *creation) writeRecords() {
 		m.group.requestWrite()
 	}
 	c.pendingCount = 1
-	for shard, start := range c.starts {
+	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
+		start := c.starts[shard]
 		if len(start.value) > 0 {
-			continue
+			return
 		}
 		record := leaseRecord{cursor: wire.ConvertToShardCursor(start.position), isGapPending: start.status == wire.StatusUnknown && !hasNotice}
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
 		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.Position{}, record.encode())
-		m.tier.propose(wire.ShardID(shard), write, &m.isRemoved, func(answer result) { c.countAnswer(answer, finish) })
-	}
-	c.countAnswer(result{}, finish)
+		m.tier.propose(shard, write, &m.isRemoved, func(answer result) { c.countAnswer(answer, finish) })
+	}, func() { c.countAnswer(result{}, finish) })
 }

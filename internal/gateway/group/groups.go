@@ -4,7 +4,7 @@
 // All replicated state is in keyed records, which are changed by compare-and-swap:
 //
 //   - One membership record lists the members (membership.go). Each gateway derives the same assignment of
-//     shards from it, and writes a heartbeat for its own members.
+//     shards from it, and renews a heartbeat record for its own members (heartbeat.go).
 //   - One lease record on each shard names its holder and has the committed cursor (lease.go). A lease ends
 //     when its holder releases it or is no longer in the membership record.
 //
@@ -127,6 +127,9 @@ type result struct {
 
 // isRefused reports whether a limit prevented the command.
 func (r result) isRefused() bool { return r.status.IsRefusal() && r.status != wire.StatusConflict }
+
+// isAbsent reports whether a wire.RecordGet found no record.
+func (r result) isAbsent() bool { return r.status == wire.StatusAcknowledged && r.position.IsZero() }
 
 // proposal repeats an idempotent command through any outage.
 type proposal struct {

@@ -5,29 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	heartbeatInterval = 500 * time.Millisecond
-	// A gateway delivers for heartbeatTimeout after it sent its last acknowledged heartbeat. The others remove
-	// its members no sooner. The time outlasts a failover of the membership record's shard.
-	heartbeatTimeout = failover.MaxPause + 2*heartbeatInterval
-	// maxMemberCount bounds the membership record, which each heartbeat rewrites, to 15 KB.
-	maxMemberCount = 512
-)
+// readPausePerEntry spaces a gateway's reads of the membership record by its size: 100 ms at maxMemberCount. Each
+// change makes every gateway read, so without a pause the bytes of a deploy would grow with the cube of the members.
+const readPausePerEntry = 200 * time.Microsecond
 
 // membership is one group on this gateway: its view of the membership record, and the local members.
 type membership struct {
-	tier         *Groups
-	id           string
+	tier *Groups
+	groupKeys
 	filter, name string
-	// key names the membership record on shard, and leaseKey the lease record on every shard.
-	key, leaseKey []byte
-	shard         wire.ShardID
-	members       []*Member
+	members      []*Member
 	// principal is charged for the membership record. It is that of the latest local member.
 	principal string
 
@@ -35,35 +26,41 @@ type membership struct {
 	version wire.Position
 	// assignment has the member ID for each shard, or is nil.
 	assignment []uint64
-	// heartbeats has, for each member of another gateway, when its heartbeat last changed.
-	heartbeats map[uint64]observedHeartbeat
-	// answeredAt is the time of the last answer, and validUntil the end of the last heartbeat's validity.
-	answeredAt, validUntil time.Duration
-	conflictCount          int
-	// notices receives a message from each gateway that has changed the members.
-	notices egress.Subscriber
+	heartbeat  heartbeat
+	// validUntil is the time up to which no other gateway can have removed the members for a missing heartbeat.
+	validUntil time.Duration
+	// readAt is when the last read was sent, and writtenAt the last acknowledged write.
+	readAt, writtenAt time.Duration
+	// nameRenewalAt is the time from which a write also stores the name record.
+	nameRenewalAt time.Duration
+	write         membershipWrite
+	notices       egress.Subscriber
 
-	// One read or write is in flight while isBusy.
+	// One read, write or backoff is under way while isBusy.
 	isBusy, needsRead, needsWrite, needsNotice bool
 	// hasLeaseRecords is set once this gateway has created them or seen record.isInitialized.
 	hasLeaseRecords bool
 	isClosed        bool
 }
 
-type observedHeartbeat struct {
-	value     uint32
-	changedAt time.Duration
+// membershipWrite describes the latest attempt to write the membership record.
+type membershipWrite struct {
+	// conflictCount counts the attempts that ended in a conflict since the last acknowledged one.
+	conflictCount int
+	// confirmsHeartbeat is set if the heartbeat record is not known to have been absent since the attempt was sent.
+	confirmsHeartbeat bool
 }
 
 func (t *Groups) findOrCreateMembership(filter, name string) *membership {
-	id := computeGroupID(filter, name)
+	id := ComputeID(filter, name)
 	if g := t.memberships[id]; g != nil {
 		return g
 	}
-	g := &membership{tier: t, id: id, filter: filter, name: name, key: []byte("group/members/" + id), leaseKey: []byte("group/lease/" + id)}
-	g.shard, g.notices.Sink = wire.FindShard(g.key, t.shardCount), g
+	g := &membership{tier: t, groupKeys: t.makeGroupKeys(id), filter: filter, name: name}
+	g.notices.Sink = g
+	g.heartbeat.answeredAt = t.getTime()
 	t.memberships[id] = g
-	t.schedule(0, g.sendHeartbeat)
+	t.schedule(0, g.runHeartbeat)
 	return g
 }
 
@@ -71,18 +68,6 @@ func (g *membership) close() {
 	g.isClosed = true
 	g.tier.config.Egress.RemoveSubscriber(&g.notices)
 	delete(g.tier.memberships, g.id)
-}
-
-func (g *membership) sendHeartbeat() {
-	if g.isClosed {
-		return
-	}
-	if g.notices.CountSubscriptions() == 0 {
-		// Only a malformed request fails.
-		_ = g.tier.config.Egress.Subscribe(&g.notices, &wire.Subscribe{Start: wire.StartNext, Topic: g.getNoticeTopic()})
-	}
-	g.requestWrite()
-	g.tier.schedule(heartbeatInterval, g.sendHeartbeat)
 }
 
 func (g *membership) requestWrite() {
@@ -93,27 +78,27 @@ func (g *membership) requestWrite() {
 func (g *membership) requestRead() {
 	if !g.needsRead {
 		g.needsRead = true
-		g.tier.schedule(0, g.synchronize)
+		g.tier.schedule(g.getReadDelay(), g.synchronize)
 	}
+}
+
+func (g *membership) getReadDelay() time.Duration {
+	return max(g.readAt+time.Duration(len(g.record.entries))*readPausePerEntry-g.tier.getTime(), 0)
 }
 
 // synchronize starts the requested write or read. A write also reads, by its result or by its conflict.
 func (g *membership) synchronize() {
-	if g.isBusy || g.isClosed || !g.needsRead && !g.needsWrite {
-		return
-	}
-	isWrite := g.needsWrite
-	g.isBusy, g.needsRead, g.needsWrite = true, false, false
-	if isWrite {
+	// The other gateways would at once remove an entry that has no heartbeat record.
+	canWrite := g.heartbeat.state != heartbeatAbsent || len(g.members) == 0
+	switch {
+	case g.isBusy || g.isClosed:
+	case g.needsWrite && canWrite:
 		g.writeRecord()
-		return
+	case g.needsRead && g.getReadDelay() > 0:
+		g.tier.schedule(g.getReadDelay(), g.synchronize)
+	case g.needsRead:
+		g.readRecord()
 	}
-	g.tier.propose(g.shard, buildRead(wire.RecordGet, g.key), &g.isClosed, func(answer result) {
-		if answer.status == wire.StatusAcknowledged {
-			g.adoptRecord(decodeMembership(answer.value), answer.position)
-		}
-		g.finishRequest()
-	})
 }
 
 func (g *membership) finishRequest() {
@@ -121,32 +106,86 @@ func (g *membership) finishRequest() {
 	g.synchronize()
 }
 
+func (g *membership) readRecord() {
+	g.isBusy = true
+	g.needsRead = false
+	g.readAt = g.tier.getTime()
+	g.tier.propose(g.shard, buildRead(wire.RecordGet, g.key), &g.isClosed, func(answer result) {
+		if answer.status == wire.StatusAcknowledged && answer.position != g.version {
+			g.adoptRecord(decodeMembership(answer.value), answer.position)
+		}
+		g.finishRequest()
+	})
+}
+
 func (g *membership) writeRecord() {
+	g.isBusy = true
+	g.needsRead, g.needsWrite = false, false
+	g.write.confirmsHeartbeat = g.heartbeat.state != heartbeatAbsent
 	t, next, sentAt := g.tier, g.buildNextRecord(), g.tier.getTime()
 	// A write that ends in a conflict may have been applied by an earlier attempt, so needsNotice stays set.
 	g.needsNotice = g.needsNotice || !next.hasSameMembers(&g.record)
 	t.propose(g.shard, t.buildSwap(g.key, g.principal, g.version, next.encode()), &g.isClosed, func(answer result) {
 		switch answer.status {
 		case wire.StatusAcknowledged:
-			g.validUntil, g.conflictCount = sentAt+heartbeatTimeout, 0
-			g.adoptRecord(next, answer.position)
-			g.publishNotice()
-			if len(g.members) == 0 && !g.needsWrite {
-				g.close()
-			}
+			g.writtenAt = sentAt
+			g.completeWrite(next, answer.position)
 		case wire.StatusConflict:
 			g.adoptRecord(decodeMembership(answer.value), answer.position)
 			g.needsWrite = true
-			g.conflictCount++
-			// The first conflict is with an earlier heartbeat. Later ones are with gateways that write now.
-			if g.conflictCount > 1 {
-				t.schedule(t.computeBackoff(maxRetryDelay/4, g.conflictCount-2), g.finishRequest)
+			g.write.conflictCount++
+			// The first conflict is with an earlier write. Later ones are with gateways that write now, so the
+			// version is out of date after the backoff.
+			if g.write.conflictCount > 1 {
+				t.schedule(t.computeBackoff(g.getMaxBackoff(), g.write.conflictCount-2), g.readRecord)
 				return
 			}
 		default:
 			g.refuseJoins(answer)
 		}
 		g.finishRequest()
+	})
+}
+
+// getMaxBackoff lets hundreds of gateways join at once. A write that is also a heartbeat cannot wait that long.
+func (g *membership) getMaxBackoff() time.Duration {
+	if g.tier.usesOnlyHeartbeatRecords() {
+		return heartbeatInterval
+	}
+	return maxRetryDelay / 4
+}
+
+func (g *membership) completeWrite(written membershipRecord, version wire.Position) {
+	g.write.conflictCount = 0
+	g.adoptRecord(written, version)
+	if g.write.confirmsHeartbeat {
+		g.heartbeat.state = heartbeatConfirmed
+		g.extendValidity()
+	}
+	g.publishNotice()
+	g.renewName()
+	if len(g.members) == 0 && !g.needsWrite {
+		g.close()
+	}
+}
+
+// renewName stores the record by which operators find the group. It outlives the group's other records.
+func (g *membership) renewName() {
+	t := g.tier
+	if t.getTime() < g.nameRenewalAt {
+		return
+	}
+	g.nameRenewalAt = t.getTime() + recordRenewalInterval/2
+	command := wire.RecordCommand{
+		Operation: wire.RecordPut, Key: g.nameKey,
+		TimeToLiveMillis: uint64((recordLifetime + recordRenewalInterval).Milliseconds()),
+		Value:            (&wire.ConsumerName{Name: g.name, Filter: g.filter}).Append(nil),
+	}
+	setOwner(&command, g.principal)
+	t.propose(g.shard, command.Append(nil), &g.isClosed, func(answer result) {
+		if answer.isRefused() {
+			g.nameRenewalAt = 0
+		}
 	})
 }
 
@@ -161,7 +200,7 @@ func (g *membership) refuseJoins(answer result) {
 	}
 }
 
-// buildNextRecord applies this gateway's joins, leaves and heartbeats, and removes the members of silent gateways.
+// buildNextRecord applies this gateway's joins and leaves, and removes the members whose heartbeat has expired.
 func (g *membership) buildNextRecord() membershipRecord {
 	self := g.tier.config.Self
 	next := membershipRecord{startsAtEnd: g.record.startsAtEnd, isInitialized: g.hasLeaseRecords}
@@ -172,9 +211,9 @@ func (g *membership) buildNextRecord() membershipRecord {
 		index := slices.IndexFunc(g.members, func(m *Member) bool { return m.id == entry.id })
 		switch {
 		case index >= 0:
-			entry.heartbeat++
+			entry.writeCount++
 			entry.isLeaving = g.members[index].isLeaving()
-		case entry.node == self, g.answeredAt-g.heartbeats[entry.id].changedAt > heartbeatTimeout:
+		case entry.node == self, g.heartbeat.observations[entry.id].hasExpired:
 			continue
 		}
 		next.entries = append(next.entries, entry)
@@ -195,75 +234,16 @@ func (g *membership) buildNextRecord() membershipRecord {
 }
 
 func (g *membership) adoptRecord(record membershipRecord, version wire.Position) {
-	g.observeHeartbeats(record.entries)
+	g.heartbeat.observeEntries(g.tier.getTime(), record.entries)
 	hasChanged := !record.hasSameMembers(&g.record)
 	g.record, g.version = record, version
 	g.hasLeaseRecords = g.hasLeaseRecords || record.isInitialized
-	if hasChanged {
-		g.assignment = record.assignShards(g.tier.shardCount)
+	if !hasChanged {
+		return
 	}
+	g.assignment = record.assignShards(g.tier.shardCount)
 	for _, m := range slices.Clone(g.members) {
-		if hasChanged {
-			m.applyMembership()
-		}
+		m.applyMembership()
 		m.Resume()
 	}
 }
-
-func (g *membership) observeHeartbeats(entries []memberEntry) {
-	now := g.tier.getTime()
-	// While the shard does not answer, the other gateways cannot write either.
-	outage := max(now-g.answeredAt-2*heartbeatInterval, 0)
-	heartbeats := make(map[uint64]observedHeartbeat, len(entries))
-	for _, entry := range entries {
-		observed, found := g.heartbeats[entry.id]
-		observed.changedAt += outage
-		if !found || observed.value != entry.heartbeat {
-			observed = observedHeartbeat{value: entry.heartbeat, changedAt: now}
-		}
-		heartbeats[entry.id] = observed
-	}
-	g.heartbeats, g.answeredAt = heartbeats, now
-}
-
-func (g *membership) getNoticeTopic() []byte { return []byte("$hivelane/group/" + g.id) }
-
-// publishNotice makes the other gateways read the record. If it is lost, their next heartbeat does.
-func (g *membership) publishNotice() {
-	if !g.needsNotice {
-		return
-	}
-	g.needsNotice = false
-	g.publishOnNoticeTopic(nil)
-}
-
-func (g *membership) publishOnNoticeTopic(payload []byte) {
-	t := g.tier
-	content := wire.Content{UnixMicro: t.config.Clock.UnixMicro, Payload: payload}
-	notice := wire.PublishCommand{
-		Producer: t.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: g.getNoticeTopic(), Content: content.Append(nil),
-	}
-	isObsolete := new(false)
-	t.schedule(heartbeatInterval, func() { *isObsolete = true })
-	t.propose(wire.FindShard(notice.Topic, t.shardCount), notice.Append(nil), isObsolete, func(result) {})
-}
-
-// ConfirmSubscription implements egress.Sink. A change may have preceded it.
-func (g *membership) ConfirmSubscription(*egress.Subscription) { g.requestRead() }
-
-// DeliverMessage implements egress.Sink.
-func (g *membership) DeliverMessage(_ *egress.Subscription, _ uint64, content []byte) bool {
-	if !g.handleOffer(content) {
-		g.requestRead()
-	}
-	return true
-}
-
-// ReportGap implements egress.Sink.
-func (g *membership) ReportGap(*egress.Subscription, wire.GapReason) { g.requestRead() }
-
-// FailSubscription implements egress.Sink. The next heartbeat subscribes again.
-func (g *membership) FailSubscription(*egress.Subscription, wire.Status, string) {}
-
-// AppendPrincipal implements egress.Sink.
-func (g *membership) AppendPrincipal(buffer []byte) []byte { return append(buffer, g.principal...) }

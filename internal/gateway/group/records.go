@@ -1,11 +1,13 @@
 package group
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -14,20 +16,53 @@ const (
 	recordLifetime = 7 * 24 * time.Hour
 	// maxOwnedRecordCount limits the groups that one principal creates. Each has a record on every shard.
 	maxOwnedRecordCount = 1024
+	// maxMemberCount bounds the membership record to 15 KB.
+	maxMemberCount = 512
 )
 
-// computeGroupID omits the token's subject, so that a worker with another subject continues the group.
-func computeGroupID(filter, name string) string {
+// ComputeID returns a group's ID. It omits the token's subject, so that any permitted worker continues the group.
+func ComputeID(filter, name string) string {
 	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(nil, filter), name))
 	return hex.EncodeToString(digest[:16])
+}
+
+// groupKeys names the records of the group with the ID id.
+type groupKeys struct {
+	id string
+	// key names the membership record and nameKey the name record, on shard. leaseKey names a record on every shard.
+	key, nameKey, leaseKey []byte
+	shard                  wire.ShardID
+}
+
+func (t *Groups) makeGroupKeys(id string) groupKeys {
+	key := []byte(wire.GroupMembersPrefix + id)
+	return groupKeys{
+		id: id, key: key, nameKey: []byte(wire.GroupNamePrefix + id), leaseKey: []byte(wire.GroupLeasePrefix + id),
+		shard: wire.FindShard(key, t.shardCount),
+	}
+}
+
+func (k *groupKeys) makeHeartbeatKey(node wire.NodeID) []byte {
+	return wire.AppendUint64([]byte(wire.GroupHeartbeatPrefix+k.id), uint64(node))
+}
+
+// setOwner charges a write to principal. Only lease records count toward maxOwnedRecordCount.
+func setOwner(command *wire.RecordCommand, principal string) {
+	if bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix)) {
+		command.Owner = []byte("group/" + principal)
+		command.MaxOwnedCount = maxOwnedRecordCount
+	} else {
+		command.Owner = []byte("membership/" + principal)
+	}
 }
 
 // buildSwap returns the command that replaces the record at key if its version is expected.
 func (t *Groups) buildSwap(key []byte, principal string, expected wire.Position, value []byte) []byte {
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Request: t.drawID(), Expected: expected, TimeToLiveMillis: uint64(recordLifetime.Milliseconds()),
-		Key: key, Owner: []byte("group/" + principal), MaxOwnedCount: maxOwnedRecordCount, Value: value,
+		Key: key, Value: value,
 	}
+	setOwner(&command, principal)
 	return command.Append(nil)
 }
 
@@ -45,7 +80,8 @@ type memberEntry struct {
 	// id is new for each join. client stays the same across a worker's connections.
 	id, client uint64
 	node       wire.NodeID
-	heartbeat  uint32
+	// writeCount changes with each write of the membership record by the member's gateway.
+	writeCount uint32
 	// isLeaving means that the member is assigned no shard, and still releases its leases.
 	isLeaving bool
 }
@@ -60,7 +96,7 @@ func (r *membershipRecord) encode() []byte {
 	buffer := wire.AppendBool(wire.AppendBool(nil, r.startsAtEnd), r.isInitialized)
 	for _, entry := range r.entries {
 		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, entry.id), entry.client), uint64(entry.node))
-		buffer = wire.AppendBool(wire.AppendUint32(buffer, entry.heartbeat), entry.isLeaving)
+		buffer = wire.AppendBool(wire.AppendUint32(buffer, entry.writeCount), entry.isLeaving)
 	}
 	return buffer
 }
@@ -71,7 +107,7 @@ func decodeMembership(value []byte) membershipRecord {
 	record := membershipRecord{startsAtEnd: r.ReadBool(), isInitialized: r.ReadBool()}
 	for r.HasMore() {
 		record.entries = append(record.entries, memberEntry{
-			id: r.ReadUint64(), client: r.ReadUint64(), node: wire.NodeID(r.ReadUint64()), heartbeat: r.ReadUint32(), isLeaving: r.ReadBool(),
+			id: r.ReadUint64(), client: r.ReadUint64(), node: wire.NodeID(r.ReadUint64()), writeCount: r.ReadUint32(), isLeaving: r.ReadBool(),
 		})
 	}
 	return record
@@ -81,7 +117,7 @@ func (r *membershipRecord) hasMember(id uint64) bool {
 	return slices.ContainsFunc(r.entries, func(entry memberEntry) bool { return entry.id == id })
 }
 
-// hasSameMembers ignores the heartbeats.
+// hasSameMembers ignores the write counts.
 func (r *membershipRecord) hasSameMembers(other *membershipRecord) bool {
 	return r.isInitialized == other.isInitialized &&
 		slices.EqualFunc(r.entries, other.entries, func(a, b memberEntry) bool { return a.id == b.id && a.isLeaving == b.isLeaving })
@@ -113,9 +149,8 @@ func (r *membershipRecord) assignShards(shardCount int) []uint64 {
 	return assignment
 }
 
+// computeScore must not change: gateways of different releases derive one assignment from it.
 func computeScore(client uint64, shard int) uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	score := (client + uint64(shard)) * oddMultiplier
-	score = (score ^ score>>32) * oddMultiplier
-	return (score ^ score>>29) * oddMultiplier
+	score := rendezvous.MixBits(client + uint64(shard))
+	return (score ^ score>>29) * rendezvous.Multiplier
 }

@@ -1,0 +1,58 @@
+package group
+
+import (
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A gateway that has changed a group's members publishes a notice on a reserved topic, to which all the group's
+// gateways subscribe.
+
+func (g *membership) subscribeToNotices() {
+	if g.notices.CountSubscriptions() == 0 {
+		// Only a malformed request fails.
+		_ = g.tier.config.Egress.Subscribe(&g.notices, &wire.Subscribe{Start: wire.StartNext, Topic: g.getNoticeTopic()})
+	}
+}
+
+func (g *membership) getNoticeTopic() []byte { return []byte("$hivelane/group/" + g.id) }
+
+// publishNotice makes the other gateways read the record. If it is lost, their next periodic read does.
+func (g *membership) publishNotice() {
+	if !g.needsNotice {
+		return
+	}
+	g.needsNotice = false
+	g.publishOnNoticeTopic(nil)
+}
+
+func (g *membership) publishOnNoticeTopic(payload []byte) {
+	t := g.tier
+	content := wire.Content{UnixMicro: t.config.Clock.UnixMicro, Payload: payload}
+	notice := wire.PublishCommand{
+		Producer: t.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: g.getNoticeTopic(), Content: content.Append(nil),
+	}
+	isObsolete := new(false)
+	t.schedule(heartbeatInterval, func() { *isObsolete = true })
+	t.propose(wire.FindShard(notice.Topic, t.shardCount), notice.Append(nil), isObsolete, func(result) {})
+}
+
+// ConfirmSubscription implements egress.Sink. A change may have preceded it.
+func (g *membership) ConfirmSubscription(*egress.Subscription) { g.requestRead() }
+
+// DeliverMessage implements egress.Sink.
+func (g *membership) DeliverMessage(_ *egress.Subscription, _ uint64, content []byte) bool {
+	if !g.handleOffer(content) {
+		g.requestRead()
+	}
+	return true
+}
+
+// ReportGap implements egress.Sink.
+func (g *membership) ReportGap(*egress.Subscription, wire.GapReason) { g.requestRead() }
+
+// FailSubscription implements egress.Sink. The next heartbeat subscribes again.
+func (g *membership) FailSubscription(*egress.Subscription, wire.Status, string) {}
+
+// AppendPrincipal implements egress.Sink.
+func (g *membership) AppendPrincipal(buffer []byte) []byte { return append(buffer, g.principal...) }

@@ -1,0 +1,38 @@
+package wire
+
+// VersionGroupHeartbeats is the version from which every gateway keeps a heartbeat record for its group members.
+const VersionGroupHeartbeats = 4
+
+// A consumer is a consumer group or a checkpoint. The key of each of its records is one of these prefixes and
+// the consumer's ID, which is a hash of its name and filter.
+const (
+	// GroupLeasePrefix and CheckpointPrefix name the record with the consumer's cursor, on every shard.
+	GroupLeasePrefix = "group/lease/"
+	CheckpointPrefix = "checkpoint/"
+	// GroupMembersPrefix names a group's membership record, on one shard.
+	GroupMembersPrefix = "group/members/"
+	// GroupHeartbeatPrefix, with a node ID after the group's, names a gateway's heartbeat on that shard.
+	GroupHeartbeatPrefix = "group/heartbeat/"
+	// GroupNamePrefix and CheckpointNamePrefix name a ConsumerName, on one shard.
+	GroupNamePrefix      = "group/name/"
+	CheckpointNamePrefix = "checkpoint-name/"
+)
+
+// ConsumerName is what a consumer's ID is the hash of. It is stored only for operators.
+type ConsumerName struct {
+	Name, Filter string
+	// Subject is empty for a group, and in a cluster without tokens.
+	Subject string
+}
+
+// Append appends the record's value.
+func (n *ConsumerName) Append(buffer []byte) []byte {
+	return AppendBytes16(AppendBytes16(AppendBytes16(buffer, n.Name), n.Filter), n.Subject)
+}
+
+// Decode parses the record's value.
+func (n *ConsumerName) Decode(value []byte) error {
+	r := NewReader(value)
+	n.Name, n.Filter, n.Subject = r.ReadString(), r.ReadString(), r.ReadString()
+	return r.Finish("consumer name")
+}
