@@ -65,17 +65,30 @@ func (c *connection) pinSubscription(target *subscription) {
 	c.continuePins()
 }
 
+// getPinTarget returns the topic or filter that a subscription pins, and on how many shards.
+func (c *connection) getPinTarget(target *subscription) (pattern string, shardCount int) {
+	if !isShared(target.filter) || target.isRemoved {
+		return target.filter, len(target.cursors)
+	}
+	// The cursors of a shared subscription are those of its group.
+	if _, pattern = splitShared(target.filter); filter.HasWildcard(pattern) {
+		return pattern, c.server.gateway.Cluster.ShardCount
+	}
+	return pattern, 1
+}
+
 // continuePins goes on after the connection has closed.
 func (c *connection) continuePins() {
 	s, queue := c.server, c.session.pins
 	for len(queue.waiting) > 0 && queue.pendingCount < maxLookupCount {
 		target := queue.waiting[0]
-		if queue.nextCursorIndex >= len(target.cursors) {
+		pattern, shardCount := c.getPinTarget(target)
+		if queue.nextCursorIndex >= shardCount {
 			target.isPinQueued, queue.waiting, queue.nextCursorIndex = false, queue.waiting[1:], 0
 			continue
 		}
-		command, shard := wire.RecordCommand{Operation: wire.RecordPin, Key: []byte(target.filter), Owner: c.getTopicOwner(), TimeToLiveMillis: c.getPinMillis()}, wire.ShardID(queue.nextCursorIndex)
-		if !filter.HasWildcard(target.filter) {
+		command, shard := wire.RecordCommand{Operation: wire.RecordPin, Key: []byte(pattern), Owner: c.getTopicOwner(), TimeToLiveMillis: c.getPinMillis()}, wire.ShardID(queue.nextCursorIndex)
+		if !filter.HasWildcard(pattern) {
 			shard = s.gateway.Ingress.FindShard(command.Key)
 		}
 		queue.nextCursorIndex++
