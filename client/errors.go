@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
@@ -68,14 +69,40 @@ type GapError struct {
 	// After is the cursor before the gap, and Next the cursor after it: the next message follows Next.
 	// If their epochs differ, the number of missed messages is unknown. Both are zero for a filter.
 	After, Next Position
-	// Shard is set for a filter, which reports a gap for each shard that may have had matching messages.
-	// One GapNoCheckpoint covers many shards, of which Shard is one.
+	// Shard is the first of ListShards.
 	Shard int
+	// encodedShards has two bytes per shard. A slice would make the type incomparable.
+	encodedShards string
+}
+
+// ListShards returns, in ascending order, the shards in which a filter or a group may have missed messages. One
+// notice covers all the gaps that were found together. The result is empty for a topic.
+func (e *GapError) ListShards() (shards []int) {
+	for r := wire.NewReader([]byte(e.encodedShards)); r.HasMore(); {
+		shards = append(shards, int(r.ReadUint16()))
+	}
+	return shards
+}
+
+// setShards takes ownership of shards, which may be in any order and have duplicates.
+func (e *GapError) setShards(shards []int) {
+	if len(shards) == 0 {
+		return
+	}
+	slices.Sort(shards)
+	var encoded []byte
+	for _, shard := range slices.Compact(shards) {
+		encoded = wire.AppendUint16(encoded, uint16(shard))
+	}
+	e.Shard, e.encodedShards = shards[0], string(encoded)
 }
 
 func (e *GapError) Error() string {
 	if e.Reason == GapNoCheckpoint {
 		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, and messages before the oldest retained ones are gone", e.Topic)
+	}
+	if shardCount := len(e.ListShards()); shardCount > 1 {
+		return fmt.Sprintf("gap in filter %q: messages of %d shards %v; continuing with the oldest retained ones", e.Topic, shardCount, e.Reason)
 	}
 	if e.Next.IsZero() {
 		return fmt.Sprintf("gap in filter %q: messages of shard %d %v", e.Topic, e.Shard, e.Reason)

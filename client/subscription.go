@@ -140,9 +140,11 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 	case clientcore.EventGap:
 		item.spans = bytes.Clone(event.Content)
 		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
+		var shards []int
 		for span := range wire.Spans(event.Content).All() {
-			gap.Shard = int(span.Shard)
+			shards = append(shards, int(span.Shard))
 		}
+		gap.setShards(shards)
 		item.err = gap
 	case clientcore.EventSubscriptionEnded:
 		item.err = fmt.Errorf("subscription to %q ended: %w", s.topic, event.Err)

@@ -37,6 +37,7 @@ type subscriptionRecord struct {
 	Reason   string        `json:"reason,omitempty"`
 	After    string        `json:"after,omitempty"`
 	Position string        `json:"position,omitempty"`
+	Shards   []int         `json:"shards,omitempty"`
 	Cursor   client.Cursor `json:"cursor,omitempty"`
 }
 
@@ -153,6 +154,7 @@ func (o *subOptions) printGap(output, diagnostics io.Writer, gap *client.GapErro
 	}
 	return printJSON(output, &subscriptionRecord{
 		Type: "gap", Topic: gap.Topic, Reason: gap.Reason.String(), After: formatPosition(gap.After), Position: formatPosition(gap.Next),
+		Shards: gap.ListShards(),
 	})
 }
 

@@ -38,13 +38,19 @@ type Hello struct {
 	Producer uint64
 	Name     string
 	Token    string
+	// AcceptsMergedGaps lets one gap notice of a filter cover many shards. It is encoded only if set.
+	AcceptsMergedGaps bool
 }
 
 // Append appends the frame.
 func (f *Hello) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeHello)
 	buffer = AppendUint32(AppendUint16(append(buffer, clientMagic...), f.Version), f.KeepaliveMillis)
-	return EndFrame(AppendBytes16(AppendBytes16(AppendUint64(buffer, f.Producer), f.Name), f.Token), start)
+	buffer = AppendBytes16(AppendBytes16(AppendUint64(buffer, f.Producer), f.Name), f.Token)
+	if f.AcceptsMergedGaps {
+		buffer = AppendBool(buffer, true)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
@@ -55,6 +61,7 @@ func (f *Hello) Decode(body []byte) error {
 	}
 	f.Version, f.KeepaliveMillis, f.Producer = r.ReadUint16(), r.ReadUint32(), r.ReadUint64()
 	f.Name, f.Token = r.ReadString(), r.ReadString()
+	f.AcceptsMergedGaps = r.HasMore() && r.ReadBool()
 	return r.Finish("hello frame")
 }
 

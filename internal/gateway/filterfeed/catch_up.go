@@ -76,14 +76,14 @@ func (s *Subscription) takeNextScan() *scan {
 		if s.isBehind(sc.shardIndex) {
 			return sc
 		}
-		s.cursors[sc.shardIndex].state = cursorLive
+		s.changeState(sc.shardIndex, cursorScanning, cursorLive)
 	}
 	for s.uncheckedCount > 0 {
 		index := s.nextIndex
 		s.uncheckedCount--
 		s.nextIndex = (index + 1) % len(s.cursors)
 		if s.needsScan(index) {
-			s.cursors[index].state = cursorScanning
+			s.changeState(index, cursorLive, cursorScanning)
 			return &scan{subscription: s, shardIndex: index}
 		}
 	}

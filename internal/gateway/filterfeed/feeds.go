@@ -66,6 +66,8 @@ type Feeds struct {
 	cursorCount     int
 	// pageBytes is the size of the pages of retained messages that wait for their sinks.
 	pageBytes int
+	// gapBatchBytes is the size of the messages that wait for gap notices.
+	gapBatchBytes int
 	// changedFeeds await reconciliation; hasRouteChanged adds all feeds at the next Poll.
 	changedFeeds    fifo.Queue[*feed]
 	hasRouteChanged bool

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/reader"
@@ -216,26 +217,41 @@ func restartScans(scans []*scan) {
 	for _, sc := range scans {
 		sc.round.Reset()
 		sc.acceptLoss, sc.smallestLoss, sc.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
-		sc.finish(true)
+		sc.finish(scanFailed)
 	}
 }
 
-// finish releases the scan's share of the subscription's limit. Without a retry, the shard gets its next
-// scan after the other shards.
-func (sc *scan) finish(needsRetry bool) {
+type scanOutcome uint8
+
+const (
+	// After scanCompleted, a shard that is still behind gets its next scan after the other shards.
+	scanCompleted scanOutcome = iota
+	// After scanFailed, the scan asks another replica.
+	scanFailed
+	// After scanFoundGap, the subscription's gapBatch continues the shard.
+	scanFoundGap
+)
+
+// finish releases the scan's share of the subscription's limit.
+func (sc *scan) finish(outcome scanOutcome) {
 	s := sc.subscription
 	if s.isClosed {
 		return
 	}
 	s.awaitedResultBytes -= sc.resultBytes
+	if s.awaitedResultBytes < 0 {
+		invariant.Panicf("filter %q: awaitedResultBytes=%d after a scan of cursor %d", s.feed.filter, s.awaitedResultBytes, sc.shardIndex)
+	}
 	if s.unsent == sc {
 		s.unsent = nil
 	}
-	if needsRetry {
+	switch outcome {
+	case scanFailed:
 		s.retries.Push(sc)
-	} else {
-		s.cursors[sc.shardIndex].state = cursorLive
+	case scanCompleted:
+		s.changeState(sc.shardIndex, cursorScanning, cursorLive)
 		s.catchUp(sc.shardIndex)
+	case scanFoundGap:
 	}
 	s.scheduleScan()
 }
@@ -294,7 +310,7 @@ func (feeds *Feeds) applyNextResult(queue *scanQueue) {
 	}
 }
 
-func (sc *scan) applyResult(result *wire.ScanResult) (needsRetry bool) {
+func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 	s, index := sc.subscription, sc.shardIndex
 	// A live span may have moved the cursor, which makes a gap or a failure obsolete.
 	isCurrent := s.cursors[index].get() == sc.requested
@@ -304,37 +320,45 @@ func (sc *scan) applyResult(result *wire.ScanResult) (needsRetry bool) {
 		s.failCursor(index, "is not at the start of a message")
 	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(sc.requested) <= 0:
 		sc.round.IsInconclusive = sc.round.IsInconclusive || result.Status != wire.FetchNotHere
-		return true
+		return scanFailed
 	case result.Gap == wire.GapLost && result.Range.GetStart().Compare(sc.lossLimit) > 0:
 		if start := result.Range.GetStart(); sc.smallestLoss.Generation == 0 || start.Compare(sc.smallestLoss) < 0 {
 			sc.smallestLoss = start
 		}
-		return true
+		return scanFailed
 	default:
 		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
+		result.Gap = s.findGapReason(index, result)
+		if result.Gap != wire.GapNone {
+			s.holdGap(index, result)
+			return scanFoundGap
+		}
 		s.deliverRange(index, result)
 	}
-	return false
+	return scanCompleted
 }
 
-// deliverRange delivers as much of a result as the sink takes.
+// findGapReason returns why the subscription has missed messages before result, or wire.GapNone.
+func (s *Subscription) findGapReason(index int, result *wire.ScanResult) wire.GapReason {
+	t, cursor := s.feed.tier, s.cursors[index].get()
+	if result.Range.GetStart() == cursor {
+		return wire.GapNone
+	}
+	// A cursor at "the oldest retained message" that waited for a whole window, or its rule's retention, has skipped new ones.
+	retention := cmp.Or(result.RuleRetention, t.routes.GetCluster().Retention)
+	if cursor.Generation == 0 && result.Range.StartOffset > 0 && t.clock.Now-s.openedAt >= retention {
+		return cmp.Or(result.Gap, wire.GapExpired)
+	}
+	return result.Gap
+}
+
+// deliverRange delivers as much of a result as the sink takes. The sink has had the notice of any gap.
 func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
 	t, rest := s.feed.tier, result.Range
-	// A cursor at "the oldest retained message" that waited for a whole window, or its rule's retention, has skipped new ones.
-	if s.cursors[index].generation == 0 && rest.StartOffset > 0 && t.clock.Now-s.openedAt >= cmp.Or(result.RuleRetention, t.routes.GetCluster().Retention) {
-		result.Gap = cmp.Or(result.Gap, wire.GapExpired)
-	}
 	if rest.GetStart() != s.cursors[index].get() {
 		t.spans = t.spans[:0].Add(wire.MakeEmptySpan(rest.Shard, rest.GetStart()))
-		progress := wire.FilterProgress{Gap: result.Gap, Spans: t.spans}
-		if result.Gap != wire.GapNone {
-			progress.Kind = wire.ProgressGap
-		}
-		if !s.deliverProgress(progress) {
+		if !s.deliverProgress(wire.FilterProgress{Spans: t.spans}) {
 			return
-		}
-		if result.Gap != wire.GapNone {
-			t.statistics.GapCount++
 		}
 	}
 	for frames := result.Messages; len(frames) > 0; {

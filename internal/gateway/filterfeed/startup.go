@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -71,6 +72,9 @@ func (u *startup) holdShard(index int) *shardStartup {
 }
 
 func (u *startup) releaseShard(index int) {
+	if !u.subscription.cursors[index].isHeld || u.heldCount == 0 {
+		invariant.Panicf("filter %q: cursor %d is released without a hold; heldCount=%d", u.subscription.feed.filter, index, u.heldCount)
+	}
 	u.subscription.cursors[index].isHeld = false
 	u.heldCount--
 	u.subscription.catchUp(index)

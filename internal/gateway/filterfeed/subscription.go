@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -37,7 +38,18 @@ const (
 	cursorLive
 	// cursorScanning has a scan, and also takes live spans that contain it.
 	cursorScanning
+	// cursorAwaitingNotice has a gap in the subscription's gapBatch.
+	cursorAwaitingNotice
 )
+
+// changeState is for every change of a cursor's state after cursorUnset.
+func (s *Subscription) changeState(index int, expected, next cursorState) {
+	cursor := &s.cursors[index]
+	if cursor.state != expected {
+		invariant.Panicf("filter %q: cursor %d enters state %d from state %d, expected from %d", s.feed.filter, index, next, cursor.state, expected)
+	}
+	cursor.state = next
+}
 
 // shardCursor is packed because a subscription has one for every shard.
 type shardCursor struct {
@@ -76,6 +88,8 @@ type Subscription struct {
 	checkpoint *checkpointLoad
 	// startup is nil once no shard is held.
 	startup *startup
+	// gapBatch is nil unless a gap waits for its notice.
+	gapBatch *gapBatch
 	catchUpState
 
 	isConfirmed, isBlocked, isClosed bool
@@ -162,7 +176,13 @@ func (s *Subscription) Close() {
 	if s.startup != nil {
 		s.startup.chargePage(-s.startup.answeredBytes)
 	}
+	if s.gapBatch != nil {
+		s.chargeGapBatch(-s.gapBatch.messageBytes)
+	}
 	t.statistics.SubscriptionCount--
+	if t.statistics.SubscriptionCount == 0 && (t.cursorCount != 0 || t.pageBytes != 0 || t.gapBatchBytes != 0) {
+		invariant.Panicf("no subscription is left, but cursorCount=%d, pageBytes=%d, gapBatchBytes=%d", t.cursorCount, t.pageBytes, t.gapBatchBytes)
+	}
 	s.feed.markChanged()
 	// Timers and scans still refer to the subscription, and must not keep its memory or its feed's.
 	*s = Subscription{isClosed: true}
@@ -177,6 +197,9 @@ func (s *Subscription) Resume() {
 		}
 		if s.startup != nil {
 			s.startup.scheduleAdvance()
+		}
+		if s.gapBatch != nil {
+			s.feed.tier.schedule(0, s.deliverGapBatch)
 		}
 		s.scheduleScan()
 	}
@@ -291,10 +314,18 @@ func (s *Subscription) deliverProgress(progress wire.FilterProgress) bool {
 	s.isBlocked = !isAccepted
 	if isAccepted {
 		for span := range progress.Spans.All() {
-			s.cursors[s.feed.partition.GetShardIndex(span.Shard)].set(span.GetEnd())
+			s.advanceCursor(span)
 		}
 	}
 	return isAccepted
+}
+
+func (s *Subscription) advanceCursor(span wire.Span) {
+	cursor := &s.cursors[s.feed.partition.GetShardIndex(span.Shard)]
+	if span.GetEnd().Compare(cursor.get()) < 0 {
+		invariant.Panicf("filter %q: span %+v moves cursor %+v back", s.feed.filter, span, cursor.get())
+	}
+	cursor.set(span.GetEnd())
 }
 
 // receiveMessage takes a live message that the feed has recorded.

@@ -36,6 +36,8 @@ type connection struct {
 	filters    *filterSet
 	// nameBytes is the length of the subscribed topics and filters.
 	nameBytes int
+	// acceptsMergedGaps is that field of the wire.Hello.
+	acceptsMergedGaps bool
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
@@ -148,6 +150,7 @@ func (c *connection) handleHello(body []byte) error {
 	if !c.AdmitProducer(hello.Producer) {
 		return nil
 	}
+	c.acceptsMergedGaps = hello.AcceptsMergedGaps
 	c.Authenticate(hello.Token, func(err error) {
 		c.disconnectIfRejected(err)
 		c.producer = c.BindProducer(hello.Producer)

@@ -187,10 +187,21 @@ func (k *filterSink) HandleFilterProgress(progress wire.FilterProgress) bool {
 	if progress.Kind != wire.ProgressConfirmation && !k.checkCapacity() {
 		return false
 	}
+	if progress.Kind != wire.ProgressGap || progress.Gap == wire.GapNoCheckpoint || k.connection.acceptsMergedGaps {
+		k.sendProgress(&progress)
+		return true
+	}
+	// The client would tell its application of only one of the shards.
+	for span := range progress.Spans.All() {
+		k.sendProgress(&wire.FilterProgress{Kind: wire.ProgressGap, Gap: progress.Gap, Spans: wire.Spans(nil).Add(span)})
+	}
+	return true
+}
+
+func (k *filterSink) sendProgress(progress *wire.FilterProgress) {
 	conn := k.connection.Conn
 	progress.ID = k.id
 	conn.Commit(progress.Append(conn.Buffer(len(progress.Spans))), stream.Normal)
-	return true
 }
 
 // HandleFilterFailure implements filterfeed.Sink.

@@ -71,7 +71,7 @@ func (c *Connection) HandleOpen() {
 	config := &c.core.config
 	hello := wire.Hello{
 		Version: wire.ClientProtocolVersion, KeepaliveMillis: uint32(config.Keepalive / time.Millisecond),
-		Producer: c.core.producerID, Name: config.Name, Token: config.Token,
+		Producer: c.core.producerID, Name: config.Name, Token: config.Token, AcceptsMergedGaps: true,
 	}
 	c.control = hello.Append(c.control)
 }
