@@ -196,7 +196,7 @@ func (w *groupWorker) decodeBatch() *GapError {
 	for index := range w.batch.Messages {
 		frame := &w.batch.Messages[index]
 		if frame.Gap != wire.GapNone {
-			return &GapError{Topic: w.member.pattern, Reason: frame.Gap, Shard: int(frame.Shard)}
+			return makeGroupGap(w.member.pattern, frame)
 		}
 		message := GroupMessage{Attempt: int(frame.Attempt), Shard: int(frame.Shard), FencingToken: frame.Token}
 		message.Topic, message.Position = w.names.getString(frame.Topic), frame.Position
@@ -204,4 +204,14 @@ func (w *groupWorker) decodeBatch() *GapError {
 		w.messages = append(w.messages, message)
 	}
 	return nil
+}
+
+func makeGroupGap(pattern string, notice *wire.GroupMessage) *GapError {
+	var shards []int
+	for shard := range notice.GetGapShards().All {
+		shards = append(shards, int(shard))
+	}
+	gap := &GapError{Topic: pattern, Reason: notice.Gap}
+	gap.setShards(shards)
+	return gap
 }

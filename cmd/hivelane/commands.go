@@ -32,6 +32,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newTopCommand(),
 		newClientsCommand(),
 		newGroupsCommand(),
+		newGroupCommand(),
 		newUsageCommand(),
 		newPurgeCommand(),
 		newRetentionCommand(),

@@ -31,6 +31,11 @@ type refusal struct {
 // StatusAcknowledged if so.
 func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	b, commandBytes, isPublish := s.broker, int64(len(command)), kind == wire.CommandPublish
+	if !isPublish {
+		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
+			return refused
+		}
+	}
 	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}
 	// The leaders of the other shards on these brokers may have as much pending, and a retained message is stored twice.
 	pool, unseenBytes := s.findFullestPool(), pending.Used*int64(2*b.cluster.ReplicaCount-1)

@@ -50,6 +50,8 @@ type shard struct {
 	lastUpgrade proposedUpgrade
 	// inheritanceTerm is the term in which this replica last started an inheritance.
 	inheritanceTerm uint64
+	// nextEvictionAt is a log time before which no lease record is abandoned.
+	nextEvictionAt time.Duration
 }
 
 // Apply implements replica.StateMachine.

@@ -64,6 +64,7 @@ func (s *shard) maintain() {
 	s.maintainFeeds()
 	s.updateTopicQuota()
 	s.proposeRetentionPolicy()
+	s.evictAbandonedLeases()
 	s.cancelBannedWills()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
 		s.proposeControl(0, wire.TickCommand)

@@ -111,14 +111,16 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	storage.AddPeerRoutes(peerHandler)
 	clients := n.newClients(topology)
 	clients.AddPeerRoutes(peerHandler)
+	consumers := n.newConsumers(topology)
+	consumers.AddPeerRoutes(peerHandler)
 	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), peerHandler)
 	if n.adminListener == nil {
 		return
 	}
 	registry := n.newMetricRegistry()
-	registry.MustRegister(credentialCollector{n})
+	registry.MustRegister(credentialCollector{n}, &consumerCollector{node: n, consumers: consumers})
 	config := admin.Config{
-		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage, Clients: clients,
+		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage, Clients: clients, Consumers: consumers,
 		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
 	}
 	listener := n.adminListener

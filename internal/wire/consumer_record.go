@@ -3,6 +3,9 @@ package wire
 // VersionGroupHeartbeats is the version from which every gateway keeps a heartbeat record for its group members.
 const VersionGroupHeartbeats = 4
 
+// VersionLeaseEviction is the version from which every gateway writes its leases several times per retention window.
+const VersionLeaseEviction = 4
+
 // A consumer is a consumer group or a checkpoint. The key of each of its records is one of these prefixes and
 // the consumer's ID, which is a hash of its name and filter.
 const (
@@ -13,10 +16,15 @@ const (
 	GroupMembersPrefix = "group/members/"
 	// GroupHeartbeatPrefix, with a node ID after the group's, names a gateway's heartbeat on that shard.
 	GroupHeartbeatPrefix = "group/heartbeat/"
+	// GroupRedeliveryPrefix names the cursor, as a Position, before which a shard's dead letters are redelivered.
+	GroupRedeliveryPrefix = "group/redelivered/"
 	// GroupNamePrefix and CheckpointNamePrefix name a ConsumerName, on one shard.
 	GroupNamePrefix      = "group/name/"
 	CheckpointNamePrefix = "checkpoint-name/"
 )
+
+// GroupOwnerPrefix starts the RecordCommand.Owner of a group's lease records and of its pin.
+const GroupOwnerPrefix = "group/"
 
 // ConsumerName is what a consumer's ID is the hash of. It is stored only for operators.
 type ConsumerName struct {

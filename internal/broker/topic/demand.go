@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"bytes"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -18,6 +19,8 @@ type Demand struct {
 	ByteCount int64
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
+	// IsNewLease and IsNewGroupPin mean that the command would create a consumer group's lease record or pin.
+	IsNewLease, IsNewGroupPin bool
 }
 
 // EstimateDemand examines a publish or a record command before it is appended.
@@ -28,7 +31,7 @@ func (s *Shard) EstimateDemand(command []byte) Demand {
 	case kind == wire.CommandPublish && publish.Decode(command) == nil:
 		return Demand{Principal: decodePublishPrincipal(&publish), ByteCount: s.estimatePublishBytes(&publish), IsRetry: publish.RetryAgeMillis > 0}
 	case kind == wire.CommandRecord && record.Decode(command) == nil:
-		return Demand{Principal: decodeOwner(record.Owner), ByteCount: s.estimateRecordBytes(&record)}
+		return s.estimateRecordDemand(&record)
 	}
 	return Demand{}
 }
@@ -56,6 +59,19 @@ func (s *Shard) estimatePublishBytes(publish *wire.PublishCommand) int64 {
 		return 0
 	}
 	return byteCount + countRetainedBytes(publish.Topic, publish.Content)
+}
+
+func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
+	// A group's members stop without their gateway's heartbeat record, which is small and expires within seconds.
+	if bytes.HasPrefix(command.Key, []byte(wire.GroupHeartbeatPrefix)) {
+		return Demand{}
+	}
+	demand := Demand{Principal: decodeOwner(command.Owner), ByteCount: s.estimateRecordBytes(command)}
+	isLease := bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix))
+	demand.IsNewLease = isLease && demand.ByteCount > 0 && s.records.byKey[string(command.Key)] == nil
+	isGroupPin := command.Operation == wire.RecordPin && bytes.HasPrefix(command.Owner, []byte(wire.GroupOwnerPrefix))
+	demand.IsNewGroupPin = isGroupPin && demand.ByteCount > 0
+	return demand
 }
 
 func (s *Shard) estimateRecordBytes(command *wire.RecordCommand) int64 {

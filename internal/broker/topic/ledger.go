@@ -22,6 +22,8 @@ const (
 type Ledger struct {
 	// TableBytes is the part of the charges that is not for messages.
 	TableBytes int64
+	// LeaseBytes and GroupPinBytes are the parts of TableBytes for the lease records and the pins of consumer groups.
+	LeaseBytes, GroupPinBytes int64
 	fairshare.Sketch
 }
 

@@ -55,6 +55,9 @@ type filterPinSet struct {
 // chargePin charges for a pin if sign is 1, and releases it if sign is -1.
 func (s *filterPinSet) chargePin(pin *filterPin, sign int64) {
 	s.charge(pin.owner, decodeOwner([]byte(pin.owner)), usage{sign, sign * countPinBytes(pin.filter)})
+	if strings.HasPrefix(pin.owner, wire.GroupOwnerPrefix) {
+		s.ledger.GroupPinBytes += sign * countPinBytes(pin.filter)
+	}
 }
 
 func (s *filterPinSet) find(pattern string) (index int, found bool) {
@@ -87,6 +90,9 @@ func (s *filterPinSet) expire(now time.Duration) {
 		return true
 	})
 }
+
+// HasSparePins reports whether three quarters of the shard's limit for filter pins are free.
+func (s *Shard) HasSparePins() bool { return s.filterPins.total.bytes < maxFilterPinBytes/4 }
 
 // applyPin implements wire.RecordPin.
 func (s *Shard) applyPin(command *wire.RecordCommand) wire.Status {

@@ -70,6 +70,7 @@ type recordSet struct {
 	byKey       map[string]*keyedRecord
 	queue       expiryQueue
 	lastVersion uint64
+	leaseCount  int
 	usageAccount
 }
 
@@ -79,6 +80,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	}
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
+	s.countLease(record, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
 
@@ -88,6 +90,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	}
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
+	s.countLease(record, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
 		s.byKey, s.queue = nil, nil

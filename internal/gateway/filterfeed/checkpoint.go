@@ -26,7 +26,7 @@ const (
 func makeCheckpointKey(principal, filter, name []byte) []byte {
 	subject := fairshare.DecodePrincipal(principal).Subject
 	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(nil, subject), filter), name))
-	return append([]byte("checkpoint/"), digest[:]...)
+	return append([]byte(wire.CheckpointPrefix), digest[:]...)
 }
 
 // proposeRecord answers backpressure as StatusBusy, since both of its callers repeat failures.
@@ -188,8 +188,32 @@ func (feeds *Feeds) SaveCheckpoint(principal []byte, request *wire.SaveCheckpoin
 		command.Value = wire.Spans(command.Value[:0]).Add(span)
 		feeds.proposeRecord(save, span.Shard, &command)
 	}
+	if isDeletion {
+		save.pendingCount++
+		feeds.proposeNameRecord(save, command.Key, wire.RecordCommand{Operation: wire.RecordDelete})
+	} else {
+		feeds.saveName(principal, request, command.Key)
+	}
 	save.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
 	return nil
+}
+
+// saveName stores the record by which operators find a checkpoint. A save does not wait for it, since the
+// record's shard may be outside the subscriber's partition. The next save repeats it.
+func (feeds *Feeds) saveName(principal []byte, request *wire.SaveCheckpoint, key []byte) {
+	name := wire.ConsumerName{
+		Name: string(request.Checkpoint), Filter: string(request.Filter), Subject: string(fairshare.DecodePrincipal(principal).Subject),
+	}
+	feeds.proposeNameRecord(&checkpointSave{pendingCount: 1, done: func(wire.Status, string) {}}, key, wire.RecordCommand{
+		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()), Value: name.Append(nil),
+		Owner: append([]byte(wire.CheckpointNamePrefix), principal...), MaxOwnedCount: maxCheckpointCount,
+	})
+}
+
+// proposeNameRecord proposes command for the name record of the checkpoint whose cursors have the key cursorKey.
+func (feeds *Feeds) proposeNameRecord(sink ingress.Sink, cursorKey []byte, command wire.RecordCommand) {
+	command.Key = append([]byte(wire.CheckpointNamePrefix), cursorKey[len(wire.CheckpointPrefix):]...)
+	feeds.proposeRecord(sink, wire.FindShard(command.Key, feeds.shardCount), &command)
 }
 
 // HandleResult implements ingress.Sink.

@@ -14,6 +14,9 @@ func (feeds *Feeds) SubscribeSelected(sink Sink, principal, pattern string) (*Su
 	return s, err
 }
 
+// AcceptRedeliveries passes the redeliveries of a consumer group to the sink, under their original topics.
+func (s *Subscription) AcceptRedeliveries(groupID string) { s.groupID = groupID }
+
 // OpenShard starts a shard's messages after cursor. No Sink method may call it.
 func (s *Subscription) OpenShard(shard wire.ShardID, cursor wire.ShardCursor) {
 	if s.isClosed {

@@ -79,6 +79,8 @@ type Subscription struct {
 	sink Sink
 	// principal is an encoded fairshare.Principal.
 	principal string
+	// groupID is the consumer group whose redeliveries the sink gets, or empty.
+	groupID string
 	// cursors is indexed as feed.shards is.
 	cursors []shardCursor
 	start   wire.Start
@@ -293,6 +295,11 @@ func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bo
 	}
 	statistics, cursor, delivered := &s.feed.tier.statistics, &s.cursors[index], *message
 	delivered.Span.StartOffset = cursor.offset
+	groupID, topic := wire.SplitRedeliveryTopic(message.Topic)
+	if groupID != nil && string(groupID) != s.groupID {
+		return s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(delivered.Span)})
+	}
+	delivered.Topic = topic
 	if !s.sink.HandleFilterMessage(delivered) {
 		s.isBlocked = !s.isClosed
 		return false

@@ -53,9 +53,7 @@ type Config struct {
 
 // Statistics are the counters of a Groups.
 type Statistics struct {
-	MemberCount int
-	// MaxLag is the highest MemberInfo.LagMillis.
-	MaxLag          time.Duration
+	MemberCount     int
 	DeadLetterCount uint64
 }
 

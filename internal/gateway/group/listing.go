@@ -3,6 +3,8 @@ package group
 import (
 	"maps"
 	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // ListMembers describes the members on this node, whose name is gateway.
@@ -16,3 +18,15 @@ func (t *Groups) ListMembers(gateway string) (listed []MemberInfo) {
 	}
 	return listed
 }
+
+// GetStatistics returns the current counters.
+func (t *Groups) GetStatistics() Statistics {
+	statistics := t.statistics
+	for _, g := range t.memberships {
+		statistics.MemberCount += len(g.members)
+	}
+	return statistics
+}
+
+// DecodeLeaseCursor returns the committed cursor in the value of a lease record, or the zero cursor for no value.
+func DecodeLeaseCursor(value []byte) wire.ShardCursor { return decodeLease(value).cursor }

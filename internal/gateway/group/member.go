@@ -146,6 +146,7 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 		return nil, err
 	}
 	m.subscription, m.group = subscription, t.findOrCreateMembership(request.Filter, request.Name)
+	subscription.AcceptRedeliveries(m.group.id)
 	m.group.members, m.group.principal = append(m.group.members, m), request.Principal
 	m.group.requestWrite()
 	m.scheduleRenewal()

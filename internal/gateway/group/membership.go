@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // readPausePerEntry spaces a gateway's reads of the membership record by its size: 100 ms at maxMemberCount. Each
@@ -166,7 +167,24 @@ func (g *membership) completeWrite(written membershipRecord, version wire.Positi
 	g.renewName()
 	if len(g.members) == 0 && !g.needsWrite {
 		g.close()
+		g.pinFilterIfVacant()
 	}
+}
+
+// pinFilterIfVacant lets a group without members outlast the retention window, with a gap notice only if one of its
+// own messages expires. Without the pin, which brokers may refuse, each shard with any expired message has a gap.
+func (g *membership) pinFilterIfVacant() {
+	if len(g.record.entries) > 0 || !g.record.isInitialized || !filter.HasWildcard(g.filter) {
+		return
+	}
+	pin := wire.RecordCommand{
+		Operation: wire.RecordPin, Key: []byte(g.filter), Owner: []byte(wire.GroupOwnerPrefix + g.principal),
+		TimeToLiveMillis: uint64(pinLifetime.Milliseconds()),
+	}
+	t, command, isAbandoned := g.tier, pin.Append(nil), false
+	t.visitShards(g.principal, func(shard wire.ShardID) {
+		t.propose(shard, command, &isAbandoned, func(answer result) { isAbandoned = answer.status != wire.StatusAcknowledged })
+	}, func() { t.schedule(releaseTimeout, func() { isAbandoned = true }) })
 }
 
 // renewName stores the record by which operators find the group. It outlives the group's other records.

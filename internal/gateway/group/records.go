@@ -14,6 +14,8 @@ import (
 const (
 	// recordLifetime far exceeds the retention window, so that a group that returns late is told of its gap.
 	recordLifetime = 7 * 24 * time.Hour
+	// pinLifetime is shorter, since a pin can be neither deleted nor evicted.
+	pinLifetime = 24 * time.Hour
 	// maxOwnedRecordCount limits the groups that one principal creates. Each has a record on every shard.
 	maxOwnedRecordCount = 1024
 	// maxMemberCount bounds the membership record to 15 KB.
@@ -49,7 +51,7 @@ func (k *groupKeys) makeHeartbeatKey(node wire.NodeID) []byte {
 // setOwner charges a write to principal. Only lease records count toward maxOwnedRecordCount.
 func setOwner(command *wire.RecordCommand, principal string) {
 	if bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix)) {
-		command.Owner = []byte("group/" + principal)
+		command.Owner = []byte(wire.GroupOwnerPrefix + principal)
 		command.MaxOwnedCount = maxOwnedRecordCount
 	} else {
 		command.Owner = []byte("membership/" + principal)
@@ -115,6 +117,10 @@ func decodeMembership(value []byte) membershipRecord {
 
 func (r *membershipRecord) hasMember(id uint64) bool {
 	return slices.ContainsFunc(r.entries, func(entry memberEntry) bool { return entry.id == id })
+}
+
+func (r *membershipRecord) removeGateway(node wire.NodeID) {
+	r.entries = slices.DeleteFunc(r.entries, func(entry memberEntry) bool { return entry.node == node })
 }
 
 // hasSameMembers ignores the write counts.

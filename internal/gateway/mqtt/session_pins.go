@@ -67,14 +67,12 @@ func (c *connection) pinSubscription(target *subscription) {
 
 // getPinTarget returns the topic or filter that a subscription pins, and on how many shards.
 func (c *connection) getPinTarget(target *subscription) (pattern string, shardCount int) {
-	if !isShared(target.filter) || target.isRemoved {
-		return target.filter, len(target.cursors)
-	}
 	// The cursors of a shared subscription are those of its group.
-	if _, pattern = splitShared(target.filter); filter.HasWildcard(pattern) {
+	if isShared(target.filter) && filter.HasWildcard(target.filter) && !target.isRemoved {
+		_, pattern = splitShared(target.filter)
 		return pattern, c.server.gateway.Cluster.ShardCount
 	}
-	return pattern, 1
+	return target.filter, len(target.cursors)
 }
 
 // continuePins goes on after the connection has closed.

@@ -13,7 +13,7 @@ const maxLoggedBodyBytes = 4096
 
 // queryPaths take a POST because they have parameters, and change nothing. Every other POST is logged, so a new
 // action needs no code for that.
-var queryPaths = []string{UsagePath, ClientsPath, GroupsPath}
+var queryPaths = []string{UsagePath, ClientsPath, GroupsPath, ConsumersPath}
 
 // statusRecorder remembers the status code of a response.
 type statusRecorder struct {

@@ -51,6 +51,8 @@ type Config struct {
 	Storage *Storage
 	// Clients, if set, serves ClientsPath and DisconnectPath.
 	Clients *Clients
+	// Consumers, if set, serves ConsumersPath and GroupCommandPath.
+	Consumers *Consumers
 	// ClusterAPI serves /v1/cluster/.
 	ClusterAPI http.Handler
 	// CheckToken verifies an admin token. If it is nil, no call needs one.
@@ -70,6 +72,9 @@ func NewHandler(config Config) http.Handler {
 	}
 	if config.Clients != nil {
 		config.Clients.addAdminRoutes(protected)
+	}
+	if config.Consumers != nil {
+		config.Consumers.addAdminRoutes(protected)
 	}
 	protected.Handle("/v1/cluster/", config.ClusterAPI)
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)

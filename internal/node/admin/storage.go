@@ -59,8 +59,8 @@ func newRequestHandler[Request interface{ Validate() error }, Response any](answ
 }
 
 // callBrokers returns the responses of the brokers that answered.
-func callBrokers[Response any](ctx context.Context, s *Storage, path string, request any) (responses []Response, shardCount int, err error) {
-	health, nodes, err := s.Topology.ListNodes(ctx)
+func callBrokers[Response any](ctx context.Context, topology *Topology, path string, request any) (responses []Response, shardCount int, err error) {
+	health, nodes, err := topology.ListNodes(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -68,7 +68,7 @@ func callBrokers[Response any](ctx context.Context, s *Storage, path string, req
 	if err != nil {
 		return nil, 0, fmt.Errorf("encode the request for %s: %w", path, err)
 	}
-	client := s.Topology.newClient(storageCallTimeout)
+	client := topology.newClient(storageCallTimeout)
 	defer client.CloseIdleConnections()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup

@@ -91,7 +91,7 @@ func TestInvalidHostsAreRefused(t *testing.T) {
 		"--roles needs broker":       func(c *Config) { c.BrokerCoreCount, c.Node.Roles = 1, wire.RoleBroker },
 		"no room for the peer ports": func(c *Config) { c.Node.PeerListen = "127.0.0.1:65535" },
 		"among the peer ports":       func(c *Config) { c.Node.AdminListen = "127.0.0.1:7405" },
-		"one of the 2 nodes":        func(c *Config) { c.Node.Broker.MemoryLimitBytes = 6 << 20 },
+		"one of the 2 nodes":         func(c *Config) { c.Node.Broker.MemoryLimitBytes = 6 << 20 },
 		"not a broker's":             func(c *Config) { c.AdoptedDirectories = []string{t.TempDir()} },
 		`of machine "other"`: func(c *Config) {
 			writeBrokerDirectory(t, c.resolvePath("a"), "a", "m", false)

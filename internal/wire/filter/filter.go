@@ -1,7 +1,8 @@
 // Package filter validates topic filters and matches them against topic names.
 //
 // As in MQTT, "+" matches one level, and a final "#" matches the parent level and any number of
-// levels below it. No filter matches a name that starts with "$". A Trie is not safe for concurrent use.
+// levels below it. No filter matches a name that starts with "$", except that a redelivery
+// (wire.FormatRedeliveryTopic) counts as its original topic. A Trie is not safe for concurrent use.
 package filter
 
 import (
@@ -39,6 +40,7 @@ func isReserved(topic []byte) bool { return len(topic) > 0 && topic[0] == '$' }
 // Match reports whether a valid filter matches topic. If topic is itself a filter, it reports whether
 // filter matches every name that topic does.
 func Match(filter, topic []byte) bool {
+	_, topic = wire.SplitRedeliveryTopic(topic)
 	if isReserved(topic) {
 		return false
 	}

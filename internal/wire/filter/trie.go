@@ -3,6 +3,8 @@ package filter
 import (
 	"slices"
 	"strings"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // Trie maps valid filters to values. The time to add or remove a filter, or to match a topic, does
@@ -132,6 +134,7 @@ func (t *Trie[T]) IsEmpty() bool {
 
 // AppendMatches appends the values of the filters that match topic, a name without wildcards.
 func (t *Trie[T]) AppendMatches(matches []T, topic []byte) []T {
+	_, topic = wire.SplitRedeliveryTopic(topic)
 	if isReserved(topic) {
 		return matches
 	}

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/node/admin"
+)
+
+const groupArgumentsHelp = `
+
+FILTER is needed only if several groups have NAME. The ID that 'hivelane groups' shows can take the place of NAME.`
+
+func newGroupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "group", Short: "Delete a consumer group, move it, or redeliver its dead letters", Args: cobra.NoArgs}
+	command.RunE = func(*cobra.Command, []string) error {
+		return newUsageError("expected the subcommand delete, seek or redeliver; `hivelane groups` lists the groups")
+	}
+	command.AddCommand(newGroupDeleteCommand(), newGroupSeekCommand(), newGroupRedeliverCommand())
+	return command
+}
+
+func newGroupDeleteCommand() *cobra.Command {
+	return addGroupAction(&admin.GroupCommand{Action: admin.GroupDelete}, &cobra.Command{
+		Use:   "delete NAME [FILTER]",
+		Short: "Free the state of a group without members",
+		Long: `Delete a group's position on every shard. Stop its workers first. A later join creates a new group.
+Messages and dead letters stay.` + groupArgumentsHelp,
+		Example: "  hivelane group delete dispatch 'trip/+/request'",
+	})
+}
+
+func newGroupSeekCommand() *cobra.Command {
+	request := &admin.GroupCommand{Action: admin.GroupSeek}
+	command := addGroupAction(request, &cobra.Command{
+		Use:   "seek NAME [FILTER] --to latest|earliest|DURATION",
+		Short: "Move the position of a group without members",
+		Long: `Move a group's position on every shard. Stop its workers first. With latest the group skips its backlog,
+without a gap notice. With earliest it gets every retained message again, and with a DURATION those of that time.` + groupArgumentsHelp,
+		Example: "  hivelane group seek dispatch --to 30s",
+	})
+	target := command.Flags().String("to", "", "the new position: latest, earliest, or a `DURATION` before now")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		age, err := parseSeekAge(*target)
+		request.AgeMillis = age.Milliseconds()
+		return err
+	}
+	return command
+}
+
+func parseSeekAge(target string) (time.Duration, error) {
+	switch target {
+	case "latest":
+		return 0, nil
+	case "earliest":
+		return admin.MaxSeekAge, nil
+	}
+	age, err := time.ParseDuration(target)
+	if err != nil || age < 0 {
+		return 0, newUsageError("--to is %q, expected latest, earliest or a positive duration such as 5m", target)
+	}
+	return min(age, admin.MaxSeekAge), nil
+}
+
+func newGroupRedeliverCommand() *cobra.Command {
+	return addGroupAction(&admin.GroupCommand{Action: admin.GroupRedeliver}, &cobra.Command{
+		Use:   "redeliver NAME [FILTER]",
+		Short: "Give a group its dead letters again",
+		Long: `Deliver each stored dead letter of a group once more, under its original topic and to that group only.
+Its workers may be running.` + groupArgumentsHelp,
+		Example: "  hivelane group redeliver dispatch",
+	})
+}
+
+// addGroupAction makes command send request for the group in its arguments.
+func addGroupAction(request *admin.GroupCommand, command *cobra.Command) *cobra.Command {
+	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	command.Args = cobra.RangeArgs(1, 2)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request.Name = arguments[0]
+		if len(arguments) > 1 {
+			request.Filter = arguments[1]
+		}
+		if err := request.Validate(); err != nil {
+			return usageError{err}
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), storageTimeout)
+		defer cancel()
+		var result admin.GroupCommandResult
+		if err := adminFlags.call(ctx, http.MethodPost, admin.GroupCommandPath, request, &result); err != nil {
+			return err
+		}
+		if err := printGroupResult(command.OutOrStdout(), request.Action, &result, *asJSON); err != nil {
+			return err
+		}
+		if result.RedeliveryReport != nil && result.SkippedCount > 0 {
+			return fmt.Errorf("%d dead letters were skipped, because their topics are too long to be redelivered", result.SkippedCount)
+		}
+		return nil
+	}
+	return command
+}
+
+func printGroupResult(output io.Writer, action admin.GroupAction, result *admin.GroupCommandResult, asJSON bool) error {
+	if asJSON {
+		return printJSON(output, result)
+	}
+	summary := "deleted"
+	if action == admin.GroupSeek {
+		summary = "moved"
+	} else if result.RedeliveryReport != nil {
+		summary = fmt.Sprintf("redelivered %d dead letters to", result.RedeliveredCount)
+	}
+	_, err := fmt.Fprintf(output, "%s group %q of filter %q\n", summary, result.Name, result.Filter)
+	return err
+}

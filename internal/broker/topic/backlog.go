@@ -1,0 +1,90 @@
+package topic
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+const (
+	// backlogStepCost ends one MeasureBacklogs after about 200 µs. A topic and each of its queries cost 1, and a
+	// search among the topic's messages costs backlogSearchCost.
+	backlogStepCost   = 2048
+	backlogSearchCost = 32
+)
+
+// BacklogQuery asks for the stored messages of one filter that start at or after Offset.
+type BacklogQuery struct {
+	Offset uint64
+	// GroupID is the consumer group whose redeliveries count, or empty.
+	GroupID string
+
+	// MessageCount is the answer. DescribeOldest has the rest of it.
+	MessageCount uint64
+	oldestOffset uint64
+}
+
+// MeasureBacklogs adds some topics, from firstSlot on, to the queries whose filters match them. It returns the
+// firstSlot of the next call, or -1 after the last topic. Its cost follows the topics and not their messages.
+func (s *Shard) MeasureBacklogs(queries *filter.Trie[*BacklogQuery], firstSlot int) (nextSlot int) {
+	var matches []*BacklogQuery
+	slot := s.topics.used.FindNext(firstSlot)
+	for cost := 0; slot >= 0 && cost < backlogStepCost; slot = s.topics.used.FindNext(slot + 1) {
+		cost++
+		if record := s.topics.get(slot); record.chain.Sequence > 0 {
+			name := s.topics.getName(slot, record)
+			matches = queries.AppendMatches(matches[:0], name)
+			cost += len(matches) + backlogSearchCost*s.addTopicToBacklogs(name, record, matches)
+		}
+	}
+	return slot
+}
+
+func (s *Shard) addTopicToBacklogs(name []byte, record *topicRecord, queries []*BacklogQuery) (searchCount int) {
+	groupID, _ := wire.SplitRedeliveryTopic(name)
+	removedOffset, _ := s.removals.findRemovedOffset(name)
+	// Abandoned consumers are all behind the oldest message, so they share one search.
+	var searchedOffset, sequence, offset uint64
+	var found bool
+	for _, query := range queries {
+		minOffset := max(query.Offset, removedOffset, s.StartOffset())
+		if minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID {
+			continue
+		}
+		if searchCount == 0 || minOffset != searchedOffset {
+			searchCount++
+			searchedOffset = minOffset
+			sequence, offset, found = s.store.FindFirstFrom(&record.chain, minOffset)
+		}
+		if !found {
+			continue
+		}
+		if query.MessageCount == 0 || offset < query.oldestOffset {
+			query.oldestOffset = offset
+		}
+		query.MessageCount += record.chain.Sequence - sequence + 1
+	}
+	return searchCount
+}
+
+// DescribeOldest returns the timestamp of the oldest message that query has counted, and the retention window of
+// its topic. found is false if there is none, or if it has been removed since.
+func (s *Shard) DescribeOldest(query *BacklogQuery) (unixMicro int64, retention time.Duration, found bool) {
+	if query.MessageCount == 0 || query.oldestOffset < s.StartOffset() {
+		return 0, 0, false
+	}
+	var message Message
+	var content wire.Content
+	stored, record := s.locateMessage(query.oldestOffset, &message)
+	if record == nil || message.Removal != wire.GapNone || content.Decode(s.store.ReadContent(&stored)) != nil {
+		return 0, 0, false
+	}
+	retention = s.config.Retention
+	for _, rule := range s.removals.rules {
+		if rule.schedule.retention > 0 && filter.Match([]byte(rule.filter), message.Topic) {
+			retention = min(retention, rule.schedule.retention)
+		}
+	}
+	return content.UnixMicro, retention, true
+}

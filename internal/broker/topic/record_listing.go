@@ -1,0 +1,51 @@
+package topic
+
+import (
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// RecordInfo describes a keyed record. Nobody modifies Value, so it may be retained.
+type RecordInfo struct {
+	Key     string
+	Value   []byte
+	Version wire.Position
+	// WrittenAt is a log time.
+	WrittenAt time.Duration
+}
+
+// ListRecords iterates over the keyed records whose keys start with prefix. The caller must not call Apply meanwhile.
+func (s *Shard) ListRecords(prefix string) iter.Seq[RecordInfo] {
+	return func(yield func(RecordInfo) bool) {
+		for _, record := range s.records.queue {
+			if !strings.HasPrefix(record.key, prefix) {
+				continue
+			}
+			if !yield(RecordInfo{Key: record.key, Value: record.value, Version: s.getVersion(record), WrittenAt: record.writtenAt}) {
+				return
+			}
+		}
+	}
+}
+
+// GetRecordValue returns the value of a keyed record, or nil if there is none.
+func (s *Shard) GetRecordValue(key string) []byte {
+	if record := s.records.byKey[key]; record != nil {
+		return record.value
+	}
+	return nil
+}
+
+// CountLeases returns the number of consumer groups that have a lease record on the shard.
+func (s *Shard) CountLeases() int { return s.records.leaseCount }
+
+// countLease counts record if it is a lease record. sign is 1 for an addition and -1 for a removal.
+func (s *recordSet) countLease(record *keyedRecord, sign int) {
+	if strings.HasPrefix(record.key, wire.GroupLeasePrefix) {
+		s.leaseCount += sign
+		s.ledger.LeaseBytes += int64(sign) * record.getUsage().bytes
+	}
+}

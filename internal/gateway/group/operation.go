@@ -1,0 +1,228 @@
+package group
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// operationStallTimeout ends an operation of which no proposal is answered. It outlasts two failovers.
+	operationStallTimeout = 5 * time.Second
+	// memberExitTimeout is how long an operation waits for members that are leaving, or whose gateway has died.
+	memberExitTimeout = heartbeatTimeout + heartbeatInterval
+	// operatorPrincipal is charged for what operations write. It is the zero fairshare.Principal.
+	operatorPrincipal = ""
+)
+
+var (
+	errNoGroup      = errors.New("there is no such group")
+	errMemberJoined = errors.New("a member has joined meanwhile; stop the group's workers and repeat the command")
+)
+
+// operation is one command of an operator on a group's records. It needs no member on this gateway. An operation
+// that fails may have changed some shards, and can be repeated.
+type operation struct {
+	tier *Groups
+	groupKeys
+	startedAt, answeredAt time.Duration
+	// vacantVersion is a version of the membership record that has no members, or zero if there is no record.
+	vacantVersion wire.Position
+	isFinished    bool
+	done          func(err error)
+}
+
+func (t *Groups) startOperation(id string, done func(err error)) *operation {
+	o := &operation{tier: t, groupKeys: t.makeGroupKeys(id), startedAt: t.getTime(), answeredAt: t.getTime(), done: done}
+	t.schedule(operationStallTimeout, o.checkProgress)
+	return o
+}
+
+func (o *operation) checkProgress() {
+	switch remaining := o.answeredAt + operationStallTimeout - o.tier.getTime(); {
+	case o.isFinished:
+	case remaining > 0:
+		o.tier.schedule(remaining, o.checkProgress)
+	default:
+		o.finish(fmt.Errorf("a shard has not answered for %s; repeat the command once all are available", operationStallTimeout))
+	}
+}
+
+func (o *operation) finish(err error) {
+	if !o.isFinished {
+		o.isFinished = true
+		o.done(err)
+	}
+}
+
+// propose finishes the operation instead of calling done if a limit refuses the command.
+func (o *operation) propose(shard wire.ShardID, command []byte, done func(answer result)) {
+	o.tier.propose(shard, command, &o.isFinished, func(answer result) {
+		o.answeredAt = o.tier.getTime()
+		if answer.isRefused() {
+			o.finish(fmt.Errorf("shard %d refused a write: %s %s", shard, answer.status, answer.value))
+			return
+		}
+		done(answer)
+	})
+}
+
+// changeShards calls changeShard for every shard, and done once each has called its shardDone.
+func (o *operation) changeShards(changeShard func(shard wire.ShardID, shardDone func()), done func()) {
+	pendingCount := o.tier.shardCount
+	shardDone := func() {
+		pendingCount--
+		if pendingCount == 0 {
+			done()
+		}
+	}
+	o.tier.visitShards(operatorPrincipal, func(shard wire.ShardID) { changeShard(shard, shardDone) }, nil)
+}
+
+// waitUntilVacant sets vacantVersion and calls done, or fails if the group keeps a live member. A holder would
+// overwrite a change of its lease.
+func (o *operation) waitUntilVacant(done func()) {
+	o.propose(o.shard, buildRead(wire.RecordGet, o.key), func(stored result) {
+		record := decodeMembership(stored.value)
+		if len(record.entries) == 0 {
+			o.vacantVersion = stored.position
+			done()
+			return
+		}
+		o.removeDeadGateway(record, stored.position, func() { o.waitUntilVacant(done) })
+	})
+}
+
+// removeDeadGateway removes the members of record's first gateway if its heartbeat has expired. No other gateway
+// does so once all the group's gateways are dead.
+func (o *operation) removeDeadGateway(record membershipRecord, version wire.Position, retry func()) {
+	t, node := o.tier, record.entries[0].node
+	o.propose(o.shard, buildRead(wire.RecordGet, o.makeHeartbeatKey(node)), func(answer result) {
+		switch {
+		case answer.isAbsent() && t.usesOnlyHeartbeatRecords():
+			record.removeGateway(node)
+			o.propose(o.shard, t.buildSwap(o.key, operatorPrincipal, version, record.encode()), func(result) { retry() })
+		case t.getTime()-o.startedAt < memberExitTimeout:
+			t.schedule(maxRetryDelay, retry)
+		default:
+			o.finish(fmt.Errorf("the group has %d connected members; stop its workers first", len(record.entries)))
+		}
+	})
+}
+
+// replaceLease reads a lease record, and proposes the command that buildCommand returns for its version, unless that is nil.
+func (o *operation) replaceLease(shard wire.ShardID, buildCommand func(version wire.Position) []byte, done func()) {
+	o.propose(shard, buildRead(wire.RecordGet, o.leaseKey), func(stored result) {
+		if record := decodeLease(stored.value); record.holder != 0 && convertToRevision(o.vacantVersion).Before(record.revision) {
+			o.checkForJoin(func() { o.writeLease(shard, stored.position, buildCommand, done) })
+			return
+		}
+		o.writeLease(shard, stored.position, buildCommand, done)
+	})
+}
+
+// checkForJoin calls done unless the group has a member. A lease can also have outlived the membership record.
+func (o *operation) checkForJoin(done func()) {
+	o.propose(o.shard, buildRead(wire.RecordGet, o.key), func(stored result) {
+		if record := decodeMembership(stored.value); len(record.entries) > 0 {
+			o.finish(errMemberJoined)
+			return
+		}
+		done()
+	})
+}
+
+func (o *operation) writeLease(shard wire.ShardID, version wire.Position, buildCommand func(wire.Position) []byte, done func()) {
+	command := buildCommand(version)
+	if command == nil {
+		done()
+		return
+	}
+	o.propose(shard, command, func(answer result) {
+		if answer.status == wire.StatusConflict {
+			o.replaceLease(shard, buildCommand, done)
+			return
+		}
+		done()
+	})
+}
+
+func buildDeletion(key []byte, expected wire.Position) []byte {
+	return (&wire.RecordCommand{Operation: wire.RecordDelete, Expected: expected, Key: key}).Append(nil)
+}
+
+// Delete removes the records of the group with the ID id, which must have no members, and calls done once.
+func (t *Groups) Delete(id string, done func(err error)) {
+	o, outcome := t.startOperation(id, done), errNoGroup
+	buildLeaseDeletion := func(version wire.Position) []byte {
+		if version.IsZero() {
+			return nil
+		}
+		outcome = nil
+		return buildDeletion(o.leaseKey, version)
+	}
+	// The name goes last, so that an operator can find the remains of an interrupted deletion.
+	deleteName := func(stored result) {
+		if !stored.isAbsent() || !o.vacantVersion.IsZero() {
+			outcome = nil
+		}
+		o.propose(o.shard, buildDeletion(o.nameKey, stored.position), func(result) { o.finish(outcome) })
+	}
+	o.waitUntilVacant(func() {
+		o.changeShards(func(shard wire.ShardID, shardDone func()) { o.replaceLease(shard, buildLeaseDeletion, shardDone) }, func() {
+			o.deleteMembership(func() { o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName) })
+		})
+	})
+}
+
+func (o *operation) deleteMembership(done func()) {
+	if o.vacantVersion.IsZero() {
+		o.checkForJoin(done)
+		return
+	}
+	o.propose(o.shard, buildDeletion(o.key, o.vacantVersion), func(answer result) {
+		if answer.status == wire.StatusConflict {
+			o.finish(errMemberJoined)
+			return
+		}
+		done()
+	})
+}
+
+// Seek moves the cursors of the group with the ID id, which must have no members, to where the shards' streams
+// ended age ago, or else to their oldest retained messages. It calls done once.
+func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
+	o := t.startOperation(id, done)
+	seekShard := func(shard wire.ShardID, shardDone func()) {
+		o.findPastCursor(shard, age, func(cursor wire.ShardCursor) {
+			record := leaseRecord{cursor: cursor}
+			o.replaceLease(shard, func(version wire.Position) []byte {
+				return t.buildSwap(o.leaseKey, operatorPrincipal, version, record.encode())
+			}, shardDone)
+		})
+	}
+	o.waitUntilVacant(func() {
+		if o.vacantVersion.IsZero() {
+			o.finish(errNoGroup)
+			return
+		}
+		o.changeShards(seekShard, func() { o.finish(nil) })
+	})
+}
+
+// findPastCursor passes the end that a shard's stream had age before the operation started, but at least its start.
+func (o *operation) findPastCursor(shard wire.ShardID, age time.Duration, done func(cursor wire.ShardCursor)) {
+	age += o.tier.getTime() - o.startedAt
+	search := wire.RecordCommand{Operation: wire.RecordFindPastEnd, Key: o.leaseKey, TimeToLiveMillis: uint64(age.Milliseconds())}
+	o.propose(shard, search.Append(nil), func(pastEnd result) {
+		// No record has the prefix alone as its key.
+		o.propose(shard, buildRead(wire.RecordGetOrStart, []byte(wire.GroupLeasePrefix)), func(start result) {
+			if pastEnd.position.Before(start.position) {
+				pastEnd = start
+			}
+			done(wire.ConvertToShardCursor(pastEnd.position))
+		})
+	})
+}

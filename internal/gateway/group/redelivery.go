@@ -1,0 +1,208 @@
+package group
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// maxRedeliveryBytes limits the copies that wait for their proposal. On overflow, the feed stops.
+const maxRedeliveryBytes = 1 << 20
+
+// RedeliveryReport counts the dead letters of one Redeliver.
+type RedeliveryReport struct {
+	RedeliveredCount int `json:"redelivered_count"`
+	// SkippedCount counts those whose topic is too long for wire.FormatRedeliveryTopic.
+	SkippedCount int `json:"skipped_count"`
+}
+
+// redelivery copies a group's dead letters into the streams of their original shards; see
+// wire.FormatRedeliveryTopic. A record on each shard with dead letters has the cursor up to which that is done.
+// One command is in flight at a time, which keeps each topic's copies in order and the cursor behind them.
+type redelivery struct {
+	*operation
+	name, filter string
+	subscription *filterfeed.Subscription
+	// reads has the shards whose dead letters are being read.
+	reads       map[wire.ShardID]deadLetterRead
+	queued      fifo.Queue[queuedCommand]
+	queuedBytes int
+	report      RedeliveryReport
+}
+
+type deadLetterRead struct {
+	// end is where the stream ended at the start, so that a copy that fails again is not copied without end.
+	end            wire.ShardCursor
+	hasDeadLetters bool
+	done           func()
+}
+
+type queuedCommand struct {
+	shard   wire.ShardID
+	command []byte
+	done    func()
+}
+
+// Redeliver gives a group the stored dead letters that it has not been given again yet, and calls done once.
+func (t *Groups) Redeliver(pattern, name string, done func(report RedeliveryReport, err error)) {
+	if t.config.Routes.GetFinalizedVersion() < wire.VersionRedelivery {
+		done(RedeliveryReport{}, errors.New("a redelivery needs a finalized cluster; see `hivelane upgrade status`"))
+		return
+	}
+	r := &redelivery{name: name, filter: pattern, reads: make(map[wire.ShardID]deadLetterRead)}
+	subscription, err := t.config.Filters.SubscribeSelected(r, operatorPrincipal, wire.FormatDeadLetterTopic(name)+"/#")
+	if err != nil {
+		done(RedeliveryReport{}, err)
+		return
+	}
+	r.subscription = subscription
+	r.operation = t.startOperation(ComputeID(pattern, name), func(err error) {
+		subscription.Close()
+		done(r.report, err)
+	})
+	r.changeShards(r.startRead, func() { r.finish(nil) })
+}
+
+func (r *redelivery) makeCursorKey() []byte { return []byte(wire.GroupRedeliveryPrefix + r.id) }
+
+func (r *redelivery) startRead(shard wire.ShardID, done func()) {
+	r.propose(shard, buildRead(wire.RecordFindPastEnd, r.leaseKey), func(end result) {
+		r.propose(shard, buildRead(wire.RecordGetOrStart, r.makeCursorKey()), func(stored result) {
+			start := stored.position
+			if reader := wire.NewReader(stored.value); reader.HasMore() {
+				start = reader.ReadPosition()
+			}
+			if !start.Before(end.position) {
+				done()
+				return
+			}
+			r.reads[shard] = deadLetterRead{end: wire.ConvertToShardCursor(end.position), done: done}
+			r.subscription.OpenShard(shard, wire.ConvertToShardCursor(start))
+		})
+	})
+}
+
+// advanceRead follows everything that the feed has passed up to the end of span.
+func (r *redelivery) advanceRead(span wire.Span, isDeadLetter bool) {
+	read, found := r.reads[span.Shard]
+	if !found {
+		return
+	}
+	r.answeredAt = r.tier.getTime()
+	read.hasDeadLetters = read.hasDeadLetters || isDeadLetter
+	if span.GetEnd().Compare(read.end) < 0 {
+		r.reads[span.Shard] = read
+		return
+	}
+	delete(r.reads, span.Shard)
+	r.subscription.CloseShard(span.Shard)
+	if !read.hasDeadLetters {
+		r.tier.schedule(0, read.done)
+		return
+	}
+	// The record outlives the dead letters before its cursor.
+	lifetime := 2 * r.tier.config.Routes.GetCluster().Retention
+	write := wire.RecordCommand{
+		Operation: wire.RecordPut, Key: r.makeCursorKey(), TimeToLiveMillis: uint64(lifetime.Milliseconds()),
+		Value: wire.AppendPosition(nil, span.GetEnd().ConvertToPosition()),
+	}
+	r.queueCommand(queuedCommand{shard: span.Shard, command: write.Append(nil), done: read.done})
+}
+
+func (r *redelivery) queueCommand(added queuedCommand) {
+	r.queued.Push(added)
+	r.queuedBytes += len(added.command)
+	if r.queued.Len() == 1 {
+		r.tier.schedule(0, r.proposeFirstCommand)
+	}
+}
+
+func (r *redelivery) proposeFirstCommand() {
+	first := r.queued.Get(0)
+	r.propose(first.shard, first.command, func(answer result) {
+		if answer.status != wire.StatusAcknowledged {
+			r.finish(fmt.Errorf("shard %d did not acknowledge a copy: %s", first.shard, answer.status))
+			return
+		}
+		r.queued.Pop()
+		r.queuedBytes -= len(first.command)
+		if r.queued.Len() > 0 {
+			r.proposeFirstCommand()
+		} else {
+			r.subscription.Resume()
+		}
+		first.done()
+	})
+}
+
+// restoreMessage returns the topic and the content that a dead letter was made from. The content keeps the header
+// with the original position, since a copy has a position of its own.
+func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byte, content wire.Content) {
+	_ = content.Decode(deadLetter.Content) // A gateway has encoded it.
+	added := make(map[string][]byte)
+	var headers wire.Headers
+	for name, value := range content.Headers.All() {
+		if suffix, isAdded := bytes.CutPrefix(name, []byte(deadLetterHeaderPrefix)); isAdded {
+			added[string(suffix)] = value
+		} else {
+			headers = headers.Add(string(name), string(value))
+		}
+	}
+	content.UnixMicro = r.tier.config.Clock.UnixMicro
+	content.Headers = headers.Add(deadLetterHeaderPrefix+"position", string(added["position"]))
+	if publisher, found := added["publisher"]; found {
+		content.Publisher = publisher
+	}
+	if topic, found := bytes.CutPrefix(deadLetter.Topic, []byte(wire.FormatDeadLetterTopic(r.name)+"/")); found {
+		return topic, content
+	}
+	return added["topic"], content
+}
+
+func (r *redelivery) copyDeadLetter(deadLetter *wire.FilterMessage) {
+	topic, content := r.restoreMessage(deadLetter)
+	// Groups with one name and different filters share their dead-letter topics.
+	if wire.ValidateTopic(topic) != nil || !filter.Match([]byte(r.filter), topic) {
+		return
+	}
+	// A repeated operation derives the same producer, so the shard drops a second copy.
+	publish := wire.PublishCommand{
+		Producer:      xxhash.Sum64(wire.AppendPosition(append([]byte(r.id), deadLetter.Topic...), deadLetter.Position)),
+		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
+		Topic:         wire.FormatRedeliveryTopic(r.id, topic), Content: content.Append(nil),
+	}
+	if len(publish.Topic) > wire.MaxTopicBytes {
+		r.report.SkippedCount++
+		return
+	}
+	shard := wire.FindShard(topic, r.tier.shardCount)
+	r.queueCommand(queuedCommand{shard: shard, command: publish.Append(nil), done: func() { r.report.RedeliveredCount++ }})
+}
+
+// HandleFilterMessage implements filterfeed.Sink.
+func (r *redelivery) HandleFilterMessage(message wire.FilterMessage) bool {
+	if r.queuedBytes >= maxRedeliveryBytes {
+		return false
+	}
+	r.copyDeadLetter(&message)
+	r.advanceRead(message.Span, true)
+	return true
+}
+
+// HandleFilterProgress implements filterfeed.Sink. A gap means that dead letters are gone, so nothing is left to copy.
+func (r *redelivery) HandleFilterProgress(progress wire.FilterProgress) bool {
+	for span := range progress.Spans.All() {
+		r.advanceRead(span, false)
+	}
+	return true
+}
+
+// HandleFilterFailure implements filterfeed.Sink.
+func (r *redelivery) HandleFilterFailure(err *filterfeed.RequestError) { r.finish(err) }

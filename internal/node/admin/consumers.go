@@ -1,0 +1,207 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+const (
+	// ConsumersPath answers a POST of ConsumersRequest with a ConsumerList.
+	ConsumersPath = "/v1/consumers"
+	// backlogsPath is for peers. It answers a POST of BacklogRequest with a ConsumerList.
+	backlogsPath = "/v1/consumer-backlogs"
+
+	// jsonEscapeBytes is the most that JSON takes for one byte of a string, and consumerJSONBytes for the rest of a Consumer.
+	jsonEscapeBytes   = 6
+	consumerJSONBytes = 512
+)
+
+// ConsumerType tells consumer groups from checkpoints.
+type ConsumerType string
+
+// The values of ConsumerType.
+const (
+	ConsumerGroup      ConsumerType = "group"
+	ConsumerCheckpoint ConsumerType = "checkpoint"
+)
+
+// Consumer is a consumer group or a checkpoint, as the brokers store it.
+type Consumer struct {
+	Type ConsumerType `json:"type"`
+	// ID is hexadecimal.
+	ID string `json:"id"`
+	// Name and Filter are empty if only the previous release has written the consumer. It then has no Backlog.
+	Name    string `json:"name"`
+	Filter  string `json:"filter"`
+	Subject string `json:"subject,omitempty"`
+	Backlog
+}
+
+// Backlog describes the stored messages after a consumer's committed cursors.
+type Backlog struct {
+	PendingCount uint64 `json:"pending_count"`
+	// LagMillis is the age of the oldest pending message.
+	LagMillis int64 `json:"lag_ms"`
+	// WindowRatio is that age, on the shard where the ratio is highest, divided by the retention window of the
+	// message's topic. At 1, messages expire before they are handled.
+	WindowRatio float64 `json:"window_ratio"`
+	// DeadLetterCount counts the stored dead letters that have not been redelivered.
+	DeadLetterCount uint64 `json:"dead_letter_count"`
+}
+
+// Add includes the backlog on other shards.
+func (b *Backlog) Add(other Backlog) {
+	b.PendingCount += other.PendingCount
+	b.DeadLetterCount += other.DeadLetterCount
+	b.LagMillis = max(b.LagMillis, other.LagMillis)
+	b.WindowRatio = max(b.WindowRatio, other.WindowRatio)
+}
+
+// GetLag returns LagMillis as a duration.
+func (b *Backlog) GetLag() time.Duration { return time.Duration(b.LagMillis) * time.Millisecond }
+
+// ConsumersRequest selects the consumers whose name or ID is Name, or all if that is empty.
+type ConsumersRequest struct {
+	Name string `json:"name,omitempty"`
+}
+
+// Validate accepts every request.
+func (ConsumersRequest) Validate() error { return nil }
+
+// BacklogRequest names the consumers whose backlogs a broker is to measure.
+type BacklogRequest struct {
+	Consumers []Consumer `json:"consumers"`
+}
+
+// Validate checks the filters.
+func (r BacklogRequest) Validate() (err error) {
+	for _, consumer := range r.Consumers {
+		err = cmp.Or(err, filter.Validate(consumer.Filter))
+	}
+	return err
+}
+
+// ConsumerList is the answer of one broker, for the shards that it leads, or of all.
+type ConsumerList struct {
+	Consumers []Consumer `json:"consumers"`
+	// The answer covers AnsweredShardCount shards. A cluster's answer lacks MissingShardCount.
+	AnsweredShardCount int `json:"answered_shard_count"`
+	MissingShardCount  int `json:"missing_shard_count"`
+}
+
+// CheckComplete fails if the list lacks a shard.
+func (l *ConsumerList) CheckComplete() error {
+	if l.MissingShardCount > 0 {
+		return fmt.Errorf("the leaders of %d shards did not answer or run the previous release, so the list is incomplete", l.MissingShardCount)
+	}
+	return nil
+}
+
+// Consumers lists consumers and runs commands on groups. Any node answers for the cluster.
+type Consumers struct {
+	Topology Topology
+	// ListStored and MeasureBacklogs read the shards that this node leads.
+	ListStored      func(ctx context.Context, request ConsumersRequest) (*ConsumerList, error)
+	MeasureBacklogs func(ctx context.Context, request BacklogRequest) (*ConsumerList, error)
+	// RunCommand runs a command whose group is resolved, on this node's gateway.
+	RunCommand func(ctx context.Context, command GroupCommand) (*GroupCommandResult, error)
+}
+
+// AddPeerRoutes serves the other nodes.
+func (c *Consumers) AddPeerRoutes(mux *http.ServeMux) {
+	mux.Handle("POST "+ConsumersPath, newRequestHandler(c.ListStored))
+	mux.Handle("POST "+backlogsPath, newRequestHandler(c.MeasureBacklogs))
+	mux.Handle("POST "+GroupCommandPath, newRequestHandler(c.RunCommand))
+}
+
+func (c *Consumers) addAdminRoutes(mux *http.ServeMux) {
+	mux.Handle("POST "+ConsumersPath, newRequestHandler(c.List))
+	mux.Handle("POST "+GroupCommandPath, newRequestHandler(c.forwardCommand))
+}
+
+// List returns the cluster's consumers with their backlogs. That takes two rounds, since only one shard has a
+// consumer's filter.
+func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*ConsumerList, error) {
+	list, err := c.listNames(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	byID := make(map[string]*Consumer)
+	for index := range list.Consumers {
+		byID[list.Consumers[index].ID] = &list.Consumers[index]
+	}
+	for _, part := range splitBacklogRequest(list.Consumers) {
+		measured, err := c.askBrokers(ctx, backlogsPath, part)
+		if err != nil {
+			return nil, err
+		}
+		list.MissingShardCount = max(list.MissingShardCount, measured.MissingShardCount)
+		for _, consumer := range measured.Consumers {
+			if listed := byID[consumer.ID]; listed != nil {
+				listed.Add(consumer.Backlog)
+			}
+		}
+	}
+	return list, nil
+}
+
+func (c *Consumers) listNames(ctx context.Context, request ConsumersRequest) (*ConsumerList, error) {
+	list, err := c.askBrokers(ctx, ConsumersPath, request)
+	if err != nil {
+		return nil, err
+	}
+	byID := make(map[string]Consumer)
+	for _, consumer := range list.Consumers {
+		if byID[consumer.ID].Name == "" {
+			byID[consumer.ID] = consumer
+		}
+	}
+	maps.DeleteFunc(byID, func(id string, consumer Consumer) bool {
+		return request.Name != "" && request.Name != consumer.Name && request.Name != id
+	})
+	list.Consumers = slices.SortedFunc(maps.Values(byID), func(a, b Consumer) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Filter, b.Filter), cmp.Compare(a.ID, b.ID))
+	})
+	return list, nil
+}
+
+// askBrokers concatenates the brokers' answers.
+func (c *Consumers) askBrokers(ctx context.Context, path string, request any) (*ConsumerList, error) {
+	answers, shardCount, err := callBrokers[ConsumerList](ctx, &c.Topology, path, request)
+	if err != nil {
+		return nil, err
+	}
+	merged := new(ConsumerList)
+	for _, answer := range answers {
+		merged.Consumers = append(merged.Consumers, answer.Consumers...)
+		merged.AnsweredShardCount += answer.AnsweredShardCount
+	}
+	merged.MissingShardCount = max(shardCount-merged.AnsweredShardCount, 0)
+	return merged, nil
+}
+
+// splitBacklogRequest divides the consumers that have a filter into requests within maxRequestBytes.
+func splitBacklogRequest(consumers []Consumer) (requests []BacklogRequest) {
+	remainingBytes := 0
+	for _, consumer := range consumers {
+		if consumer.Filter == "" {
+			continue
+		}
+		consumerBytes := consumerJSONBytes + jsonEscapeBytes*(len(consumer.Name)+len(consumer.Filter)+len(consumer.Subject))
+		if consumerBytes > remainingBytes {
+			requests = append(requests, BacklogRequest{})
+			remainingBytes = maxRequestBytes
+		}
+		last := &requests[len(requests)-1]
+		last.Consumers = append(last.Consumers, consumer)
+		remainingBytes -= consumerBytes
+	}
+	return requests
+}

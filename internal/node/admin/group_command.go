@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+const (
+	// GroupCommandPath answers a POST of GroupCommand with a GroupCommandResult.
+	GroupCommandPath = "/v1/group-command"
+	// MaxSeekAge precedes every retained message.
+	MaxSeekAge = 10 * 365 * 24 * time.Hour
+)
+
+// GroupAction selects what a GroupCommand does.
+type GroupAction string
+
+// The values of GroupAction.
+const (
+	GroupDelete    GroupAction = "delete"
+	GroupSeek      GroupAction = "seek"
+	GroupRedeliver GroupAction = "redeliver"
+)
+
+// GroupCommand changes one consumer group.
+type GroupCommand struct {
+	Action GroupAction `json:"action"`
+	// Without Filter, Name is a name that only one group has, or a group's ID.
+	Name   string `json:"name"`
+	Filter string `json:"filter,omitempty"`
+	// AgeMillis is how far GroupSeek goes back from now.
+	AgeMillis int64 `json:"age_ms,omitempty"`
+}
+
+// Validate checks all fields.
+func (c GroupCommand) Validate() error {
+	switch {
+	case !slices.Contains([]GroupAction{GroupDelete, GroupSeek, GroupRedeliver}, c.Action):
+		return fmt.Errorf("action is %q, expected %q, %q or %q", c.Action, GroupDelete, GroupSeek, GroupRedeliver)
+	case c.AgeMillis < 0 || c.AgeMillis > MaxSeekAge.Milliseconds():
+		return fmt.Errorf("age_ms is %d, expected 0 to %d", c.AgeMillis, MaxSeekAge.Milliseconds())
+	case c.Filter == "":
+		return wire.ValidateGroupName(c.Name)
+	}
+	return cmp.Or(wire.ValidateGroupName(c.Name), filter.Validate(c.Filter))
+}
+
+// GetGroupID returns the ID of the group of a resolved command. Such a command has no Filter only if Name is an ID.
+func (c GroupCommand) GetGroupID() string {
+	if c.Filter == "" {
+		return c.Name
+	}
+	return group.ComputeID(c.Filter, c.Name)
+}
+
+// GroupCommandResult names the group that a command has changed.
+type GroupCommandResult struct {
+	ID     string `json:"id"`
+	Name   string `json:"name"`
+	Filter string `json:"filter"`
+	// RedeliveryReport is set for GroupRedeliver.
+	*group.RedeliveryReport
+	// Error passes a gateway's failure to the node that forwarded the command.
+	Error string `json:"error,omitempty"`
+}
+
+// resolveGroup sets the Name and the Filter of a command that has no Filter, if its group has them.
+func (c *Consumers) resolveGroup(ctx context.Context, command *GroupCommand) error {
+	list, err := c.listNames(ctx, ConsumersRequest{Name: command.Name})
+	if err == nil {
+		err = list.CheckComplete()
+	}
+	if err != nil {
+		return fmt.Errorf("find group %q: %w", command.Name, err)
+	}
+	groups := slices.DeleteFunc(list.Consumers, func(consumer Consumer) bool { return consumer.Type != ConsumerGroup })
+	switch {
+	case len(groups) == 0:
+		return fmt.Errorf("no group has the name or ID %q; `hivelane groups` lists them", command.Name)
+	case len(groups) > 1:
+		return fmt.Errorf("%d groups have the name %q; add a filter, such as %q", len(groups), command.Name, groups[0].Filter)
+	case groups[0].Filter != "":
+		command.Name, command.Filter = groups[0].Name, groups[0].Filter
+	case command.Action == GroupRedeliver:
+		return fmt.Errorf("the name of group %s is not stored; give its name and its filter", command.Name)
+	}
+	return nil
+}
+
+// forwardCommand runs a command on a gateway that is answering.
+func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*GroupCommandResult, error) {
+	if command.Filter == "" {
+		if err := c.resolveGroup(ctx, &command); err != nil {
+			return nil, err
+		}
+	}
+	gateway, err := c.findGateway(ctx)
+	if err != nil {
+		return nil, err
+	}
+	body, err := json.Marshal(command)
+	if err != nil {
+		return nil, fmt.Errorf("encode the request for %s: %w", GroupCommandPath, err)
+	}
+	// A redelivery takes as long as it has dead letters. The gateway gives up if it makes no progress.
+	client := c.Topology.newClient(0)
+	defer client.CloseIdleConnections()
+	result := new(GroupCommandResult)
+	if !callNode(ctx, client, "http://"+gateway.Address+GroupCommandPath, body, result) {
+		result.Error = fmt.Sprintf("gateway %s has failed; repeat the command", gateway.Name)
+	}
+	if result.Error != "" {
+		return nil, fmt.Errorf("%s group %q: %s", command.Action, command.Name, result.Error)
+	}
+	return result, nil
+}
+
+// findGateway returns an egress node that answers an empty BacklogRequest, as the previous release does not.
+func (c *Consumers) findGateway(ctx context.Context) (*NodeOverview, error) {
+	_, nodes, err := c.Topology.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	client := c.Topology.newClient(clientsTimeout)
+	defer client.CloseIdleConnections()
+	for index, node := range nodes {
+		var answer struct {
+			AnsweredShardCount *int `json:"answered_shard_count"`
+		}
+		if slices.Contains(node.Roles, "egress") {
+			callNode(ctx, client, "http://"+node.Address+backlogsPath, []byte("{}"), &answer)
+		}
+		if answer.AnsweredShardCount != nil {
+			return &nodes[index], nil
+		}
+	}
+	return nil, errors.New("no gateway of this release answers")
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// backlogMeasurement adds up one consumer's backlog, a shard at a time.
+type backlogMeasurement struct {
+	consumer *admin.Consumer
+	// cursorKey names the record with the consumer's cursor.
+	cursorKey            string
+	pending, deadLetters topic.BacklogQuery
+}
+
+func newBacklogMeasurement(consumer *admin.Consumer, queries *filter.Trie[*topic.BacklogQuery]) *backlogMeasurement {
+	m := &backlogMeasurement{consumer: consumer, cursorKey: wire.GroupLeasePrefix + consumer.ID}
+	queries.Add(consumer.Filter, &m.pending)
+	if consumer.Type == admin.ConsumerCheckpoint {
+		id, _ := hex.DecodeString(consumer.ID) // A malformed ID names no record.
+		m.cursorKey = wire.CheckpointPrefix + string(id)
+		return m
+	}
+	deadLetterTopic := wire.FormatDeadLetterTopic(consumer.Name)
+	deadLetterFilter := deadLetterTopic + "/" + consumer.Filter
+	queries.Add(deadLetterFilter, &m.deadLetters)
+	if !filter.Match([]byte(deadLetterFilter), []byte(deadLetterTopic)) {
+		queries.Add(deadLetterTopic, &m.deadLetters)
+	}
+	return m
+}
+
+func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Generation) {
+	convertToOffset := func(cursor wire.ShardCursor) uint64 {
+		if cursor.Generation != generation {
+			return 0
+		}
+		return cursor.Offset
+	}
+	value := state.GetRecordValue(m.cursorKey)
+	if m.consumer.Type == admin.ConsumerCheckpoint {
+		// A shard without a cursor belongs to a partition that the checkpoint's subscribers do not read.
+		m.pending = topic.BacklogQuery{Offset: math.MaxUint64}
+		for span := range wire.Spans(value).All() {
+			m.pending.Offset = convertToOffset(span.GetEnd())
+		}
+		return
+	}
+	m.pending = topic.BacklogQuery{Offset: convertToOffset(group.DecodeLeaseCursor(value)), GroupID: m.consumer.ID}
+	redelivered := wire.NewReader(state.GetRecordValue(wire.GroupRedeliveryPrefix + m.consumer.ID))
+	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition()))}
+}
+
+func (m *backlogMeasurement) finishShard(state *topic.Shard) {
+	backlog := admin.Backlog{PendingCount: m.pending.MessageCount, DeadLetterCount: m.deadLetters.MessageCount}
+	if unixMicro, retention, found := state.DescribeOldest(&m.pending); found {
+		lag := time.Since(time.UnixMicro(unixMicro))
+		backlog.LagMillis, backlog.WindowRatio = lag.Milliseconds(), lag.Seconds()/retention.Seconds()
+	}
+	m.consumer.Add(backlog)
+}
+
+func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest) (*admin.ConsumerList, error) {
+	var queries filter.Trie[*topic.BacklogQuery]
+	var measurements []*backlogMeasurement
+	for index := range request.Consumers {
+		measurements = append(measurements, newBacklogMeasurement(&request.Consumers[index], &queries))
+	}
+	nextSlot := 0
+	shardCount, err := n.readLedShards(ctx, func(state *topic.Shard, generation wire.Generation, isFirst bool) bool {
+		if isFirst {
+			nextSlot = 0
+			for _, m := range measurements {
+				m.startShard(state, generation)
+			}
+		}
+		nextSlot = state.MeasureBacklogs(&queries, nextSlot)
+		if nextSlot >= 0 && len(measurements) > 0 {
+			return false
+		}
+		for _, m := range measurements {
+			m.finishShard(state)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &admin.ConsumerList{Consumers: request.Consumers, AnsweredShardCount: shardCount}, nil
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// consumerRecords lists the kinds of record that show a consumer's existence.
+var consumerRecords = []struct {
+	prefix       string
+	consumerType admin.ConsumerType
+	isName       bool
+}{
+	{wire.GroupLeasePrefix, admin.ConsumerGroup, false},
+	{wire.GroupNamePrefix, admin.ConsumerGroup, true},
+	{wire.CheckpointPrefix, admin.ConsumerCheckpoint, false},
+	{wire.CheckpointNamePrefix, admin.ConsumerCheckpoint, true},
+}
+
+func (n *node) newConsumers(topology admin.Topology) *admin.Consumers {
+	return &admin.Consumers{
+		Topology: topology, ListStored: n.listStoredConsumers, MeasureBacklogs: n.measureBacklogs, RunCommand: n.runGroupCommand,
+	}
+}
+
+// readLedShards calls readStep on the event loop, for each shard that this node leads, until that returns true.
+// Messages pass between the calls. isFirst is set in the first call for a shard.
+func (n *node) readLedShards(
+	ctx context.Context, readStep func(state *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool),
+) (readCount int, err error) {
+	ids, _, err := n.listLedShards(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, id := range ids {
+		for isFirst, isDone := true, false; !isDone; isFirst = false {
+			err := n.callEngine(ctx, func(e *engine.Engine) {
+				state, generation := e.Broker.FindLedState(id)
+				isDone = state == nil || readStep(state, generation, isFirst)
+				if isDone && state != nil {
+					readCount++
+				}
+			})
+			if err != nil {
+				return 0, err
+			}
+		}
+	}
+	return readCount, nil
+}
+
+// listStoredConsumers lists every consumer, since another broker may have the name that the request selects.
+func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest) (*admin.ConsumerList, error) {
+	byKey := make(map[string]admin.Consumer)
+	shardCount, err := n.readLedShards(ctx, func(state *topic.Shard, _ wire.Generation, _ bool) bool {
+		for record := range state.ListRecords("") {
+			addConsumerRecord(byKey, record)
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &admin.ConsumerList{Consumers: slices.Collect(maps.Values(byKey)), AnsweredShardCount: shardCount}, nil
+}
+
+// addConsumerRecord adds what record says of a consumer, if anything. byKey is indexed by the keys without their prefixes.
+func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo) {
+	for _, kind := range consumerRecords {
+		key, found := strings.CutPrefix(record.Key, kind.prefix)
+		if !found || !kind.isName && byKey[key].ID != "" {
+			continue
+		}
+		consumer := admin.Consumer{Type: kind.consumerType, ID: key}
+		if kind.consumerType == admin.ConsumerCheckpoint {
+			consumer.ID = hex.EncodeToString([]byte(key))
+		}
+		if name := new(wire.ConsumerName); kind.isName && name.Decode(record.Value) == nil {
+			consumer.Name, consumer.Filter, consumer.Subject = name.Name, name.Filter, name.Subject
+		}
+		byKey[key] = consumer
+	}
+}
+
+func (n *node) runGroupCommand(ctx context.Context, command admin.GroupCommand) (*admin.GroupCommandResult, error) {
+	result := &admin.GroupCommandResult{ID: command.GetGroupID(), Name: command.Name, Filter: command.Filter}
+	outcome := make(chan error, 1)
+	done := func(err error) { outcome <- err }
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		switch {
+		case e.Groups == nil:
+			done(errors.New("the node has no egress role"))
+		case command.Action == admin.GroupDelete:
+			e.Groups.Delete(result.ID, done)
+		case command.Action == admin.GroupSeek:
+			e.Groups.Seek(result.ID, time.Duration(command.AgeMillis)*time.Millisecond, done)
+		default:
+			e.Groups.Redeliver(command.Filter, command.Name, func(report group.RedeliveryReport, err error) {
+				result.RedeliveryReport = &report
+				done(err)
+			})
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case err := <-outcome:
+		if err != nil {
+			result.Error = err.Error()
+		}
+		return result, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}

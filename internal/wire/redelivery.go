@@ -1,0 +1,29 @@
+package wire
+
+import "bytes"
+
+// VersionRedelivery is the version from which filters match redeliveries.
+const VersionRedelivery = 4
+
+// A redelivery is a copy of a message for one consumer group. It is stored in the shard of the original topic,
+// under a reserved name that has the group's ID and that topic. Filters match it as they match the original topic,
+// and gateways pass it only to that group.
+const (
+	redeliveryPrefix = "$group/"
+	// GroupIDBytes is the length of a consumer group's ID, which is hexadecimal.
+	GroupIDBytes = 32
+)
+
+// FormatRedeliveryTopic returns the name under which a redelivery is stored. It may exceed MaxTopicBytes.
+func FormatRedeliveryTopic(groupID string, topic []byte) []byte {
+	return append([]byte(redeliveryPrefix+groupID+"/"), topic...)
+}
+
+// SplitRedeliveryTopic reverses FormatRedeliveryTopic. For any other name, groupID is nil and topic is name.
+func SplitRedeliveryTopic(name []byte) (groupID, topic []byte) {
+	const idEnd = len(redeliveryPrefix) + GroupIDBytes
+	if len(name) <= idEnd+1 || name[0] != '$' || !bytes.HasPrefix(name, []byte(redeliveryPrefix)) {
+		return nil, name
+	}
+	return name[len(redeliveryPrefix):idEnd], name[idEnd+1:]
+}
