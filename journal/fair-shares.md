@@ -50,11 +50,7 @@ the reserve for repair, since only a repair can have put it there. In these seed
 | Before (stopped after 94, at 11 failures of both kinds) | At least 3 | At least 2 |
 | After | 0 | 3 |
 
-**Not solved:** the three that remain; two were traced. One of three hosts has half the memory of the others and is down while the runaway fills those. It
-cannot hold its replicas when it returns, so they stay incomplete until an expiry or a purge. The leaders would have to count absent brokers' capacity.
-An independent run of 80 such seeds on 72f2b7d had three of those, and one (8004975) in which light publishes were answered "busy" until the check ended. That
-broker was probably at its whole limit; it was not traced. About one seed in 2,000 of the other shapes also fails, because the checker counts a subscribe that
-is refused for its share as a violation of P3 (seed 20284 at a6e4b8c).
+[repair-memory.md](repair-memory.md) traces the seeds that remained, and replaces this use of the reserve.
 
 ## Purge
 

@@ -71,3 +71,32 @@ None stays under 5 ms, and the slower ones delay redundancy by a second or more.
 - **`fdatasync` holds the only processor until the runtime's monitor takes it back, for 10 to 20 ms.** In the two runs on
   disk whose log of stalls covers the repair, no wait for other goroutines exceeded 5 ms. Runs on tmpfs had the spike too.
 - `GOMAXPROCS=2` on the same core showed no gain in that series, but it was spoiled by an imbalance between the brokers that was fixed later.
+
+## A window instead of a rate
+
+On 24 virtual machines, a host that returned needed 95 s for about 1.6 GB, although the load had ended after 10 s. The interval between requests
+was four times the mean excess of a round trip over the shortest one, so 2 ms of jitter gave the floor of 16 MB/s. One request per shard
+also limited a shard to 128 KiB per round trip, and a host's brokers shared 256 MB/s whatever its network.
+
+| Option | Result |
+|---|---|
+| A higher tolerance in the same formula | Not built. A rate does not fall when the link does, and the floor alone overloads a link of 100 Mbit/s. |
+| A window with a fixed target above the shortest round trip | Not built. Those machines have 2 ms when idle and 20 to 40 ms under load, so the target is either too low under load or adds 40 ms to an idle link. |
+| A window whose target is 10 ms above the delay during probes | 51% of a simulated link with a round trip of 20 to 40 ms, in a run that the simulated socket buffers also limited. |
+| The same with a quarter of the round trip added (kept) | 77 to 84% with larger buffers; 93% with 5 ms of jitter each way; 98% on a fast network. |
+
+A probe shrinks the window to one request for 200 ms of every 2 s. Probes follow the wall clock: with separate ones, each broker of a host would take its
+siblings' queue for background delay, and all would raise their targets in turn. Clocks that disagree only raise the target to its limit of 50 ms.
+
+Real processes in network namespaces, each host behind a token bucket in both directions, with 3,000 publishes/s beside the repair. One host is restarted.
+The bursts are 4 MB of UDP every 40 ms, which leaves 130 MB/s and delays packets by up to 17 ms. The kernel had no `netem`, so the longer round trips ran only in
+the simulator. One run each on a busy machine; the first two runs of the window were without the quarter of the round trip.
+
+| Hosts × nodes; link; data | Rate (4feb343) | Window | p99 before and during the copy, with the window |
+|---|---|---|---|
+| 4 × 2; 230 MB/s; 1 GB | 164 MB/s | 225 MB/s | Not recorded |
+| 4 × 2; 230 MB/s with bursts; 1 GB | 16 MB/s | 122 MB/s | 17 and 26 to 31 ms |
+| 8 × 2; the same | | 120 MB/s | 16 and 25 to 29 ms |
+| 4 × 4; 12.5 MB/s; 126 MB | 12 MB/s, with 2 lost links and quarantines | 11 MB/s, with none | 5 and 27 to 36 ms; 106 ms in the first second |
+
+The price is that queue: about 10 ms for the traffic of the receiving host, for an eighth of the time.

@@ -11,7 +11,7 @@ reached 360 ms. Nothing said whether a given stall was the host's or ours.
 An iteration over 5 ms gets a cause from the phase times and the differences of the counters. Its limits:
 
 - A stall in which the hypervisor backs a page counts as CPU time. One fault on a huge page took 6.5 ms, and the recorder named only its phase.
-- `collector` means that a cycle was active, not that it took the time. `snapshot` and `table_growth` rest on estimated costs, and no benchmark run has shown them.
+- `collector` means that a cycle was active, not that it took the time. `snapshot` and `table_growth` rested on estimated costs and on process-wide counters. No benchmark run showed them, and they were deleted.
 - The runtime does not publish whether it is marking. The recorder compares its numbers of pauses and cycles.
 
 For the work below, the threshold was 1.5 or 2 ms, and the samples of `perf record -k mono` were matched to the stalls by time.
