@@ -28,6 +28,11 @@ func (a *Agent) ReserveStop(ctx context.Context) error {
 	return a.reserveStop(ctx, []string{a.config.Self.Name})
 }
 
+// ReserveBrokerStop is ReserveStop on behalf of another broker, which cannot ask by itself.
+func (a *Agent) ReserveBrokerStop(ctx context.Context, name string) error {
+	return a.reserveStop(ctx, []string{name})
+}
+
 // ReserveMachineStop is ReserveStop for all brokers of this broker's machine together.
 func (a *Agent) ReserveMachineStop(ctx context.Context) error {
 	names := []string{a.config.Self.Name}

@@ -98,6 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	n.goroutines.Go(func() { n.announceReadiness(lifetime) })
 	if config.Supervision != nil && config.isBroker() {
 		n.goroutines.Go(func() { n.answerStopRequest(lifetime) })
+		n.goroutines.Go(func() { n.answerKillRequests(lifetime) })
 	}
 
 	select {

@@ -17,6 +17,8 @@ type Supervision struct {
 	Index int
 	// StopRequests receives a value when the supervisor needs to know whether the host may stop.
 	StopRequests <-chan struct{}
+	// KillRequests receives a value when it needs to know whether it may kill a hung sibling.
+	KillRequests <-chan struct{}
 }
 
 func (s *Supervision) getEntry() *hoststate.Node { return &s.Table.Nodes[s.Index] }
@@ -67,5 +69,29 @@ func (n *node) answerStopRequest(ctx context.Context) {
 	}
 	if n.waitForStopAdmission(ctx, n.agent.ReserveMachineStop, publishHarmlessness) == "" {
 		verdict.Store(hoststate.StopAdmitted)
+	}
+}
+
+// answerKillRequests asks the catalog, on the supervisor's behalf, whether a hung sibling may stop. It runs until ctx ends.
+func (n *node) answerKillRequests(ctx context.Context) {
+	table := n.config.Supervision.Table
+	for {
+		select {
+		case <-n.config.Supervision.KillRequests:
+		case <-ctx.Done():
+			return
+		}
+		for index := range table.NodeCount.Load() {
+			sibling, name := &table.Nodes[index], table.GetName(index)
+			requestTick := sibling.KillRequestTick.Load()
+			if requestTick == 0 {
+				continue
+			}
+			if err := n.agent.ReserveBrokerStop(ctx, name); err != nil {
+				n.logger.Warn("a hung broker of this host is not killed, because that is not safe", "hung_node", name, "reason", err)
+				continue
+			}
+			sibling.AdmittedKillTick.Store(requestTick)
+		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 )
 
 // SharedState is what a loop publishes, in shared memory, to the other processes of its host. Only that loop writes
-// it while its process lives. Any value is safe to read: it can only change which loop accepts a client.
+// it while it runs. Any value is safe to read: it can only change which loop accepts a client.
 type SharedState struct {
 	// iterationCount has a cache line to itself, because it changes far more often than siblings read the rest.
 	iterationCount atomic.Uint64
@@ -49,6 +49,14 @@ func (s *SharedState) GetIterationCount() uint64 { return s.iterationCount.Load(
 
 // GetConnectionCount returns the loop's client connections, or 0 if it accepts no client.
 func (s *SharedState) GetConnectionCount() int { return int(s.load.Load() & math.MaxUint32) }
+
+// MarkHung makes the siblings accept clients without waiting siblingTimeout for this loop. A supervisor
+// calls it. The loop's next iteration publishes the true load again.
+func (s *SharedState) MarkHung() {
+	if load := s.load.Load(); load != 0 {
+		s.load.CompareAndSwap(load, load|loadFlagFull)
+	}
+}
 
 // Reset marks the loop as stopped. A supervisor calls it after the loop's process has ended.
 func (s *SharedState) Reset() {

@@ -25,8 +25,8 @@ const maxNameBytes = 256
 // The descriptors of a child.
 const (
 	TableDescriptor = 3 + iota
-	// ControlDescriptor is a pipe from the supervisor. Its end means that the supervisor has died, and a
-	// byte asks a broker to find out whether the host may stop.
+	// ControlDescriptor is a pipe from the supervisor. Its end means that the supervisor has died, and each
+	// byte is a request to a broker.
 	ControlDescriptor
 	// AdminDescriptor is the host's admin listener in the admin process, and a private loopback listener in a node.
 	AdminDescriptor
@@ -35,6 +35,14 @@ const (
 	MQTTDescriptor
 	WebSocketDescriptor
 	DescriptorEnd
+)
+
+// The requests on ControlDescriptor.
+const (
+	// RequestStopVerdict asks a broker to find out whether the host may stop.
+	RequestStopVerdict = iota
+	// RequestKillVerdict asks it the same for each sibling that has a Node.KillRequestTick.
+	RequestKillVerdict
 )
 
 // The values of Node.Phase.
@@ -48,7 +56,7 @@ const (
 // The values of Node.StopVerdict.
 const (
 	StopRefused = iota
-	// StopHarmless says that this broker has no replica, and nothing about the others.
+	// StopHarmless says that a wait would save no message of this broker, and nothing about the others.
 	StopHarmless
 	// StopAdmitted says that the catalog has admitted the stop of the whole host.
 	StopAdmitted
@@ -76,7 +84,13 @@ type Node struct {
 	// The supervisor writes these. PID is 0 unless Phase is PhaseRunning.
 	Phase, PID                      atomic.Uint32
 	RestartCount, WatchdogKillCount atomic.Uint64
-	_                               [32]byte
+	// WatchdogResetCount counts the client connections that were reset because the node was hung.
+	WatchdogResetCount atomic.Uint64
+	// KillRequestTick, unless 0, is the Table.TickCount at which the supervisor asked whether it may kill this hung broker.
+	KillRequestTick atomic.Uint64
+	// AdmittedKillTick is the latest KillRequestTick that the catalog has admitted. The sibling that was asked writes it.
+	AdmittedKillTick atomic.Uint64
+	_                [8]byte
 }
 
 // Create returns an empty table, and the file that children inherit as TableDescriptor.
@@ -114,11 +128,14 @@ func (t *Table) AddNode(name string) *Node {
 	return &t.Nodes[index]
 }
 
+// GetName returns the name of the node at index.
+func (t *Table) GetName(index uint32) string { return unix.ByteSliceToString(t.names[index][:]) }
+
 // ListDownNodes returns the names of the nodes in PhaseDown.
 func (t *Table) ListDownNodes() (names []string) {
 	for index := range t.NodeCount.Load() {
 		if t.Nodes[index].Phase.Load() == PhaseDown {
-			names = append(names, unix.ByteSliceToString(t.names[index][:]))
+			names = append(names, t.GetName(index))
 		}
 	}
 	return names

@@ -62,9 +62,11 @@ func RunAdmin(ctx context.Context, encodedConfig string, logger *slog.Logger) (e
 		return fmt.Errorf("decode the argument from `hivelane serve`: %w", err)
 	}
 	p.logger = logger.With("host", p.Name)
-	if p.table, _, err = attachChild(); err != nil {
+	supervision, err := attachChild()
+	if err != nil {
 		return err
 	}
+	p.table = supervision.Table
 	listener, err := node.InheritAdminListener()
 	if err != nil {
 		return err

@@ -107,12 +107,17 @@ func (c *child) sendSignal(signal syscall.Signal) {
 	}
 }
 
-// requestStopVerdict writes one byte per process, so the pipe is never full.
+// requestStopVerdict asks each process once.
 func (c *child) requestStopVerdict() {
 	if c.control != nil && !c.isStopRequested {
 		c.isStopRequested = true
-		_, _ = c.control.Write([]byte{0}) // It fails only if the process has just ended.
+		c.sendRequest(hoststate.RequestStopVerdict)
 	}
+}
+
+// sendRequest never blocks, because requests are repeated only to a process that runs and so empties the pipe.
+func (c *child) sendRequest(request byte) {
+	_, _ = c.control.Write([]byte{request}) // It fails only if the process has just ended.
 }
 
 // exit is the end of a child's process. err is nil for exit code 0.

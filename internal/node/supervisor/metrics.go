@@ -43,6 +43,7 @@ func (p *adminProcess) scrapeNode(index int) prometheus.Gatherer {
 		newFlagFamily("hivelane_host_node_down", "Whether the node stays down after three crashes in a row.", p.getPhase(index) == hoststate.PhaseDown),
 		newCounterFamily("hivelane_host_node_restarts_total", "Times that the supervisor has restarted the node.", entry.RestartCount.Load()),
 		newCounterFamily("hivelane_host_watchdog_kills_total", "Times that the supervisor has killed the node because it was hung.", entry.WatchdogKillCount.Load()),
+		newCounterFamily("hivelane_host_watchdog_resets_total", "Client connections that the supervisor has reset because the node was hung.", entry.WatchdogResetCount.Load()),
 	)
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {

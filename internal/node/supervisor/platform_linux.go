@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -49,4 +50,13 @@ func startPinned(command *exec.Cmd, cpus []int) error {
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command.Start()
+}
+
+// readCPUTime returns 0 for a process that has just ended.
+func (c *child) readCPUTime() time.Duration {
+	// This is the ID that clock_getcpuclockid(3) computes: the inverted PID, above the number of the scheduler's clock.
+	const clockTypeBitCount, schedulerClock = 3, 2
+	var cpuTime unix.Timespec
+	_ = unix.ClockGettime(int32(^c.process.Pid<<clockTypeBitCount|schedulerClock), &cpuTime)
+	return time.Duration(cpuTime.Nano())
 }

@@ -3,8 +3,10 @@
 package supervisor
 
 import (
+	"errors"
 	"os"
 	"os/exec"
+	"time"
 )
 
 func newSelfCommand(arguments []string) (*exec.Cmd, error) {
@@ -16,5 +18,9 @@ func restoreProcessName() {}
 
 // ListCPUs returns nothing, because only Linux pins processes.
 func ListCPUs() ([]int, error) { return nil, nil }
+
+func resetConnections(*os.Process, []int, func() bool) (int, error) { return 0, errors.ErrUnsupported }
+
+func (*child) readCPUTime() time.Duration { return 0 }
 
 func startPinned(command *exec.Cmd, _ []int) error { return command.Start() }

@@ -2,25 +2,75 @@ package supervisor
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/node/hoststate"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestWatchdogActsBetweenTheLinkTimeoutAndThePauseLimit(t *testing.T) {
-	stall := time.Duration(hangTickCount) * tickInterval
+	stall := time.Duration(gatewayKillTickCount) * tickInterval
 	// The last iteration is seen up to one tick late, and the kill and the reconnection need time too.
 	if stall <= failover.MaxGatewayLinkTimeout || stall+tickInterval > failover.MaxPause*3/4 || stall < 4*eventloop.MaxIterationInterval {
 		t.Errorf("a node is hung after %s", stall)
 	}
 }
 
+func TestClientResetLeavesTimeForAStockClientToReconnect(t *testing.T) {
+	const reconnectDelay, takeoverDelay = time.Second, 250 * time.Millisecond
+	if stall := resetTickCount * tickInterval; stall+tickInterval+reconnectDelay+takeoverDelay > failover.MaxPause || stall < 2*eventloop.MaxIterationInterval {
+		t.Errorf("clients are reset after %s", stall)
+	}
+}
+
+func TestBusyNodeKeepsItsClientsForLonger(t *testing.T) {
+	for cpuTimePerTick, expected := range map[time.Duration]int{0: resetTickCount, time.Millisecond: resetTickCount, tickInterval / 10: busyResetTickCount} {
+		var p progress
+		var resetTicks []int
+		for tick := range 100 {
+			p.recordTick(1)
+			if p.checkResetDue(func() time.Duration { return time.Hour + time.Duration(tick)*cpuTimePerTick }) {
+				resetTicks = append(resetTicks, tick)
+			}
+		}
+		if len(resetTicks) != 1 || resetTicks[0] != expected {
+			t.Errorf("with %s of CPU time per tick, the resets are at ticks %v, expected one at %d", cpuTimePerTick, resetTicks, expected)
+		}
+	}
+}
+
+func TestKillOfABrokerNeedsARecentAdmission(t *testing.T) {
+	s := &supervisor{table: new(hoststate.Table), logger: slog.New(slog.DiscardHandler)}
+	for _, stalledTickCount := range []int{brokerKillTickCount, resetTickCount} {
+		s.nodes = append(s.nodes, &supervisedNode{
+			plan: &NodePlan{Roles: wire.RoleBroker}, entry: s.table.AddNode("broker"), progress: progress{iterationCount: 1, stalledTickCount: stalledTickCount},
+		})
+	}
+	hung := s.nodes[0]
+	expectVerdict := func(situation string, tick, expectedRequestTick uint64, expected bool) {
+		t.Helper()
+		if actual := s.checkKillAdmission(hung, tick); actual != expected || hung.entry.KillRequestTick.Load() != expectedRequestTick {
+			t.Errorf("%s: verdict %t and request %d, expected %t and %d", situation, actual, hung.entry.KillRequestTick.Load(), expected, expectedRequestTick)
+		}
+	}
+	expectVerdict("the sibling hangs too", 400, 0, false)
+	s.nodes[1].progress.stalledTickCount = 0
+	expectVerdict("the sibling runs", 401, 401, false)
+	expectVerdict("it has not answered", 402, 401, false)
+	hung.entry.AdmittedKillTick.Store(401)
+	expectVerdict("it has answered", 403, 401, true)
+	expectVerdict("the answer has expired", 500, 500, false)
+	expectVerdict("the answer is for an earlier request", 501, 500, false)
+}
+
 func TestProgressCountsTicksWithoutAnIteration(t *testing.T) {
 	var p progress
 	countTicksUntilHung := func(iterationCount uint64) (tickCount int) {
-		for tickCount < 1000 && !p.recordTick(iterationCount) {
+		for p.recordTick(iterationCount); tickCount < 1000 && p.stalledTickCount < gatewayKillTickCount; p.recordTick(iterationCount) {
 			tickCount++
 		}
 		return tickCount
@@ -28,7 +78,7 @@ func TestProgressCountsTicksWithoutAnIteration(t *testing.T) {
 	for _, test := range []struct {
 		iterationCount uint64
 		expected       int
-	}{{0, 1000}, {5, hangTickCount}, {5, 0}, {6, hangTickCount}, {0, 1000}} {
+	}{{0, 1000}, {5, gatewayKillTickCount}, {5, 0}, {6, gatewayKillTickCount}, {0, 1000}} {
 		if actual := countTicksUntilHung(test.iterationCount); actual != test.expected {
 			t.Errorf("at iteration %d, the node is hung after %d ticks, expected %d", test.iterationCount, actual, test.expected)
 		}
@@ -42,8 +92,10 @@ func TestWatchdogKillsOncePerMinute(t *testing.T) {
 		tick     uint64
 		expected bool
 	}{{20, true}, {20, false}, {19 + minute, false}, {20 + minute, true}} {
-		if actual := w.admitKill(test.tick); actual != test.expected {
-			t.Errorf("admitKill(%d) = %t, expected %t", test.tick, actual, test.expected)
+		if actual := w.mayKill(test.tick); actual != test.expected {
+			t.Errorf("mayKill(%d) = %t, expected %t", test.tick, actual, test.expected)
+		} else if actual {
+			w.recordKill(test.tick)
 		}
 	}
 }

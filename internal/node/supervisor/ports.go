@@ -53,6 +53,15 @@ func (p *ports) bindClientPorts(deadline time.Time) error {
 	)
 }
 
+// listClientPorts has 0 for a port that is off.
+func (p *ports) listClientPorts() (numbers []int) {
+	for _, address := range []string{p.client.address, p.mqtt.address, p.webSocket.address} {
+		_, number := splitAddress(address)
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
 // closeClientPorts makes the ports refuse connections once the nodes have closed them too.
 func (p *ports) closeClientPorts() {
 	p.client.close()

@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,7 +39,9 @@ type supervisor struct {
 	admin    child
 	exits    chan exit
 	watchdog watchdog
-	isReady  bool
+	// clientResets has the watchdog's goroutines.
+	clientResets sync.WaitGroup
+	isReady      bool
 	// hasNodeJoined is set once any node's event loop has run.
 	hasNodeJoined bool
 }
@@ -49,6 +53,8 @@ type supervisedNode struct {
 	entry *hoststate.Node
 	// progress is the watchdog's.
 	progress progress
+	// hasResetFailed is true if the watchdog could not reset the clients at the node's latest hang.
+	hasResetFailed atomic.Bool
 }
 
 func (n *supervisedNode) isBroker() bool { return n.plan.Roles.Has(wire.RoleBroker) }
@@ -79,6 +85,7 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 	if err := s.prepareChildren(); err != nil {
 		return err
 	}
+	defer s.clientResets.Wait()
 	defer s.killChildren()
 	s.logger.Info("host started", "version", config.Node.Version, "machine", config.Node.Machine, "node_count", len(s.nodes),
 		"client_address", s.ports.client.address, "admin_address", s.ports.admin.address)
@@ -110,7 +117,7 @@ func (s *supervisor) superviseUntil(ctx context.Context, revivals <-chan os.Sign
 		case <-ticker.C:
 			s.table.TickCount.Add(1)
 			s.noteJoinedNodes()
-			s.killHungNode()
+			s.checkHungNodes()
 			s.announceReadiness()
 		}
 	}

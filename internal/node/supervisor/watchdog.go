@@ -1,20 +1,35 @@
 package supervisor
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/node/hoststate"
 )
 
 // The watchdog counts ticks and reads no clock. A ticker drops the ticks that its reader misses, so a pause
 // of the supervisor or of the whole machine counts as one tick.
 const (
 	tickInterval = failover.MaxPause / 20
-	// hangTickCount makes the kill follow the longest timeout of a gateway's link, and precede failover.MaxPause.
-	hangTickCount = int(failover.MaxGatewayLinkTimeout/tickInterval) + 1
+	// resetTickCount leaves time within failover.MaxPause for the second that stock MQTT clients wait before they
+	// reconnect, and for the 250 ms that their new gateway waits for the hung one to release the session.
+	resetTickCount = 6
+	// gatewayKillTickCount makes the kill follow the longest timeout of a gateway's link, and precede failover.MaxPause.
+	gatewayKillTickCount = int(failover.MaxGatewayLinkTimeout/tickInterval) + 1
+	// busyResetTickCount applies instead of resetTickCount to a node that uses CPU time. Such a node is more often overloaded
+	// than in an endless loop, and reconnecting clients would add to the load.
+	busyResetTickCount = gatewayKillTickCount
+	// A node is busy if it has used minBusyCPUTime in the busyWindowTickCount ticks before resetTickCount.
+	busyWindowTickCount = 3
+	minBusyCPUTime      = busyWindowTickCount * tickInterval / 20
+	// brokerKillTickCount is far longer, because a broker that resumes still has its replicas.
+	brokerKillTickCount = int(30 * time.Second / tickInterval)
 	// killIntervalTickCount limits the harm when the machine is slow and no node is at fault.
 	killIntervalTickCount = uint64(time.Minute / tickInterval)
+	// killRequestTickCount is how long the answer to a kill request is valid. The request is then repeated.
+	killRequestTickCount = uint64(5 * time.Second / tickInterval)
 )
 
 // progress follows one event loop.
@@ -22,40 +37,106 @@ type progress struct {
 	iterationCount uint64
 	// stalledTickCount is the number of ticks since iterationCount changed.
 	stalledTickCount int
+	// windowCPUTime is the process's CPU time at the start of the window that decides isBusy.
+	windowCPUTime time.Duration
+	isBusy        bool
 }
 
-// recordTick reports whether the loop is hung. An iterationCount of 0 is a loop that has not started.
-func (p *progress) recordTick(iterationCount uint64) (isHung bool) {
+// recordTick counts no stall for an iterationCount of 0, which is a loop that has not started.
+func (p *progress) recordTick(iterationCount uint64) {
 	if iterationCount != p.iterationCount || iterationCount == 0 {
 		*p = progress{iterationCount: iterationCount}
-		return false
+		return
 	}
 	p.stalledTickCount++
-	return p.stalledTickCount >= hangTickCount
 }
+
+// checkResetDue is called after each recordTick, and returns true once per stall.
+func (p *progress) checkResetDue(readCPUTime func() time.Duration) bool {
+	switch p.stalledTickCount {
+	case resetTickCount - busyWindowTickCount:
+		p.windowCPUTime = readCPUTime()
+	case resetTickCount:
+		p.isBusy = readCPUTime()-p.windowCPUTime >= minBusyCPUTime
+		return !p.isBusy
+	case busyResetTickCount:
+		return p.isBusy
+	}
+	return false
+}
+
+func (p *progress) getStall() time.Duration { return time.Duration(p.stalledTickCount) * tickInterval }
 
 // watchdog limits the rate of kills.
 type watchdog struct{ nextKillTick uint64 }
 
-func (w *watchdog) admitKill(tick uint64) bool {
-	if tick < w.nextKillTick {
-		return false
-	}
-	w.nextKillTick = tick + killIntervalTickCount
-	return true
-}
+func (w *watchdog) mayKill(tick uint64) bool { return tick >= w.nextKillTick }
 
-// killHungNode closes the connections of a hung gateway, whose stock MQTT clients would otherwise wait for
-// their keepalive. It spares brokers: their replicas exist only in memory, and their peers route around them.
-func (s *supervisor) killHungNode() {
+func (w *watchdog) recordKill(tick uint64) { w.nextKillTick = tick + killIntervalTickCount }
+
+// checkHungNodes first frees the clients of a hung node, which would otherwise wait for their keepalive, and later replaces it.
+func (s *supervisor) checkHungNodes() {
+	tick := s.table.TickCount.Load()
 	for _, n := range s.nodes {
-		isHung := n.progress.recordTick(n.entry.Loop.GetIterationCount())
-		if !isHung || n.isBroker() || !s.watchdog.admitKill(s.table.TickCount.Load()) {
+		n.progress.recordTick(n.entry.Loop.GetIterationCount())
+		if n.progress.stalledTickCount == 0 {
+			n.entry.KillRequestTick.Store(0)
+		}
+		if n.plan.servesClients() && n.progress.checkResetDue(n.readCPUTime) {
+			s.startClientReset(n)
+		}
+		if !n.isKillDue() || !s.watchdog.mayKill(tick) {
 			continue
 		}
+		if n.isBroker() && !s.checkKillAdmission(n, tick) {
+			continue
+		}
+		s.watchdog.recordKill(tick)
 		n.sendSignal(syscall.SIGKILL)
 		n.entry.WatchdogKillCount.Add(1)
-		s.logger.Error("killed a hung node, so that its clients reconnect", "process", n.name,
-			"stall", time.Duration(n.progress.stalledTickCount)*tickInterval)
+		s.logger.Error("killed a hung node", "process", n.name, "stall", n.progress.getStall())
 	}
+}
+
+func (n *supervisedNode) isKillDue() bool {
+	holdsClients := n.hasResetFailed.Load() && n.entry.Loop.GetConnectionCount() > 0
+	if n.isBroker() && !holdsClients {
+		return n.progress.stalledTickCount >= brokerKillTickCount
+	}
+	return n.progress.stalledTickCount >= gatewayKillTickCount
+}
+
+// startClientReset works on another goroutine, because 100,000 connections take many ticks.
+func (s *supervisor) startClientReset(n *supervisedNode) {
+	n.entry.Loop.MarkHung()
+	process, stalled, localPorts := n.process, n.progress, s.ports.listClientPorts()
+	s.clientResets.Go(func() {
+		isHung := func() bool { return n.entry.Loop.GetIterationCount() == stalled.iterationCount }
+		resetCount, err := resetConnections(process, localPorts, isHung)
+		n.entry.WatchdogResetCount.Add(uint64(resetCount))
+		hasFailed := err != nil && isHung()
+		n.hasResetFailed.Store(hasFailed)
+		if hasFailed {
+			s.logger.Error("the clients of a hung node stay connected until it can be killed", "process", n.name, "error", err)
+		} else if resetCount > 0 {
+			s.logger.Warn("reset the client connections of a hung node, so that they reconnect", "process", n.name,
+				"stall", stalled.getStall(), "connection_count", resetCount)
+		}
+	})
+}
+
+// checkKillAdmission reports whether the catalog lets the hung broker stop, as it must for any stop of a broker.
+// A sibling asks the catalog, so a broker without one that runs is never killed.
+func (s *supervisor) checkKillAdmission(hung *supervisedNode, tick uint64) bool {
+	if requestTick := hung.entry.KillRequestTick.Load(); requestTick != 0 && tick < requestTick+killRequestTickCount {
+		return hung.entry.AdmittedKillTick.Load() == requestTick
+	}
+	index := slices.IndexFunc(s.nodes, func(n *supervisedNode) bool {
+		return n.isBroker() && n.progress.iterationCount != 0 && n.progress.stalledTickCount < resetTickCount
+	})
+	if index >= 0 {
+		hung.entry.KillRequestTick.Store(tick)
+		s.nodes[index].sendRequest(hoststate.RequestKillVerdict)
+	}
+	return false
 }
