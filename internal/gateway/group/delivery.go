@@ -79,7 +79,9 @@ type deliveries struct {
 }
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
-func (m *Member) CountBufferedBytes() int { return m.queuedBytes + m.sent.Len()*deliveryBytes }
+func (m *Member) CountBufferedBytes() int {
+	return m.queuedBytes + m.spareQueues.byteCount + m.sent.Len()*deliveryBytes
+}
 
 func (m *Member) getLastSequence() uint64 { return m.retiredCount + uint64(m.sent.Len()) }
 

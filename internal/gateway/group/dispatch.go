@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// A lease sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
+	turnsPerCredit = 32
 	// A member has one isolated suspect in flight, and one more for each successesPerSuspect that it has acknowledged
 	// since its last failure. At one per call, the 20,000 suspects of an outage would take a batch handler an hour.
 	successesPerSuspect = 8
@@ -43,6 +45,7 @@ type dispatcher struct {
 	suspectsPausedUntil time.Duration
 	// queuedBytes is the sum over the leases' queues.
 	queuedBytes int
+	spareQueues queuePool
 	// isExclusive is set while an exclusive attempt is in flight.
 	isExclusive, isFeedBlocked, isResumeScheduled bool
 }
@@ -87,12 +90,21 @@ func (m *Member) canDeliver() bool {
 	return m.pendingCount < m.credit.computeLimit(now) && m.pendingBytes < maxPendingBytes && m.sent.Len() < maxSentCount
 }
 
-func (l *lease) canBypassQueue() bool {
+// canSendAtOnce reports whether the lease's next message needs nothing but its turn.
+func (l *lease) canSendAtOnce() bool {
 	m := l.member
-	if l.queue != nil || l.failure != nil || m.isSinkFull || m.hasWaitingDeliveries() {
+	if l.failure != nil || m.isSinkFull {
 		return false
 	}
 	return m.canDeliver() && int(l.inFlightCount) < m.credit.computeShardLimit(m.tier.getTime())
+}
+
+func (l *lease) canBypassQueue() bool {
+	return l.queue == nil && !l.member.hasWaitingDeliveries() && l.canSendAtOnce()
+}
+
+func (l *lease) canContinueTurn() bool {
+	return l.queue != nil && l.queue.getHead().gap == wire.GapNone && !l.queue.getHead().isOversize && l.canSendAtOnce()
 }
 
 func (m *Member) hasWaitingDeliveries() bool {
@@ -137,6 +149,20 @@ func (m *Member) sendNext() bool {
 		return false
 	}
 	l := tickets.Get(0).lease
+	if !l.sendHead() {
+		return false
+	}
+	// Sending several messages of a queue together saves cache misses.
+	for count := 1; count < m.credit.computeLimit(m.tier.getTime())/turnsPerCredit && l.canContinueTurn(); count++ {
+		l.sendHead()
+	}
+	tickets.Pop()
+	l.applyResults()
+	return true
+}
+
+// sendHead returns false if the sink is full.
+func (l *lease) sendHead() bool {
 	topic, content := l.queue.getHeadData()
 	switch l.sendMessage(l.queue.getHead(), topic, content) {
 	case Refused:
@@ -146,8 +172,6 @@ func (m *Member) sendNext() bool {
 	case Sent, Completed:
 		l.popEntry()
 	}
-	tickets.Pop()
-	l.applyResults()
 	return true
 }
 

@@ -303,10 +303,11 @@ func (m *Member) runTick() {
 		m.fail(Failed, wire.StatusRetry, fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))
 		return
 	}
-	m.sink.UpdateUsage()
-	if m.CountBufferedBytes() > 0 || m.isAwaitingWorker() {
+	if m.queuedBytes > 0 || m.isAwaitingWorker() {
 		m.scheduleTick()
 	} else {
-		m.sent = fifo.Queue[delivery]{} // This frees the buffer of an earlier backlog.
+		// This frees the buffers of an earlier backlog.
+		m.sent, m.spareQueues = fifo.Queue[delivery]{}, queuePool{}
 	}
+	m.sink.UpdateUsage()
 }

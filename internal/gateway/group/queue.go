@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"slices"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -43,6 +44,32 @@ func (q *entryQueue) getHeadData() (topic, content []byte) {
 	return data[:head.topicBytes], data[head.topicBytes : head.topicBytes+head.contentBytes]
 }
 
+// queuePool keeps emptied queues, since allocating their buffers again would double the cost of reading a backlog.
+// It drops those that would take it past maxQueuedBytes.
+type queuePool struct {
+	queues    []*entryQueue
+	byteCount int
+}
+
+func (p *queuePool) takeQueue() *entryQueue {
+	if len(p.queues) == 0 {
+		return new(entryQueue)
+	}
+	lastIndex := len(p.queues) - 1
+	taken := p.queues[lastIndex]
+	p.queues = slices.Delete(p.queues, lastIndex, lastIndex+1)
+	p.byteCount -= taken.data.Cap()
+	return taken
+}
+
+func (p *queuePool) returnQueue(emptied *entryQueue) {
+	if p.byteCount+emptied.data.Cap() <= maxQueuedBytes {
+		emptied.data.Reset()
+		p.queues = append(p.queues, emptied)
+		p.byteCount += emptied.data.Cap()
+	}
+}
+
 type feedState uint8
 
 const (
@@ -64,7 +91,7 @@ func (l *lease) closeFeed() {
 
 func (l *lease) pushEntry(added entry, topic, content []byte) {
 	if l.queue == nil {
-		l.queue = new(entryQueue)
+		l.queue = l.member.spareQueues.takeQueue()
 	}
 	added.topicBytes, added.contentBytes = int32(len(topic)), int32(len(content))
 	l.queue.entries.Push(added)
@@ -84,6 +111,7 @@ func (l *lease) popEntry() {
 		q.gapCount--
 	}
 	if q.entries.Len() == 0 {
+		m.spareQueues.returnQueue(q)
 		l.queue = nil
 	}
 	if l.feed == feedClosed && q.entries.Len() < m.credit.computeLimit(m.tier.getTime()) {

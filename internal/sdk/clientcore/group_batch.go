@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -11,8 +12,8 @@ import (
 const (
 	// acknowledgmentInterval lets the calls of a fast handler share one acknowledgment.
 	acknowledgmentInterval = time.Millisecond
-	// bodyChunkBytes is the size of the allocations that small deliveries share.
-	bodyChunkBytes = 32 << 10
+	// maxBodyChunkBytes limits the allocations that small deliveries share. A member that keeps up reuses one.
+	maxBodyChunkBytes = 1 << 20
 	// noticeKey is the orderKey of gap notices. Their shards have no message in flight meanwhile.
 	noticeKey = -1
 )
@@ -29,7 +30,7 @@ type waitingDelivery struct {
 // groupJoin is the state of one join of a member.
 type groupJoin struct {
 	// waiting is in the order of arrival. The gateway bounds it to twice wire.MaxGroupBatchBytes.
-	waiting   []waitingDelivery
+	waiting   fifo.Queue[waitingDelivery]
 	bodyChunk []byte
 	// runningKeys has the keys of the running batches of a concurrent member. failedKeys has those whose deliveries
 	// are returned until the next recall, since they would overtake a failed one.
@@ -72,12 +73,15 @@ func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 		c.FlushResults(s)
 		return nil
 	}
+	if j.waiting.Len() == 0 && s.group.runningCount == 0 {
+		j.bodyChunk = j.bodyChunk[:0]
+	}
 	if cap(j.bodyChunk)-len(j.bodyChunk) < len(body) {
-		j.bodyChunk = make([]byte, 0, max(len(body), bodyChunkBytes))
+		j.bodyChunk = make([]byte, 0, max(len(body), min(2*cap(j.bodyChunk), maxBodyChunkBytes)))
 	}
 	j.bodyChunk = append(j.bodyChunk, body...)
 	stored := slices.Clip(j.bodyChunk[len(j.bodyChunk)-len(body):])
-	j.waiting = append(j.waiting, waitingDelivery{body: stored, sequence: frame.Sequence, orderKey: key})
+	j.waiting.Push(waitingDelivery{body: stored, sequence: frame.Sequence, orderKey: key})
 	c.config.HandleEvent(Event{Kind: EventGroupMessage, Context: s.context})
 	return nil
 }
@@ -98,12 +102,13 @@ func (c *Core) handleGroupRecall(s *Subscription, body []byte) error {
 
 func (c *Core) returnDeliveries(s *Subscription, keys map[int32]bool) {
 	j := s.group.join
-	j.waiting = slices.DeleteFunc(j.waiting, func(waiting waitingDelivery) bool {
-		if keys[waiting.orderKey] {
-			c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, waiting.sequence)
+	for range j.waiting.Len() {
+		if next := j.waiting.Pop(); keys[next.orderKey] {
+			c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, next.sequence)
+		} else {
+			j.waiting.Push(next)
 		}
-		return keys[waiting.orderKey]
-	})
+	}
 	c.FlushResults(s)
 }
 
@@ -130,17 +135,17 @@ func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch
 
 func (j *groupJoin) fillBatch(batch *GroupBatch, maxCount int) {
 	var readCount, skippedCount, batchBytes int
-	for readCount < len(j.waiting) && len(batch.Messages) < maxCount && batchBytes < wire.MaxGroupBatchBytes {
-		next := j.waiting[readCount]
+	for readCount < j.waiting.Len() && len(batch.Messages) < maxCount && batchBytes < wire.MaxGroupBatchBytes {
+		next := j.waiting.Get(readCount)
 		readCount++
 		if j.runningKeys[next.orderKey] || next.orderKey == noticeKey && len(batch.Messages) > 0 {
-			j.waiting[skippedCount] = next
+			*j.waiting.GetPointer(skippedCount) = next
 			skippedCount++
 			continue
 		}
-		var message wire.GroupMessage
+		batch.Messages = append(batch.Messages, wire.GroupMessage{})
+		message := &batch.Messages[len(batch.Messages)-1]
 		_ = message.Decode(next.body) // handleGroupMessage has validated it.
-		batch.Messages = append(batch.Messages, message)
 		batchBytes += len(message.Content)
 		if next.orderKey == noticeKey {
 			break
@@ -148,9 +153,12 @@ func (j *groupJoin) fillBatch(batch *GroupBatch, maxCount int) {
 	}
 	// The skipped deliveries move up to the unread ones.
 	takenCount := len(batch.Messages)
-	copy(j.waiting[takenCount:], j.waiting[:skippedCount])
-	clear(j.waiting[:takenCount])
-	j.waiting = j.waiting[takenCount:]
+	for index := skippedCount - 1; index >= 0; index-- {
+		*j.waiting.GetPointer(takenCount + index) = j.waiting.Get(index)
+	}
+	for range takenCount {
+		j.waiting.Pop()
+	}
 }
 
 // CanReportFailure reports whether the batch's gateway repeats a failed batch while the member stays.
