@@ -68,8 +68,8 @@ type deliveries struct {
 	// These count the deliveries in deliveryPending.
 	pendingCount, pendingBytes, pendingSuspectCount int
 	acknowledgedCount                               uint64
-	// lastSuccessSequence is the highest sequence of an acknowledged message.
-	lastSuccessSequence uint64
+	// These are the highest sequences of an acknowledged and of a failed message.
+	lastSuccessSequence, lastFailureSequence uint64
 	// progressedAt is the time at which the first of sent became the first.
 	progressedAt time.Duration
 	// recalledShards wait for the next sendRecalls.
@@ -228,6 +228,7 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 			m.suspectSuccessCount++
 		}
 	case resolved.state == deliveryFailed:
+		m.lastFailureSequence = max(m.lastFailureSequence, sequence)
 		m.recallShard(l.shard)
 		m.suspectSuccessCount = 0
 		if resolved.isIsolated {

@@ -41,8 +41,8 @@ func (l *lease) selectBorrower() uint64 {
 		return 0
 	case f.countAtOffer > 0 && f.count-f.countAtOffer < 2:
 		return 0
-	case !f.hasEvidence && l.hasMemberSucceeded():
-		// The holder works, so its attempt either succeeds or gives the evidence.
+	case !f.hasEvidence && l.member.lastSuccessSequence > l.member.lastFailureSequence:
+		// The holder's last call has succeeded, and the other member may be the broken one.
 		return 0
 	}
 	others := l.member.listOtherMembers()
