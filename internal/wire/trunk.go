@@ -107,6 +107,8 @@ func readEndpoints(r *Reader) (endpoints []Endpoint) {
 type TrunkBatch struct {
 	// Clock and Echo are as in a Heartbeat. They measure the delay of the network, without the wait for the batch.
 	Clock, Echo time.Duration
+	// ReceivedCount is the number of batches that the sender has received, modulo 2^32.
+	ReceivedCount uint32
 	// IsCompressed means that Chunks is an S2 block.
 	IsCompressed bool
 	Chunks       []byte
@@ -116,14 +118,14 @@ type TrunkBatch struct {
 func (f *TrunkBatch) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeTrunkBatch)
 	buffer = AppendUint64(AppendUint64(buffer, uint64(f.Clock)), uint64(f.Echo))
-	return EndFrame(append(AppendBool(buffer, f.IsCompressed), f.Chunks...), start)
+	return EndFrame(append(AppendBool(AppendUint32(buffer, f.ReceivedCount), f.IsCompressed), f.Chunks...), start)
 }
 
 // Decode parses the frame's body.
 func (f *TrunkBatch) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Clock, f.Echo = time.Duration(r.ReadUint64()), time.Duration(r.ReadUint64())
-	f.IsCompressed = r.ReadBool()
+	f.ReceivedCount, f.IsCompressed = r.ReadUint32(), r.ReadBool()
 	f.Chunks = r.ReadRest()
 	return r.Finish("trunk batch frame")
 }

@@ -44,7 +44,8 @@ type PacedQueue struct {
 	// urgency is the highest among the held bytes.
 	urgency            stream.Urgency
 	flushedAt, flushAt time.Duration
-	isListed           bool
+	// isListed is set while the queue is in pacer.holding.
+	isListed, isBlocked bool
 }
 
 // NewPacedQueue returns a queue that passes its bytes to write, which must not retain them.
@@ -70,13 +71,31 @@ func (q *PacedQueue) CommitAfter(buffer []byte, urgency stream.Urgency, minDelay
 	flushAt := max((q.flushedAt + p.interval).Truncate(p.interval/flushSlotCount), q.manager.clock.Now+minDelay)
 	if len(q.held) == 0 || flushAt < q.flushAt {
 		q.flushAt = flushAt
-		p.deadline = min(p.deadline, flushAt)
 	}
 	q.held, q.urgency = buffer, max(q.urgency, urgency)
 	if len(buffer) >= maxHeldBytes {
 		q.Flush()
-	} else if !q.isListed {
-		q.isListed, p.holding = true, append(p.holding, q)
+	}
+	q.scheduleFlush()
+}
+
+// SetBlocked makes the queue hold anything less than maxHeldBytes beyond its time, or ends that.
+func (q *PacedQueue) SetBlocked(isBlocked bool) {
+	q.isBlocked = isBlocked
+	q.scheduleFlush()
+}
+
+func (q *PacedQueue) isWaitingForTime() bool { return len(q.held) > 0 && !q.isBlocked }
+
+func (q *PacedQueue) scheduleFlush() {
+	if !q.isWaitingForTime() {
+		return
+	}
+	p := &q.manager.pacer
+	p.deadline = min(p.deadline, q.flushAt)
+	if !q.isListed {
+		q.isListed = true
+		p.holding = append(p.holding, q)
 	}
 }
 
@@ -144,10 +163,10 @@ func (m *Manager) FlushDueFrames() time.Duration {
 	remaining := p.holding[:0]
 	p.deadline = stream.Never
 	for _, q := range p.holding {
-		if q.flushAt <= m.clock.Now {
+		if q.isWaitingForTime() && q.flushAt <= m.clock.Now {
 			q.Flush()
 		}
-		q.isListed = len(q.held) > 0
+		q.isListed = q.isWaitingForTime()
 		if q.isListed {
 			remaining, p.deadline = append(remaining, q), min(p.deadline, q.flushAt)
 		}

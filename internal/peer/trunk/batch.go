@@ -17,7 +17,26 @@ const (
 	heartbeatDelay = 2 * time.Millisecond
 	// minCompressedBytes is the smallest batch that has enough repetition to be worth compressing.
 	minCompressedBytes = 2 << 10
+	// maxInFlightBatchCount bounds a trunk's packets in the network, apart from full batches. A trunk then sends that
+	// many per round trip, so its packet rate falls at once when the network queues. On a network that does not, a
+	// chunk waits for at most a fraction of the round trip.
+	maxInFlightBatchCount = 6
 )
+
+// batchWindow counts the batches of a trunk, modulo 2^32.
+type batchWindow struct {
+	sentCount, acknowledgedCount uint32
+	receivedCount, reportedCount uint32
+}
+
+func (w *batchWindow) isAcknowledgmentDue() bool {
+	return w.receivedCount-w.reportedCount >= maxInFlightBatchCount/2
+}
+
+// isFull is false while an acknowledgment is due, or both owners could wait for each other.
+func (w *batchWindow) isFull() bool {
+	return w.sentCount-w.acknowledgedCount >= maxInFlightBatchCount && !w.isAcknowledgmentDue()
+}
 
 // commit queues the chunks that the caller appended to the result of c.queue.Buffer.
 func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
@@ -34,7 +53,10 @@ func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
 // sendBatch compresses only while the node paces its links, which shows that the network is the limit and not the CPU.
 func (c *connection) sendBatch(chunks []byte, urgency stream.Urgency) {
 	t := c.trunks
-	batch := wire.TrunkBatch{Clock: t.clock.Now, Echo: c.remoteClock, Chunks: chunks}
+	batch := wire.TrunkBatch{Clock: t.clock.Now, Echo: c.remoteClock, ReceivedCount: c.window.receivedCount, Chunks: chunks}
+	c.window.sentCount++
+	c.window.reportedCount = c.window.receivedCount
+	c.queue.SetBlocked(c.window.isFull())
 	if len(chunks) >= minCompressedBytes && t.links.IsPacing() {
 		t.owner.compressed = s2.Encode(t.owner.compressed, chunks)
 		if len(t.owner.compressed) < len(chunks) {
@@ -56,6 +78,13 @@ func (c *connection) handleBatch(body []byte) error {
 	chunks, err := t.decompressChunks(&batch)
 	if err != nil {
 		return err
+	}
+	c.window.receivedCount++
+	c.window.acknowledgedCount = batch.ReceivedCount
+	c.queue.SetBlocked(c.window.isFull())
+	if c.window.isAcknowledgmentDue() {
+		// No tunnel has channel 0, so the empty chunk only causes a batch.
+		c.commit(new(wire.Chunk).Append(c.queue.Buffer(0)), wire.ChunkImmediate)
 	}
 	c.remoteClock = batch.Clock
 	c.route.networkDelay = c.delay.AddReading(t.clock.Now, batch.Clock, batch.Echo)

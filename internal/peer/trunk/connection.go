@@ -15,6 +15,8 @@ import (
 const (
 	// silenceTimeout closes a trunk once all of its sessions have timed out, or have moved to its replacement.
 	silenceTimeout = max(failover.MaxGatewayLinkTimeout, failover.MaxExcusedSilence)
+	// openingTimeout is longer, because each step of the opening takes a round trip.
+	openingTimeout = 3 * time.Second
 	// keepaliveInterval keeps a trunk open that has no session but is the only one of its slot.
 	keepaliveInterval = silenceTimeout * 9 / 20
 )
@@ -47,8 +49,9 @@ type connection struct {
 	route *route
 
 	// queue holds the chunks of the next batch.
-	queue *link.PacedQueue
-	delay link.OneWayDelay
+	queue  *link.PacedQueue
+	window batchWindow
+	delay  link.OneWayDelay
 	// remoteClock is the latest TrunkBatch.Clock.
 	remoteClock time.Duration
 	// receivedAt and sentAt are running times.
@@ -219,7 +222,7 @@ func (t *Trunks) checkConnections() {
 	// close removes only its own connection, so the lower indexes stay valid.
 	for _, c := range slices.Backward(t.owner.connections) {
 		switch silence := now - c.receivedAt; {
-		case silence > silenceTimeout:
+		case silence > openingTimeout, silence > silenceTimeout && c.state == connectionOpen:
 			c.close(link.AddSocketState(c.conn, fmt.Errorf("nothing received for %s", silence)))
 		case c.state == connectionOpen && now-c.sentAt > keepaliveInterval && !t.isReplaced(c.route):
 			c.sendEndpoints()

@@ -122,7 +122,7 @@ func (t *Trunks) dialMachine(dials *machineDials) bool {
 	if dials.hasDialed {
 		intervalCount = max(intervalCount, 1)
 	}
-	if now-dials.waitStart < time.Duration(intervalCount)*dialInterval {
+	if now-dials.waitStart < time.Duration(intervalCount)*dialInterval || t.isOpeningTrunk(label) {
 		return false
 	}
 	// Generation 0 replaces no trunk, so a node that its host's trunk does not reach disturbs no other.
@@ -136,6 +136,13 @@ func (t *Trunks) dialMachine(dials *machineDials) bool {
 	dials.waitStart, dials.hasDialed = now, true
 	t.dialTrunk(*target, 0, generation)
 	return true
+}
+
+// isOpeningTrunk reports whether machine has accepted a connection that is not open yet. Another would only add packets.
+func (t *Trunks) isOpeningTrunk(machine string) bool {
+	return slices.ContainsFunc(t.owner.connections, func(c *connection) bool {
+		return c.state != connectionOpen && c.remoteOwner.Machine == machine
+	})
 }
 
 func (t *Trunks) hasTrunk(machine string, slot int) bool {
