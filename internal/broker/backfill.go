@@ -234,7 +234,10 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), maxBackfillRequestBytes))
 		}
 	}
-	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))
+	if heldBytes > 0 {
+		reply.ZeroBytesBefore, reply.ZeroBytesAfter = s.state.CountAdjoiningZeros(reply.DataOffset, heldBytes)
+	}
+	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)), peer.GetVersion())
 	if heldBytes > 0 {
 		buffer, _ = s.state.AppendRaw(buffer, reply.DataOffset, int(heldBytes))
 	}
@@ -244,7 +247,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 
 func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 	var reply wire.BackfillReply
-	if err := reply.Decode(body); err != nil {
+	if err := reply.Decode(body, peer.GetVersion()); err != nil {
 		return err
 	}
 	for _, task := range b.backfill.tasks {
@@ -255,7 +258,7 @@ func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 		switch {
 		case b.shards[task.shard.id] != task.shard:
 		case len(reply.Data) > 0:
-			task.shard.state.WriteRaw(reply.DataOffset, reply.Data)
+			task.shard.state.WriteRaw(reply.DataOffset, reply.Data, reply.ZeroBytesBefore, reply.ZeroBytesAfter)
 			b.statistics.BackfilledBytes += uint64(len(reply.Data))
 			task.sample.roundTrip, task.sample.replyBytes = b.clock.Now-task.sentAt, int64(len(reply.Data))
 			b.backfill.window.recordReply(task.sample)

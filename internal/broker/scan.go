@@ -68,31 +68,55 @@ var scanStatuses = [...]wire.FetchStatus{
 // messages, so it ends at a removed match that follows one of them, unless that gap has the same reason. Otherwise a
 // filter whose topics have different retentions would need a round trip and a notice for each surviving message.
 type scanMatches struct {
+	state   *topic.Shard
 	pattern []byte
 	frames  []byte
 	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
 	span wire.Span
 	// removedOffset is the end of the last removed match before the messages, or 0, and removal their reason.
-	removedOffset uint64
-	removal       wire.GapReason
-	isComplete    bool
+	removedOffset  uint64
+	removal        wire.GapReason
+	isComplete     bool
+	hasErasedRange bool
 }
 
 func (m *scanMatches) addMessage(message *topic.Message) {
 	switch {
-	case m.isComplete || !filter.Match(m.pattern, message.Topic):
+	case m.isComplete:
+	case message.IsErasedRange():
+		m.addErasedRange(message)
+	case !filter.Match(m.pattern, message.Topic):
 	case message.Removal == wire.GapNone:
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
+	default:
+		m.addRemoval(message.EndOffset, message.Removal)
+	}
+}
+
+// addErasedRange counts the range as a removed match if one is in it or follows it. The first range of a result
+// thus stands for the later ones.
+func (m *scanMatches) addErasedRange(erased *topic.Message) {
+	if m.hasErasedRange {
+		return
+	}
+	m.hasErasedRange = true
+	if reason := m.state.FindRemovedMatch(m.pattern, erased.Offset); reason != wire.GapNone {
+		m.addRemoval(erased.EndOffset, reason)
+	}
+}
+
+func (m *scanMatches) addRemoval(endOffset uint64, reason wire.GapReason) {
+	switch {
 	case len(m.frames) == 0:
-		m.removedOffset, m.removal = message.EndOffset, m.removal.Merge(message.Removal)
-	case message.Removal != m.removal:
+		m.removedOffset, m.removal = endOffset, m.removal.Merge(reason)
+	case reason != m.removal:
 		m.isComplete = true
 	}
 }
 
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	matches := scanMatches{pattern: request.Filter, frames: b.filters.frames[:0], span: wire.Span{Shard: request.Shard, Generation: cursor.Generation}}
+	matches := scanMatches{state: state, pattern: request.Filter, frames: b.filters.frames[:0], span: wire.Span{Shard: request.Shard, Generation: cursor.Generation}}
 	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, matches.addMessage)
 	span := matches.span
 	span.StartOffset, span.EndOffset = first.Offset, first.EndOffset
@@ -104,6 +128,9 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 		span.EndOffset = next.EndOffset
 	}
 	b.filters.frames = matches.frames
+	if matches.removal == wire.GapLost && !request.AcceptLoss {
+		return wire.ScanResult{Status: wire.FetchNotHere}
+	}
 	if matches.isComplete {
 		span.EndOffset = matches.span.EndOffset
 	}

@@ -114,20 +114,32 @@ type BackfillReply struct {
 	IsLagging bool
 	// DataOffset is the offset of Data, which is empty if the replica holds none of the range.
 	DataOffset uint64
+	// ZeroBytesBefore and ZeroBytesAfter are the lengths of the ranges of zeros that adjoin Data in the stream.
+	// They need a session of VersionCompleteErasure.
+	ZeroBytesBefore, ZeroBytesAfter uint64
 	// Data is last, so an encoder may call Begin, append the data and call EndFrame.
 	Data []byte
 }
 
-// Begin appends the frame up to its data.
-func (f *BackfillReply) Begin(buffer []byte) (extended []byte, start int) {
+// Begin appends the frame up to its data, for a session of version.
+func (f *BackfillReply) Begin(buffer []byte, version int) (extended []byte, start int) {
 	buffer, start = BeginFrame(buffer, TypeBackfillReply)
-	return AppendUint64(AppendBool(f.append(buffer), f.IsLagging), f.DataOffset), start
+	buffer = AppendUint64(AppendBool(f.append(buffer), f.IsLagging), f.DataOffset)
+	if version >= VersionCompleteErasure {
+		buffer = AppendUint64(AppendUint64(buffer, f.ZeroBytesBefore), f.ZeroBytesAfter)
+	}
+	return buffer, start
 }
 
-// Decode parses the frame's body.
-func (f *BackfillReply) Decode(body []byte) error {
+// Decode parses the frame's body, from a session of version.
+func (f *BackfillReply) Decode(body []byte, version int) error {
 	r := NewReader(body)
 	f.read(&r)
-	f.IsLagging, f.DataOffset, f.Data = r.ReadBool(), r.ReadUint64(), r.ReadRest()
+	f.IsLagging, f.DataOffset = r.ReadBool(), r.ReadUint64()
+	f.ZeroBytesBefore, f.ZeroBytesAfter = 0, 0
+	if version >= VersionCompleteErasure {
+		f.ZeroBytesBefore, f.ZeroBytesAfter = r.ReadUint64(), r.ReadUint64()
+	}
+	f.Data = r.ReadRest()
 	return r.Finish("backfill reply frame")
 }

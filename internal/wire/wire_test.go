@@ -105,7 +105,7 @@ func FuzzDecoders(f *testing.F) {
 			}
 		})
 		for _, err := range []error{
-			new(Content).Decode(body), new(Configuration).Decode(body), new(BackfillReply).Decode(body),
+			new(Content).Decode(body), new(Configuration).Decode(body), new(BackfillReply).Decode(body, PeerProtocolVersion),
 		} {
 			if err != nil && !errors.Is(err, ErrMalformed) {
 				t.Fatalf("error = %v, expected ErrMalformed", err)

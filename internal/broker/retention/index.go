@@ -28,7 +28,7 @@ func (e *indexEntry) precedes(sequence, offset uint64) bool {
 	return e.sequence < sequence || e.messageOffset < offset
 }
 
-// loadIndexEntry returns false if the entry has expired.
+// loadIndexEntry returns false if the entry has expired or is erased.
 func (s *Store) loadIndexEntry(address uint64) (entry indexEntry, found bool) {
 	if address < s.index.start || address > s.index.end-indexEntryBytes {
 		return entry, false
@@ -38,7 +38,7 @@ func (s *Store) loadIndexEntry(address uint64) (entry indexEntry, found bool) {
 	r := wire.NewReader(encoded)
 	entry = indexEntry{r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64()}
 	// Only a corrupt snapshot has a link that does not lead backward, which would make a search loop.
-	return entry, entry.previous < address && entry.skip < address
+	return entry, entry.sequence != 0 && entry.previous < address && entry.skip < address
 }
 
 func (s *Store) appendIndexEntry(chain *Chain) {

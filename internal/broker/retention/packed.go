@@ -8,8 +8,9 @@ import (
 )
 
 // Offsets are cursors, so the memory of a message in the middle of a stream cannot be freed by moving the
-// others. Instead its content is overwritten with zeros, and each chunk that has many is replaced by a
-// packed one on the heap, which omits them. Packing is local to a replica and changes no byte of the stream.
+// others. Instead it is overwritten with zeros, and each chunk that has many is replaced by a
+// packed one on the heap, which omits them. A chunk of only zeros takes no memory.
+// Packing is local to a replica and changes no byte of the stream.
 //
 // A packed chunk is a series of extents: an offset within the chunk, and AppendBytes16 of the bytes there.
 const (
@@ -56,50 +57,42 @@ func unpackRange(target, packed []byte, start int) {
 
 // packRange packs the chunks that overlap a range, except the one that is being appended to.
 func (s *byteStream) packRange(start, end uint64) {
-	pool := s.pool
 	for number := max(start, s.start) / ChunkBytes; number*ChunkBytes < end && number < s.end/ChunkBytes; number++ {
-		index := s.getChunkIndex(number * ChunkBytes)
-		if index >= len(s.chunks) || s.chunks[index] == 0 {
-			continue
+		if s.getChunkID(number * ChunkBytes).isPooled() {
+			s.packChunk(number)
 		}
-		pool.scratch = appendExtents(pool.scratch[:0], pool.streams.getChunk(s.chunks[index]))
-		if len(pool.scratch) > maxPackedBytes {
-			continue
-		}
-		if s.packed == nil {
-			s.packed = make(map[uint64][]byte)
-		}
-		s.packed[number] = append([]byte(nil), pool.scratch...)
-		pool.packedBytes += int64(cap(s.packed[number])) + packedOverheadBytes
-		pool.streams.free(s.chunks[index])
-		s.chunks[index] = 0
 	}
 }
 
-// takePacked removes and returns a packed chunk.
-func (s *byteStream) takePacked(number uint64) (packed []byte, found bool) {
-	packed, found = s.packed[number]
+func (s *byteStream) packChunk(number uint64) {
+	pool, id := s.pool, &s.chunks[s.getChunkIndex(number*ChunkBytes)]
+	pool.scratch = appendExtents(pool.scratch[:0], pool.streams.getChunk(*id))
+	if len(pool.scratch) > maxPackedBytes {
+		return
+	}
+	pool.streams.free(*id)
+	if len(pool.scratch) == 0 {
+		*id = zeroChunk
+		return
+	}
+	*id = packedChunk
+	if s.packed == nil {
+		s.packed = make(map[uint64][]byte)
+	}
+	s.packed[number] = append([]byte(nil), pool.scratch...)
+	pool.packedBytes += int64(cap(s.packed[number])) + packedOverheadBytes
+}
+
+// takePacked removes and returns a packed chunk, or nil if there is none.
+func (s *byteStream) takePacked(number uint64) []byte {
+	packed, found := s.packed[number]
 	if !found {
-		return nil, false
+		return nil
 	}
 	s.pool.packedBytes -= int64(cap(packed)) + packedOverheadBytes
 	delete(s.packed, number)
 	if len(s.packed) == 0 {
 		s.packed = nil
 	}
-	return packed, true
+	return packed
 }
-
-// EraseContent overwrites a message's content with zeros, which PackRange then frees. Its header stays, so
-// that scans can pass it. The caller makes sure that nobody reads the content again.
-func (s *Store) EraseContent(message *Message) {
-	for offset := message.contentOffset; offset < message.EndOffset; {
-		part := s.messages.getWritable(offset)
-		part = part[:min(uint64(len(part)), message.EndOffset-offset)]
-		clear(part)
-		offset += uint64(len(part))
-	}
-}
-
-// PackRange frees the memory of the erased contents in a range of the message stream.
-func (s *Store) PackRange(start, end uint64) { s.messages.packRange(start, end) }

@@ -96,15 +96,13 @@ func (s *Store) viewContent(message *location) (content []byte) {
 
 // Message is one stored message.
 type Message struct {
-	TopicSlot, Sequence      uint64
-	contentOffset, EndOffset uint64
+	TopicSlot, Sequence              uint64
+	offset, contentOffset, EndOffset uint64
 }
 
 // ReadContent returns bytes that are valid until the next call on any store of the pool.
 func (s *Store) ReadContent(message *Message) (content []byte) {
-	pool := s.messages.pool
-	content, pool.scratch = s.messages.viewRange(pool.scratch[:0], message.contentOffset, int(message.EndOffset-message.contentOffset))
-	return content
+	return s.messages.viewPart(message.contentOffset, message.EndOffset)
 }
 
 // ReadMessage returns the message that starts at offset, or false if one of its bytes is absent.
@@ -113,17 +111,35 @@ func (s *Store) ReadMessage(offset uint64) (Message, bool) {
 	if !found {
 		return Message{}, false
 	}
-	return Message{message.topicSlot, message.sequence, message.contentOffset, message.getEndOffset()}, true
+	return Message{message.topicSlot, message.sequence, offset, message.contentOffset, message.getEndOffset()}, true
 }
 
 // FindOffset returns the offset of a topic's message, or why the back links do not reach it. sequence
 // is between 1 and chain.Sequence.
 func (s *Store) FindOffset(chain *Chain, sequence uint64) (offset uint64, gap wire.GapReason) {
+	if entry, found := s.findIndexEntry(chain, sequence, 0); found && entry.sequence-sequence >= maxSpanCount {
+		// The entry of the message's span is erased.
+		return 0, wire.GapPurged
+	}
 	messages, _, gap := s.findMessages(chain, sequence, 0)
 	if gap != wire.GapNone {
 		return 0, gap
 	}
 	return messages[len(messages)-1].offset, wire.GapNone
+}
+
+// FindLastOffsetBefore returns the offset of a topic's last message before end. It reads no message before end, so
+// those may be erased. gap is wire.GapExpired if there is none, and wire.GapLost if its link is in a missing range.
+func (s *Store) FindLastOffsetBefore(chain *Chain, end uint64) (offset uint64, gap wire.GapReason) {
+	switch messages, _, gap := s.findMessages(chain, 1, end); {
+	case gap != wire.GapPurged:
+		return 0, gap.Merge(wire.GapExpired)
+	case len(messages) == 0:
+		return chain.headOffset, wire.GapNone
+	default:
+		oldest := messages[len(messages)-1]
+		return oldest.offset - oldest.backDistance, wire.GapNone
+	}
 }
 
 // FindNextBoundary returns the first offset after offset at which a message is known to start

@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxStreamBytes bounds the chunk directory that a snapshot can make a replica allocate.
-	maxStreamBytes = 1 << 39
+	maxStreamBytes = 1 << 43
 	// maxOffset leaves room for every later append below the overflow of an offset.
 	maxOffset = 1 << 62
 )
@@ -46,13 +46,14 @@ func (s *Store) ReadSnapshotHeader(r *wire.Reader) (indexEntryCount uint64, err 
 	if err := r.Finish("snapshot"); err != nil {
 		return 0, err
 	}
-	if start > end || end > maxOffset || end-start > maxStreamBytes || indexStart < indexEntryBytes || indexStart > maxOffset || indexBytes%indexEntryBytes != 0 {
+	if start > end || end > maxOffset || end-start > maxStreamBytes || indexStart < indexEntryBytes || indexStart > maxOffset ||
+		indexBytes > maxStreamBytes || indexBytes%indexEntryBytes != 0 {
 		return 0, fmt.Errorf("%w snapshot: messages span offsets %d to %d and the index has %d bytes from offset %d", wire.ErrMalformed, start, end, indexBytes, indexStart)
 	}
 	s.SetQuota(quotaBytes)
 	s.markEndsAt = markEndsAt
 	s.discardBefore(start, indexStart)
-	s.messages.end = end
+	s.messages.end, s.index.end = end, indexStart+indexBytes
 	if start < end {
 		s.holes, s.restoredEnds = []hole{{start: start, end: end}}, []uint64{end}
 	}
@@ -67,8 +68,38 @@ func (s *Store) AppendIndexEntry(buffer []byte, ordinal int) []byte {
 	return s.index.appendRange(buffer, s.index.start+uint64(ordinal)*indexEntryBytes, indexEntryBytes)
 }
 
-// ReadIndexEntry adds the next index entry.
-func (s *Store) ReadIndexEntry(r *wire.Reader) { s.index.append(r.ReadBytes(indexEntryBytes)) }
+// CountRestoredEntries returns the ordinal after that of the last ReadIndexEntry.
+func (s *Store) CountRestoredEntries() int { return s.restoredEntryCount }
+
+// ReadIndexEntry stores the entry of ordinal. Those between it and the previous one are erased.
+func (s *Store) ReadIndexEntry(r *wire.Reader, ordinal int) error {
+	encoded := r.ReadBytes(indexEntryBytes)
+	if encoded == nil || ordinal < s.restoredEntryCount || ordinal >= s.IndexEntryCount() {
+		return fmt.Errorf("%w snapshot: index entry %d of %d follows %d entries",
+			wire.ErrMalformed, ordinal, s.IndexEntryCount(), s.restoredEntryCount)
+	}
+	address := s.index.start + uint64(ordinal)*indexEntryBytes
+	s.index.writeAt(address, encoded)
+	if erasedBytes := uint64(ordinal-s.restoredEntryCount) * indexEntryBytes; erasedBytes > 0 {
+		// Later entries can still be written to the chunk of address.
+		s.index.packRange(address-erasedBytes, address/ChunkBytes*ChunkBytes)
+		s.erasedEntries = append(s.erasedEntries, address-indexEntryBytes)
+	}
+	s.restoredEntryCount = ordinal + 1
+	return nil
+}
+
+// FindIndexEntry returns the first ordinal from ordinal on whose entry is not erased, or -1.
+func (s *Store) FindIndexEntry(ordinal int) int {
+	address := s.index.start + uint64(ordinal)*indexEntryBytes
+	if _, found := s.loadIndexEntry(address); !found {
+		ordinal += int(s.index.countLeadingZeros(address, s.index.end) / indexEntryBytes)
+	}
+	if ordinal >= s.IndexEntryCount() {
+		return -1
+	}
+	return ordinal
+}
 
 // AppendTimeMarks appends the last part of a snapshot.
 func (s *Store) AppendTimeMarks(buffer []byte) []byte {

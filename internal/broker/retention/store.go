@@ -24,6 +24,9 @@ import (
 // maxHeaderBytes bounds a message's header: four unsigned varints, in the order of header's fields.
 const maxHeaderBytes = 2*binary.MaxVarintLen32 + 2*binary.MaxVarintLen64
 
+// varintContinuation is a byte of a varint that adds nothing to its value.
+const varintContinuation = 0x80
+
 type header struct {
 	contentBytes uint64
 	topicSlot    uint64
@@ -67,6 +70,13 @@ type Store struct {
 	holes []hole
 	// restoredEnds are message boundaries at which Scan can continue after a hole.
 	restoredEnds []uint64
+	// erasedEntries are the addresses of the erased index entries that have yet to be packed.
+	erasedEntries []uint64
+	// restoredEntryCount is the progress of reading a snapshot's index.
+	restoredEntryCount int
+	// AvoidsLeadingZeros encodes the size of an empty content in two bytes, so that no header starts with a zero.
+	// EraseMessage needs that. Gateways send no empty content, so messages from before it was set are no exception.
+	AvoidsLeadingZeros bool
 }
 
 // NewStore returns an empty store that keeps each message for 101% to 105% of window.
@@ -82,7 +92,7 @@ func NewStore(pool *Pool, window time.Duration) Store {
 
 // Release returns all chunks to the pool and leaves the store without messages.
 func (s *Store) Release() {
-	s.marks, s.markEndsAt = nil, 0
+	s.marks, s.markEndsAt, s.erasedEntries = nil, 0, nil
 	s.discardBefore(s.messages.end, s.index.end)
 }
 
@@ -114,12 +124,15 @@ func (s *Store) Append(now time.Duration, chain *Chain, topicSlot int, content [
 		s.markEndsAt = now + s.window/25 + 1
 		s.marks = append(s.marks, timeMark{s.markEndsAt + s.window + s.window/100, offset, s.index.end})
 	}
+	if len(content) == 0 && s.AvoidsLeadingZeros {
+		s.messages.append([]byte{varintContinuation})
+	}
 	chain.Sequence++
 	next := header{uint64(len(content)), uint64(topicSlot), chain.Sequence, offset - chain.headOffset}
 	if tail := s.messages.tail; len(tail) >= maxHeaderBytes+len(content) {
 		messageBytes := next.put(tail)
 		messageBytes += copy(tail[messageBytes:], content)
-		s.messages.tail, s.messages.end = tail[messageBytes:], offset+uint64(messageBytes)
+		s.messages.tail, s.messages.end = tail[messageBytes:], s.messages.end+uint64(messageBytes)
 	} else {
 		var encoded [maxHeaderBytes]byte
 		s.messages.append(encoded[:next.put(encoded[:])])

@@ -1,6 +1,19 @@
 package retention
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
+
+// These entries of byteStream.chunks name no chunk of the pool.
+const (
+	// zeroChunk has only zeros, or has not been written.
+	zeroChunk ChunkID = 0
+	// packedChunk is in byteStream.packed.
+	packedChunk ChunkID = math.MaxUint32
+)
+
+func (id ChunkID) isPooled() bool { return id != zeroChunk && id != packedChunk }
 
 // byteStream holds the bytes [start, end) of an append-only sequence in pooled chunks.
 type byteStream struct {
@@ -8,8 +21,7 @@ type byteStream struct {
 	tail       []byte
 	start, end uint64
 	pool       *Pool
-	// chunks[0] holds the byte at start. An entry is zero, or absent at the end, until it is written and
-	// while it is packed.
+	// chunks[0] holds the byte at start. The entries that are absent at the end count as zeroChunk.
 	chunks []ChunkID
 	// packed has the packed chunks, by offset divided by ChunkBytes.
 	packed map[uint64][]byte
@@ -40,10 +52,11 @@ func (s *byteStream) getWritable(offset uint64) []byte {
 	if index >= len(s.chunks) {
 		s.chunks = append(s.chunks, make([]ChunkID, index+1-len(s.chunks))...)
 	}
-	if s.chunks[index] == 0 {
+	if !s.chunks[index].isPooled() {
 		s.chunks[index] = s.pool.streams.allocate()
-		if packed, found := s.takePacked(offset / ChunkBytes); found {
-			unpackRange(s.pool.streams.getChunk(s.chunks[index]), packed, 0)
+		// A chunk that an append begins has no earlier bytes.
+		if number := offset / ChunkBytes; number*ChunkBytes < s.end {
+			unpackRange(s.pool.streams.getChunk(s.chunks[index]), s.takePacked(number), 0)
 		}
 	}
 	return s.getContiguous(offset)
@@ -53,11 +66,14 @@ func (s *byteStream) getChunkIndex(offset uint64) int {
 	return int(offset/ChunkBytes - s.start/ChunkBytes)
 }
 
-func (s *byteStream) isPacked(offset uint64) bool {
-	return s.packed != nil && s.chunks[s.getChunkIndex(offset)] == 0
+func (s *byteStream) getChunkID(offset uint64) ChunkID {
+	if index := s.getChunkIndex(offset); index < len(s.chunks) {
+		return s.chunks[index]
+	}
+	return zeroChunk
 }
 
-// getContiguous returns the bytes from offset, which was written and is not packed, to the end of its chunk.
+// getContiguous returns the bytes from offset to the end of its chunk, which is pooled.
 func (s *byteStream) getContiguous(offset uint64) []byte {
 	return s.pool.streams.getChunk(s.chunks[s.getChunkIndex(offset)])[offset%ChunkBytes:]
 }
@@ -67,7 +83,7 @@ func (s *byteStream) appendRange(buffer []byte, offset uint64, length int) []byt
 	buffer = slices.Grow(buffer, length)
 	for length > 0 {
 		part := buffer[len(buffer):][:min(ChunkBytes-int(offset%ChunkBytes), length)]
-		if s.isPacked(offset) {
+		if !s.getChunkID(offset).isPooled() {
 			unpackRange(part, s.packed[offset/ChunkBytes], int(offset%ChunkBytes))
 		} else {
 			copy(part, s.getContiguous(offset))
@@ -80,7 +96,7 @@ func (s *byteStream) appendRange(buffer []byte, offset uint64, length int) []byt
 // viewRange returns written bytes. It copies them to the end of scratch only if they cross a chunk
 // boundary or are packed, and returns the extended scratch.
 func (s *byteStream) viewRange(scratch []byte, offset uint64, length int) (view, extended []byte) {
-	if length > 0 && offset%ChunkBytes+uint64(length) <= ChunkBytes && !s.isPacked(offset) {
+	if length > 0 && offset%ChunkBytes+uint64(length) <= ChunkBytes && s.getChunkID(offset).isPooled() {
 		return s.getContiguous(offset)[:length:length], scratch
 	}
 	extended = s.appendRange(scratch, offset, length)
@@ -97,9 +113,9 @@ func (s *byteStream) discardBefore(offset uint64) {
 		chunkCount, s.end, s.tail = len(s.chunks), offset, nil
 	}
 	for index, id := range s.chunks[:chunkCount] {
-		if id != 0 {
+		if id.isPooled() {
 			s.pool.streams.free(id)
-		} else {
+		} else if id == packedChunk {
 			s.takePacked(s.start/ChunkBytes + uint64(index))
 		}
 	}

@@ -1,6 +1,9 @@
 package topic
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // Apply only records which messages are removed, and each replica then erases them at its own pace. The cost of
 // that is counted in bytes of content.
@@ -10,6 +13,31 @@ const (
 	// minErasureCostBytes is the cost of visiting a small message.
 	minErasureCostBytes = 512
 )
+
+// erasesCompletely reports whether a removed message leaves no header, index entry or charge. A replica of the
+// previous release needs the headers to scan the ranges that it has copied.
+func (s *Shard) erasesCompletely() bool { return s.version >= wire.VersionCompleteErasure }
+
+// startCompleteErasure frees what the earlier version has left of removed messages, except their index entries.
+func (s *Shard) startCompleteErasure() {
+	if len(s.removals.rules) == 0 {
+		return
+	}
+	// A replica that has yet to apply this command must not copy ranges without headers.
+	s.removals.advanceCount++
+	s.releaseStreamCharges(func(charge streamCharge) bool {
+		removedOffset, _ := s.removals.findRemovedOffset(s.findChargedTopic(charge))
+		return charge.offset < removedOffset
+	})
+	s.removals.restartErasure()
+}
+
+// eraseIndexEntries follows each new index entry of a topic. The index is replicated state, so Apply erases it.
+func (s *Shard) eraseIndexEntries(name []byte, record *topicRecord) {
+	if removedOffset, _ := s.removals.findRemovedOffset(name); removedOffset > s.StartOffset() && s.erasesCompletely() {
+		s.store.EraseIndexEntries(&record.chain, removedOffset)
+	}
+}
 
 // findUnerasedRule returns a rule whose messages this replica has yet to erase, or nil.
 func (s *removalSet) findUnerasedRule() *removalRule {
@@ -41,7 +69,7 @@ func (s *Shard) needsSecondPass() bool { return s.removals.hasBackfilled && s.Mi
 
 // NeedsErasure reports whether ContinueErasure has work.
 func (s *Shard) NeedsErasure() bool {
-	return s.removals.findUnerasedRule() != nil || s.needsSecondPass()
+	return s.removals.findUnerasedRule() != nil || s.needsSecondPass() || s.store.NeedsIndexPacking()
 }
 
 // ContinueErasure frees the memory of removed messages until none is left or it has spent budgetBytes, of which
@@ -55,6 +83,9 @@ func (s *Shard) ContinueErasure(budgetBytes int) (remainingBytes int) {
 	set.markErased(0, s.StartOffset())
 	for rule := set.findUnerasedRule(); rule != nil && budgetBytes > 0; rule = set.findUnerasedRule() {
 		budgetBytes = s.eraseRange(rule.erasedOffset, rule.endOffset, budgetBytes)
+	}
+	for ; budgetBytes > 0 && s.store.NeedsIndexPacking(); budgetBytes -= retention.ChunkBytes {
+		s.store.PackErasedEntry()
 	}
 	return budgetBytes
 }
@@ -73,12 +104,19 @@ func (s *Shard) eraseRange(startOffset, endOffset uint64, budgetBytes int) (rema
 
 // eraseMessage erases the message at offset if it is removed.
 func (s *Shard) eraseMessage(offset uint64) (nextOffset uint64, costBytes int) {
+	if nextOffset = s.skipErased(offset); nextOffset > offset {
+		return nextOffset, estimateSkipCost(nextOffset - offset)
+	}
 	var message Message
 	stored, record := s.locateMessage(offset, &message)
 	if record == nil {
 		return s.store.FindNextBoundary(offset), 0
 	}
-	if message.Removal != wire.GapNone {
+	switch {
+	case message.Removal == wire.GapNone:
+	case s.erasesCompletely():
+		s.store.EraseMessage(&stored)
+	default:
 		s.store.EraseContent(&stored)
 	}
 	return message.EndOffset, int(message.EndOffset - offset)

@@ -68,7 +68,7 @@ func FuzzRestore(fuzz *testing.F) {
 		if f.Restore(snapshot) != nil {
 			checkEqual(t, "state is unchanged", bytes.Equal(f.AppendSnapshot(nil), before), true)
 		}
-		f.WriteRaw(f.StartOffset(), raw)
+		f.WriteRaw(f.StartOffset(), raw, 0, 0)
 		for range 3 {
 			f.Read([]byte("a"), wire.Position{}, 1000, true, nil)
 			f.Scan(f.StartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})

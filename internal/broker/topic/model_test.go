@@ -281,7 +281,7 @@ func (m *model) backfillPiece(replica *topic.Shard, abandons bool) {
 	if abandons {
 		replica.AbandonRange(offset, pieceBytes)
 	} else {
-		replica.WriteRaw(offset, data)
+		replica.WriteRaw(offset, data, 0, 0)
 	}
 }
 

@@ -93,6 +93,9 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 		s.deadline = min(s.deadline, s.store.NextDeadline())
 		s.restartSampling()
 	}
+	if record.chain.IsHeadIndexed() {
+		s.eraseIndexEntries(publish.Topic, record)
+	}
 	if chunkCount := countChunkStarts(offset, s.store.EndOffset()); chunkCount > 0 {
 		principal := decodePublishPrincipal(publish)
 		byteCount := chunkCount * retention.ChunkBytes

@@ -35,6 +35,12 @@ func eraseAll(shard *topic.Shard) {
 	}
 }
 
+func copyRange(source, replica *topic.Shard, offset uint64, length int64) {
+	data, _ := source.AppendRaw(nil, offset, int(length))
+	zeroBytesBefore, zeroBytesAfter := source.CountAdjoiningZeros(offset, length)
+	replica.WriteRaw(offset, data, zeroBytesBefore, zeroBytesAfter)
+}
+
 // copyShard builds a replica from a snapshot and a backfill, newest range first.
 func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Shard {
 	config.Generation, config.Retention = testGeneration, testRetention
@@ -43,9 +49,7 @@ func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Sh
 	for replica.MissingBytes() > 0 {
 		offset, length := replica.FindMissingRange(replica.EndOffset())
 		partBytes := min(length, 20_000)
-		offset += uint64(length - partBytes)
-		data, _ := source.AppendRaw(nil, offset, int(partBytes))
-		replica.WriteRaw(offset, data)
+		copyRange(source, replica, offset+uint64(length-partBytes), partBytes)
 	}
 	return replica
 }
@@ -56,6 +60,13 @@ func checkPurgedShard(t *testing.T, shard *topic.Shard, expected []topic.Message
 	expected = slices.DeleteFunc(slices.Clone(expected), func(message topic.Message) bool { return message.Offset < shard.StartOffset() })
 	index := 0
 	shard.Scan(shard.StartOffset(), 1<<30, false, func(message *topic.Message) {
+		checkEqual(t, "Offset", message.Offset, expected[index].Offset)
+		if message.IsErasedRange() {
+			for ; index < len(expected) && expected[index].Offset < message.EndOffset; index++ {
+				checkEqual(t, "an erased message is removed", expected[index].Removal != wire.GapNone, true)
+			}
+			return
+		}
 		checkEqual(t, "Removal", message.Removal, expected[index].Removal)
 		checkEqual(t, "content is intact", message.Removal != wire.GapNone || bytes.Equal(message.Content, expected[index].Content), true)
 		index++
@@ -87,14 +98,7 @@ func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
 		for step := range 600 {
 			switch choice := random.IntN(100); {
 			case choice < 2:
-				pattern := []string{"a/#", "+/1", "b/0", "#"}[random.IntN(4)]
-				f.purge(pattern)
-				for index := range f.messages {
-					message := &f.messages[index]
-					if filter.Match([]byte(pattern), message.Topic) {
-						message.Removal = wire.GapPurged
-					}
-				}
+				f.purgeAndMark([]string{"a/#", "+/1", "b/0", "#"}[random.IntN(4)])
 			case choice < 6 && f.NeedsErasure():
 				f.ContinueErasure(topic.ErasureStepBytes)
 			case choice < 9:
@@ -147,4 +151,15 @@ func TestPurgeShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
 	f.purge("reply/#")
 	f.advance(topic.GetRefreshInterval(testRetention))
 	checkEqual(t, "TopicCount()", f.TopicCount(), 2)
+}
+
+// purgeAndMark also sets the Removal of the matches in f.messages.
+func (f *fixture) purgeAndMark(pattern string) {
+	f.purge(pattern)
+	for index := range f.messages {
+		message := &f.messages[index]
+		if filter.Match([]byte(pattern), message.Topic) {
+			message.Removal = wire.GapPurged
+		}
+	}
 }

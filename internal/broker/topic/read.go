@@ -14,7 +14,8 @@ const (
 	// ReadMissing means that the next message is in a range that this replica lacks.
 	ReadMissing
 	// ReadAhead means that this replica has not reached the cursor: the topic has no record, or the
-	// cursor is past the head or of a later epoch.
+	// cursor is past the head or of a later epoch. For Scan, the cursor can also be at a removed message
+	// that the replica can verify only once it has erased it.
 	ReadAhead
 	// ReadInvalid means that no message starts at the offset given to Scan.
 	ReadInvalid
@@ -85,11 +86,18 @@ type ScanResult struct {
 
 // Scan visits the messages of all topics in commit order from offset, until it has passed maxBytes
 // of the stream, of which a removed message counts removedMessageCostBytes. A gap is always before the visited messages. offset may come from a client: Scan
-// checks that a message starts there. message is valid only during the call of visit.
+// checks that a message starts there. message can be an erased range, and is valid only during the call of visit.
 func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(message *Message)) ScanResult {
 	result := s.findScanStart(offset, acceptLoss)
 	var message Message
 	for remainingBytes := max(maxBytes, 1); result.Status == ReadServed && remainingBytes > 0; {
+		if endOffset := s.skipErased(result.EndOffset); endOffset > result.EndOffset {
+			message = Message{Offset: result.EndOffset, EndOffset: endOffset}
+			remainingBytes -= estimateSkipCost(endOffset - result.EndOffset)
+			result.EndOffset = endOffset
+			visit(&message)
+			continue
+		}
 		stored, record := s.locateMessage(result.EndOffset, &message)
 		if record == nil {
 			break
@@ -130,16 +138,25 @@ func (s *Shard) findScanStart(requested uint64, acceptLoss bool) ScanResult {
 // checkMessageStart asks the topic's own back links, because a payload can imitate a header and
 // claim the messages of other topics as its content.
 func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
+	isBoundary := offset == s.StartOffset() || s.store.FindNextBoundary(offset-1) == offset
+	offset = s.skipErased(offset)
+	if offset == s.EndOffset() {
+		return ReadServed
+	}
 	var message Message
 	if _, record := s.locateMessage(offset, &message); record != nil {
-		if offset == s.StartOffset() || s.store.FindNextBoundary(offset-1) == offset {
+		if isBoundary {
 			return ReadServed
 		}
 		if linkedOffset, gap := s.store.FindOffset(&record.chain, message.Position.Sequence); gap == wire.GapNone && linkedOffset == offset {
 			return ReadServed
 		}
 	}
-	if s.store.HasHoleAfter(offset) {
+	switch {
+	case message.Removal != wire.GapNone && s.NeedsErasure():
+		// The index entry or a later message that links to this one is erased already.
+		return ReadAhead
+	case s.store.HasHoleAfter(offset) || message.Removal != wire.GapNone && s.MissingBytes() > 0:
 		return ReadMissing
 	}
 	return ReadInvalid
@@ -167,37 +184,4 @@ func (s *Shard) locateMessage(offset uint64, message *Message) (stored retention
 		}
 	}
 	return stored, record
-}
-
-// MissingBytes returns the size of the ranges that await backfill.
-func (s *Shard) MissingBytes() int64 { return s.store.MissingBytes() }
-
-// FindMissingRange returns the newest range before endOffset that awaits backfill, or length 0. Reads follow
-// back links, so filling a range from its end makes messages readable soonest.
-func (s *Shard) FindMissingRange(endOffset uint64) (offset uint64, length int64) {
-	return s.store.FindMissingRange(endOffset)
-}
-
-// AppendRaw appends a range of the message stream to buffer. It returns false if a byte of the range
-// is missing, expired or past the end.
-func (s *Shard) AppendRaw(buffer []byte, offset uint64, length int) ([]byte, bool) {
-	return s.store.AppendRaw(buffer, offset, length)
-}
-
-// WriteRaw stores the result of AppendRaw on another replica. It ignores bytes that are not missing.
-func (s *Shard) WriteRaw(offset uint64, data []byte) {
-	s.store.WriteRaw(offset, data)
-	// The source may have erased removed messages, for which this replica may have no room either.
-	if offset < s.removals.endOffset {
-		s.store.PackRange(offset, offset+uint64(len(data)))
-		s.removals.hasBackfilled = true
-	}
-}
-
-// AbandonRange stops counting a range that no replica has as missing. Reads still report it.
-func (s *Shard) AbandonRange(offset uint64, length int64) { s.store.AbandonRange(offset, length) }
-
-// FindHeldRange returns the last contiguous part of a range that AppendRaw can serve, or heldLength 0.
-func (s *Shard) FindHeldRange(offset uint64, length int64) (heldOffset uint64, heldLength int64) {
-	return s.store.FindHeldRange(offset, length)
 }

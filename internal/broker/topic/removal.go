@@ -28,7 +28,7 @@ type removalSet struct {
 	trie  filter.Trie[*removalRule]
 	// endOffset is the offset from which no message is removed.
 	endOffset uint64
-	// advanceCount is the number of times that a rule's endOffset has been raised in this generation.
+	// advanceCount is the number of times in this generation that more bytes have become erasable.
 	advanceCount uint32
 	// policyVersion is that of the last wire.RetentionPolicy that was applied completely.
 	policyVersion uint64

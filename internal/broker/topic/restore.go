@@ -95,10 +95,23 @@ func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 	if generation != s.config.Generation {
 		return 0, newSnapshotError("generation is %d, expected %d", generation, s.config.Generation)
 	}
-	s.version = uint16(version)
+	s.raiseVersion(version)
 	s.now, s.creationCount, s.records.lastVersion = readTime(r), r.ReadUint32(), r.ReadUint64()
 	s.topics.sweep, s.producers.sweep = readSweep(r), readSweep(r)
-	return s.store.ReadSnapshotHeader(r)
+	if !s.erasesCompletely() {
+		return s.store.ReadSnapshotHeader(r)
+	}
+	indexEntryCount = uint64(r.ReadUint32())
+	_, err = s.store.ReadSnapshotHeader(r)
+	return indexEntryCount, err
+}
+
+func (s *Shard) readIndexEntry(r *wire.Reader) error {
+	ordinal := s.store.CountRestoredEntries()
+	if s.erasesCompletely() {
+		ordinal = int(r.ReadUint32())
+	}
+	return s.store.ReadIndexEntry(r, ordinal)
 }
 
 func (s *Shard) readTopic(r *wire.Reader) error {

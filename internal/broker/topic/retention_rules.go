@@ -15,7 +15,7 @@ const (
 	samplesPerRetention = 10
 	// maxStoredRuleCount includes the unset rules whose expired messages are still in the stream.
 	maxStoredRuleCount = 8 * wire.MaxRetentionRuleCount
-	// erasedMessageBytes estimates what packing leaves of a message: its header and an extent's.
+	// erasedMessageBytes estimates what remains of a message before wire.VersionCompleteErasure: its header and an extent's.
 	erasedMessageBytes = 14
 )
 
@@ -183,19 +183,27 @@ func (s *Shard) advanceRules() {
 	}
 }
 
-// releaseExpiredCharges releases the charges for the matches of pattern in a range of the stream. Their
-// publishers stay charged for what the erasure cannot free.
+// releaseExpiredCharges releases the charges for the matches of pattern in a range of the stream. Before
+// wire.VersionCompleteErasure, their publishers stay charged for the headers.
 func (s *Shard) releaseExpiredCharges(pattern string, startOffset, endOffset uint64) {
 	patternBytes := []byte(pattern)
 	compareOffset := func(charge streamCharge, offset uint64) int { return cmp.Compare(charge.offset, offset) }
-	index, _ := slices.BinarySearchFunc(s.streamCharges, startOffset, compareOffset)
-	for ; index < len(s.streamCharges) && s.streamCharges[index].offset < endOffset; index++ {
-		charge := &s.streamCharges[index]
-		if charge.byteCount > charge.erasedBytes && filter.Match(patternBytes, s.findChargedTopic(*charge)) {
+	startIndex, _ := slices.BinarySearchFunc(s.streamCharges, startOffset, compareOffset)
+	endIndex, _ := slices.BinarySearchFunc(s.streamCharges, endOffset, compareOffset)
+	kept := s.streamCharges[:startIndex]
+	for _, charge := range s.streamCharges[startIndex:endIndex] {
+		switch {
+		case !filter.Match(patternBytes, s.findChargedTopic(charge)):
+		case s.erasesCompletely():
+			s.config.Ledger.Release(charge.principal, int64(charge.byteCount))
+			continue
+		case charge.byteCount > charge.erasedBytes:
 			s.config.Ledger.Release(charge.principal, int64(charge.byteCount-charge.erasedBytes))
 			charge.byteCount = charge.erasedBytes
 		}
+		kept = append(kept, charge)
 	}
+	s.streamCharges = slices.Delete(s.streamCharges, len(kept), endIndex)
 }
 
 var retentionRuleSnapshotSection = snapshotSection{

@@ -43,18 +43,25 @@ func (f *ruleFixture) findRetention(name []byte) time.Duration {
 func (f *ruleFixture) checkRemovals() {
 	index := 0
 	f.Scan(f.StartOffset(), 1<<30, false, func(stored *topic.Message) {
-		for f.messages[index].Offset < stored.Offset {
-			index++
+		for ; index < len(f.messages) && f.messages[index].Offset < stored.EndOffset; index++ {
+			if f.messages[index].Offset >= stored.Offset {
+				f.checkRemoval(index, stored.IsErasedRange() || stored.Removal == wire.GapExpired)
+			}
 		}
-		message, publishedAt, lifetime := &f.messages[index], f.publishedAt[index], f.findRetention(stored.Topic)
-		isRemoved, wasRemoved := stored.Removal == wire.GapExpired, message.Removal != wire.GapNone
-		isEarly := isRemoved && !wasRemoved && f.now < publishedAt+lifetime
-		isLate := !isRemoved && (wasRemoved || f.now > max(publishedAt+lifetime/10, f.policySetAt)+lifetime)
-		if isEarly || isLate {
-			f.t.Fatalf("at %s, the message of %s from %s has Removal %s under %+v", f.now, stored.Topic, publishedAt, stored.Removal, f.policy)
-		}
-		message.Removal = stored.Removal
 	})
+}
+
+func (f *ruleFixture) checkRemoval(index int, isRemoved bool) {
+	message, publishedAt := &f.messages[index], f.publishedAt[index]
+	lifetime, wasRemoved := f.findRetention(message.Topic), message.Removal != wire.GapNone
+	isEarly := isRemoved && !wasRemoved && f.now < publishedAt+lifetime
+	isLate := !isRemoved && (wasRemoved || f.now > max(publishedAt+lifetime/10, f.policySetAt)+lifetime)
+	if isEarly || isLate {
+		f.t.Fatalf("at %s, the message of %s from %s has isRemoved=%t under %+v", f.now, message.Topic, publishedAt, isRemoved, f.policy)
+	}
+	if isRemoved {
+		message.Removal = wire.GapExpired
+	}
 }
 
 func TestRetentionRulesExpireExactlyTheirMatchesOnEveryReplica(t *testing.T) {

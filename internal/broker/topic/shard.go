@@ -57,6 +57,9 @@ type Message struct {
 	Removal wire.GapReason
 }
 
+// IsErasedRange reports whether Scan has found any number of erased messages, of which it knows only the offsets.
+func (m *Message) IsErasedRange() bool { return m.Topic == nil }
+
 // Shard is one replica's state. The fields that each publish uses come first.
 type Shard struct {
 	// isInheriting is read by each proposal, which prefetches only the start of the Shard.

@@ -30,9 +30,8 @@ var snapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
 // initialSnapshotSections is the format of wire.InitialShardVersion, at which they have no entries.
 var initialSnapshotSections = []snapshotSection{{
 	appendHeader: (*Shard).appendHeader, readHeader: (*Shard).readHeader,
-	findEntry:   func(s *Shard, index int) int { return findBelow(index, s.store.IndexEntryCount()) },
-	appendEntry: func(s *Shard, buffer []byte, index int) []byte { return s.store.AppendIndexEntry(buffer, index) },
-	readEntry:   func(s *Shard, r *wire.Reader) error { s.store.ReadIndexEntry(r); return nil },
+	findEntry:   func(s *Shard, index int) int { return s.store.FindIndexEntry(index) },
+	appendEntry: (*Shard).appendIndexEntry, readEntry: (*Shard).readIndexEntry,
 }, {
 	appendHeader: func(s *Shard, buffer []byte) []byte { return s.store.AppendTimeMarks(buffer) },
 	readHeader:   func(s *Shard, r *wire.Reader) (uint64, error) { return 0, s.store.ReadTimeMarks(r) },
@@ -110,7 +109,23 @@ func (s *Shard) appendHeader(buffer []byte) []byte {
 	format := byte(s.version + snapshotFormatOffset)
 	buffer = wire.AppendUint32(append(buffer, format), uint32(s.config.Generation))
 	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
-	return s.store.AppendSnapshotHeader(s.producers.sweep.append(s.topics.sweep.append(buffer)))
+	buffer = s.producers.sweep.append(s.topics.sweep.append(buffer))
+	if s.erasesCompletely() {
+		entryCount := 0
+		for ordinal := s.store.FindIndexEntry(0); ordinal >= 0; ordinal = s.store.FindIndexEntry(ordinal + 1) {
+			entryCount++
+		}
+		buffer = wire.AppendUint32(buffer, uint32(entryCount))
+	}
+	return s.store.AppendSnapshotHeader(buffer)
+}
+
+// appendIndexEntry adds the ordinal if the snapshot omits erased entries.
+func (s *Shard) appendIndexEntry(buffer []byte, ordinal int) []byte {
+	if s.erasesCompletely() {
+		buffer = wire.AppendUint32(buffer, uint32(ordinal))
+	}
+	return s.store.AppendIndexEntry(buffer, ordinal)
 }
 
 func (s *Shard) appendTopic(buffer []byte, slot int) []byte {

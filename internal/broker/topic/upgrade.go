@@ -7,12 +7,20 @@ import "github.com/hivelane/hivelane/internal/wire"
 // and every byte of a snapshot must equal that release's.
 func (s *Shard) GetVersion() int { return int(s.version) }
 
+func (s *Shard) raiseVersion(version int) {
+	s.version = max(s.version, uint16(version))
+	s.store.AvoidsLeadingZeros = s.erasesCompletely()
+}
+
 // applyVersion raises the shard's version. A later leader may repeat the command, also with a lower version.
 func (s *Shard) applyVersion(command []byte) wire.Status {
 	version, err := wire.DecodeVersionCommand(command)
 	if err != nil {
 		return wire.StatusInvalid
 	}
-	s.version = max(s.version, uint16(version))
+	if !s.erasesCompletely() && version >= wire.VersionCompleteErasure {
+		s.startCompleteErasure()
+	}
+	s.raiseVersion(version)
 	return wire.StatusAcknowledged
 }

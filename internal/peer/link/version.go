@@ -18,9 +18,6 @@ func (p *Peer) GetVersion() int { return p.version }
 // session has at least that version, and each peer knows it too before it dispatches this node's next frame.
 func (m *Manager) GetFinalizedVersion() int { return m.finalizedVersion }
 
-// IsFinalized reports whether the cluster is finalized at wire.VersionFinalization, which this build requires.
-func (m *Manager) IsFinalized() bool { return m.finalizedVersion >= wire.VersionFinalization }
-
 // Finalize raises the finalized version to version. It ends the sessions of earlier versions, refuses new
 // ones, and tells the other peers.
 func (m *Manager) Finalize(version int) {

@@ -52,6 +52,21 @@ func TestMatchOfAFilterRequiresAllOfItsTopics(t *testing.T) {
 	}
 }
 
+func TestOverlap(t *testing.T) {
+	for _, test := range []struct {
+		first, second string
+		expected      bool
+	}{
+		{"a/+", "+/b", true}, {"a/#", "a", true}, {"a/+/c", "a/b/#", true}, {"#", "a/b", true}, {"a/b", "a/b", true},
+		{"a/+", "b/+", false}, {"a/+", "a", false}, {"a/+/#", "a", false}, {"a/+/c", "a/+/d", false},
+	} {
+		first, second := []byte(test.first), []byte(test.second)
+		if Overlap(first, second) != test.expected || Overlap(second, first) != test.expected {
+			t.Errorf("Overlap(%q, %q) is not %t in both orders", first, second, test.expected)
+		}
+	}
+}
+
 func TestTrieAgreesWithMatch(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	generateName := func(choices ...string) string {
