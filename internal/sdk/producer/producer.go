@@ -347,6 +347,8 @@ func (p *Producer) resolve(now time.Duration, entry *publish, position wire.Posi
 	}
 	topic.publishes.remove(&entry.inTopic)
 	p.updateTopic(topic)
+	// The answers to a publish that has timed out or was abandoned are ignored.
+	p.window.releaseAttempts(entry)
 	p.unresolved.remove(&entry.inProducer)
 	p.byCounter.remove(&entry.byCounter)
 	p.bufferedBytes -= len(entry.data) + overheadBytes
