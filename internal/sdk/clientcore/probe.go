@@ -16,7 +16,10 @@ import (
 //  3. The client moves only if the replacement completes its handshake first. On a slow or interrupted
 //     client link, the pong arrives before that, and cancels the dial.
 const (
-	probePingDelay      = failover.ProbePingDelay
+	probePingDelay = failover.ProbePingDelay
+	// repeatedPingDelay applies after a ping that brought only a pong. A gateway that does not read the client sends
+	// heartbeats more often than this, so a client that waits for its turn pings once.
+	repeatedPingDelay   = failover.ClientHeartbeatInterval * 6 / 5
 	minProbePingTimeout = failover.ProbePingTimeout
 	maxProbePingTimeout = 6 * time.Second
 )
@@ -28,6 +31,8 @@ type probeState uint8
 const (
 	probeIdle probeState = iota
 	probeAwaitingAnswer
+	// probeAwaitingAnswerAgain follows a pong while the request is still unanswered.
+	probeAwaitingAnswerAgain
 	probeAwaitingPong
 	probeSuspected
 )
@@ -47,6 +52,8 @@ func (p *probe) getDeadline() (deadline time.Duration, found bool) {
 	switch p.state {
 	case probeAwaitingAnswer:
 		return p.startedAt + probePingDelay, true
+	case probeAwaitingAnswerAgain:
+		return p.startedAt + repeatedPingDelay, true
 	case probeAwaitingPong:
 		return p.startedAt + min(max(minProbePingTimeout, 2*p.answerDelay), maxProbePingTimeout), true
 	default:
@@ -69,13 +76,16 @@ func (c *Connection) pollProbe(now time.Duration) {
 	if p.state == probeIdle && c.hasUnansweredRequest() {
 		p.state, p.startedAt = probeAwaitingAnswer, now
 	}
+	if p.state == probeAwaitingAnswerAgain && !c.hasUnansweredRequest() {
+		p.state = probeIdle
+	}
 	if deadline, found := p.getDeadline(); !found || now < deadline {
 		return
 	}
 	switch {
 	case c.core.config.Driver.IsReadPaused(c):
 		p.state, p.startedAt = probeAwaitingAnswer, now
-	case p.state == probeAwaitingAnswer:
+	case p.state < probeAwaitingPong:
 		p.state, p.startedAt = probeAwaitingPong, now
 		c.isPingDue = true
 	default:
@@ -94,8 +104,9 @@ func (c *Connection) endProbe(now time.Duration) {
 	}
 	p.state = probeIdle
 	p.answerDelay = min(p.answerDelay, maxProbePingTimeout/2) * 3 / 4
-	if state != probeAwaitingAnswer {
+	if state >= probeAwaitingPong {
 		p.answerDelay = max(p.answerDelay, now-p.startedAt)
+		p.state, p.startedAt = probeAwaitingAnswerAgain, now
 	}
 	if state == probeSuspected {
 		c.core.cancelSurplusDials()
