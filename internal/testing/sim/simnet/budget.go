@@ -8,6 +8,8 @@ const (
 	// maxInterfaceDelay is the length of a network interface's queue. Above it, each connection keeps only one write in
 	// transit and merges the later ones, as TCP's congestion control does.
 	maxInterfaceDelay = 100 * time.Millisecond
+	// The client reads of one iteration end at Budget.MaxReadBytes divided by clientReadDivisor.
+	clientReadDivisor = 4
 )
 
 // Budget is the capacity of one host. A field that is 0 sets no limit.
@@ -17,7 +19,8 @@ type Budget struct {
 	PacketsPerSecond, BytesPerSecond int
 	// Each process has one core. A read takes KibibyteCost of its time per KiB, and one from a socket also ReadCost.
 	ReadCost, KibibyteCost time.Duration
-	// MaxReadBytes limits the new bytes of one read, and so the length of a loop iteration.
+	// MaxReadBytes limits the new bytes of one read, and so the length of a loop iteration. As in the event loop,
+	// peers have priority: all clients together get a fraction of that per iteration.
 	MaxReadBytes int
 }
 
@@ -88,6 +91,15 @@ func (c *conn) isCongested() bool {
 	return sender != nil && sender.outputIdleAt > fullAt || receiver != nil && receiver.inputIdleAt > fullAt
 }
 
+// mustDeferRead reports whether the clients have used up their reads of this iteration.
+func (c *conn) mustDeferRead() bool {
+	p := c.process
+	if !c.isFromClient || c.mustOfferAgain || p.resources == nil || p.resources.MaxReadBytes == 0 {
+		return false
+	}
+	return p.clientReadBytes >= p.resources.MaxReadBytes/clientReadDivisor
+}
+
 // chargeRead spends the CPU time of the next read, and returns the number of bytes of c.input that it offers.
 func (c *conn) chargeRead() int {
 	resources := c.process.resources
@@ -100,6 +112,9 @@ func (c *conn) chargeRead() int {
 	}
 	if resources.MaxReadBytes > 0 {
 		newBytes = min(newBytes, resources.MaxReadBytes)
+	}
+	if c.isFromClient {
+		c.process.clientReadBytes += newBytes
 	}
 	c.process.spendTime(resources.KibibyteCost * time.Duration(newBytes) >> 10)
 	if !c.isRing {

@@ -127,6 +127,10 @@ func (c *conn) ReadOnce() {
 	if !c.hasInput() {
 		return
 	}
+	if c.mustDeferRead() {
+		c.process.wake(0)
+		return
+	}
 	if c.isFromClient {
 		c.flow.RecordClientRead(false)
 	}

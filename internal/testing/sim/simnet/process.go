@@ -41,6 +41,8 @@ type Process struct {
 	scheduler *scheduler.Scheduler
 	// resources is nil unless the process's host has a Budget.
 	resources *hostResources
+	// clientReadBytes belongs to the current iteration.
+	clientReadBytes int
 	// busyUntil is the World's time at which the writes and steps so far have ended.
 	busyUntil time.Duration
 	startedAt time.Duration
@@ -219,6 +221,7 @@ func (p *Process) runIteration() {
 		return
 	}
 	p.readClock()
+	p.clientReadBytes = 0
 	calls := p.calls
 	p.calls = nil
 	for _, call := range calls {
