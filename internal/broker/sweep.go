@@ -19,7 +19,9 @@ type sweep struct {
 	nextStepAt      time.Duration
 	// retentionPolicy is the catalog's.
 	retentionPolicy wire.RetentionPolicy
-	bans            banList
+	// policyBytes is the size of the retention policies that the current step has proposed.
+	policyBytes int
+	bans        banList
 	// name is scratch space.
 	name []byte
 }
@@ -31,6 +33,7 @@ func (b *Broker) continueSweep() {
 		return
 	}
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
+	w.policyBytes = 0
 	b.updateBacklog()
 	b.memory.snapshotBytes = b.groups.CountOutgoingSnapshotBytes()
 	b.pool.TrimFreeChunks(b.config.MemoryLimitBytes / spareDivisor)

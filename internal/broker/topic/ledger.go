@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -50,15 +51,27 @@ func countChunkStarts(offset, endOffset uint64) uint64 {
 
 func (s *Shard) addStreamCharge(principal fairshare.Principal, charge streamCharge) {
 	s.streamCharges = append(s.streamCharges, charge)
+	s.streamChargeBytes += int64(charge.byteCount)
 	s.config.Ledger.Charge(principal, int64(charge.byteCount))
 }
+
+func (s *Shard) releaseStreamBytes(principal fairshare.Key, byteCount uint32) {
+	s.streamChargeBytes -= int64(byteCount)
+	if s.streamChargeBytes < 0 {
+		invariant.Panicf("streamChargeBytes=%d after a release of %d", s.streamChargeBytes, byteCount)
+	}
+	s.config.Ledger.Release(principal, int64(byteCount))
+}
+
+// EstimateReplicaBytes returns the memory of a complete replica of the shard, whatever this one is missing.
+func (s *Shard) EstimateReplicaBytes() int64 { return s.MemoryBytes() + s.streamChargeBytes }
 
 // releaseStreamCharges removes the charges that satisfy predicate, and returns their sum.
 func (s *Shard) releaseStreamCharges(predicate func(charge streamCharge) bool) (releasedBytes int64) {
 	s.streamCharges = slices.DeleteFunc(s.streamCharges, func(charge streamCharge) bool {
 		isReleased := predicate(charge)
 		if isReleased {
-			s.config.Ledger.Release(charge.principal, int64(charge.byteCount))
+			s.releaseStreamBytes(charge.principal, charge.byteCount)
 			releasedBytes += int64(charge.byteCount)
 		}
 		return isReleased

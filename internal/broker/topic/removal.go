@@ -2,6 +2,7 @@ package topic
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -13,6 +14,8 @@ import (
 // same log entry on, and then erases them at its own pace (erasure.go).
 type removalRule struct {
 	filter string
+	// filterHandle lets all shards share the text of filter, which can have 1 KiB.
+	filterHandle unique.Handle[string]
 	// reason is wire.GapPurged for a purge, and wire.GapExpired for a retention rule.
 	reason    wire.GapReason
 	endOffset uint64
@@ -39,6 +42,8 @@ type removalSet struct {
 }
 
 func (s *removalSet) add(rule *removalRule) {
+	rule.filterHandle = unique.Make(rule.filter)
+	rule.filter = rule.filterHandle.Value()
 	s.rules = append(s.rules, rule)
 	s.trie.Add(rule.filter, rule)
 	s.endOffset = max(s.endOffset, rule.endOffset)

@@ -195,10 +195,10 @@ func (s *Shard) releaseExpiredCharges(pattern string, startOffset, endOffset uin
 		switch {
 		case !filter.Match(patternBytes, s.findChargedTopic(charge)):
 		case s.erasesCompletely():
-			s.config.Ledger.Release(charge.principal, int64(charge.byteCount))
+			s.releaseStreamBytes(charge.principal, charge.byteCount)
 			continue
 		case charge.byteCount > charge.erasedBytes:
-			s.config.Ledger.Release(charge.principal, int64(charge.byteCount-charge.erasedBytes))
+			s.releaseStreamBytes(charge.principal, charge.byteCount-charge.erasedBytes)
 			charge.byteCount = charge.erasedBytes
 		}
 		kept = append(kept, charge)

@@ -80,8 +80,9 @@ type Shard struct {
 	records       recordSet
 	retained      retainedSet
 	removals      removalSet
-	// streamCharges is in order of offset.
-	streamCharges []streamCharge
+	// streamCharges is in order of offset, and streamChargeBytes is their sum.
+	streamCharges     []streamCharge
+	streamChargeBytes int64
 	// recordChargeBytes is the sum of the charges for topics and producers.
 	recordChargeBytes int64
 }

@@ -65,11 +65,10 @@ func (t *Trie[T]) setChild(level string, child *Trie[T]) {
 	}
 }
 
-// Add adds value under filter.
+// Add adds value under filter. The trie keeps substrings of filter, and no copy.
 func (t *Trie[T]) Add(filter string, value T) {
-	for path := "/" + filter; path != ""; path = path[len(t.tail):] {
-		var level string
-		level, path = cutPath(path)
+	level, _, _ := strings.Cut(filter, "/")
+	for path := filter[len(level):]; ; level, path = cutPath(path) {
 		child := t.getChild(level)
 		if child == nil {
 			child = &Trie[T]{tail: strings.TrimSuffix(path, "/#")}
@@ -78,7 +77,10 @@ func (t *Trie[T]) Add(filter string, value T) {
 		if commonBytes := countCommonBytes(child.tail, path); commonBytes < len(child.tail) {
 			child.splitTail(commonBytes)
 		}
-		t = child
+		t, path = child, path[len(child.tail):]
+		if path == "" {
+			break
+		}
 	}
 	t.values = append(t.values, value)
 }
