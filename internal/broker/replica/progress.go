@@ -15,9 +15,12 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// maxLagCount ticks without the awaited progress make the leader route around a follower.
 	maxLagCount = int(failover.BypassDelay / tickInterval)
-	// maxStallCount ticks without the awaited commit make the leader answer StatusBusy. On a
-	// slow link, retries would otherwise be appended faster than the log commits.
-	maxStallCount = 3
+	// maxStallCount ticks without the awaited commit make the leader answer StatusBusy. Proposals time out from
+	// then on, and on a slow link their retries would be appended faster than the log commits. A shorter stall is
+	// the queue that the gateways' windows permit.
+	maxStallCount = int(failover.ResultTimeout / tickInterval)
+	// A leader that awaits a commit sends an empty append once per ticksPerEmptyAppend.
+	ticksPerEmptyAppend = 3
 	// A member that does not exist is probed at each tick at first, and then less often.
 	eagerProbeCount = 10
 	// bypassDuration keeps a follower that lagged out of the chains, so that routes do not flap.
@@ -291,7 +294,7 @@ func (g *Group) tickLeader() {
 		l.stallCount++
 		if g.commitIndex >= l.awaitedIndex {
 			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
-		} else if l.stallCount%maxStallCount == 0 {
+		} else if l.stallCount%ticksPerEmptyAppend == 0 {
 			// An append may have been lost on a chain, which only another append reveals.
 			g.requestBroadcast()
 		}
@@ -340,7 +343,7 @@ func (g *Group) checkFollower(f *follower) bool {
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
 	case g.leadership.stallCount > 0:
 		// The whole group is slow, so there is no better route.
-	case f.lagCount < maxLagCount:
+	case f.lagCount < maxLagCount+g.set.countMarginTicks():
 		f.lagCount++
 	default:
 		g.bypass(f)
