@@ -8,14 +8,12 @@ import (
 
 // A tier's window limits the estimated size of its outstanding results, and so the time that live messages
 // wait behind them. The window is used once per round trip. So that a reader still catches up with a shard
-// that keeps growing, a request's cost is divided by the round trip in these units.
+// that keeps growing, a request's cost is divided by the round trip in units of distanceUnit. So no delay
+// raises the rate above one window per distanceUnit.
 const (
 	// distanceUnit applies to the shortest recent round trip, during which results are in transit and not queued.
 	distanceUnit = 2 * time.Millisecond
-	// congestionUnit applies to what congestion adds. It is larger, since more results lengthen the queues.
-	congestionUnit       = 8 * time.Millisecond
-	maxCongestionDivisor = 8
-	maxDivisor           = 16
+	maxDivisor   = 16
 	// roundTripMemory is the time for which the shortest round trip counts as the network's delay.
 	roundTripMemory = 10 * time.Second
 )
@@ -25,9 +23,8 @@ type roundTrip struct{ duration, expiresAt time.Duration }
 
 // ScaleCost returns the bytes of a window that a result of estimatedBytes from peer uses, which are at least a sixteenth.
 func (r *Reader) ScaleCost(peer link.Session, estimatedBytes int) int {
-	distanceDivisor := min(r.roundTrips[peer.GetInfo().ID].duration/distanceUnit, maxDivisor)
-	congestionDivisor := min(1+r.links.GetRoundTripMargin()/congestionUnit, maxCongestionDivisor)
-	return estimatedBytes / int(max(distanceDivisor, congestionDivisor))
+	divisor := min(r.roundTrips[peer.GetInfo().ID].duration/distanceUnit, maxDivisor)
+	return estimatedBytes / int(max(divisor, 1))
 }
 
 // RecordRoundTrip notes the answer to a request that was sent to peer at sentAt.
