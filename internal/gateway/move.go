@@ -67,6 +67,10 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 	}
 	serviceCount := g.startMoves(degradedMovePeriod)
 	m.nextAt -= time.Duration(serviceCount) * m.interval
+	if status.Reason == health.ReasonPreempted {
+		// A reconnect costs a phone more than the milliseconds that it would gain.
+		m.remaining = m.remaining[:serviceCount]
+	}
 }
 
 // startMoves spreads the requests to move over period, and returns how many of the first are to services.

@@ -1,5 +1,7 @@
 package wire
 
+import "math"
+
 // assumedSlowRoundTripMillis is the HealthReport.SlowRoundTripMillis of a node of peer protocol 3.
 const assumedSlowRoundTripMillis = 300
 
@@ -12,8 +14,8 @@ type HealthReport struct {
 	// IsOverloaded is set if clients wait for admission although the traffic has not fallen.
 	IsOverloaded        bool
 	SlowRoundTripMillis uint16
-	// PausedMillis is the time for which the sender had no CPU, per recent second.
-	PausedMillis uint16
+	// PausedMillis and PreemptedMillis are decaying sums of the sender's long and short times without a CPU.
+	PausedMillis, PreemptedMillis uint16
 	// ExcusedSilenceMillis is the receiver's silence, if the sender tolerates it only because most hosts are slow.
 	ExcusedSilenceMillis uint16
 	// HeardBrokerCount is the number of brokers that are not silent for the sender, itself included.
@@ -22,7 +24,7 @@ type HealthReport struct {
 
 func (h *HealthReport) append(buffer []byte) []byte {
 	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsOverloaded)
-	buffer = AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.PausedMillis)
+	buffer = AppendUint16(AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.PausedMillis), h.PreemptedMillis)
 	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.HeardBrokerCount)
 }
 
@@ -30,9 +32,11 @@ func (h *HealthReport) read(r *Reader) {
 	h.IsReceiverSlow = r.HasMore() && r.ReadBool()
 	if !r.HasMore() {
 		*h = HealthReport{IsReceiverSlow: h.IsReceiverSlow, SlowRoundTripMillis: assumedSlowRoundTripMillis}
+		// A leader of peer protocol 3 never takes back a follower that has yielded, so no node may be worse than it.
+		h.PreemptedMillis = math.MaxUint16
 		return
 	}
 	h.IsReceiverOutlier, h.IsOverloaded = r.ReadBool(), r.ReadBool()
-	h.SlowRoundTripMillis, h.PausedMillis = r.ReadUint16(), r.ReadUint16()
+	h.SlowRoundTripMillis, h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16(), r.ReadUint16()
 	h.ExcusedSilenceMillis, h.HeardBrokerCount = r.ReadUint16(), r.ReadUint16()
 }

@@ -94,10 +94,11 @@ func (g *Group) hasSettled(f *follower) bool {
 	return f.bypassedUntil == 0 && !f.link.IsRecovering() && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node)
 }
 
-// arePreferredMembersRecovering reports whether this leader has preferred members, and all of them were slow recently.
+// arePreferredMembersRecovering reports whether this leader has preferred members, and all of them were slow recently or yield.
 func (g *Group) arePreferredMembersRecovering() bool {
 	preferred := g.leadership.followers[:g.countPreferredMembers()]
-	return len(preferred) > 0 && !slices.ContainsFunc(preferred, func(f *follower) bool { return f.link == nil || !f.link.IsRecovering() })
+	isExpectedBack := func(f *follower) bool { return f.link == nil || !f.link.IsRecovering() && !f.isLeaving }
+	return len(preferred) > 0 && !slices.ContainsFunc(preferred, isExpectedBack)
 }
 
 // countPreferredMembers returns the number of the target's members that come before this one.

@@ -65,9 +65,10 @@ type Set struct {
 	reports  reportQueue
 	catchUps catchUpQueue
 	// nextTransferAt paces leadership transfers, each of which moves a shard's feeds.
-	nextTransferAt  time.Duration
-	isLeaving       bool
-	roundTripMargin time.Duration
+	nextTransferAt time.Duration
+	// isLeaving is set by SetYielding, and isStopping by Leave.
+	isLeaving, isStopping bool
+	roundTripMargin       time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 
@@ -146,9 +147,18 @@ func (s *Set) notifyGroups(node wire.NodeID, link Link) {
 	}
 }
 
-// Leave transfers every leadership, and asks the other leaders to route around this broker.
+// Leave is SetYielding(true) for a broker that stops. It is final.
 func (s *Set) Leave() {
-	s.isLeaving = true
+	s.SetYielding(true)
+	s.isStopping = true
+}
+
+// SetYielding transfers every leadership and asks the other leaders to route around this broker, or ends that.
+func (s *Set) SetYielding(isYielding bool) {
+	if s.isStopping || s.isLeaving == isYielding {
+		return
+	}
+	s.isLeaving = isYielding
 	for _, g := range s.groups {
 		switch {
 		case g == nil:

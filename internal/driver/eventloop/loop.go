@@ -182,6 +182,7 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 		now := l.readTime()
 		l.stalls.endPhase(StallGoroutines, now)
 		l.stalls.endIteration()
+		l.clock.PreemptedTime = l.statistics.Stalls.Durations[StallHost]
 		l.statistics.BusyTime += now - busySince
 		l.load.recordIteration(now, now-busySince, machine.CountMessages())
 		if running {

@@ -16,6 +16,8 @@ type Clock struct {
 	UnixMicro int64
 	// PausedTime is the part of Now for which the node should have run and did not: it was stopped, or had no CPU.
 	PausedTime time.Duration
+	// PreemptedTime is the sum of the times of a few milliseconds or more for which the machine ran something else.
+	PreemptedTime time.Duration
 	// ResumedAt is the value of Now at the end of the latest pause.
 	ResumedAt time.Duration
 	// LongPauseEndedAt is the ResumedAt of the latest pause of at least MinLongPause, or 0.

@@ -38,28 +38,46 @@ func (s State) String() string {
 	return [StateCount]string{"healthy", "degraded", "isolated", "draining"}[s]
 }
 
+// Reason is the condition that causes a state.
+type Reason uint8
+
+// The reasons. Their String method describes them.
+const (
+	ReasonNone Reason = iota
+	ReasonPreempted
+	ReasonOutlier
+	ReasonStarved
+	ReasonMissingLeaders
+	ReasonCutOff
+	ReasonShutdown
+	reasonCount
+)
+
+// String returns a clause in which "it" is the node.
+func (r Reason) String() string {
+	return [reasonCount]string{
+		ReasonPreempted:      "it often loses its CPU for milliseconds, and other machines do not",
+		ReasonOutlier:        "most other machines find it far slower than the rest",
+		ReasonStarved:        "it had no CPU for most of the last second",
+		ReasonMissingLeaders: "it cannot reach leaders that other machines can",
+		ReasonCutOff:         "it cannot reach most brokers",
+		ReasonShutdown:       "it is shutting down",
+	}[r]
+}
+
 // Status is a state with its reason.
 type Status struct {
-	State State
-	// Reason is empty for Healthy. Otherwise it is a clause in which "it" is the node.
-	Reason string
+	State  State
+	Reason Reason
 }
 
 // String returns the state, followed by the reason if there is one.
 func (s Status) String() string {
-	if s.Reason == "" {
+	if s.Reason == ReasonNone {
 		return s.State.String()
 	}
-	return s.State.String() + ": " + s.Reason
+	return s.State.String() + ": " + s.Reason.String()
 }
-
-var (
-	statusOutlier        = Status{Degraded, "most other machines find it far slower than the rest"}
-	statusStarved        = Status{Degraded, "it had no CPU for most of the last second"}
-	statusCutOff         = Status{Isolated, "it cannot reach most brokers"}
-	statusMissingLeaders = Status{Isolated, "it cannot reach leaders that other machines can"}
-	statusDraining       = Status{Draining, "it is shutting down"}
-)
 
 // Config holds a Monitor's dependencies.
 type Config struct {
@@ -85,11 +103,11 @@ func New(config Config) *Monitor { return &Monitor{config: config, isolatedAt: s
 // GetStatus returns the current state and its reason.
 func (m *Monitor) GetStatus() Status { return m.status }
 
-// Observe registers a function that is called after each change of the state.
+// Observe registers a function that is called after each change of the status.
 func (m *Monitor) Observe(observer func(Status)) { m.observers = append(m.observers, observer) }
 
 // StartDraining makes the state Draining.
-func (m *Monitor) StartDraining() { m.setStatus(statusDraining) }
+func (m *Monitor) StartDraining() { m.setStatus(Status{Draining, ReasonShutdown}) }
 
 // NoteThrottling records that a client waits for admission, whose queues are no fault of any host.
 func (m *Monitor) NoteThrottling() { m.config.Links.NoteThrottling() }
@@ -121,9 +139,9 @@ func (m *Monitor) findIsolation() Status {
 	switch routes := m.config.Routes; {
 	case routes == nil:
 	case routes.IsIsolated():
-		return statusCutOff
+		return Status{Isolated, ReasonCutOff}
 	case m.config.Links.IsMissingBrokers() && routes.HasUnreachableShard():
-		return statusMissingLeaders
+		return Status{Isolated, ReasonMissingLeaders}
 	}
 	return Status{}
 }
@@ -131,22 +149,25 @@ func (m *Monitor) findIsolation() Status {
 func (m *Monitor) findDegradation() Status {
 	switch links := m.config.Links; {
 	case links.IsStarved():
-		return statusStarved
+		return Status{Degraded, ReasonStarved}
 	case links.IsOutlier():
-		return statusOutlier
+		return Status{Degraded, ReasonOutlier}
+	case links.IsPreempted():
+		return Status{Degraded, ReasonPreempted}
 	}
 	return Status{}
 }
 
 func (m *Monitor) setStatus(status Status) {
-	previous := m.status.State
-	m.status = status
-	if status.State == previous {
+	// Within a state, only the end or the start of ReasonPreempted changes what the observers do.
+	if status.State == m.status.State && (status.Reason == ReasonPreempted) == (m.status.Reason == ReasonPreempted) {
+		m.status = status
 		return
 	}
-	if previous == Draining {
-		invariant.Panicf("health state changes from %s to %s", previous, status.State)
+	if m.status.State == Draining {
+		invariant.Panicf("health state changes from %s to %s", m.status.State, status.State)
 	}
+	m.status = status
 	level := slog.LevelInfo
 	if status.State == Degraded || status.State == Isolated {
 		level = slog.LevelWarn

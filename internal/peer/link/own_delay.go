@@ -1,6 +1,7 @@
 package link
 
 import (
+	"iter"
 	"math"
 	"time"
 
@@ -23,27 +24,7 @@ const (
 	maxDistance = 400 * time.Millisecond
 	// hearingTimeout is the silence after which a report no longer counts a broker. It is below every link timeout.
 	hearingTimeout = 250 * time.Millisecond
-
-	// maxCountedPause keeps one pause, which has ended when the node notices it, below minStarvedTime.
-	maxCountedPause = 400 * time.Millisecond
-	minStarvedTime  = time.Second / 2
 )
-
-// pauseMeter measures this node's pauses.
-type pauseMeter struct {
-	// recentTime is their sum, which decays with a time constant of one second.
-	recentTime time.Duration
-	// pausedTime and runningTime are the clock's values at the previous tick.
-	pausedTime, runningTime time.Duration
-}
-
-func (m *Manager) measurePauses() {
-	meter := &m.pauses
-	paused := min(m.clock.PausedTime-meter.pausedTime, maxCountedPause)
-	elapsed := min(paused+m.clock.GetRunningTime()-meter.runningTime, time.Second)
-	meter.recentTime += paused - meter.recentTime*elapsed/time.Second
-	meter.pausedTime, meter.runningTime = m.clock.PausedTime, m.clock.GetRunningTime()
-}
 
 // ownAssessment is what the reports of the other machines said about this node at the last tick.
 type ownAssessment struct {
@@ -57,9 +38,6 @@ type ownAssessment struct {
 // IsOutlier reports whether most other machines find this node or its machine slow, and one of them an outlier.
 func (m *Manager) IsOutlier() bool { return m.assessment.isOutlier }
 
-// IsStarved reports whether this node was paused for most of the last second, and most other machines far less.
-func (m *Manager) IsStarved() bool { return m.assessment.isStarved }
-
 // IsMissingBrokers reports whether a node on another machine hears more brokers than this node has sessions with.
 func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers }
 
@@ -67,7 +45,8 @@ func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	report := wire.HealthReport{
 		IsOverloaded:        m.shouldReportOverload(receiver),
 		SlowRoundTripMillis: convertToMillis(m.hostTable.slowRoundTrip),
-		PausedMillis:        convertToMillis(m.pauses.recentTime),
+		PausedMillis:        convertToMillis(m.pauses.paused.recentTime),
+		PreemptedMillis:     convertToMillis(m.getReportedPreemptedTime()),
 		HeardBrokerCount:    uint16(m.assessment.heardBrokerCount),
 	}
 	if h := m.hostTable.byMachine[receiver.Info.Machine]; h != nil {
@@ -120,7 +99,7 @@ func (p *Peer) exceedsPeersLimit() bool {
 // hostOpinion is the sum of the reports of one host's brokers at a tick.
 type hostOpinion struct {
 	isLimitExceeded, isReportingSlow, isReportingOutlier bool
-	pausedTime                                           time.Duration
+	pausedTime, preemptedTime                            time.Duration
 }
 
 // collectReports fills each host's opinion, and compares the numbers of brokers.
@@ -147,6 +126,7 @@ func (m *Manager) collectReports() {
 		opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
 		opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
 		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
+		opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
 		// An earlier report may still count a broker that has died.
 		if state.peerClockAt > own.lostBrokerHeardAt+hearingTimeout {
 			maxReportedCount = max(maxReportedCount, int(state.report.HeardBrokerCount))
@@ -155,12 +135,34 @@ func (m *Manager) collectReports() {
 	own.heardBrokerCount, own.isMissingBrokers = heardCount, maxReportedCount > linkedCount
 }
 
+// listVotingHosts yields the hosts that had a session recently. A slow network and a starved CPU also end sessions,
+// so a host keeps its vote until they have had time to return.
+func (m *Manager) listVotingHosts() iter.Seq[*host] {
+	return func(yield func(*host) bool) {
+		for _, h := range m.hostTable.hosts {
+			if m.clock.Now-h.measuredAt <= failover.MaxPause && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Manager) isMajority(votesYes func(h *host) bool) bool {
+	hostCount, yesCount := 0, 0
+	for h := range m.listVotingHosts() {
+		hostCount++
+		if votesYes(h) {
+			yesCount++
+		}
+	}
+	return 2*yesCount > hostCount
+}
+
 // assessThisNode runs once per tickInterval, after compareHosts.
 func (m *Manager) assessThisNode(tickInterval time.Duration) {
-	m.measurePauses()
 	m.collectReports()
+	m.assessCPU()
 	now, hasOutlierVote := m.clock.Now, false
-	machineCount, slowVoteCount, starvedVoteCount := 0, 0, 0
 	for _, h := range m.hostTable.hosts {
 		if h.measuredAt == now {
 			h.lagTime = accumulateEvidence(h.lagTime, h.opinion.isLimitExceeded, tickInterval, failover.DegradationDelay)
@@ -168,19 +170,8 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 				h.outlierVoteUntil = now + failover.SuspicionDuration
 			}
 		}
-		// A slow network and a starved CPU also end sessions, so a machine keeps its vote until they return.
-		if now-h.measuredAt > failover.MaxPause {
-			continue
-		}
-		machineCount++
 		hasOutlierVote = hasOutlierVote || now < h.outlierVoteUntil
-		if now < h.outlierVoteUntil || h.opinion.isReportingSlow {
-			slowVoteCount++
-		}
-		if m.pauses.recentTime > max(minStarvedTime, slowFactor*h.opinion.pausedTime) {
-			starvedVoteCount++
-		}
 	}
-	m.assessment.isOutlier = hasOutlierVote && 2*slowVoteCount > machineCount
-	m.assessment.isStarved = 2*starvedVoteCount > machineCount
+	findsThisNodeSlow := func(h *host) bool { return now < h.outlierVoteUntil || h.opinion.isReportingSlow }
+	m.assessment.isOutlier = hasOutlierVote && m.isMajority(findsThisNodeSlow)
 }

@@ -90,8 +90,8 @@ func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
 type hostTable struct {
 	hosts     []*host
 	byMachine map[string]*host
-	// slowRoundTrip is the round trip above which a host is slow.
-	slowRoundTrip time.Duration
+	// slowRoundTrip is the round trip above which a host is slow. It follows from baseline.
+	baseline, slowRoundTrip time.Duration
 	// commonRoundTrip is the recent peak that three quarters of the hosts reach, or 0 with fewer than two hosts.
 	commonRoundTrip time.Duration
 	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
@@ -160,6 +160,7 @@ func accumulateEvidence(evidence time.Duration, isConditionMet bool, tickInterva
 func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	baseline, medianBytes := m.measureHosts(tickInterval)
+	table.baseline = baseline
 	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*baseline
 	if m.overload.isClusterOverloaded(now) {
 		table.slowRoundTrip += overloadAllowance
