@@ -36,8 +36,6 @@ type mover struct {
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining        []*Client
 	nextAt, interval time.Duration
-	// throttledCount is Statistics.ThrottledCount at the last Poll.
-	throttledCount uint64
 }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
@@ -94,9 +92,10 @@ func (c *Client) isService() bool {
 // moveClients returns the next deadline.
 func (g *Gateway) moveClients() time.Duration {
 	m := &g.mover
-	if m.throttledCount != g.statistics.ThrottledCount {
-		m.throttledCount = g.statistics.ThrottledCount
-		g.Health.NoteThrottling()
+	if g.Ingress != nil {
+		g.Health.RecordAdmission(health.AdmissionCounts{
+			AcknowledgedCount: g.Ingress.CountAcknowledgments(), ThrottledCount: g.statistics.ThrottledCount,
+		})
 	}
 	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && g.Clock.Now >= m.nextAt; budget-- {
 		m.remaining[0].requestMove()

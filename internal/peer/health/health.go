@@ -95,6 +95,7 @@ type Monitor struct {
 	observers []func(Status)
 	// isolatedAt is the time from which the current lack of leaders counts as isolation, or stream.Never.
 	isolatedAt time.Duration
+	overload overloadMeter
 }
 
 // New returns the Monitor of a healthy node.
@@ -108,9 +109,6 @@ func (m *Monitor) Observe(observer func(Status)) { m.observers = append(m.observ
 
 // StartDraining makes the state Draining.
 func (m *Monitor) StartDraining() { m.setStatus(Status{Draining, ReasonShutdown}) }
-
-// NoteThrottling records that a client waits for admission, whose queues are no fault of any host.
-func (m *Monitor) NoteThrottling() { m.config.Links.NoteThrottling() }
 
 // Poll updates the status and returns the next deadline. It runs after the links' Poll.
 func (m *Monitor) Poll() time.Duration {

@@ -70,9 +70,6 @@ func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
 	if h := peer.liveness.host; h != nil {
 		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
 	}
-	if report.IsOverloaded {
-		m.overload.reportedUntil = m.clock.Now + overloadMemory
-	}
 }
 
 func (m *Manager) noteSessionEnd(peer *Peer) {

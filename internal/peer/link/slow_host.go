@@ -162,7 +162,8 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	baseline, medianBytes := m.measureHosts(tickInterval)
 	table.baseline = baseline
 	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*baseline
-	if m.overload.isClusterOverloaded(now) {
+	m.collectOverloadReports()
+	if m.overload.isClusterOverloaded() {
 		table.slowRoundTrip += overloadAllowance
 	}
 	for _, h := range table.hosts {
@@ -188,9 +189,7 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Duration, medianBytes int) {
 	now, table := m.clock.Now, &m.hostTable
 	for _, peer := range m.sessions {
-		h, trafficBytes := peer.liveness.host, peer.trafficBytes
-		m.overload.tickBytes += trafficBytes
-		peer.trafficBytes = 0
+		h := peer.liveness.host
 		if h == nil || peer.IsClosed() {
 			continue
 		}
@@ -202,13 +201,12 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		}
 		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
 		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
-		h.recentBytes += trafficBytes
+		h.recentBytes += peer.trafficBytes
 		if max(peer.unconsumedBytes, peer.largestCommitBytes) >= largeFrameBytes {
 			h.largeFrameUntil = now + peakMemory
 		}
-		peer.largestCommitBytes = 0
+		peer.trafficBytes, peer.largestCommitBytes = 0, 0
 	}
-	m.overload.finishTick(now, tickInterval)
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
 	decayDivisor := peakMemory / tickInterval
 	for _, h := range table.hosts {
