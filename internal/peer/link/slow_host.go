@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -183,6 +184,21 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 		}
 	}
 	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return table.byMachine[h.machine] == nil })
+	m.endBackloggedSessions()
+}
+
+// endBackloggedSessions discards the queues of more than failover.MaxPause to a quarantined host. The tiers have
+// repeated those frames elsewhere, and the host could serve nothing new until the last of them had arrived.
+func (m *Manager) endBackloggedSessions() {
+	for peer := range m.ListPeers() {
+		state := &peer.liveness
+		if state.host == nil || !state.host.isQuarantined || state.delay.minRoundTrip == 0 {
+			continue
+		}
+		if backlog := peer.EstimateRoundTrip() - state.delay.minRoundTrip; backlog > failover.MaxPause+m.hostTable.slowRoundTrip {
+			peer.close(fmt.Errorf("frames wait for %s in queues", backlog))
+		}
+	}
 }
 
 // measureHosts updates the hosts that have a session, and returns their baseline and the median of their recentBytes.

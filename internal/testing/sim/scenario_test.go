@@ -20,8 +20,14 @@ var scenarioSeedCount = flag.Uint64("scenario-seeds", scaleDown[uint64](3), "num
 // testScenario runs scenario on a repaired cluster with one shard, for several seeds, and then checks liveness.
 func testScenario(t *testing.T, configure func(config *Config), scenario func(s *Simulation)) {
 	t.Helper()
+	testScenarioSeeds(t, 1, *scenarioSeedCount, configure, scenario)
+}
+
+// testScenarioSeeds is testScenario for the seeds from first to last.
+func testScenarioSeeds(t *testing.T, first, last uint64, configure func(config *Config), scenario func(s *Simulation)) {
+	t.Helper()
 	t.Parallel()
-	first, last, logOutput := uint64(1), *scenarioSeedCount, io.Writer(nil)
+	var logOutput io.Writer
 	if *replaySeed != 0 {
 		first, last, logOutput = *replaySeed, *replaySeed, os.Stdout
 	}

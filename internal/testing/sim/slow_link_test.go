@@ -26,21 +26,30 @@ func (s *Simulation) startOnePublisher() {
 
 // With a queue for each connection, only the heaviest links of a capped broker are slow. Its other peers find it fast.
 func TestFairlySharedCapOnOneBroker(t *testing.T) {
+	capLeadersInTurn := func(megabitCount int, isInput bool) func(s *Simulation) {
+		return func(s *Simulation) {
+			s.startOnePublisher()
+			for range 3 {
+				b := bottleneck{isFair: true, isInput: isInput, bytesPerSecond: megabitCount * megabit}
+				undo := s.startBottleneck(s.findLeader(0), b)
+				s.runFor(6 * time.Second)
+				undo()
+				s.runFor(3 * time.Second)
+			}
+		}
+	}
 	for _, megabitCount := range []int{1, 2, 3} {
 		for _, isInput := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%dmbit-input=%t", megabitCount, isInput), func(t *testing.T) {
-				testScenario(t, configureOnePublisher, func(s *Simulation) {
-					s.startOnePublisher()
-					for range 3 {
-						b := bottleneck{isFair: true, isInput: isInput, bytesPerSecond: megabitCount * megabit}
-						undo := s.startBottleneck(s.findLeader(0), b)
-						s.runFor(6 * time.Second)
-						undo()
-						s.runFor(3 * time.Second)
-					}
-				})
+				testScenario(t, configureOnePublisher, capLeadersInTurn(megabitCount, isInput))
 			})
 		}
+	}
+	// With three brokers, a cap begins while the backlog of the previous one still drains.
+	for _, seed := range []uint64{20, 32} {
+		t.Run(fmt.Sprintf("overlapping-caps-seed-%d", seed), func(t *testing.T) {
+			testScenarioSeeds(t, seed, seed, configureOnePublisher, capLeadersInTurn(1, true))
+		})
 	}
 }
 
