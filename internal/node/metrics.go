@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/peer/trunk"
@@ -25,6 +26,7 @@ import (
 // Those of an absent tier are zero.
 type statistics struct {
 	loop    eventloop.Statistics
+	health  health.State
 	links   link.Statistics
 	trunks  trunk.Statistics
 	routes  route.Statistics
@@ -39,6 +41,7 @@ type statistics struct {
 // readStatistics must run on the loop.
 func (n *node) readStatistics(e *engine.Engine) *statistics {
 	s := &statistics{loop: n.loop.GetStatistics(), links: e.Links.GetStatistics(), trunks: e.Trunks.GetStatistics()}
+	s.health = e.Health.GetStatus().State
 	if e.Broker != nil {
 		s.broker = e.Broker.GetStatistics()
 	}
@@ -147,6 +150,9 @@ func (w metricWriter) writeProcessMetrics(s *statistics) {
 	w.writeCounter("trunk_takeovers_total", "Trunks that this node dialed because their owner had died or stalled.", float64(s.trunks.TakeoverCount))
 	w.writeCounter("trunk_forwarded_bytes_total", "Bytes that this node sent on its trunks, before compression.", float64(s.trunks.BatchedBytes))
 	w.writeCounter("trunk_compression_saved_bytes_total", "Bytes that compression removed from those.", float64(s.trunks.SavedBytes))
+	for state := range health.StateCount {
+		w.writeFlag("health_state", "1 for the health state of this node, and 0 for the others.", state == s.health, "state", state.String())
+	}
 	w.writeGauge("links", "Open links to other nodes.", float64(s.links.PeerCount))
 	w.writeGauge("link_queueing_delay_seconds", "Upper quartile of the time that frames from other nodes wait in queues.", s.links.QueueingDelay.Seconds())
 	w.writeGauge("link_flush_interval_seconds", "Shortest time between two writes of a link; 0 without congestion.", s.links.FlushInterval.Seconds())
@@ -167,6 +173,7 @@ func (w metricWriter) writeGatewayMetrics(s *statistics) {
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.EvictedCount), "reason", "memory_limit")
 	w.writeGauge("gateway_memory_bytes", "Memory of the clients' connections, subscriptions and buffers.", float64(s.gateway.MemoryBytes))
 	w.writeGauge("gateway_memory_limit_bytes", "The clients' part of --memory-limit.", float64(s.gateway.ClientLimitBytes))
+	w.writeCounter("moved_clients_total", "Clients that were asked to move because this node was not healthy.", float64(s.gateway.MovedCount))
 	w.writeCounter("throttled_publishers_total", "Times that a heavy publisher had to wait because the cluster is overloaded.", float64(s.gateway.ThrottledCount))
 	w.writeGauge("leaderless_shards", "Shards whose leader this gateway does not reach.", float64(s.routes.LeaderlessShardCount))
 	for status, reason := range statusLabels {

@@ -96,6 +96,9 @@ func New(config Config) *Engine {
 		e.Routes = route.New(e.Links, config.Cluster)
 	}
 	e.Health = health.New(health.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
+	if e.Broker != nil {
+		e.Health.Observe(e.Broker.HandleHealthChange)
+	}
 	if e.Routes == nil {
 		return e
 	}
