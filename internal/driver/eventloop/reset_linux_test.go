@@ -68,3 +68,28 @@ func TestClientSocketHasKeepAlive(t *testing.T) {
 		}
 	})
 }
+
+func TestResetOnCloseOvertakesTheUnsentBytes(t *testing.T) {
+	loop := startLoop(t, Config{})
+	var server stream.Conn
+	client := dialTCP(t, serveClients(t, loop, ListenerConfig{}, func(accepted stream.Conn) stream.Handler {
+		server = accepted
+		queueBytes(server, make([]byte, 16<<20), stream.Normal)
+		return &testHandler{}
+	}))
+	waitUntil(t, loop, func() bool { return server != nil && server.(*conn).flow.IsBlocked })
+	callOnLoop(t, loop, func() {
+		stream.ResetOnClose(server)
+		server.Close()
+	})
+	rawClient, err := client.(*net.TCPConn).SyscallConn()
+	requireNoError(t, err)
+	// The client reads nothing, so an orderly end would never reach it.
+	waitUntil(t, loop, func() (isReset bool) {
+		_ = rawClient.Control(func(descriptor uintptr) {
+			errno, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_ERROR)
+			isReset = unix.Errno(errno) == unix.ECONNRESET
+		})
+		return isReset
+	})
+}

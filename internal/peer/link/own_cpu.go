@@ -63,6 +63,9 @@ func (m *Manager) getReportedPreemptedTime() time.Duration {
 // assessCPU runs once per tick, after collectReports.
 func (m *Manager) assessCPU() {
 	now, meter := m.clock.Now, &m.pauses
+	if m.clock.PausedTime != meter.paused.total {
+		meter.preempted.total = m.clock.PreemptedTime // A pause is not counted twice.
+	}
 	meter.paused.update(now, m.clock.PausedTime, maxCountedPause, pauseMemory)
 	meter.preempted.update(now, m.clock.PreemptedTime, maxCountedPreemption, preemptionMemory)
 	m.assessment.isStarved = m.isMajority(func(h *host) bool {

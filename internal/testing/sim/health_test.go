@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/peer/health"
+)
+
+// configureHealthHosts returns a configuration of hosts with two nodes that have all roles.
+func configureHealthHosts(hostCount int) func(config *Config) {
+	return func(config *Config) {
+		config.HostCount, config.BrokerCount, config.CombinedCount = hostCount, 2*hostCount, 2*hostCount
+		config.GatewayCount, config.ClientCount, config.TrunkCount = 0, 4*hostCount, int(config.Seed%2)
+		config.ShardCount, config.TopicCount = 4*hostCount, 8*hostCount
+		config.MaxPause = failover.MaxPause
+	}
+}
+
+func (s *Simulation) expectHealth(expected health.Status, nodes ...*node) {
+	for _, n := range nodes {
+		if actual := n.engine.Health.GetStatus(); actual != expected {
+			s.abortf("%s is %q, expected %q", n.info.Name, actual, expected)
+		}
+	}
+}
+
+func (s *Simulation) listNodesExcept(excluded ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(excluded, n) })
+}
+
+// preemptRepeatedly stops the nodes for pausedTime after each runningTime.
+func (s *Simulation) preemptRepeatedly(pausedTime, runningTime time.Duration, nodes ...*node) (stop func()) {
+	isActive := true
+	for _, n := range nodes {
+		var preempt func()
+		preempt = func() {
+			if !isActive {
+				return
+			}
+			n.process.Pause()
+			s.world.Schedule(pausedTime, func() {
+				n.process.Clock.PreemptedTime += pausedTime
+				n.process.Resume()
+				s.world.Schedule(runningTime, preempt)
+			})
+		}
+		preempt()
+	}
+	return func() { isActive = false }
+}
+
+// healthReactions are the cluster's totals.
+type healthReactions struct{ timeoutCount, quarantineCount, electionCount, movedCount uint64 }
+
+func (s *Simulation) countHealthReactions() healthReactions {
+	counts := healthReactions{quarantineCount: s.countQuarantines(), electionCount: s.countElections()}
+	for _, n := range s.nodes {
+		counts.timeoutCount += n.engine.Links.GetStatistics().TimeoutCount
+		counts.movedCount += n.engine.Gateway.GetStatistics().MovedCount
+	}
+	return counts
+}
+
+func TestFaultOfAllHostsCausesNoReaction(t *testing.T) {
+	raiseLatency := func(s *Simulation, step, limit time.Duration) (undo func()) {
+		for s.world.Conditions.Latency < limit {
+			s.world.Conditions.Latency += step
+			s.runFor(100 * time.Millisecond)
+		}
+		return func() { s.world.Conditions = s.config.Network }
+	}
+	for name, startFault := range map[string]func(s *Simulation) (undo func()){
+		"delay-step": func(s *Simulation) func() { return raiseLatency(s, 400*time.Millisecond, 400*time.Millisecond) },
+		"delay-ramp": func(s *Simulation) func() { return raiseLatency(s, 20*time.Millisecond, 400*time.Millisecond) },
+		"steal-time": func(s *Simulation) func() {
+			return s.preemptRepeatedly(10*time.Millisecond, 90*time.Millisecond, s.nodes...)
+		},
+		"starvation": func(s *Simulation) func() {
+			return s.preemptRepeatedly(200*time.Millisecond, 20*time.Millisecond, s.nodes...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			configure := func(config *Config) {
+				configureHealthHosts(3 + 3*int(config.Seed/2%2))(config)
+				config.MaxPause = 0
+			}
+			testScenario(t, configure, func(s *Simulation) {
+				s.startSteadyWorkload()
+				s.runFor(2 * time.Second)
+				expected := s.countHealthReactions()
+				undo := startFault(s)
+				s.runFor(5 * time.Second)
+				undo()
+				s.runFor(2 * time.Second)
+				if actual := s.countHealthReactions(); actual != expected {
+					s.abortf("the counts are %+v, expected %+v", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestClientsLeaveAnUnhealthyHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		startFault func(s *Simulation, host []*node) (undo func())
+		expected   health.State
+	}{
+		"cut-off": {func(s *Simulation, host []*node) func() {
+			return s.blockTraffic(listAddresses(host...), listAddresses(s.listNodesExcept(host...)...), false)
+		}, health.Isolated},
+		"starved": {func(s *Simulation, host []*node) func() {
+			return s.preemptRepeatedly(250*time.Millisecond, 3*time.Millisecond, host...)
+		}, health.Degraded},
+		"delayed": {func(s *Simulation, host []*node) func() {
+			delayOutput := func(n *node) func() { return s.startBottleneck(n, bottleneck{delay: time.Second, isRamp: true}) }
+			return s.startOnHost(host[0], delayOutput)
+		}, health.Degraded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testScenario(t, configureHealthHosts(3), func(s *Simulation) {
+				s.subscribeToAllTopics()
+				s.startSteadyWorkload()
+				host := s.nodes[0].listHostNodes()
+				undo := test.startFault(s, host)
+				s.runFor(3 * time.Second)
+				for _, n := range host {
+					status, subscriptionCount := n.engine.Health.GetStatus(), n.engine.Egress.GetStatistics().SubscriptionCount
+					if status.State != test.expected || subscriptionCount > 0 {
+						s.abortf("%s is %q with %d subscriptions, expected %s with none", n.info.Name, status, subscriptionCount, test.expected)
+					}
+				}
+				s.expectHealth(health.Status{}, s.listNodesExcept(host...)...)
+				undo()
+				s.runFor(4 * time.Second)
+				s.expectHealth(health.Status{}, s.nodes...)
+			})
+		})
+	}
+}
+
+// The node still reaches most machines and most leaders.
+func TestNodeWithoutALinkToAnyReplicaOfAShardIsIsolated(t *testing.T) {
+	configure := func(config *Config) {
+		config.BrokerCount, config.ShardCount, config.TopicCount, config.MaxPause = 7, 14, 28, failover.MaxPause
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		s.subscribeToAllTopics()
+		s.startSteadyWorkload()
+		gateway := s.getGateway(0)
+		heal := s.blockTraffic(listAddresses(gateway), listAddresses(s.listMembers()...), false)
+		s.runFor(4 * time.Second)
+		s.expectHealth(health.Status{State: health.Isolated, Reason: health.ReasonMissingLeaders}, gateway)
+		s.expectHealth(health.Status{}, s.listNodesExcept(gateway)...)
+		heal()
+	})
+}
+
+func TestUnavailableShardIsolatesNoNode(t *testing.T) {
+	testScenario(t, func(config *Config) { config.BrokerCount, config.ShardCount = 7, 14 }, func(s *Simulation) {
+		s.startSteadyWorkload()
+		members := s.listMembers()
+		for _, n := range members {
+			n.process.Pause()
+		}
+		for range 100 {
+			s.runFor(30 * time.Millisecond)
+			s.expectHealth(health.Status{}, s.nodes...)
+		}
+		for _, n := range members {
+			n.process.Resume()
+		}
+	})
+}
+
+func TestPreemptedBrokerYieldsOnlyWhileTheOthersAreHealthy(t *testing.T) {
+	const pausedTime, runningTime = 10 * time.Millisecond, 90 * time.Millisecond
+	testScenario(t, configureHealthHosts(3), func(s *Simulation) {
+		s.startSteadyWorkload()
+		preempted := s.findLeader(0)
+		countLeaderships := func() int { return preempted.engine.Broker.GetStatistics().LeaderCount }
+		initialCount := countLeaderships()
+		defer s.preemptRepeatedly(pausedTime, runningTime, preempted)()
+		s.runFor(4 * time.Second)
+		s.expectHealth(health.Status{State: health.Degraded, Reason: health.ReasonPreempted}, preempted)
+		isCommitPoint := slices.Contains(preempted.engine.Routes.GetRoute(0).CommitPoints, preempted.info.ID)
+		isSettled := s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state).Settled
+		if countLeaderships() > 0 || isCommitPoint || !isSettled {
+			s.abortf("LeaderCount=%d, isCommitPoint=%t, isSettled=%t, expected 0, false, true", countLeaderships(), isCommitPoint, isSettled)
+		}
+
+		defer s.preemptRepeatedly(pausedTime, runningTime, s.listNodesExcept(preempted)...)()
+		s.runFor(8 * time.Second)
+		s.expectHealth(health.Status{}, s.nodes...)
+		if countLeaderships() != initialCount {
+			s.abortf("LeaderCount=%d once all nodes are preempted, expected %d", countLeaderships(), initialCount)
+		}
+	})
+}
