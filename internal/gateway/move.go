@@ -7,6 +7,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/health"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func (c *Client) isService() bool {
 func (g *Gateway) moveClients() time.Duration {
 	m := &g.mover
 	if g.Ingress != nil {
-		g.Health.RecordAdmission(health.AdmissionCounts{
+		g.Health.RecordAdmission(link.AdmissionCounts{
 			AcknowledgedCount: g.Ingress.CountAcknowledgments(), ThrottledCount: g.statistics.ThrottledCount,
 		})
 	}

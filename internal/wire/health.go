@@ -11,9 +11,11 @@ type HealthReport struct {
 	// IsReceiverSlow is set if the sender's round trip to the receiver's machine stays above SlowRoundTripMillis,
 	// and IsReceiverOutlier if it stays far above.
 	IsReceiverSlow, IsReceiverOutlier bool
-	// IsOverloaded is set if clients wait for admission although the traffic has not fallen.
-	IsOverloaded        bool
-	SlowRoundTripMillis uint16
+	SlowRoundTripMillis               uint16
+	// Goodput is the sender's rate of acknowledged publishes per second. IsThrottled is set if its clients wait for
+	// admission, and IsClusterOverloaded if the cause is the cluster's demand and not a fault.
+	Goodput                          uint32
+	IsThrottled, IsClusterOverloaded bool
 	// PausedMillis and PreemptedMillis are decaying sums of the sender's long and short times without a CPU.
 	PausedMillis, PreemptedMillis uint16
 	// ExcusedSilenceMillis is the receiver's silence, if the sender tolerates it only because most hosts are slow.
@@ -23,7 +25,8 @@ type HealthReport struct {
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {
-	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsOverloaded)
+	buffer = AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier)
+	buffer = AppendBool(AppendBool(AppendUint32(buffer, h.Goodput), h.IsThrottled), h.IsClusterOverloaded)
 	buffer = AppendUint16(AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.PausedMillis), h.PreemptedMillis)
 	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.HeardBrokerCount)
 }
@@ -36,7 +39,8 @@ func (h *HealthReport) read(r *Reader) {
 		h.PreemptedMillis = math.MaxUint16
 		return
 	}
-	h.IsReceiverOutlier, h.IsOverloaded = r.ReadBool(), r.ReadBool()
+	h.IsReceiverOutlier = r.ReadBool()
+	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
 	h.SlowRoundTripMillis, h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16(), r.ReadUint16()
 	h.ExcusedSilenceMillis, h.HeardBrokerCount = r.ReadUint16(), r.ReadUint16()
 }

@@ -224,6 +224,10 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 		f.hasReaders = hasReaders
 		g.updateSecondaryReaders()
 	}
+	if isLeaving := progress.Flags&wire.ProgressLeaving != 0; isLeaving != f.isLeaving {
+		f.isLeaving = isLeaving
+		g.planChains()
+	}
 	if progress.Flags&^wire.ProgressHasReaders != 0 {
 		g.handleProgressFlags(f, progress.Flags)
 	}
@@ -245,10 +249,6 @@ func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
 			g.requestBroadcast()
 		}
 		g.leadership.urgentUntil = g.set.clock.Now + urgencyDuration
-	}
-	if flags&wire.ProgressLeaving != 0 && !f.isLeaving {
-		f.isLeaving = true
-		g.planChains()
 	}
 	if flags&wire.ProgressChainBroken != 0 {
 		if next := g.leadership.findFollower(g.leadership.findNextInChain(f.ID)); next != nil {

@@ -95,7 +95,6 @@ type Monitor struct {
 	observers []func(Status)
 	// isolatedAt is the time from which the current lack of leaders counts as isolation, or stream.Never.
 	isolatedAt time.Duration
-	overload overloadMeter
 }
 
 // New returns the Monitor of a healthy node.
@@ -109,6 +108,11 @@ func (m *Monitor) Observe(observer func(Status)) { m.observers = append(m.observ
 
 // StartDraining makes the state Draining.
 func (m *Monitor) StartDraining() { m.setStatus(Status{Draining, ReasonShutdown}) }
+
+// RecordAdmission is link.Manager.RecordAdmission.
+func (m *Monitor) RecordAdmission(counts link.AdmissionCounts) {
+	m.config.Links.RecordAdmission(counts)
+}
 
 // Poll updates the status and returns the next deadline. It runs after the links' Poll.
 func (m *Monitor) Poll() time.Duration {

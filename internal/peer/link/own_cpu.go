@@ -77,7 +77,7 @@ func (m *Manager) assessCPU() {
 	for h := range m.listVotingHosts() {
 		othersTime, hasOtherMachine = max(othersTime, h.opinion.preemptedTime), true
 	}
-	canOthersTakeOver := hasOtherMachine && !m.overload.isClusterOverloaded()
+	canOthersTakeOver := hasOtherMachine && !m.overload.isClusterOverloaded
 	ownTime := meter.preempted.recentTime
 	switch {
 	case m.IsPreempted() && (!canOthersTakeOver || othersTime*preemptionFactor/2 > meter.verdictTime):

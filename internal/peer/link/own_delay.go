@@ -43,7 +43,9 @@ func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers
 
 func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	report := wire.HealthReport{
-		IsOverloaded:        m.shouldReportOverload(receiver),
+		Goodput:             uint32(m.overload.ownGoodput),
+		IsThrottled:         m.clock.Now < m.overload.throttledUntil,
+		IsClusterOverloaded: m.overload.isClusterOverloaded,
 		SlowRoundTripMillis: convertToMillis(m.hostTable.slowRoundTrip),
 		PausedMillis:        convertToMillis(m.pauses.paused.recentTime),
 		PreemptedMillis:     convertToMillis(m.getReportedPreemptedTime()),

@@ -163,8 +163,8 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	baseline, medianBytes := m.measureHosts(tickInterval)
 	table.baseline = baseline
 	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*baseline
-	m.collectOverloadReports()
-	if m.overload.isClusterOverloaded() {
+	m.detectOverload()
+	if m.overload.isClusterOverloaded {
 		table.slowRoundTrip += overloadAllowance
 	}
 	for _, h := range table.hosts {

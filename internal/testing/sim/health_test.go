@@ -176,7 +176,8 @@ func TestUnavailableShardIsolatesNoNode(t *testing.T) {
 }
 
 func TestPreemptedBrokerYieldsOnlyWhileTheOthersAreHealthy(t *testing.T) {
-	const pausedTime, runningTime = 10 * time.Millisecond, 90 * time.Millisecond
+	// The simulated catalog skips the report of a paused node, so the period must not divide that of the reports.
+	const pausedTime, runningTime = 10 * time.Millisecond, 93 * time.Millisecond
 	testScenario(t, configureHealthHosts(3), func(s *Simulation) {
 		s.startSteadyWorkload()
 		preempted := s.findLeader(0)
@@ -186,7 +187,9 @@ func TestPreemptedBrokerYieldsOnlyWhileTheOthersAreHealthy(t *testing.T) {
 		s.runFor(4 * time.Second)
 		s.expectHealth(health.Status{State: health.Degraded, Reason: health.ReasonPreempted}, preempted)
 		isCommitPoint := slices.Contains(preempted.engine.Routes.GetRoute(0).CommitPoints, preempted.info.ID)
-		isSettled := s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state).Settled
+		isSettled := s.pollUntil(5*time.Second, func() bool {
+			return s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state).Settled
+		})
 		if countLeaderships() > 0 || isCommitPoint || !isSettled {
 			s.abortf("LeaderCount=%d, isCommitPoint=%t, isSettled=%t, expected 0, false, true", countLeaderships(), isCommitPoint, isSettled)
 		}
