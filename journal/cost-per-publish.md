@@ -76,5 +76,7 @@ Only the row at 0.32 has quiet runs of both, and there they are equal. Core NATS
 
 ## Scans as a job
 
-A gateway keeps up to 256 scans outstanding per broker, and the broker served all that one read held before the appends behind them. It now queues them for
-the catch-up class. The gain is **not measured**: with 2,000 subscriptions to `#`, the machine's own p99 was 9 to 30 ms before the first of them.
+A gateway keeps up to 256 scans outstanding per broker, and the broker served all that one read held before the appends behind them. A queue deferred them to
+the catch-up class, and was deleted when a measurement showed no gain. On three hosts with 300 MB each and 3,000 publishes/s, 400 filters without a match started from
+the earliest message on one gateway. The p99 of live messages in the following seconds was 3 to 11 ms with the queue and 4 to 12 ms without it, in three alternating
+runs of each. The busy machine's own p99 was 1 to 8 ms before the first of them.

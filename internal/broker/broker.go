@@ -86,7 +86,6 @@ type Broker struct {
 
 	feeds         feedTable
 	filters       filterTable
-	scans         scanQueue
 	confirmations confirmations
 	erasure       erasure
 	backlog       backlogAccount
@@ -150,7 +149,6 @@ func New(dependencies Dependencies, config Config) *Broker {
 	b.registerFilterHandlers()
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
-	b.initializeScans(dependencies.Network)
 	b.registerPrefetcher()
 	return b
 }

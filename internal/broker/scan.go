@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"fmt"
+
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -15,13 +17,21 @@ const (
 	maxScanResultBytes = 64 << 10
 )
 
-func (b *Broker) serveScan(peer link.Session, request *wire.Scan) {
+func (b *Broker) handleScan(peer link.Session, body []byte) error {
+	var request wire.Scan
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	if int(request.Shard) >= len(b.shards) {
+		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, request.Shard, len(b.shards))
+	}
 	b.statistics.FetchCount++
 	result := wire.ScanResult{Status: wire.FetchUnavailable}
 	if peer.QueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
-		result = b.scanShard(request)
+		result = b.scanShard(&request)
 	}
 	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)
+	return nil
 }
 
 // scanShard serves what survived of an earlier generation before it reports the loss of the rest.
