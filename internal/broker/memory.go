@@ -19,6 +19,9 @@ const (
 	// Backfill waits for expiry from backfillPercent on. If it took the whole reserve, the broker would refuse
 	// new subscriptions and sessions too.
 	backfillPercent = 92
+	// From snapshotPercent on, a replica that is behind stays behind. The others can have stored more than this
+	// broker's limit while it was unreachable, if they have more memory per replica.
+	snapshotPercent = 94
 	// A principal that holds more than the largest share leaves the others 1/lightShareDivisor of the clients' part.
 	lightShareDivisor = 32
 	// defaultQuotaDivisor makes a runaway topic reach its quota long before its brokers are full.
@@ -103,6 +106,12 @@ func (b *Broker) isReserveExhausted() bool { return b.getMemoryBytes() >= b.conf
 
 func (b *Broker) hasBackfillMemory(inFlightBytes int64) bool {
 	return b.getMemoryBytes()+inFlightBytes < b.config.MemoryLimitBytes/100*backfillPercent
+}
+
+// hasSnapshotMemory does not count the tables that the snapshot replaces.
+func (s *shard) hasSnapshotMemory() bool {
+	b := s.broker
+	return b.getMemoryBytes()-b.getInFlightBytes()-s.state.MemoryBytes() < b.config.MemoryLimitBytes/100*snapshotPercent
 }
 
 // makeClientPool returns the part of a broker's memory that clients share.

@@ -15,7 +15,7 @@ func (s *shard) updateRoute() {
 	case s.group.IsLeader():
 		route.Leader, route.Version = s.broker.self, s.route.Version
 		route.CommitPoints = s.group.AppendCommitPoints(nil)
-	case !s.group.HasState() || s.isLive() && !hasResigned:
+	case !s.group.HasState() || s.leader.ID != 0 || s.isLive() && !hasResigned:
 		// The leader announces the route, or an election is about to produce one.
 		s.route = wire.Route{}
 		return

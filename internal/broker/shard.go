@@ -100,6 +100,15 @@ type snapshotReader struct {
 	shard *shard
 }
 
+// ReadPart implements replica.SnapshotReader.
+func (r snapshotReader) ReadPart(part []byte) error {
+	// The placement has found room for a new member, which would block every other change of its group if it waited.
+	if r.shard.group.HasState() && !r.shard.hasSnapshotMemory() {
+		return replica.ErrNoRoom
+	}
+	return r.SnapshotReader.ReadPart(part)
+}
+
 // Install implements replica.SnapshotReader.
 func (r snapshotReader) Install() error {
 	r.shard.closeAllFeeds()
@@ -124,7 +133,7 @@ func (s *shard) CanLead(node wire.NodeID) bool {
 func (s *shard) isLive() bool {
 	hasLeader := s.group.GetLeader().ID != 0
 	isElecting := s.leader.ID != 0 || s.broker.clock.Now-s.leaderlessSince < failover.LeaderlessDelay
-	return s.group.HasState() && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
+	return s.group.HasState() && !s.group.IsWaitingForRoom() && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
 }
 
 // reconcile brings everything that depends on the group's state up to date.

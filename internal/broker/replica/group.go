@@ -55,6 +55,8 @@ type Group struct {
 	commitIndex uint64
 	// acknowledgeIndex is the index up to which this replica answers the proposals that it applies.
 	acknowledgeIndex uint64
+	// missedIndex is the first entry that this member lacked when it last discarded a snapshot with ErrNoRoom.
+	missedIndex uint64
 	// Log time is storedLogTime plus the node's running time since storedAt.
 	storedLogTime, storedAt time.Duration
 	configurations          configurationHistory

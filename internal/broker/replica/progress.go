@@ -28,6 +28,8 @@ const (
 	// linkWarmUp keeps a broker that has just returned out of the chains while its other links, to
 	// followers and to gateways, are still being dialed.
 	linkWarmUp = 2 * time.Second
+	// snapshotRetryDelay spaces the snapshots for a follower that discards them for lack of memory.
+	snapshotRetryDelay = 5 * time.Second
 )
 
 type followerState uint8
@@ -59,6 +61,10 @@ type follower struct {
 	snapshot      *outgoingSnapshot
 	// snapshotBytes is the size of the latest snapshot until the follower has caught up.
 	snapshotBytes int
+	// discardCount counts the snapshots since the last catch-up after which the follower rejected the log.
+	// No catch-up starts before nextCatchUpAt.
+	discardCount  int
+	nextCatchUpAt time.Duration
 	// isQueued is set while the follower is in the catch-up queue.
 	isQueued bool
 
@@ -232,7 +238,7 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 		g.handleProgressFlags(f, progress.Flags)
 	}
 	if !wasCaughtUp && f.isCaughtUp() {
-		f.snapshotBytes = 0
+		f.snapshotBytes, f.discardCount, f.nextCatchUpAt = 0, 0, 0
 		g.planChains()
 		g.advanceMembership()
 	}
@@ -256,10 +262,21 @@ func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {
 		}
 	}
 	switch {
-	case flags&wire.ProgressProbeReply != 0 && f.state == followerProbing:
+	case flags&wire.ProgressProbeReply != 0 && f.state == followerProbing && g.set.clock.Now >= f.nextCatchUpAt:
 		g.startCatchUp(f)
 	case flags&wire.ProgressRejected != 0 && f.state != followerProbing && f.snapshot == nil:
+		if f.matchIndex < f.snapshotIndex {
+			f.recordDiscardedSnapshot(g.set.clock.Now)
+		}
 		g.probe(f)
+	}
+}
+
+// recordDiscardedSnapshot delays no retry at first, because the rejection can be that of a late append on a chain.
+func (f *follower) recordDiscardedSnapshot(now time.Duration) {
+	f.discardCount++
+	if f.discardCount > 1 {
+		f.snapshotBytes, f.nextCatchUpAt = 0, now+snapshotRetryDelay
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,10 @@ type SnapshotWriter interface {
 	// AppendPart appends to buffer until it has at least limitBytes or the snapshot ends.
 	AppendPart(buffer []byte, limitBytes int) (extended []byte, isDone bool)
 }
+
+// ErrNoRoom is the error of a SnapshotReader whose broker lacks the memory for the snapshot. The member then
+// stays behind, as an unreachable one would, and its leader tries again.
+var ErrNoRoom = errors.New("no memory for the snapshot")
 
 // SnapshotReader decodes a state. Its last call is Install or Discard.
 type SnapshotReader interface {
@@ -113,10 +118,17 @@ func (g *Group) handleSnapshotChunk(leader wire.Member, term uint64, r *wire.Rea
 	}
 	if err := g.readSnapshotChunk(&chunk); err != nil {
 		g.discardSnapshot()
-		return fmt.Errorf("shard %d: snapshot chunk at offset %d: %w", g.shard, chunk.Offset, err)
+		if !errors.Is(err, ErrNoRoom) {
+			return fmt.Errorf("shard %d: snapshot chunk at offset %d: %w", g.shard, chunk.Offset, err)
+		}
+		g.missedIndex = g.commitIndex + 1
+		g.machine.HandleGroupChange()
 	}
 	return nil
 }
+
+// IsWaitingForRoom reports whether the member has discarded a snapshot with ErrNoRoom, and has not advanced since.
+func (g *Group) IsWaitingForRoom() bool { return g.commitIndex < g.missedIndex }
 
 func (g *Group) readSnapshotChunk(chunk *wire.SnapshotChunk) error {
 	r := wire.NewReader(chunk.Data)

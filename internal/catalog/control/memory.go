@@ -104,12 +104,13 @@ func (m *memoryUse) buildPlacementMemory() *placement.Memory {
 	return &placement.Memory{ShardBytes: m.shardBytes, FreeBytes: freeBytes, Holders: m.holders}
 }
 
-// isCopyBlocked reports whether a member of the shard misses messages for which its broker has no room. They were
-// published while that broker was unreachable, and the others have more memory per replica.
-func (v *View) isCopyBlocked(id wire.ShardID) bool {
-	return slices.ContainsFunc(v.state.Shards[id].Target, func(member wire.Member) bool {
-		report, replica := v.nodes[member.Node].report, v.findLiveReplica(id, member)
-		return replica != nil && replica.MissingBytes > 0 &&
-			report.CompleteBytes > report.MemoryLimitBytes/100*assignment.RestartPercent
+// isCopyBlocked reports whether the shard has an incomplete member on a broker whose replicas exceed its memory.
+// They grew while that broker was unreachable, and the others have more memory per replica.
+func (m *memoryUse) isCopyBlocked(id wire.ShardID, health shardHealth) bool {
+	v := health.view
+	return health.isAvailable && slices.ContainsFunc(v.state.Shards[id].Target, func(member wire.Member) bool {
+		node := v.nodes[member.Node]
+		isOverfull := node.isLive && m.getFreeBytes(node.brokerIndex, assignment.RestartPercent) < 0
+		return isOverfull && !v.isComplete(id, health.leader, member)
 	})
 }

@@ -20,8 +20,8 @@ type lossProjector struct {
 	targets [][]int
 }
 
-func (v *View) newLossProjector() *lossProjector {
-	p := &lossProjector{memoryUse: v.measureMemory(), state: v.state, targets: make([][]int, len(v.state.Shards))}
+func (v *View) newLossProjector(memory *memoryUse) *lossProjector {
+	p := &lossProjector{memoryUse: memory, state: v.state, targets: make([][]int, len(v.state.Shards))}
 	p.machines, p.zones = placement.NumberFailureDomains(v.state.buildPlacementInput().Brokers)
 	for id, shard := range v.state.Shards {
 		for _, member := range shard.Target {
@@ -86,8 +86,7 @@ func (p *lossProjector) appendCandidates(candidates, survivors []int, machineLim
 }
 
 // projectMachineLoss returns each broker's memory after the loss of the machine that adds the most to it.
-func (v *View) projectMachineLoss() []int64 {
-	p := v.newLossProjector()
+func (p *lossProjector) projectMachineLoss() []int64 {
 	projectedBytes := slices.Clone(p.usedBytes)
 	for machine := range p.zones {
 		for broker, gainedBytes := range p.projectLoss(func(broker int) bool { return p.machines[broker] == machine }) {
@@ -99,7 +98,7 @@ func (v *View) projectMachineLoss() []int64 {
 
 // listStopWarnings returns a warning if the other brokers lack the room to rebuild the named brokers' replicas.
 func (v *View) listStopWarnings(names []string) []string {
-	p, isStopped := v.newLossProjector(), make([]bool, len(v.state.Brokers))
+	p, isStopped := v.newLossProjector(v.measureMemory()), make([]bool, len(v.state.Brokers))
 	for index, broker := range v.state.Brokers {
 		isStopped[index] = slices.Contains(names, broker.Info.Name)
 	}

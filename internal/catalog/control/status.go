@@ -102,7 +102,8 @@ func (v *View) BuildStatus() *Status {
 		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount, Retention: state.Cluster.Retention.String(),
 		Catalog: v.buildCatalogStatus(), Problems: []string{}, Nodes: make([]NodeStatus, len(state.Brokers)),
 	}
-	for index, projectedBytes := range v.projectMachineLoss() {
+	memory := v.measureMemory()
+	for index, projectedBytes := range v.newLossProjector(memory).projectMachineLoss() {
 		status.Nodes[index] = NewNodeStatus(state.Brokers[index].Info)
 		status.Nodes[index].ProjectedMemoryBytes = projectedBytes
 	}
@@ -114,7 +115,7 @@ func (v *View) BuildStatus() *Status {
 		health := v.getShardHealth(id)
 		status.UnavailableShardCount += countIf(!health.isAvailable)
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
-		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && v.isCopyBlocked(id))
+		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && memory.isCopyBlocked(id, health))
 		status.MovingShardCount += countIf(health.isMoving)
 		for _, member := range state.Shards[id].Members {
 			node := v.nodes[member.Node]
