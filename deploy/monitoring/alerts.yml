@@ -39,11 +39,12 @@ groups:
         annotations:
           summary: "{{ or $labels.node $labels.instance }} does not reach {{ $value }} available shards"
       - alert: HivelaneMemoryHigh
-        expr: hivelane_broker_memory_bytes / hivelane_broker_memory_limit_bytes > 0.68
+        # A broker has no projection while it reaches no catalog leader.
+        expr: (hivelane_broker_projected_memory_bytes > hivelane_broker_memory_bytes or hivelane_broker_memory_bytes) / hivelane_broker_memory_limit_bytes > 0.68
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ or $labels.node $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit"
+          summary: "{{ or $labels.node $labels.instance }} needs {{ $value | humanizePercentage }} of its memory limit, now or after the loss of a machine"
       - alert: HivelanePublishesRefused
         expr: sum by (job, reason) (rate(hivelane_refusals_total{reason=~"memory_limit|topic_quota|subject_quota"}[1m])) > 0
         for: 1m

@@ -63,3 +63,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: hivelane, instance: a, node: a-1}
             exp_annotations: {summary: a-1 is not serving}
+
+  - name: a broker has room now, but not after the loss of a machine
+    interval: 1m
+    input_series:
+      - {series: 'hivelane_broker_memory_bytes{job="hivelane", instance="a"}', values: 60x20}
+      - {series: 'hivelane_broker_projected_memory_bytes{job="hivelane", instance="a"}', values: 80x20}
+      - {series: 'hivelane_broker_memory_limit_bytes{job="hivelane", instance="a"}', values: 100x20}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: HivelaneMemoryHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane, instance: a}
+            exp_annotations: {summary: "a needs 80% of its memory limit, now or after the loss of a machine"}

@@ -126,6 +126,13 @@ func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter
 	w.writeGauge("cluster_under_replicated_shards", "Shards with fewer complete replicas than configured.", float64(status.UnderReplicatedShardCount))
 	w.writeGauge("cluster_unavailable_shards", "Shards that refuse publishes.", float64(status.UnavailableShardCount))
 	w.writeGauge("cluster_moving_shards", "Shards whose members or leader differ from the placement.", float64(status.MovingShardCount))
+	w.writeGauge("cluster_no_room_shards", "Shards whose repair or drain waits for memory.", float64(status.NoRoomShardCount))
+	for _, node := range status.Nodes {
+		if node.Name == c.self.Name && node.MemoryLimitBytes > 0 {
+			w.writeGauge("broker_projected_memory_bytes", "Memory that this broker would need after the loss of another machine.",
+				float64(node.ProjectedMemoryBytes))
+		}
+	}
 }
 
 func (w metricWriter) writeProcessMetrics(s *statistics) {
