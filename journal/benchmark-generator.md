@@ -231,3 +231,11 @@ A topic's publishers and subscribers are in different processes or on different 
 
 None of these was built. Each client keeps a delta-encoded log, and the coordinator audits topic by topic after the drain.
 The schedule is not logged, because the auditor recomputes it from the seed. The audit is a pure function with a table test.
+
+## Late messages, and payloads
+
+Overloaded runs reported up to 11,638 lost messages, and a run with a long drain none: the drain ended at a fixed time, with a backlog still on its way. A longer fixed drain
+would only move that limit. The drain now ends once nothing has arrived for 20 s, and what arrives after `drain_s` is late, which fails a run without making it incorrect.
+
+Random bodies were slices at 65,536 offsets of one pool, so they overlapped, and a compressor could have gained from that. Each body is now generated. With DEFLATE,
+1,000 random bodies do not shrink, and JSON ones shrink to less than half.

@@ -17,6 +17,19 @@ A rolling update deletes the outdated pod with the highest ordinal, and waits on
 The headless Service publishes unready addresses, so a terminating pod keeps its name. The costs: the last brokers of a deleted cluster wait unless they are
 deleted with a short grace period (the kubelet does not honor one that is shortened later: kubernetes/kubernetes issue 83916), and the leader holds the permission only in memory, so an election during a broker's handover could admit a second one.
 
+## Waiting is the default
+
+At first only the Kubernetes manifests set `--safe-stop-timeout`. Three hosts with the systemd settings that were restarted together kept 0 of 50 retained messages; they now keep all 50.
+
+| Option | Verdict |
+|---|---|
+| Set it in the example configuration | Every other configuration stays unsafe. |
+| A default of some minutes | A host that is down for longer turns a restart into a loss. |
+| A default of 30 days, and a second signal to override it (chosen) | Stopping a whole cluster takes two signals. |
+
+With one replica the default does not wait, since no other host's return could make the stop safe. A supervised broker that gets SIGTERM before its host is admitted waits by itself,
+because systemd's default `KillMode` signals every process.
+
 ## A changed `--retention`, `--shards` or `--replicas`
 
 | Option | Verdict |

@@ -46,6 +46,36 @@ Its death ends the host, so it reads nothing but exit statuses and integers in s
 An idle host of 6 nodes in a cluster of 3, with 1,024 shards, used 1.35 to 1.53% of a core per node over 20 s. That includes the supervisor's 0.26% and the admin process's 0.18%.
 Most nodes used 1.2%, and the busiest one 2.6%. The supervisor's heap is 4 MB, and the admin process's 7 MB.
 
+## A hung node with all roles
+
+The watchdog spared brokers, and by default every node is one, so clients that only listen waited for their keepalive.
+
+| Option | Verdict |
+|---|---|
+| A goroutine in the node closes the connections | Not built: it stops with a paused or swapping process. |
+| The node passes each connection to the supervisor | Not built: it doubles the descriptors, and puts the supervisor on the path of every accept and close. |
+| Kill the node once the catalog admits its stop | The verdict takes 1.1 s, and a short pause costs all of the node's replicas. Kept for long hangs, and for where the reset is refused. |
+| The supervisor copies the descriptors with `pidfd_getfd` and resets them (chosen) | No cost before a hang, and no replica is lost. Container runtimes refuse the call by default. |
+
+One node of 3 hosts with 2 each was stopped for 6 s, on a busy machine. The MQTT clients were Paho and `mosquitto_sub` with persistent sessions; both wait 1 s before they reconnect.
+
+| Pause of a subscriber (s) | SDK | MQTT |
+|---|---|---|
+| 4feb343 (one run) | 1.42 | The whole 6 |
+| Kill only (one run) | 1.42 | 3.78 |
+| Reset after 0.7 s (four runs) | 0.71 to 0.78 | 1.98 to 2.03 |
+| Reset after 0.6 s, and siblings accept without waiting 50 ms (five runs; chosen) | 0.60 to 0.69 | 1.85 to 1.96 |
+| The same with 9,000 idle connections on the node, one goroutine (two runs) | 0.69 to 0.89 | 1.92 to 2.15 |
+| With four goroutines, on a busier machine (three runs; chosen) | 0.68 to 1.00 | 1.99 to 2.24 |
+
+Resetting 9,000 connections took 230 and 260 ms on one goroutine, and 70 to 210 ms on four. Another 250 ms are the takeover's wait for the hung owner of the session.
+With 0.6 s for every stall, an emulated host that was starved of CPU had 18 resets in a minute, each followed by TLS handshakes. A node that uses CPU time now gets 1.4 s.
+
+## Memory with `--broker-cores`
+
+Equal shares left most of a host's memory with gateways that did not use it. A host of 3 nodes and 768 MiB stores 508 MiB with all roles. With one broker it stored 196 MiB,
+and stores 446 now that the gateways share a quarter. An eighth would store more, but would halve the default connection limit again.
+
 ## Wrong guesses
 
 - **Exit when all nodes are down.** systemd would then restart the host, and with it the crash loop that keeps repair from starting. It now exits only if no node ever joined.

@@ -30,9 +30,11 @@ the link timeout of 300 ms comes first, which explains the tail of 360.
 | Huge pages for the messages | Frees faster, and brings back the [stalls of 6 ms](page-faults.md). |
 | A thread without descriptors that exits last, under `SCHED_IDLE` | Not built. Nothing orders the exits, and on a busy core it would keep the memory for many seconds. |
 | A shorter link timeout | It would turn pauses into elections. |
-| A second process in the address space (chosen) | The dying process only drops a reference. It takes 40 lines of assembly, so it exists for amd64 alone. |
+| A second process in the address space (in 4feb343; since removed) | The dying process only drops a reference. It takes 40 lines of assembly, so it exists for amd64 alone. |
 
 The kernel's OOM killer ends every process of an address space, so that death is as slow as before, as is a kill of the whole cgroup.
+The process also left a zombie at each restart in a container, and doubled the memory that `ps` shows. Without it, the kill of a broker of 2.3 GB pauses delivery for 330, 332
+and 368 ms instead of 11, 12 and 26, in alternating runs. That is the pause of a power failure, which a cluster must bear anyway.
 
 A second cause appeared only within 30 s of a slow fault: kills then paused delivery for 480 to 890 ms. A follower refused a quarantined candidate for 400 ms.
 My first fix exempted a candidate with a longer log, and the pauses stayed at 512 to 696 ms. With equal logs, the quarantined survivor also refused the

@@ -60,7 +60,7 @@ func confirmPurge(command *cobra.Command, flags *adminFlags, filter string) erro
 	if err := flags.call(ctx, http.MethodPost, admin.UsagePath, admin.UsageRequest{Filter: filter, Depth: 1}, &usage); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "This removes every stored and retained message of %q: about %s per replica, by a sample of %d of the %d shards.\n",
+	fmt.Fprintf(command.ErrOrStderr(), "This removes every stored and retained message of %q.\nThat is about %s per replica, from one sample per 8 KiB in %d of the %d shards.\n",
 		filter, humanize.IBytes(uint64(usage.Total.MessageBytes+usage.Total.RetainedBytes)), usage.SampledShardCount, usage.ShardCount)
 	return askConfirmation(command)
 }
