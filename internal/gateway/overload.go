@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,30 +14,39 @@ import (
 const (
 	// maxTurnCost is what a waiting client may publish in one turn. Its acknowledgments then share a write.
 	maxTurnCost = 64
-	// idleCreditCost is the most that a principal saves up while it publishes less than the others. It then precedes them.
-	idleCreditCost = 32
+	// costHalfLife is the time after which a publish counts half against its principal.
+	costHalfLife = time.Second
 	// maxOverloadWait is the longest wait for a turn. Publishes that have waited this long are rejected, because one
 	// that is still unanswered at its timeout has an unknown outcome.
 	maxOverloadWait = 4 * time.Second
+	// Each waiting client costs heartbeats. So the longest wait shrinks in proportion above maxWaitingCount of them,
+	// down to minOverloadWait.
+	maxWaitingCount = 256
+	minOverloadWait = time.Second
 	// windowCheckInterval is for a window that grows without a result.
 	windowCheckInterval = 5 * time.Millisecond
 	// reportedOverloadDuration keeps a burst, which is only smoothed, out of the node's problems.
 	reportedOverloadDuration = time.Second
 )
 
-// virtualTime counts the cost that one backlogged principal has been served. It is a Duration only so that a
-// timer.Queue can order it.
+// virtualTime is a sum of costs that halves in each costHalfLife, stored as the time at which it reaches 1. So the
+// order of two sums does not change while they wait in a timer.Queue.
 type virtualTime = time.Duration
 
-// fairQueue divides each full ingress.Window among the principals by start-time fair queueing. A waiting client is not
+func addCost(sum virtualTime, now time.Duration, cost int64) virtualTime {
+	total := math.Exp2(float64(sum-now)/float64(costHalfLife)) + float64(cost)
+	return now + time.Duration(math.Log2(total)*float64(costHalfLife))
+}
+
+// fairQueue divides each full ingress.Window among the principals, the lightest first. A waiting client is not
 // read, so its publishes stay in its own buffer and cost the cluster nothing. Only publishes to a contended window
 // are charged, so a client's traffic to other leaders does not count against it.
 type fairQueue struct {
 	// contended lists the values of byWindow in a deterministic order.
 	contended []*windowQueue
 	byWindow  map[*ingress.Window]*windowQueue
-	// virtualNow is the highest serviceTag at which a turn began.
-	virtualNow virtualTime
+	// waitingCount is the sum over contended, as of the last Poll.
+	waitingCount int64
 	// Clients have waited from overloadStartedAt to lastWaitAt, with no break of reportedOverloadDuration.
 	overloadStartedAt, lastWaitAt time.Duration
 }
@@ -47,8 +57,8 @@ type windowQueue struct {
 	// waiting is ordered by the serviceTag at the start of the wait, so the lightest principal is next.
 	waiting      timer.Queue[turnRequest]
 	waitingCount int64
-	// turnCost is how far a principal may be ahead of virtualNow.
-	turnCost      int64
+	// Principals below turnEndCost may publish.
+	turnEndCost   virtualTime
 	turnGrantedAt time.Duration
 }
 
@@ -73,12 +83,11 @@ func (c *Client) AdmitPublish(topic []byte, payloadBytes int) bool {
 	if !isFull && queue == nil {
 		return true
 	}
-	c.account.serviceTag = max(c.account.serviceTag, q.virtualNow-idleCreditCost)
-	if isFull || c.account.serviceTag >= q.virtualNow+virtualTime(queue.turnCost) {
+	if isFull || c.account.serviceTag >= queue.turnEndCost {
 		c.waitForTurn(q.ensureQueue(window))
 		return false
 	}
-	c.account.serviceTag += virtualTime(ingress.ComputeCost(payloadBytes))
+	c.account.serviceTag = addCost(c.account.serviceTag, g.Clock.Now, int64(ingress.ComputeCost(payloadBytes)))
 	return true
 }
 
@@ -90,10 +99,7 @@ var (
 // ShedPublish rejects a publish that was sent transitAge ago, if that is too long and AdmitPublish has made the
 // client wait meanwhile. Otherwise at most the network has delayed it, and the result is nil.
 func (c *Client) ShedPublish(transitAge time.Duration, shouldRetry bool) *Refusal {
-	if transitAge < maxOverloadWait || c.turnRequestedAt == 0 {
-		return nil
-	}
-	if sentAt := c.gateway.Clock.Now - transitAge; c.turnRequestedAt+maxOverloadWait < sentAt {
+	if transitAge < minOverloadWait || !c.hasWaitedTooLong(transitAge) {
 		return nil
 	}
 	refusal := &overloadRefusal
@@ -102,6 +108,18 @@ func (c *Client) ShedPublish(transitAge time.Duration, shouldRetry bool) *Refusa
 	}
 	c.gateway.statistics.RefusalCounts[refusal.Status]++
 	return refusal
+}
+
+func (c *Client) hasWaitedTooLong(transitAge time.Duration) bool {
+	sinceRequest := c.gateway.Clock.Now - c.turnRequestedAt
+	if c.turnRequestedAt == 0 || sinceRequest > transitAge+minOverloadWait {
+		return false
+	}
+	return transitAge >= maxOverloadWait || min(sinceRequest, transitAge) >= c.gateway.overload.getMaxWait()
+}
+
+func (q *fairQueue) getMaxWait() time.Duration {
+	return max(maxOverloadWait*maxWaitingCount/time.Duration(max(q.waitingCount, maxWaitingCount)), minOverloadWait)
 }
 
 func (q *fairQueue) ensureQueue(window *ingress.Window) *windowQueue {
@@ -142,7 +160,7 @@ func (c *Client) getTurnDeadline() time.Duration {
 	if c.pauseReasons&pausedForTurn == 0 {
 		return stream.Never
 	}
-	return c.turnRequestedAt + maxOverloadWait
+	return c.turnRequestedAt + c.gateway.overload.getMaxWait()
 }
 
 func (c *Client) endTurnWait() {
@@ -161,30 +179,32 @@ func (g *Gateway) controlOverload() time.Duration {
 		}
 		return isUnused
 	})
+	q.waitingCount = 0
 	if len(q.contended) == 0 {
 		return stream.Never
 	}
 	for _, queue := range q.contended {
 		if freeCost := g.Ingress.GetFreeCost(queue.window); freeCost > 0 && now > queue.turnGrantedAt {
-			queue.turnGrantedAt = now
-			q.grantTurns(queue, freeCost)
+			queue.grantTurns(now, freeCost)
 		}
+		q.waitingCount += queue.waitingCount
 	}
 	return now + windowCheckInterval
 }
 
-// grantTurns divides freeCost among the lightest of queue's waiting clients.
-func (q *fairQueue) grantTurns(queue *windowQueue, freeCost int64) {
-	queue.turnCost = min(1+freeCost/queue.waitingCount, maxTurnCost)
-	q.virtualNow = max(q.virtualNow, queue.waiting.GetDeadline())
+// grantTurns divides freeCost among the lightest waiting clients.
+func (q *windowQueue) grantTurns(now time.Duration, freeCost int64) {
+	turnCost := min(1+freeCost/q.waitingCount, maxTurnCost)
+	q.turnGrantedAt = now
+	q.turnEndCost = addCost(q.waiting.GetDeadline(), now, turnCost)
 	for budget := clientsPerPoll; budget > 0 && freeCost > 0; budget-- {
-		request, isFound := queue.waiting.TakeExpired(q.virtualNow + virtualTime(queue.turnCost) - 1)
+		request, isFound := q.waiting.TakeExpired(q.turnEndCost - 1)
 		if !isFound {
 			return
 		}
-		queue.waitingCount--
+		q.waitingCount--
 		if c := request.client; c.turnRequestedAt == request.requestedAt && c.pauseReasons&pausedForTurn != 0 {
-			freeCost -= queue.turnCost
+			freeCost -= turnCost
 			c.endTurnWait()
 		}
 	}

@@ -101,12 +101,7 @@ type Ingress struct {
 	timeoutCheckAt time.Duration
 	heldLimitBytes int
 
-	// windows has the leader of each shard. floorCost is the part of a window that does not depend on its rate.
-	windows     map[wire.NodeID]*Window
-	floorCost   int64
-	pendingCost int64
-	// pacingDelay is the most that link pacing adds to a proposal's latency.
-	pacingDelay time.Duration
+	windows windowTable
 
 	congestedLinks []congestedLink
 	// pendingWaiters wait for the pending table to have room.
@@ -120,7 +115,7 @@ func New(config Config) *Ingress {
 	i := &Ingress{
 		clock: config.Clock, links: config.Links, routes: config.Routes, logger: config.Logger,
 		shards: make([]shardState, config.Routes.GetCluster().ShardCount), pending: newPendingTable(), heldLimitBytes: maxHeldBytes,
-		windows: make(map[wire.NodeID]*Window),
+		windows: windowTable{byLeader: make(map[wire.NodeID]*Window)},
 	}
 	for shard := range i.shards {
 		i.shards[shard].leaderlessSince = i.clock.Now
@@ -152,9 +147,9 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	}
 	state.hasLeader = i.routes.GetLeader(change.Shard) != nil
 	if state.hasLeader {
-		i.assignWindow(state, i.routes.GetRoute(change.Shard).Leader)
+		i.windows.assignShard(i.clock.Now, state, i.routes.GetRoute(change.Shard).Leader)
 	} else {
-		i.assignWindow(state, 0)
+		i.windows.assignShard(i.clock.Now, state, 0)
 	}
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
 		state.generation, state.generationSince = generation, i.clock.Now
@@ -162,6 +157,7 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	// A silent link can cause a timeout just before its session ends. That says nothing about the shard's speed.
 	if change.IsNewTerm || change.IsSessionEnd || !state.hasLeader {
 		state.timeoutCount = 0
+		i.windows.grace.expectRetries()
 	}
 	// A shard that times out is too slow for the extra load of a retry. If its leader stays, the
 	// results will most likely still come, and the timeout covers the others.

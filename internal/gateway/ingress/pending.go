@@ -18,12 +18,11 @@ const (
 	maxPendingCount = slotMask
 
 	// failover.ResultTimeout doubles with each consecutive timeout, up to maxTimeoutDoublings times.
+	maxTimeoutExtension  = 4 * time.Second
 	maxTimeoutDoublings  = 5
 	timeoutCheckInterval = 100 * time.Millisecond
 
 	latencySampleInterval = 16
-	// pacedHopCount is the number of links between a proposal and its result.
-	pacedHopCount = 3
 )
 
 // pendingEntry is a forwarded proposal. It fills one cache line.
@@ -125,18 +124,18 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 	state := &i.shards[entry.shard]
 	if result.Status == wire.StatusAcknowledged {
 		state.acknowledgedCookie, state.acknowledgedAt = result.Cookie, i.clock.Now
-		if i.clock.Now-entry.forwardedAt < i.getResultTimeout()/2 {
+		if i.clock.Now-entry.forwardedAt < failover.ResultTimeout/2 {
 			state.timeoutCount = 0
 		}
 		if state.window != nil {
-			state.window.recordLatency(i.clock.Now, i.clock.Now-entry.forwardedAt, i.pacingDelay)
+			i.windows.recordLatency(i.clock.Now, state.window, i.clock.Now-entry.forwardedAt)
 		}
 		if result.Cookie>>slotBits%latencySampleInterval == 0 {
 			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)
 		}
 	}
 	if state.window != nil && !result.Status.IsTransient() {
-		state.window.recordResult(i.clock.Now, int64(entry.cost))
+		i.windows.recordResult(i.clock.Now, state.window, int64(entry.cost))
 	}
 	sink, tag := i.removePending(state, entry)
 	i.answer(sink, tag, result.Status, result.Position, result.Value)
@@ -144,13 +143,17 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 }
 
 func (i *Ingress) removePending(state *shardState, entry *pendingEntry) (Sink, Tag) {
-	i.addPendingCost(state, -int64(entry.cost))
+	i.windows.addPendingCost(i.clock.Now, state, -int64(entry.cost))
 	return i.pending.remove(&state.pending, entry)
 }
 
-// getResultTimeout covers three hops: to the leader, to a commit point, and back.
-func (i *Ingress) getResultTimeout() time.Duration {
-	return failover.ResultTimeout + 3*i.links.GetRoundTripMargin()/2
+// getExpectedLatency extends a proposal's timeout, because a retry would lengthen the queue that delays its result.
+// A node has few proposals per shard, so the leader's other shards give the estimate.
+func (s *shardState) getExpectedLatency() time.Duration {
+	if s.window == nil {
+		return 0
+	}
+	return min(s.window.latency, maxTimeoutExtension)
 }
 
 // checkTimeouts spares a shard that is only slow, since a retry would add to its load. Results
@@ -158,16 +161,19 @@ func (i *Ingress) getResultTimeout() time.Duration {
 func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
-	i.pacingDelay = pacedHopCount * i.links.GetStatistics().FlushInterval
+	i.windows.updateEstimates(now, i.links.GetStatistics().FlushInterval)
 	for index := range i.shards {
 		shard, state := wire.ShardID(index), &i.shards[index]
-		oldest, timeout := i.pending.getOldest(state.pending), i.getResultTimeout()<<state.timeoutCount
+		oldest, timeout := i.pending.getOldest(state.pending), failover.ResultTimeout<<state.timeoutCount
 		switch {
 		case oldest == nil || now-oldest.forwardedAt < timeout || state.isAbandoning:
 		case oldest.cookie < state.acknowledgedCookie:
 			i.abandonProposals(shard, state.acknowledgedCookie)
-		case now-state.acknowledgedAt >= timeout:
+		case now-state.acknowledgedAt >= timeout && now-oldest.forwardedAt >= timeout+state.getExpectedLatency():
 			i.logger.Debug("proposals timed out", "shard", shard, "timeout", timeout)
+			if state.window != nil {
+				i.windows.extendQueue(state.window, now+queueMemory)
+			}
 			state.timeoutCount = min(state.timeoutCount+1, maxTimeoutDoublings)
 			i.abandonProposals(shard, i.pending.lastCookie)
 		}

@@ -13,42 +13,108 @@ import (
 const (
 	// bytesPerCost is about the payload that costs the cluster as much as the rest of a publish.
 	bytesPerCost = 1 << 10
-	// targetQueueingDelay is the work that a saturated leader has queued. It outlasts a pause of the leader or of the
+	// maxLeaderQueue is the work that one saturated leader has queued. It outlasts a pause of the leader or of the
 	// gateway, so that the leader is never idle while clients wait.
-	targetQueueingDelay = 250 * time.Millisecond
-	// The best rate is that of one ratePeriod, among the latest ratePeriodCount in which the leader answered.
-	ratePeriod      = 500 * time.Millisecond
-	ratePeriodCount = 4
-	// Each window has an equal part of sharedFloorCost, and at least minFloorCost, above what its rate earns. That
-	// lets a gateway with little traffic gain its share of a saturated leader.
-	sharedFloorCost = 128
-	minFloorCost    = 4
-	// While the gateway has less than maxBurstCost unanswered, a window applies only if its leader has a queue: a
-	// result of the last queueMemory has waited for half of targetQueueingDelay.
-	maxBurstCost = 4096
-	queueMemory  = time.Second
-	// The base latency rises by at most 1/baseDriftDivisor of the elapsed time, since a standing queue looks the same.
-	baseDriftDivisor = 500
+	maxLeaderQueue = 250 * time.Millisecond
+	// minMeanQueue is the lowest windowTable.meanQueue, which applies if some proposals pass several saturated nodes.
+	minMeanQueue = maxLeaderQueue / 3
+	// A leader has a queue from an acknowledgment that has waited minQueueingDelay, until none has for queueMemory.
+	minQueueingDelay = maxLeaderQueue / 2
+	queueMemory      = time.Second
+	// The best rate is that of one ratePeriod, among the latest ratePeriodCount that had a result.
+	ratePeriod      = time.Second
+	ratePeriodCount = 2
+	// The windows divide floorCost, which no rate has earned. So a gateway with little traffic gains a share of a
+	// saturated leader.
+	floorCost = 32
+	// burstCost may be unanswered in addition while no leader has a queue.
+	burstCost = 4096
+	// pacedHopCount is the number of links between a proposal and its result.
+	pacedHopCount = 3
 )
 
 // ComputeCost returns the work that a proposal of byteCount bytes causes, in units of a small publish.
 func ComputeCost(byteCount int) int { return 1 + byteCount/bytesPerCost }
 
-// Window limits the cost of this node's unanswered proposals to one leader: the leader's best recent rate times its
-// base latency plus targetQueueingDelay. Ingress only measures; package gateway makes the publishers wait.
-type Window struct {
-	leader      wire.NodeID
-	shardCount  int
+// flowMeter measures a flow of proposals.
+type flowMeter struct {
 	pendingCost int64
 	// answeredCosts has the cost of the final results in each period, the current one first, and bestCost its maximum.
 	answeredCosts   [ratePeriodCount + 1]int64
 	bestCost        int64
 	periodStartedAt time.Duration
-	// baseLatency is the time to an acknowledgment that does not queue, or 0 before the first one.
+	// baseLatency is the shortest time to an acknowledgment, or 0 before the first one.
 	baseLatency time.Duration
 	// silentSince is the latest result, or the first proposal after a time without a pending one.
-	silentSince   time.Duration
-	hasQueueUntil time.Duration
+	silentSince time.Duration
+}
+
+func (m *flowMeter) addPendingCost(now time.Duration, cost int64) {
+	if m.pendingCost == 0 {
+		m.silentSince = now
+	}
+	m.pendingCost += cost
+	if m.pendingCost < 0 {
+		invariant.Panicf("pendingCost=%d after adding cost=%d", m.pendingCost, cost)
+	}
+}
+
+// recordResult skips the periods without a result, so that a pause does not lower the best rate.
+func (m *flowMeter) recordResult(now time.Duration, cost int64) (isNewPeriod bool) {
+	m.silentSince = now
+	isNewPeriod = now-m.periodStartedAt >= ratePeriod
+	if isNewPeriod {
+		m.periodStartedAt = now
+		copy(m.answeredCosts[1:], m.answeredCosts[:])
+		m.answeredCosts[0] = 0
+		m.bestCost = slices.Max(m.answeredCosts[:])
+	}
+	m.answeredCosts[0] += cost
+	m.bestCost = max(m.bestCost, m.answeredCosts[0])
+	return isNewPeriod
+}
+
+func (m *flowMeter) recordLatency(latency time.Duration) {
+	if m.baseLatency == 0 || latency < m.baseLatency {
+		m.baseLatency = max(latency, 1)
+	}
+}
+
+// computeCostIn returns what the best rate answers in duration.
+func (m *flowMeter) computeCostIn(duration time.Duration) int64 {
+	return m.bestCost * int64(duration) / int64(ratePeriod)
+}
+
+// Window limits the cost of this node's unanswered proposals to one leader: the best recent rate times the time
+// in transit and in a queue of limited length. Ingress only measures; package gateway makes the publishers wait.
+type Window struct {
+	flowMeter
+	leader     wire.NodeID
+	shardCount int
+	// latency is that of the latest acknowledgment.
+	latency time.Duration
+	// queueExpiresAt is 0 unless the leader has a queue. The first timely acknowledgment after it resets it.
+	queueExpiresAt time.Duration
+}
+
+func (w *Window) hasQueue() bool { return w.queueExpiresAt != 0 }
+
+// windowTable has the Window of each node that leads a shard.
+type windowTable struct {
+	byLeader map[wire.NodeID]*Window
+	// total measures the proposals to all leaders.
+	total flowMeter
+	// queueCount is the number of windows in byLeader whose leader has a queue.
+	queueCount int64
+	// pacingDelay is the most that link pacing adds to a latency.
+	pacingDelay time.Duration
+	path        pathEstimate
+	grace       faultGrace
+	// meanQueue is the mean queue at which the slowest leader has maxLeaderQueue.
+	meanQueue time.Duration
+	// wasWindowFull is set if a queue has filled a window since updatedAt.
+	wasWindowFull bool
+	updatedAt     time.Duration
 }
 
 // FindWindow returns the window of the leader of topic's shard, or nil if the shard has no reachable leader.
@@ -56,83 +122,142 @@ func (i *Ingress) FindWindow(topic []byte) *Window {
 	return i.shards[i.routes.FindShard(topic)].window
 }
 
-// GetFreeCost returns the cost that w still admits. It may be negative.
+// GetFreeCost returns the cost that w still admits, for a client that has a publish for it. It may be negative.
 func (i *Ingress) GetFreeCost(w *Window) int64 {
-	now := i.clock.Now
-	duration := w.baseLatency + i.pacingDelay + targetQueueingDelay
-	if w.pendingCost > 0 {
+	t := &i.windows
+	freeCost, totalFreeCost := t.computeFreeCosts(i.clock.Now, w)
+	if freeCost > 0 {
+		return freeCost
+	}
+	if w.hasQueue() {
+		t.wasWindowFull, t.path.wasWindowFull = true, true
+		// The queue has moved to the clients, whose backlog must not follow as one burst.
+		t.extendQueue(w, i.clock.Now+w.latency+minQueueingDelay)
+	}
+	return min(t.grace.getFreeCost(), totalFreeCost+maxGraceCost)
+}
+
+// computeFreeCosts returns what is left of w, and of the same window over all leaders.
+func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, totalFreeCost int64) {
+	queueCost, totalQueueCost := w.computeCostIn(maxLeaderQueue), t.total.computeCostIn(t.meanQueue)
+	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + int64(max(floorCost/max(len(t.byLeader), 1), 1))
+	totalFreeCost = t.computeFreeTransitCost(now, &t.total) + totalQueueCost + floorCost
+	if w.hasQueue() {
+		// Equal parts keep the leaders on short paths from displacing those on long ones.
+		return freeCost + min(queueCost, totalQueueCost/t.queueCount), totalFreeCost
+	}
+	if t.queueCount == 0 {
+		totalFreeCost += burstCost
+	}
+	// The rate of one leader says little about a burst, so a leader without a queue may use what the others leave.
+	return max(freeCost+queueCost, totalFreeCost), totalFreeCost
+}
+
+// computeFreeTransitCost returns the cost that is unanswered at m's best rate without any queue, less m.pendingCost.
+func (t *windowTable) computeFreeTransitCost(now time.Duration, m *flowMeter) int64 {
+	duration := t.getTransitTime(m)
+	if m.pendingCost > 0 {
 		// A silent leader is paused or hung, not saturated. It is credited with its usual rate, because a client
 		// that waited for it could not publish to the other leaders either.
-		duration += min(now-w.silentSince, failover.MaxPause)
+		duration += min(max(now-m.silentSince-minQueueingDelay, 0), failover.MaxPause)
 	}
-	limit := w.bestCost*int64(duration)/int64(ratePeriod) + i.floorCost
-	if now >= w.hasQueueUntil {
-		return max(limit-w.pendingCost, maxBurstCost-i.pendingCost)
-	}
-	return limit - w.pendingCost
+	return m.computeCostIn(duration) - m.pendingCost
+}
+
+// getTransitTime doubles the base latency, which belongs to the shard with the fewest hops between hosts.
+func (t *windowTable) getTransitTime(m *flowMeter) time.Duration {
+	return 2*m.baseLatency + max(t.pacingDelay, t.path.delay)
 }
 
 // addPendingCost counts a forwarded proposal, or with a negative cost an answered one.
-func (i *Ingress) addPendingCost(state *shardState, cost int64) {
-	i.pendingCost += cost
+func (t *windowTable) addPendingCost(now time.Duration, state *shardState, cost int64) {
+	t.total.addPendingCost(now, cost)
+	t.grace.excessCost += max(cost, 0)
 	state.pendingCost += cost
 	if state.window != nil {
-		state.window.addPendingCost(i.clock.Now, cost)
+		state.window.addPendingCost(now, cost)
 	}
 }
 
-func (w *Window) addPendingCost(now time.Duration, cost int64) {
-	if w.pendingCost == 0 {
-		w.silentSince = now
-	}
-	w.pendingCost += cost
-	if w.pendingCost < 0 {
-		invariant.Panicf("window of leader %s: pendingCost=%d after adding cost=%d", w.leader, w.pendingCost, cost)
+// recordResult takes a final result.
+func (t *windowTable) recordResult(now time.Duration, w *Window, cost int64) {
+	w.recordResult(now, cost)
+	if t.total.recordResult(now, cost) {
+		t.path.finishPeriod(t.total.bestCost, t.grace.usedTime == maxGraceTime)
 	}
 }
 
-// recordResult takes a final result. Periods without one are skipped, so a pause does not lower the best rate.
-func (w *Window) recordResult(now time.Duration, cost int64) {
-	w.silentSince = now
-	if now-w.periodStartedAt >= ratePeriod {
-		w.periodStartedAt = now
-		copy(w.answeredCosts[1:], w.answeredCosts[:])
-		w.answeredCosts[0] = 0
-		w.bestCost = slices.Max(w.answeredCosts[:])
-	}
-	w.answeredCosts[0] += cost
-	w.bestCost = max(w.bestCost, w.answeredCosts[0])
-}
-
-func (w *Window) recordLatency(now, latency, pacingDelay time.Duration) {
-	if w.baseLatency == 0 || latency < w.baseLatency {
-		w.baseLatency = max(latency, 1)
-	}
-	if latency > w.baseLatency+pacingDelay+targetQueueingDelay/2 {
-		w.hasQueueUntil = now + queueMemory
+func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.Duration) {
+	t.total.recordLatency(latency)
+	w.recordLatency(latency)
+	w.latency = latency
+	t.path.addSample(latency - w.baseLatency)
+	switch {
+	case latency > t.getTransitTime(&w.flowMeter)+minQueueingDelay:
+		t.extendQueue(w, now+queueMemory)
+	case now >= w.queueExpiresAt:
+		t.endQueue(w)
 	}
 }
 
-// assignWindow moves a shard and its pending cost to the window of leader, which is 0 if there is none.
-func (i *Ingress) assignWindow(state *shardState, leader wire.NodeID) {
+func (t *windowTable) extendQueue(w *Window, expiresAt time.Duration) {
+	if !w.hasQueue() {
+		t.queueCount++
+	}
+	w.queueExpiresAt = max(w.queueExpiresAt, expiresAt)
+}
+
+func (t *windowTable) endQueue(w *Window) {
+	if w.hasQueue() {
+		t.queueCount--
+		w.queueExpiresAt = 0
+	}
+}
+
+// updateEstimates runs periodically while proposals are pending.
+func (t *windowTable) updateEstimates(now, flushInterval time.Duration) {
+	t.pacingDelay = pacedHopCount * flushInterval
+	t.grace.advanceTime(now-t.updatedAt, t.total.bestCost, t.wasWindowFull)
+	t.updatedAt, t.wasWindowFull = now, false
+
+	var latencySum, maxLatency time.Duration
+	for _, w := range t.byLeader {
+		if w.pendingCost == 0 && now >= w.queueExpiresAt {
+			// A leader that gets no proposal has no timely acknowledgment either.
+			t.endQueue(w)
+		} else if w.hasQueue() {
+			latencySum += w.latency
+			maxLatency = max(maxLatency, w.latency)
+		}
+	}
+	t.meanQueue = maxLeaderQueue
+	if maxLatency > 0 {
+		meanRatio := float64(latencySum) / float64(t.queueCount) / float64(maxLatency)
+		t.meanQueue = max(time.Duration(meanRatio*float64(maxLeaderQueue)), minMeanQueue)
+	}
+}
+
+// assignShard moves a shard and its pending cost to the window of leader, which is 0 if there is none.
+func (t *windowTable) assignShard(now time.Duration, state *shardState, leader wire.NodeID) {
 	if previous := state.window; previous != nil {
 		if previous.leader == leader {
 			return
 		}
-		previous.addPendingCost(i.clock.Now, -state.pendingCost)
+		previous.addPendingCost(now, -state.pendingCost)
 		previous.shardCount--
 		if previous.shardCount == 0 {
-			delete(i.windows, previous.leader)
+			t.endQueue(previous)
+			delete(t.byLeader, previous.leader)
 		}
 		state.window = nil
 	}
-	if leader != 0 {
-		if i.windows[leader] == nil {
-			i.windows[leader] = &Window{leader: leader}
-		}
-		state.window = i.windows[leader]
-		state.window.shardCount++
-		state.window.addPendingCost(i.clock.Now, state.pendingCost)
+	if leader == 0 {
+		return
 	}
-	i.floorCost = int64(max(sharedFloorCost/max(len(i.windows), 1), minFloorCost))
+	if t.byLeader[leader] == nil {
+		t.byLeader[leader] = &Window{leader: leader}
+	}
+	state.window = t.byLeader[leader]
+	state.window.shardCount++
+	state.window.addPendingCost(now, state.pendingCost)
 }

@@ -1,0 +1,56 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+)
+
+const (
+	// maxGraceTime outlasts the replacement of a slow leader.
+	maxGraceTime = failover.HoldTimeout
+	// maxGraceCost is what the grace may add to the unanswered cost.
+	maxGraceCost = 1024
+	// The grace covers the usual rate plus 1/graceSlackDivisor of it.
+	graceSlackDivisor = 8
+)
+
+// faultGrace lets the usual rate pass full windows for maxGraceTime. If a window fills although the demand has not
+// risen, the likely cause is a fault that a failover will remove. A client that waited for that leader could not
+// publish to the others.
+type faultGrace struct {
+	// usualCost is the best goodput of one ratePeriod while no window was full.
+	usualCost int64
+	// excessCost is what was forwarded above the usual rate, as in a leaky bucket.
+	excessCost int64
+	// usedTime grows while a window is full, and shrinks otherwise.
+	usedTime time.Duration
+}
+
+func (g *faultGrace) getMaxExcessCost() int64 {
+	return floorCost + g.usualCost*int64(maxLeaderQueue)/int64(ratePeriod)
+}
+
+func (g *faultGrace) getFreeCost() int64 {
+	if g.usedTime >= maxGraceTime {
+		return 0
+	}
+	return g.getMaxExcessCost() - g.excessCost
+}
+
+func (g *faultGrace) advanceTime(elapsed time.Duration, bestCost int64, wasWindowFull bool) {
+	elapsed = min(elapsed, maxGraceTime)
+	if wasWindowFull {
+		g.usedTime = min(g.usedTime+elapsed, maxGraceTime)
+	} else {
+		g.usedTime = max(g.usedTime-elapsed, 0)
+		g.usualCost = bestCost
+	}
+	leakedCost := (g.usualCost + g.usualCost/graceSlackDivisor + floorCost) * int64(elapsed) / int64(ratePeriod)
+	if g.excessCost > 0 {
+		g.excessCost = min(max(g.excessCost-leakedCost, 0), g.getMaxExcessCost())
+	}
+}
+
+// expectRetries makes room for the retries after a failover, which are no rise of the demand.
+func (g *faultGrace) expectRetries() { g.excessCost = -maxGraceCost }
