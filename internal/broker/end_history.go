@@ -76,10 +76,11 @@ func (h *endHistory) findEnd(localTime time.Duration) uint64 {
 	return 0
 }
 
-// completePastEnd sets the offset in the result of a wire.RecordFindPastEnd, and leaves any other unchanged.
+// completePastEnd sets the offset in the result of a wire.FindPastEndCommand, and leaves any other unchanged.
 func (s *shard) completePastEnd(command []byte, result *wire.Result) {
 	var record wire.RecordCommand
 	if wire.CommandKind(command[0]) == wire.CommandRecord && record.Decode(command) == nil && record.Operation == wire.RecordFindPastEnd {
-		result.Position.Sequence = s.endHistory.findEnd(s.broker.clock.Now - time.Duration(record.TimeToLiveMillis)*time.Millisecond)
+		offset := s.endHistory.findEnd(s.broker.clock.Now - record.ConvertToFindPastEnd().Age)
+		result.Position = wire.ShardCursor{Generation: s.generation, Offset: offset}.ConvertToPosition()
 	}
 }

@@ -29,9 +29,7 @@ const (
 	RecordRenew
 	// RecordDelete removes the record without publishing its will, if Expected is zero or its version.
 	RecordDelete
-	// RecordGetRetained is a CommandTouch of the topic Key that also returns its retained message, as a
-	// RetainedList. Together with the head in Position, that starts a subscription atomically.
-	// A TimeToLiveMillis above 0 adds a RecordPin.
+	// RecordGetRetained encodes a GetRetainedCommand.
 	RecordGetRetained
 	// RecordListRetained returns the retained messages that match the filter Key, as a RetainedList in
 	// order of topic name, starting after the name in Value.
@@ -41,17 +39,11 @@ const (
 	// StatusUnknown if messages may precede that start, in this generation or an earlier one.
 	RecordGetOrStart
 
-	// In the remaining operations, a cursor in Expected or Position is a ShardCursor.
-
-	// RecordListRetainedBefore is a RecordListRetained that omits the messages that a reader of the stream
-	// gets from the cursor Expected, or from the stream's end if that is earlier. The Result's Position is
-	// that cursor, raised past the offsets of the omitted messages.
+	// RecordListRetainedBefore encodes a ListRetainedCommand.
 	RecordListRetainedBefore
-	// RecordFindPastEnd returns a cursor that the end of the stream had reached TimeToLiveMillis ago, by
-	// the clock of the replica that answers.
+	// RecordFindPastEnd encodes a FindPastEndCommand.
 	RecordFindPastEnd
-	// RecordPin makes the gaps of the topic or filter Key exact for TimeToLiveMillis: a cursor from before
-	// the retention window then has a gap only if a message of Key has expired after it.
+	// RecordPin encodes a PinCommand.
 	RecordPin
 )
 
@@ -118,7 +110,7 @@ func (r *Reader) ReadRetainedMessage() RetainedMessage {
 
 // RetainedList is one page of retained messages. An empty list is encoded as no bytes.
 type RetainedList struct {
-	// ContinueAfter is the Value of the next RecordListRetained, or empty on the last page. An earlier
+	// ContinueAfter is the AfterTopic of the next ListRetainedCommand, or empty on the last page. An earlier
 	// page can have no messages.
 	ContinueAfter []byte
 	Messages      []RetainedMessage

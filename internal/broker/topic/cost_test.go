@@ -36,7 +36,9 @@ func newLoad(t testing.TB, shardCount, topicCount, payloadBytes int, interval ti
 	t.Cleanup(l.pool.Close)
 	l.command.Content = encodeContent(string(make([]byte, payloadBytes)))
 	for range shardCount {
-		l.shards = append(l.shards, topic.New(topic.Config{Retention: testRetention, Pool: l.pool, Observer: discardingObserver{}}))
+		shard := topic.New(topic.Config{Retention: testRetention, Pool: l.pool, Observer: discardingObserver{}})
+		shard.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
+		l.shards = append(l.shards, shard)
 	}
 	return l
 }

@@ -27,7 +27,7 @@ var filterPinLimit = usage{maxFilterPinBytes / filterPinBytes, maxFilterPinBytes
 // filterPin records where a filter's matches are in the stream.
 type filterPin struct {
 	filter string
-	// owner is the wire.RecordCommand.Owner that created the pin.
+	// owner is the wire.PinCommand.Owner that created the pin.
 	owner     string
 	expiresAt time.Duration
 	// firstOffset is the offset from which matchOffsets is complete.
@@ -94,9 +94,8 @@ func (s *filterPinSet) expire(now time.Duration) {
 // HasSparePins reports whether three quarters of the shard's limit for filter pins are free.
 func (s *Shard) HasSparePins() bool { return s.filterPins.total.bytes < maxFilterPinBytes/4 }
 
-// applyPin implements wire.RecordPin.
-func (s *Shard) applyPin(command *wire.RecordCommand) wire.Status {
-	name, lifetime := command.Key, time.Duration(command.TimeToLiveMillis)*time.Millisecond
+func (s *Shard) applyPin(command wire.PinCommand) wire.Status {
+	name, lifetime := command.Filter, command.Lifetime
 	if pattern := string(name); filter.HasWildcard(pattern) {
 		return s.pinFilter(pattern, string(command.Owner), s.computeCoarseExpiry(lifetime))
 	}

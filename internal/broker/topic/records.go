@@ -120,21 +120,22 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	}
 	switch command.Operation {
 	case wire.RecordGetRetained:
-		status, head := s.applyTouch(command.Key, decodeOwner(command.Owner))
-		if command.TimeToLiveMillis > 0 {
+		read := command.ConvertToGetRetained()
+		status, head := s.applyTouch(read.Topic, decodeOwner(read.Owner))
+		if read.PinLifetime > 0 {
 			// A subscription without its pin only has less exact gaps.
-			s.applyPin(&command)
+			s.applyPin(command.ConvertToPin())
 		}
-		return status, head, s.retained.encodeOne(command.Key)
+		return status, head, s.retained.encodeOne(read.Topic)
 	case wire.RecordListRetained:
 		return wire.StatusAcknowledged, wire.Position{}, s.retained.listMatches(command.Key, command.Value).Append(nil)
 	case wire.RecordListRetainedBefore:
-		return s.listRetainedBefore(&command)
+		return s.listRetainedBefore(command.ConvertToListRetained())
 	case wire.RecordFindPastEnd:
 		// The broker replaces the offset, since it has the clock.
 		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
 	case wire.RecordPin:
-		return s.applyPin(&command), wire.Position{}, nil
+		return s.applyPin(command.ConvertToPin()), wire.Position{}, nil
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
@@ -151,8 +152,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 }
 
 func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
-	start := wire.Position{Epoch: uint64(s.config.Generation), Sequence: s.StartOffset()}
-	if s.config.Recreated || start.Sequence > 0 {
+	start := wire.ShardCursor{Generation: s.config.Generation, Offset: s.StartOffset()}.ConvertToPosition()
+	if s.config.Recreated || s.StartOffset() > 0 {
 		return wire.StatusUnknown, start, nil
 	}
 	return wire.StatusAcknowledged, start, nil

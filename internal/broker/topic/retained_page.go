@@ -48,9 +48,8 @@ func (s *Shard) getStreamEnd() wire.ShardCursor {
 	return wire.ShardCursor{Generation: s.config.Generation, Offset: s.EndOffset()}
 }
 
-// listRetainedBefore implements wire.RecordListRetainedBefore.
-func (s *Shard) listRetainedBefore(command *wire.RecordCommand) (wire.Status, wire.Position, []byte) {
-	cursor := wire.ConvertToShardCursor(command.Expected)
+func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Status, wire.Position, []byte) {
+	cursor := command.Before
 	if cursor.Compare(s.getStreamEnd()) > 0 {
 		cursor = s.getStreamEnd()
 	}
@@ -59,7 +58,7 @@ func (s *Shard) listRetainedBefore(command *wire.RecordCommand) (wire.Status, wi
 	if cursor.Generation == s.config.Generation {
 		firstOffset = max(firstOffset, cursor.Offset)
 	}
-	list := s.retained.listMatches(command.Key, command.Value)
+	list := s.retained.listMatches(command.Filter, command.AfterTopic)
 	preceding := list.Messages[:0]
 	for _, message := range list.Messages {
 		offset, gap := s.findRecentOffset(&message, firstOffset)

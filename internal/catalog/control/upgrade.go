@@ -11,9 +11,6 @@ func (s *State) GetFinalizedVersion() int {
 	return max(s.FinalizedVersion, wire.MinPeerProtocolVersion)
 }
 
-// IsFinalized reports whether the cluster is finalized at wire.VersionFinalization.
-func (s *State) IsFinalized() bool { return s.FinalizedVersion >= wire.VersionFinalization }
-
 // Finalize returns the change that raises the finalized version to version, or nil if it is that high. The
 // caller has checked that every node speaks version.
 func (s *State) Finalize(version int) *Change {

@@ -30,7 +30,7 @@ func makeCheckpointKey(principal, filter, name []byte) []byte {
 }
 
 // proposeRecord answers backpressure as StatusBusy, since both of its callers repeat failures.
-func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command *wire.RecordCommand) {
+func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command wire.Command) {
 	tag := ingress.Tag{Counter: uint64(shard)}
 	feeds.command = command.Append(feeds.command[:0])
 	if !feeds.ingress.Propose(sink, tag, shard, feeds.command) {

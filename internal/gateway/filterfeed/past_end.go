@@ -41,11 +41,11 @@ func (s *Subscription) resumePastEnds(cursors wire.Spans) {
 	}
 }
 
-func (p *shardStartup) preparePastEndCommand() *wire.RecordCommand {
+func (p *shardStartup) preparePastEndCommand() wire.FindPastEndCommand {
 	s := p.startup.subscription
 	p.pastEnd.margin = max(p.pastEnd.margin, minPastEndMargin+s.feed.tier.links.GetRoundTripMargin())
 	age := p.sentAt - p.pastEnd.confirmedAt + p.pastEnd.margin
-	return &wire.RecordCommand{Operation: wire.RecordFindPastEnd, Key: []byte(s.feed.filter), TimeToLiveMillis: uint64(age.Milliseconds() + 1)}
+	return wire.FindPastEndCommand{Age: age + time.Millisecond} // The encoding rounds down.
 }
 
 func (p *shardStartup) acceptPastEnd(cursor wire.ShardCursor) bool {

@@ -73,17 +73,17 @@ func (p *shardStartup) canReadPage() bool {
 	return s.isConfirmed || s.start == wire.StartNext
 }
 
-func (p *shardStartup) preparePageCommand() *wire.RecordCommand {
+func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
 	s := p.startup.subscription
-	command := &wire.RecordCommand{Operation: wire.RecordListRetainedBefore, Key: []byte(s.feed.filter), Value: p.retained.afterTopic}
+	command := wire.ListRetainedCommand{Filter: []byte(s.feed.filter), AfterTopic: p.retained.afterTopic}
 	p.retained.isFirstPage = !s.isConfirmed
 	switch {
 	case p.retained.isFirstPage:
-		command.Expected = streamEnd.ConvertToPosition()
+		command.Before = streamEnd
 	case p.retained.needsStreamEnd:
-		command.Expected, command.Value = streamEnd.ConvertToPosition(), []byte(wire.AfterAllTopics)
+		command.Before, command.AfterTopic = streamEnd, []byte(wire.AfterAllTopics)
 	default:
-		command.Expected = s.cursors[p.shardIndex].get().ConvertToPosition()
+		command.Before = s.cursors[p.shardIndex].get()
 	}
 	return command
 }

@@ -19,7 +19,7 @@ func (m *Member) createLeaseRecords() {
 	c := &creation{member: m, starts: make([]result, m.tier.shardCount), pendingCount: m.tier.shardCount}
 	read := buildRead(wire.RecordGetOrStart, m.group.leaseKey)
 	if m.group.record.startsAtEnd {
-		read = buildRead(wire.RecordFindPastEnd, m.group.leaseKey)
+		read = wire.FindPastEndCommand{}.Append(nil)
 	}
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		m.tier.propose(shard, read, &m.isRemoved, func(answer result) {

@@ -177,10 +177,7 @@ func (g *membership) pinFilterIfVacant() {
 	if len(g.record.entries) > 0 || !g.record.isInitialized || !filter.HasWildcard(g.filter) {
 		return
 	}
-	pin := wire.RecordCommand{
-		Operation: wire.RecordPin, Key: []byte(g.filter), Owner: []byte(wire.GroupOwnerPrefix + g.principal),
-		TimeToLiveMillis: uint64(pinLifetime.Milliseconds()),
-	}
+	pin := wire.PinCommand{Filter: []byte(g.filter), Owner: []byte(wire.GroupOwnerPrefix + g.principal), Lifetime: pinLifetime}
 	t, command, isAbandoned := g.tier, pin.Append(nil), false
 	t.visitShards(g.principal, func(shard wire.ShardID) {
 		t.propose(shard, command, &isAbandoned, func(answer result) { isAbandoned = answer.status != wire.StatusAcknowledged })

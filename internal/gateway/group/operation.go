@@ -215,7 +215,7 @@ func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 // findPastCursor passes the end that a shard's stream had age before the operation started, but at least its start.
 func (o *operation) findPastCursor(shard wire.ShardID, age time.Duration, done func(cursor wire.ShardCursor)) {
 	age += o.tier.getTime() - o.startedAt
-	search := wire.RecordCommand{Operation: wire.RecordFindPastEnd, Key: o.leaseKey, TimeToLiveMillis: uint64(age.Milliseconds())}
+	search := wire.FindPastEndCommand{Age: age}
 	o.propose(shard, search.Append(nil), func(pastEnd result) {
 		// No record has the prefix alone as its key.
 		o.propose(shard, buildRead(wire.RecordGetOrStart, []byte(wire.GroupLeasePrefix)), func(start result) {

@@ -73,7 +73,7 @@ func (t *Groups) Redeliver(pattern, name string, done func(report RedeliveryRepo
 func (r *redelivery) makeCursorKey() []byte { return []byte(wire.GroupRedeliveryPrefix + r.id) }
 
 func (r *redelivery) startRead(shard wire.ShardID, done func()) {
-	r.propose(shard, buildRead(wire.RecordFindPastEnd, r.leaseKey), func(end result) {
+	r.propose(shard, wire.FindPastEndCommand{}.Append(nil), func(end result) {
 		r.propose(shard, buildRead(wire.RecordGetOrStart, r.makeCursorKey()), func(stored result) {
 			start := stored.position
 			if reader := wire.NewReader(stored.value); reader.HasMore() {

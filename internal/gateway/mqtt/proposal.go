@@ -63,9 +63,9 @@ func (s *Server) proposeRecord(shard wire.ShardID, command wire.RecordCommand, d
 	s.propose(shard, command.Append(nil), done)
 }
 
-// proposeUntilAnswered is proposeRecord for a request that must not fail because of an outage. If the shard
+// proposeUntilAnswered is propose for a request that must not fail because of an outage. If the shard
 // stays unavailable, it closes the connection before it calls done.
-func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.Command, done func(answer result)) {
 	s := c.server
 	deadline := s.clock.Now + outageTimeout
 	var handleAnswer func(answer result)
@@ -74,13 +74,13 @@ func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.Recor
 		case !answer.isTransient() || c.IsClosed():
 			done(answer)
 		case s.clock.Now < deadline:
-			s.schedule(maxRetryDelay, func() { s.proposeRecord(shard, command, handleAnswer) })
+			s.schedule(maxRetryDelay, func() { s.propose(shard, command.Append(nil), handleAnswer) })
 		default:
 			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "shard %d did not answer for %s: %s", shard, outageTimeout, answer.status))
 			done(answer)
 		}
 	}
-	s.proposeRecord(shard, command, handleAnswer)
+	s.propose(shard, command.Append(nil), handleAnswer)
 }
 
 func (p *proposal) send() {

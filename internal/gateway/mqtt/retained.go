@@ -58,7 +58,7 @@ func (c *connection) continueRetainedScans() {
 func (c *connection) startRetainedScan(scan *retainedScan) {
 	scan.isStarted = true
 	target, name := scan.target, []byte(scan.target.filter)
-	command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name, Owner: c.getTopicOwner()}
+	command := wire.GetRetainedCommand{Topic: name, Owner: c.getTopicOwner()}
 	c.proposeUntilAnswered(c.server.gateway.Ingress.FindShard(name), command, func(answer result) {
 		var list wire.RetainedList
 		switch {

@@ -1,23 +1,25 @@
 package mqtt
 
 import (
+	"time"
+
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// A session that can outlast the retention window pins its topics and filters (wire.RecordPin). Otherwise
+// A session that can outlast the retention window pins its topics and filters (wire.PinCommand). Otherwise
 // the shards would forget whether it had missed a message, and an idle topic would look like a gap.
 
 // pinRenewalsPerExpiry weighs the writes of a connected client against how long a pin outlives its session.
 const pinRenewalsPerExpiry = 4
 
-// getPinMillis returns the time to live of the session's pins, or 0 if it needs none or cannot have any.
-func (c *connection) getPinMillis() uint64 {
+// getPinLifetime returns the time to live of the session's pins, or 0 if it needs none or cannot have any.
+func (c *connection) getPinLifetime() time.Duration {
 	s, expiry := c.server, c.session.expiry
 	if expiry <= s.gateway.Cluster.Retention {
 		return 0
 	}
-	return uint64((expiry + expiry/pinRenewalsPerExpiry + s.getSaveInterval() + s.getSessionLease()).Milliseconds())
+	return expiry + expiry/pinRenewalsPerExpiry + s.getSaveInterval() + s.getSessionLease()
 }
 
 // resetPins makes the next renewPins write every pin.
@@ -32,7 +34,7 @@ func (c *connection) resetPins() {
 
 // renewPins writes the pins that this connection has not written yet, or all of them when they are due.
 func (c *connection) renewPins() {
-	if c.getPinMillis() == 0 {
+	if c.getPinLifetime() == 0 {
 		return
 	}
 	if c.server.clock.Now-c.session.pinnedAt >= c.session.expiry/pinRenewalsPerExpiry {
@@ -54,7 +56,7 @@ type pinQueue struct {
 }
 
 func (c *connection) pinSubscription(target *subscription) {
-	if target.isPinned || target.isPinQueued || c.getPinMillis() == 0 {
+	if target.isPinned || target.isPinQueued || c.getPinLifetime() == 0 {
 		return
 	}
 	if c.session.pins == nil {
@@ -85,9 +87,10 @@ func (c *connection) continuePins() {
 			target.isPinQueued, queue.waiting, queue.nextCursorIndex = false, queue.waiting[1:], 0
 			continue
 		}
-		command, shard := wire.RecordCommand{Operation: wire.RecordPin, Key: []byte(pattern), Owner: c.getTopicOwner(), TimeToLiveMillis: c.getPinMillis()}, wire.ShardID(queue.nextCursorIndex)
+		command := wire.PinCommand{Filter: []byte(pattern), Owner: c.getTopicOwner(), Lifetime: c.getPinLifetime()}
+		shard := wire.ShardID(queue.nextCursorIndex)
 		if !filter.HasWildcard(pattern) {
-			shard = s.gateway.Ingress.FindShard(command.Key)
+			shard = s.gateway.Ingress.FindShard(command.Filter)
 		}
 		queue.nextCursorIndex++
 		// Waiting for a shard without a leader would delay the pins of the others.
@@ -96,7 +99,7 @@ func (c *connection) continuePins() {
 			continue
 		}
 		queue.pendingCount++
-		s.proposeRecord(shard, command, func(answer result) {
+		s.propose(shard, command.Append(nil), func(answer result) {
 			// A shard at its limit of pins is asked again at the next renewal.
 			if answer.isTransient() && answer.status != wire.StatusMemoryLimit {
 				target.isPinned = false

@@ -179,9 +179,9 @@ func (q *requestQueue) continueLookups() {
 	for ; len(q.lookups) > 0 && q.pendingCount < maxLookupCount; q.lookups = q.lookups[1:] {
 		next, name := q.lookups[0], []byte(q.lookups[0].Text)
 		q.pendingCount++
-		command := wire.RecordCommand{Operation: wire.RecordGetRetained, Key: name, Owner: q.getTopicOwner(), TimeToLiveMillis: q.getPinMillis()}
-		next.isPinned = command.TimeToLiveMillis > 0
-		q.server.proposeRecord(q.server.gateway.Ingress.FindShard(name), command, func(answer result) {
+		command := wire.GetRetainedCommand{Topic: name, Owner: q.getTopicOwner(), PinLifetime: q.getPinLifetime()}
+		next.isPinned = command.PinLifetime > 0
+		q.server.propose(q.server.gateway.Ingress.FindShard(name), command.Append(nil), func(answer result) {
 			q.pendingCount--
 			q.completeLookup(next, answer)
 			q.continueLookups()
