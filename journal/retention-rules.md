@@ -10,7 +10,7 @@ One window for everything: locations that are stale after 30 s cost 20 times the
 |---|---|
 | One stream per retention | Not built. It frees everything, but a filter's cursor is one offset per shard, in a released client protocol. A changed rule would also split a topic's back links over streams. |
 | A time per message, checked on reads | Not built: it frees nothing, and adds bytes to each publish. |
-| **A purge whose offset advances** | Chosen. A rule samples the stream's end ten times per retention, so a publish does nothing for it. Each message's header stays for the whole window, and a rule cannot lengthen the window. |
+| **A purge whose offset advances** | Chosen. A rule samples the stream's end ten times per retention, so a publish does nothing for it. At first each message's header stayed for the whole window (see below). A rule cannot lengthen the window. |
 
 Rules travel in the brokers' table, and each leader proposes them when its shard's version is older. A re-created group thus needs no special case.
 Each advance counts as a purge, so a backfill never copies erased contents to a replica that would still serve them. The simulator does not reach that race: 20 seeds passed without the count.
@@ -40,3 +40,45 @@ After the rule's 30 s, memory grows by 1.0 MiB/s instead of 8.5. A full 10 minut
 The broker then counted 127 MiB as used; the rest is the Go heap's headroom and free chunks, under a limit of 25 GiB. The brokers' CPU time was 7% higher with the rule, and 3% to 10% in two earlier pairs.
 
 Without rules, `BenchmarkApply` with 20,000 topics took a median of 394 ns before and 401 ns after, in six alternating runs that ranged from 316 to 426. `retention set` takes 30 to 60 ms.
+
+## Complete erasure
+
+With a window of 24 h and a rule of 5 s, as the manual advises, 4.0 million expired messages held 50 of 64 MiB and publishes were refused. What stayed per
+message was its header (12 B with its extent), 0.75 B of index, a share of a stream charge, and its publisher's charge. Headers had three uses:
+
+| Use | Replacement from shard version 4 |
+|---|---|
+| A scan finds the next message | A removed message is all zeros, and no header starts with a zero. A chunk of zeros takes only its 4 B in the directory. |
+| A filter gets a gap only for a missed match | The back link of a topic's oldest remaining message is the offset of its last removed one. A scan visits the topic table once, and only if a rule overlaps its filter. |
+| A cursor is verified | Zeros are skipped, and the message after them is verified. |
+
+Index entries are replicated state, so Apply erases a topic's old ones when it appends a new one, and snapshots omit them.
+
+These were rejected by argument:
+
+| Option | Why not |
+|---|---|
+| Advance the stream's start past removed messages | One long-lived message, which is the reason for the long window, stops it. |
+| Keep each topic's last removed header, and report the gap there | A reader passes an erased match without a notice, moves to a lagging replica that still serves the last one, and has a silent loss. |
+| A gap whenever a rule overlaps the filter | A false gap ends an MQTT session. It remains the answer above 65,536 topics in a shard, where the visit would stall the loop. |
+| Backfill as before | A range can end within a message. If its rest came from a source that had not erased it, a scan would skip the zeros and parse a payload as a header. A reply therefore carries the lengths of the adjoining zeros, which also copies a long erased range in one reply. |
+
+Refusing empty contents, whose header starts with a zero, was built first; the model test publishes them. Their size is now a varint of two bytes.
+The cost of the design is that a notice can come before the missed match, once per scan result.
+
+Erasure also made one pass per rule, and one rule of one shard used a whole step of 1 ms, so 32 rules on 1,024 shards needed 33 s per round. Purges and rules are now one
+kind of rule, one pass serves all, and shards share a step.
+
+Long rules stalled the brokers because each change sent the whole policy, up to 32 KiB, through 1,024 logs at once. The first guess, parsing the filters in every shard, was wrong.
+
+Single runs of `hivelane dev` with 3 brokers, on a shared 32-core machine:
+
+| Case | 4feb343 | After each change |
+|---|---|---|
+| 5 million tiny messages; window 24 h, rule 5 s, limit 64 MiB | 4,015,836 acknowledged; 50 MiB | All acknowledged; 5 MiB |
+| 8 MB/s under 32 rules of 5 s: peak memory | 225 MiB | 75 MiB, with complete erasure and the shared pass together |
+| Setting 32 rules of 500 levels: longest delay; resident memory | 2,975 ms; 527-539 MiB | Parsing only new filters: 2,283 ms; 464-485 MiB |
+| | | 128 KiB of policies per sweep step: 47 ms; 230-239 MiB |
+| | | One copy of each filter per process: 43 ms; 175-184 MiB |
+
+Without rules, `BenchmarkApply` with 20,000 topics and batches of 4 took 328 to 436 ns per publish before and 351 to 398 ns after, in four alternating pairs.
