@@ -25,9 +25,9 @@ publishes on different topics, 15 s after the event, on real processes (one run 
 |---|---|
 | One full replica does not refuse | Nothing bounds its memory. Two such brokers are killed, and their groups lose acknowledged messages. |
 | Stop only the backfill earlier | Live appends fill the new replica within one window. |
-| Place up to 80% | A principal that holds most of a broker is refused from 70%, and a deployment can have just one. |
-| Apply 70% to a restarted broker too | A cluster above that level could not be upgraded. |
-| Always give a restarted broker its replicas | The third row fails. It gets all of them up to 83%, and otherwise what fits in 70%. |
+| Place up to 80% | A principal that holds most of a broker is refused from 70%, and a deployment can have just one. The limit is 68%, where the alert fires. |
+| Apply 68% to a restarted broker too | A cluster above that level could not be upgraded. |
+| Always give a restarted broker its replicas | The third row fails. It gets all of them up to 83%, and otherwise what fits in 68%. |
 | `safe-to-stop` says no without room | Four hosts at 61% could not be restarted, while three hosts, which can never repair, could. It warns. |
 
 A shard's size is its tables and its charges, not the length of its stream, most of which a retention rule can have erased. The sizes are a separate list in

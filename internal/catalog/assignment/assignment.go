@@ -8,9 +8,9 @@ import "github.com/hivelane/hivelane/internal/wire"
 const (
 	// RefusalPercent is the part that clients share. From there, every publish to the broker's shards is refused.
 	RefusalPercent = 80
-	// PlacementPercent is the most that new replicas may fill. From there, the heaviest clients are refused
-	// (fairshare.Pool.AdmitsAnyone).
-	PlacementPercent = RefusalPercent - RefusalPercent/8
+	// PlacementPercent is the most that new replicas may fill. It is just below the level from which the heaviest
+	// clients are refused (fairshare.Pool.AdmitsAnyone), because messages expire in steps.
+	PlacementPercent = RefusalPercent*7/8 - 2
 	// RestartPercent is the most at which a restarted broker gets all of its own replicas back. It covers a
 	// broker that was full, with the entries that were in flight then.
 	RestartPercent = RefusalPercent + 3

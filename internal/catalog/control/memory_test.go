@@ -66,10 +66,10 @@ func TestRepairStopsBelowRefusalsAndContinuesAfterExpiry(t *testing.T) {
 		usedPercent               int64
 		expectedShardCount        int
 	}{
-		// The sibling has room for 15 of 32 replicas.
-		{"one node of three hosts", 6, 3, 47, 17},
-		// Each survivor has room for 7 of 16.
-		{"one host of four", 4, 4, 61, 27},
+		// The sibling has room for 14 of 32 replicas.
+		{"one node of three hosts", 6, 3, 47, 18},
+		// Each survivor has room for 5 of 16.
+		{"one host of four", 4, 4, 61, 33},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newMemoryCluster(t, test.brokerCount, test.machineCount, 3, test.usedPercent)
@@ -114,7 +114,7 @@ func TestBrokerThatReturnsTooSmallBlocksNoOtherRestart(t *testing.T) {
 	c.commit(c.controller.Register(c.now, c.state, c.brokers[0].Registration))
 	checkEqual(t, "change before the first report", c.controller.Plan(c.now, c.getUnixSeconds(), c.state), nil)
 	c.run(time.Second)
-	c.expectNoRoom(testShardCount - 35)
+	c.expectNoRoom(testShardCount - 34)
 	c.kill(c.brokers[1])
 	c.start(c.brokers[1])
 	c.run(time.Second)
@@ -127,7 +127,7 @@ func TestDrainWaitsForRoom(t *testing.T) {
 	c := newMemoryCluster(t, 4, 4, 3, 61)
 	c.commit(c.state.SetDraining([]string{"broker-0"}, true))
 	c.run(time.Minute)
-	c.expectNoRoom(27)
+	c.expectNoRoom(33)
 	checkEqual(t, "healthy", c.getStatus().Healthy, true)
 	c.addBroker()
 	c.settle()

@@ -196,7 +196,9 @@ func (s *Simulation) checkServed(err error) {
 // that a repair lacks room, it checks that other clients can publish, and adds a broker.
 func (s *Simulation) addMemoryForRepair() {
 	const reactionTime = 10 * time.Second
-	lacksRoom := func() bool { return s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state).NoRoomShardCount > 0 }
+	lacksRoom := func() bool {
+		return s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state).NoRoomShardCount > 0
+	}
 	// Twice the brokers have room for all that the first ones can have stored.
 	for range s.config.BrokerCount {
 		if s.pollUntil(livenessTimeout, func() bool { return lacksRoom() || s.catalog.isSettled() }); !lacksRoom() {
