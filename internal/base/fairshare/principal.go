@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 )
 
 // Key is the hash of a principal. Logs and snapshots contain keys, so its computation is a format.
@@ -23,17 +25,11 @@ const connectionMarker = 0xff
 
 // NewPrincipal returns the principal of subject or, if that is empty, of the connection with connectionID.
 func NewPrincipal(subject []byte, connectionID uint64) Principal {
-	hash := mixBits(connectionID)
+	hash := rendezvous.MixBits(connectionID)
 	if len(subject) > 0 {
 		hash = xxhash.Sum64(subject)
 	}
 	return Principal{Key: max(Key(hash>>32), 1), Subject: subject}
-}
-
-func mixBits(value uint64) uint64 {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	value *= oddMultiplier
-	return (value ^ value>>32) * oddMultiplier
 }
 
 // Append appends the subject, or five bytes for a connection, or nothing for the zero Principal.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"maps"
 	"math"
+
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 )
 
 const (
@@ -44,7 +46,7 @@ func (s *Sketch) Release(key Key, amount int64) { s.add(key, -amount) }
 
 func (s *Sketch) add(key Key, amount int64) (held int64) {
 	s.total += amount
-	hash := mixBits(uint64(key))
+	hash := rendezvous.MixBits(uint64(key))
 	held = math.MaxInt64
 	for row := range rowCount {
 		counter := &s.counters[row][findColumn(hash, row)]

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
@@ -157,7 +158,5 @@ func (r *Reader) scoreSource(shard wire.ShardID, peer link.Session) (score uint6
 
 // hashSource returns 32 bits.
 func hashSource(shard wire.ShardID, id wire.NodeID) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15
-	hash := (uint64(id) ^ uint64(shard)*multiplier) * multiplier
-	return (hash ^ hash>>32) * multiplier >> 32
+	return rendezvous.ComputeScore(uint64(id), uint64(shard)) >> 32
 }

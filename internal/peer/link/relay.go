@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"iter"
 
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -43,7 +44,5 @@ func (m *Manager) ChooseRelay(requester Session, children iter.Seq[Session], fan
 func scoreRelay(requester *wire.NodeInfo, relay wire.NodeID) uint64 {
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(requester.Machine))
-	const multiplier = 0x9e3779b97f4a7c15
-	score := (hash.Sum64() ^ uint64(relay)*multiplier) * multiplier
-	return (score ^ score>>32) * multiplier
+	return rendezvous.ComputeScore(hash.Sum64(), uint64(relay))
 }

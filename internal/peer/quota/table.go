@@ -16,6 +16,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -117,12 +118,9 @@ func (t *Table) HandlePeerDown(peer link.Session) {
 
 // selectCoordinator gives the same broker on all gateways that are linked to it.
 func (t *Table) selectCoordinator(subject string) (selected link.Session) {
-	const oddMultiplier = 0x9e3779b97f4a7c15
 	hash, bestScore := xxhash.Sum64String(subject), uint64(0)
 	for _, broker := range t.brokers {
-		score := (hash ^ uint64(broker.GetInfo().ID)) * oddMultiplier
-		score = (score ^ score>>32) * oddMultiplier
-		if score >= bestScore {
+		if score := rendezvous.MixBits(hash ^ uint64(broker.GetInfo().ID)); score >= bestScore {
 			selected, bestScore = broker, score
 		}
 	}
