@@ -81,6 +81,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} subscriptions on {{ or $labels.node $labels.instance }} are behind"
+      - alert: HivelaneConsumerLagging
+        expr: max by (job, type, id) (hivelane_consumer_lag_window_ratio) > 0.25
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.type }} is behind by {{ $value | humanizePercentage }} of its retention window; see `hivelane groups {{ $labels.id }}`"
+      - alert: HivelaneConsumerLosingMessages
+        expr: max by (job, type, id) (hivelane_consumer_lag_window_ratio) > 0.75
+        labels: {severity: critical}
+        annotations:
+          summary: "A {{ $labels.type }}'s messages are about to expire unhandled; see `hivelane groups {{ $labels.id }}`"
+      - alert: HivelaneDeadLetters
+        expr: max by (job, id) (hivelane_consumer_dead_letters) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A group has {{ $value }} dead letters, which expire with the retention window; see `hivelane groups {{ $labels.id }}`"
       - alert: HivelaneConnectionsNearLimit
         expr: hivelane_connections / hivelane_connection_limit > 0.85
         for: 5m

@@ -40,6 +40,8 @@ tests:
       - {series: 'hivelane_subscriptions{job="hivelane", instance="g"}', values: 1000x40}
       - {series: 'hivelane_mqtt_lost_sessions_total{job="hivelane", instance="g"}', values: 0+1x40}
       - {series: 'hivelane_jwks_age_seconds{job="hivelane", instance="g"}', values: 0+30x40}
+      - {series: 'hivelane_consumer_lag_window_ratio{job="hivelane", instance="a", type="checkpoint", id="7f"}', values: 0.9x40}
+      - {series: 'hivelane_consumer_dead_letters{job="hivelane", instance="a", type="group", id="7f"}', values: 1x40}
       - {series: 'hivelane_connections{job="hivelane", instance="g"}', values: 90x40}
       - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
       - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 86400x40}
@@ -49,7 +51,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 17}
+          - {labels: "{}", value: 20}
 
   - name: one node of a host stays down
     interval: 1m
@@ -76,3 +78,34 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: hivelane, instance: a}
             exp_annotations: {summary: "a needs 80% of its memory limit, now or after the loss of a machine"}
+
+  - name: a group stops under a window of ten minutes, while the reporting broker changes
+    interval: 1m
+    input_series:
+      - {series: 'hivelane_consumer_lag_window_ratio{job="hivelane", instance="a", type="group", id="7f"}', values: 0+0.1x3 stale}
+      - {series: 'hivelane_consumer_lag_window_ratio{job="hivelane", instance="b", type="group", id="7f"}', values: _x4 0.4+0.1x6}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: HivelaneConsumerLagging, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HivelaneConsumerLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane, type: group, id: 7f}
+            exp_annotations: {summary: "A group is behind by 40% of its retention window; see `hivelane groups 7f`"}
+      - {eval_time: 7m, alertname: HivelaneConsumerLosingMessages, exp_alerts: []}
+      - eval_time: 8m
+        alertname: HivelaneConsumerLosingMessages
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane, type: group, id: 7f}
+            exp_annotations: {summary: "A group's messages are about to expire unhandled; see `hivelane groups 7f`"}
+
+  - name: dead letters alert at once, and until they are redelivered
+    interval: 1m
+    input_series:
+      - {series: 'hivelane_consumer_dead_letters{job="hivelane", instance="a", type="group", id="7f"}', values: 0 2 2 0}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HivelaneDeadLetters
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane, id: 7f}
+            exp_annotations: {summary: "A group has 2 dead letters, which expire with the retention window; see `hivelane groups 7f`"}
+      - {eval_time: 3m, alertname: HivelaneDeadLetters, exp_alerts: []}

@@ -58,6 +58,7 @@ func (c *consumerCollector) Collect(metrics chan<- prometheus.Metric) {
 	w := metricWriter(metrics)
 	if members != nil {
 		w.writeGauge("group_members", "Members of consumer groups on this node.", float64(members.MemberCount))
+		w.writeGauge("group_member_lag_seconds", "Age of the oldest message that waits for one of them.", members.MaxLag.Seconds())
 		w.writeCounter("group_dead_letters_total", "Messages that these members' groups gave up.", float64(members.DeadLetterCount))
 	}
 	if leadsFirstShard {

@@ -52,8 +52,15 @@ func startTraffic(t *testing.T, cluster *devcluster.Cluster) {
 	})
 }
 
+// readHostMetrics returns the metrics of a host with a consumer group.
 func readHostMetrics(t *testing.T) string {
-	_, metrics := fetchURL(devclustertest.Start(t, devcluster.Options{Hosts: 1, Replicas: 1}).Nodes[0].GetAdminURL() + "/metrics")
+	cluster := devclustertest.Start(t, devcluster.Options{Hosts: 1, Replicas: 1})
+	conn, err := client.Connect(newTestContext(t), cluster.GetClientAddresses(devcluster.RoleEgress))
+	requireSuccess(t, err)
+	defer conn.Close()
+	_, err = conn.JoinGroup(newTestContext(t), "job/+", "workers")
+	requireSuccess(t, err)
+	_, metrics := fetchURL(cluster.Nodes[0].GetAdminURL() + "/metrics")
 	return metrics
 }
 

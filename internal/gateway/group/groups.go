@@ -53,7 +53,9 @@ type Config struct {
 
 // Statistics are the counters of a Groups.
 type Statistics struct {
-	MemberCount     int
+	MemberCount int
+	// MaxLag is the highest MemberInfo.LagMillis.
+	MaxLag          time.Duration
 	DeadLetterCount uint64
 }
 

@@ -3,6 +3,7 @@ package group
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -24,6 +25,11 @@ func (t *Groups) GetStatistics() Statistics {
 	statistics := t.statistics
 	for _, g := range t.memberships {
 		statistics.MemberCount += len(g.members)
+		for _, m := range g.members {
+			if m.CountBufferedBytes() > 0 {
+				statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.describe().LagMillis)*time.Millisecond)
+			}
+		}
 	}
 	return statistics
 }
