@@ -87,7 +87,7 @@ func (c *Client) reportRefusal(limit, action string) {
 
 // ListProblems describes the refusals of the last minute, and a shortage of memory.
 func (g *Gateway) ListProblems() []string {
-	problems := g.refusals.List(g.Clock.Now)
+	problems := append(g.refusals.List(g.Clock.Now), g.describeOutdatedReaders()...)
 	if m := &g.memory; !m.state.AdmitsAnyone(0) || !m.buffers.AdmitsAnyone(0) {
 		problems = append(problems, "the gateway's clients use most of its --memory-limit; `hivelane clients` lists the largest")
 	}
