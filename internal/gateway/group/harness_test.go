@@ -31,6 +31,7 @@ type harness struct {
 	world   *simnet.World
 	process *simnet.Process
 	gateway *engine.Engine
+	broker  *broker.Broker
 	// lastID names the next producer or worker.
 	lastID uint64
 }
@@ -55,6 +56,7 @@ func newHarness(t *testing.T, retention time.Duration, finalizedVersion int) *ha
 		})
 		process.Machine, process.AcceptPeer = node, node.AcceptPeer
 		if info.ID == brokerInfo.ID {
+			h.broker = node.Broker
 			process.Call(func() { node.Broker.ApplyTable(&table) })
 		}
 		h.process, h.gateway = process, node

@@ -22,9 +22,10 @@ const (
 	// A gateway delivers for heartbeatTimeout after it sent its last acknowledged heartbeat. The others remove
 	// its members no sooner. The time outlasts a failover of the membership record's shard.
 	heartbeatTimeout = failover.MaxPause + 2*heartbeatInterval
-	// A gateway reads the membership record once per heartbeatInterval for each entriesPerRead entries, in case
-	// it has missed a notice.
-	entriesPerRead = 64
+	// A gateway probes its successor at every heartbeatsPerProbe heartbeats, and at each once that has stopped
+	// renewing. At every heartbeatsPerRead, it reads the membership record in case it has missed a notice.
+	heartbeatsPerProbe = 2
+	heartbeatsPerRead  = 4
 	// recordRenewalInterval keeps the membership record and the name record of a group with members from expiring.
 	recordRenewalInterval = time.Hour
 )
@@ -44,11 +45,16 @@ const (
 type heartbeat struct {
 	state   heartbeatState
 	version wire.Position
+	count   int
 	// renewedAt is when the last acknowledged renewal was sent, and answeredAt when its answer arrived.
 	renewedAt, answeredAt time.Duration
 	// No probe starts before probeAt.
 	probeAt               time.Duration
 	isRenewing, isProbing bool
+	// probedVersion is the answer to the last probe. isSuccessorSilent means that the one before had the same,
+	// or found a dead gateway, with which this successor may have died.
+	probedVersion     wire.Position
+	isSuccessorSilent bool
 	// observations has each entry of the membership record, by member ID.
 	observations map[uint64]observation
 }
@@ -72,10 +78,13 @@ func (g *membership) runHeartbeat() {
 	t.scheduleAligned(heartbeatInterval, g.runHeartbeat)
 	g.subscribeToNotices()
 	g.renewHeartbeat()
-	g.probeSuccessor()
+	g.heartbeat.count++
+	if g.heartbeat.count%heartbeatsPerProbe == 0 || g.heartbeat.isSuccessorSilent {
+		g.probeSuccessor()
+	}
 	if !t.usesOnlyHeartbeatRecords() || t.getTime()-g.writtenAt >= recordRenewalInterval {
 		g.requestWrite()
-	} else if t.getTime()-g.readAt >= time.Duration(len(g.record.entries)/entriesPerRead)*heartbeatInterval {
+	} else if g.heartbeat.count%heartbeatsPerRead == 0 {
 		g.requestRead()
 	}
 }
@@ -160,6 +169,8 @@ func (g *membership) probeSuccessor() {
 	h.isProbing = true
 	t.propose(g.shard, buildRead(wire.RecordGet, g.makeHeartbeatKey(successor)), &g.isClosed, func(answer result) {
 		h.isProbing = false
+		h.isSuccessorSilent = answer.position == h.probedVersion || h.probedVersion.IsZero()
+		h.probedVersion = answer.position
 		if !answer.isAbsent() || !h.canJudgeOthers(t.getTime()) {
 			return
 		}

@@ -12,11 +12,11 @@ import (
 const (
 	// maxSlotCount is the number of unanswered proposals at which visits wait. Other clients' publishes queue
 	// behind that many on a broker, for about a millisecond.
-	maxSlotCount = 256
+	maxSlotCount = 128
 	// All slots are freed once per slotPeriod, so that a shard that does not answer delays no other.
 	slotPeriod = 20 * time.Millisecond
 	// shardsPerTurn bounds the work of one Poll.
-	shardsPerTurn = 64
+	shardsPerTurn = 32
 )
 
 // pacer spreads out the work that takes a proposal on every shard, such as a join. Each unanswered proposal of

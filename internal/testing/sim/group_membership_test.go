@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -109,5 +111,42 @@ func TestGroupRemovesManyDeadGatewaysAtOnce(t *testing.T) {
 		}
 		s.runFor(5 * time.Second)
 		g.expect(4*time.Second, 100)
+	})
+}
+
+// The pause ends near the expiry of the gateway's heartbeat, so its return races with its removal.
+func TestGroupContinuesAfterAGatewayPausesForItsHeartbeatTimeout(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
+		g, paused := newGroupService(s), s.getGateway(0)
+		w := g.startConfirmedWorker(paused)
+		g.startConfirmedWorker(s.getGateway(1))
+		g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
+		for range 4 {
+			paused.process.Pause()
+			s.runFor(2500*time.Millisecond + s.world.DrawDuration(time.Second))
+			paused.process.Resume()
+			s.runFor(3 * time.Second)
+			handledCount := w.handledCount
+			if s.runFor(time.Second); w.handledCount == handledCount {
+				s.abortf("the worker of the paused gateway handles nothing 3 s after the pause")
+			}
+		}
+		g.finish()
+	})
+}
+
+func TestGroupCanBeDeletedAfterTheDeathOfItsOnlyGateway(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
+		w := newGroupService(s).startConfirmedWorker(s.getGateway(0))
+		s.runFor(time.Second)
+		s.getGateway(0).crash(true)
+		w.kill()
+		outcome, survivor := errors.New("it has not finished"), s.getGateway(1)
+		survivor.process.Call(func() {
+			survivor.engine.Groups.Delete(group.ComputeID("job/+", groupName), func(err error) { outcome = err })
+		})
+		if !s.pollUntil(4*time.Second, func() bool { return outcome == nil }) {
+			s.abortf("delete the group: %v", outcome)
+		}
 	})
 }

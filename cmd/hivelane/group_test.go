@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const administeredShardCount = 64
+
+// runAdmin returns stdout and stderr.
+func (f *groupFixture) runAdmin(t *testing.T, expectedExitCode int, arguments string) string {
+	t.Helper()
+	exitCode, stdout, stderr := executeInProcess(t, append(strings.Fields(arguments), "--admin", f.cluster.Nodes[0].AdminAddress)...)
+	if exitCode != expectedExitCode {
+		t.Fatalf("%s: exit code %d with stderr %q, expected %d", arguments, exitCode, stderr, expectedExitCode)
+	}
+	return stdout + stderr
+}
+
+// waitUntilListed repeats `groups` until it has the expected type, name, pending count and dead letter count of each row.
+func (f *groupFixture) waitUntilListed(ctx context.Context, t *testing.T, arguments string, expected ...string) (rows []consumerRow) {
+	t.Helper()
+	for {
+		var summaries []string
+		rows = nil
+		for line := range strings.Lines(f.runAdmin(t, 0, "groups --json "+arguments)) {
+			var row consumerRow
+			if err := json.Unmarshal([]byte(line), &row); err != nil {
+				t.Fatal(err)
+			}
+			if row.Type != "member" {
+				rows = append(rows, row)
+				summaries = append(summaries, fmt.Sprintf("%s %s %d %d", row.Type, row.Name, row.PendingCount, row.DeadLetterCount))
+			}
+		}
+		if slices.Equal(summaries, expected) {
+			return rows
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			t.Fatalf("groups %s lists %q, expected %q", arguments, summaries, expected)
+		}
+	}
+}
+
+func startAdministeredCluster(t *testing.T) (context.Context, *groupFixture) {
+	t.Parallel()
+	options := devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: administeredShardCount}
+	f := &groupFixture{cluster: devclustertest.Start(t, options)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
+	f.conn = f.connect(ctx, t)
+	return ctx, f
+}
+
+func TestGroupListingSeekAndDeletion(t *testing.T) {
+	ctx, f := startAdministeredCluster(t)
+	f.publish(ctx, t, "trip/0", "handled")
+	f.publish(ctx, t, "bill/0", "handled")
+	f.runSub(ctx, t, 0, "trip/+", "--group", "rides", "--exec", "cat", "--count", "1")
+	f.runSub(ctx, t, 0, "bill/+", "--checkpoint", "billing", "--exec", "cat", "--count", "1")
+	f.publish(ctx, t, "trip/1", slices.Repeat([]string{"stale"}, 150)...)
+	f.publish(ctx, t, "trip/0", "stale")
+	f.publish(ctx, t, "bill/0", "a", "b")
+	f.waitUntilListed(ctx, t, "", "checkpoint billing 2 0", "group rides 151 0")
+	rides := f.waitUntilListed(ctx, t, "--sort lag", "group rides 151 0", "checkpoint billing 2 0")[0]
+
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+f.cluster.Nodes[0].AdminAddress+"/metrics", nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	metrics, _ := io.ReadAll(response.Body)
+	expected := fmt.Sprintf("hivelane_consumer_pending_messages{id=%q,type=\"group\"} 151\n", rides.ID)
+	if !strings.Contains(string(metrics), expected) || strings.Contains(string(metrics), "rides\"") {
+		t.Errorf("the metrics lack %q, or have the group's name:\n%s", expected, metrics)
+	}
+
+	f.runAdmin(t, 0, "group seek rides --to latest")
+	f.publish(ctx, t, "trip/1", "fresh")
+	if output := f.runSub(ctx, t, 0, "trip/+", "--group", "rides", "--exec", "cat", "--count", "1"); output != "fresh\n" {
+		t.Errorf("after the seek, the group got %q, expected the fresh message", output)
+	}
+	f.runSub(ctx, t, 0, "bill/+", "--group", "rides", "--exec", "cat", "--count", "3")
+	for _, step := range []struct {
+		arguments        string
+		expectedExitCode int
+		expectedText     string
+	}{
+		{"groups --sort size", exitUsage, "--sort"},
+		{"group seek rides", exitUsage, "--to"},
+		{"group seek rides --to -1s", exitUsage, "--to"},
+		{"group delete rides #/a", exitUsage, "#/a"},
+		{"group delete billing", 1, "no group has the name"},
+		{"group delete rides other/+", 1, "no such group"},
+		{"group delete rides", 1, "2 groups have the name"},
+		{"group delete rides bill/+", 0, "deleted"},
+		{"group delete " + rides.ID, 0, `"trip/+"`},
+	} {
+		if output := f.runAdmin(t, step.expectedExitCode, step.arguments); !strings.Contains(output, step.expectedText) {
+			t.Errorf("%s printed %q, expected %q", step.arguments, output, step.expectedText)
+		}
+	}
+	if err := f.conn.DeleteCheckpoint(ctx, "bill/+", "billing"); err != nil {
+		t.Fatal(err)
+	}
+	f.waitUntilListed(ctx, t, "")
+}
+
+func TestGroupRedelivery(t *testing.T) {
+	ctx, f := startAdministeredCluster(t)
+	var isFixed atomic.Bool
+	member, redelivered := f.join(ctx, t, "job/+", client.WithMaxAttempts(2)), make(chan string, 1)
+	go func() {
+		_ = member.Consume(ctx, func(message client.GroupMessage, _ *client.GapError) error {
+			switch {
+			case string(message.Payload) != "poison":
+			case !isFixed.Load():
+				return client.RetryAfter(time.Millisecond)
+			default:
+				redelivered <- message.Topic
+			}
+			return nil
+		})
+	}()
+	f.publish(ctx, t, "job/1", "poison")
+	f.publish(ctx, t, "job/2", slices.Repeat([]string{"valid"}, 200)...)
+	f.waitUntilListed(ctx, t, "workers", "group workers 0 1")
+	isFixed.Store(true)
+	if output := f.runAdmin(t, 0, "group redeliver workers --json"); !strings.Contains(output, `"redelivered_count":1`) {
+		t.Errorf("redeliver printed %q, expected a count of 1", output)
+	}
+	f.waitUntilListed(ctx, t, "workers", "group workers 0 0")
+	if len(redelivered) == 0 || <-redelivered != "job/1" {
+		t.Error("the handler did not get the dead letter on its original topic")
+	}
+}
+
+func TestSubPrintsOneLineForTheGapsOfAllShards(t *testing.T) {
+	ctx, f := startAdministeredCluster(t)
+	var expected []int
+	for index := range 40 {
+		topic := fmt.Sprint("trip/", index)
+		f.publish(ctx, t, topic, "purged")
+		f.publish(ctx, t, fmt.Sprint("other/", index), "kept")
+		expected = append(expected, int(wire.FindShard([]byte(topic), administeredShardCount)))
+	}
+	slices.Sort(expected)
+	expected = slices.Compact(expected)
+	f.runAdmin(t, 0, "purge trip/# --yes")
+	for index := range 40 {
+		f.publish(ctx, t, fmt.Sprint("trip/", index), "new")
+	}
+	for _, mode := range []string{"--checkpoint", "--group"} {
+		var shards []int
+		output := f.runSub(ctx, t, 0, "trip/+", mode, "service", "--json", "--exec", "cat", "--count", "40")
+		for line := range strings.Lines(output) {
+			var record subscriptionRecord
+			if err := json.Unmarshal([]byte(line), &record); err != nil {
+				t.Fatal(err)
+			}
+			shards = append(shards, record.Shards...)
+		}
+		slices.Sort(shards)
+		// A pause of a process can divide the notice.
+		if count := strings.Count(output, `"type":"gap"`); count > 3 || !slices.Equal(shards, expected) {
+			t.Errorf("sub %s printed %d gaps for the shards %v, expected one for %v", mode, count, shards, expected)
+		}
+	}
+}
+
+func TestStatusNamesAReaderOfOnlyTheParentDeadLetterTopic(t *testing.T) {
+	ctx, f := startAdministeredCluster(t)
+	for _, pattern := range []string{"dead-letter/old", "dead-letter/both", "dead-letter/both/#"} {
+		if _, err := f.conn.Subscribe(ctx, pattern); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if output := f.runAdmin(t, 0, "status --wait"); !strings.Contains(output, `"dead-letter/old/#"`) || strings.Contains(output, "both") {
+		t.Errorf("status printed %q, expected a problem for dead-letter/old alone", output)
+	}
+}

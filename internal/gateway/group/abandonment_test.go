@@ -1,0 +1,100 @@
+package group_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (h *harness) countRecords(prefix string) (count int) {
+	for shard := range wire.ShardID(shardCount) {
+		state, _ := h.broker.FindLedState(shard)
+		for range state.ListRecords(prefix) {
+			count++
+		}
+	}
+	return count
+}
+
+// startJoins adds a member to each of count new groups, all in one call of the gateway.
+func (h *harness) startJoins(principal string, count int) (members []*group.Member) {
+	h.runOnGateway(func() {
+		for range count {
+			h.lastID++
+			member, _ := h.gateway.Groups.Join(&worker{harness: h}, group.JoinRequest{
+				Filter: "idle/+", Name: fmt.Sprint(h.lastID), Principal: principal, StartsAtEnd: true,
+				Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+			})
+			members = append(members, member)
+		}
+	})
+	return members
+}
+
+func TestJoinsOfOnePrincipalArePacedAndDelayNoOther(t *testing.T) {
+	const groupCount = 900
+	h := newHarness(t, 0, 0)
+	h.world.Conditions.Latency = time.Millisecond
+	h.startJoins("heavy", groupCount)
+	h.runFor(30 * time.Millisecond)
+	w := &worker{harness: h}
+	h.runOnGateway(func() {
+		w.member, _ = h.gateway.Groups.Join(w, group.JoinRequest{
+			Filter: "job/+", Name: "work", Principal: "light", Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		})
+	})
+	h.publish(0, "a")
+	w.expectBatch("a#1")
+	if count := h.countRecords(wire.GroupLeasePrefix); count > groupCount*shardCount/2 {
+		t.Errorf("%d leases existed when the other principal got its message, expected fewer than half", count)
+	}
+	h.runFor(2 * time.Second)
+	h.checkEqual("leases", h.countRecords(wire.GroupLeasePrefix), (groupCount+1)*shardCount)
+}
+
+func TestGroupWithoutMembersHasAGapOnlyWhereItsMessageExpired(t *testing.T) {
+	const retention = 4 * time.Second
+	h := newHarness(t, retention, 0)
+	h.startWorker().closeMember(group.Left)
+	for index := range 10 * shardCount {
+		h.publishContents(fmt.Sprint("other/", index), wire.Content{})
+	}
+	h.publish(5, "expired")
+	h.runFor(3 * retention)
+	h.startWorker().expectBatch("expired[5]")
+}
+
+func TestEvictionTakesOnlyLeasesWhoseMessagesHaveExpired(t *testing.T) {
+	const retention, abandonedCount, keptCount = 4 * time.Second, 600, 512
+	h := newHarness(t, retention, 0)
+	active, w := h.joinGroup("job/+", "active"), h.startWorker()
+	h.publish(0, "handled")
+	w.acknowledgeBatches(0)
+	active.acknowledgeBatches(0)
+	w.closeMember(group.Left)
+	members := h.startJoins("runaway", abandonedCount)
+	h.runFor(time.Second)
+	h.runOnGateway(func() {
+		for _, member := range members {
+			member.Close(group.Left, nil)
+		}
+	})
+	h.runFor(retention - time.Second)
+	h.checkEqual("leases within the window", h.countRecords(wire.GroupLeasePrefix), (abandonedCount+2)*shardCount)
+
+	h.runFor(2 * retention)
+	if count := h.countRecords(wire.GroupLeasePrefix); count > keptCount*shardCount || count < keptCount*shardCount*9/10 {
+		t.Errorf("%d leases are left, expected just under %d", count, keptCount*shardCount)
+	}
+	h.checkEqual("leases of the active group", h.countRecords(wire.GroupLeasePrefix+group.ComputeID("job/+", "active")), shardCount)
+	h.checkEqual("leases of the oldest abandoned group", h.countRecords(wire.GroupLeasePrefix+workGroupID), 0)
+	h.publish(0, "retained")
+	w = h.startWorker()
+	notices := w.takeBatch()
+	h.checkEqual("notices and the first reason", []any{len(notices), notices[0].Gap}, "[1 no_checkpoint]")
+	w.finishBatch(wire.GroupAcknowledged, notices...)
+	w.expectBatch("retained#1")
+}

@@ -1,0 +1,120 @@
+package group_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+var workGroupID = group.ComputeID("job/+", "work")
+
+func (h *harness) runOperation(start func(groups *group.Groups, done func(error))) error {
+	errRunning := errors.New("the operation has not finished")
+	outcome := errRunning
+	h.runOnGateway(func() { start(h.gateway.Groups, func(err error) { outcome = err }) })
+	h.world.RunUntil(time.Minute, func() bool { return !errors.Is(outcome, errRunning) })
+	return outcome
+}
+
+func (h *harness) deleteGroup() error {
+	return h.runOperation(func(groups *group.Groups, done func(error)) { groups.Delete(workGroupID, done) })
+}
+
+func (h *harness) seekGroup(age time.Duration) error {
+	return h.runOperation(func(groups *group.Groups, done func(error)) { groups.Seek(workGroupID, age, done) })
+}
+
+func (h *harness) redeliverDeadLetters() (report group.RedeliveryReport, err error) {
+	err = h.runOperation(func(groups *group.Groups, done func(error)) {
+		groups.Redeliver("job/+", "work", func(result group.RedeliveryReport, err error) {
+			report = result
+			done(err)
+		})
+	})
+	h.runFor(settleDuration)
+	return report, err
+}
+
+func TestSeek(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		age      time.Duration
+		expected string
+	}{
+		{"latest", 0, "next#1"},
+		{"into the backlog", 15 * time.Second, "new#1 next#1"},
+		{"earliest", 24 * time.Hour, "handled#1 old#1 new#1 next#1"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			w := h.startWorker()
+			h.publish(3, "handled")
+			w.acknowledgeBatches(0)
+			w.closeMember(group.Left)
+			for _, payload := range []string{"old", "new"} {
+				h.publish(3, payload)
+				h.runFor(10 * time.Second)
+			}
+			h.checkEqual("error", h.seekGroup(test.age), nil)
+			h.publish(3, "next")
+			h.startWorker().expectBatch(test.expected)
+		})
+	}
+}
+
+func TestDeletionLeavesNoRecord(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.startWorker().closeMember(group.Left)
+	h.checkEqual("error", h.deleteGroup(), nil)
+	h.runFor(5 * time.Second)
+	h.checkEqual("records", h.countRecords("group/"), 0)
+	h.checkEqual("error of a second deletion", h.deleteGroup(), "there is no such group")
+	h.checkEqual("error of a seek", h.seekGroup(0), "there is no such group")
+}
+
+func TestOperationsLeaveAGroupWithAMemberUnchanged(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.startWorker()
+	h.publish(0, "a")
+	const expected = "the group has 1 connected members; stop its workers first"
+	h.checkEqual("error of a deletion", h.deleteGroup(), expected)
+	h.checkEqual("error of a seek", h.seekGroup(0), expected)
+	w.closeMember(group.Left)
+	h.startWorker().expectBatch("a#1")
+}
+
+func TestRedeliveryReachesOnlyItsGroupAndOnlyOnce(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w, other := h.startFailingWorker(), h.joinGroup("job/#", "other")
+	h.publishContents(findTopic(0), wire.Content{Publisher: []byte("phone"), Headers: wire.Headers(nil).Add("trace", "7"), Payload: []byte("poison")})
+	h.publish(1, "valid")
+	h.runFor(2 * time.Second)
+	original := other.expectBatch("poison#1 valid#1")[0]
+	w.takeBatch()
+	w.isValid = func(string) bool { return true }
+
+	report, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[1 <nil>]")
+	copied := w.expectBatch("poison#1")[0]
+	h.checkEqual("topic", string(copied.Topic), findTopic(0))
+	h.checkEqual("publisher", string(copied.content.Publisher), "phone")
+	h.checkEqual("headers", copied.content.Headers, wire.Headers(nil).Add("trace", "7").Add("dead-letter-position", original.Position.String()))
+
+	// By now the shard has forgotten the producer of the copy.
+	h.runFor(4 * time.Minute)
+	report, err = h.redeliverDeadLetters()
+	h.checkEqual("count and error of a second redelivery", []any{report.RedeliveredCount, err}, "[0 <nil>]")
+	h.publish(0, "next")
+	w.expectBatch("next#1")
+	other.expectBatch("next#1")
+	h.joinGroup(findTopic(0), "scanner").expectBatch("poison#1 next#1")
+}
+
+func TestRedeliveryNeedsAFinalizedCluster(t *testing.T) {
+	h := newHarness(t, 0, wire.VersionRedelivery-1)
+	_, err := h.redeliverDeadLetters()
+	h.checkEqual("error", err, "a redelivery needs a finalized cluster; see `hivelane upgrade status`")
+}
