@@ -147,6 +147,9 @@ func (b *Broker) ListProblems() []string {
 	case b.memory.announcedBytes != 0:
 		problems = append(problems, "memory is near the part of --memory-limit at which the heaviest clients are refused; see `hivelane usage`")
 	}
+	if b.exceedsLeasePercent(heavyOwnerLeasePercent) {
+		problems = append(problems, "consumer groups hold so much memory that new ones may be refused; see `hivelane groups` and `hivelane group delete`")
+	}
 	return append(problems, b.memory.refusals.List(b.clock.Now)...)
 }
 

@@ -14,9 +14,12 @@ import (
 // abandoned, and every message before its cursor has expired. Evicting it neither repeats nor skips a message:
 // a group without the record starts at the oldest retained message, after a gap notice.
 const (
-	// New lease records are refused while they take maxLeasePercent of the memory limit, and new pins of groups
-	// at maxGroupPinPercent. The sum is below the use at which fair shares refuse anybody.
-	maxLeasePercent    = 60
+	// New lease records are refused while they take maxLeasePercent of the memory limit. An owner that has
+	// 1/heavyOwnerDivisor of a shard's is refused from heavyOwnerLeasePercent on, which leaves room for the others.
+	maxLeasePercent        = 40
+	heavyOwnerLeasePercent = 32
+	heavyOwnerDivisor      = 8
+	// New pins of groups are refused while they take maxGroupPinPercent.
 	maxGroupPinPercent = 5
 	// Leaders evict abandoned records while they take evictionLeasePercent, while a shard has more than
 	// evictionLeaseCount, which is half of what one principal may own, or while memory is scarce.
@@ -46,13 +49,17 @@ func (s *shard) admitGroupState(command []byte) refusal {
 		// A group works without its pin, so the status is not one that alerts an operator.
 		return refusal{status: wire.StatusConflict}
 	}
-	if !demand.IsNewLease || !b.exceedsLeasePercent(maxLeasePercent) {
+	status, limitPercent := wire.StatusMemoryLimit, int64(maxLeasePercent)
+	if demand.OwnedLeaseCount > s.state.CountLeases()/heavyOwnerDivisor {
+		status, limitPercent = wire.StatusSubjectQuota, heavyOwnerLeasePercent
+	}
+	if !demand.IsNewLease || !b.exceedsLeasePercent(limitPercent) {
 		return refusal{}
 	}
-	b.recordRefusal(demand.Principal, wire.StatusMemoryLimit, false)
+	b.recordRefusal(demand.Principal, status, false)
 	b.memory.detail = fmt.Appendf(b.memory.detail[:0], "consumer groups hold %d%% of a broker's --memory-limit; "+
-		"see `hivelane groups` and `hivelane group delete`", maxLeasePercent)
-	return refusal{status: wire.StatusMemoryLimit, detail: b.memory.detail}
+		"see `hivelane groups` and `hivelane group delete`", limitPercent)
+	return refusal{status: status, detail: b.memory.detail}
 }
 
 func (s *shard) needsLeaseEviction() bool {

@@ -21,6 +21,8 @@ type Demand struct {
 	IsRetry bool
 	// IsNewLease and IsNewGroupPin mean that the command would create a consumer group's lease record or pin.
 	IsNewLease, IsNewGroupPin bool
+	// OwnedLeaseCount is set with IsNewLease. It counts the lease records that the command's owner has on the shard.
+	OwnedLeaseCount int
 }
 
 // EstimateDemand examines a publish or a record command before it is appended.
@@ -69,6 +71,9 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	demand := Demand{Principal: decodeOwner(command.Owner), ByteCount: s.estimateRecordBytes(command)}
 	isLease := bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix))
 	demand.IsNewLease = isLease && demand.ByteCount > 0 && s.records.byKey[string(command.Key)] == nil
+	if demand.IsNewLease {
+		demand.OwnedLeaseCount = int(s.records.byOwner[string(command.Owner)].count)
+	}
 	isGroupPin := command.Operation == wire.RecordPin && bytes.HasPrefix(command.Owner, []byte(wire.GroupOwnerPrefix))
 	demand.IsNewGroupPin = isGroupPin && demand.ByteCount > 0
 	return demand
