@@ -14,7 +14,7 @@ const (
 	CheckpointPrefix = "checkpoint/"
 	// GroupMembersPrefix names a group's membership record, on one shard.
 	GroupMembersPrefix = "group/members/"
-	// GroupHeartbeatPrefix, with a node ID after the group's, names a gateway's heartbeat on that shard.
+	// GroupHeartbeatPrefix is followed by a node ID instead, and names a gateway's heartbeat, on a few shards.
 	GroupHeartbeatPrefix = "group/heartbeat/"
 	// GroupRedeliveryPrefix names the cursor, as a Position, before which a shard's dead letters are redelivered.
 	GroupRedeliveryPrefix = "group/redelivered/"

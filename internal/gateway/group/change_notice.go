@@ -9,7 +9,7 @@ import (
 // gateways subscribe.
 
 func (g *membership) subscribeToNotices() {
-	if g.notices.CountSubscriptions() == 0 {
+	if !g.isClosed && g.notices.CountSubscriptions() == 0 {
 		// Only a malformed request fails.
 		_ = g.tier.config.Egress.Subscribe(&g.notices, &wire.Subscribe{Start: wire.StartNext, Topic: g.getNoticeTopic()})
 	}

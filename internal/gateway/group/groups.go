@@ -65,9 +65,11 @@ type Groups struct {
 	shardCount int
 	// memberships has the groups with a member on this node, by record key.
 	memberships map[string]*membership
-	timers      timer.Queue[func()]
-	pacer       pacer
-	statistics  Statistics
+	// heartbeats is indexed by shard, and has nil where no membership needs one.
+	heartbeats [heartbeatShardCount]*heartbeat
+	timers     timer.Queue[func()]
+	pacer      pacer
+	statistics Statistics
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
 	phase time.Duration
 	// message is scratch space; a value on the stack would escape through the Sink interface.

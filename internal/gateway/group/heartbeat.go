@@ -1,6 +1,7 @@
 package group
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,45 +21,37 @@ import (
 const (
 	heartbeatInterval = 500 * time.Millisecond
 	// A gateway delivers for heartbeatTimeout after it sent its last acknowledged heartbeat. The others remove
-	// its members no sooner. The time outlasts a failover of the membership record's shard.
+	// its members no sooner. The time outlasts a failover of the record's shard.
 	heartbeatTimeout = failover.MaxPause + 2*heartbeatInterval
-	// A gateway probes its successor at every heartbeatsPerProbe heartbeats, and at each once that has stopped
-	// renewing. At every heartbeatsPerRead, it reads the membership record in case it has missed a notice.
-	heartbeatsPerProbe = 2
-	heartbeatsPerRead  = 4
+	// heartbeatShardCount is the number of shards that have heartbeat records, and so a format. Groups share the
+	// records, so that an idle group costs no renewal. With a single shard, its outage would pause every group.
+	heartbeatShardCount = 16
+	// At every heartbeatsPerRead heartbeats, a gateway reads the membership records in case it has missed a notice.
+	heartbeatsPerRead = 4
 	// recordRenewalInterval keeps the membership record and the name record of a group with members from expiring.
 	recordRenewalInterval = time.Hour
 )
 
-type heartbeatState uint8
-
-const (
-	// heartbeatAbsent means that the record may not exist.
-	heartbeatAbsent heartbeatState = iota
-	// heartbeatCreated means that another gateway may have found the record absent before it was created.
-	heartbeatCreated
-	// heartbeatConfirmed means that the record has existed since before a write of the membership record.
-	heartbeatConfirmed
-)
-
-// heartbeat is this gateway's heartbeat in one group, and what it knows of the other gateways' heartbeats.
+// heartbeat is this gateway's heartbeat record on one shard, and the groups that rely on it.
 type heartbeat struct {
-	state   heartbeatState
-	version wire.Position
-	count   int
-	// renewedAt is when the last acknowledged renewal was sent, and answeredAt when its answer arrived.
+	tier        *Groups
+	shard       wire.ShardID
+	memberships []*membership
+	tickCount   int
+	version     wire.Position
+	// firstVersion names the record's current lifetime. It is zero while the record may be absent.
+	firstVersion wire.Position
+	// renewedAt is when the last acknowledged renewal was sent, and answeredAt when the last answer arrived.
 	renewedAt, answeredAt time.Duration
-	// No probe starts before probeAt.
-	probeAt               time.Duration
-	isRenewing, isProbing bool
-	// probedVersion is the answer to the last probe. isSuccessorSilent means that the one before had the same,
-	// or found a dead gateway, with which this successor may have died.
-	probedVersion     wire.Position
-	isSuccessorSilent bool
-	// observations has each entry of the membership record, by member ID.
-	observations map[uint64]observation
+	// No probe counts before probeAt.
+	probeAt           time.Duration
+	pendingProbeCount int
+	// hasFoundExpiry repeats the probes at once, since the next gateway of a ring may have died too.
+	hasFoundExpiry       bool
+	isRenewing, isClosed bool
 }
 
+// observation is what a gateway knows of the liveness of one entry of a membership record.
 type observation struct {
 	writeCount uint32
 	changedAt  time.Duration
@@ -66,46 +59,65 @@ type observation struct {
 	hasExpired bool
 }
 
+func makeHeartbeatKey(node wire.NodeID) []byte {
+	return wire.AppendUint64([]byte(wire.GroupHeartbeatPrefix), uint64(node))
+}
+
+func (k *groupKeys) getHeartbeatShard() wire.ShardID { return k.shard % heartbeatShardCount }
+
 func (t *Groups) usesOnlyHeartbeatRecords() bool {
 	return t.config.Routes.GetFinalizedVersion() >= wire.VersionGroupHeartbeats
 }
 
-func (g *membership) runHeartbeat() {
-	if g.isClosed {
+func (t *Groups) attachHeartbeat(g *membership) {
+	shard := g.getHeartbeatShard()
+	if t.heartbeats[shard] == nil {
+		t.heartbeats[shard] = &heartbeat{tier: t, shard: shard, answeredAt: t.getTime()}
+		t.schedule(0, t.heartbeats[shard].runTick)
+	}
+	g.heartbeat = t.heartbeats[shard]
+	g.heartbeat.memberships = append(g.heartbeat.memberships, g)
+}
+
+func (h *heartbeat) runTick() {
+	t := h.tier
+	h.memberships = slices.DeleteFunc(h.memberships, func(g *membership) bool { return g.isClosed })
+	if len(h.memberships) == 0 {
+		h.isClosed = true
+		t.heartbeats[h.shard] = nil
 		return
 	}
-	t := g.tier
-	t.scheduleAligned(heartbeatInterval, g.runHeartbeat)
-	g.subscribeToNotices()
-	g.renewHeartbeat()
-	g.heartbeat.count++
-	if g.heartbeat.count%heartbeatsPerProbe == 0 || g.heartbeat.isSuccessorSilent {
-		g.probeSuccessor()
-	}
-	if !t.usesOnlyHeartbeatRecords() || t.getTime()-g.writtenAt >= recordRenewalInterval {
-		g.requestWrite()
-	} else if g.heartbeat.count%heartbeatsPerRead == 0 {
-		g.requestRead()
+	t.scheduleAligned(heartbeatInterval, h.runTick)
+	h.tickCount++
+	h.renewRecord()
+	h.probeSuccessors()
+	for _, g := range h.memberships {
+		g.subscribeToNotices()
+		// A membership without members has yet to remove its last entries.
+		if !t.usesOnlyHeartbeatRecords() || len(g.members) == 0 || t.getTime()-g.writtenAt >= recordRenewalInterval {
+			g.requestWrite()
+		} else if h.tickCount%heartbeatsPerRead == 0 {
+			g.requestRead()
+		}
 	}
 }
 
-func (g *membership) renewHeartbeat() {
-	t, h := g.tier, &g.heartbeat
+func (h *heartbeat) renewRecord() {
 	if h.isRenewing {
 		return
 	}
 	h.isRenewing = true
+	t, sentAt := h.tier, h.tier.getTime()
 	// The record has no owner, since a quota must not stop the members that a principal already has.
 	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Request: t.drawID(), Expected: h.version, Key: g.makeHeartbeatKey(t.config.Self),
+		Operation: wire.RecordSwap, Request: t.drawID(), Expected: h.version, Key: makeHeartbeatKey(t.config.Self),
 		TimeToLiveMillis: uint64(heartbeatTimeout.Milliseconds()),
 	}
-	sentAt := t.getTime()
-	t.propose(g.shard, command.Append(nil), &g.isClosed, func(answer result) { g.handleRenewal(sentAt, answer) })
+	t.propose(h.shard, command.Append(nil), &h.isClosed, func(answer result) { h.handleRenewal(sentAt, answer) })
 }
 
-func (g *membership) handleRenewal(sentAt time.Duration, answer result) {
-	h, now := &g.heartbeat, g.tier.getTime()
+func (h *heartbeat) handleRenewal(sentAt time.Duration, answer result) {
+	now := h.tier.getTime()
 	h.isRenewing = false
 	h.version = answer.position
 	if silence := now - h.answeredAt; silence > 2*heartbeatInterval {
@@ -116,27 +128,34 @@ func (g *membership) handleRenewal(sentAt time.Duration, answer result) {
 	switch answer.status {
 	case wire.StatusAcknowledged:
 		h.renewedAt = sentAt
-		if h.state == heartbeatConfirmed {
-			g.extendValidity()
-			return
+		if h.firstVersion.IsZero() {
+			h.firstVersion = answer.position
 		}
-		h.state = heartbeatCreated
-		g.requestWrite()
+		for _, g := range h.memberships {
+			g.extendValidity()
+		}
 	case wire.StatusConflict:
-		h.state = heartbeatAbsent
-		g.write.confirmsHeartbeat = false
-		g.renewHeartbeat()
+		h.firstVersion = wire.Position{}
+		h.renewRecord()
 	default:
-		for _, m := range slices.Clone(g.members) {
-			m.failForRefusal(answer)
+		h.firstVersion = wire.Position{}
+		for _, g := range h.memberships {
+			for _, m := range slices.Clone(g.members) {
+				m.failForRefusal(answer)
+			}
 		}
 	}
 }
 
-// extendValidity follows an acknowledged renewal or write in heartbeatConfirmed.
+// extendValidity follows an acknowledged renewal or write.
 func (g *membership) extendValidity() {
+	h := g.heartbeat
+	if h.firstVersion.IsZero() || h.firstVersion != g.confirmedHeartbeat {
+		g.requestWrite()
+		return
+	}
 	hadExpired := g.validUntil <= g.tier.getTime()
-	g.validUntil = g.heartbeat.renewedAt + heartbeatTimeout
+	g.validUntil = h.renewedAt + heartbeatTimeout
 	if !g.tier.usesOnlyHeartbeatRecords() {
 		g.validUntil = min(g.validUntil, g.writtenAt+heartbeatTimeout)
 	}
@@ -153,65 +172,87 @@ func (g *membership) findSuccessor() wire.NodeID {
 	successor := self
 	for _, entry := range g.record.entries {
 		// The unsigned distances wrap around, so that self is the furthest.
-		if entry.node-self-1 < successor-self-1 && !g.heartbeat.observations[entry.id].hasExpired {
+		if entry.node-self-1 < successor-self-1 && !g.observations[entry.id].hasExpired {
 			successor = entry.node
 		}
 	}
 	return successor
 }
 
-func (g *membership) probeSuccessor() {
-	t, h := g.tier, &g.heartbeat
-	successor, probedEntries := g.findSuccessor(), g.record.entries
-	if h.isProbing || successor == t.config.Self || !h.canJudgeOthers(t.getTime()) {
+// probedGroup has the entries that a membership record had before a probe was sent.
+type probedGroup struct {
+	*membership
+	entries []memberEntry
+}
+
+// probeSuccessors reads the heartbeat record of each gateway that follows this one in some group's ring.
+func (h *heartbeat) probeSuccessors() {
+	t := h.tier
+	if h.pendingProbeCount > 0 || !h.canJudgeOthers() {
 		return
 	}
-	h.isProbing = true
-	t.propose(g.shard, buildRead(wire.RecordGet, g.makeHeartbeatKey(successor)), &g.isClosed, func(answer result) {
-		h.isProbing = false
-		h.isSuccessorSilent = answer.position == h.probedVersion || h.probedVersion.IsZero()
-		h.probedVersion = answer.position
-		if !answer.isAbsent() || !h.canJudgeOthers(t.getTime()) {
-			return
+	h.hasFoundExpiry = false
+	bySuccessor := make(map[wire.NodeID][]probedGroup)
+	for _, g := range h.memberships {
+		if successor := g.findSuccessor(); successor != t.config.Self {
+			bySuccessor[successor] = append(bySuccessor[successor], probedGroup{g, g.record.entries})
 		}
-		for _, entry := range probedEntries {
-			if entry.node == successor {
-				g.expireEntry(entry)
+	}
+	h.pendingProbeCount = len(bySuccessor)
+	for _, successor := range slices.Sorted(maps.Keys(bySuccessor)) {
+		t.propose(h.shard, buildRead(wire.RecordGet, makeHeartbeatKey(successor)), &h.isClosed, func(answer result) {
+			h.pendingProbeCount--
+			if answer.isAbsent() && h.canJudgeOthers() {
+				h.expireGateway(successor, bySuccessor[successor])
 			}
-		}
-	})
+			if h.hasFoundExpiry {
+				h.probeSuccessors()
+			}
+		})
+	}
 }
 
 // canJudgeOthers reports whether the shard has answered this gateway for long enough to have answered the others too.
-func (h *heartbeat) canJudgeOthers(now time.Duration) bool {
+func (h *heartbeat) canJudgeOthers() bool {
+	now := h.tier.getTime()
 	return now >= h.probeAt && now-h.answeredAt <= 2*heartbeatInterval
 }
 
-// expireEntry starts the removal of a member whose gateway had no heartbeat record after it had written probed.
-func (g *membership) expireEntry(probed memberEntry) {
-	t := g.tier
-	observed, found := g.heartbeat.observations[probed.id]
-	if !found || observed.writeCount != probed.writeCount {
-		return
+func (h *heartbeat) expireGateway(node wire.NodeID, groups []probedGroup) {
+	for _, g := range groups {
+		for _, entry := range g.entries {
+			if entry.node == node && g.expireEntry(entry) {
+				h.hasFoundExpiry = true
+			}
+		}
 	}
-	if !t.usesOnlyHeartbeatRecords() && t.getTime()-observed.changedAt <= heartbeatTimeout {
-		return
-	}
-	observed.hasExpired = true
-	g.heartbeat.observations[probed.id] = observed
-	g.requestWrite()
-	// The next gateway of the ring may have died with this one.
-	t.schedule(0, g.probeSuccessor)
 }
 
-func (h *heartbeat) observeEntries(now time.Duration, entries []memberEntry) {
+// expireEntry reports whether it has started the removal of a member, whose gateway had no heartbeat record after
+// it had written probed.
+func (g *membership) expireEntry(probed memberEntry) bool {
+	t := g.tier
+	observed, found := g.observations[probed.id]
+	if !found || observed.writeCount != probed.writeCount {
+		return false
+	}
+	if !t.usesOnlyHeartbeatRecords() && t.getTime()-observed.changedAt <= heartbeatTimeout {
+		return false
+	}
+	observed.hasExpired = true
+	g.observations[probed.id] = observed
+	g.requestWrite()
+	return true
+}
+
+func (g *membership) observeEntries(entries []memberEntry) {
 	observations := make(map[uint64]observation, len(entries))
 	for _, entry := range entries {
-		observed, found := h.observations[entry.id]
+		observed, found := g.observations[entry.id]
 		if !found || observed.writeCount != entry.writeCount {
-			observed = observation{writeCount: entry.writeCount, changedAt: now}
+			observed = observation{writeCount: entry.writeCount, changedAt: g.tier.getTime()}
 		}
 		observations[entry.id] = observed
 	}
-	h.observations = observations
+	g.observations = observations
 }

@@ -27,14 +27,19 @@ type membership struct {
 	version wire.Position
 	// assignment has the member ID for each shard, or is nil.
 	assignment []uint64
-	heartbeat  heartbeat
+	// observations has each entry of record, by member ID.
+	observations map[uint64]observation
+	heartbeat    *heartbeat
+	// confirmedHeartbeat is the heartbeat's firstVersion when the last acknowledged write was sent.
+	confirmedHeartbeat wire.Position
 	// validUntil is the time up to which no other gateway can have removed the members for a missing heartbeat.
 	validUntil time.Duration
 	// readAt is when the last read was sent, and writtenAt the last acknowledged write.
 	readAt, writtenAt time.Duration
 	// nameRenewalAt is the time from which a write also stores the name record.
 	nameRenewalAt time.Duration
-	write         membershipWrite
+	// conflictCount counts the writes that ended in a conflict since the last acknowledged one.
+	conflictCount int
 	notices       egress.Subscriber
 
 	// One read, write or backoff is under way while isBusy.
@@ -44,14 +49,6 @@ type membership struct {
 	isClosed        bool
 }
 
-// membershipWrite describes the latest attempt to write the membership record.
-type membershipWrite struct {
-	// conflictCount counts the attempts that ended in a conflict since the last acknowledged one.
-	conflictCount int
-	// confirmsHeartbeat is set if the heartbeat record is not known to have been absent since the attempt was sent.
-	confirmsHeartbeat bool
-}
-
 func (t *Groups) findOrCreateMembership(filter, name string) *membership {
 	id := ComputeID(filter, name)
 	if g := t.memberships[id]; g != nil {
@@ -59,9 +56,9 @@ func (t *Groups) findOrCreateMembership(filter, name string) *membership {
 	}
 	g := &membership{tier: t, groupKeys: t.makeGroupKeys(id), filter: filter, name: name}
 	g.notices.Sink = g
-	g.heartbeat.answeredAt = t.getTime()
 	t.memberships[id] = g
-	t.schedule(0, g.runHeartbeat)
+	t.attachHeartbeat(g)
+	t.schedule(0, g.subscribeToNotices)
 	return g
 }
 
@@ -90,7 +87,7 @@ func (g *membership) getReadDelay() time.Duration {
 // synchronize starts the requested write or read. A write also reads, by its result or by its conflict.
 func (g *membership) synchronize() {
 	// The other gateways would at once remove an entry that has no heartbeat record.
-	canWrite := g.heartbeat.state != heartbeatAbsent || len(g.members) == 0
+	canWrite := !g.heartbeat.firstVersion.IsZero() || len(g.members) == 0
 	switch {
 	case g.isBusy || g.isClosed:
 	case g.needsWrite && canWrite:
@@ -122,7 +119,7 @@ func (g *membership) readRecord() {
 func (g *membership) writeRecord() {
 	g.isBusy = true
 	g.needsRead, g.needsWrite = false, false
-	g.write.confirmsHeartbeat = g.heartbeat.state != heartbeatAbsent
+	heartbeatVersion := g.heartbeat.firstVersion
 	t, next, sentAt := g.tier, g.buildNextRecord(), g.tier.getTime()
 	// A write that ends in a conflict may have been applied by an earlier attempt, so needsNotice stays set.
 	g.needsNotice = g.needsNotice || !next.hasSameMembers(&g.record)
@@ -130,15 +127,16 @@ func (g *membership) writeRecord() {
 		switch answer.status {
 		case wire.StatusAcknowledged:
 			g.writtenAt = sentAt
+			g.confirmedHeartbeat = heartbeatVersion
 			g.completeWrite(next, answer.position)
 		case wire.StatusConflict:
 			g.adoptRecord(decodeMembership(answer.value), answer.position)
 			g.needsWrite = true
-			g.write.conflictCount++
+			g.conflictCount++
 			// The first conflict is with an earlier write. Later ones are with gateways that write now, so the
 			// version is out of date after the backoff.
-			if g.write.conflictCount > 1 {
-				t.schedule(t.computeBackoff(g.getMaxBackoff(), g.write.conflictCount-2), g.readRecord)
+			if g.conflictCount > 1 {
+				t.schedule(t.computeBackoff(g.getMaxBackoff(), g.conflictCount-2), g.readRecord)
 				return
 			}
 		default:
@@ -157,10 +155,9 @@ func (g *membership) getMaxBackoff() time.Duration {
 }
 
 func (g *membership) completeWrite(written membershipRecord, version wire.Position) {
-	g.write.conflictCount = 0
+	g.conflictCount = 0
 	g.adoptRecord(written, version)
-	if g.write.confirmsHeartbeat {
-		g.heartbeat.state = heartbeatConfirmed
+	if len(g.members) > 0 {
 		g.extendValidity()
 	}
 	g.publishNotice()
@@ -210,7 +207,9 @@ func (g *membership) refuseJoins(answer result) {
 			m.failForRefusal(answer)
 		}
 	}
-	if len(g.members) == 0 {
+	// Other groups may keep the heartbeat alive, so no other gateway would remove an entry of this one.
+	hasEntry := slices.ContainsFunc(g.record.entries, func(entry memberEntry) bool { return entry.node == g.tier.config.Self })
+	if len(g.members) == 0 && !hasEntry {
 		g.close()
 	}
 }
@@ -228,7 +227,7 @@ func (g *membership) buildNextRecord() membershipRecord {
 		case index >= 0:
 			entry.writeCount++
 			entry.isLeaving = g.members[index].isLeaving()
-		case entry.node == self, g.heartbeat.observations[entry.id].hasExpired:
+		case entry.node == self, g.observations[entry.id].hasExpired:
 			continue
 		}
 		next.entries = append(next.entries, entry)
@@ -249,7 +248,7 @@ func (g *membership) buildNextRecord() membershipRecord {
 }
 
 func (g *membership) adoptRecord(record membershipRecord, version wire.Position) {
-	g.heartbeat.observeEntries(g.tier.getTime(), record.entries)
+	g.observeEntries(record.entries)
 	hasChanged := !record.hasSameMembers(&g.record)
 	g.record, g.version = record, version
 	g.hasLeaseRecords = g.hasLeaseRecords || record.isInitialized

@@ -99,7 +99,7 @@ func (o *operation) waitUntilVacant(done func()) {
 // does so once all the group's gateways are dead.
 func (o *operation) removeDeadGateway(record membershipRecord, version wire.Position, retry func()) {
 	t, node := o.tier, record.entries[0].node
-	o.propose(o.shard, buildRead(wire.RecordGet, o.makeHeartbeatKey(node)), func(answer result) {
+	o.propose(o.getHeartbeatShard(), buildRead(wire.RecordGet, makeHeartbeatKey(node)), func(answer result) {
 		switch {
 		case answer.isAbsent() && t.usesOnlyHeartbeatRecords():
 			record.removeGateway(node)

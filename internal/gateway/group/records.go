@@ -44,10 +44,6 @@ func (t *Groups) makeGroupKeys(id string) groupKeys {
 	}
 }
 
-func (k *groupKeys) makeHeartbeatKey(node wire.NodeID) []byte {
-	return wire.AppendUint64([]byte(wire.GroupHeartbeatPrefix+k.id), uint64(node))
-}
-
 // setOwner charges a write to principal. Only lease records count toward maxOwnedRecordCount.
 func setOwner(command *wire.RecordCommand, principal string) {
 	if bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix)) {
