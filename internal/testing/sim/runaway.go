@@ -43,7 +43,7 @@ type runaway struct {
 	// activeCount is the number of FaultRunaway in effect.
 	activeCount                int
 	serialNumber, pendingCount int
-	// shareRefusalCount counts the answers StatusSubjectQuota, and purgedGapCount the gaps GapPurged.
+	// shareRefusalCount counts the answers StatusSubjectQuota, and purgedGapCount the shards in notices of GapPurged.
 	shareRefusalCount, purgedGapCount int
 }
 
@@ -157,7 +157,9 @@ func (r *runaway) checkRead(event *clientcore.Event) {
 	var content wire.Content
 	switch {
 	case event.Kind == clientcore.EventGap && event.Reason == wire.GapPurged:
-		r.purgedGapCount++
+		for range wire.Spans(event.Content).All() {
+			r.purgedGapCount++
+		}
 	case event.Kind != clientcore.EventMessage:
 	case content.Decode(event.Content) != nil || len(content.Payload) == 0 || len(bytes.Trim(content.Payload, "x")) > 0:
 		r.sim.failf("invariant: the runaway's message at %s was delivered with erased content", event.Position)
