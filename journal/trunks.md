@@ -3,7 +3,7 @@
 ## Problem
 
 On six 8-core VMs, four nodes per VM were slower than one. Eight nodes per VM have 64 links per pair of hosts, and with more hosts than replicas all of them are busy.
-[architecture.md](../docs/architecture.md#trunks) describes the result.
+The first design, of peer protocol 3, comes first. [The second](#the-second-design-sessions-without-sockets) is the one in [architecture.md](../docs/architecture.md#trunks).
 
 All figures are from those VMs unless they say otherwise. Their network is a tunnel on their own cores, which adds 3 ms or more per round trip and drifts: **compare only within one table.**
 A do-nothing program came first. Each VM offered 100 MB/s to the five others; these are the ranges of the VMs' delays above the minimum, from one run.
@@ -83,3 +83,42 @@ The threshold of 16 links lies between that run's 15 and the 20 of four nodes pe
 
 A fallback adds its timeout to a sudden delay of a whole host, so a gateway's sessions can time out where they would have survived. They returned at once, which restarted
 the gateway's lag measurement, and one seed paused for 2.08 s. A new session now inherits that measurement (`link/lag.go`).
+
+## The second design: sessions without sockets
+
+On 24 hosts of 8 nodes, the first design collapsed at 1,500,000 publishes/s, and kept a slow host in a reconnect storm without any load. A session whose
+acknowledgment was 125 ms late returned to its own socket, which cost 16 times the packets and made all others late.
+
+The plan was to keep the sockets and only to stop that fallback. It was not built, because of a calculation: a host of 6 nodes among 10 has 324 sockets, and
+closing and opening them takes about 4,000 packets. A host that is limited to twice its idle rate would need 20 s for that. So sessions lost their sockets at once.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What a trunk is | A connection of its own, which carries only chunks | The owners' session: a replacement would have had to end the session between the two new owners |
+| How a sender finds a trunk | Each owner lists the nodes that it has rings with | By machine label: pods on one machine share the label and no ring |
+| A hung owner | Its sibling dials a new trunk, on the silence of their ring | A standby trunk doubles the idle packets. A counter in `hoststate` exists neither for plain nodes nor in the simulator |
+| The owner of a trunk | The remote machine's index in the directory, or a hash for a host of gateways | A rendezvous hash gave one node of four two of three trunks. An index that counts gateway hosts would move thousands of trunks when one fails |
+| A chunk's header | About 5 bytes: two handles, a channel and a length. Only the first chunk on a path has IDs and an offset | The 38 bytes of the first design, about six times per publish |
+| Late copies of a first chunk | Each end has an ID, and both must match | One ID: a second acceptor could have continued the first one's bytes |
+| Heartbeats | They wait for the pacer, which measures the batches' own clocks | Measuring the heartbeats: the pacer would sustain itself |
+
+**Removing the sockets was not enough.** In network namespaces, one host of 10 was limited to twice its idle packet rate and paused for 2 s. It still
+stormed 15 s later: the routes and elections of 324 new sessions left as small packets, and the pacer needs a second to react. A limit of 6 batches in
+flight per trunk ended that storm after 8 s. One run each, on a loaded machine.
+
+### What each part gains
+
+`backend.toml` on 24 VMs of 8 cores with 16 for the load, one run of 4 to 8 s per cell. The VMs' tunnel is one thread, which was 75 to 80% busy at 1,500,000/s on
+servers and generators alike. Cells have p50; p99 in ms, and Hivelane's CPU time per publish.
+
+| Variant | 30,000/s | 1,500,000/s |
+|---|---|---|
+| 6a5d33c: the pacer settles at 3.5 and 23 ms | 11.9; 29; 1,013 µs | 46; 111; 56 µs |
+| Iterations at least 1 ms apart, a gain of 3 instead of 10, fewer generator processes | 14.5; 33; 706 µs | 45; 113; 38 µs |
+| The same with a fixed interval of 5 ms | | 45; 115; 38 µs |
+| And with 4 batches in flight, and one generator process per VM | | 44; 98; 35 µs |
+
+- The flush interval hardly matters at full load: whatever it saves, the clients' packets fill. The guess that its 23 ms caused the latency was wrong.
+- Eight half-idle nodes spent a third of their time on wake-ups: 28,000/s per host, against 700 with the sleep. A fixed 1 ms costs 2.6 ms at low load,
+  so the sleep is a sixteenth of the flush interval.
+- S2 removes 18% of a trunk's bytes with random payloads and 51% with JSON, for 8% of the CPU time. Seven copies of a random payload are already 1,460 B of the 1,720 B per publish.

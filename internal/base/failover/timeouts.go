@@ -28,7 +28,7 @@ const (
 	// RelayLinkTimeout is for a relay and its child. No route reports a silent relay, and a false alarm
 	// only moves the child's feeds.
 	RelayLinkTimeout = MaxPause * 3 / 10
-	// TunnelAllowance is how long an acknowledgment may be overdue before a session leaves its trunk. That
+	// TunnelAllowance is how long a heartbeat of a trunk's owner may be overdue before a sibling replaces it. That
 	// happens before the link times out, so a hung trunk owner ends no other node's session.
 	TunnelAllowance = BrokerLinkTimeout / 4
 )

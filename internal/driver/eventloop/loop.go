@@ -105,6 +105,8 @@ type Loop struct {
 	handshakes handshakeScheduler
 	offloads   offloadScheduler
 	payloads   payloadTable
+	// pacedIterationInterval is 0 unless writes are paced.
+	pacedIterationInterval time.Duration
 	// notified holds the connections that have a pending HandleDrain, HandleData or HandleClose call.
 	notified fifo.Queue[*conn]
 	// acceptable holds the listeners that may have connections in their backlogs.

@@ -53,6 +53,8 @@ type poller interface {
 	wait(timeout time.Duration, load loadLevel)
 	// trySpin is wait by polling the sockets and hasEvent. It returns false at once if the loop should sleep instead.
 	trySpin(timeout time.Duration, load loadLevel, hasEvent func() bool) bool
+	// sleep waits for up to duration, whatever events occur, and returns the time that it has requested.
+	sleep(duration time.Duration) time.Duration
 	// yield lets the process's other goroutines run, including those that wait for the network.
 	yield(now time.Duration)
 	// wake ends the current or the next wait.

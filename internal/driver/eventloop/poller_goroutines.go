@@ -87,6 +87,9 @@ func (p *goroutinePoller) wait(timeout time.Duration, _ loadLevel) {
 	p.spare = batch
 }
 
+// sleep would save nothing, since each event wakes a goroutine.
+func (*goroutinePoller) sleep(time.Duration) time.Duration { return 0 }
+
 func (*goroutinePoller) trySpin(time.Duration, loadLevel, func() bool) bool { return false }
 
 func (p *goroutinePoller) yield(time.Duration) { runtime.Gosched() }

@@ -153,6 +153,15 @@ func (p *epollPoller) trySpin(timeout time.Duration, load loadLevel, hasEvent fu
 	return true
 }
 
+func (p *epollPoller) sleep(duration time.Duration) time.Duration {
+	if p.mayHaveRunnableGoroutine {
+		return 0
+	}
+	timespec := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0) // A signal only ends it early.
+	return duration
+}
+
 // spin returns on an event or after timeout.
 func (p *epollPoller) spin(timeout time.Duration, hasEvent func() bool) {
 	for start := time.Now(); !p.waitDirectly(0) && !hasEvent() && time.Since(start) < timeout; {

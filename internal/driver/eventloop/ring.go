@@ -3,7 +3,6 @@ package eventloop
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,21 +27,6 @@ type ringPoller struct {
 	poll func() bool
 	// wakeUp is what a write to a ring's socket sends.
 	wakeUp [1][]byte
-}
-
-// waitForEvents dispatches the events of the sockets and rings, and waits up to timeout for the first one.
-func (l *Loop) waitForEvents(timeout time.Duration) {
-	load := l.load.level
-	if timeout > 0 && l.handshakes.pacer.checkMarking(l.clock.Now) {
-		load, timeout = loadIdle, max(timeout, minMarkingWait)
-	}
-	if timeout > 0 && l.poller.trySpin(timeout, load, l.rings.poll) {
-		return
-	}
-	if timeout > 0 && (l.pollRings() || !l.declareSleep()) {
-		timeout = 0
-	}
-	l.poller.wait(timeout, load)
 }
 
 // pollRings reports whether a ring had an event.

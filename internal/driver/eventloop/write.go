@@ -32,7 +32,10 @@ func (w *writer) getScratch(size int) []byte {
 func (l *Loop) Schedule(job *stream.Job) { l.scheduler.Schedule(job) }
 
 // SetDeliveryInterval implements stream.Network.
-func (l *Loop) SetDeliveryInterval(interval time.Duration) { l.scheduler.SetDeliveryInterval(interval) }
+func (l *Loop) SetDeliveryInterval(interval time.Duration) {
+	l.scheduler.SetDeliveryInterval(interval)
+	l.pacedIterationInterval = computePacedIterationInterval(interval)
+}
 
 // runSchedulerRound returns the time by which it must run again.
 func (l *Loop) runSchedulerRound() time.Duration {

@@ -144,6 +144,9 @@ func (p *Peer) dispatchFrames(data []byte) int {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}
 	consumedBytes, unprefetchedBytes := 0, len(data)
+	if p.tunnel != nil && len(data) < minTunnelWindowBytes {
+		unprefetchedBytes = -1
+	}
 	for p.state != sessionClosed {
 		if len(data)-consumedBytes <= unprefetchedBytes {
 			unprefetchedBytes = p.manager.prefetchFrames(data[consumedBytes:])

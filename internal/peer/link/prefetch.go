@@ -5,6 +5,9 @@ import "github.com/hivelane/hivelane/internal/wire"
 // prefetchWindowBytes keeps what a Prefetcher loads within the processor's cache until it is used.
 const prefetchWindowBytes = 16 << 10
 
+// minTunnelWindowBytes is the smallest chunk that its own session prefetches.
+const minTunnelWindowBytes = 4 << 10
+
 // Prefetcher loads the memory that the handlers of frames will need, so that their cache misses
 // overlap (journal/broker-cache-misses.md). Each stage, from 0 on, follows the pointers that the previous
 // one loaded, until it returns false. The bodies are unchecked. A Prefetcher changes no result.
@@ -21,6 +24,23 @@ func (m *Manager) AddPrefetcher(prefetcher Prefetcher) {
 	m.prefetch.prefetchers = append(m.prefetch.prefetchers, prefetcher)
 }
 
+// appendTunneledFrames lets the small chunks in one read of a ring share a window, since most have a single frame.
+// A chunk that starts within a frame yields meaningless frames, which only waste loads.
+func appendTunneledFrames(frames []wire.RawFrame, trunkInput []byte) []wire.RawFrame {
+	var input wire.TrunkInput
+	var chunk wire.Chunk
+	_ = input.Decode(trunkInput) // After an error, the fields are empty.
+	_, _ = chunk.DecodePrefix(input.Chunk)
+	for data := chunk.Data; len(data) < minTunnelWindowBytes; {
+		frameType, body, frameBytes, _ := wire.SplitFrame(data, wire.MaxPeerBodyBytes)
+		if frameBytes == 0 {
+			break
+		}
+		frames, data = append(frames, wire.RawFrame{Type: frameType, Body: body}), data[frameBytes:]
+	}
+	return frames
+}
+
 // prefetchFrames covers the window at the start of data, and returns the number of bytes after it.
 func (m *Manager) prefetchFrames(data []byte) (remainingBytes int) {
 	p := &m.prefetch
@@ -31,7 +51,12 @@ func (m *Manager) prefetchFrames(data []byte) (remainingBytes int) {
 			offset = len(data)
 			break
 		}
-		frames, offset = append(frames, wire.RawFrame{Type: frameType, Body: body}), offset+frameBytes
+		offset += frameBytes
+		if frameType == wire.TypeTrunkInput {
+			frames = appendTunneledFrames(frames, body)
+		} else {
+			frames = append(frames, wire.RawFrame{Type: frameType, Body: body})
+		}
 	}
 	// The tiers take turns, so that the loads of one arrive during the work of the others.
 	p.unfinished = append(p.unfinished, p.prefetchers...)
