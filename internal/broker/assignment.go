@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -67,6 +68,9 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 }
 
 func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assignment.Shard) *shard {
+	if existing := b.shards[id]; existing != nil {
+		invariant.Panicf("shard %d: member %d is created beside member %d", id, member.ID, existing.member)
+	}
 	s := &shard{broker: b, id: id, generation: record.Generation, member: member.ID, leaderlessSince: b.clock.Now}
 	s.state = *topic.New(topic.Config{
 		Generation: record.Generation, Recreated: record.Recreated, Inherits: record.Inherits,
@@ -85,6 +89,10 @@ func (b *Broker) destroyShard(s *shard) {
 	s.updateOffer()
 	s.closeAllFeeds()
 	s.failConfirmations(stream.Never)
+	if len(s.feedTags)+len(s.awaited)+s.filterFeedCount > 0 {
+		invariant.Panicf("shard %d is destroyed with %d topics with feeds, %d confirmations and %d filter feeds",
+			s.id, len(s.feedTags), len(s.awaited), s.filterFeedCount)
+	}
 	b.shards[s.id] = nil
 	b.statistics.ReplicaCount--
 	s.accountMemory(0, 0)

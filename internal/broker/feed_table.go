@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/peer/link"
 )
 
@@ -84,11 +85,14 @@ func (s *shard) removeFeeds(tag uint32, predicate func(feed) bool) (isTagRemoved
 	if len(entry.feeds) > 0 {
 		return false
 	}
+	if listedTag := s.feedTags[entry.listIndex]; listedTag != tag {
+		invariant.Panicf("shard %d: feedTags[%d] is %d, expected %d", s.id, entry.listIndex, listedTag, tag)
+	}
 	movedTag := s.feedTags[len(s.feedTags)-1]
 	s.feedTags[entry.listIndex], t.get(movedTag).listIndex = movedTag, entry.listIndex
 	s.feedTags = s.feedTags[:len(s.feedTags)-1]
 	s.state.SetTag([]byte(t.getName(tag)), 0)
-	s.broker.memory.readerBytes -= int64(len(t.getName(tag)))
+	s.broker.memory.releaseReaderBytes(int64(len(t.getName(tag))))
 	*entry, t.pages[tag/feedPageSize].names[tag%feedPageSize] = topicFeeds{}, ""
 	t.freeTags = append(t.freeTags, tag)
 	s.updateReaders()

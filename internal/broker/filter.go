@@ -8,6 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -193,6 +194,9 @@ func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
 		return false
 	}
 	s := f.shards[index].shard
+	if s.filterFeedCount == 0 {
+		invariant.Panicf("shard %d loses a filter feed, and has none", s.id)
+	}
 	s.filterFeedCount--
 	b.chargeFilterFeed(f, -filterShardBytes)
 	s.updateReaders()

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -57,6 +58,13 @@ type memoryAccount struct {
 	// detail is scratch space.
 	detail []byte
 	ledger topic.Ledger
+}
+
+func (m *memoryAccount) releaseReaderBytes(byteCount int64) {
+	if byteCount > m.readerBytes {
+		invariant.Panicf("a release of %d bytes exceeds readerBytes=%d", byteCount, m.readerBytes)
+	}
+	m.readerBytes -= byteCount
 }
 
 // GetOwnMemoryBytes returns the memory of the broker tier alone.
@@ -226,6 +234,9 @@ func (b *Broker) setCredit(node wire.NodeID, credit wire.Credit) {
 	m.credits[node] = credit
 	if credit == (wire.Credit{}) {
 		delete(m.credits, node)
+	}
+	if m.scarcePeerCount < 0 || m.scarcePeerCount > len(m.credits) {
+		invariant.Panicf("scarcePeerCount=%d with %d credits", m.scarcePeerCount, len(m.credits))
 	}
 }
 

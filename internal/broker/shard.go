@@ -56,6 +56,9 @@ type shard struct {
 
 // Apply implements replica.StateMachine.
 func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
+	if s.state.GetVersion() == wire.InitialShardVersion {
+		s.checkInitialEntry(entry)
+	}
 	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
 	s.endHistory.recordEnd(s.broker.clock.Now, s.state.EndOffset())
 	if s.pendingBytes > 0 {

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -35,6 +36,16 @@ func (s *shard) proposeUpgrade() {
 	}
 	if s.group.Propose(s.broker.self, 0, wire.AppendVersionCommand(nil, version), true) == wire.StatusAcknowledged {
 		s.lastUpgrade = upgrade
+	}
+}
+
+// checkInitialEntry halts a replica of wire.InitialShardVersion before an entry that could store something, which
+// the previous release would apply by other rules.
+func (s *shard) checkInitialEntry(entry *wire.Entry) {
+	switch kind := wire.CommandKind(entry.Command[0]); kind {
+	case wire.CommandTick, wire.CommandConfiguration, wire.CommandUpgrade, wire.CommandSetVersion:
+	default:
+		invariant.Panicf("shard %d: a command of kind %d precedes the one that sets the version", s.id, kind)
 	}
 }
 

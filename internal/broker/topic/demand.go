@@ -2,6 +2,7 @@ package topic
 
 import (
 	"bytes"
+
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"

@@ -3,6 +3,7 @@ package topic_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,8 +120,7 @@ func TestEveryCursorIsServedAndKnowsItsRemovedMatchesAfterTheErasure(t *testing.
 		eraseAll(f.Shard)
 		for _, pattern := range []string{"#", "a/+", "+/1", "b/2", "b/8", "c/#"} {
 			expected := wire.GapNone
-			for index := len(f.messages) - 1; index >= 0; index-- {
-				message := f.messages[index]
+			for _, message := range slices.Backward(f.messages) {
 				if filter.Match([]byte(pattern), message.Topic) {
 					expected = expected.Merge(message.Removal)
 				}
