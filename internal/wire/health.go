@@ -12,6 +12,8 @@ type HealthReport struct {
 	// and IsReceiverOutlier if it stays far above.
 	IsReceiverSlow, IsReceiverOutlier bool
 	SlowRoundTripMillis               uint16
+	// IsSenderOutlier is set if most machines have told the sender so.
+	IsSenderOutlier bool
 	// Goodput is the sender's rate of acknowledged publishes per second. IsThrottled is set if its clients wait for
 	// admission, and IsClusterOverloaded if the cause is the cluster's demand and not a fault.
 	Goodput                          uint32
@@ -25,7 +27,7 @@ type HealthReport struct {
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {
-	buffer = AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier)
+	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsSenderOutlier)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, h.Goodput), h.IsThrottled), h.IsClusterOverloaded)
 	buffer = AppendUint16(AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.PausedMillis), h.PreemptedMillis)
 	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.HeardBrokerCount)
@@ -39,7 +41,7 @@ func (h *HealthReport) read(r *Reader) {
 		h.PreemptedMillis = math.MaxUint16
 		return
 	}
-	h.IsReceiverOutlier = r.ReadBool()
+	h.IsReceiverOutlier, h.IsSenderOutlier = r.ReadBool(), r.ReadBool()
 	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
 	h.SlowRoundTripMillis, h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16(), r.ReadUint16()
 	h.ExcusedSilenceMillis, h.HeardBrokerCount = r.ReadUint16(), r.ReadUint16()

@@ -43,6 +43,7 @@ func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers
 
 func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	report := wire.HealthReport{
+		IsSenderOutlier:     m.assessment.isOutlier,
 		Goodput:             uint32(m.overload.ownGoodput),
 		IsThrottled:         m.clock.Now < m.overload.throttledUntil,
 		IsClusterOverloaded: m.overload.isClusterOverloaded,
@@ -71,6 +72,10 @@ func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
 	peer.liveness.report = report
 	if h := peer.liveness.host; h != nil {
 		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
+	}
+	if report.IsSenderOutlier {
+		// A cap that is shared fairly can leave this session fast, and still delay what the peer forwards for this node.
+		peer.Quarantine()
 	}
 }
 

@@ -125,7 +125,7 @@ func (p *Peer) IsRecovering() bool {
 // Quarantine implements Session.
 func (p *Peer) Quarantine() {
 	if h := p.liveness.host; h != nil && !h.isQuarantined {
-		h.slowTime, h.isConfirmedByOthers = h.confirmationDelay, true
+		h.isConfirmedByOthers = true
 	}
 }
 
@@ -189,14 +189,19 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 
 // endBackloggedSessions discards the queues of more than failover.MaxPause to a quarantined host. The tiers have
 // repeated those frames elsewhere, and the host could serve nothing new until the last of them had arrived.
+//
+// It waits until another host is delayed too, since a new session that starts during the fault is worse than the old.
 func (m *Manager) endBackloggedSessions() {
+	isNewlyDelayed := func(h *host) bool {
+		return !h.isQuarantined && h.measuredAt == m.clock.Now && h.roundTrip > failover.SlowRoundTrip
+	}
+	if !slices.ContainsFunc(m.hostTable.hosts, isNewlyDelayed) {
+		return
+	}
 	for peer := range m.ListPeers() {
-		state := &peer.liveness
-		if state.host == nil || !state.host.isQuarantined || state.delay.minRoundTrip == 0 {
-			continue
-		}
-		if backlog := peer.EstimateRoundTrip() - state.delay.minRoundTrip; backlog > failover.MaxPause+m.hostTable.slowRoundTrip {
-			peer.close(fmt.Errorf("frames wait for %s in queues", backlog))
+		h, roundTrip := peer.liveness.host, peer.EstimateRoundTrip()
+		if h != nil && h.isQuarantined && roundTrip > failover.MaxPause+m.hostTable.slowRoundTrip {
+			peer.close(fmt.Errorf("frames wait for %s in queues", roundTrip))
 		}
 	}
 }
@@ -253,13 +258,13 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 
 func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
-	isSlow = isSlow || h.isConfirmedByOthers
-	h.isConfirmedByOthers = false
 	h.slowTime = accumulateEvidence(h.slowTime, isSlow, tickInterval, h.confirmationDelay)
-	if isSlow {
+	isConfirmed := h.isConfirmedByOthers || isSlow && h.slowTime == h.confirmationDelay
+	h.isConfirmedByOthers = false
+	if isSlow || isConfirmed {
 		h.suspectedUntil = now + failover.SuspicionDuration
 	}
-	if isSlow && h.slowTime == h.confirmationDelay {
+	if isConfirmed {
 		table.lastSlowHost = h
 		if !h.isQuarantined {
 			m.quarantineHost(h)
