@@ -62,6 +62,16 @@ func (e *delayEstimator) estimateRoundTrip(now, heartbeatPeriod time.Duration) t
 	return max(min(e.latest, e.previous), overdueTime, 0)
 }
 
+// estimateQueueing returns how far both of the last two round trips were above the shortest.
+func (e *delayEstimator) estimateQueueing() time.Duration {
+	return min(e.latest, e.previous) - e.minRoundTrip
+}
+
+// estimateRoundTripBeforeSilence returns the round trip as of the last received byte.
+func (p *Peer) estimateRoundTripBeforeSilence() time.Duration {
+	return p.liveness.delay.estimateRoundTrip(p.clock.Now-p.liveness.currentSilence, p.GetHeartbeatPeriod())
+}
+
 // EstimateRoundTrip returns the session's current round trip.
 func (p *Peer) EstimateRoundTrip() time.Duration {
 	return p.liveness.delay.estimateRoundTrip(p.clock.Now, p.GetHeartbeatPeriod())

@@ -67,6 +67,8 @@ const (
 	maxQueuedBytes = 512 << 20
 	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
 	jitterMemory = 30 * time.Second
+	// retransmissionFactor times a path's queueing delay covers two of TCP's retransmission timeouts in a row.
+	retransmissionFactor = 8
 	// marginGain times the round trip's congestion margin raises the limit of a timeout above quietTimeout.
 	marginGain = 10
 )
@@ -165,11 +167,20 @@ func (p *Peer) isSilent() bool {
 	return p.liveness.currentSilence >= min(max(budget.minTimeout, 3*p.liveness.longestSilence), limit)
 }
 
-// isSilenceExcused reports whether most hosts are about as slow or silent as this peer. Ending the session would then
-// only add a handshake, elections and retries to the congestion. If the cause is this node's own input instead, the
-// peer learns of the silence from a heartbeat, does not excuse it, and ends the session.
+// isSilenceExcused reports whether congestion explains a silence: most hosts are about as slow or silent, or the path
+// to this one has a queue that may have dropped a packet. Ending the session would only add a handshake, elections and
+// retries. If the cause is this node's own input instead, the peer learns of the silence from a heartbeat, does not
+// excuse it, and ends the session.
 func (p *Peer) isSilenceExcused(silence time.Duration) bool {
-	return silence < min(2*p.GetHeartbeatPeriod()+slowFactor*p.manager.hostTable.commonRoundTrip, failover.MaxExcusedSilence)
+	m, heartbeatTime := p.manager, 2*p.GetHeartbeatPeriod()
+	if silence < min(heartbeatTime+slowFactor*m.hostTable.commonRoundTrip, failover.MaxExcusedSilence) {
+		return true
+	}
+	h := p.liveness.host
+	if h == nil || silence >= failover.MaxBrokerLinkTimeout {
+		return false
+	}
+	return m.overload.isClusterOverloaded || silence < heartbeatTime+retransmissionFactor*h.queueingPeak
 }
 
 func (m *Manager) checkEstablishedSession(peer *Peer) {

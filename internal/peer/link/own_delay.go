@@ -96,7 +96,7 @@ func (p *Peer) exceedsPeersLimit() bool {
 		limit := outlierFactor * state.host.reportedSlowRoundTrip
 		return limit > 0 && p.clock.Now-state.delay.startedAt > limit
 	}
-	roundTrip := state.delay.estimateRoundTrip(p.clock.Now-state.currentSilence, p.GetHeartbeatPeriod())
+	roundTrip := p.estimateRoundTripBeforeSilence()
 	return roundTrip-min(state.delay.minRoundTrip, maxDistance) > outlierFactor*convertFromMillis(state.report.SlowRoundTripMillis)
 }
 

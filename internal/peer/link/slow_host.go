@@ -28,6 +28,8 @@ const (
 	// maxRememberedPeak is about a TCP retransmission. A node that was slow itself has measured seconds to every
 	// host, and would not recognize the next slow host until those had decayed.
 	maxRememberedPeak = 250 * time.Millisecond
+	// queueingMemory is the time constant of a host's queueingPeak, which must outlast the silence that it excuses.
+	queueingMemory = 3 * time.Second
 	// minSaturatedBytes per peakMemory is about 4 Mbit/s. Less traffic excuses a slow host only if it has a frame
 	// of largeFrameBytes, which no heartbeat can overtake.
 	minSaturatedBytes = 512 << 10
@@ -45,6 +47,8 @@ type host struct {
 	machine string
 	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
 	roundTrip, peak, measuredAt time.Duration
+	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
+	queueingPeak time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. provenBytes is its maximum while the host was fast.
 	recentBytes, provenBytes int
 	// sampledBytes was recentBytes at sampledAt. It is proven once echoedAt, the oldest of the sessions' echoes, is later.
@@ -220,7 +224,13 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 			// A single pause that lasts this long ends the session instead.
 			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
 		}
-		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
+		roundTrip := peer.EstimateRoundTrip()
+		if m.overload.isClusterOverloaded {
+			// Full queues drop packets, and a wait for a retransmission does not make a host slow.
+			roundTrip = peer.estimateRoundTripBeforeSilence()
+		}
+		h.roundTrip = max(h.roundTrip, roundTrip)
+		h.queueingPeak = max(h.queueingPeak, peer.liveness.delay.estimateQueueing())
 		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
 		h.recentBytes += peer.trafficBytes
 		if max(peer.unconsumedBytes, peer.largestCommitBytes) >= largeFrameBytes {
@@ -232,6 +242,7 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 	decayDivisor := peakMemory / tickInterval
 	for _, h := range table.hosts {
 		h.peak = min(h.peak-h.peak/decayDivisor, maxRememberedPeak)
+		h.queueingPeak = min(h.queueingPeak-h.queueingPeak/(queueingMemory/tickInterval), maxRememberedPeak)
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
 		if h.measuredAt == now {
 			h.peak = max(h.peak, h.roundTrip)
