@@ -169,7 +169,8 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 	now, hasOutlierVote := m.clock.Now, false
 	for _, h := range m.hostTable.hosts {
 		if h.measuredAt == now {
-			h.lagTime = accumulateEvidence(h.lagTime, h.opinion.isLimitExceeded, tickInterval, failover.DegradationDelay)
+			isLagging := h.opinion.isLimitExceeded && !h.isSaturated(now, m.hostTable.medianBytes)
+			h.lagTime = accumulateEvidence(h.lagTime, isLagging, tickInterval, failover.DegradationDelay)
 			if h.opinion.isReportingOutlier || h.lagTime == failover.DegradationDelay {
 				h.outlierVoteUntil = now + failover.SuspicionDuration
 			}

@@ -97,6 +97,8 @@ type hostTable struct {
 	byMachine map[string]*host
 	// slowRoundTrip is the round trip above which a host is slow. It follows from baseline.
 	baseline, slowRoundTrip time.Duration
+	// medianBytes is the median of the hosts' recentBytes.
+	medianBytes int
 	// commonRoundTrip is the recent peak that three quarters of the hosts reach, or 0 with fewer than two hosts.
 	commonRoundTrip time.Duration
 	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
@@ -164,16 +166,15 @@ func accumulateEvidence(evidence time.Duration, isConditionMet bool, tickInterva
 // compareHosts runs once per tickInterval.
 func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
-	baseline, medianBytes := m.measureHosts(tickInterval)
-	table.baseline = baseline
-	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*baseline
+	table.baseline, table.medianBytes = m.measureHosts(tickInterval)
+	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*table.baseline
 	m.detectOverload()
 	if m.overload.isClusterOverloaded {
 		table.slowRoundTrip += overloadAllowance
 	}
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
-		if h.measuredAt != now || h.isSaturated(now, medianBytes) {
+		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
 		m.updateQuarantine(h, roundTrip > table.slowRoundTrip, tickInterval)
