@@ -28,7 +28,7 @@ func (t *Groups) isDeliveryVersionFinalized() bool {
 }
 
 func (l *lease) needsPermit() bool {
-	return l.isAtLastAttempt() && !l.failure.hasEvidence && l.failure.duration >= permitInterval
+	return l.isAtLastAttempt() && !l.failure.hasEvidence() && l.failure.duration >= permitInterval
 }
 
 // requestPermit tries to create the group's permit record, which expires after permitInterval. Success replaces the
@@ -45,7 +45,7 @@ func (l *lease) requestPermit(done func()) {
 			return
 		}
 		if answer.status == wire.StatusAcknowledged {
-			l.failure.hasEvidence = true
+			l.failure.evidence = evidencePermit
 			l.scheduleCommit()
 		}
 		done()

@@ -45,8 +45,9 @@ type delivery struct {
 	nextSequence uint64
 	contentBytes int32
 	state        deliveryState
-	// followsSuccess is lease.hasMemberSucceeded for a suspect when it was sent.
-	isIsolated, followsSuccess bool
+	// evidence is what a failure of a suspect gives.
+	evidence   evidence
+	isIsolated bool
 }
 
 // failureReport describes one failure of a member.
@@ -68,8 +69,10 @@ type deliveries struct {
 	// These count the deliveries in deliveryPending.
 	pendingCount, pendingBytes, pendingSuspectCount int
 	acknowledgedCount                               uint64
-	// These are the highest sequences of an acknowledged and of a failed message.
-	lastSuccessSequence, lastFailureSequence uint64
+	// lastSuccessSequence is the highest sequence of an acknowledged message.
+	lastSuccessSequence uint64
+	// failingShards has up to outageShardCount of the shards that have failed since the last success.
+	failingShards []wire.ShardID
 	// progressedAt is the time at which the first of sent became the first.
 	progressedAt time.Duration
 	// recalledShards wait for the next sendRecalls.
@@ -155,7 +158,7 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	record := delivery{lease: l, end: next.end, unixMicro: readTimestamp(content), contentBytes: int32(len(content))}
 	record.isIsolated = l.isIsolated()
 	if l.isSuspect(next.end) {
-		record.followsSuccess = l.canGainEvidence() && l.hasMemberSucceeded()
+		record.evidence = l.assessAttempt()
 		message.Attempt += l.failure.count
 		if l.inFlightCount > 0 {
 			message.Attempt = min(message.Attempt, m.getIsolationCount()+1)
@@ -223,12 +226,13 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 	case resolved.state == deliveryAcknowledged:
 		m.acknowledgedCount++
 		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
+		m.failingShards = nil
 		m.credit.recordAcknowledgment(now, now-resolved.sentAt)
 		if resolved.isIsolated {
 			m.suspectSuccessCount++
 		}
 	case resolved.state == deliveryFailed:
-		m.lastFailureSequence = max(m.lastFailureSequence, sequence)
+		m.addFailingShard(l.shard)
 		m.recallShard(l.shard)
 		m.suspectSuccessCount = 0
 		if resolved.isIsolated {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -17,6 +18,23 @@ const (
 	// maxFailureInterval limits what the time between two failures adds to failure.duration, since the group may
 	// have had no member meanwhile.
 	maxFailureInterval = time.Minute
+	// outageShardCount is the number of shards whose failures, without a success between them, indicate an outage.
+	outageShardCount = 8
+)
+
+// evidence says whether a message or an outage is the likely cause of the message's failures.
+type evidence uint8
+
+const (
+	evidenceNone evidence = iota
+	// evidenceOutage means that the last attempt was one of many that failed. Earlier successes no longer count,
+	// since a dependency that has recovered can fail again.
+	evidenceOutage
+	// evidenceSuccess means that a member has failed on the message although it had handled another since the
+	// failures began.
+	evidenceSuccess
+	// evidencePermit means that the message has the group's permit (dead_letter.go), and needs no success.
+	evidencePermit
 )
 
 // failure is the history of the first message after a lease's cursor. It is part of the lease record.
@@ -34,9 +52,7 @@ type failure struct {
 	delay         time.Duration
 	// duration is the time for which the attempts have kept failing.
 	duration time.Duration
-	// hasEvidence excludes an outage as the cause: a member has failed on the message although it had handled another
-	// since the first failure. A permit (dead_letter.go) also sets it.
-	hasEvidence bool
+	evidence evidence
 	// wasReportedSingly means that the last failure was a handler's result for this message alone, and no crash.
 	wasReportedSingly bool
 	// countAtOffer is count at the last offer to another member (offer.go), or 0.
@@ -45,6 +61,35 @@ type failure struct {
 	sizeRefusalCount uint16
 	// deadLetterEnd is the cursor after the message once it is to become a dead letter.
 	deadLetterEnd wire.ShardCursor
+}
+
+func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
+
+// updateEvidence reports whether the evidence suffices for a dead letter. After an outage it takes two failures,
+// because the first may be the start of the next outage.
+func (f *failure) updateEvidence(attempt evidence) bool {
+	wasOutage := f.evidence == evidenceOutage
+	if f.evidence != evidencePermit && attempt != evidenceNone {
+		f.evidence = attempt
+	}
+	return f.hasEvidence() && !wasOutage
+}
+
+// assessAttempt returns the evidence that the failure of a suspect would give, if it were sent now.
+func (l *lease) assessAttempt() evidence {
+	switch m := l.member; {
+	case len(m.failingShards)+m.pendingSuspectCount >= outageShardCount:
+		return evidenceOutage
+	case l.canGainEvidence() && l.hasMemberSucceeded():
+		return evidenceSuccess
+	}
+	return evidenceNone
+}
+
+func (m *Member) addFailingShard(shard wire.ShardID) {
+	if len(m.failingShards) < outageShardCount && !slices.Contains(m.failingShards, shard) {
+		m.failingShards = append(m.failingShards, shard)
+	}
 }
 
 func (l *lease) ensureFailure(end wire.ShardCursor) *failure {
@@ -74,7 +119,7 @@ func (l *lease) isAtLastAttempt() bool {
 // needsExclusiveAttempt reports whether the next message must be the member's only delivery, because a crash
 // would make it a dead letter.
 func (l *lease) needsExclusiveAttempt() bool {
-	return l.isAtLastAttempt() && l.inFlightCount == 0 && l.failure.hasEvidence && !l.failure.wasReportedSingly
+	return l.isAtLastAttempt() && l.inFlightCount == 0 && l.failure.hasEvidence() && !l.failure.wasReportedSingly
 }
 
 // canGainEvidence reports whether successes from now on count against the message. They do not after one failure of a
@@ -84,7 +129,7 @@ func (l *lease) canGainEvidence() bool { return l.isIsolated() || l.failure.wasR
 // hasMemberSucceeded reports whether the member has handled a message that it started after the first failure.
 func (l *lease) hasMemberSucceeded() bool { return l.member.lastSuccessSequence > l.sequenceAtFailure }
 
-func (l *lease) lacksEvidence() bool { return !l.failure.hasEvidence && !l.hasMemberSucceeded() }
+func (l *lease) lacksEvidence() bool { return !l.failure.hasEvidence() && !l.hasMemberSucceeded() }
 
 // recordFailure counts a failed attempt of the first message after the cursor.
 func (l *lease) recordFailure(failed *delivery) {
@@ -92,16 +137,16 @@ func (l *lease) recordFailure(failed *delivery) {
 	if !l.canGainEvidence() {
 		l.sequenceAtFailure = report.startedSequence
 	}
-	if f.count > 0 {
+	if f.count > 0 && f.lastUnixMicro != 0 {
 		f.duration += min(l.measureTimeSinceFailure(), maxFailureInterval)
 	}
 	f.count = min(f.count+1, math.MaxUint16-1)
 	f.messageUnixMicro = failed.unixMicro
-	f.hasEvidence = f.hasEvidence || failed.followsSuccess
+	hasEnoughEvidence := f.updateEvidence(failed.evidence)
 	f.wasReportedSingly = report.isSingle && !report.isCrash
 	hasTriedEnoughMembers := f.countAtOffer > 0 || len(m.listOtherMembers()) == 0
 	switch {
-	case f.count >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence && hasTriedEnoughMembers:
+	case f.count >= m.request.MaxAttemptCount && report.isSingle && hasEnoughEvidence && hasTriedEnoughMembers:
 		f.deadLetterEnd = failed.end
 		l.setDelay(0)
 	case report.delay > 0:
@@ -141,7 +186,14 @@ func (l *lease) computeRemainingDelay() time.Duration {
 // resetFailure follows the acknowledgment of the first suspect. The others have shared only its failures before the
 // isolation.
 func (l *lease) resetFailure() {
-	if f := l.failure; f != nil {
-		*f = failure{suspectEnd: f.suspectEnd, count: min(f.count, l.member.getIsolationCount())}
+	f := l.failure
+	if f == nil {
+		return
 	}
+	next := failure{suspectEnd: f.suspectEnd, count: min(f.count, l.member.getIsolationCount())}
+	if f.evidence == evidenceOutage {
+		// If the outage resumes, a short backoff would use up the attempts before the other shards fail again.
+		next.evidence, next.delay = f.evidence, min(f.delay, maxBackoff)
+	}
+	*f = next
 }

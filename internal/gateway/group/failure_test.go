@@ -108,6 +108,25 @@ func TestOutageGivesOneDeadLetterPerTwoMinutes(t *testing.T) {
 	h.checkEqual("handled messages and dead letters after the outage", []int{handledCount, len(reader.received)}, []int{shardCount - 2, 2})
 }
 
+func TestShortRecoveriesDuringAnOutageGiveNoDeadLetter(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, w := h.startDeadLetterReader(), h.startWorker()
+	w.grantCredit(1000, 1)
+	successCount := 0
+	w.isValid = func(string) bool {
+		successCount--
+		return successCount >= 0
+	}
+	for shard := range shardCount {
+		h.publish(shard, repeatPayload(5)...)
+	}
+	for range 4 {
+		h.runFor(10 * time.Second)
+		successCount = 1
+	}
+	reader.expectBatch("")
+}
+
 func TestMessageThatCrashesASlowlyRestartingWorkerStopsNoOtherShard(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	reader := h.startDeadLetterReader()

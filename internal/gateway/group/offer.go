@@ -41,7 +41,7 @@ func (l *lease) selectBorrower() uint64 {
 		return 0
 	case f.countAtOffer > 0 && f.count-f.countAtOffer < 2:
 		return 0
-	case !f.hasEvidence && l.member.lastSuccessSequence > l.member.lastFailureSequence:
+	case !f.hasEvidence() && l.member.lastSuccessSequence > 0 && len(l.member.failingShards) == 0:
 		// The holder's last call has succeeded, and the other member may be the broken one.
 		return 0
 	}

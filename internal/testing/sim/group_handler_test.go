@@ -42,7 +42,7 @@ func TestGroupHandlesEverythingBesideABrokenWorker(t *testing.T) {
 	testFailingHandlers(t, func(s *Simulation, g *groupService) {
 		g.workers[0].failureProbability, g.workers[0].restartDelay = 1, 0
 		s.runFor(3 * time.Second)
-		g.expect(3*time.Second, math.MaxInt)
+		g.expect(1500*time.Millisecond, math.MaxInt)
 	})
 }
 
