@@ -16,8 +16,7 @@ snapshots and inheritance apply by themselves. Only this design was built; the a
 | How does a gateway learn of a change? | A notice on a reserved topic, with the 500 ms heartbeat as the fallback | Polling within the 200 ms limit: 25 log entries/s per gateway and group, forever |
 | Who assigns shards? | Every gateway, by rendezvous hashing with equal shares | A coordinator, which needs an election. Plain rendezvous hashing, whose largest of 20 shares is about 25% above the mean |
 | How does a member read its shards? | One filter feed with a changing selection | A feed per shard: a broker would match each message against hundreds of feeds |
-| How many deliveries are in flight? | A window that keeps the queueing at the worker near 40 ms | A fixed one: 2,048 stalls a handover for minutes behind a slow handler, and 8 starves a fast one |
-| Which message crashed the worker? | The gateway logs the range in flight when it releases the lease, and the next holder delivers that range one at a time | Counting on acquisition: it blames the first message after the cursor, whose acknowledgment may have died in the worker's buffer |
+| Which message crashed the worker? | The gateway logs the range in flight when it releases the lease, and later holders isolate its messages ([group-delivery.md](group-delivery.md)) | Counting on acquisition: it blames the first message after the cursor, whose acknowledgment may have died in the worker's buffer |
 
 A lease stores the revision of the membership record under which it was acquired. Without that, a gateway with an older view takes a new member's
 lease for a dead member's. A gateway stops delivering 3 s after it sent its last acknowledged heartbeat, and the others remove its members no sooner.
@@ -31,8 +30,7 @@ A failure of the worker together with its gateway counts no attempt, since nobod
 - A hung MQTT member at QoS 0 kept its share, since it never had a delivery in flight. A full send queue now starts the timeout too.
 - The first comparison with a 1 ms handler gave 0.72 to 0.82 of partitions. Its handler used `time.Sleep`, whose real length depends on the process's other
   wake-ups. With `nanosleep` it gave the figures below.
-- Open: a backlog is read shard by shard, and not oldest first. After a timeout the share moves within 10 ms, but one shard's oldest message can wait behind
-  another's backlog. `TestGroupMovesTheShareOfAHungWorker -seed 6` shows that, with 2.14 s against its limit of 2.1 s.
+- A backlog was delivered shard by shard, and a window sized by delay limited the deliveries in flight. [group-delivery.md](group-delivery.md) replaced both.
 
 ## Measurements
 

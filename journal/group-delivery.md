@@ -1,0 +1,47 @@
+# Delivery and failures in consumer groups
+
+## Problem
+
+Groups at 4feb343 were designed and measured with a fast handler that never fails. Independent checks with other handlers found losses and stalls. The leases and commits
+held in all of them, so only the path from the feed to the acknowledgment was replaced.
+
+The figures are from real processes on one machine of 32 cores, under a load average of 20 to 100 from other work. "Before" is from those checks, and "after" is one run unless stated.
+All changes landed together; each row is the case that exercises one of them.
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| 8 workers, database down for 30 s | Five failures sufficed, without a delay | Backoff and evidence | 9 dead letters | 0 |
+| 400 clients that each handle one message and disconnect | A DISCONNECT counted as a failure | It only delays one shard | 4 dead letters | 0 |
+| Gateways restart under a 3 s handler | The SDK closed at the GoAway | The GoAway follows the handover | 7 of 12 repeated, 3 overlapped | 0 and 0 |
+| One of two members accepts 500 bytes | A dropped message counted as handled | The shard is offered to the next member | 49 and 54 of 100 lost | 0 |
+| The failing message's publisher is at its quota | It was charged, and the whole member waited | The member is charged; one shard waits | 0 of 20 others handled | 20 |
+| A batch command of 20 to 400 ms | A window sized by delay took the handler's time for queueing | The member grants credit | 5% to 11% of a checkpoint's rate | 90% to 114% in 15 pairs of runs |
+| A worker with a 100 ms batch is killed | Each message was repeated alone, in one queue | The range is repeated whole; a queue per shard | Another topic waited 28.8 s | 0.11 s |
+| An MQTT worker slows to 50 ms, and another joins | The window kept its size while idle | Credit is the last 100 ms of acknowledgments | 29.7 s | 0.45 s, of which 8 deliveries in flight take 0.4 s |
+
+## Options
+
+Only the chosen design was built. The others were rejected by reasoning.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Whose success is evidence? | That of the member that then fails, ordered by its sequence numbers | The group's: across gateways it needs a clock or another replicated record, and a broken worker would gain evidence from the healthy ones |
+| How does a second worker get a message? | The holder names it in the lease record, and it borrows the shard | Counting distinct workers, since a restarted process has a new identity. Suspending the whole member, since each bad message would then move all its shards |
+| How is "one per two minutes" enforced? | A record that can be created only while absent, and expires by log time | Timestamps, which depend on wall clocks |
+| How many suspects are in flight? | One, plus one for each eight successes | Always one: 20,000 suspects at 200 ms take over an hour after an outage. Bisection: 11 more crashes for 2,048 messages |
+| How does an MQTT member ask for a retry? | A publish to `$hivelane/retry` | A PUBACK's reason code: MQTT 5 then requires the message to be discarded, and 3.1.1 has none |
+| What does a handover wait for? | The running calls; the SDK returns the rest on a recall | All deliveries in flight: eight calls of 3 s exceed the shutdown timeout. MQTT members still have this limit |
+
+## What failed
+
+- **A crashing worker never had evidence** if it restarted more slowly than the backoff, because the suspect was its first delivery. A new member now gets no suspect for 200 ms,
+  and a message that has failed in isolation takes the last turn.
+- **Offering every second attempt to a random member** sent messages from healthy workers to the broken one. In the simulator, delays reached 7.2 s. A member whose last call
+  succeeded now keeps the attempt, and the longest delay in 60 runs was below 0.4 s.
+- **"Another message succeeded since the first failure" is unsound for repeated outages.** `verify` fails all handlers for 2.5 s of every 8 s. With bandwidth caps, suspects
+  outlasted the recovery, and a run of 200 s had 283 violations. Failures on eight shards without a success now cancel the evidence, and the same seed had none.
+  The price is that more than eight bad messages at once need later successes, or two minutes each.
+- **The true failure count in the old field** let a gateway of the previous release turn an outage's messages into dead letters during an upgrade. That field now holds at most 1.
+- **A queue per shard halved the rate of an empty handler:** 500,000 messages took 1.03 to 1.24 s instead of 0.54 to 0.63 s. The profile showed allocation and garbage collection.
+  With reused buffers and turns of up to 1/32 of the credit they take 0.48 to 0.58 s, against 0.33 to 0.55 s for 4feb343 in the same run; with four workers, 0.29 to 0.43 s
+  against 0.32 to 0.43 s. The gain of the buffers alone was not measurable in the noise.
