@@ -29,11 +29,12 @@ func (r *leaseRecord) encode() []byte {
 	}
 	buffer := wire.AppendPosition(wire.AppendUint64(nil, r.holder), r.revision)
 	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.suspectEnd.ConvertToPosition())
-	buffer = wire.AppendBool(wire.AppendUint16(buffer, f.count), r.isGapPending)
+	// The previous release makes a dead letter from this count alone, so the true one is in a later field.
+	buffer = wire.AppendBool(wire.AppendUint16(buffer, min(f.count, 1)), r.isGapPending)
 	if r.failure == nil {
 		return buffer
 	}
-	buffer = wire.AppendUint64(buffer, uint64(f.messageUnixMicro))
+	buffer = wire.AppendUint64(wire.AppendUint16(buffer, f.count), uint64(f.messageUnixMicro))
 	buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(f.lastUnixMicro)), uint64(f.delay))
 	buffer = wire.AppendPosition(wire.AppendUint64(buffer, uint64(f.duration)), f.deadLetterEnd.ConvertToPosition())
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.countAtOffer), f.sizeRefusalCount)
@@ -49,6 +50,7 @@ func decodeLease(value []byte) leaseRecord {
 	if f.count == 0 && !r.HasMore() {
 		return record
 	}
+	f.count = max(f.count, r.ReadUint16())
 	f.messageUnixMicro = int64(r.ReadUint64())
 	f.lastUnixMicro, f.delay = int64(r.ReadUint64()), time.Duration(r.ReadUint64())
 	f.duration, f.deadLetterEnd = time.Duration(r.ReadUint64()), wire.ConvertToShardCursor(r.ReadPosition())

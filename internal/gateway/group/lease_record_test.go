@@ -22,7 +22,7 @@ func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	if decoded := decodeLease(record.encode()); !reflect.DeepEqual(decoded, record) {
 		t.Errorf("the record decodes as %+v with %+v, expected %+v with %+v", decoded, decoded.failure, record, record.failure)
 	}
-	expected := failure{suspectEnd: suspectEnd, count: 6}
+	expected := failure{suspectEnd: suspectEnd, count: 1}
 	if decoded := decodeLease(record.encode()[:previousRecordBytes]); *decoded.failure != expected {
 		t.Errorf("the previous format has the failure %+v, expected %+v", decoded.failure, expected)
 	}
