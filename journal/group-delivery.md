@@ -41,6 +41,8 @@ Only the chosen design was built. The others were rejected by reasoning.
 - **"Another message succeeded since the first failure" is unsound for repeated outages.** `verify` fails all handlers for 2.5 s of every 8 s. With bandwidth caps, suspects
   outlasted the recovery, and a run of 200 s had 283 violations. Failures on eight shards without a success now cancel the evidence, and the same seed had none.
   The price is that more than eight bad messages at once need later successes, or two minutes each.
+- **Suspects stayed isolated after an outage,** for 5 s with a batch handler, and their successes were evidence in the next outage. The success of a message that had failed in
+  isolation shows that the cause was temporary, so it now ends its shard's isolation.
 - **The true failure count in the old field** let a gateway of the previous release turn an outage's messages into dead letters during an upgrade. That field now holds at most 1.
 - **A queue per shard halved the rate of an empty handler:** 500,000 messages took 1.03 to 1.24 s instead of 0.54 to 0.63 s. The profile showed allocation and garbage collection.
   With reused buffers and turns of up to 1/32 of the credit they take 0.48 to 0.58 s, against 0.33 to 0.55 s for 4feb343 in the same run; with four workers, 0.29 to 0.43 s

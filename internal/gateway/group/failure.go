@@ -19,6 +19,7 @@ const (
 	// have had no member meanwhile.
 	maxFailureInterval = time.Minute
 	// outageShardCount is the number of shards whose failures, without a success between them, indicate an outage.
+	// So do failures on all shards of a member that has fewer, but more than one.
 	outageShardCount = 8
 )
 
@@ -78,7 +79,7 @@ func (f *failure) updateEvidence(attempt evidence) bool {
 // assessAttempt returns the evidence that the failure of a suspect would give, if it were sent now.
 func (l *lease) assessAttempt() evidence {
 	switch m := l.member; {
-	case len(m.failingShards)+m.pendingSuspectCount >= outageShardCount:
+	case len(m.failingShards)+m.pendingSuspectCount >= min(max(m.leaseCount, 2), outageShardCount):
 		return evidenceOutage
 	case l.canGainEvidence() && l.hasMemberSucceeded():
 		return evidenceSuccess
@@ -190,7 +191,11 @@ func (l *lease) resetFailure() {
 	if f == nil {
 		return
 	}
-	next := failure{suspectEnd: f.suspectEnd, count: min(f.count, l.member.getIsolationCount())}
+	next := failure{suspectEnd: f.suspectEnd, count: f.count}
+	if f.count > l.member.getIsolationCount() {
+		// The message had failed in isolation too, so the cause was temporary, and the others need no isolation.
+		next.count = 1
+	}
 	if f.evidence == evidenceOutage {
 		// If the outage resumes, a short backoff would use up the attempts before the other shards fail again.
 		next.evidence, next.delay = f.evidence, min(f.delay, maxBackoff)

@@ -39,6 +39,18 @@ func TestBatchesOfSuspectsGrowWithTheirSuccesses(t *testing.T) {
 	}
 }
 
+func TestSuccessOfAMessageThatFailedInIsolationEndsTheIsolation(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.startWorker()
+	h.publish(0, "a", "b", "c")
+	for range 3 {
+		w.finishBatch(wire.GroupFailed, w.takeBatch()...)
+		h.runFor(time.Second)
+	}
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("a#4")...)
+	w.expectBatch("b#2 c#2")
+}
+
 func TestFailureDelaysOnlyItsShardWithABackoff(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w := h.startFailingWorker()
