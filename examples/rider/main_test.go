@@ -117,7 +117,8 @@ func (f *fixture) checkFaults() {
 	f.waitForText("status", "Offline")
 	f.publishRoute(5)
 	f.Reload()
-	f.waitForText("received", "5")
+	f.waitForText("received", "19")
+	f.WaitUntil(`document.querySelectorAll("#route circle").length === 19`)
 
 	// A page that has just loaded is on the first gateway.
 	if err := f.gateways[0].Kill(); err != nil {
@@ -125,7 +126,7 @@ func (f *fixture) checkFaults() {
 	}
 	killedAt := time.Now()
 	f.publishRoute(2)
-	f.waitForText("received", "7")
+	f.waitForText("received", "21")
 	f.t.Logf("the page had caught up %s after its gateway's death", time.Since(killedAt))
 	f.waitForText("status", "Online")
 	f.waitForText("missed", "0")
@@ -138,13 +139,29 @@ func TestPageSurvivesFaults(t *testing.T) {
 
 	// A tab can outlive the cluster that its position is from.
 	for _, position := range []string{"1:5", "18446744073709551615:5"} {
-		f.Evaluate(fmt.Sprintf("sessionStorage.setItem(%q, %q)", topic, position))
-		f.Reload()
+		f.reloadAsNewVisitor(position)
 		f.waitForText("notice", "Part of the route is missing.*")
 		f.waitForText("status", "Online")
 		f.publishRoute(1)
 		f.waitForText("received", "[1-9].*")
+		f.waitForText("missed", `(\?|\d+\+)`)
 	}
+
+	if _, err := f.driver.Publish(t.Context(), topic, []byte(`{"x":1,"y":2}`), client.WithRetain()); err != nil {
+		t.Fatal(err)
+	}
+	f.publishRoute(5)
+	f.reloadAsNewVisitor("")
+	f.waitForText("received", "1")
+	f.publishRoute(1)
+	f.waitForText("received", "2")
+	f.waitForText("missed", "0")
+}
+
+// reloadAsNewVisitor leaves only position in the tab's storage.
+func (f *fixture) reloadAsNewVisitor(position string) {
+	f.Evaluate(fmt.Sprintf("(sessionStorage.clear(), sessionStorage.setItem(%q, %q), Storage.prototype.setItem = () => {})", topic, position))
+	f.Reload()
 }
 
 func TestPageSurvivesRefusalAndFaultsOverTLS(t *testing.T) {
@@ -171,9 +188,9 @@ func TestPageSurvivesRefusalAndFaultsOverTLS(t *testing.T) {
 	if !strings.HasPrefix(f.gateways[0].WebSocketURL, "wss:") {
 		t.Fatalf("the page uses %s, expected TLS", f.gateways[0].WebSocketURL)
 	}
-	f.waitForText("status", "Reconnecting .Connection refused.*")
+	f.waitForText("status", "Reconnecting .your sign-in has expired.*")
 	writeToken(time.Hour, "another/topic")
-	f.waitForText("status", "Reconnecting .Subscribe error.*")
+	f.waitForText("status", "Reconnecting .your sign-in does not cover.*")
 	writeToken(time.Hour, topic)
 	f.waitForText("status", "Online")
 	f.checkFaults()

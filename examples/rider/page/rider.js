@@ -3,6 +3,8 @@ import mqtt from "mqtt";
 const GAP_TOPIC = "$hivelane/gap";
 // The SUBACK has this reason code for a position that the cluster has not issued, such as one of an earlier cluster.
 const UNKNOWN_POSITION_CODE = 0x83;
+// What the rider reads for the reason codes "Bad User Name or Password" and "Not authorized".
+const REFUSAL_TEXTS = new Map([[0x86, "your sign-in has expired or is not valid"], [0x87, "your sign-in does not cover this trip now"]]);
 const MAX_ROUTE_POINTS = 400;
 // A gateway that hangs is left after 1.5 keepalives, or after the timeout of a connection attempt.
 const KEEPALIVE_SECONDS = 4;
@@ -15,16 +17,38 @@ const MAX_RETRY_MILLIS = 5000;
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** @typedef {{x: number, y: number, isRecovered: boolean}} Point */
+
+const PROGRESS_KEY = "progress";
+// The route and the counters survive a reload. hasUncountedLoss makes the missed counter a lower bound.
+/** @type {{points: Point[], counters: Record<string, number>, hasUncountedLoss: boolean, notice: string}} */
+const progress = { points: [], counters: {}, hasUncountedLoss: false, notice: "", ...JSON.parse(sessionStorage.getItem(PROGRESS_KEY) ?? "{}") };
+
 /** @param {string} id @param {number} amount */
 function addToCounter(id, amount) {
-  getElement(id).textContent = String(Number(getElement(id).textContent) + amount);
+  const count = (progress.counters[id] ?? 0) + amount;
+  progress.counters[id] = count;
+  const lowerBound = count > 0 ? `${count}+` : "?";
+  getElement(id).textContent = id === "missed" && progress.hasUncountedLoss ? lowerBound : String(count);
 }
 
-/** @param {{x: number, y: number}} location @param {boolean} isRecovered */
-function drawLocation(location, isRecovered) {
+/** @param {string} reason */
+function showGap(reason) {
+  progress.notice = `Part of the route is missing: ${reason}.`;
+  getElement("notice").textContent = progress.notice;
+}
+
+/** @param {Point} location */
+function addLocation(location) {
+  if (progress.points.push(location) > MAX_ROUTE_POINTS) progress.points.shift();
+  drawLocation(location);
+}
+
+/** @param {Point} location */
+function drawLocation(location) {
   const point = document.createElementNS("http://www.w3.org/2000/svg", "circle");
   point.setAttribute("r", "0.5");
-  point.classList.toggle("recovered", isRecovered);
+  point.classList.toggle("recovered", location.isRecovered);
   for (const element of [point, getElement("driver")]) {
     element.setAttribute("cx", String(location.x));
     element.setAttribute("cy", String(location.y));
@@ -54,7 +78,8 @@ let interruptDelay = () => {};
 function advancePosition(topic, position, receivedCount) {
   const [epoch, sequence] = position.split(":");
   const [lastEpoch, lastSequence] = lastPosition.split(":");
-  // Sequences restart in each epoch.
+  // Sequences restart in each epoch, and the last one of the earlier epoch is unknown.
+  progress.hasUncountedLoss ||= lastPosition !== "" && epoch !== lastEpoch;
   const skippedCount = Number(sequence) - (epoch === lastEpoch ? Number(lastSequence) : 0) - receivedCount;
   if (lastPosition) addToCounter("missed", Math.max(skippedCount, 0));
   lastPosition = position;
@@ -75,12 +100,13 @@ function parseLocation(text) {
 function handleMessage(trip, packet) {
   if (packet.topic === GAP_TOPIC) {
     const gap = JSON.parse(packet.payload.toString());
-    getElement("notice").textContent = `Part of the route is missing: ${gap.reason}.`;
+    showGap(gap.reason);
     advancePosition(trip.topic, gap.position, 0);
     return;
   }
-  // The position advances past an invalid message too, which would otherwise return with each resume.
-  advancePosition(trip.topic, String(packet.properties?.userProperties?.position), 1);
+  // The position advances past an invalid message too, which would otherwise return with each resume. A retained
+  // message is from before the subscription's start, and must not move the position back.
+  if (!packet.retain) advancePosition(trip.topic, String(packet.properties?.userProperties?.position), 1);
   const location = parseLocation(packet.payload.toString());
   if (!location) {
     addToCounter("invalid", 1);
@@ -89,7 +115,7 @@ function handleMessage(trip, packet) {
   const isRecovered = location.unixMillis < resumedAt;
   addToCounter("received", 1);
   addToCounter("recovered", Number(isRecovered));
-  drawLocation(location, isRecovered);
+  addLocation({ x: location.x, y: location.y, isRecovered });
 }
 
 /** @param {Trip} trip @param {string} url @returns {Promise<string>} the cause of the connection's end, or "" */
@@ -111,20 +137,24 @@ function runConnection(trip, url) {
       current.removeAllListeners("message");
       current.end(true);
     };
-    current.on("error", (error) => closeConnection(error.message));
+    current.on("error", (error) => closeConnection(REFUSAL_TEXTS.get("code" in error ? error.code : 0) ?? ""));
     current.on("close", () => closeConnection(""));
     current.on("end", () => closeConnection(""));
     current.on("message", (_topic, _payload, packet) => handleMessage(trip, packet));
     current.on("connect", () => {
       lastPosition = sessionStorage.getItem(trip.topic) ?? "";
       if (lastPosition) resumedAt = Date.now();
-      current.subscribe(trip.topic, { qos: 0, properties: { userProperties: { after: lastPosition } } }, (error, _granted, suback) => {
+      // Only a new visitor needs the retained location.
+      const options = { qos: /** @type {0} */ (0), rh: lastPosition ? 2 : 0, properties: { userProperties: { after: lastPosition } } };
+      current.subscribe(trip.topic, options, (error, _granted, suback) => {
         if (error) {
           if (suback?.granted[0] === UNKNOWN_POSITION_CODE) {
-            getElement("notice").textContent = "Part of the route is missing: the saved position is unknown.";
+            showGap("the saved position is unknown");
+            progress.hasUncountedLoss = true;
+            addToCounter("missed", 0);
             sessionStorage.removeItem(trip.topic);
           }
-          closeConnection(error.message);
+          closeConnection(REFUSAL_TEXTS.get(Number(suback?.granted[0])) ?? "");
           return;
         }
         if (!lastPosition) advancePosition(trip.topic, String(suback?.properties?.userProperties?.position), 0);
@@ -160,6 +190,14 @@ getElement("toggle").addEventListener("click", () => {
   if (isOffline) client?.end(true);
   interruptDelay();
 });
+
+const saveProgress = () => sessionStorage.setItem(PROGRESS_KEY, JSON.stringify(progress));
+addEventListener("pagehide", saveProgress);
+// A phone can discard a hidden tab without a further event.
+document.addEventListener("visibilitychange", saveProgress);
+progress.points.forEach(drawLocation);
+for (const id of Object.keys(progress.counters)) addToCounter(id, 0);
+getElement("notice").textContent = progress.notice;
 
 /** @type {Trip | undefined} */
 let trip;
