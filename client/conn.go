@@ -62,6 +62,7 @@ type Conn struct {
 	flushes         []*flushRequest
 	// unreportedErr is the first failure since the last Flush of a PublishAsync without a callback.
 	unreportedErr error
+	backlogs      backlogTracker
 }
 
 // Connect connects to one of servers, each a HOST:PORT, tried in random order. It fails when ctx ends
@@ -77,6 +78,7 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
+	config.ListBacklogs = c.backlogs.listBacklogs
 	if settings.tokenSource != nil {
 		c.tokens = newTokenRefresher(settings.tokenSource, c.RefreshToken)
 		config.RenewToken = c.tokens.requestRefresh

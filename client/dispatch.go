@@ -22,6 +22,9 @@ func (c *Conn) dispatchAndUnlock() {
 	defer c.dispatchMutex.Unlock()
 	batch := c.events
 	c.events, c.hasDispatcher = nil, false
+	if batch != nil && c.backlogs.startDispatch(*batch) {
+		defer c.backlogs.isDispatching.Store(false)
+	}
 	c.mutex.Unlock()
 	if batch == nil {
 		return

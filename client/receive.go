@@ -51,7 +51,7 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 		for {
 			item, hasDrained, err := s.queue.take(ctx)
 			if hasDrained {
-				s.updatePause()
+				s.applyQueueState()
 			}
 			if s.isClosed.Load() {
 				return
@@ -84,8 +84,10 @@ type receiveQueue struct {
 	mutex       sync.Mutex
 	items       fifo.Queue[delivery]
 	queuedBytes int
-	hasEnded    bool
-	endErr      error
+	// isWatched is set while the subscription is in backlogTracker.watched.
+	isWatched bool
+	hasEnded  bool
+	endErr    error
 }
 
 func newReceiveQueue(limitBytes int) *receiveQueue {
@@ -99,15 +101,18 @@ func (q *receiveQueue) notify() {
 	}
 }
 
-// push reports whether item filled the queue.
-func (q *receiveQueue) push(item *delivery) (hasFilled bool) {
+// push reports whether item has set isFull or isWatched.
+func (q *receiveQueue) push(item *delivery) (hasChangedState bool) {
 	q.mutex.Lock()
 	q.items.Push(*item)
 	q.queuedBytes += item.getSize()
-	hasFilled = q.queuedBytes >= q.limitBytes && !q.isFull.Swap(true)
+	hasChangedState = q.queuedBytes >= q.limitBytes && !q.isFull.Swap(true)
+	if !q.isWatched && q.items.Len() >= minWatchedItemCount {
+		q.isWatched, hasChangedState = true, true
+	}
 	q.mutex.Unlock()
 	q.notify()
-	return hasFilled
+	return hasChangedState
 }
 
 // end makes take return err once the queue is empty.

@@ -162,13 +162,15 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		}
 		s.progress.advance(item.span, item.spans)
 	} else if s.queue.push(&item) {
-		s.updatePause()
+		s.applyQueueState()
 	}
 }
 
-// updatePause applies the queue's state. Reading it under Conn.mutex orders concurrent updates.
-func (s *Subscription) updatePause() {
+// applyQueueState passes on a change of the queue's state. Reading it under Conn.mutex orders concurrent updates.
+func (s *Subscription) applyQueueState() {
 	s.conn.mutex.Lock()
 	s.conn.core.SetPaused(s.state, s.queue.isFull.Load())
+	s.conn.backlogs.watchSubscription(s)
+	s.conn.core.RequestBacklogReport()
 	s.conn.pollAndUnlock()
 }

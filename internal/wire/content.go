@@ -35,6 +35,12 @@ type Content struct {
 	Payload   []byte
 }
 
+// ReadTimestamp returns the UnixMicro of an encoded Content, or 0 if that is too short.
+func ReadTimestamp(encoded []byte) (unixMicro int64) {
+	r := NewReader(encoded)
+	return int64(r.ReadUint64())
+}
+
 // Append appends the encoded content, which extends to the end of its frame or field.
 func (c *Content) Append(buffer []byte) []byte {
 	buffer = append(AppendUint64(buffer, uint64(c.UnixMicro)), byte(c.Flags)<<contentFlagsShift)

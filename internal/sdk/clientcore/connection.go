@@ -15,6 +15,8 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// maxPingInterval keeps the clock estimate of a busy connection from drifting.
 	maxPingInterval = time.Minute
+	// backlogReportInterval replaces it while the application may be behind.
+	backlogReportInterval = 2 * time.Second
 	// failoverPingDelay is the silence after which a client that can fail over sends a ping. The time until
 	// the ping only adds to the pause; the two keepalive intervals after it are what tolerates packet loss.
 	failoverPingDelay = failover.ClientPingDelay
@@ -54,12 +56,13 @@ type Connection struct {
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
 
-	isPingDue        bool
-	silentProbeCount uint8
-	lastSentAt       time.Duration
-	lastPingAt       time.Duration
-	nextProbeAt      time.Duration
-	probe            probe
+	isPingDue          bool
+	needsBacklogReport bool
+	silentProbeCount   uint8
+	lastSentAt         time.Duration
+	lastPingAt         time.Duration
+	nextProbeAt        time.Duration
+	probe              probe
 }
 
 // HandleOpen reports that the dial succeeded.
@@ -205,7 +208,27 @@ func selectPingDelay(keepalive time.Duration, serverCount int) time.Duration {
 }
 
 func (c *Connection) getPingDeadline() time.Duration {
-	return min(c.lastSentAt+c.core.config.Keepalive, c.lastPingAt+max(maxPingInterval, c.core.config.Keepalive))
+	interval := max(maxPingInterval, c.core.config.Keepalive)
+	if c.needsBacklogReport {
+		interval = backlogReportInterval
+	}
+	return min(c.lastSentAt+c.core.config.Keepalive, c.lastPingAt+interval)
+}
+
+// RequestBacklogReport causes a call of Config.ListBacklogs within backlogReportInterval.
+func (c *Core) RequestBacklogReport() {
+	if c.egress != nil {
+		c.egress.needsBacklogReport = true
+	}
+}
+
+func (c *Connection) appendPing(buffer []byte) []byte {
+	var ping wire.Ping
+	c.isPingDue, c.needsBacklogReport = false, false
+	if listBacklogs := c.core.config.ListBacklogs; listBacklogs != nil && c.core.egress == c {
+		ping.Backlogs, c.needsBacklogReport = listBacklogs()
+	}
+	return ping.Append(buffer)
 }
 
 func (c *Connection) getDeadline() time.Duration {
@@ -273,7 +296,7 @@ func (c *Connection) AppendOutput(now time.Duration, buffer []byte) []byte {
 	limit := initialSize + OutputBatchBytes
 	buffer, c.control = append(buffer, c.control...), nil
 	if c.isPingDue {
-		buffer, c.isPingDue = wire.AppendEmptyFrame(buffer, wire.TypePing), false
+		buffer = c.appendPing(buffer)
 	}
 	if core.egress == c {
 		buffer = core.appendSubscribes(buffer, limit)

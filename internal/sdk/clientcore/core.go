@@ -49,6 +49,9 @@ type Config struct {
 	// RenewToken, if set, is called when a server refuses the token, and the Core keeps dialing instead of
 	// closing. It must not call back into the Core.
 	RenewToken func()
+	// ListBacklogs, if set, supplies the backlogs of a ping. needsAnotherReport is a RequestBacklogReport. It must
+	// not call back into the Core.
+	ListBacklogs func() (backlogs []wire.Backlog, needsAnotherReport bool)
 	// Keepalive, PublishTimeout and MaxBufferedBytes have defaults.
 	Keepalive        time.Duration
 	PublishTimeout   time.Duration
