@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/hivelane/hivelane/client"
@@ -36,6 +37,7 @@ func appendJSONLocation(line []byte, topic string, position client.Position) []b
 
 func appendJSONMessage(line []byte, message *client.Message) []byte {
 	line = appendJSONLocation(append(line, `{"type":"message"`...), message.Topic, message.Position)
+	line = append(message.Timestamp.UTC().AppendFormat(append(line, `,"timestamp":"`...), time.RFC3339Nano), '"')
 	if utf8.Valid(message.Payload) {
 		line = appendJSONString(append(line, `,"payload":`...), message.Payload)
 	} else {
