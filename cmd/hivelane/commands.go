@@ -28,12 +28,14 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 	})
 	addCommandGroup(root, "Operate a cluster:", []*cobra.Command{
 		newStatusCommand(),
+		newEventsCommand(),
 		newTopicCommand(),
 		newTopCommand(),
 		newClientsCommand(),
 		newGroupsCommand(),
 		newGroupCommand(),
 		newUsageCommand(),
+		newSettingsCommand(),
 		newPurgeCommand(),
 		newRetentionCommand(),
 		newPlacementCommand(),

@@ -18,7 +18,8 @@ func newCredentialsCommand() *cobra.Command {
 		Short: "Generate or renew the certificates, keys and tokens of a cluster",
 		Long: `Generate a complete set of credentials in DIR, which must be empty or absent:
 
-  DIR/node/    for every node (--credentials DIR/node): certificates, token keys and the admin token
+  DIR/node/    for every node (--credentials DIR/node): certificates, token keys, the admin token and the
+               viewer token, which permits no changes
   DIR/client/  for clients: the CA to trust, and a token with every permission that lasts 7 days
   DIR/issuer/  the private keys of the CAs and of the token issuer; keep them off the nodes
 

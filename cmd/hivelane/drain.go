@@ -92,9 +92,11 @@ func newUndrainCommand() *cobra.Command {
 func newRemoveCommand() *cobra.Command {
 	return configureBrokerChange(&cobra.Command{
 		Use:   "remove {NODE | HOST}...",
-		Short: "Forget brokers that have been stopped for good",
+		Short: "Forget nodes that have been stopped for good",
 		Long: `Delete the named brokers from the catalog. Each must be stopped and hold no replica: drain it before
-stopping it, or let the cluster rebuild its replicas. A removed broker that starts again joins as a new one.`,
+stopping it, or let the cluster rebuild its replicas. A removed broker that starts again joins as a new one.
+
+A gateway that has died stays listed for an hour, unless it is removed too.`,
 		Example: "  hivelane remove broker-4",
 	}, catalog.RemovePath, func(*adminFlags, []string) (string, error) { return "removed", nil })
 }

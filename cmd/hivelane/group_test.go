@@ -81,13 +81,17 @@ func TestGroupListingSeekAndDeletion(t *testing.T) {
 	rides := f.waitUntilListed(ctx, t, "--sort lag", "group rides 151 0", "checkpoint billing 2 0")[0]
 
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+f.cluster.Nodes[0].AdminAddress+"/metrics", nil)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	metrics, _ := io.ReadAll(response.Body)
 	expected := fmt.Sprintf("hivelane_consumer_pending_messages{id=%q,type=\"group\"} 151\n", rides.ID)
+	var metrics []byte
+	// A scrape returns the latest periodic measurement.
+	for ticks := time.Tick(50 * time.Millisecond); ctx.Err() == nil && !strings.Contains(string(metrics), expected); <-ticks {
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		metrics, _ = io.ReadAll(response.Body)
+		response.Body.Close()
+	}
 	if !strings.Contains(string(metrics), expected) || strings.Contains(string(metrics), "rides\"") {
 		t.Errorf("the metrics lack %q, or have the group's name:\n%s", expected, metrics)
 	}

@@ -20,7 +20,9 @@ import (
 type consumerRow struct {
 	admin.Consumer
 	MemberCount int `json:"member_count"`
-	members     []memberRow
+	// AcknowledgedCount is the sum over the connected members.
+	AcknowledgedCount uint64 `json:"acknowledged_count"`
+	members           []memberRow
 }
 
 type memberRow struct {
@@ -32,6 +34,7 @@ type memberRow struct {
 var consumerOrders = map[string]func(a, b *consumerRow) int{
 	"name":         func(a, b *consumerRow) int { return cmp.Compare(a.Name, b.Name) },
 	"lag":          func(a, b *consumerRow) int { return cmp.Compare(b.LagMillis, a.LagMillis) },
+	"acknowledged": func(a, b *consumerRow) int { return cmp.Compare(b.AcknowledgedCount, a.AcknowledgedCount) },
 	"pending":      func(a, b *consumerRow) int { return cmp.Compare(b.PendingCount, a.PendingCount) },
 	"dead-letters": func(a, b *consumerRow) int { return cmp.Compare(b.DeadLetterCount, a.DeadLetterCount) },
 }
@@ -48,12 +51,12 @@ of its shards' messages after its cursors, including those that the filter does 
 		Example: "  hivelane groups --sort lag\n  hivelane groups dispatch --json",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	order := command.Flags().String("sort", "name", "order by `KEY`: name, or the highest lag, pending or dead-letters first")
+	order := command.Flags().String("sort", "name", "order by `KEY`: name, or the highest lag, pending, acknowledged or dead-letters first")
 	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		compareRows := consumerOrders[*order]
 		if compareRows == nil {
-			return newUsageError("--sort is %q, expected name, lag, pending or dead-letters", *order)
+			return newUsageError("--sort is %q, expected name, lag, pending, acknowledged or dead-letters", *order)
 		}
 		var request admin.ConsumersRequest
 		if len(arguments) > 0 {
@@ -95,6 +98,7 @@ func buildConsumerRows(consumers []admin.Consumer, members []group.MemberInfo, s
 		if row := byID[id]; row != nil {
 			row.members = append(row.members, memberRow{Type: "member", MemberInfo: member})
 			row.MemberCount++
+			row.AcknowledgedCount += member.AcknowledgedCount
 		}
 	}
 	return rows

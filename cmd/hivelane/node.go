@@ -73,6 +73,7 @@ until its stop is safe. To stop a whole cluster, which loses its messages, send 
 			}
 			return printSettings(command.OutOrStdout(), flags)
 		}
+		f.config.Settings = listSettingValues(flags)
 		if *supervisedIndex >= 0 {
 			supervision, err := supervisor.AttachNode(*supervisedIndex)
 			if err != nil {

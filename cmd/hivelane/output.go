@@ -19,6 +19,15 @@ func printJSON(output io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+func printJSONLines[T any](output io.Writer, values []T) error {
+	for _, value := range values {
+		if err := printJSON(output, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // newTableWriter aligns tab-separated cells. The caller must call Flush.
 func newTableWriter(output io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

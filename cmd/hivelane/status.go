@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/admin"
@@ -31,8 +32,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the health of the shards and the nodes",
 		Long: `Show the health of the shards and the nodes, from reports that the brokers build for this call.
 
-The cluster is healthy when every shard has all its replicas, complete and in sync, and the catalog has
-a leader. Without --wait, the exit code is 0 whatever the health.`,
+The cluster is critical if any client's publishes or subscriptions can fail, degraded if it tolerates fewer failures
+than configured or refuses some clients, and otherwise healthy. Each problem has one of those effects, or is a
+warning. Without --wait, the exit code is 0 whatever the health.`,
 		Example: "  hivelane status\n  hivelane status --wait --timeout 2m\n  hivelane status --wait --node broker-5",
 		Args:    cobra.NoArgs,
 	}
@@ -44,6 +46,7 @@ a leader. Without --wait, the exit code is 0 whatever the health.`,
 		if len(*names) > 0 && !*shouldWait {
 			return newUsageError("--node needs --wait")
 		}
+		refreshReports(command.Context(), admin)
 		var status *control.Status
 		var err error
 		if *shouldWait {
@@ -56,7 +59,7 @@ a leader. Without --wait, the exit code is 0 whatever the health.`,
 		if status == nil {
 			return err
 		}
-		status.Problems = append(status.Problems, fetchNodeProblems(command.Context(), admin)...)
+		status.Summary, status.Events = problem.NewSummary(status.ListBySeverity()...), nil
 		if *asJSON {
 			return cmp.Or(err, printJSON(command.OutOrStdout(), status))
 		}
@@ -74,13 +77,15 @@ func fetchStatus(ctx context.Context, admin *adminFlags) (*control.Status, error
 	if err := admin.call(ctx, http.MethodGet, catalog.StatusPath, nil, status); err != nil {
 		return nil, err
 	}
+	status.ClassifyLegacyProblems()
 	return status, nil
 }
 
-// fetchNodeProblems returns nothing after a failure, since the status is of use without these.
-func fetchNodeProblems(ctx context.Context, flags *adminFlags) (problems []string) {
-	_ = flags.call(ctx, http.MethodGet, admin.ProblemsPath, nil, &problems)
-	return problems
+// refreshReports ignores a failure, after which the nodes' own problems can be a second old.
+func refreshReports(ctx context.Context, flags *adminFlags) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = flags.call(ctx, http.MethodPost, admin.RefreshReportsPath, nil, nil)
 }
 
 // waitUntilMet calls check until it returns no unmet condition or an error, and reports progress on stderr.
@@ -152,10 +157,10 @@ func describeAbsentNode(status *control.Status, names []string) string {
 
 func describeUnsettled(status *control.Status) string {
 	switch {
+	case !status.Healthy:
+		return strings.Join(status.Problems, "; ")
 	case status.Settled:
 		return ""
-	case !status.Healthy:
-		return cmp.Or(strings.Join(status.Problems, "; "), "the cluster is not healthy")
 	case status.MovingShardCount > 0:
 		return fmt.Sprintf("%d shards are moving", status.MovingShardCount)
 	default:
@@ -164,9 +169,9 @@ func describeUnsettled(status *control.Status) string {
 }
 
 func printStatus(output io.Writer, status *control.Status) error {
-	health, catalogState := "NOT HEALTHY", "no leader"
-	if status.Healthy {
-		health = "healthy"
+	health, catalogState := status.Health, "no leader"
+	if !status.Healthy {
+		health = "NOT HEALTHY: " + health
 	}
 	if status.Catalog.Available {
 		catalogState = fmt.Sprintf("led by %s; voters %s", status.Catalog.Leader, strings.Join(status.Catalog.Voters, ", "))
@@ -179,11 +184,11 @@ func printStatus(output io.Writer, status *control.Status) error {
 	if status.FinalizedVersion < wire.PeerProtocolVersion {
 		fmt.Fprintln(output, "Upgrade: not finalized, so the previous release's formats apply; see `hivelane upgrade status`")
 	}
-	for _, problem := range status.Problems {
-		fmt.Fprintf(output, "Problem: %s\n", problem)
+	for _, found := range status.ProblemDetails {
+		fmt.Fprintf(output, "Problem: %s (%s: %s)\n", found, found.Severity, found.Reason)
 	}
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "\nNAME\tROLES\tSTATE\tMACHINE\tZONE\tADMIN\tREPLICAS\tLEADERS\tMEMORY")
+	fmt.Fprintln(table, "\nNAME\tROLES\tSTATE\tMACHINE\tZONE\tADMIN\tREPLICAS\tLEADERS\tMEMORY\tVERSION")
 	for _, node := range status.Nodes {
 		counters := "-\t-\t-"
 		if node.MemoryLimitBytes > 0 {
@@ -191,8 +196,8 @@ func printStatus(output io.Writer, status *control.Status) error {
 		} else if node.ReplicaCount > 0 {
 			counters = fmt.Sprintf("%d\t%d\t-", node.ReplicaCount, node.LeaderCount)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.State,
-			node.Machine, cmp.Or(node.Zone, "-"), cmp.Or(node.AdminAddress, "-"), counters)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.State,
+			node.Machine, cmp.Or(node.Zone, "-"), cmp.Or(node.AdminAddress, "-"), counters, cmp.Or(node.Version, "-"))
 	}
 	return table.Flush()
 }

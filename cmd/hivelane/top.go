@@ -59,6 +59,7 @@ On a terminal the view refreshes until you interrupt it. Otherwise one sample is
 			for _, loads := range []*[]telemetry.Load{&overview.DeliveredTopics, &overview.PublishedTopics, &overview.Publishers} {
 				*loads = (*loads)[:min(*rowCount, len(*loads))]
 			}
+			overview.Events = nil
 			var frame bytes.Buffer
 			if isLive {
 				frame.WriteString(clearScreen)
@@ -89,12 +90,13 @@ func printOverview(output io.Writer, overview *admin.Overview, rowCount int) {
 	printLoads(output, "DELIVERIES/S", "TOPIC", overview.DeliveredTopics)
 	printLoads(output, "PUBLISHES/S", "TOPIC", overview.PublishedTopics)
 	printLoads(output, "PUBLISHES/S", "CLIENT", overview.Publishers)
+	table := newTableWriter(output)
+	printSubscriptions(table, overview.LaggingClients[:min(rowCount, len(overview.LaggingClients))])
 
 	// The nodes that did not answer come first, because the totals lack their traffic.
 	nodes := slices.SortedStableFunc(slices.Values(overview.Nodes), func(a, b admin.NodeOverview) int {
 		return cmp.Or(cmp.Compare(b.Error, a.Error), cmp.Compare(b.CPUCores, a.CPUCores))
 	})
-	table := newTableWriter(output)
 	fmt.Fprintln(table, "\nNODE\tCPU\tPUBLISHES/S\tDELIVERIES/S\tCONNECTIONS\tLEADERS\tMEMORY")
 	for _, node := range nodes[:min(rowCount, len(nodes))] {
 		if node.Error != "" {

@@ -2,43 +2,95 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog"
-	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/node/admin"
 )
 
 func newTopicCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "topic TOPIC",
-		Short:   "Show the shard, the leader and the replicas of a topic",
-		Example: "  hivelane topic trip/42",
+		Use:   "topic TOPIC",
+		Short: "Show a topic's replicas, size, rate, publishers, subscribers and latest messages",
+		Long: `Show a topic's replicas and size, its publishers during one second, and its subscribers with the highest lag first.
+Those include the subscribers of matching filters and the members of consumer groups.
+
+In a cluster with credentials, the messages are shown only with a --token that may subscribe to the topic.`,
+		Example: "  hivelane topic trip/42\n  hivelane topic trip/42 --messages 20 --token-file secrets/client/token",
 		Args:    cobra.ExactArgs(1),
 	}
-	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
+	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	var request admin.TopicRequest
+	command.Flags().IntVar(&request.MessageCount, "messages", 5, "`number` of latest messages to show, each up to its first KiB")
+	tokenFlags := newSettingSet()
+	tokenFlags.StringVar(&request.ClientToken, "token", "", "`JWT` of a client that may subscribe to the topic ($HIVELANE_TOKEN)")
+	tokenFlags.Var(fileContent{new(string), &request.ClientToken}, "token-file", "read --token from this file")
+	addSettings(command, tokenFlags)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := wire.ValidateTopic([]byte(arguments[0])); err != nil {
+		request.Topic = arguments[0]
+		if err := request.Validate(); err != nil {
 			return usageError{err}
 		}
-		var status control.TopicStatus
-		if err := admin.call(command.Context(), http.MethodGet, catalog.TopicPath+"?name="+url.QueryEscape(arguments[0]), nil, &status); err != nil {
+		var report admin.TopicReport
+		err := adminFlags.call(command.Context(), http.MethodPost, admin.TopicPath, request, &report)
+		if answer, found := errors.AsType[*adminError](err); found && answer.statusCode == http.StatusNotFound {
+			report.Omissions = []string{"--admin runs the previous release, which reports only the replicas"}
+			err = adminFlags.call(command.Context(), http.MethodGet, catalog.TopicPath+"?name="+url.QueryEscape(request.Topic), nil, &report)
+		}
+		if err != nil {
 			return err
 		}
 		if *asJSON {
-			return printJSON(command.OutOrStdout(), status)
+			return printJSON(command.OutOrStdout(), report)
 		}
-		formatNames := func(names ...string) string { return cmp.Or(strings.Join(names, ", "), "none") }
-		table := newTableWriter(command.OutOrStdout())
-		fmt.Fprintf(table, "Topic:\t%q\nShard:\t%d (generation %d)\nAvailable:\t%t\n", status.Topic, status.Shard, status.Generation, status.Available)
-		fmt.Fprintf(table, "Leader:\t%s\nReplicas:\t%s\nIn sync:\t%s\nTarget:\t%s\n",
-			formatNames(status.Leader), formatNames(status.Replicas...), formatNames(status.InSync...), formatNames(status.Target...))
-		return table.Flush()
+		for _, omission := range report.Omissions {
+			fmt.Fprintln(command.ErrOrStderr(), omission)
+		}
+		return printTopic(command.OutOrStdout(), &report)
 	}
 	return command
+}
+
+// printTopic quotes what clients have chosen, so that no control character reaches the terminal.
+func printTopic(output io.Writer, report *admin.TopicReport) error {
+	formatNames := func(names ...string) string { return cmp.Or(strings.Join(names, ", "), "none") }
+	table := newTableWriter(output)
+	fmt.Fprintf(table, "Topic:\t%q\nShard:\t%d (generation %d)\nAvailable:\t%t\n", report.Topic, report.Shard, report.Generation, report.Available)
+	fmt.Fprintf(table, "Leader:\t%s\nReplicas:\t%s\nIn sync:\t%s\nTarget:\t%s\n",
+		formatNames(report.Leader), formatNames(report.Replicas...), formatNames(report.InSync...), formatNames(report.Target...))
+	if rate := report.Rate; rate != nil {
+		fmt.Fprintf(table, "\nRate:\t%s publishes/s, %s/s\nSubscribers:\t%d\n",
+			humanize.Comma(rate.MessageCount), humanize.IBytes(uint64(rate.ByteCount)), report.SubscriberCount)
+	}
+	stored := cmp.Or(report.Stored, new(admin.TopicContent))
+	if report.Stored != nil {
+		fmt.Fprintf(table, "Stored:\t%s messages, %s\n", humanize.Comma(int64(stored.MessageCount)), humanize.IBytes(stored.ByteCount))
+	}
+	if !stored.LastPublishedAt.IsZero() {
+		fmt.Fprintf(table, "Last publish:\t%s\n", stored.LastPublishedAt.Format(time.RFC3339))
+	}
+	for _, subject := range stored.Subjects {
+		fmt.Fprintf(table, "Published by:\t%q (%d of the latest messages)\n", subject.Name, subject.MessageCount)
+	}
+	if len(report.Publishers) > 0 {
+		printLoads(table, "PUBLISHES/S", "CLIENT", report.Publishers)
+	}
+	printSubscriptions(table, report.Subscribers)
+	if len(stored.Messages) > 0 {
+		fmt.Fprintln(table, "\nPOSITION\tTIME\tSIZE\tPAYLOAD")
+	}
+	for _, message := range stored.Messages {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%q\n", message.Position, message.Timestamp.Format(time.RFC3339),
+			humanize.IBytes(uint64(message.PayloadBytes)), cmp.Or(message.Payload, string(message.PayloadBase64)))
+	}
+	return table.Flush()
 }

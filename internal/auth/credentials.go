@@ -28,6 +28,8 @@ const (
 	serverKeyFile         = "server-key.pem"
 	tokenKeysFile         = "token-keys.pem"
 	adminTokenFile        = "admin-token"
+	// viewerTokenFile is the only optional one.
+	viewerTokenFile = "viewer-token"
 )
 
 const (
@@ -60,12 +62,12 @@ type Credentials struct {
 	PeerTLS  func() *tls.Config
 	Verifier Verifier
 
-	adminTokenHashes *reloadable[[][sha256.Size]byte]
-	peer             *reloadable[peerCredentials]
-	server           *reloadable[*tls.Certificate]
-	keys             keySource
-	keyRemovals      chan struct{}
-	logger           *slog.Logger
+	adminTokenHashes, viewerTokenHashes *reloadable[[][sha256.Size]byte]
+	peer                                *reloadable[peerCredentials]
+	server                              *reloadable[*tls.Certificate]
+	keys                                keySource
+	keyRemovals                         chan struct{}
+	logger                              *slog.Logger
 }
 
 type peerCredentials struct {
@@ -116,29 +118,46 @@ func LoadForAdminPort(config Config) (*Credentials, error) {
 	if credentials.adminTokenHashes, err = loadReloadable(config.Logger, parseAdminTokens, getPath(adminTokenFile)); err != nil {
 		return nil, fmt.Errorf("load admin token: %w", err)
 	}
+	if credentials.viewerTokenHashes, err = loadReloadable(config.Logger, parseTokenList, getPath(viewerTokenFile)); err != nil {
+		return nil, fmt.Errorf("load viewer token: %w", err)
+	}
 	return credentials, nil
 }
 
 // CheckAdminToken reports whether token is a line of the admin token file, in constant time.
 func (c *Credentials) CheckAdminToken(token string) bool {
+	return containsToken(c.adminTokenHashes.getValue(), token)
+}
+
+// CheckViewerToken is CheckAdminToken for the tokens that permit only queries.
+func (c *Credentials) CheckViewerToken(token string) bool {
+	return containsToken(c.viewerTokenHashes.getValue(), token)
+}
+
+func containsToken(hashes [][sha256.Size]byte, token string) bool {
 	hash := sha256.Sum256([]byte(token))
 	matches := 0
-	for _, expected := range c.adminTokenHashes.getValue() {
+	for _, expected := range hashes {
 		matches |= subtle.ConstantTimeCompare(hash[:], expected[:])
 	}
 	return matches == 1
 }
 
 func parseAdminTokens(contents [][]byte) ([][sha256.Size]byte, error) {
+	hashes, err := parseTokenList(contents)
+	if err == nil && len(hashes) == 0 {
+		return nil, errors.New("the file has no token")
+	}
+	return hashes, err
+}
+
+func parseTokenList(contents [][]byte) ([][sha256.Size]byte, error) {
 	var hashes [][sha256.Size]byte
 	for token := range strings.FieldsSeq(string(contents[0])) {
 		if len(token) < minAdminTokenBytes {
 			return nil, fmt.Errorf("a token has %d bytes, expected at least %d", len(token), minAdminTokenBytes)
 		}
 		hashes = append(hashes, sha256.Sum256([]byte(token)))
-	}
-	if len(hashes) == 0 {
-		return nil, errors.New("the file has no token")
 	}
 	return hashes, nil
 }

@@ -32,6 +32,8 @@ const (
 	ClientTokenPath = "client/token"
 	// AdminTokenPath authorizes calls to the admin port.
 	AdminTokenPath = NodeDirectory + "/" + adminTokenFile
+	// ViewerTokenPath authorizes only the calls that change nothing.
+	ViewerTokenPath = NodeDirectory + "/" + viewerTokenFile
 	// SigningKeyPath is the key that signs tokens.
 	SigningKeyPath = "issuer/token-key.pem"
 
@@ -79,7 +81,8 @@ func Generate(directory string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(set.writeFile(ClientTokenPath, token), set.writeFile(AdminTokenPath, []byte(rand.Text()+"\n")))
+	return errors.Join(set.writeFile(ClientTokenPath, token), set.writeFile(AdminTokenPath, []byte(rand.Text()+"\n")),
+		set.writeFile(ViewerTokenPath, []byte(rand.Text()+"\n")))
 }
 
 // signClientToken returns the content of ClientTokenPath.

@@ -3,8 +3,11 @@ package auth
 import (
 	"bytes"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -72,7 +75,8 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	r.nextCheck = time.Now().Add(reloadInterval)
 	contents := make([][]byte, len(r.paths))
 	for index, path := range r.paths {
-		if contents[index], err = textfile.Read(path); err != nil {
+		contents[index], err = textfile.Read(path)
+		if isOptional := filepath.Base(path) == viewerTokenFile; err != nil && (!isOptional || !errors.Is(err, fs.ErrNotExist)) {
 			return false, err
 		}
 		if err := checkPEMBlocks(contents[index]); err != nil {

@@ -71,11 +71,11 @@ func (v *jwtVerifier) VerifyToken(text string) (*Identity, error) {
 		return nil, err
 	}
 	if err := cmp.Or(checkHeader(token), v.checkClaims(&content)); err != nil {
-		return nil, err
+		return nil, &ClaimsError{Subject: content.Subject, cause: err}
 	}
 	key, err := v.findSigningKey(token)
 	if err != nil {
-		return nil, err
+		return nil, &ClaimsError{Subject: content.Subject, cause: err}
 	}
 	identity, err := NewIdentity(content.Subject, content.ExpiresAt.Time, content.Permissions)
 	if err != nil {
@@ -84,6 +84,20 @@ func (v *jwtVerifier) VerifyToken(text string) (*Identity, error) {
 	identity.isKeyRemoved = key.isRemoved
 	return identity, nil
 }
+
+// ErrTokenExpired is wrapped by the refusal of an expired token.
+var ErrTokenExpired = jwt.ErrTokenExpired
+
+// ClaimsError is the refusal of a token that could be parsed.
+type ClaimsError struct {
+	// Subject is not verified. It only helps an operator to find the client.
+	Subject string
+	cause   error
+}
+
+func (e *ClaimsError) Error() string { return e.cause.Error() }
+
+func (e *ClaimsError) Unwrap() error { return e.cause }
 
 func checkHeader(token *jwt.Token) error {
 	if algorithm := token.Method.Alg(); !slices.Contains(signingMethods, algorithm) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -139,18 +140,21 @@ func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
 }
 
 // ListProblems describes the broker's memory pressure and the refusals of the last minute.
-func (b *Broker) ListProblems() []string {
-	var problems []string
+func (b *Broker) ListProblems() []problem.Problem {
+	var problems []problem.Problem
 	switch {
 	case b.memory.isExhausted:
-		problems = append(problems, fmt.Sprintf("memory is at %d%% of --memory-limit, so every publish to its shards is refused; see `hivelane usage`", refusalPercent))
+		problems = append(problems, problem.New(problem.BrokerMemoryFull,
+			"memory is at %d%% of --memory-limit, so every publish to its shards is refused; see `hivelane usage`", refusalPercent))
 	case b.memory.announcedBytes != 0:
-		problems = append(problems, "memory is near the part of --memory-limit at which the heaviest clients are refused; see `hivelane usage`")
+		problems = append(problems, problem.New(problem.MemoryHigh,
+			"memory is near the part of --memory-limit at which the heaviest clients are refused; see `hivelane usage`"))
 	}
 	if b.exceedsLeasePercent(heavyOwnerLeasePercent) {
-		problems = append(problems, "consumer groups hold so much memory that new ones may be refused; see `hivelane groups` and `hivelane group delete`")
+		problems = append(problems, problem.New(problem.MemoryHigh,
+			"consumer groups hold so much memory that new ones may be refused; see `hivelane groups` and `hivelane group delete`"))
 	}
-	return append(problems, b.memory.refusals.List(b.clock.Now)...)
+	return append(problems, problem.NewList(problem.PublishesRefused, b.memory.refusals.List(b.clock.Now))...)
 }
 
 // addPendingBytes counts an appended command, or with a negative byteCount one that was applied or given up.

@@ -70,8 +70,13 @@ type Agent struct {
 	// diskSignal reports a new diskError to superviseDisk.
 	diskSignal signal
 
-	finalizedVersion   atomic.Int64
-	buildUpgradeReport atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
+	// nodeReport and history are immutable, and may be nil.
+	nodeReport atomic.Pointer[control.NodeReport]
+	history    atomic.Pointer[control.History]
+
+	projectedMemoryBytes atomic.Int64
+	finalizedVersion     atomic.Int64
+	buildUpgradeReport   atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
 
 	// raftMutex serializes opening and closing the Raft node and guards store and the data directory's
 	// identity file. It is acquired before mutex.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -86,4 +87,11 @@ func (l *leader) changeBan(q query) (*BanResponse, error) {
 		current.sendSignal.notify()
 	}
 	return response, nil
+}
+
+// IsBanned reports whether the newest list that this node has seen bans subject.
+func (a *Agent) IsBanned(subject string) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return slices.Contains(a.bans.Subjects, subject)
 }

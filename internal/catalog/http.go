@@ -124,8 +124,13 @@ func (a *Agent) serveTopic(r *http.Request) (any, error) {
 	if err := wire.ValidateTopic([]byte(name)); err != nil {
 		return nil, badRequestError{err}
 	}
+	return a.GetTopicStatus(r.Context(), name)
+}
+
+// GetTopicStatus describes the group of a valid topic name.
+func (a *Agent) GetTopicStatus(ctx context.Context, name string) (*control.TopicStatus, error) {
 	var status control.TopicStatus
-	return &status, a.queryAnyBroker(r.Context(), query{Operation: operationTopic, Topic: name}, &status)
+	return &status, a.queryAnyBroker(ctx, query{Operation: operationTopic, Topic: name}, &status)
 }
 
 func (a *Agent) serveSafeToStop(r *http.Request) (any, error) {

@@ -3,9 +3,11 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -38,17 +40,27 @@ type leader struct {
 	// unusableVoters, which only runController uses, expires at unusableUntil.
 	unusableVoters []uint64
 	unusableUntil  time.Time
+	// sharedHistory is an immutable copy of history, or nil.
+	sharedHistory atomic.Pointer[control.History]
+
+	// statusMutex guards the encoded answer to operationCachedStatus, and is held while that is refreshed.
+	statusMutex     sync.Mutex
+	encodedStatus   json.RawMessage
+	statusExpiresAt time.Time
 
 	// commitMutex is held from the planning of a change until it has been applied. It is acquired before mutex.
 	commitMutex sync.Mutex
 	// mutex guards the fields below and those of the sessions, and is never held during I/O.
-	mutex           sync.Mutex
-	controller      *control.Controller
-	sessions        map[wire.NodeID]*leaderSession
-	pollNumber      uint64
-	recentView      *control.View
-	recentViewAt    time.Time
-	stopReservation stopReservation
+	mutex      sync.Mutex
+	controller *control.Controller
+	sessions   map[wire.NodeID]*leaderSession
+	history    *control.History
+	// projectedMemoryBytes is indexed by name.
+	projectedMemoryBytes map[string]int64
+	pollNumber           uint64
+	recentView           *control.View
+	recentViewAt         time.Time
+	stopReservation      stopReservation
 }
 
 // runLeaders runs a leader whenever the Raft node leads, until the node is closed.
@@ -73,8 +85,9 @@ func (a *Agent) runLeader(node *raftNode) {
 		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),
 		planSignal: newSignal(), pollRequests: make(chan chan pollResult), pollSignal: newSignal(),
 		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()),
-		sessions:   map[wire.NodeID]*leaderSession{},
+		sessions:   map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
 	}
+	l.history.AddEvent(l.startedAt, "", "%s leads the catalog", a.config.Self.Name)
 	l.ctx, l.cancel = context.WithCancel(node.streams.ctx)
 	defer l.cancel()
 	// After the barrier, the state machine has applied every entry of the earlier terms.
@@ -92,6 +105,7 @@ func (a *Agent) runLeader(node *raftNode) {
 	var tasks sync.WaitGroup
 	tasks.Go(l.runController)
 	tasks.Go(l.runPolls)
+	tasks.Go(l.runMonitor)
 	tasks.Go(l.runAnnouncements)
 	for l.ctx.Err() == nil && node.raft.State() == raft.Leader && node.raft.CurrentTerm() == l.term {
 		select {
@@ -170,7 +184,7 @@ func (l *leader) commit(plan func(now time.Duration, state *control.State) (*con
 		l.cancel()
 		return false, fmt.Errorf("%w: the change may or may not have been committed: %w", errNoLeader, err)
 	}
-	l.logChange(state, change)
+	l.reportChange(state, change)
 	l.notifySessions()
 	l.planSignal.notify()
 	return true, nil
@@ -189,7 +203,8 @@ func (l *leader) replicate(change *control.Change) error {
 	return err
 }
 
-func (l *leader) logChange(previous *control.State, change *control.Change) {
+// reportChange logs a committed change, and records a loss in the history.
+func (l *leader) reportChange(previous *control.State, change *control.Change) {
 	logger := l.agent.logger.With("version", change.Version)
 	for _, broker := range change.Brokers {
 		logger.Info("broker record changed", "broker", broker.Info.Name, "node_id", broker.Info.ID.String(),
@@ -201,10 +216,10 @@ func (l *leader) logChange(previous *control.State, change *control.Change) {
 	var retargetedCount, fencedCount, recreatedCount int
 	for _, changed := range change.Shards {
 		switch {
+		case len(previous.Shards) > 0 && changed.Shard.Generation != previous.Shards[changed.ID].Generation:
+			recreatedCount++
 		case len(previous.Shards) == 0 || changed.Shard.TargetVersion == change.Version:
 			retargetedCount++
-		case changed.Shard.Generation != previous.Shards[changed.ID].Generation:
-			recreatedCount++
 		case changed.Shard.Fenced:
 			fencedCount++
 		}
@@ -217,6 +232,9 @@ func (l *leader) logChange(previous *control.State, change *control.Change) {
 	}
 	if recreatedCount > 0 {
 		logger.Warn("re-created shards under a new generation", "shard_count", recreatedCount)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.history.RecordLoss(time.Now(), recreatedCount)
 	}
 }
 

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // inspection is a broker's answer to kindInspect.
@@ -19,8 +21,9 @@ type inspection struct {
 	Report []byte `json:"report"`
 	// State is an encoded update, set if the broker's state is more recent than the requester's.
 	// IsSummary marks one that an earlier process saved.
-	State     []byte `json:"state,omitempty"`
-	IsSummary bool   `json:"is_summary,omitempty"`
+	State      []byte              `json:"state,omitempty"`
+	IsSummary  bool                `json:"is_summary,omitempty"`
+	NodeReport *control.NodeReport `json:"node_report,omitempty"`
 }
 
 func (a *Agent) buildInspection(message *request) (*inspection, error) {
@@ -41,6 +44,7 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 		state, answer.IsSummary = a.savedState, true
 	}
 	a.mutex.Unlock()
+	answer.NodeReport = a.nodeReport.Load()
 	answer.HasLeader = currentLeader != nil && currentLeader.buildView(nil).HasCatalogQuorum()
 	if answer.Report, err = encodeGob(report); err == nil && state != nil && state.Version > message.StateVersion {
 		answer.State, err = encodeGob(update{State: state})
@@ -130,14 +134,28 @@ func (s *clusterInspection) buildView(state *control.State) (*control.View, erro
 	return controller.NewView(0, state), nil
 }
 
-// answerWithoutLeader runs a query from the brokers' inspections.
+// answerWithoutLeader runs a query of a node that has no session, from the brokers' inspections. That node may only
+// have been paused, so a status comes from the leader if there is one.
 func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
+	isStatusQuery := q.Operation == operationStatus || q.Operation == operationCachedStatus
+	if current := a.getSession(); isStatusQuery && current != nil {
+		if status := a.fetchLeaderStatus(ctx, current.leaderAddress, q); status != nil {
+			return status, nil
+		}
+	}
 	result, err := a.inspectBrokers(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
 	if q.Operation == operationRebuild {
 		return a.rebuildCatalog(ctx, q, result)
+	}
+	for _, answer := range result.replies {
+		if isStatusQuery && answer.body.HasLeader {
+			if status := a.fetchLeaderStatus(ctx, answer.sender.Node.Address, q); status != nil {
+				return status, nil
+			}
+		}
 	}
 	view, err := result.buildView(result.state)
 	if err != nil {
@@ -147,10 +165,59 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 		return view.BuildTopicStatus(q.Topic), nil
 	}
 	status := view.BuildStatus()
-	status.MarkCatalogUnavailable()
+	status.MarkCatalogUnavailable(a.hasVoterMajority(result))
+	history := a.copyHistory()
+	a.updateLinkedGateways(ctx, history)
+	history.CompleteStatus(time.Now(), status, result.listNodeReports())
 	// A saved summary can precede the finalization.
 	status.FinalizedVersion = max(status.FinalizedVersion, a.GetFinalizedVersion())
 	return status, nil
+}
+
+// fetchLeaderStatus returns nil unless the broker at address answers as the leader.
+func (a *Agent) fetchLeaderStatus(ctx context.Context, address string, q query) *control.Status {
+	status := new(control.Status)
+	if _, err := a.call(ctx, control.SilenceTimeout, address, request{Kind: kindQuery, Query: q}, status); err != nil {
+		return nil
+	}
+	return status
+}
+
+// hasVoterMajority reports whether most of the voters that this broker knows have answered, and so can elect a leader.
+func (a *Agent) hasVoterMajority(result *clusterInspection) bool {
+	node := a.getRaftNode()
+	if node == nil {
+		return false
+	}
+	voters := node.listVoters()
+	absentVoters := slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool {
+		return slices.ContainsFunc(result.replies, func(answer reply[inspection]) bool { return answer.sender.DirectoryID == voter })
+	})
+	return 2*len(absentVoters) < len(voters)
+}
+
+// updateLinkedGateways takes this broker's links for the sessions that a leader would have.
+func (a *Agent) updateLinkedGateways(ctx context.Context, history *control.History) {
+	var own description
+	if a.addUpgradeReport(&own) != nil {
+		return
+	}
+	isLinked := map[wire.NodeID]bool{}
+	for _, gateway := range own.Upgrade.Gateways {
+		isLinked[gateway.Info.ID] = true
+		history.SetGateway(control.GatewayRecord{Info: gateway.Info})
+	}
+	history.UpdateGateways(time.Now(), func(id wire.NodeID) bool { return isLinked[id] })
+}
+
+func (s *clusterInspection) listNodeReports() map[string]control.NodeReport {
+	reports := map[string]control.NodeReport{}
+	for _, answer := range s.replies {
+		if answer.body.NodeReport != nil {
+			reports[answer.sender.Node.Name] = *answer.body.NodeReport
+		}
+	}
+	return reports
 }
 
 // rebuildCatalog starts a new catalog epoch, with this broker as its first voter, from the most recent

@@ -22,6 +22,10 @@ type leaderSession struct {
 	answeredPoll uint64
 	// settingsError is the result of CheckSettings for the node.
 	settingsError error
+	// nodeReport is nil until the node has sent one.
+	nodeReport *control.NodeReport
+	// sentHistory belongs to the writer.
+	sentHistory *control.History
 }
 
 // serveSession registers a broker, or lists a gateway, and runs the session until it fails.
@@ -56,6 +60,11 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		var received nodeMessage
 		if stream.receive(&received) != nil || message.Sender.MaxVersion < l.agent.GetFinalizedVersion() {
 			return
+		}
+		if received.NodeReport != nil {
+			l.mutex.Lock()
+			current.nodeReport = received.NodeReport
+			l.mutex.Unlock()
 		}
 		report = mergeReport(report, &received)
 		report.Node = current.info.ID
@@ -111,6 +120,11 @@ func (l *leader) addSession(current *leaderSession) {
 		previous.cancel()
 	}
 	l.sessions[current.info.ID] = current
+	if current.isBroker {
+		l.history.RemoveGateway(current.info.Name)
+	} else {
+		l.history.SetGateway(control.GatewayRecord{Info: current.info})
+	}
 	current.sendSignal.notify()
 }
 
@@ -119,6 +133,9 @@ func (l *leader) removeSession(current *leaderSession) {
 	defer l.mutex.Unlock()
 	if l.sessions[current.info.ID] == current {
 		delete(l.sessions, current.info.ID)
+		if !current.isBroker {
+			l.recordGatewayExit(current)
+		}
 		l.controller.HandleDisconnect(current.info.ID)
 		l.pollSignal.notify()
 	}
@@ -153,8 +170,9 @@ func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream
 		var message leaderMessage
 		if current.isBroker {
 			l.mutex.Lock()
-			message.PollNumber = l.pollNumber
+			message.PollNumber, message.ProjectedMemoryBytes = l.pollNumber, l.projectedMemoryBytes[current.info.Name]
 			l.mutex.Unlock()
+			message.History = l.selectHistory(current)
 			var err error
 			if message.Updates, version, err = l.node.fsm.getUpdatesAfter(version); err != nil {
 				return

@@ -280,6 +280,10 @@ type leaderMessage struct {
 	PollNumber uint64
 	// Bans is set for a gateway whose list is outdated.
 	Bans *control.BanList
+	// History is set for an observer whose copy is outdated.
+	History *control.History
+	// ProjectedMemoryBytes is that field of the broker's control.NodeStatus, or 0 while it is unknown.
+	ProjectedMemoryBytes int64
 }
 
 // nodeMessage is a node's heartbeat. A broker's also holds the difference from its previous report in
@@ -293,6 +297,8 @@ type nodeMessage struct {
 	RemovedShards []wire.ShardID
 	// HasSameHeardBrokers stands for the previous Report.HeardBrokers.
 	HasSameHeardBrokers bool
+	// NodeReport is set if it differs from the session's previous one.
+	NodeReport *control.NodeReport
 }
 
 // messageStream carries a session's messages. One goroutine may send while another receives.

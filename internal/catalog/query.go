@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -21,6 +20,8 @@ const (
 	refusalLifetime = 100 * time.Millisecond
 	// statusCacheLifetime bounds the rate of queries that dashboards and scrapes cause.
 	statusCacheLifetime = 500 * time.Millisecond
+	// statusCacheLifetimePerNode limits the statuses for one node to about 100 kB/s in a large cluster.
+	statusCacheLifetimePerNode = 4 * time.Millisecond
 )
 
 type operation string
@@ -61,7 +62,7 @@ func (a *Agent) GetStatus(ctx context.Context) (*control.Status, error) {
 	return a.queryStatus(ctx, operationStatus)
 }
 
-// GetCachedStatus is GetStatus from the periodic reports, which are up to a second old. The caller
+// GetCachedStatus is GetStatus from the periodic reports, which are a few seconds old at most. The caller
 // must not modify the result.
 func (a *Agent) GetCachedStatus(ctx context.Context) (*control.Status, error) {
 	a.statusMutex.Lock()
@@ -70,9 +71,12 @@ func (a *Agent) GetCachedStatus(ctx context.Context) (*control.Status, error) {
 	hasSession, brokerCount := a.session != nil, len(a.directory.Brokers)
 	a.mutex.Unlock()
 	lifetime := statusCacheLifetime
+	if a.cachedStatus != nil {
+		lifetime = computeStatusLifetime(len(a.cachedStatus.Nodes))
+	}
 	if !hasSession && a.cachedStatus != nil && !a.cachedStatus.Catalog.Available {
-		// Without a leader, every scraped broker connects to every other one: allow 1,000 connections a second.
-		lifetime = max(lifetime, time.Duration(brokerCount*brokerCount)*time.Millisecond)
+		// Without a leader, a status takes a connection to every broker: allow 20 a second.
+		lifetime = max(lifetime, time.Duration(brokerCount)*time.Second/20)
 	}
 	if a.cachedStatus == nil || time.Since(a.cachedStatusAt) > lifetime {
 		status, err := a.queryStatus(ctx, operationCachedStatus)
@@ -91,6 +95,7 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 	}
 	// After a rebuild of the catalog, a leader of the previous release briefly reports an earlier version.
 	status.FinalizedVersion = max(status.FinalizedVersion, wire.MinPeerProtocolVersion)
+	status.ClassifyLegacyProblems()
 	if !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == a.config.Self.Name }) {
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(a.config.Self))
 	}
@@ -210,9 +215,7 @@ func (l *leader) answerQuery(q query) (any, error) {
 	case operationListBans:
 		return l.node.fsm.getState().Bans, nil
 	case operationCachedStatus:
-		if view := l.getRecentView(); !view.IsInconclusive() {
-			return l.buildStatus(view), nil
-		}
+		return l.getEncodedStatus()
 	case operationReady:
 		// Old reports suffice to refuse, which spares the brokers a poll for each probe of a starting one.
 		if view := l.getRecentView(); !view.IsInconclusive() {
@@ -226,7 +229,7 @@ func (l *leader) answerQuery(q query) (any, error) {
 		return nil, err
 	}
 	switch view := result.view; q.Operation {
-	case operationStatus, operationCachedStatus:
+	case operationStatus:
 		return l.buildStatus(view), nil
 	case operationTopic:
 		return view.BuildTopicStatus(q.Topic), nil
@@ -245,25 +248,6 @@ func (l *leader) answerQuery(q query) (any, error) {
 		return l.declareLost(q, result.unresponsive)
 	}
 	return nil, fmt.Errorf("the catalog leader does not support the operation %q", q.Operation)
-}
-
-// buildStatus adds the gateways, which only the sessions know, after the brokers.
-func (l *leader) buildStatus(view *control.View) *control.Status {
-	status := view.BuildStatus()
-	brokerCount, problemCount := len(status.Nodes), len(status.Problems)
-	l.mutex.Lock()
-	for _, current := range l.sessions {
-		if !current.isBroker {
-			status.Nodes = append(status.Nodes, control.NewNodeStatus(current.info))
-		}
-		if current.settingsError != nil {
-			status.Problems = append(status.Problems, fmt.Sprintf("node %s: %v", current.info.Name, current.settingsError))
-		}
-	}
-	l.mutex.Unlock()
-	slices.Sort(status.Problems[problemCount:])
-	slices.SortFunc(status.Nodes[brokerCount:], func(a, b control.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
-	return status
 }
 
 // selectNodes returns the query's names and those of the nodes in its zone.
@@ -290,10 +274,10 @@ func (l *leader) changeBrokers(q query) error {
 	if err := l.checkNotGateways(q); err != nil {
 		return err
 	}
-	_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
-		if q.Operation == operationRemove {
-			return l.controller.RemoveBrokers(now, state, q.Names)
-		}
+	if q.Operation == operationRemove {
+		return l.removeNodes(q.Names)
+	}
+	_, err := l.commit(func(_ time.Duration, state *control.State) (*control.Change, error) {
 		return state.SetDraining(q.Names, q.Operation == operationDrain)
 	})
 	return err

@@ -43,6 +43,8 @@ type session struct {
 	pollNumber    atomic.Uint64
 	// isReady records that the leader has found this broker ready during the session.
 	isReady atomic.Bool
+	// sentReport is the latest Agent.nodeReport that the session has carried.
+	sentReport atomic.Pointer[control.NodeReport]
 }
 
 // runSessions keeps a session open until the agent stops.
@@ -193,6 +195,12 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 		a.mutex.Lock()
 		a.adoptBans(message.Bans)
 		a.mutex.Unlock()
+		if message.ProjectedMemoryBytes > 0 {
+			a.projectedMemoryBytes.Store(message.ProjectedMemoryBytes)
+		}
+		if message.History != nil {
+			a.history.Store(message.History)
+		}
 		for _, encoded := range message.Updates {
 			if state, err = applyUpdate(state, encoded); err != nil {
 				return err
@@ -224,9 +232,14 @@ func (a *Agent) sendReports(current *session, stream *messageStream) error {
 		if node := a.getRaftNode(); node != nil {
 			message.VoterDigest = control.DigestVoters(node.listVoters())
 		}
+		nodeReport := a.nodeReport.Load()
+		if nodeReport != current.sentReport.Load() {
+			message.NodeReport = nodeReport
+		}
 		if err := stream.send(&message); err != nil {
 			return err
 		}
+		current.sentReport.Store(nodeReport)
 		switch {
 		case !a.isBroker:
 			interval = gatewayHeartbeatInterval

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func (n *testNode) getLogPath() string {
@@ -42,6 +43,7 @@ func listFailedDisks(status *control.Status) (names []string) {
 
 func TestVoterWithAFailedDiskIsReplacedAndVotesAgainAfterTheRepair(t *testing.T) {
 	c := startTestCluster(t, 4)
+	c.newNode("gateway", wire.RoleIngress|wire.RoleEgress).start()
 	status := c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(status.Catalog.Voters) == 3 })
 	leader := c.brokers[slices.IndexFunc(c.brokers, func(n *testNode) bool { return n.config.Self.Name == status.Catalog.Leader })]
 	others := slices.DeleteFunc(slices.Clone(c.brokers), func(n *testNode) bool { return n == leader })
@@ -91,6 +93,7 @@ func TestCatalogSurvivesTheFailureOfEveryDisk(t *testing.T) {
 // Opening a FIFO for writing blocks until it has a reader.
 func TestHungDiskStopsOnlyTheVote(t *testing.T) {
 	c := startTestCluster(t, 3)
+	c.newNode("gateway", wire.RoleIngress|wire.RoleEgress).start()
 	broker := c.brokers[1]
 	path := filepath.Join(broker.config.DataDirectory, probeFileName)
 	waitUntil(t, func() error { return syscall.Mkfifo(path, 0o600) })

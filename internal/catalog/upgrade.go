@@ -88,7 +88,10 @@ func buildUpgradeStatus(status *control.Status, self wire.NodeInfo, replies []re
 	}
 	nodes := make(map[string]NodeVersion, len(status.Nodes))
 	for _, node := range status.Nodes {
-		nodes[node.Name] = NodeVersion{Name: node.Name, Roles: node.Roles, State: node.State}
+		// A dead gateway blocks nothing, since the finalized cluster refuses it if it returns with the previous release.
+		if node.Reachable || hasBrokerRole(node.Roles) {
+			nodes[node.Name] = NodeVersion{Name: node.Name, Roles: node.Roles, State: node.State}
+		}
 	}
 	recordVersion := func(info wire.NodeInfo, version int) {
 		node, isListed := nodes[info.Name]

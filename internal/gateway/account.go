@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -85,11 +87,16 @@ func (c *Client) reportRefusal(limit, action string) {
 	})
 }
 
-// ListProblems describes the refusals of the last minute, and a shortage of memory.
-func (g *Gateway) ListProblems() []string {
-	problems := append(g.refusals.List(g.Clock.Now), g.describeOutdatedReaders()...)
+// ListProblems describes the refusals and timeouts of the last minute, and a shortage of memory.
+func (g *Gateway) ListProblems() []problem.Problem {
+	problems := slices.Concat(
+		problem.NewList(problem.ClientLimited, g.refusals.List(g.Clock.Now)),
+		problem.NewList(problem.SubscriberLagging, g.disconnections.silentServices.List(g.Clock.Now)),
+		problem.NewList(problem.Configuration, g.describeOutdatedReaders()),
+	)
 	if m := &g.memory; !m.state.AdmitsAnyone(0) || !m.buffers.AdmitsAnyone(0) {
-		problems = append(problems, "the gateway's clients use most of its --memory-limit; `hivelane clients` lists the largest")
+		problems = append(problems, problem.New(problem.MemoryHigh,
+			"the gateway's clients use most of its --memory-limit; `hivelane clients` lists the largest"))
 	}
 	return problems
 }

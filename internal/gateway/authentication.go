@@ -52,6 +52,7 @@ func (c *Client) VerifyToken(token string, done func(err error)) {
 		if err == nil {
 			c.joinQuota(finish)
 		} else {
+			c.reportRefusedToken(err)
 			finish()
 		}
 	})
@@ -61,6 +62,7 @@ func (c *Client) adoptIdentity(identity *auth.Identity) error {
 	if c.identity != nil && identity.Subject != c.identity.Subject {
 		return fmt.Errorf("the new token is for subject %q, expected %q", identity.Subject, c.identity.Subject)
 	}
+	c.claimedSubject = identity.Subject
 	// CloseRevokedClients may have run during the verification.
 	if identity.IsRevoked() {
 		return errKeyRemoved

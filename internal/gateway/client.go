@@ -54,8 +54,8 @@ type Client struct {
 	charged                   holdings
 	account                   *account
 	// quota is nil unless the token has limits.
-	quota        *quota.Quota
-	publishCount uint64
+	quota                       *quota.Quota
+	publishCount, deliveryCount uint64
 	// identity is nil without authentication. publisher is its subject.
 	identity  *auth.Identity
 	publisher []byte
@@ -74,6 +74,10 @@ type Client struct {
 
 	protocol Protocol
 	name     string
+	// claimedSubject is that of the token, even if the token was refused.
+	claimedSubject    string
+	subscriptionCount int32
+	rates             rateMeter
 	// idleTimeout and heartbeatInterval are 0 if they do not apply.
 	idleTimeout, heartbeatInterval time.Duration
 	// closeAt ends the handshake or the move to another gateway, and expiresAt the token's validity.
@@ -91,15 +95,21 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 	g.statistics.AcceptedCount++
 }
 
-// Activate ends the handshake. name labels the client in logs and load reports. The connection is closed
+// SetName labels the client in logs and load reports.
+func (c *Client) SetName(name string) { c.name = truncateName(name) }
+
+func truncateName(name string) string {
+	return strings.Clone(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
+}
+
+// Activate ends the handshake. The connection is closed
 // after idleTimeout without data, and gets a heartbeat each heartbeatInterval while the gateway holds back its
 // reads; 0 disables either. Activate returns false if it has closed the connection instead.
-func (c *Client) Activate(name string, idleTimeout, heartbeatInterval time.Duration) bool {
+func (c *Client) Activate(idleTimeout, heartbeatInterval time.Duration) bool {
 	if c.gateway.isDraining() {
 		c.rejectConnection()
 		return false
 	}
-	c.name = strings.Clone(strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
 	if refusal := c.CheckUsage(Usage{}); refusal != nil {
 		c.Disconnect(wire.StatusBusy, refusal.Detail)
 		return false
@@ -126,6 +136,13 @@ func (c *Client) IsClosed() bool { return c.isClosed }
 
 // Release forgets a closed connection.
 func (c *Client) Release() {
+	if c.isActive && !c.isClosed {
+		c.recordDisconnection(&c.gateway.disconnections.byClient, "closed by the client or the network")
+	}
+	c.releaseState()
+}
+
+func (c *Client) releaseState() {
 	if c.isClosed {
 		return
 	}
@@ -146,9 +163,10 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 	}
 	// Any client can cause this entry, so it is not at a level that is on by default.
 	c.gateway.Logger.Debug("client disconnected", "name", c.name, "address", c.Conn.RemoteAddress(), "cause", detail)
+	c.recordDisconnection(&c.gateway.disconnections.byGateway, detail)
 	c.protocol.SendFailure(status, detail)
 	c.Conn.Close()
-	c.Release()
+	c.releaseState()
 }
 
 // GetPublisher returns the subject to store with the client's messages, which the caller must not modify.
@@ -164,12 +182,22 @@ func (c *Client) BindProducer(producer uint64) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-// CheckPublish counts a publish against the rate limits. It returns nil if the publish is allowed.
+// CheckPublish is CountPublish and CheckAttempt, for a protocol that makes the attempts on behalf of its client.
 func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
+	c.CountPublish(topic, payloadBytes)
+	refusal := c.CheckAttempt(topic, payloadBytes)
+	if refusal != nil {
+		c.CountRefusedPublish(refusal.Status)
+	}
+	return refusal
+}
+
+// CheckAttempt charges an attempt of a publish to the rate limits. It returns nil if the attempt is allowed.
+func (c *Client) CheckAttempt(topic []byte, payloadBytes int) *Refusal {
 	return c.chargePublish(topic, payloadBytes, 0)
 }
 
-// CheckWill is CheckPublish for a will. A will counts when it is stored, since the shard publishes it later
+// CheckWill is CheckAttempt for a will. A will counts when it is stored, since the shard publishes it later
 // without a gateway.
 func (c *Client) CheckWill(topic []byte, payloadBytes int) *Refusal {
 	return c.chargePublish(topic, payloadBytes, maxWillDebt)
@@ -195,10 +223,6 @@ func (c *Client) chargePublish(topic []byte, payloadBytes int, maxDebt time.Dura
 		c.quota.ChargePublish(payloadBytes, c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)
 	}
 	c.publishTokensFullAt = tokensFullAt
-	c.publishCount++
-	if weight := g.ClientLoad.Sample(1); weight > 0 {
-		g.ClientLoad.Add(c.formatLabel(), weight, payloadBytes)
-	}
 	return nil
 }
 

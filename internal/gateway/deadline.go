@@ -106,6 +106,7 @@ func (g *Gateway) checkDeadlines() {
 			c.Disconnect(wire.StatusForbidden, "the token expired at "+c.identity.ExpiresAt.UTC().Format(time.RFC3339))
 		case now >= c.getIdleDeadline():
 			g.statistics.TimeoutCount++
+			c.reportTimeout()
 			c.Disconnect(wire.StatusTooOld, fmt.Sprintf("nothing was received for %s", c.idleTimeout))
 		default:
 			if c.needsHeartbeat() {

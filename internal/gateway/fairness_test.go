@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -17,9 +18,9 @@ const smallMemoryBytes = 32 << 20
 
 func (f *fixture) expectProblem(parts ...string) {
 	f.test.Helper()
-	problems := f.gateway.ListProblems()
-	if !slices.ContainsFunc(problems, func(problem string) bool {
-		return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(problem, part) })
+	problems := problem.NewSummary(f.gateway.ListProblems()...).Problems
+	if !slices.ContainsFunc(problems, func(text string) bool {
+		return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(text, part) })
 	}) {
 		f.test.Fatalf("problems are %q, expected one with %q", problems, parts)
 	}
@@ -104,7 +105,8 @@ func TestSubscriptionsOfOneSubjectLeaveRoomForOthers(t *testing.T) {
 	f.expectProblem(`subject "eve"`, "refused further")
 	light := f.connect(newHello("ann #"))
 	light.subscribe(1, "trip")
-	listed, totalCount := f.gateway.ListClients("", 1)
+	scan := f.scanClients(gateway.ClientQuery{Limit: 1})
+	listed, totalCount := scan.ListClients(), scan.ConnectionCount
 	if totalCount != 3 || len(listed) != 1 || listed[0].Subject != "eve" || listed[0].SubscriptionCount != 6000 {
 		t.Errorf("ListClients() = %+v of %d, expected eve's first connection of 3", listed, totalCount)
 	}

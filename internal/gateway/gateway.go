@@ -12,7 +12,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
@@ -63,13 +62,20 @@ type Statistics struct {
 	MemoryBytes, ClientLimitBytes int64
 	// RefusalCounts has the publishes and subscribes that a limit or a permission refused, by wire.Status.
 	RefusalCounts [256]uint64
+	// ExpiredTokenCount and InvalidTokenCount count the failed authentications.
+	ExpiredTokenCount, InvalidTokenCount uint64
+	// SubscriptionCount counts the clients' topics, filters and group memberships.
+	SubscriptionCount int
+	// PublishCount includes RefusedPublishCount. PublishedBytes counts payloads, and DeliveredBytes encoded contents.
+	PublishCount, RefusedPublishCount, PublishedBytes, DeliveryCount, DeliveredBytes uint64
+	// ResultCounts has the answers of ingress to the clients' publish attempts, by wire.Status.
+	ResultCounts [256]uint64
 }
 
 // Gateway owns a node's client connections.
 type Gateway struct {
 	Dependencies
-	// ClientLoad samples the publishes by client.
-	ClientLoad telemetry.LoadSampler
+	Samplers Samplers
 
 	config          Config
 	publishInterval time.Duration
@@ -86,6 +92,9 @@ type Gateway struct {
 	outdatedReaders []outdatedReader
 	// deliveryHeader is the scratch space of BeginDelivery.
 	deliveryHeader []byte
+	// subscriptionList is that of listSubscriptions.
+	subscriptionList []SubscriptionInfo
+	disconnections   disconnectionLog
 
 	mover      mover
 	statistics Statistics

@@ -131,11 +131,15 @@ func (c *Client) UpdateUsage() {
 		c.chargeAccountBuffers()
 	}
 	growth := holdings{stateBytes: -c.charged.stateBytes, cursorCount: -c.charged.cursorCount}
+	var subscriptionCount int32
 	if !c.isClosed {
+		subscriptionCount = int32(usage.SubscriptionCount)
 		growth.stateBytes += c.gateway.config.getConnectionBytes() + c.identity.GetMemoryBytes() + usage.countStateBytes()
 		growth.cursorCount += int64(usage.CursorCount)
 	}
 	if growth != (holdings{}) {
+		c.gateway.statistics.SubscriptionCount += int(subscriptionCount - c.subscriptionCount)
+		c.subscriptionCount = subscriptionCount
 		c.charged.add(growth, 1)
 		c.account.add(growth, 1)
 		m.state.Used += growth.stateBytes

@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
 )
 
-// catalogTimeout limits how long a scrape or the live page waits for the catalog.
+// catalogTimeout limits how long a scrape waits for the catalog.
 const catalogTimeout = 2 * time.Second
 
 // sampleActivity measures this node over one window.
 func (n *node) sampleActivity(ctx context.Context) (*admin.Activity, error) {
-	activity := &admin.Activity{Name: n.self.Name, Problems: n.listOwnProblems()}
+	activity := &admin.Activity{Name: n.self.Name}
 	var first, last *statistics
 	var samplers map[*[]telemetry.Load]*telemetry.LoadSampler
 	err := n.callEngine(ctx, func(e *engine.Engine) {
@@ -40,54 +41,62 @@ func (n *node) sampleActivity(ctx context.Context) (*admin.Activity, error) {
 		return nil, err
 	}
 
-	seconds := time.Since(start).Seconds()
+	elapsed, lag := time.Since(start), n.getSubscriberLag()
+	seconds := elapsed.Seconds()
+	activity.LaggingClients = lag.clients
 	activity.Traffic = admin.Traffic{
-		PublishesPerSecond:  float64(last.ingress.PublishCount-first.ingress.PublishCount) / seconds,
-		RefusalsPerSecond:   float64(last.countRefusals()-first.countRefusals()) / seconds,
-		DeliveriesPerSecond: float64(last.countDeliveries()-first.countDeliveries()) / seconds,
+		PublishesPerSecond:  float64(last.gateway.PublishCount-first.gateway.PublishCount) / seconds,
+		RefusalsPerSecond:   float64(last.gateway.RefusedPublishCount-first.gateway.RefusedPublishCount) / seconds,
+		DeliveriesPerSecond: float64(last.gateway.DeliveryCount-first.gateway.DeliveryCount) / seconds,
 		ConnectionCount:     int64(last.loop.ClientConnectionCount),
-		SubscriptionCount:   int64(last.egress.SubscriptionCount + last.filters.SubscriptionCount),
+		SubscriptionCount:   int64(last.gateway.SubscriptionCount),
+		LaggingCount:        int64(lag.connectionCount),
 		LeaderCount:         int64(last.broker.LeaderCount),
 		MemoryBytes:         last.broker.MemoryBytes,
 		MemoryLimitBytes:    last.broker.MemoryLimitBytes,
 		CPUCores:            (readCPUTime() - startCPUTime).Seconds() / seconds,
 	}
-	activity.AcknowledgmentLatency, activity.DeliveryLatency = last.ingress.AcknowledgmentLatency, last.egress.DeliveryLatency
+	activity.AcknowledgmentLatency, activity.DeliveryLatency = last.ingress.AcknowledgmentLatency, *last.getDeliveryLatency()
 	activity.AcknowledgmentLatency.Subtract(&first.ingress.AcknowledgmentLatency)
-	activity.DeliveryLatency.Subtract(&first.egress.DeliveryLatency)
+	activity.DeliveryLatency.Subtract(first.getDeliveryLatency())
 	for result, window := range windows {
-		*result = telemetry.RankLoads(window, admin.TopCount)
-		for index := range *result {
-			load := &(*result)[index]
-			load.MessageCount, load.ByteCount = int64(float64(load.MessageCount)/seconds+0.5), int64(float64(load.ByteCount)/seconds+0.5)
-		}
+		*result = rankRates(window, elapsed)
 	}
 	return activity, nil
 }
 
-// findLoadSamplers returns the samplers of the node's tiers, keyed by the list that each one fills.
+// rankRates returns the largest loads of a window that lasted for elapsed, with counts per second.
+func rankRates(window map[string]telemetry.Load, elapsed time.Duration) []telemetry.Load {
+	loads := telemetry.RankLoads(window, admin.TopCount)
+	for index, load := range loads {
+		loads[index] = convertToRate(load, elapsed)
+	}
+	return loads
+}
+
+func convertToRate(load telemetry.Load, elapsed time.Duration) telemetry.Load {
+	load.MessageCount = int64(float64(load.MessageCount)/elapsed.Seconds() + 0.5)
+	load.ByteCount = int64(float64(load.ByteCount)/elapsed.Seconds() + 0.5)
+	return load
+}
+
+// findLoadSamplers returns the node's samplers, keyed by the list that each one fills.
 func findLoadSamplers(e *engine.Engine, top *admin.TopLoads) map[*[]telemetry.Load]*telemetry.LoadSampler {
-	samplers := map[*[]telemetry.Load]*telemetry.LoadSampler{}
-	if e.Ingress != nil {
-		samplers[&top.PublishedTopics], samplers[&top.Publishers] = &e.Ingress.TopicLoad, &e.Gateway.ClientLoad
+	if e.Gateway == nil {
+		return nil
 	}
-	if e.Egress != nil {
-		samplers[&top.DeliveredTopics] = &e.Egress.TopicLoad
+	samplers := &e.Gateway.Samplers
+	return map[*[]telemetry.Load]*telemetry.LoadSampler{
+		&top.PublishedTopics: &samplers.PublishedTopics, &top.DeliveredTopics: &samplers.DeliveredTopics,
+		&top.Publishers: &samplers.Publishers,
 	}
-	return samplers
 }
 
-func (s *statistics) countDeliveries() uint64 {
-	return s.egress.DeliveredCount + s.filters.DeliveryCount
-}
-
-func (s *statistics) countRefusals() (total uint64) {
-	for status := range statusLabels {
-		if status.IsRefusal() {
-			total += s.countAnswers(status)
-		}
-	}
-	return total
+// getDeliveryLatency covers topics, filters and consumer groups.
+func (s *statistics) getDeliveryLatency() *telemetry.Histogram {
+	histogram := s.egress.DeliveryLatency
+	histogram.Add(&s.filters.DeliveryLatency)
+	return &histogram
 }
 
 func readCPUTime() time.Duration {
@@ -97,22 +106,18 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// listNodes implements admin.Topology.ListNodes.
-func (n *node) listNodes(ctx context.Context) (admin.Health, []admin.NodeOverview, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
-	defer cancel()
-	status, err := n.agent.GetCachedStatus(ctx)
-	if err != nil {
-		return admin.Health{}, nil, err
-	}
-	nodes := make([]admin.NodeOverview, len(status.Nodes))
-	for index, node := range status.Nodes {
-		nodes[index] = admin.NodeOverview{
-			Name: node.Name, Roles: node.Roles, Machine: node.Machine, Zone: node.Zone, Address: node.Address, State: node.State,
+// getClusterStatus returns a recent status, which the caller must not modify. Its second attempt covers a
+// pause of this process, and outlasts the session with a catalog leader that hangs.
+func (n *node) getClusterStatus(ctx context.Context) (status *control.Status, err error) {
+	const attemptTimeout = 4 * time.Second
+	for range 2 {
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		status, err = n.agent.GetCachedStatus(attemptContext)
+		hasTimedOut := attemptContext.Err() != nil
+		cancel()
+		if err == nil || !hasTimedOut {
+			break
 		}
 	}
-	return admin.Health{
-		Healthy: status.Healthy, Problems: status.Problems, ShardCount: status.ShardCount,
-		UnderReplicatedShardCount: status.UnderReplicatedShardCount, UnavailableShardCount: status.UnavailableShardCount,
-	}, nodes, nil
+	return status, err
 }

@@ -3,18 +3,25 @@ package node
 import (
 	"context"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func (n *node) newClients(topology admin.Topology) *admin.Clients {
+func (n *node) newClients(topology *admin.Topology) *admin.Clients {
 	return &admin.Clients{
-		Topology: topology,
-		List: func(ctx context.Context, request admin.ClientsRequest) (*admin.ClientList, error) {
-			return n.callGateway(ctx, func(g *gateway.Gateway, list *admin.ClientList) {
-				list.Clients, list.ConnectionCount = g.ListClients(request.Subject, request.Limit)
+		Topology: topology, List: n.listClients, ListSessions: n.listSessions,
+		ListClosed: func(ctx context.Context, request admin.ClientsRequest) (*admin.ClientList, error) {
+			list, err := n.callGateway(ctx, func(g *gateway.Gateway, list *admin.ClientList) {
+				list.Disconnections = g.ListDisconnections(request.Subject)
 			})
+			if err == nil {
+				list.KeepFirst(request.ClientQuery)
+			}
+			return list, err
 		},
 		ListMembers: func(ctx context.Context, _ admin.GroupsRequest) (*admin.ClientList, error) {
 			return n.callGateway(ctx, func(g *gateway.Gateway, list *admin.ClientList) {
@@ -32,6 +39,34 @@ func (n *node) newClients(topology admin.Topology) *admin.Clients {
 			})
 		},
 	}
+}
+
+func (n *node) listClients(ctx context.Context, request admin.ClientsRequest) (*admin.ClientList, error) {
+	scan, err := n.scanClients(ctx, request.ClientQuery)
+	if err != nil {
+		return nil, err
+	}
+	return &admin.ClientList{Clients: scan.ListClients(), ConnectionCount: scan.ConnectionCount}, nil
+}
+
+// listSessions returns the subject's persistent MQTT sessions on the shards that this node leads.
+func (n *node) listSessions(ctx context.Context, request admin.ClientsRequest) (*admin.ClientList, error) {
+	list := new(admin.ClientList)
+	_, err := n.readLedShards(ctx, func(state *topic.Shard, _ wire.Generation, _ bool) bool {
+		for record := range state.ListRecords(mqtt.SessionKeyPrefix) {
+			if len(list.Sessions) == request.Limit {
+				break
+			}
+			if session, found := mqtt.DescribeSession(record.Key, record.Value, request.Subject); found {
+				list.Sessions = append(list.Sessions, session)
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
 }
 
 // callGateway lets task fill a list on the event loop. The list stays empty on a node without clients.

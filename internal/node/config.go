@@ -82,8 +82,10 @@ type Config struct {
 	// Supervision is nil unless `hivelane serve` has started the node.
 	Supervision *Supervision
 
-	Version string
-	Logger  *slog.Logger
+	// Settings has the values of the flags, for operators to read.
+	Settings map[string]string
+	Version  string
+	Logger   *slog.Logger
 }
 
 func (c *Config) isBroker() bool { return c.Roles.Has(wire.RoleBroker) }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,42 +12,23 @@ import (
 	"github.com/hivelane/hivelane/internal/node/engine"
 )
 
-const (
-	// consumerListLifetime limits the load that scrapes cause: a list makes each broker visit its topics.
-	consumerListLifetime = 10 * time.Second
-	// consumerListTimeout keeps a paused broker from failing the scrape.
-	consumerListTimeout = 2 * time.Second
-	// maxConsumerSeriesCount limits the series of a metric, since clients choose how many consumers there are.
-	maxConsumerSeriesCount = 100
-)
+// maxConsumerSeriesCount limits the series of a metric, since clients choose how many consumers there are.
+const maxConsumerSeriesCount = 100
 
 // consumerCollector has the metrics of consumer groups and checkpoints. Each gateway reports its members. The
 // leader of shard 0 reports the backlogs of the whole cluster, which include those of consumers without a connection.
-type consumerCollector struct {
-	*node
-	consumers *admin.Consumers
-
-	// mutex guards list, which is nil if the last attempt failed, and listedAt.
-	mutex    sync.Mutex
-	list     *admin.ConsumerList
-	listedAt time.Time
-}
+type consumerCollector struct{ *node }
 
 // Describe sends nothing, because the set of metrics changes with the leadership.
-func (*consumerCollector) Describe(chan<- *prometheus.Desc) {}
+func (consumerCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (c *consumerCollector) Collect(metrics chan<- prometheus.Metric) {
-	ctx, cancel := context.WithTimeout(context.Background(), consumerListTimeout)
+func (c consumerCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), catalogTimeout)
 	defer cancel()
 	var members *group.Statistics
-	var leadsFirstShard bool
 	err := c.callEngine(ctx, func(e *engine.Engine) {
 		if e.Groups != nil {
 			members = new(e.Groups.GetStatistics())
-		}
-		if e.Broker != nil {
-			state, _ := e.Broker.FindLedState(0)
-			leadsFirstShard = state != nil
 		}
 	})
 	if err != nil {
@@ -61,26 +40,13 @@ func (c *consumerCollector) Collect(metrics chan<- prometheus.Metric) {
 		w.writeGauge("group_member_lag_seconds", "Age of the oldest message that waits for one of them.", members.MaxLag.Seconds())
 		w.writeCounter("group_dead_letters_total", "Messages that these members' groups gave up.", float64(members.DeadLetterCount))
 	}
-	if leadsFirstShard {
-		w.writeBacklogMetrics(c.getList(ctx))
+	if list := c.consumerList.Load(); list != nil {
+		w.writeBacklogMetrics(list)
 	}
-}
-
-func (c *consumerCollector) getList(ctx context.Context) *admin.ConsumerList {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.listedAt) >= consumerListLifetime {
-		c.list, _ = c.consumers.List(ctx, admin.ConsumersRequest{}) // consumer_backlogs_complete reports a failure.
-		c.listedAt = time.Now()
-	}
-	return c.list
 }
 
 func (w metricWriter) writeBacklogMetrics(list *admin.ConsumerList) {
-	w.writeFlag("consumer_backlogs_complete", "Whether the consumer metrics cover every shard.", list != nil && list.CheckComplete() == nil)
-	if list == nil {
-		return
-	}
+	w.writeFlag("consumer_backlogs_complete", "Whether the consumer metrics cover every shard.", list.CheckComplete() == nil)
 	w.writeGauge("consumers", "Stored consumer groups and checkpoints.", float64(len(list.Consumers)))
 	w.writeHighest("consumer_pending_messages", "Stored messages after a consumer's committed cursors.", list.Consumers,
 		func(consumer admin.Consumer) float64 { return float64(consumer.PendingCount) })

@@ -28,7 +28,7 @@ var consumerRecords = []struct {
 	{wire.CheckpointNamePrefix, admin.ConsumerCheckpoint, true},
 }
 
-func (n *node) newConsumers(topology admin.Topology) *admin.Consumers {
+func (n *node) newConsumers(topology *admin.Topology) *admin.Consumers {
 	return &admin.Consumers{
 		Topology: topology, ListStored: n.listStoredConsumers, MeasureBacklogs: n.measureBacklogs, RunCommand: n.runGroupCommand,
 	}

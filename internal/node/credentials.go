@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
 )
 
 // watchCredentials closes the connections of removed token keys, until ctx ends.
@@ -19,14 +21,18 @@ func (n *node) watchCredentials(ctx context.Context) {
 }
 
 // listCredentialProblems describes the certificates that are due for renewal, and a failing identity provider.
-func (n *node) listCredentialProblems() (problems []string) {
+func (n *node) listCredentialProblems() (problems []problem.Problem) {
 	for _, expiry := range n.credentials.ListCertificateExpiries() {
-		if problem := expiry.DescribeProblem(time.Now()); problem != "" {
-			problems = append(problems, problem)
+		if text := expiry.DescribeProblem(time.Now()); text != "" {
+			problems = append(problems, problem.New(problem.Credentials, "%s", text))
 		}
 	}
 	if status := n.credentials.GetJWKSStatus(); status.Problem != "" {
-		problems = append(problems, status.Problem)
+		// The text of the error can change with each fetch.
+		problems = append(problems, problem.New(problem.Credentials, "%s", status.Problem).WithMagnitude("jwks", 1))
+	}
+	if n.credentials.CheckTokenKeys() != nil && n.config.servesClients() {
+		problems = append(problems, problem.New(problem.NoTokenKeys, "it has no key to verify tokens, so it refuses every client; check --jwks-url"))
 	}
 	return problems
 }

@@ -137,6 +137,9 @@ func (n *node) drainNode(ctx context.Context) {
 			}
 		})
 	}
+	if err := n.sendReport(ctx); err != nil {
+		n.logger.Warn("the catalog may take this shutdown for a crash", "error", err)
+	}
 	tiers.Wait()
 	n.logger.Info("node stopped", "duration", time.Since(start))
 }

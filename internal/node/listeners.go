@@ -106,26 +106,29 @@ func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, 
 
 // startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.
 func (n *node) startHTTPServers(ctx context.Context) {
-	topology := admin.Topology{ListNodes: n.listNodes, DialNode: n.newServiceDialer(eventloop.ServiceTelemetry)}
-	storage, peerHandler := n.newStorage(topology), admin.NewPeerHandler(n.sampleActivity, n.listOwnProblems)
-	storage.AddPeerRoutes(peerHandler)
-	clients := n.newClients(topology)
-	clients.AddPeerRoutes(peerHandler)
-	consumers := n.newConsumers(topology)
-	consumers.AddPeerRoutes(peerHandler)
+	topology := admin.NewTopology(n.getClusterStatus, n.newServiceDialer(eventloop.ServiceTelemetry))
+	n.consumers = n.newConsumers(topology)
+	services := []admin.Service{
+		n.newStorage(topology), n.newClients(topology), n.consumers, n.newTopics(topology),
+		&admin.Settings{Topology: topology, GetOwn: n.getSettings}, &admin.Reports{Topology: topology, SendOwn: n.sendReport},
+	}
+	peerHandler := admin.NewPeerHandler(topology, n.self.Address, n.sampleActivity)
+	for _, service := range services {
+		service.AddPeerRoutes(peerHandler)
+	}
 	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), peerHandler)
 	if n.adminListener == nil {
 		return
 	}
 	registry := n.newMetricRegistry()
-	registry.MustRegister(credentialCollector{n}, &consumerCollector{node: n, consumers: consumers})
+	registry.MustRegister(credentialCollector{n}, consumerCollector{n})
 	config := admin.Config{
-		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Storage: storage, Clients: clients, Consumers: consumers,
-		GetOverview: admin.NewOverviewSource(topology), ListProblems: admin.NewProblemSource(topology, n.self.Name, n.listOwnProblems),
+		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Services: services,
+		GetOverview: admin.NewOverviewSource(topology), GetHealth: topology.GetHealth,
 	}
 	listener := n.adminListener
 	if n.credentials.ClientTLS != nil {
-		config.CheckToken = n.credentials.CheckAdminToken
+		config.CheckToken, config.CheckViewerToken = n.credentials.CheckAdminToken, n.credentials.CheckViewerToken
 		// A supervised node's listener is on loopback, behind the admin process, which has the TLS.
 		if n.config.Supervision == nil {
 			listener = tls.NewListener(listener, n.credentials.ClientTLS)

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
@@ -65,7 +67,7 @@ func (n *node) readStatistics(e *engine.Engine) *statistics {
 
 // countAnswers returns the number of requests that the gateway or a broker answered with status.
 func (s *statistics) countAnswers(status wire.Status) uint64 {
-	return s.gateway.RefusalCounts[status] + s.ingress.ResultCounts[status]
+	return s.gateway.RefusalCounts[status] + s.gateway.ResultCounts[status]
 }
 
 func (n *node) newMetricRegistry() *prometheus.Registry {
@@ -98,9 +100,10 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 		w.writeGatewayMetrics(s)
 	}
 	if c.self.Roles.Has(wire.RoleIngress) {
-		w.writeIngressMetrics(&s.ingress)
+		w.writeIngressMetrics(&s.ingress, &s.gateway)
 	}
 	if c.self.Roles.Has(wire.RoleEgress) {
+		w.writeSubscriberMetrics(s, c.getSubscriberLag(), c.cluster.Retention)
 		w.writeEgressMetrics(&s.egress)
 		w.writeFilterMetrics(&s.filters)
 	}
@@ -109,29 +112,41 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if c.config.isBroker() {
 		w.writeBrokerMetrics(&s.broker)
+		w.writeGauge("broker_projected_memory_bytes", "Memory that this broker would need after the loss of another machine.",
+			float64(max(c.agent.GetProjectedMemoryBytes(), s.broker.MemoryBytes)))
 		c.writeClusterMetrics(ctx, w)
 	}
 }
 
-// writeClusterMetrics runs only on brokers, so that scraping hundreds of gateways does not load the catalog.
+// writeClusterMetrics asks the catalog only on an observer, so that scraping hundreds of nodes does not load its leader.
 func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter) {
 	w.writeFlag("catalog_disk_failed", "Whether this broker cannot use its data directory, and so has no catalog vote.", c.agent.GetDiskError() != nil,
 		"data_directory", c.config.DataDirectory)
+	w.writeFlag("catalog_available", "Whether this broker reaches a catalog leader.", c.agent.HasSession())
+	if !c.agent.IsObserver() {
+		return
+	}
 	status, err := c.agent.GetCachedStatus(ctx)
-	w.writeFlag("catalog_available", "Whether this broker reaches a catalog leader.", err == nil && status.Catalog.Available)
 	if err != nil {
 		return
 	}
+	w.writeHealthMetrics(&status.Summary)
 	w.writeGauge("cluster_shards", "Shards of the cluster.", float64(status.ShardCount))
 	w.writeGauge("cluster_under_replicated_shards", "Shards with fewer complete replicas than configured.", float64(status.UnderReplicatedShardCount))
 	w.writeGauge("cluster_unavailable_shards", "Shards that refuse publishes.", float64(status.UnavailableShardCount))
 	w.writeGauge("cluster_moving_shards", "Shards whose members or leader differ from the placement.", float64(status.MovingShardCount))
 	w.writeGauge("cluster_no_room_shards", "Shards whose repair or drain waits for memory.", float64(status.NoRoomShardCount))
-	for _, node := range status.Nodes {
-		if node.Name == c.self.Name && node.MemoryLimitBytes > 0 {
-			w.writeGauge("broker_projected_memory_bytes", "Memory that this broker would need after the loss of another machine.",
-				float64(node.ProjectedMemoryBytes))
-		}
+}
+
+func (w metricWriter) writeHealthMetrics(summary *problem.Summary) {
+	w.writeFlag("cluster_healthy", "Whether `hivelane status` calls the cluster healthy.", summary.Healthy)
+	counts := map[problem.Reason]float64{}
+	for _, found := range summary.ProblemDetails {
+		counts[found.Reason]++
+	}
+	for _, reason := range problem.ListReasons() {
+		w.writeGauge("cluster_problems", "Problems that `hivelane status` lists, by reason and by effect on the health.", counts[reason],
+			"reason", string(reason), "effect", string(reason.GetSeverity()))
 	}
 }
 
@@ -178,6 +193,9 @@ func (w metricWriter) writeGatewayMetrics(s *statistics) {
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.RejectedCount), "reason", "protocol_or_token")
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.TimeoutCount), "reason", "timeout")
 	w.writeCounter("connection_failures_total", help, float64(s.gateway.EvictedCount), "reason", "memory_limit")
+	const tokenHelp = "Authentications that failed, by reason."
+	w.writeCounter("token_refusals_total", tokenHelp, float64(s.gateway.ExpiredTokenCount), "reason", "expired")
+	w.writeCounter("token_refusals_total", tokenHelp, float64(s.gateway.InvalidTokenCount), "reason", "invalid")
 	w.writeGauge("gateway_memory_bytes", "Memory of the clients' connections, subscriptions and buffers.", float64(s.gateway.MemoryBytes))
 	w.writeGauge("gateway_memory_limit_bytes", "The clients' part of --memory-limit.", float64(s.gateway.ClientLimitBytes))
 	w.writeCounter("moved_clients_total", "Clients that were asked to move because this node was not healthy.", float64(s.gateway.MovedCount))
@@ -202,31 +220,38 @@ var statusLabels = map[wire.Status]string{
 	wire.StatusWrongRole: "wrong_role", wire.StatusConflict: "conflict", wire.StatusSubjectQuota: "subject_quota",
 }
 
-func (w metricWriter) writeIngressMetrics(s *ingress.Statistics) {
-	w.writeCounter("publishes_total", "Publish attempts.", float64(s.PublishCount))
-	w.writeCounter("published_bytes_total", "Payload bytes of publish attempts.", float64(s.PublishedBytes))
-	w.writeCounter("acknowledgments_total", "Attempts that were acknowledged.", float64(s.ResultCounts[wire.StatusAcknowledged]))
+func (w metricWriter) writeIngressMetrics(s *ingress.Statistics, clients *gateway.Statistics) {
+	w.writeCounter("publishes_total", "Publishes, each counted once, whatever its outcome.", float64(clients.PublishCount))
+	w.writeCounter("published_bytes_total", "Payload bytes of those publishes.", float64(clients.PublishedBytes))
+	w.writeCounter("publish_attempts_total", "Attempts that the gateway has admitted, including retries.", float64(s.PublishCount))
+	w.writeCounter("acknowledgments_total", "Publishes that were acknowledged.", float64(clients.ResultCounts[wire.StatusAcknowledged]))
 	w.writeGauge("pending_publishes", "Attempts that await their result.", float64(s.PendingCount))
 	w.writeCounter("backpressure_total", "Times that a publisher had to wait.", float64(s.BackpressureCount))
 	w.writeLatency("acknowledgment", &s.AcknowledgmentLatency)
 }
 
+// writeSubscriberMetrics covers topics, filters and consumer groups.
+func (w metricWriter) writeSubscriberMetrics(s *statistics, lag *subscriberLag, retention time.Duration) {
+	w.writeCounter("deliveries_total", "Messages written to subscribers.", float64(s.gateway.DeliveryCount))
+	w.writeCounter("delivered_bytes_total", "Bytes of those messages.", float64(s.gateway.DeliveredBytes))
+	w.writeGauge("subscriptions", "Open subscriptions of clients.", float64(s.gateway.SubscriptionCount))
+	w.writeGauge("lagging_subscriptions", "Subscriptions that are at least a second behind.", float64(lag.subscriptionCount))
+	w.writeGauge("subscriber_lag_seconds", "Age of the oldest message that a connected subscriber has not handled.", lag.getMaximum().Seconds())
+	w.writeGauge("subscriber_lag_window_ratio", "That age divided by the cluster's retention window.", lag.getMaximum().Seconds()/retention.Seconds())
+	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.egress.GapCount+s.filters.GapCount))
+	w.writeLatency("delivery", s.getDeliveryLatency())
+}
+
 func (w metricWriter) writeEgressMetrics(s *egress.Statistics) {
-	w.writeCounter("deliveries_total", "Messages written to subscribers.", float64(s.DeliveredCount))
-	w.writeCounter("delivered_bytes_total", "Bytes written to subscribers.", float64(s.DeliveredBytes))
-	w.writeGauge("subscriptions", "Open subscriptions.", float64(s.SubscriptionCount))
 	w.writeGauge("subscribed_topics", "Topics with a subscriber on this node.", float64(s.TopicCount))
 	w.writeGauge("hot_topics", "Topics whose fan-out runs in time slices.", float64(s.HotTopicCount))
 	w.writeGauge("relayed_topics", "Topics that this node relays or receives from a relay.", float64(s.RelayedTopicCount))
-	w.writeGauge("lagging_subscriptions", "Subscriptions that are behind their topic's live stream.", float64(s.LaggingCount))
-	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.GapCount))
-	w.writeLatency("delivery", &s.DeliveryLatency)
 	w.writeLatency("fan_out", &s.FanOutDuration)
 }
 
 func (w metricWriter) writeFilterMetrics(s *filterfeed.Statistics) {
 	w.writeGauge("filter_subscriptions", "Open subscriptions to filters.", float64(s.SubscriptionCount))
-	w.writeCounter("filter_deliveries_total", "Messages written to the subscribers of filters.", float64(s.DeliveryCount))
+	w.writeCounter("filter_deliveries_total", "Messages passed to the subscribers of filters and to consumer groups.", float64(s.DeliveryCount))
 	w.writeCounter("filter_scans_total", "Reads of a shard for filter subscribers that are behind.", float64(s.ScanCount))
 	w.writeCounter("filter_gap_notices_total", "Notices that a filter's subscriber missed messages.", float64(s.GapCount))
 }

@@ -17,11 +17,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -41,10 +43,20 @@ type node struct {
 	clientListeners []clientListener
 	adminListener   net.Listener
 	agent           *catalog.Agent
-	// settingsError is the result of catalog.CheckSettings. It is set before engine.
+	consumers       *admin.Consumers
+	// cluster, and settingsError, the result of catalog.CheckSettings, are set before engine.
+	cluster       wire.Cluster
 	settingsError error
 	// engine is nil until the node has joined.
 	engine atomic.Pointer[engine.Engine]
+
+	startedAt time.Time
+	// reportMutex orders the reports, and guards gaps.
+	reportMutex sync.Mutex
+	gaps        gapMonitor
+	// subscriberLag and consumerList are the latest measurements, or nil. Nobody modifies them.
+	subscriberLag atomic.Pointer[subscriberLag]
+	consumerList  atomic.Pointer[admin.ConsumerList]
 
 	hasInitialRoutes, isStopping atomic.Bool
 	goroutines                   sync.WaitGroup
@@ -55,7 +67,7 @@ type node struct {
 // Run runs a node with a resolved config until it fails or ctx ends. In the latter case it hands its
 // work to the other nodes first, and returns nil.
 func Run(ctx context.Context, config Config) error {
-	n := &node{config: config, logger: config.Logger}
+	n := &node{config: config, logger: config.Logger, startedAt: time.Now().UTC().Truncate(time.Millisecond)}
 	// The node keeps working during its shutdown, so its parts outlive ctx.
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
@@ -89,6 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	n.cluster = cluster
 	// Exiting would let one edited file keep every broker down after a power failure.
 	n.settingsError = catalog.CheckSettings(config.ExplicitSettings, cluster)
 	if n.settingsError != nil {
@@ -96,6 +109,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.startEngine(lifetime, cluster, directory)
 	n.goroutines.Go(func() { n.announceReadiness(lifetime) })
+	n.goroutines.Go(func() { n.reportProblems(lifetime) })
+	if config.servesClients() {
+		n.goroutines.Go(func() { n.measureSubscriberLag(lifetime) })
+	}
+	if config.isBroker() {
+		n.goroutines.Go(func() { n.measureConsumerLag(lifetime) })
+	}
 	if config.Supervision != nil && config.isBroker() {
 		n.goroutines.Go(func() { n.answerStopRequest(lifetime) })
 		n.goroutines.Go(func() { n.answerKillRequests(lifetime) })
@@ -165,11 +185,15 @@ func (n *node) startAgent() (err error) {
 
 func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory) {
 	n.config.Gateway.Verifier = n.credentials.Verifier
+	trunkCount := n.config.TrunkCount
+	if n.config.Loop.Rings == nil {
+		trunkCount = 0 // A node reaches the owner of a trunk through a ring.
+	}
 	e := engine.New(engine.Config{
 		Self: n.self, Cluster: cluster, Directory: directory, FinalizedVersion: n.agent.GetFinalizedVersion(),
 		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
 		Clock: n.loop.Clock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
-		TrunkCount: n.config.TrunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,
+		TrunkCount: trunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,
 	})
 	n.engine.Store(e)
 	n.peerPort.ServeLinks(n.loop, e.AcceptPeer)

@@ -60,7 +60,11 @@ func readHostMetrics(t *testing.T) string {
 	defer conn.Close()
 	_, err = conn.JoinGroup(newTestContext(t), "job/+", "workers")
 	requireSuccess(t, err)
-	_, metrics := fetchURL(cluster.Nodes[0].GetAdminURL() + "/metrics")
+	var metrics string
+	waitUntil(t, "the group's backlog is measured", func() bool {
+		_, metrics = fetchURL(cluster.Nodes[0].GetAdminURL() + "/metrics")
+		return strings.Contains(metrics, "hivelane_consumer_lag_seconds")
+	})
 	return metrics
 }
 
@@ -90,7 +94,7 @@ func TestObservability(t *testing.T) {
 		if strings.Contains(exposition, "surge") {
 			t.Error("a metric has a topic name in a label")
 		}
-		for _, path := range []string{"deploy/monitoring/alerts.yml", "deploy/monitoring/grafana-dashboard.json", "docs/operations.md"} {
+		for _, path := range []string{"deploy/monitoring/alerts.yml", "deploy/monitoring/grafana-dashboard.json", "docs/runbook.md"} {
 			text, err := os.ReadFile("../../" + path)
 			requireSuccess(t, err)
 			for _, name := range regexp.MustCompile(`hivelane_[a-z_]+`).FindAllString(string(text), -1) {
@@ -106,7 +110,7 @@ func TestObservability(t *testing.T) {
 		page.WaitUntil(`document.querySelector("#delivered-topics").textContent.includes("<img src=x")`)
 		requireSuccess(t, broker.Kill())
 		page.WaitUntil(`document.querySelector(".card.failed strong")?.textContent === "broker-0"`)
-		page.WaitUntil(`/Leadership of \d+ shards? moved/.test(document.querySelector("#events").textContent)`)
+		page.WaitUntil(`/leadership of \d+ shards? moved/.test(document.querySelector("#events").textContent)`)
 		if page.Evaluate(`/NaN|undefined/.test(document.body.innerText)`) != "false" {
 			t.Errorf("the page reads a field that the node does not send:\n%s", page.Evaluate("document.body.innerText"))
 		}

@@ -2,42 +2,116 @@ package node
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/peer/health"
 )
 
-// problemsTimeout keeps a stuck event loop from hiding the problems that are known without it.
-const problemsTimeout = 500 * time.Millisecond
+const (
+	// reportInterval spaces the checks for this node's problems. A check that finds no change sends nothing.
+	reportInterval = time.Second
+	// stuckLoopTimeout is how long the event loop may leave a check unanswered before that is a problem itself.
+	stuckLoopTimeout = 3 * time.Second
+	// gapReportDuration is how long a gap notice remains a problem.
+	gapReportDuration = 5 * time.Minute
+	// flushTimeout limits how long a congested session delays a shutdown.
+	flushTimeout = 200 * time.Millisecond
+)
 
-// listOwnProblems describes what only this node knows.
-func (n *node) listOwnProblems() []string {
-	problems := append(n.listCredentialProblems(), n.listSiblingProblems()...)
-	ctx, cancel := context.WithTimeout(context.Background(), problemsTimeout)
+// reportProblems keeps the catalog informed of what only this node knows, until ctx ends.
+func (n *node) reportProblems(ctx context.Context) {
+	n.updateReport(ctx)
+	for sleepFor(ctx, reportInterval) {
+		n.updateReport(ctx)
+	}
+}
+
+func (n *node) updateReport(ctx context.Context) {
+	n.reportMutex.Lock()
+	defer n.reportMutex.Unlock()
+	// An interrupted check must not pass for a stuck event loop.
+	if problems := n.listOwnProblems(ctx); ctx.Err() == nil {
+		n.agent.SetNodeReport(&control.NodeReport{
+			Version: n.config.Version, StartedAt: n.startedAt, Problems: problems, IsStopping: n.isStopping.Load(),
+		})
+	}
+}
+
+// sendReport updates the report, and waits until it is on its way to the catalog.
+func (n *node) sendReport(ctx context.Context) error {
+	if n.engine.Load() == nil {
+		return errNotJoined
+	}
+	n.updateReport(ctx)
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	var machine string
-	var tierProblems []string
+	n.agent.FlushNodeReport(ctx)
+	return ctx.Err()
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
+	problems := slices.Concat(n.listCredentialProblems(), n.listSiblingProblems(), n.listLagProblems())
+	ctx, cancel := context.WithTimeout(ctx, stuckLoopTimeout)
+	defer cancel()
+	var tierProblems []problem.Problem
+	var gapCount uint64
 	err := n.callEngine(ctx, func(e *engine.Engine) {
-		machine = e.Links.GetStatistics().QuarantinedMachine
-		if status := e.Health.GetStatus(); status.State == health.Degraded || status.State == health.Isolated {
-			tierProblems = append(tierProblems, fmt.Sprintf("the node is %s; check its machine's network and CPU", status))
-		}
-		if e.Broker != nil {
-			tierProblems = append(tierProblems, e.Broker.ListProblems()...)
-		}
-		if e.Gateway != nil {
-			tierProblems = append(tierProblems, e.Gateway.ListProblems()...)
+		tierProblems = listEngineProblems(e)
+		if e.Egress != nil {
+			gapCount = e.Egress.GetStatistics().GapCount + e.Filters.GetStatistics().GapCount
 		}
 	})
 	if err != nil {
-		return problems
+		return append(problems, problem.New(problem.NodeIsolated, "its event loop does not answer; check its machine's CPU, or restart it"))
 	}
-	problems = append(problems, tierProblems...)
-	if machine != "" {
-		problems = append(problems, fmt.Sprintf("machine %q answered far more slowly than the others and is quarantined "+
-			"until it has been fast for 30 s or more; if several nodes say so, check its network and CPU", machine))
+	return slices.Concat(problems, tierProblems, n.gaps.listProblems(gapCount))
+}
+
+func listEngineProblems(e *engine.Engine) (problems []problem.Problem) {
+	reasons := map[health.State]problem.Reason{health.Degraded: problem.NodeDegraded, health.Isolated: problem.NodeIsolated}
+	if status := e.Health.GetStatus(); reasons[status.State] != "" {
+		problems = append(problems, problem.New(reasons[status.State], "the node is %s; check its machine's network and CPU", status))
+	}
+	if machine := e.Links.GetStatistics().QuarantinedMachine; machine != "" {
+		problems = append(problems, problem.New(problem.NodeDegraded, "machine %q answered far more slowly than the others and is "+
+			"quarantined until it has been fast for 30 s or more; if several nodes say so, check its network and CPU", machine))
+	}
+	if e.Broker != nil {
+		problems = append(problems, e.Broker.ListProblems()...)
+	}
+	if e.Gateway != nil {
+		problems = append(problems, e.Gateway.ListProblems()...)
 	}
 	return problems
+}
+
+// gapMonitor finds the increases of a node's count of gap notices.
+type gapMonitor struct {
+	count       uint64
+	increasedAt time.Time
+}
+
+func (m *gapMonitor) listProblems(count uint64) []problem.Problem {
+	if count > m.count {
+		m.count, m.increasedAt = count, time.Now()
+	}
+	if time.Since(m.increasedAt) > gapReportDuration {
+		return nil
+	}
+	return []problem.Problem{problem.New(problem.GapNotices, "subscribers got gap notices in the last %.0f minutes; "+
+		"they have missed messages that expired, were purged or were lost", gapReportDuration.Minutes())}
 }

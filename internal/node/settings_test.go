@@ -28,7 +28,7 @@ func TestChangedRetentionStopsARolloutButNoBroker(t *testing.T) {
 	expectOutput(t, 2, conflict, slices.Concat(broker.Command[1:], []string{"--check-config"})...)
 
 	requireSuccess(t, broker.Start())
-	expectOutput(t, 0, "node broker-0: "+conflict, "status", "--wait", "--node=broker-0", admin)
+	expectOutput(t, 0, "Problem: broker-0: "+conflict, "status", "--wait", "--node=broker-0", admin)
 	expectOutput(t, 0, `"retention":"1h0m0s"`, "status", "--json", admin)
 	if status, body := fetchURL(broker.GetAdminURL() + "/readyz"); status != http.StatusServiceUnavailable || !strings.Contains(body, conflict) {
 		t.Errorf("/readyz = %d %q, expected 503 and the conflict", status, body)

@@ -22,7 +22,7 @@ import (
 // concurrentPurgeCount shards wait for their commit at a time. Each command can take a millisecond to apply.
 const concurrentPurgeCount = 8
 
-func (n *node) newStorage(topology admin.Topology) *admin.Storage {
+func (n *node) newStorage(topology *admin.Topology) *admin.Storage {
 	return &admin.Storage{
 		Topology: topology, ReadUsage: n.readUsage, Purge: n.purgeShards, DescribeKey: n.describePrincipalKey,
 		CheckPurge: func() error {

@@ -2,10 +2,10 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"os"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/node/hoststate"
 )
 
@@ -30,13 +30,13 @@ func InheritAdminListener() (net.Listener, error) {
 	return net.FileListener(file)
 }
 
-// listSiblingProblems describes the host's nodes that stay down. The cluster forgets a gateway that has stopped.
-func (n *node) listSiblingProblems() (problems []string) {
+// listSiblingProblems describes the host's nodes that stay down.
+func (n *node) listSiblingProblems() (problems []problem.Problem) {
 	if n.config.Supervision == nil {
 		return nil
 	}
 	for _, name := range n.config.Supervision.Table.ListDownNodes() {
-		problems = append(problems, fmt.Sprintf("node %s crashed three times in a row and stays down; "+
+		problems = append(problems, problem.New(problem.CrashLoop, "node %s crashed three times in a row and stays down; "+
 			"find the cause in its host's log, and then send SIGHUP to that `hivelane serve`", name))
 	}
 	return problems

@@ -214,14 +214,19 @@ func (s *Store) isWithinQuota(chain *Chain, contentBytes int) bool {
 	return chain.totalBytes-chain.expiredBytes+uint64(contentBytes) <= s.quotaBytes
 }
 
-// RecountQuota is HasQuota for a topic whose messages before purgedOffset no longer count.
-func (s *Store) RecountQuota(chain *Chain, contentBytes int, purgedOffset uint64) bool {
+// CountStoredBytes returns an upper bound of a topic's content from purgedOffset on.
+func (s *Store) CountStoredBytes(chain *Chain, purgedOffset uint64) uint64 {
 	expiredBytes := chain.totalBytes
 	if oldest, found := s.findIndexEntry(chain, 0, purgedOffset); found {
 		expiredBytes = oldest.bytesBefore
 	} else if chain.headOffset >= max(s.messages.start, purgedOffset) {
 		expiredBytes -= uint64(chain.spanBytes)
 	}
-	chain.expiredBytes = max(chain.expiredBytes, expiredBytes)
+	return chain.totalBytes - max(chain.expiredBytes, expiredBytes)
+}
+
+// RecountQuota is HasQuota for a topic whose messages before purgedOffset no longer count.
+func (s *Store) RecountQuota(chain *Chain, contentBytes int, purgedOffset uint64) bool {
+	chain.expiredBytes = chain.totalBytes - s.CountStoredBytes(chain, purgedOffset)
 	return s.isWithinQuota(chain, contentBytes)
 }

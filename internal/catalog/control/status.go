@@ -6,15 +6,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // Status summarizes the cluster.
 type Status struct {
-	// Healthy means that every shard is available with all its replicas and the catalog has a leader.
-	Healthy bool `json:"healthy"`
-	// Settled means Healthy with no replica or leadership left to move.
+	problem.Summary
+	// Settled means that the catalog has a leader, every shard has all its replicas, and no replica or leadership
+	// is left to move.
 	Settled      bool   `json:"settled"`
 	ClusterID    string `json:"cluster_id"`
 	Version      uint64 `json:"version"`
@@ -34,10 +35,10 @@ type Status struct {
 	MovingShardCount int           `json:"moving_shard_count"`
 	Catalog          CatalogStatus `json:"catalog"`
 	// FinalizedVersion is the peer protocol version whose formats the cluster uses.
-	FinalizedVersion int `json:"finalized_version"`
-	// Problems explains, for an operator, what is wrong.
-	Problems []string     `json:"problems"`
-	Nodes    []NodeStatus `json:"nodes"`
+	FinalizedVersion int          `json:"finalized_version"`
+	Nodes            []NodeStatus `json:"nodes"`
+	// Events has the oldest first.
+	Events []Event `json:"events,omitempty"`
 }
 
 // CatalogStatus describes the catalog's Raft group. Leader and Voters are empty unless it is Available.
@@ -67,6 +68,9 @@ type NodeStatus struct {
 	Address      string   `json:"address"`
 	AdminAddress string   `json:"admin_address"`
 	State        string   `json:"state"`
+	// Version and StartedAt are zero if the node is not running, or runs a release that does not report them.
+	Version   string    `json:"version,omitempty"`
+	StartedAt time.Time `json:"started_at,omitzero"`
 	// Reachable is set for the states up, partitioned, draining and drained.
 	Reachable        bool  `json:"reachable"`
 	ReplicaCount     int   `json:"replica_count"`
@@ -81,6 +85,14 @@ type NodeStatus struct {
 	DiskError string `json:"disk_error,omitempty"`
 }
 
+// HasRole reports whether the node has the single role.
+func (n *NodeStatus) HasRole(role wire.Roles) bool {
+	return slices.Contains(n.Roles, role.ListNames()[0])
+}
+
+// HasFailed reports whether the node is unreachable or partitioned from its peers.
+func (n *NodeStatus) HasFailed() bool { return !n.Reachable || n.State == NodePartitioned }
+
 // NewNodeStatus returns the status of a running node without its counters.
 func NewNodeStatus(info wire.NodeInfo) NodeStatus {
 	return NodeStatus{
@@ -94,13 +106,13 @@ func (c *Controller) BuildStatus(now time.Duration, state *State) *Status {
 	return c.NewView(now, state).BuildStatus()
 }
 
-// BuildStatus summarizes the brokers and the shards.
+// BuildStatus summarizes the brokers and the shards. History.CompleteStatus adds the rest.
 func (v *View) BuildStatus() *Status {
 	state := v.state
 	status := &Status{
 		ClusterID: fmt.Sprintf("%016x", state.Cluster.ID), Version: state.Version, FinalizedVersion: state.GetFinalizedVersion(),
 		ShardCount: state.Cluster.ShardCount, ReplicaCount: state.Cluster.ReplicaCount, Retention: state.Cluster.Retention.String(),
-		Catalog: v.buildCatalogStatus(), Problems: []string{}, Nodes: make([]NodeStatus, len(state.Brokers)),
+		Catalog: v.buildCatalogStatus(), Summary: problem.NewSummary(), Nodes: make([]NodeStatus, len(state.Brokers)),
 	}
 	memory := v.measureMemory()
 	for index, projectedBytes := range v.newLossProjector(memory).projectMachineLoss() {
@@ -136,29 +148,53 @@ func (v *View) BuildStatus() *Status {
 			heardNames, isBlocking[index] = append(heardNames, name), false
 		}
 	}
-	status.Healthy = status.UnderReplicatedShardCount == 0
-	status.Settled = status.Healthy && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets
+	status.Settled = status.UnderReplicatedShardCount == 0 && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	if len(heardNames) > 0 {
-		status.Problems = append(status.Problems, fmt.Sprintf("other nodes have links to %s, from which the catalog has no report; "+
+		status.Add(problem.New(problem.BrokerUnreported, "other nodes have links to %s, from which the catalog has no report; "+
 			"check the log and the peer port's network there", strings.Join(heardNames, ", ")))
 	}
-	status.Problems = append(status.Problems, v.describeFailedDisks()...)
-	status.Problems = append(status.Problems, state.listZoneProblems()...)
+	status.Add(problem.NewList(problem.DiskFailed, v.describeFailedDisks())...)
+	status.Add(problem.NewList(problem.Configuration, state.listZoneProblems())...)
 	if !v.HasCatalogQuorum() {
-		status.MarkCatalogUnavailable()
+		// Only a leader knows voters. It still leads, so most of them have answered it within Raft's lease.
+		status.MarkCatalogUnavailable(len(v.voters) > 0)
 	}
 	return status
 }
 
-// MarkCatalogUnavailable records that the catalog has no leader that can commit.
-func (s *Status) MarkCatalogUnavailable() {
-	s.Healthy, s.Settled, s.Catalog = false, false, CatalogStatus{}
-	advice := "if most of its voters have lost their data directories, use `hivelane recover --catalog`"
+// MarkCatalogUnavailable records, as the first problem, that the catalog has no leader that can commit.
+// hasVoterMajority means that most of its voters are running.
+func (s *Status) MarkCatalogUnavailable(hasVoterMajority bool) {
+	s.Settled, s.Catalog = false, CatalogStatus{}
+	advice := "restart its voters, and only if most of them have lost their data directories, use `hivelane recover --catalog`"
 	if slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.DiskError != "" }) {
 		advice = "repair the failed disks or make room on them, and their brokers vote again without a restart"
+	} else if hasVoterMajority {
+		advice = "most of its voters are running, so they elect one within seconds if they reach each other"
 	}
-	s.Problems = slices.Insert(s.Problems, 0, "the catalog has no reachable leader, so repairs and rebalancing wait; "+advice)
+	isReplaced := func(listed problem.Problem) bool { return listed.Reason == problem.CatalogUnavailable }
+	others := slices.DeleteFunc(s.ProblemDetails, isReplaced)
+	s.Summary = problem.NewSummary(
+		problem.New(problem.CatalogUnavailable, "the catalog has no reachable leader, so repairs and rebalancing wait; %s", advice))
+	s.Add(others...)
+}
+
+// ClassifyLegacyProblems completes a status from a catalog leader of the previous release, whose problems are
+// only texts. All of them get the reason that the status's figures show.
+func (s *Status) ClassifyLegacyProblems() {
+	reason := problem.Configuration
+	switch {
+	case s.Health != "":
+		return
+	case s.UnavailableShardCount > 0:
+		reason = problem.ShardsUnavailable
+	case !s.Catalog.Available:
+		reason = problem.CatalogUnavailable
+	case !s.Healthy:
+		reason = problem.ShardsUnderReplicated
+	}
+	s.Summary = problem.NewSummary(problem.NewList(reason, s.Problems)...)
 }
 
 func (s *State) listBrokerNames(isSelected []bool) (names []string) {
@@ -221,32 +257,38 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 
 func (v *View) describeProblems(status *Status, blockingNames, incompleteNames []string) {
 	state := v.state
-	addProblem := func(format string, values ...any) {
-		status.Problems = append(status.Problems, fmt.Sprintf(format, values...))
+	addProblem := func(reason problem.Reason, magnitude int, format string, values ...any) {
+		status.Add(problem.New(reason, format, values...).WithMagnitude("", magnitude))
 	}
 	if machineCount := state.countIncludedMachines(); machineCount < status.ReplicaCount {
-		addProblem("too few machines: groups of %d replicas need brokers on %d distinct machines, but only %d can take replicas",
+		addProblem(problem.TooFewMachines, 1,
+			"too few machines: groups of %d replicas need brokers on %d distinct machines, but only %d can take replicas",
 			status.ReplicaCount, status.ReplicaCount, machineCount)
 	}
 	if len(state.Shards) == 0 {
-		addProblem("the shards are not placed yet, so publishes are refused; %d brokers have registered, and the cluster has %d founders",
+		addProblem(problem.ShardsUnavailable, status.ShardCount,
+			"the shards are not placed yet, so publishes are refused; %d brokers have registered, and the cluster has %d founders",
 			len(state.Brokers), state.FounderCount)
 		return
 	}
 	if len(blockingNames) > 0 {
-		addProblem("%d shards are unavailable and have unreachable replicas on %s; restore those processes, restart them with their data directories, "+
-			"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
+		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
+			"%d shards are unavailable and have unreachable replicas on %s; restore those processes, restart them with their data directories, "+
+				"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
 	} else if status.UnavailableShardCount > 0 {
-		addProblem("%d shards are unavailable until they elect a leader or are re-created", status.UnavailableShardCount)
+		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
+			"%d shards are unavailable until they elect a leader or are re-created", status.UnavailableShardCount)
 	}
 	if status.NoRoomShardCount > 0 {
-		addProblem("%d shards cannot be repaired or drained: no broker has room for a replica below %d%% of its --memory-limit, "+
-			"and a missing replica counts as a failure; add brokers or memory, or see `hivelane usage`",
+		addProblem(problem.NoRoom, status.NoRoomShardCount,
+			"%d shards cannot be repaired or drained: no broker has room for a replica below %d%% of its --memory-limit, "+
+				"and a missing replica counts as a failure; add brokers or memory, or see `hivelane usage`",
 			status.NoRoomShardCount, assignment.PlacementPercent)
 	}
 	if count := status.UnderReplicatedShardCount - status.UnavailableShardCount; count > 0 {
-		addProblem("%d available shards have fewer than %d complete replicas; those on %s are unreachable, behind or still copying",
-			count, status.ReplicaCount, strings.Join(incompleteNames, ", "))
+		addProblem(problem.ShardsUnderReplicated, count,
+			"%d available shards have fewer than %d complete replicas; those on %s are unreachable, behind or still copying",
+			count, status.ReplicaCount, problem.FormatNames(incompleteNames))
 	}
 }
 

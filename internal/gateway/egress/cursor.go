@@ -49,6 +49,9 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 		}
 		confirmSubscription(s)
 		if !e.deliverMessage(s, content) {
+			if s.lag != nil {
+				s.lag.oldestUnixMicro = wire.ReadTimestamp(content)
+			}
 			break
 		}
 		turnBytes += messageOverheadBytes + len(content)

@@ -43,12 +43,11 @@ type Statistics struct {
 	LaggingCount int
 	// RelayedTopicCount is the number of topics that this node relays or receives from a relay.
 	RelayedTopicCount int
-	// DeliveredBytes counts encoded content.
-	DeliveredCount uint64
-	DeliveredBytes uint64
-	GapCount       uint64
-	FetchCount     uint64
-	// DeliveryLatency has one in latencySampleInterval of the times from ingress to egress, by their wall clocks.
+	DeliveredCount    uint64
+	GapCount          uint64
+	FetchCount        uint64
+	// DeliveryLatency has one in latencySampleInterval of the live messages' times from ingress to egress, by their
+	// wall clocks.
 	DeliveryLatency telemetry.Histogram
 	// FanOutDuration has the times that it took to queue a hot topic's messages for all its subscribers.
 	FanOutDuration telemetry.Histogram
@@ -56,9 +55,6 @@ type Statistics struct {
 
 // Egress is a node's subscribing tier.
 type Egress struct {
-	// TopicLoad samples the deliveries by topic.
-	TopicLoad telemetry.LoadSampler
-
 	clock   *stream.Clock
 	links   *link.Manager
 	routes  *route.Table

@@ -122,15 +122,10 @@ func (e *Egress) handleFeedMessage(peer link.Session, body []byte) error {
 }
 
 func (e *Egress) sampleMessage(t *topic, encodedContent []byte) {
-	if weight := e.TopicLoad.Sample(len(t.subscriptions)); weight > 0 {
-		e.TopicLoad.Add(t.name, weight, len(encodedContent))
-	}
 	e.receivedCount++
-	if e.receivedCount%latencySampleInterval == 0 {
-		var content wire.Content
-		if content.Decode(encodedContent) == nil {
-			e.statistics.DeliveryLatency.Observe(time.Duration(e.clock.UnixMicro-content.UnixMicro) * time.Microsecond)
-		}
+	// The age of a message from before the feed's opening is the time for which a subscriber was away.
+	if e.receivedCount%latencySampleInterval == 0 && t.sourceSequence > t.announcedSequence {
+		e.statistics.DeliveryLatency.Observe(time.Duration(e.clock.UnixMicro-wire.ReadTimestamp(encodedContent)) * time.Microsecond)
 	}
 }
 
@@ -170,6 +165,5 @@ func (e *Egress) deliverMessage(s *Subscription, content []byte) bool {
 	}
 	s.cursor.Sequence++
 	e.statistics.DeliveredCount++
-	e.statistics.DeliveredBytes += uint64(len(content))
 	return true
 }

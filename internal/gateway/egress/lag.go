@@ -11,6 +11,8 @@ type lagState struct {
 	previous, next *lagState
 	fetch          *fetch
 	page           *page
+	// oldestUnixMicro is the timestamp of the last message that the sink refused, or else the start of the lag.
+	oldestUnixMicro int64
 	// failureCount is the number of consecutive fetches that no replica could answer.
 	failureCount int
 	// costBytes is the fetch's share of maxSubscriberFetchBytes. A retry has none, so that an
@@ -49,7 +51,7 @@ func (l *lagList) link(previous, next *lagState) {
 }
 
 func (e *Egress) beginLag(s *Subscription) {
-	s.lag = &lagState{subscription: s}
+	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro}
 	s.topic.laggingCount++
 	e.statistics.LaggingCount++
 	s.subscriber.runnable.pushBack(s.lag)

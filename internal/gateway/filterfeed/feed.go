@@ -159,6 +159,10 @@ func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
 	if _, err := f.recordSpan(message.Span); err != nil {
 		return err
 	}
+	feeds.liveMessageCount++
+	if feeds.liveMessageCount%latencySampleInterval == 0 {
+		feeds.statistics.DeliveryLatency.Observe(time.Duration(feeds.clock.UnixMicro-wire.ReadTimestamp(message.Content)) * time.Microsecond)
+	}
 	if f.needsSweep() {
 		f.scheduleSweep(message)
 		return nil

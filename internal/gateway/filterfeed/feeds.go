@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
@@ -29,7 +30,8 @@ const (
 	// 16,384 subscriptions with 1,024 shards. Further ones are refused.
 	maxCursorCount = 1 << 24
 	// tasksPerPoll bounds one Poll; a task visits the shards of one feed or subscription.
-	tasksPerPoll = 16
+	tasksPerPoll          = 16
+	latencySampleInterval = 16
 )
 
 // Config holds the dependencies of a Feeds.
@@ -46,6 +48,8 @@ type Config struct {
 type Statistics struct {
 	SubscriptionCount                  int
 	DeliveryCount, ScanCount, GapCount uint64
+	// DeliveryLatency has one in latencySampleInterval of the live messages' times from ingress to this node.
+	DeliveryLatency telemetry.Histogram
 }
 
 // Feeds is a node's filter tier.
@@ -88,7 +92,8 @@ type Feeds struct {
 	spans   wire.Spans
 	command []byte
 
-	statistics Statistics
+	liveMessageCount uint64
+	statistics       Statistics
 }
 
 // New returns a Feeds and registers its frame handlers.

@@ -93,6 +93,7 @@ type Subscription struct {
 	// gapBatch is nil unless a gap waits for its notice.
 	gapBatch *gapBatch
 	catchUpState
+	lag lagEstimate
 
 	isConfirmed, isBlocked, isClosed bool
 }
@@ -194,6 +195,7 @@ func (s *Subscription) Close() {
 func (s *Subscription) Resume() {
 	if s.isBlocked {
 		s.isBlocked = false
+		s.lag.validUntil = s.feed.tier.clock.Now + lagMemory
 		if s.checkpoint != nil {
 			s.checkpoint.startAbsentShards()
 		}
@@ -301,7 +303,11 @@ func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bo
 	}
 	delivered.Topic = topic
 	if !s.sink.HandleFilterMessage(delivered) {
-		s.isBlocked = !s.isClosed
+		if message.IsRetained() {
+			s.block()
+		} else {
+			s.blockAt(wire.ReadTimestamp(message.Content))
+		}
 		return false
 	}
 	cursor.offset = message.Span.EndOffset
@@ -318,13 +324,14 @@ func (s *Subscription) deliverProgress(progress wire.FilterProgress) bool {
 	if s.isClosed {
 		return false
 	}
-	s.isBlocked = !isAccepted
-	if isAccepted {
-		for span := range progress.Spans.All() {
-			s.advanceCursor(span)
-		}
+	if !isAccepted {
+		s.block()
+		return false
 	}
-	return isAccepted
+	for span := range progress.Spans.All() {
+		s.advanceCursor(span)
+	}
+	return true
 }
 
 func (s *Subscription) advanceCursor(span wire.Span) {

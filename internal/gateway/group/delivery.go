@@ -143,11 +143,6 @@ func (m *Member) countPending(counted *delivery, sign int) {
 	}
 }
 
-func readTimestamp(content []byte) (unixMicro int64) {
-	r := wire.NewReader(content)
-	return int64(r.ReadUint64())
-}
-
 // sendMessage delivers the lease's next message. The caller removes it from the queue, and calls applyResults.
 func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	if l.state != leaseActive {
@@ -155,7 +150,7 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	}
 	m, message := l.member, &l.member.tier.message
 	*message = wire.GroupMessage{Shard: l.shard, Token: l.token, Attempt: 1, Position: next.position, Topic: topic, Content: content}
-	record := delivery{lease: l, end: next.end, unixMicro: readTimestamp(content), contentBytes: int32(len(content))}
+	record := delivery{lease: l, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
 	record.isIsolated = l.isIsolated()
 	if l.isSuspect(next.end) {
 		record.evidence = l.assessAttempt()

@@ -12,7 +12,7 @@ import (
 func (t *Groups) ListMembers(gateway string) (listed []MemberInfo) {
 	for _, id := range slices.Sorted(maps.Keys(t.memberships)) {
 		for _, m := range t.memberships[id].members {
-			info := m.describe()
+			info := m.Describe()
 			info.Gateway = gateway
 			listed = append(listed, info)
 		}
@@ -27,7 +27,7 @@ func (t *Groups) GetStatistics() Statistics {
 		statistics.MemberCount += len(g.members)
 		for _, m := range g.members {
 			if m.CountBufferedBytes() > 0 {
-				statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.describe().LagMillis)*time.Millisecond)
+				statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.Describe().LagMillis)*time.Millisecond)
 			}
 		}
 	}

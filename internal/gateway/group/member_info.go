@@ -1,6 +1,10 @@
 package group
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // MemberInfo describes one member to an operator.
 type MemberInfo struct {
@@ -18,7 +22,8 @@ type MemberInfo struct {
 	LagBytes uint64 `json:"lag_bytes"`
 }
 
-func (m *Member) describe() MemberInfo {
+// Describe returns the member's current figures.
+func (m *Member) Describe() MemberInfo {
 	info := MemberInfo{
 		Group: m.request.Name, Filter: m.request.Filter, Member: m.request.Label, AcknowledgedCount: m.acknowledgedCount, InFlightCount: m.pendingCount,
 	}
@@ -37,7 +42,7 @@ func (m *Member) describe() MemberInfo {
 		}
 		if l.queue != nil {
 			_, content := l.queue.getHeadData()
-			addAge(readTimestamp(content))
+			addAge(wire.ReadTimestamp(content))
 		}
 		if l.failure != nil {
 			addAge(l.failure.messageUnixMicro)

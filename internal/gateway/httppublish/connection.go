@@ -167,10 +167,11 @@ func (c *connection) authenticateRequest() {
 	if c.IsActive() {
 		c.RestartHandshake()
 	}
+	c.SetName(c.request.header.Get("User-Agent"))
 	c.Authenticate(c.request.token, func(err error) {
 		if err != nil {
 			c.Disconnect(wire.StatusForbidden, err.Error())
-		} else if c.Activate(c.request.header.Get("User-Agent"), idleTimeout, 0) {
+		} else if c.Activate(idleTimeout, 0) {
 			c.tokenDigest = tokenDigest
 			c.requestBody()
 		}

@@ -84,6 +84,7 @@ func (p *publish) HandleResult(tag ingress.Tag, status wire.Status, position wir
 	if p.isResolved() {
 		return
 	}
+	p.connection.CountResult(status)
 	p.connection.NoteBrokerAnswer(status)
 	p.producer.HandleResult(p.getTime(), &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
 	p.sendAttempts()

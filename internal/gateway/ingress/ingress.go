@@ -48,9 +48,8 @@ type Sink interface {
 
 // Statistics are the counters of an Ingress.
 type Statistics struct {
-	// PublishCount and PublishedBytes count the valid attempts and their payloads.
-	PublishCount   uint64
-	PublishedBytes uint64
+	// PublishCount counts the valid attempts.
+	PublishCount uint64
 	// ResultCounts is indexed by wire.Status.
 	ResultCounts [256]uint64
 	PendingCount int
@@ -85,9 +84,6 @@ type shardState struct {
 
 // Ingress is a node's publishing tier.
 type Ingress struct {
-	// TopicLoad samples the publishes by topic.
-	TopicLoad telemetry.LoadSampler
-
 	clock  *stream.Clock
 	links  *link.Manager
 	routes *route.Table

@@ -76,10 +76,6 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		return false
 	}
 	i.statistics.PublishCount++
-	i.statistics.PublishedBytes += uint64(len(publish.Payload))
-	if weight := i.TopicLoad.Sample(1); weight > 0 {
-		i.TopicLoad.Add(string(publish.Topic), weight, len(publish.Payload))
-	}
 	if leader == nil {
 		command := publish.appendCommand(make([]byte, 0, publish.countVariableBytes()+64), i.clock.UnixMicro)
 		i.holdProposal(shard, heldProposal{sink: sink, tag: tag, command: command, transitAge: publish.TransitAge})

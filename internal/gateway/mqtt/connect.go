@@ -50,6 +50,7 @@ func (c *connection) handleConnect(body []byte) *packet.Error {
 	if err := h.applyRequest(&request); err != nil {
 		return err
 	}
+	c.SetName(h.clientID)
 	// The phase stays until the token is verified, because nothing follows if the connection closes first.
 	c.Authenticate(string(request.Password), func(err error) {
 		if err != nil {
@@ -108,7 +109,7 @@ func (h *handshake) begin() {
 		return
 	}
 	h.changePhase(phaseRefused, phaseConnecting)
-	h.session.key = slices.Concat([]byte("mqtt/session/"), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))
+	h.session.key = slices.Concat([]byte(SessionKeyPrefix), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
@@ -136,7 +137,7 @@ func (h *handshake) abort(operation string, status wire.Status) {
 
 func (h *handshake) accept() {
 	// MQTT allows one and a half times the keepalive.
-	if h.IsClosed() || !h.Activate(h.clientID, h.keepAlive*3/2, 0) {
+	if h.IsClosed() || !h.Activate(h.keepAlive*3/2, 0) {
 		h.abort("accept the connection", wire.StatusRetry)
 		return
 	}

@@ -223,6 +223,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		c.FinishDelivery(message.AppendWithoutPayload(buffer, c.version), message.Payload)
 		c.recordWrite(packetBytes, message.QoS, &next.origin)
 	}
+	if next.kind != kindGapNotice {
+		c.CountDelivery(len(next.content), func() string { return string(next.topic) })
+	}
 	if message.QoS > 0 || c.outbox.transit != nil || c.outbox.exactlyOnce != nil {
 		c.UpdateUsage()
 	}

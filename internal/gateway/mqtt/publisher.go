@@ -100,6 +100,7 @@ func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position w
 	if status == wire.StatusUnavailable && c.inbox.acks.Len() > 0 && !c.IsClosed() {
 		status = wire.StatusBusy
 	}
+	c.CountResult(status)
 	p.producer.HandleResult(c.server.clock.Now, &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
 	if status != wire.StatusAcknowledged {
 		c.checkSessionLease()

@@ -34,7 +34,9 @@ type connection struct {
 	producer   uint64
 	lastPongAt time.Duration
 	filters    *filterSet
-	// nameBytes is the length of the subscribed topics and filters.
+	// reportedBacklogs are those of the last ping.
+	reportedBacklogs []gateway.SubscriptionInfo
+	// nameBytes is the length of the subscribed and reported topics and filters.
 	nameBytes int
 	// acceptsMergedGaps is that field of the wire.Hello.
 	acceptsMergedGaps bool
@@ -103,11 +105,7 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 	case wire.TypeHello:
 		return c.handleHello(body)
 	case wire.TypePing:
-		// Queued bytes show the client as much as a pong, and one that never reads gets no more of them.
-		if c.Conn.QueuedBytes() < gateway.MinDeliveryQueueBytes {
-			c.SendHeartbeat()
-		}
-		return nil
+		return c.handlePing(body)
 	case wire.TypeSubscribe:
 		return c.handleSubscribe(body)
 	case wire.TypeUnsubscribe:
@@ -151,10 +149,11 @@ func (c *connection) handleHello(body []byte) error {
 		return nil
 	}
 	c.acceptsMergedGaps = hello.AcceptsMergedGaps
+	c.SetName(hello.Name)
 	c.Authenticate(hello.Token, func(err error) {
 		c.disconnectIfRejected(err)
 		c.producer = c.BindProducer(hello.Producer)
-		if err == nil && c.Activate(hello.Name, max(missedKeepaliveCount*keepalive, MinIdleTimeout), keepalive/2) {
+		if err == nil && c.Activate(max(missedKeepaliveCount*keepalive, MinIdleTimeout), keepalive/2) {
 			c.sendWelcome()
 		}
 	})

@@ -179,6 +179,7 @@ func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
 	message.ID, message.Content = k.id, nil
 	buffer := c.BeginDelivery(len(message.Topic), len(content))
 	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	c.CountDelivery(len(content), func() string { return string(message.Topic) })
 	return true
 }
 

@@ -154,6 +154,7 @@ func (k *memberSink) DeliverGroupMessage(message *wire.GroupMessage) group.Outco
 	message.ID, message.Content = k.id, nil
 	buffer := c.BeginDelivery(len(message.Topic), len(content))
 	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	c.CountDelivery(len(content), func() string { return string(message.Topic) })
 	return group.Sent
 }
 

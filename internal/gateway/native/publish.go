@@ -20,7 +20,7 @@ func (c *connection) handlePublish(body []byte) error {
 		if !c.AdmitPublish(frame.Topic, len(frame.Payload)) {
 			return nil
 		}
-		refusal = c.CheckPublish(frame.Topic, len(frame.Payload))
+		refusal = c.CheckAttempt(frame.Topic, len(frame.Payload))
 	}
 	if refusal != nil {
 		status := refusal.Status
@@ -28,17 +28,28 @@ func (c *connection) handlePublish(body []byte) error {
 			// The first copy may be in a log, so a refusal would make the outcome unknown.
 			status = wire.StatusBusy
 		}
-		c.HandleResult(makeTag(&frame), status, wire.Position{}, []byte(refusal.Detail))
+		c.countAttempt(&frame)
+		c.CountRefusedPublish(status)
+		c.sendResult(makeTag(&frame), status, wire.Position{}, []byte(refusal.Detail))
 		return nil
 	}
 	publish := &ingress.Publish{
 		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: transitAge,
 		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers, Payload: frame.Payload,
 	}
-	if !c.gateway.Ingress.Publish(c, makeTag(&frame), publish) {
+	if c.gateway.Ingress.Publish(c, makeTag(&frame), publish) {
+		c.countAttempt(&frame)
+	} else {
 		c.PauseProposals()
 	}
 	return nil
+}
+
+// countAttempt counts a publish at its first attempt.
+func (c *connection) countAttempt(frame *wire.Publish) {
+	if frame.Attempt <= 1 {
+		c.CountPublish(frame.Topic, len(frame.Payload))
+	}
 }
 
 func makeTag(frame *wire.Publish) ingress.Tag {
@@ -47,6 +58,11 @@ func makeTag(frame *wire.Publish) ingress.Tag {
 
 // HandleResult implements ingress.Sink.
 func (c *connection) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
+	c.CountResult(status)
+	c.sendResult(tag, status, position, detail)
+}
+
+func (c *connection) sendResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
 	urgency := stream.Deferred
 	if status != wire.StatusAcknowledged {
 		// A retry, and so a delivery, may wait for this result.

@@ -66,6 +66,7 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 	message := wire.Message{ID: subscription.GetID(), Sequence: sequence}
 	buffer := c.BeginDelivery(0, len(content))
 	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	c.CountDelivery(len(content), subscription.GetTopic)
 	return true
 }
 

@@ -5,15 +5,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 )
 
 // maxLoggedBodyBytes limits the part of a request's body that its log record repeats.
 const maxLoggedBodyBytes = 4096
-
-// queryPaths take a POST because they have parameters, and change nothing. Every other POST is logged, so a new
-// action needs no code for that.
-var queryPaths = []string{UsagePath, ClientsPath, GroupsPath, ConsumersPath}
 
 // statusRecorder remembers the status code of a response.
 type statusRecorder struct {
@@ -30,8 +25,7 @@ func (r *statusRecorder) WriteHeader(statusCode int) {
 // node may crash during it. A failure adds a second record.
 func logActions(logger *slog.Logger, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
-		if isRead || request.Method == http.MethodPost && slices.Contains(queryPaths, request.URL.Path) {
+		if isQuery(request) {
 			handler.ServeHTTP(response, request)
 			return
 		}
@@ -41,6 +35,9 @@ func logActions(logger *slog.Logger, handler http.Handler) http.Handler {
 		request.Body = io.NopCloser(reader)
 		actionLogger := logger.With("method", request.Method, "path", request.URL.RequestURI(), "body", string(body),
 			"remote_address", request.RemoteAddr)
+		if token := getBearerToken(request); token != "" {
+			actionLogger = actionLogger.With("token_id", formatTokenID(token))
+		}
 		// A host's admin process sets this header to its client's address.
 		if forwardedFor := request.Header.Get("X-Forwarded-For"); forwardedFor != "" {
 			actionLogger = actionLogger.With("forwarded_for", forwardedFor)

@@ -106,7 +106,7 @@ func (l *ConsumerList) CheckComplete() error {
 
 // Consumers lists consumers and runs commands on groups. Any node answers for the cluster.
 type Consumers struct {
-	Topology Topology
+	Topology *Topology
 	// ListStored and MeasureBacklogs read the shards that this node leads.
 	ListStored      func(ctx context.Context, request ConsumersRequest) (*ConsumerList, error)
 	MeasureBacklogs func(ctx context.Context, request BacklogRequest) (*ConsumerList, error)
@@ -174,7 +174,7 @@ func (c *Consumers) listNames(ctx context.Context, request ConsumersRequest) (*C
 
 // askBrokers concatenates the brokers' answers.
 func (c *Consumers) askBrokers(ctx context.Context, path string, request any) (*ConsumerList, error) {
-	answers, shardCount, err := callBrokers[ConsumerList](ctx, &c.Topology, path, request)
+	answers, shardCount, err := callBrokers[ConsumerList](ctx, c.Topology, path, request)
 	if err != nil {
 		return nil, err
 	}

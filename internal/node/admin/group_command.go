@@ -3,12 +3,12 @@ package admin
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -107,15 +107,9 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 	if err != nil {
 		return nil, err
 	}
-	body, err := json.Marshal(command)
-	if err != nil {
-		return nil, fmt.Errorf("encode the request for %s: %w", GroupCommandPath, err)
-	}
 	// A redelivery takes as long as it has dead letters. The gateway gives up if it makes no progress.
-	client := c.Topology.newClient(0)
-	defer client.CloseIdleConnections()
 	result := new(GroupCommandResult)
-	if !callNode(ctx, client, "http://"+gateway.Address+GroupCommandPath, body, result) {
+	if c.Topology.callNode(ctx, gateway.Address, newNodeCall(GroupCommandPath, command, 0)).decode(result) != nil {
 		result.Error = fmt.Sprintf("gateway %s has failed; repeat the command", gateway.Name)
 	}
 	if result.Error != "" {
@@ -125,22 +119,21 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 }
 
 // findGateway returns an egress node that answers an empty BacklogRequest, as the previous release does not.
-func (c *Consumers) findGateway(ctx context.Context) (*NodeOverview, error) {
-	_, nodes, err := c.Topology.ListNodes(ctx)
+func (c *Consumers) findGateway(ctx context.Context) (*control.NodeStatus, error) {
+	status, err := c.Topology.getStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	client := c.Topology.newClient(clientsTimeout)
-	defer client.CloseIdleConnections()
-	for index, node := range nodes {
+	probe := newNodeCall(backlogsPath, BacklogRequest{}, clientsTimeout)
+	for _, node := range status.Nodes {
+		if !node.Reachable || !node.HasRole(wire.RoleEgress) {
+			continue
+		}
 		var answer struct {
 			AnsweredShardCount *int `json:"answered_shard_count"`
 		}
-		if slices.Contains(node.Roles, "egress") {
-			callNode(ctx, client, "http://"+node.Address+backlogsPath, []byte("{}"), &answer)
-		}
-		if answer.AnsweredShardCount != nil {
-			return &nodes[index], nil
+		if c.Topology.callNode(ctx, node.Address, probe).decode(&answer) == nil && answer.AnsweredShardCount != nil {
+			return &node, nil
 		}
 	}
 	return nil, errors.New("no gateway of this release answers")

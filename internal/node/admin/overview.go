@@ -2,18 +2,17 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/gateway"
 )
 
 const (
@@ -21,23 +20,26 @@ const (
 	SampleWindow = time.Second
 	// TopCount limits each list of topics or clients, on a node and in an Overview.
 	TopCount = 50
+	// LaggingClientCount limits the list of lagging connections likewise.
+	LaggingClientCount = 10
 
 	// sampleTimeout is how long a paused node delays an Overview.
 	sampleTimeout = SampleWindow + time.Second
-	// idleTimeout closes the connections to the other nodes once no client requests the overview.
-	idleTimeout = 10 * time.Second
 )
 
 // Traffic is what can be summed over nodes.
 type Traffic struct {
+	// PublishesPerSecond counts each publish once, whatever its attempts. It includes RefusalsPerSecond.
 	PublishesPerSecond  float64 `json:"publishes_per_second"`
 	RefusalsPerSecond   float64 `json:"refusals_per_second"`
 	DeliveriesPerSecond float64 `json:"deliveries_per_second"`
 	ConnectionCount     int64   `json:"connection_count"`
 	SubscriptionCount   int64   `json:"subscription_count"`
-	LeaderCount         int64   `json:"leader_count"`
-	MemoryBytes         int64   `json:"memory_bytes"`
-	MemoryLimitBytes    int64   `json:"memory_limit_bytes"`
+	// LaggingCount counts the connections with a lag of at least gateway.MinLag.
+	LaggingCount     int64 `json:"lagging_count"`
+	LeaderCount      int64 `json:"leader_count"`
+	MemoryBytes      int64 `json:"memory_bytes"`
+	MemoryLimitBytes int64 `json:"memory_limit_bytes"`
 	// CPUCores is the process's CPU time divided by the elapsed time. An event loop is saturated near 1.
 	CPUCores float64 `json:"cpu_cores"`
 }
@@ -48,6 +50,7 @@ func (t *Traffic) add(other *Traffic) {
 	t.DeliveriesPerSecond += other.DeliveriesPerSecond
 	t.ConnectionCount += other.ConnectionCount
 	t.SubscriptionCount += other.SubscriptionCount
+	t.LaggingCount += other.LaggingCount
 	t.LeaderCount += other.LeaderCount
 	t.MemoryBytes += other.MemoryBytes
 	t.MemoryLimitBytes += other.MemoryLimitBytes
@@ -64,12 +67,11 @@ type TopLoads struct {
 // Activity is one node's measurement over one SampleWindow.
 type Activity struct {
 	Name string `json:"name"`
-	// Problems are the node's own; see ProblemsPath.
-	Problems []string `json:"problems,omitempty"`
 	Traffic
 	TopLoads
-	AcknowledgmentLatency telemetry.Histogram `json:"acknowledgment_latency"`
-	DeliveryLatency       telemetry.Histogram `json:"delivery_latency"`
+	LaggingClients        []gateway.ClientInfo `json:"lagging_clients,omitempty"`
+	AcknowledgmentLatency telemetry.Histogram  `json:"acknowledgment_latency"`
+	DeliveryLatency       telemetry.Histogram  `json:"delivery_latency"`
 }
 
 // NodeOverview is one node of an Overview.
@@ -78,6 +80,7 @@ type NodeOverview struct {
 	Roles   []string `json:"roles"`
 	Machine string   `json:"machine"`
 	Zone    string   `json:"zone"`
+	Version string   `json:"version,omitempty"`
 	// Address is the peer address.
 	Address string `json:"address"`
 	// State is the catalog's view, which follows a failure with a delay.
@@ -97,29 +100,29 @@ func summarizeLatency(histogram *telemetry.Histogram) Latency {
 	return Latency{histogram.EstimateQuantile(0.5).Seconds() * 1000, histogram.EstimateQuantile(0.99).Seconds() * 1000}
 }
 
-// Health is the catalog's part of an Overview.
-type Health struct {
-	Healthy                   bool     `json:"healthy"`
-	Problems                  []string `json:"problems"`
-	ShardCount                int      `json:"shard_count"`
-	UnderReplicatedShardCount int      `json:"under_replicated_shard_count"`
-	UnavailableShardCount     int      `json:"unavailable_shard_count"`
-}
-
-// Overview is the state of the whole cluster over one SampleWindow.
+// Overview is the state of the whole cluster over one SampleWindow. Its health is that of control.Status.
 type Overview struct {
-	Health
-	Total                 Traffic `json:"total"`
-	AcknowledgmentLatency Latency `json:"acknowledgment_latency"`
-	DeliveryLatency       Latency `json:"delivery_latency"`
+	problem.Summary
+	ShardCount                int     `json:"shard_count"`
+	UnderReplicatedShardCount int     `json:"under_replicated_shard_count"`
+	UnavailableShardCount     int     `json:"unavailable_shard_count"`
+	Total                     Traffic `json:"total"`
+	AcknowledgmentLatency     Latency `json:"acknowledgment_latency"`
+	DeliveryLatency           Latency `json:"delivery_latency"`
 	TopLoads
-	Nodes []NodeOverview `json:"nodes"`
+	// LaggingClients has the highest lag first.
+	LaggingClients []gateway.ClientInfo `json:"lagging_clients"`
+	Nodes          []NodeOverview       `json:"nodes"`
+	Events         []control.Event      `json:"events,omitempty"`
 }
 
-// NewActivityHandler serves a node's Activity to the other nodes. Concurrent requests share one call
-// of sample, which is never cancelled.
-func NewActivityHandler(sample func(context.Context) (*Activity, error)) http.Handler {
-	return newJSONHandler(shareCalls(sample))
+// NewPeerHandler serves the other nodes: this node's Activity, and the calls for the other nodes of the host with the
+// peer address ownAddress. Concurrent requests share one call of sample, which is never cancelled.
+func NewPeerHandler(topology *Topology, ownAddress string, sample func(context.Context) (*Activity, error)) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("/{$}", newJSONHandler(shareCalls(sample)))
+	mux.Handle("POST "+relayPath, topology.newRelayHandler(ownAddress))
+	return mux
 }
 
 // shareCalls returns a function whose concurrent callers get the result of one call of compute.
@@ -131,86 +134,87 @@ func shareCalls[T any](compute func(context.Context) (T, error)) func(context.Co
 	}
 }
 
-// Topology is where an Overview comes from.
-type Topology struct {
-	// ListNodes returns the cluster's health and its nodes without their Traffic.
-	ListNodes func(ctx context.Context) (Health, []NodeOverview, error)
-	// DialNode connects to the handler of NewPeerHandler on the node with a peer address.
-	DialNode func(ctx context.Context, address string) (net.Conn, error)
-}
-
-func (t *Topology) newClient(timeout time.Duration) *http.Client {
-	return &http.Client{Timeout: timeout, Transport: &http.Transport{
-		IdleConnTimeout: idleTimeout,
-		DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return t.DialNode(ctx, address) },
-	}}
-}
-
-// NewOverviewSource returns a Config.GetOverview. Any number of viewers cost one request per node and window.
-func NewOverviewSource(topology Topology) func(context.Context) (*Overview, error) {
-	client := topology.newClient(sampleTimeout)
+// NewOverviewSource returns a Config.GetOverview. Any number of viewers cost one call per node and window.
+func NewOverviewSource(topology *Topology) func(context.Context) (*Overview, error) {
 	return shareCalls(func(ctx context.Context) (*Overview, error) {
-		health, nodes, err := topology.ListNodes(ctx)
+		status, err := topology.getStatus(ctx)
 		if err != nil {
 			return nil, err
 		}
-		activities := make([]Activity, len(nodes))
-		var requests sync.WaitGroup
-		for index := range nodes {
-			requests.Go(func() {
-				if err := fetchActivity(client, &nodes[index], &activities[index]); err != nil {
-					nodes[index].Error, activities[index] = err.Error(), Activity{}
-				}
-			})
+		// A node that is known to have failed must not delay every sample.
+		sampled := slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool {
+			return !node.Reachable && topology.hasFailed(node.Address)
+		})
+		answers := make(map[string]nodeAnswer, len(sampled))
+		for index, answer := range topology.callNodes(ctx, sampled, newNodeCall("/", nil, sampleTimeout)) {
+			answers[sampled[index].Name] = answer
 		}
-		requests.Wait()
-		return buildOverview(health, nodes, activities), nil
+		return buildOverview(status, func(node *control.NodeStatus, activity *Activity) error {
+			answer, wasSampled := answers[node.Name]
+			if !wasSampled {
+				return errNoAnswer
+			}
+			if err := answer.decode(activity); err != nil || activity.Name == node.Name {
+				return err
+			}
+			// A kept connection would go on reaching that node after the host name is up to date.
+			if node.Reachable {
+				topology.client.CloseIdleConnections()
+			}
+			return fmt.Errorf("address %s now belongs to node %q", node.Address, activity.Name)
+		}), nil
 	})
 }
 
-func fetchActivity(client *http.Client, node *NodeOverview, activity *Activity) error {
-	response, err := client.Get("http://" + node.Address)
+// GetHealth is a Config.GetHealth.
+func (t *Topology) GetHealth(ctx context.Context) (*problem.Summary, error) {
+	status, err := t.getStatus(ctx)
 	if err != nil {
-		return fmt.Errorf("no answer: %w", errors.Unwrap(err))
+		return nil, err
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("not serving: %s", response.Status)
-	}
-	if err := json.NewDecoder(response.Body).Decode(activity); err != nil {
-		return fmt.Errorf("no answer: %w", err)
-	}
-	if activity.Name != node.Name {
-		// A kept connection would go on reaching that node after the host name is up to date.
-		client.CloseIdleConnections()
-		return fmt.Errorf("address %s now belongs to node %q", node.Address, activity.Name)
-	}
-	return nil
+	return new(problem.NewSummary(status.ListBySeverity()...)), nil
 }
 
-func buildOverview(health Health, nodes []NodeOverview, activities []Activity) *Overview {
-	overview := &Overview{Health: health, Nodes: nodes}
-	var acknowledgmentLatency, deliveryLatency telemetry.Histogram
-	var publishedTopics, deliveredTopics, publishers []telemetry.Load
-	problemsByNode := make(map[string][]string)
-	for index := range activities {
-		activity := &activities[index]
-		problemsByNode[nodes[index].Name] = activity.Problems
-		nodes[index].Traffic = activity.Traffic
-		overview.Total.add(&activity.Traffic)
-		acknowledgmentLatency.Add(&activity.AcknowledgmentLatency)
-		deliveryLatency.Add(&activity.DeliveryLatency)
-		publishedTopics = append(publishedTopics, activity.PublishedTopics...)
-		deliveredTopics = append(deliveredTopics, activity.DeliveredTopics...)
-		publishers = append(publishers, activity.Publishers...)
+func buildOverview(status *control.Status, readActivity func(*control.NodeStatus, *Activity) error) *Overview {
+	overview := &Overview{
+		Summary: problem.NewSummary(status.ListBySeverity()...), ShardCount: status.ShardCount, Events: status.Events,
+		UnderReplicatedShardCount: status.UnderReplicatedShardCount, UnavailableShardCount: status.UnavailableShardCount,
 	}
-	overview.Problems = append(slices.Clip(health.Problems), mergeProblems(problemsByNode)...)
-	overview.AcknowledgmentLatency = summarizeLatency(&acknowledgmentLatency)
-	overview.DeliveryLatency = summarizeLatency(&deliveryLatency)
+	total := Activity{LaggingClients: []gateway.ClientInfo{}}
+	for _, node := range status.Nodes {
+		listed := NodeOverview{
+			Name: node.Name, Roles: node.Roles, Machine: node.Machine, Zone: node.Zone, Version: node.Version,
+			Address: node.Address, State: node.State,
+		}
+		var activity Activity
+		if err := readActivity(&node, &activity); err != nil {
+			listed.Error = err.Error()
+		} else {
+			listed.Traffic = activity.Traffic
+			total.add(&activity)
+		}
+		overview.Nodes = append(overview.Nodes, listed)
+	}
+	overview.Total = total.Traffic
+	overview.AcknowledgmentLatency = summarizeLatency(&total.AcknowledgmentLatency)
+	overview.DeliveryLatency = summarizeLatency(&total.DeliveryLatency)
 	overview.TopLoads = TopLoads{
-		PublishedTopics: telemetry.MergeLoads(publishedTopics, TopCount),
-		DeliveredTopics: telemetry.MergeLoads(deliveredTopics, TopCount),
-		Publishers:      telemetry.MergeLoads(publishers, TopCount),
+		PublishedTopics: telemetry.MergeLoads(total.PublishedTopics, TopCount),
+		DeliveredTopics: telemetry.MergeLoads(total.DeliveredTopics, TopCount),
+		Publishers:      telemetry.MergeLoads(total.Publishers, TopCount),
 	}
+	query := gateway.ClientQuery{Order: gateway.ByLag, Limit: LaggingClientCount}
+	overview.LaggingClients = query.SelectFirst(total.LaggingClients)
 	return overview
+}
+
+// add sums the figures and concatenates the lists.
+func (a *Activity) add(other *Activity) {
+	a.Traffic.add(&other.Traffic)
+	a.AcknowledgmentLatency.Add(&other.AcknowledgmentLatency)
+	a.DeliveryLatency.Add(&other.DeliveryLatency)
+	a.PublishedTopics = append(a.PublishedTopics, other.PublishedTopics...)
+	a.DeliveredTopics = append(a.DeliveredTopics, other.DeliveredTopics...)
+	a.Publishers = append(a.Publishers, other.Publishers...)
+	a.LaggingClients = append(a.LaggingClients, other.LaggingClients...)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 )
 
 func TestOverviewSumsTheNodesThatAnswer(t *testing.T) {
@@ -19,26 +20,26 @@ func TestOverviewSumsTheNodesThatAnswer(t *testing.T) {
 		activity := &Activity{Name: name, Traffic: Traffic{DeliveriesPerSecond: 10, ConnectionCount: 2}}
 		activity.DeliveredTopics = []telemetry.Load{{Name: topic, MessageCount: 6}, {Name: "shared", MessageCount: 4}}
 		activity.DeliveryLatency.Observe(latency)
-		server := httptest.NewServer(NewActivityHandler(func(context.Context) (*Activity, error) { return activity, nil }))
+		server := httptest.NewServer(NewPeerHandler(nil, "", func(context.Context) (*Activity, error) { return activity, nil }))
 		t.Cleanup(server.Close)
 		return server
 	}
 	first := serveActivity("first", "a", time.Millisecond).Listener.Addr().String()
 	second := serveActivity("second", "b", 20*time.Millisecond).Listener.Addr().String()
-	getOverview := NewOverviewSource(Topology{
-		ListNodes: func(context.Context) (Health, []NodeOverview, error) {
-			return Health{}, []NodeOverview{
+	getOverview := NewOverviewSource(NewTopology(
+		func(context.Context) (*control.Status, error) {
+			return &control.Status{Nodes: []control.NodeStatus{
 				{Name: "first", Address: first}, {Name: "second", Address: second},
 				{Name: "replaced", Address: first}, {Name: "dead", Address: "dead:1"},
-			}, nil
+			}}, nil
 		},
-		DialNode: func(ctx context.Context, address string) (net.Conn, error) {
+		func(ctx context.Context, address string) (net.Conn, error) {
 			if address == "dead:1" {
 				return nil, net.ErrClosed
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
-	})
+	))
 
 	overview, err := getOverview(t.Context())
 	if err != nil {

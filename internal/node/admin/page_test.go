@@ -9,29 +9,61 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/testing/browsertest"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const markupName = `<img src=x onerror="document.title='injected'">`
 
+// isReadable holds if the page neither scrolls sideways nor cuts off any text.
+const isReadable = `document.documentElement.scrollWidth <= innerWidth && ` +
+	`[...document.querySelectorAll("td, li, .card > *, .machine > *")].every((element) => element.scrollWidth <= element.clientWidth + 1)`
+
 func buildTestOverview(brokerCount, gatewayCount, nodesPerMachine int) *Overview {
 	random := rand.New(rand.NewPCG(1, 2))
-	var nodes []NodeOverview
-	var activities []Activity
+	status := &control.Status{Summary: problem.NewSummary(), ShardCount: 1024}
 	for index := range brokerCount + gatewayCount {
-		node := NodeOverview{Name: fmt.Sprint("broker-", index), Roles: []string{"broker"}, State: "active"}
-		activity := Activity{Traffic: Traffic{LeaderCount: 17, MemoryBytes: 3 << 30, MemoryLimitBytes: 12 << 30}}
+		info := wire.NodeInfo{Name: fmt.Sprint("broker-", index), Roles: wire.RoleBroker, Machine: fmt.Sprint("machine-", index/nodesPerMachine)}
 		if index >= brokerCount {
-			node.Name, node.Roles = fmt.Sprint("gateway-", index-brokerCount), []string{"ingress", "egress"}
-			activity.Traffic = Traffic{PublishesPerSecond: 1500, DeliveriesPerSecond: 4000, ConnectionCount: 3000}
-			activity.DeliveredTopics = []telemetry.Load{{Name: markupName, MessageCount: 900, ByteCount: 180_000}}
+			info.Name, info.Roles = fmt.Sprint("gateway-", index-brokerCount), wire.RoleIngress|wire.RoleEgress
 		}
-		node.Machine, activity.CPUCores = fmt.Sprint("machine-", index/nodesPerMachine), random.Float64()
-		nodes, activities = append(nodes, node), append(activities, activity)
+		status.Nodes = append(status.Nodes, control.NewNodeStatus(info))
 	}
-	return buildOverview(Health{Healthy: true, ShardCount: 1024}, nodes, activities)
+	return buildOverview(status, func(node *control.NodeStatus, activity *Activity) error {
+		activity.Traffic = Traffic{LeaderCount: 17, MemoryBytes: 3 << 30, MemoryLimitBytes: 12 << 30}
+		if !node.HasRole(wire.RoleBroker) {
+			activity.Traffic = Traffic{PublishesPerSecond: 1500, DeliveriesPerSecond: 4000, ConnectionCount: 3000}
+			activity.DeliveredTopics = []telemetry.Load{
+				{Name: markupName, MessageCount: 900, ByteCount: 180_000},
+				{Name: "city/san-francisco/driver/0123456789abcdef0123456789abcdef/location", MessageCount: 9, ByteCount: 1800},
+			}
+		}
+		activity.CPUCores = random.Float64()
+		return nil
+	})
+}
+
+// openTestPage serves the overview in current. While that is nil, requests hang.
+func openTestPage(t *testing.T, current *atomic.Pointer[Overview]) *browsertest.Page {
+	config := newTestConfig()
+	config.GetOverview = func(ctx context.Context) (*Overview, error) {
+		for ticks := time.Tick(20 * time.Millisecond); ; <-ticks {
+			if overview := current.Load(); overview != nil || ctx.Err() != nil {
+				return overview, ctx.Err()
+			}
+		}
+	}
+	config.GetHealth = func(context.Context) (*problem.Summary, error) { return &current.Load().Summary, nil }
+	server := httptest.NewServer(NewHandler(config))
+	t.Cleanup(server.Close)
+	page := browsertest.OpenPage(t, server.URL)
+	page.WaitUntil(`document.querySelector("#health").textContent === "Healthy"`)
+	return page
 }
 
 func TestPageShowsFailover(t *testing.T) {
@@ -41,7 +73,7 @@ func TestPageShowsFailover(t *testing.T) {
 		nodeSelector                               string
 	}{
 		{"5 nodes", 3, 2, 1, ".card"},
-		{"1000 nodes", 60, 940, 4, ".square"},
+		{"60 hosts with 1020 nodes", 68, 952, 17, ".square"},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -49,44 +81,73 @@ func TestPageShowsFailover(t *testing.T) {
 			var current atomic.Pointer[Overview]
 			healthy := buildTestOverview(test.brokerCount, test.gatewayCount, test.nodesPerMachine)
 			current.Store(healthy)
-			config := newTestConfig()
-			config.GetOverview = func(context.Context) (*Overview, error) {
-				if overview := current.Load(); overview != nil {
-					return overview, nil
-				}
-				return nil, errors.New("the node is shutting down")
-			}
-			server := httptest.NewServer(NewHandler(config))
-			t.Cleanup(server.Close)
-			page := browsertest.OpenPage(t, server.URL)
-
-			page.WaitUntil(`document.querySelector("#health").textContent === "Healthy"`)
-			for expression, expected := range map[string]string{
+			page := openTestPage(t, &current)
+			page.ExpectValues(map[string]string{
 				`document.querySelectorAll("` + test.nodeSelector + `").length`: fmt.Sprint(len(healthy.Nodes)),
 				`document.querySelector("#delivered-topics td").textContent`:    markupName,
 				`document.querySelectorAll("img").length`:                       "0",
-				`document.documentElement.scrollWidth <= innerWidth`:            "true",
-				`document.documentElement.scrollHeight < 1.5 * innerHeight`:     "true",
-			} {
-				if actual := page.Evaluate(expression); actual != expected {
-					t.Errorf("%s = %q, expected %q", expression, actual, expected)
-				}
-			}
+				isReadable: "true",
+				`document.documentElement.scrollHeight < 1.5 * innerHeight`: "true",
+			})
 
-			degraded := *healthy
-			degraded.Health = Health{Problems: []string{"51 shards are under-replicated"}, ShardCount: 1024, UnderReplicatedShardCount: 51}
-			degraded.Nodes = slices.Clone(healthy.Nodes)
-			degraded.Nodes[1].Error, degraded.Nodes[1].Traffic = "no answer", Traffic{}
-			degraded.Nodes[2].LeaderCount += 17
-			current.Store(&degraded)
+			failed := *healthy
+			failed.Summary = problem.NewSummary(problem.New(problem.ShardsUnavailable,
+				"19 shards are unavailable and have unreachable replicas on broker-1; restore those processes, "+
+					"restart them with their data directories, or give up their replicas with `hivelane recover broker-1`"))
+			failed.Events = []control.Event{{Time: time.Now(), Severity: problem.Warning, Text: markupName}}
+			failed.Nodes = slices.Clone(healthy.Nodes)
+			failed.Nodes[1].Error, failed.Nodes[1].Traffic = "no answer", Traffic{}
+			current.Store(&failed)
 			page.WaitUntil(`document.querySelector(".card.failed strong")?.textContent === "broker-1"`)
-			page.WaitUntil(`document.querySelector("#events").textContent.includes("Leadership of 17 shards moved to broker-2")`)
 			page.SaveScreenshot("failover")
-
-			current.Store(nil)
-			page.WaitUntil(`document.body.classList.contains("stale") && document.body.innerText.includes("shutting down")`)
+			page.SetViewport(390, 844)
+			page.ExpectValues(map[string]string{
+				`document.title`: "Critical – Hivelane",
+				`document.querySelector("#events bdi").textContent`:                                       markupName,
+				`document.querySelector("#problems li").getBoundingClientRect().bottom < innerHeight / 2`: "true",
+				`document.querySelector("#events").getBoundingClientRect().bottom < innerHeight`:          "true",
+				isReadable: "true",
+			})
+			page.SaveScreenshot("phone")
 		})
 	}
+}
+
+func TestPageKeepsASelectionAndShowsMissingData(t *testing.T) {
+	t.Parallel()
+	var current atomic.Pointer[Overview]
+	first := buildTestOverview(3, 2, 1)
+	current.Store(first)
+	page := openTestPage(t, &current)
+	page.Evaluate(`getSelection().selectAllChildren(document.querySelector("#delivered-topics td"))`)
+
+	current.Store(nil)
+	page.WaitUntil(`document.querySelector("#health").textContent === "No data" && document.body.innerText.includes("out of date")`)
+	second := *first
+	second.DeliveredTopics = []telemetry.Load{{Name: "another", MessageCount: 1}}
+	current.Store(&second)
+	page.WaitUntil(`!document.body.classList.contains("stale")`)
+	page.ExpectValues(map[string]string{
+		`getSelection()`: markupName,
+		`document.querySelector("#throughput-chart path.series-0").getAttribute("d").match(/M/g).length >= 2`: "true",
+		`document.querySelector("#throughput-chart .y-axis").textContent`:                                     "8K/s4K/s0/s",
+	})
+	page.Evaluate(`getSelection().empty()`)
+	page.WaitUntil(`document.querySelector("#delivered-topics td").textContent === "another"`)
+
+	page.Evaluate(`Object.defineProperty(document, "hidden", { value: true })`)
+	page.WaitUntil(`document.body.classList.contains("stale")`)
+	current.Store(&Overview{Summary: problem.NewSummary(problem.New(problem.ShardsUnderReplicated, "a replica is missing"))})
+	page.WaitUntil(`document.title === "Degraded – Hivelane"`)
+}
+
+func TestPageShowsTheNodesError(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.GetOverview = func(context.Context) (*Overview, error) { return nil, errors.New("the node is shutting down") }
+	server := httptest.NewServer(NewHandler(config))
+	t.Cleanup(server.Close)
+	browsertest.OpenPage(t, server.URL).WaitUntil(`document.body.classList.contains("stale") && document.body.innerText.includes("shutting down")`)
 }
 
 func TestPageAsksForTheAdminToken(t *testing.T) {

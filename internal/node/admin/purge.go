@@ -53,7 +53,7 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 	report := &PurgeReport{Filter: request.Filter}
 	request.DoneShards = nil
 	for progressAt := time.Now(); ; {
-		answers, shardCount, err := callBrokers[PurgeProgress](ctx, &s.Topology, PurgePath, request)
+		answers, shardCount, err := callBrokers[PurgeProgress](ctx, s.Topology, PurgePath, request)
 		for _, progress := range answers {
 			if len(progress.DoneShards) > 0 {
 				request.DoneShards, progressAt = append(request.DoneShards, progress.DoneShards...), time.Now()

@@ -1,7 +1,7 @@
 // Package admin is a node's HTTP interface for operators: probes, metrics, profiles, the live page and
 // the cluster API.
 //
-// With credentials, only the probes, the metrics and the page's static files are served without the admin
+// With credentials, only the probes, the metrics and the page's static files are served without a
 // token; none of them has text that a client chose. No other web site can use the interface through a
 // visitor's browser. Handlers run on net/http's goroutines and reach the event loop only through Node.
 package admin
@@ -20,11 +20,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 )
 
-// OverviewPath answers with an Overview after one sampling window.
-const OverviewPath = "/v1/overview"
+const (
+	// OverviewPath answers with an Overview after one sampling window.
+	OverviewPath = "/v1/overview"
+	// HealthPath answers with the Overview's problem.Summary, and makes no node sample anything.
+	HealthPath = "/v1/health"
+)
 
 // probeTimeout limits /healthz and /readyz.
 const probeTimeout = 5 * time.Second
@@ -37,6 +42,12 @@ type Node interface {
 	CheckReadiness(ctx context.Context) error
 }
 
+// Service answers operators for the whole cluster, by calling the same Service on other nodes.
+type Service interface {
+	AddPeerRoutes(mux *http.ServeMux)
+	addAdminRoutes(mux *http.ServeMux)
+}
+
 // Config holds the parts of the interface.
 type Config struct {
 	Node    Node
@@ -45,18 +56,14 @@ type Config struct {
 	Logger *slog.Logger
 	// GetOverview samples the whole cluster.
 	GetOverview func(ctx context.Context) (*Overview, error)
-	// ListProblems answers ProblemsPath.
-	ListProblems func(ctx context.Context) ([]string, error)
-	// Storage, if set, serves UsagePath and PurgePath.
-	Storage *Storage
-	// Clients, if set, serves ClientsPath and DisconnectPath.
-	Clients *Clients
-	// Consumers, if set, serves ConsumersPath and GroupCommandPath.
-	Consumers *Consumers
+	GetHealth   func(ctx context.Context) (*problem.Summary, error)
+	Services    []Service
 	// ClusterAPI serves /v1/cluster/.
 	ClusterAPI http.Handler
 	// CheckToken verifies an admin token. If it is nil, no call needs one.
 	CheckToken func(token string) bool
+	// CheckViewerToken, if set, verifies a token that permits only queries.
+	CheckViewerToken func(token string) bool
 	// IsLoopback restricts the Host header to loopback names. A listener without credentials is
 	// protected only by its address, which a web site could reach by rebinding its own DNS name.
 	IsLoopback bool
@@ -66,15 +73,9 @@ type Config struct {
 func NewHandler(config Config) http.Handler {
 	protected := http.NewServeMux()
 	protected.Handle("GET "+OverviewPath, newJSONHandler(config.GetOverview))
-	protected.Handle("GET "+ProblemsPath, newJSONHandler(config.ListProblems))
-	if config.Storage != nil {
-		config.Storage.addAdminRoutes(protected)
-	}
-	if config.Clients != nil {
-		config.Clients.addAdminRoutes(protected)
-	}
-	if config.Consumers != nil {
-		config.Consumers.addAdminRoutes(protected)
+	protected.Handle("GET "+HealthPath, newJSONHandler(config.GetHealth))
+	for _, service := range config.Services {
+		service.addAdminRoutes(protected)
 	}
 	protected.Handle("/v1/cluster/", config.ClusterAPI)
 	protected.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -119,21 +120,6 @@ func (c *Config) checkSite(request *http.Request) error {
 		return fmt.Errorf("a %s request for %s is refused", site, request.URL.Path)
 	}
 	return nil
-}
-
-func (c *Config) requireToken(handler http.Handler) http.Handler {
-	if c.CheckToken == nil {
-		return handler
-	}
-	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-		if !strings.EqualFold(scheme, "Bearer") || !c.CheckToken(token) {
-			response.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(response, "this call needs the cluster's admin token (--admin-token, --admin-token-file or $HIVELANE_ADMIN_TOKEN)", http.StatusUnauthorized)
-			return
-		}
-		handler.ServeHTTP(response, request)
-	})
 }
 
 func newProbeHandler(check func(context.Context) error) http.HandlerFunc {

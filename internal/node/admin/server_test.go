@@ -31,6 +31,7 @@ func newTestConfig() Config {
 func TestAccessRules(t *testing.T) {
 	secured := newTestConfig()
 	secured.IsLoopback, secured.CheckToken = false, func(token string) bool { return token == "secret" }
+	secured.CheckViewerToken = func(token string) bool { return token == "viewer" }
 	local := newTestConfig()
 	tests := []struct {
 		name           string
@@ -55,12 +56,16 @@ func TestAccessRules(t *testing.T) {
 		{"probe needs no token", secured, "GET https://broker.example/healthz", "", 200, "ok"},
 		{"static file needs no token", secured, "GET https://broker.example/page/main.js", "", 200, "import"},
 		{"overview without a token", secured, "GET https://broker.example/v1/overview", "", 401, ""},
-		{"problems without a token", secured, "GET https://broker.example/v1/node-problems", "", 401, ""},
+		{"health without a token", secured, "GET https://broker.example/v1/health", "", 401, ""},
 		{"status without a token", secured, "HEAD https://broker.example/v1/cluster/status", "", 401, ""},
 		{"overview with the token", secured, "GET https://broker.example/v1/overview", "Authorization: Bearer secret", 200, "nodes"},
 		{"change without a token", secured, "POST https://broker.example/v1/cluster/drain", "", 401, "--admin-token"},
 		{"change with a wrong token", secured, "DELETE https://broker.example/v1/cluster/drain", "Authorization: Bearer other", 401, ""},
 		{"change with the token", secured, "POST https://broker.example/v1/cluster/drain", "Authorization: Bearer secret", 200, ""},
+		{"overview as a viewer", secured, "GET https://broker.example/v1/overview", "Authorization: Bearer viewer", 200, "nodes"},
+		{"change as a viewer", secured, "POST https://broker.example/v1/purge", "Authorization: Bearer viewer", 403, "viewer token"},
+		{"deletion as a viewer", secured, "DELETE https://broker.example/v1/cluster/bans", "Authorization: Bearer viewer", 403, ""},
+		{"profile as a viewer", secured, "GET https://broker.example/debug/pprof/heap", "Authorization: Bearer viewer", 403, ""},
 		{"profile without a token", secured, "GET https://broker.example/debug/pprof/heap", "", 401, ""},
 		{"profile with the token", secured, "GET https://broker.example/debug/pprof/goroutine?debug=1", "Authorization: Bearer secret", 200, "goroutine profile"},
 	}

@@ -95,7 +95,7 @@ func (t UsageTable[Key]) ListLargest() []UsageRow {
 }
 
 func (s *Storage) readClusterUsage(ctx context.Context, request UsageRequest) (*Usage, error) {
-	reports, shardCount, err := callBrokers[Usage](ctx, &s.Topology, UsagePath, request)
+	reports, shardCount, err := callBrokers[Usage](ctx, s.Topology, UsagePath, request)
 	if err != nil {
 		return nil, err
 	}

@@ -80,6 +80,7 @@ func RunAdmin(ctx context.Context, encodedConfig string, logger *slog.Logger) (e
 			return fmt.Errorf("--credentials: %w", err)
 		}
 		listener, config.CheckToken = tls.NewListener(listener, credentials.ClientTLS), credentials.CheckAdminToken
+		config.CheckViewerToken = credentials.CheckViewerToken
 	}
 	server := node.NewHTTPServer(admin.NewHostHandler(config), p.logger)
 	context.AfterFunc(ctx, func() { server.Close() })

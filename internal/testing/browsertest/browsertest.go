@@ -96,3 +96,21 @@ func (p *Page) SaveScreenshot(name string) {
 		p.t.Fatalf("save screenshot %s: %v", name, err)
 	}
 }
+
+// SetViewport changes the size of the window, in CSS pixels.
+func (p *Page) SetViewport(width, height int64) {
+	p.t.Helper()
+	if err := chromedp.Do(p.Context, chromedp.EmulateViewport(width, height)); err != nil {
+		p.t.Fatalf("set the viewport to %dx%d: %v", width, height, err)
+	}
+}
+
+// ExpectValues evaluates each key of expectedByExpression, and compares the result with its value.
+func (p *Page) ExpectValues(expectedByExpression map[string]string) {
+	p.t.Helper()
+	for expression, expected := range expectedByExpression {
+		if actual := p.Evaluate(expression); actual != expected {
+			p.t.Errorf("%s = %q, expected %q", expression, actual, expected)
+		}
+	}
+}

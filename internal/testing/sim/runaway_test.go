@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -48,7 +49,7 @@ func TestOnlyTheRunawayClientIsRefusedEvenAfterEveryBrokerHasRestarted(t *testin
 				stop()
 				s.checkBrokerMemory(60, 75)
 				if !slices.ContainsFunc(s.selectNodes(wire.RoleBroker), func(n *node) bool {
-					return strings.Contains(strings.Join(n.engine.Broker.ListProblems(), "\n"), "refusing connection ")
+					return strings.Contains(fmt.Sprint(n.engine.Broker.ListProblems()), "refusing connection ")
 				}) {
 					s.abortf("no broker reports the refusals as a problem")
 				}

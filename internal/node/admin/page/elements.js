@@ -1,4 +1,4 @@
-// DOM construction and number formats. Every string becomes a text node, never markup.
+// DOM construction. Every string becomes a text node, never markup.
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -24,23 +24,79 @@ export function getElement(id) {
   return element;
 }
 
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-const byteUnits = ["B", "KiB", "MiB", "GiB", "TiB"];
+/** @type {(a: Element, b: Element) => boolean} */
+const haveSameTag = (a, b) => a.tagName === b.tagName && a.attributes.length === b.attributes.length &&
+  [...a.attributes].every(({ name, value }) => b.getAttribute(name) === value);
 
-/** @type {(count: number) => string} */
-export const formatCount = (count) => compactFormat.format(Math.round(count));
-
-/** @type {(milliseconds: number) => string} */
-export const formatMilliseconds = (milliseconds) => (milliseconds === 0 ? "–" : `${Number(milliseconds.toPrecision(2))} ms`);
-
-/** @type {(count: number, noun: string) => string} */
-export const formatQuantity = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+/** @type {(parent: Element, children: Node[]) => void} */
+function patchChildren(parent, children) {
+  const existing = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const old = existing[index];
+    if (old === undefined) parent.append(child);
+    else if (old instanceof Element && child instanceof Element && haveSameTag(old, child)) patchChildren(old, [...child.childNodes]);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+  for (const old of existing.slice(children.length)) old.remove();
+}
 
 /**
- * @param {number} bytes
- * @returns {string}
+ * Replaces only the nodes that differ, so that the focus and a click in progress survive. Rows change their order,
+ * so an element is not updated at all while it has selected text.
+ * @param {string} id
+ * @param {Node[]} children
+ * @returns {void}
  */
-export function formatBytes(bytes) {
-  const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), byteUnits.length - 1);
-  return `${Number((bytes / 1024 ** exponent).toPrecision(3))} ${byteUnits[exponent]}`;
+export function updateElement(id, children) {
+  const element = getElement(id);
+  const selection = document.getSelection();
+  const hasSelection = selection !== null && !selection.isCollapsed && selection.containsNode(element, true);
+  element.classList.toggle("frozen", hasSelection);
+  if (!hasSelection) patchChildren(element, children);
 }
+
+/** @type {(id: string, text: string) => void} */
+export const setText = (id, text) => patchChildren(getElement(id), text === "" ? [] : [new Text(text)]);
+
+/**
+ * Isolates the direction of a text that a client chose.
+ * @type {(name: string) => HTMLElement}
+ */
+export const createName = (name) => createElement("bdi", "name", name);
+
+/** @type {(view: string, argument: string, ...children: (Node | string)[]) => HTMLAnchorElement} */
+export function createLink(view, argument, ...children) {
+  const link = createElement("a", "", ...(children.length > 0 ? children : [createName(argument)]));
+  link.href = `#${new URLSearchParams([[view, argument]])}`;
+  return link;
+}
+
+/**
+ * A heading, a cell's content, and whether that is a number.
+ * @template Row
+ * @typedef {[string, (row: Row) => Node | string, "number"?]} Column
+ */
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {string} emptyText replaces a table without rows
+ * @param {Column<Row>[]} columns
+ * @returns {HTMLElement}
+ */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) return createElement("div", "note", emptyText);
+  const header = createElement("tr", "", ...columns.map(([heading, , kind]) => createElement("th", kind ?? "", heading)));
+  const body = rows.map((row) => createElement("tr", "", ...columns.map(([heading, getContent, kind]) => {
+    const cell = createElement("td", kind ?? "", getContent(row));
+    cell.dataset.heading = heading;
+    return cell;
+  })));
+  return createElement("table", columns.length > 3 ? "wide" : "", createElement("thead", "", header), createElement("tbody", "", ...body));
+}
+
+/** @type {(title: string, ...children: Node[]) => HTMLElement} */
+export const createPanel = (title, ...children) => createElement("div", "panel", createElement("h2", "", title), ...children);
+
+/** @type {(label: string, value: string, note: string) => HTMLElement} */
+export const createFigure = (label, value, note) => createPanel(label, createElement("div", "value", value), createElement("div", "note", note));

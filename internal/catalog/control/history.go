@@ -1,0 +1,229 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// MaxEventCount limits History.Events. On overflow the oldest is dropped; the leader's log keeps it.
+	MaxEventCount = 300
+	// maxClientEventCount is the part of those that clients can cause, so that they displace no failure of a node.
+	maxClientEventCount = MaxEventCount / 3
+	// lossReportDuration is how long re-created shards are a problem. It outlasts an outage of the monitoring.
+	lossReportDuration = time.Hour
+	// downGatewayLifetime is how long a gateway that has died stays listed, unless its name returns.
+	downGatewayLifetime = time.Hour
+)
+
+// Event is a change of the cluster's status.
+type Event struct {
+	Time time.Time `json:"time"`
+	// Severity is empty unless something became worse.
+	Severity problem.Severity `json:"severity,omitempty"`
+	Text     string           `json:"text"`
+	// Reason is set if the event is the start or the end of a problem.
+	Reason problem.Reason `json:"reason,omitempty"`
+}
+
+// NodeReport is what only a node itself knows.
+type NodeReport struct {
+	Version   string
+	StartedAt time.Time
+	Problems  []problem.Problem
+	// IsStopping tells a shutdown from a crash.
+	IsStopping bool
+}
+
+// GatewayRecord is a node without the broker role that has had a session with the catalog.
+type GatewayRecord struct {
+	Info wire.NodeInfo
+	// DownSince is zero while the gateway is running.
+	DownSince time.Time
+}
+
+// History is what a status needs to know of the past. It decides nothing, so it is not in the Raft log: the
+// leader sends copies to the brokers that could succeed it. The zero History is empty.
+type History struct {
+	// Version increases with each change.
+	Version uint64
+	// Events has the oldest first.
+	Events []Event
+	// Gateways is sorted by name, and SeenRoles has the roles of every gateway that it has ever had.
+	Gateways  []GatewayRecord
+	SeenRoles wire.Roles
+	// LostShardCount shards were re-created, the last at LostAt, without a pause of lossReportDuration.
+	LostShardCount int
+	LostAt         time.Time
+
+	// OpenProblems, NodeStates and Health are as the Events last reported them. NodeStates omits NodeUp.
+	OpenProblems []problem.Problem
+	NodeStates   map[string]string
+	Health       string
+}
+
+// Clone returns a copy that later changes do not affect.
+func (h *History) Clone() *History {
+	clone := *h
+	clone.Events, clone.Gateways = slices.Clone(h.Events), slices.Clone(h.Gateways)
+	clone.OpenProblems, clone.NodeStates = slices.Clone(h.OpenProblems), maps.Clone(h.NodeStates)
+	return &clone
+}
+
+// AddEvent appends an event with a formatted text.
+func (h *History) AddEvent(now time.Time, severity problem.Severity, format string, arguments ...any) {
+	h.appendEvent(Event{Time: now, Severity: severity, Text: fmt.Sprintf(format, arguments...)})
+}
+
+func (h *History) appendEvent(event Event) {
+	event.Time = event.Time.UTC().Truncate(time.Millisecond)
+	concernsClients := func(listed Event) bool { return listed.Reason.ConcernsClients() }
+	if concernsClients(event) && countMatches(h.Events, concernsClients) == maxClientEventCount {
+		index := slices.IndexFunc(h.Events, concernsClients)
+		h.Events = slices.Delete(h.Events, index, index+1)
+	}
+	h.Events = append(h.Events[max(len(h.Events)+1-MaxEventCount, 0):], event)
+	h.Version++
+}
+
+func (h *History) findGateway(name string) (index int, found bool) {
+	return slices.BinarySearchFunc(h.Gateways, name, func(record GatewayRecord, name string) int {
+		return strings.Compare(record.Info.Name, name)
+	})
+}
+
+// SetGateway adds record, or replaces the one with its name.
+func (h *History) SetGateway(record GatewayRecord) {
+	index, found := h.findGateway(record.Info.Name)
+	switch {
+	case !found:
+		h.Gateways = slices.Insert(h.Gateways, index, record)
+	case h.Gateways[index] == record:
+		return
+	default:
+		h.Gateways[index] = record
+	}
+	h.SeenRoles |= record.Info.Roles
+	h.Version++
+}
+
+// RemoveGateway reports whether a gateway had the name.
+func (h *History) RemoveGateway(name string) bool {
+	index, found := h.findGateway(name)
+	if found {
+		h.Gateways = slices.Delete(h.Gateways, index, index+1)
+		h.Version++
+	}
+	return found
+}
+
+// UpdateGateways marks the gateways without a session as down, and forgets them after downGatewayLifetime.
+func (h *History) UpdateGateways(now time.Time, hasSession func(wire.NodeID) bool) {
+	for _, record := range slices.Clone(h.Gateways) {
+		switch {
+		case hasSession(record.Info.ID):
+		case record.DownSince.IsZero():
+			h.SetGateway(GatewayRecord{Info: record.Info, DownSince: now})
+		case now.Sub(record.DownSince) >= downGatewayLifetime:
+			h.RemoveGateway(record.Info.Name)
+		}
+	}
+}
+
+// RecordLoss notes that shardCount shards have been re-created.
+func (h *History) RecordLoss(now time.Time, shardCount int) {
+	if now.Sub(h.LostAt) >= lossReportDuration {
+		h.LostShardCount = 0
+	}
+	h.LostShardCount += shardCount
+	h.LostAt = now
+	h.Version++
+}
+
+// CompleteStatus adds the gateways, the nodes' reports and the past to the result of View.BuildStatus.
+// reports is indexed by name.
+func (h *History) CompleteStatus(now time.Time, status *Status, reports map[string]NodeReport) {
+	for _, record := range h.Gateways {
+		node := NewNodeStatus(record.Info)
+		if !record.DownSince.IsZero() {
+			node.State, node.Reachable = NodeDown, false
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	problemsByNode := map[string][]problem.Problem{}
+	for index := range status.Nodes {
+		node := &status.Nodes[index]
+		report := reports[node.Name]
+		node.Version, node.StartedAt, problemsByNode[node.Name] = report.Version, report.StartedAt, report.Problems
+	}
+	status.Add(describeMissingRoles(status.Nodes, h.SeenRoles)...)
+	if h.LostShardCount > 0 && now.Sub(h.LostAt) < lossReportDuration {
+		lost := problem.New(problem.MessagesLost, "%d shards lost too many replicas and were re-created at %s, so their messages "+
+			"may be lost; subscribers that missed some got a gap notice", h.LostShardCount, h.LostAt.UTC().Format(time.RFC3339))
+		status.Add(lost.WithMagnitude("", h.LostShardCount))
+	}
+	status.Add(describeDownNodes(status)...)
+	status.Add(problem.Merge(problemsByNode)...)
+	status.Events = slices.Clone(h.Events)
+}
+
+// describeMissingRoles names the roles for clients that no running node has.
+func describeMissingRoles(nodes []NodeStatus, seenRoles wire.Roles) []problem.Problem {
+	var roleNames, actions []string
+	reason := problem.AwaitingGateway
+	for _, tier := range []struct {
+		role   wire.Roles
+		action string
+	}{{wire.RoleIngress, "publish"}, {wire.RoleEgress, "subscribe"}} {
+		if slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.Reachable && node.HasRole(tier.role) }) {
+			continue
+		}
+		roleNames, actions = append(roleNames, tier.role.ListNames()...), append(actions, tier.action)
+		if seenRoles.Has(tier.role) || slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.HasRole(tier.role) }) {
+			reason = problem.NoGateway
+		}
+	}
+	if len(roleNames) == 0 {
+		return nil
+	}
+	return []problem.Problem{problem.New(reason, "no running node has the %s role, so no client can %s; start a gateway",
+		strings.Join(roleNames, " or "), strings.Join(actions, " or "))}
+}
+
+func describeDownNodes(status *Status) (problems []problem.Problem) {
+	var gatewayNames []string
+	brokersByState := map[string][]string{}
+	for _, node := range status.Nodes {
+		switch {
+		case !node.HasFailed():
+		case node.HasRole(wire.RoleBroker):
+			brokersByState[node.State] = append(brokersByState[node.State], node.Name)
+		default:
+			gatewayNames = append(gatewayNames, node.Name)
+		}
+	}
+	repair := "repair finished"
+	if status.UnderReplicatedShardCount > 0 {
+		repair = "repair not finished"
+	}
+	for _, state := range slices.Sorted(maps.Keys(brokersByState)) {
+		problems = append(problems, problem.New(problem.BrokerDown, "%s; %s", describeState(brokersByState[state], state), repair))
+	}
+	if len(gatewayNames) > 0 {
+		problems = append(problems, problem.New(problem.GatewayDown, "%s without a shutdown", describeState(gatewayNames, NodeDown)))
+	}
+	return problems
+}
+
+func describeState(names []string, state string) string {
+	if len(names) == 1 {
+		return names[0] + " is " + state
+	}
+	return problem.FormatNames(names) + " are " + state
+}

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// historyFixture has one broker, whose state and shards a test sets.
+type historyFixture struct {
+	History
+	t        *testing.T
+	now      time.Time
+	broker   NodeStatus
+	previous *Status
+}
+
+func newHistoryFixture(t *testing.T) *historyFixture {
+	f := &historyFixture{t: t, now: time.Unix(1_800_000_000, 0), broker: NewNodeStatus(wire.NodeInfo{Name: "broker", Roles: wire.RoleBroker})}
+	f.SetGateway(GatewayRecord{Info: wire.NodeInfo{ID: 1, Name: "ingress", Roles: wire.RoleIngress}})
+	f.SetGateway(GatewayRecord{Info: wire.NodeInfo{ID: 2, Name: "egress", Roles: wire.RoleEgress}})
+	return f
+}
+
+// recordEvents returns the texts of the new events, separated by "|".
+func (f *historyFixture) recordEvents(problems ...problem.Problem) string {
+	status := &Status{Summary: problem.NewSummary(problems...), Nodes: []NodeStatus{f.broker}}
+	f.CompleteStatus(f.now, status, nil)
+	var texts []string
+	for _, event := range f.RecordEvents(f.now, f.previous, status) {
+		texts = append(texts, event.Text)
+	}
+	f.previous = status
+	return strings.Join(texts, "|")
+}
+
+func TestDeathOfATierIsCriticalEvenAfterItsNodesAreForgotten(t *testing.T) {
+	f := newHistoryFixture(t)
+	checkEqual(t, "events", f.recordEvents(), "")
+	isIngress := func(id wire.NodeID) bool { return id == 1 }
+	f.UpdateGateways(f.now, isIngress)
+	checkEqual(t, "events", f.recordEvents(),
+		"egress is down|no running node has the egress role, so no client can subscribe; start a gateway|the cluster is critical")
+	f.now = f.now.Add(downGatewayLifetime)
+	f.UpdateGateways(f.now, isIngress)
+	checkEqual(t, "events", f.recordEvents(), "egress left the cluster")
+	checkEqual(t, "health", f.previous.Health, "critical")
+}
+
+func TestEventsHaveTheWorstFigureAndSurviveANewLeader(t *testing.T) {
+	f := newHistoryFixture(t)
+	newOutage := func(count int) problem.Problem {
+		return problem.New(problem.ShardsUnavailable, "%d unavailable; advice", count).WithMagnitude("", count)
+	}
+	checkEqual(t, "events", f.recordEvents(newOutage(6)), "6 unavailable; advice|the cluster is critical")
+	checkEqual(t, "events", f.recordEvents(newOutage(19)), "19 unavailable; advice")
+	f.History, f.previous = *f.Clone(), nil
+	f.broker.State, f.broker.Reachable = NodeDown, false
+	checkEqual(t, "events", f.recordEvents(newOutage(3)), "broker is down")
+	checkEqual(t, "events", f.recordEvents(), "resolved: 19 unavailable|the cluster is healthy")
+	checkEqual(t, "problems", strings.Join(f.previous.Problems, "|"), "broker is down; repair finished")
+}
+
+func TestClientsDisplaceNoFailureFromTheEvents(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.RecordLoss(f.now, 7)
+	for index := range 2 * MaxEventCount {
+		f.recordEvents(problem.New(problem.ClientLimited, "client %d", index))
+	}
+	checkEqual(t, "number of events", len(f.Events), maxClientEventCount+1)
+	checkEqual(t, "reason of the first event", f.Events[0].Reason, problem.MessagesLost)
+	f.now = f.now.Add(lossReportDuration)
+	f.recordEvents()
+	checkEqual(t, "number of problems", len(f.previous.Problems), 0)
+}

@@ -1,0 +1,36 @@
+package egress
+
+import (
+	"iter"
+	"slices"
+)
+
+// ListSubscriptions iterates over the subscriptions. The caller must not call the Egress meanwhile.
+func (s *Subscriber) ListSubscriptions() iter.Seq[*Subscription] {
+	return slices.Values(s.subscriptions)
+}
+
+// FindOldestLagging returns the subscription with the oldest undelivered message among the next few that wait
+// for the sink, or nil. Lagging subscriptions take turns, so those few stand for all.
+func (s *Subscriber) FindOldestLagging() (oldest *Subscription) {
+	const maxExaminedCount = 16
+	for lag, count := s.runnable.first, 0; lag != nil && count < maxExaminedCount; lag, count = lag.next, count+1 {
+		if oldest == nil || lag.oldestUnixMicro < oldest.lag.oldestUnixMicro {
+			oldest = lag.subscription
+		}
+	}
+	return oldest
+}
+
+// MeasureLag returns the number of messages after the cursor, and an estimate of the first one's timestamp. Both
+// are 0 while the subscription follows the feed.
+func (s *Subscription) MeasureLag() (messageCount uint64, oldestUnixMicro int64) {
+	newest := s.topic.getNewestPosition()
+	switch {
+	case s.lag == nil || !s.isConfirmed || !s.cursor.Before(newest):
+		return 0, 0
+	case s.cursor.Epoch != newest.Epoch:
+		return newest.Sequence, s.lag.oldestUnixMicro
+	}
+	return newest.Sequence - s.cursor.Sequence, s.lag.oldestUnixMicro
+}

@@ -1,0 +1,77 @@
+package mqtt
+
+import (
+	"strings"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// SessionKeyPrefix starts the key of a session's record. The subject, with its length, and the client ID follow.
+const SessionKeyPrefix = "mqtt/session/"
+
+// GetSubscriber implements gateway.SubscriptionSource.
+func (c *connection) GetSubscriber() *egress.Subscriber { return &c.subscriber }
+
+// AppendBacklogs implements gateway.SubscriptionSource.
+func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.SubscriptionInfo {
+	g := c.server.gateway
+	if queued := c.outbox.backlog; queued != nil && queued.deliveries.Len() > 0 {
+		// The age of a retained message is no lag.
+		if first := queued.deliveries.Get(0); first.kind == kindLive {
+			list = append(list, gateway.SubscriptionInfo{
+				Filter: first.subscription.filter, LagMillis: g.ComputeLagMillis(wire.ReadTimestamp(first.content)),
+				PendingCount: uint64(queued.deliveries.Len()),
+			})
+		}
+	}
+	if c.subscriptions.filterCount == 0 {
+		return list
+	}
+	for _, s := range c.subscriptions.byID {
+		switch {
+		case s == nil:
+		case s.member != nil:
+			list = append(list, gateway.DescribeMember(s.member.Member))
+		case s.feed != nil:
+			list = append(list, gateway.SubscriptionInfo{Filter: s.filter, LagMillis: g.ComputeLagMillis(s.feed.GetOldestTimestamp())})
+		}
+	}
+	return list
+}
+
+// SessionInfo describes a persistent session to an operator.
+type SessionInfo struct {
+	Subject  string `json:"subject"`
+	ClientID string `json:"client_id"`
+	// IsOffline is false until a connection has released the session, so also after the death of its gateway.
+	IsOffline bool `json:"offline"`
+	// Filters has the first maxListedFilterCount of SubscriptionCount.
+	Filters           []string `json:"filters"`
+	SubscriptionCount int      `json:"subscription_count"`
+}
+
+const maxListedFilterCount = 10
+
+// DescribeSession decodes a keyed record. found is false unless that is a persistent session of subject or,
+// without authentication, with that client ID.
+func DescribeSession(key string, value []byte, subject string) (info SessionInfo, found bool) {
+	if !strings.Contains(key, subject) {
+		return info, false
+	}
+	r := wire.NewReader([]byte(strings.TrimPrefix(key, SessionKeyPrefix)))
+	info = SessionInfo{Subject: r.ReadString(), ClientID: string(r.ReadRest()), Filters: []string{}}
+	if info.Subject != subject && (info.Subject != "" || info.ClientID != subject) {
+		return info, false
+	}
+	record := decodeSessionRecord(value)
+	if record == nil || !record.isResumable {
+		return info, false
+	}
+	info.IsOffline, info.SubscriptionCount = record.owner == 0, len(record.subscriptions)
+	for _, saved := range record.subscriptions[:min(len(record.subscriptions), maxListedFilterCount)] {
+		info.Filters = append(info.Filters, saved.filter)
+	}
+	return info, true
+}

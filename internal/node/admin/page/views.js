@@ -1,0 +1,189 @@
+// The views that lead from a symptom to its cause. Each asks many nodes, so it is loaded only on request.
+
+import { callNode } from "./api.js";
+import { createElement, createFigure, createLink, createName, createPanel, createTable, getElement } from "./elements.js";
+import { formatBytes, formatCount, formatDuration, formatQuantity, formatRate, formatTime } from "./format.js";
+import { isFailed, sortNodes } from "./nodes.js";
+import { createClientLink, createClientTable, createLoadTable, createSubscriptionTable, formatRoute } from "./tables.js";
+
+/** @import { ClientList, ConsumerList, Overview, SettingList, TopicReport, Usage } from "./types.js" */
+/** @typedef {(argument: string) => Promise<HTMLElement[]>} View */
+
+const maxRowCount = 50;
+const messageCount = 10;
+const maxNameCount = 4;
+
+/** @type {(texts: (string | false)[]) => HTMLElement[]} */
+const createWarnings = (texts) => texts.flatMap((text) => (text ? [createElement("div", "panel warning", `Incomplete: ${text}`)] : []));
+
+/** @type {(list: ClientList) => string | false} */
+const describeUnanswered = ({ unanswered_gateways: names }) => names !== undefined && `${names.join(", ")} did not answer`;
+
+/** @type {(view: string, orders: string[], selected: string) => HTMLElement} */
+const createOrderLinks = (view, orders, selected) => createElement("div", "toolbar", "Sort by", ...orders.map((order) =>
+  (order === selected ? createElement("strong", "", order) : createLink(view, order, order))));
+
+/** @type {(list: ClientList) => HTMLElement} */
+const createDisconnectionPanel = (list) => createPanel("Closed and refused connections", createTable(list.disconnections ?? [], "None recently", [
+  ["Time", (entry) => formatTime(entry.time), "number"],
+  ["Client", createClientLink],
+  ["Connection", formatRoute],
+  ["Cause", (entry) => createName(entry.cause)],
+]));
+
+/** @type {View} */
+async function loadTopic(topic) {
+  const clientToken = /** @type {HTMLInputElement} */ (getElement("client-token")).value.trim();
+  /** @type {TopicReport} */
+  const report = await callNode("v1/topic", { topic, message_count: messageCount, client_token: clientToken });
+  const { stored } = report;
+  const subjects = (stored?.subjects ?? []).map((subject) => subject.name).join(", ");
+  return [
+    ...createWarnings(report.omissions),
+    createElement("section", "figures",
+      createFigure("Publishes", formatRate(report.rate.message_count), stored?.last_published_at ? `last at ${formatTime(stored.last_published_at)}` : ""),
+      createFigure("Stored", stored ? formatBytes(stored.byte_count) : "–", stored ? formatQuantity(stored.message_count, "message") : ""),
+      createFigure("Subscribers", formatCount(report.subscriber_count), "including filters and groups"),
+      createFigure(`Shard ${report.shard}`, report.available ? "Available" : "Unavailable", report.replicas.map((name) =>
+        name + (name === report.leader ? " (leader)" : "") + (report.in_sync.includes(name) ? "" : " (not in sync)")).join(", "))),
+    createPanel("Publishers in the last second", createLoadTable(report.publishers, "Client", maxRowCount),
+      ...(subjects ? [createElement("div", "note", "The latest messages are from ", createName(subjects))] : [])),
+    createPanel("Subscribers by lag", createSubscriptionTable(report.subscribers)),
+    createPanel("Latest messages", createTable((stored?.messages ?? []).toReversed(), "None to show", [
+      ["Time", (message) => formatTime(message.timestamp), "number"],
+      ["Position", (message) => message.position, "number"],
+      ["Size", (message) => formatBytes(message.payload_bytes), "number"],
+      ["First KiB", (message) => createName(message.payload_base64 ? `base64: ${message.payload_base64}` : (message.payload ?? ""))],
+    ])),
+  ];
+}
+
+/** @type {(request: object) => Promise<[ClientList, ClientList]>} */
+const fetchOpenAndClosed = (request) => Promise.all([callNode("v1/clients", request), callNode("v1/closed-clients", request)]);
+
+/** @type {View} */
+async function loadClient(subject) {
+  const [open, closed] = await fetchOpenAndClosed({ subject, sort: "lag", limit: maxRowCount });
+  return [
+    ...createWarnings([describeUnanswered(open)]),
+    createPanel(formatQuantity(open.connection_count, "connection"), createClientTable(open.clients ?? [])),
+    createPanel("Subscriptions", createSubscriptionTable(open.clients ?? [])),
+    createPanel("Persistent MQTT sessions", createTable(closed.sessions ?? [], "None", [
+      ["Client ID", (session) => createName(session.client_id)],
+      ["State", (session) => (session.offline ? "offline" : "connected")],
+      ["Subscriptions", (session) => createName(session.filters.join("\n"))],
+    ])),
+    createDisconnectionPanel(closed),
+  ];
+}
+
+/** @type {View} */
+async function loadClients(argument) {
+  const sort = argument || "lag";
+  const [open, closed] = await fetchOpenAndClosed({ sort, limit: maxRowCount });
+  const clients = open.clients ?? [];
+  return [
+    ...createWarnings([describeUnanswered(open)]),
+    createPanel(`${clients.length} of ${formatQuantity(open.connection_count, "connection")}`,
+      createOrderLinks("clients", ["lag", "publishes", "deliveries", "memory"], sort), createClientTable(clients)),
+    createDisconnectionPanel(closed),
+  ];
+}
+
+/** @type {View} */
+async function loadGroups(argument) {
+  const sort = argument || "lag";
+  /** @type {[ConsumerList, ClientList]} */
+  const [stored, connected] = await Promise.all([callNode("v1/consumers", {}), callNode("v1/groups", {})]);
+  /** @type {<Row extends { lag_ms: number, acknowledged_count: number }>(rows: Row[]) => Row[]} */
+  const sortRows = (rows) => rows.toSorted((a, b) => (sort === "lag" ? b.lag_ms - a.lag_ms : b.acknowledged_count - a.acknowledged_count));
+  const membersByGroup = Map.groupBy(connected.members ?? [], (member) => JSON.stringify(["group", member.group, member.filter]));
+  const consumers = (stored.consumers ?? []).map((consumer) => {
+    const members = membersByGroup.get(JSON.stringify([consumer.type, consumer.name, consumer.filter])) ?? [];
+    return { ...consumer, members, acknowledged_count: members.reduce((sum, member) => sum + member.acknowledged_count, 0) };
+  });
+  return [
+    ...createWarnings([describeUnanswered(connected), stored.missing_shard_count > 0 && `${stored.missing_shard_count} shards did not answer`]),
+    createPanel("Consumer groups and checkpoints", createOrderLinks("groups", ["lag", "acknowledged"], sort), createTable(sortRows(consumers), "None", [
+      ["Name", (consumer) => createName(consumer.name || consumer.id)],
+      ["Type", (consumer) => consumer.type],
+      ["Filter", (consumer) => createName(consumer.filter)],
+      ["Members", (consumer) => (consumer.type === "group" ? formatCount(consumer.members.length) : "–"), "number"],
+      ["Acknowledged", (consumer) => formatCount(consumer.acknowledged_count), "number"],
+      ["Pending", (consumer) => formatCount(consumer.pending_count), "number"],
+      ["Lag", (consumer) => formatDuration(consumer.lag_ms), "number"],
+      ["Of its window", (consumer) => `${Math.round(100 * consumer.window_ratio)}%`, "number"],
+      ["Dead letters", (consumer) => formatCount(consumer.dead_letter_count), "number"],
+    ])),
+    createPanel("Members", createTable(sortRows(connected.members ?? []), "None", [
+      ["Group", (member) => createName(member.group)],
+      ["Member", (member) => createName(member.member)],
+      ["Gateway", (member) => member.gateway],
+      ["Acknowledged", (member) => formatCount(member.acknowledged_count), "number"],
+      ["Lag", (member) => formatDuration(member.lag_ms), "number"],
+    ])),
+  ];
+}
+
+/** @type {View} */
+async function loadStorage(filter) {
+  /** @type {Usage} */
+  const usage = await callNode("v1/usage", { filter, depth: filter.split("/").length });
+  return [
+    ...createWarnings([usage.sampled_shard_count < usage.shard_count && `only ${usage.sampled_shard_count} of ${usage.shard_count} shards answered`]),
+    createElement("section", "columns",
+      createPanel("One replica, by topic prefix", createTable(usage.prefixes.slice(0, maxRowCount), "Nothing is stored", [
+        ["Prefix", (row) => createLink(row.name.endsWith("/#") ? "storage" : "topic", row.name)],
+        ["Stored", (row) => formatBytes(row.bytes), "number"],
+      ])),
+      createPanel("By principal", createTable(usage.principals.slice(0, maxRowCount), "Nothing is stored", [
+        ["Principal", (row) => createName(row.name)],
+        ["Stored", (row) => formatBytes(row.bytes), "number"],
+      ]))),
+  ];
+}
+
+/** @type {View} */
+async function loadNodes(machine) {
+  /** @type {Overview} */
+  const overview = await callNode("v1/overview");
+  const nodes = sortNodes(overview.nodes).filter((node) => machine === "" || node.machine === machine);
+  return [createPanel(formatQuantity(nodes.length, "node"), createTable(nodes.toSorted((a, b) => Number(isFailed(b)) - Number(isFailed(a))), "None", [
+    ["Node", (node) => createLink("settings", node.name)],
+    ["State", (node) => (isFailed(node) ? createElement("span", "critical", `${node.state}, not answering`) : node.state)],
+    ["Roles", (node) => node.roles.join(", ")],
+    ["Machine", (node) => node.machine],
+    ["Version", (node) => node.version ?? "–"],
+    ["CPU", (node) => `${Math.round(100 * node.cpu_cores)}%`, "number"],
+    ["Leaders", (node) => formatCount(node.leader_count), "number"],
+    ["Memory", (node) => formatBytes(node.memory_bytes), "number"],
+    ["Connections", (node) => formatCount(node.connection_count), "number"],
+  ]))];
+}
+
+/** @type {View} */
+async function loadSettings(node) {
+  /** @type {SettingList} */
+  const list = await callNode("v1/settings", { node });
+  /** @type {(names: string[]) => string} */
+  const formatNodes = (names) => names.slice(0, maxNameCount).join(", ") + (names.length > maxNameCount ? ` and ${names.length - maxNameCount} more` : "");
+  return [
+    ...createWarnings([list.missing_node_count > 0 && `${formatQuantity(list.missing_node_count, "node")} did not answer`]),
+    createPanel("Values in force", createTable(list.settings, "None", [
+      ["Setting", (setting) => setting.name],
+      ["Value", (setting) => createName(setting.value)],
+      ["Nodes", (setting) => (node === "" && setting.nodes.length === list.node_count ? "all" : formatNodes(setting.nodes))],
+    ])),
+  ];
+}
+
+/** @type {Map<string, { formatTitle: (argument: string) => string, loadContent: View }>} */
+export const views = new Map([
+  ["topic", { formatTitle: (topic) => `Topic ${topic}`, loadContent: loadTopic }],
+  ["client", { formatTitle: (subject) => `Client ${subject}`, loadContent: loadClient }],
+  ["clients", { formatTitle: () => "Clients", loadContent: loadClients }],
+  ["groups", { formatTitle: () => "Groups", loadContent: loadGroups }],
+  ["storage", { formatTitle: (filter) => `Storage ${filter}`, loadContent: loadStorage }],
+  ["nodes", { formatTitle: (machine) => (machine ? `Nodes of ${machine}` : "Nodes"), loadContent: loadNodes }],
+  ["settings", { formatTitle: (node) => (node ? `Settings of ${node}` : "Settings"), loadContent: loadSettings }],
+]);

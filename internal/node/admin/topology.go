@@ -1,0 +1,270 @@
+package admin
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// relayPath is for peers. It answers a POST of relayRequest with one nodeAnswer per address.
+	relayPath = "/v1/relay"
+	// maxDirectCallCount is the number of nodes up to which each gets its own request. Above it each host gets one,
+	// since the network limits a machine's packets long before its bytes.
+	maxDirectCallCount = 32
+	// idleTimeout keeps the connections to other nodes from one periodic call to the next. It is below the servers' own.
+	idleTimeout = 90 * time.Second
+	// timeoutStep is the most that one pause of this process takes from a timeout.
+	timeoutStep = 100 * time.Millisecond
+)
+
+var errNoAnswer = errors.New("no answer")
+
+// Topology calls the other nodes of the cluster.
+type Topology struct {
+	getStatus func(ctx context.Context) (*control.Status, error)
+	client    *http.Client
+	// failedAddresses has the nodes whose last call failed. They are not asked to relay.
+	failedAddresses sync.Map
+}
+
+// NewTopology returns a Topology. getStatus lists the nodes, in a status that nobody modifies. dialNode connects
+// to the handler of NewPeerHandler on the node with a peer address.
+func NewTopology(
+	getStatus func(context.Context) (*control.Status, error), dialNode func(ctx context.Context, address string) (net.Conn, error),
+) *Topology {
+	return &Topology{getStatus: getStatus, client: &http.Client{Transport: &http.Transport{
+		IdleConnTimeout: idleTimeout,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			// The Transport does not end a dial with its request.
+			ctx, cancel := context.WithTimeout(ctx, clientsTimeout)
+			defer cancel()
+			return dialNode(ctx, address)
+		},
+	}}}
+}
+
+// withRunningTimeout is context.WithTimeout for the time in which this process runs. After a pause, an ordinary
+// timeout would blame the nodes whose answers wait in the sockets. A timeout of 0 is unlimited.
+func withRunningTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for elapsed := time.Duration(0); timeout == 0 || elapsed < timeout; elapsed += timeoutStep {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(timeoutStep):
+			}
+		}
+		cancel(fmt.Errorf("timed out after %s", timeout))
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// nodeCall is a POST to a node's peer handler.
+type nodeCall struct {
+	Path    string          `json:"path"`
+	Body    json.RawMessage `json:"body"`
+	Timeout time.Duration   `json:"timeout"`
+}
+
+func newNodeCall(path string, request any, timeout time.Duration) nodeCall {
+	body, _ := json.Marshal(request) // Requests have only strings, integers and finite numbers.
+	return nodeCall{Path: path, Body: body, Timeout: timeout}
+}
+
+// nodeAnswer has either Body or Error.
+type nodeAnswer struct {
+	Body  json.RawMessage `json:"body,omitempty"`
+	Error string          `json:"error,omitempty"`
+}
+
+func (a nodeAnswer) decode(response any) error {
+	if a.Error != "" {
+		return fmt.Errorf("%w: %s", errNoAnswer, a.Error)
+	}
+	return json.Unmarshal(a.Body, response)
+}
+
+func (t *Topology) callNode(ctx context.Context, address string, call nodeCall) (answer nodeAnswer) {
+	ctx, cancel := withRunningTimeout(ctx, call.Timeout)
+	defer cancel()
+	if err := t.postJSON(ctx, "http://"+address+call.Path, call.Body, &answer.Body); err != nil {
+		return nodeAnswer{Error: err.Error()}
+	}
+	return answer
+}
+
+func (t *Topology) postJSON(ctx context.Context, url string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := t.client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	// The connection is reused only after the end of the body has been read.
+	encoded, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, result)
+}
+
+// callAddresses calls each address directly, and returns the answers in the same order.
+func (t *Topology) callAddresses(ctx context.Context, addresses []string, call nodeCall) []nodeAnswer {
+	answers := make([]nodeAnswer, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { answers[index] = t.callNode(ctx, address, call) })
+	}
+	calls.Wait()
+	return answers
+}
+
+// callNodes returns the answers in the order of nodes. A node may get call twice.
+func (t *Topology) callNodes(ctx context.Context, nodes []control.NodeStatus, call nodeCall) []nodeAnswer {
+	indexesByHost := map[string][]int{}
+	for index, node := range nodes {
+		key := node.Machine + " " + getHostPart(node.Address)
+		indexesByHost[key] = append(indexesByHost[key], index)
+	}
+	callHost := t.callAddresses
+	if len(nodes) > maxDirectCallCount {
+		callHost = t.callThroughRelay
+	}
+	answers := make([]nodeAnswer, len(nodes))
+	var calls sync.WaitGroup
+	for _, indexes := range indexesByHost {
+		calls.Go(func() {
+			var addresses []string
+			for _, index := range indexes {
+				addresses = append(addresses, nodes[index].Address)
+			}
+			for position, answer := range callHost(ctx, addresses, call) {
+				answers[indexes[position]] = answer
+				if answer.Error == "" {
+					t.failedAddresses.Delete(addresses[position])
+				} else {
+					t.failedAddresses.Store(addresses[position], true)
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+func (t *Topology) hasFailed(address string) bool {
+	_, found := t.failedAddresses.Load(address)
+	return found
+}
+
+func getHostPart(address string) string {
+	host, _, _ := net.SplitHostPort(address) // A malformed address fails when it is dialed.
+	return host
+}
+
+// callThroughRelay is callAddresses for the nodes of one host, with one request if the relaying node answers.
+func (t *Topology) callThroughRelay(ctx context.Context, addresses []string, call nodeCall) []nodeAnswer {
+	relayIndex := slices.IndexFunc(addresses, func(address string) bool { return !t.hasFailed(address) })
+	if len(addresses) > 1 && relayIndex >= 0 {
+		relayCall := newNodeCall(relayPath, relayRequest{Call: call, Addresses: addresses}, call.Timeout+5*timeoutStep)
+		var answers []nodeAnswer
+		if t.callNode(ctx, addresses[relayIndex], relayCall).decode(&answers) == nil && len(answers) == len(addresses) {
+			return answers
+		}
+	}
+	return t.callAddresses(ctx, addresses, call)
+}
+
+// relayRequest asks a node to call nodes of its own host.
+type relayRequest struct {
+	Call      nodeCall `json:"call"`
+	Addresses []string `json:"addresses"`
+}
+
+// newRelayHandler dials only ports on the host of ownAddress.
+func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
+	return func(response http.ResponseWriter, httpRequest *http.Request) {
+		var request relayRequest
+		err := json.NewDecoder(http.MaxBytesReader(response, httpRequest.Body, 2*maxRequestBytes)).Decode(&request)
+		isForeign := func(address string) bool {
+			return getHostPart(address) != getHostPart(ownAddress) || strings.ContainsAny(address, "@/")
+		}
+		if err != nil || !strings.HasPrefix(request.Call.Path, "/") || slices.ContainsFunc(request.Addresses, isForeign) {
+			http.Error(response, "expected a call for the addresses of this host", http.StatusBadRequest)
+			return
+		}
+		answers := t.callAddresses(httpRequest.Context(), request.Addresses, request.Call)
+		// The answers are alike, so they usually fit into one packet. The Transport decompresses them.
+		response.Header().Set("Content-Encoding", "gzip")
+		compressor := gzip.NewWriter(response)
+		defer compressor.Close()
+		_ = json.NewEncoder(compressor).Encode(answers) // An error here means that the caller has gone.
+	}
+}
+
+// collectAnswers calls the selected nodes. It returns the responses, and the names of the nodes without one.
+func collectAnswers[Response any](
+	ctx context.Context, topology *Topology, status *control.Status, isSelected func(control.NodeStatus) bool, call nodeCall,
+) (responses []Response, unansweredNames []string) {
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool { return !isSelected(node) })
+	for index, answer := range topology.callNodes(ctx, nodes, call) {
+		var response Response
+		if answer.decode(&response) == nil {
+			responses = append(responses, response)
+		} else {
+			unansweredNames = append(unansweredNames, nodes[index].Name)
+		}
+	}
+	return responses, unansweredNames
+}
+
+// callGateways is collectAnswers for the running nodes that serve clients.
+func callGateways[Response any](ctx context.Context, topology *Topology, path string, request any) (responses []Response, unansweredNames []string, err error) {
+	status, err := topology.getStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	servesClients := func(node control.NodeStatus) bool {
+		return node.HasRole(wire.RoleIngress) || node.HasRole(wire.RoleEgress)
+	}
+	responses, unansweredNames = collectAnswers[Response](ctx, topology, status, servesClients, newNodeCall(path, request, clientsTimeout))
+	// A node that neither the catalog nor this call reaches is taken for dead, and so for one without connections.
+	return responses, slices.DeleteFunc(unansweredNames, func(name string) bool {
+		return slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == name && !node.Reachable })
+	}), nil
+}
+
+// callBrokers returns the responses of the brokers that answered.
+func callBrokers[Response any](ctx context.Context, topology *Topology, path string, request any) (responses []Response, shardCount int, err error) {
+	status, err := topology.getStatus(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	// A dead machine refuses no connection, so it would delay every call for as long as it is listed.
+	mayLead := func(node control.NodeStatus) bool {
+		return node.HasRole(wire.RoleBroker) && (node.Reachable || !topology.hasFailed(node.Address))
+	}
+	responses, _ = collectAnswers[Response](ctx, topology, status, mayLead, newNodeCall(path, request, storageCallTimeout))
+	return responses, status.ShardCount, nil
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+)
+
+// waitForHealth waits until the status from node has the health, and a problem with each of reasons.
+func waitForHealth(t *testing.T, node *devcluster.Node, health string, reasons ...problem.Reason) (status control.Status) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("the cluster is %s with %q", health, reasons), func() bool {
+		status = control.Status{}
+		body, err := node.FetchAdminPath(t.Context(), catalog.StatusPath)
+		if err != nil || json.Unmarshal(body, &status) != nil || status.Health != health {
+			return false
+		}
+		return !slices.ContainsFunc(reasons, func(reason problem.Reason) bool {
+			return !slices.ContainsFunc(status.ProblemDetails, func(found problem.Problem) bool { return found.Reason == reason })
+		})
+	})
+	return status
+}
+
+func waitForOutput(t *testing.T, pattern string, readOutput func() string) {
+	t.Helper()
+	waitUntil(t, "the output matches "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(readOutput()) })
+}
+
+func TestHealthFollowsGatewaysAndLosses(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2, Shards: 16})
+	brokers, gateways := cluster.FindNodes(devcluster.RoleBroker), cluster.FindNodes(devcluster.RoleEgress)
+	requireSuccess(t, gateways[0].Terminate(newTestContext(t)))
+	requireSuccess(t, gateways[1].Kill())
+	status := waitForHealth(t, brokers[0], "critical", problem.NoGateway, problem.GatewayDown)
+	if listed := status.Nodes[len(brokers):]; len(listed) != 1 || listed[0].Name != "gateway-1" || listed[0].State != control.NodeDown {
+		t.Errorf("the gateways are %+v, expected only the killed one, as down", listed)
+	}
+	waitForOutput(t, `hivelane_cluster_problems.effect="critical",reason="no_gateway". 1`, func() string {
+		_, metrics := fetchURL(brokers[1].GetAdminURL() + "/metrics")
+		return metrics
+	})
+	readEvents := func() string {
+		_, output := runCommand(t, "events", "--admin", brokers[0].AdminAddress)
+		return output
+	}
+	waitForOutput(t, "gateway-1 is down", readEvents)
+	expectOutput(t, 0, "removed", "remove", "gateway-1", "--admin", brokers[0].AdminAddress)
+	requireSuccess(t, gateways[0].Start())
+	if status := waitForHealth(t, gateways[0], "healthy"); len(status.Nodes) != len(brokers)+1 {
+		t.Errorf("the nodes are %+v, expected none that was removed", status.Nodes)
+	}
+	requireSuccess(t, gateways[0].WaitUntilReady(newTestContext(t)))
+
+	requireSuccess(t, errors.Join(brokers[1].Kill(), brokers[2].Kill()))
+	status = waitForHealth(t, brokers[0], "critical", problem.CatalogUnavailable, problem.ShardsUnavailable)
+	if listed := status.Nodes[len(brokers):]; len(listed) == 0 || listed[0].Name != "gateway-0" || !listed[0].Reachable {
+		t.Errorf("without a catalog the gateways are %+v, expected the running one", listed)
+	}
+	requireSuccess(t, errors.Join(brokers[1].Start(), brokers[2].Start()))
+	waitForHealth(t, brokers[0], "healthy", problem.MessagesLost)
+	waitForOutput(t, "16 shards lost", readEvents)
+}
+
+func TestOperatorFindsASlowFilterAndARefusedToken(t *testing.T) {
+	t.Parallel()
+	const messageCount = 50
+	c, ctx := startSecuredCluster(t), newTestContext(t)
+	_, err := c.connect("worker").Subscribe(ctx, "trip/+/request")
+	requireSuccess(t, err)
+	_, err = c.connect("stuck").Subscribe(ctx, "trip/9/request", client.WithHandler(func(client.Message, error) { <-t.Context().Done() }))
+	requireSuccess(t, err)
+	rider := c.connect("rider")
+	for index := range messageCount {
+		_, err := rider.Publish(ctx, "trip/9/request", fmt.Append(nil, "private-", index))
+		requireSuccess(t, err)
+	}
+	waitForOutput(t, `(?s)50\+ +"worker".*"trip/\+/request"`, func() string { return c.runAdminCommand("clients", "--sort", "lag") })
+	waitForOutput(t, `"lag_ms":\d{4}`, func() string { return c.runAdminCommand("clients", "stuck", "--json") })
+
+	output := c.runAdminCommand("topic", "trip/9/request")
+	for _, expected := range []string{"50 messages", `"rider"`, `"worker"`, "a token is required"} {
+		if !strings.Contains(output, expected) || strings.Contains(output, "private") {
+			t.Errorf("without a client's token, expected %s and no payload in:\n%s", expected, output)
+		}
+	}
+	token := c.signToken("reader")
+	if output := c.runAdminCommand("topic", "trip/9/request", "--token", token); strings.Count(output, "private-4") != 5 {
+		t.Errorf("expected the last five messages in:\n%s", output)
+	}
+	signToken := func(validFor time.Duration, pattern string) string {
+		token, err := auth.SignToken(filepath.Join(c.credentials, auth.SigningKeyPath), auth.TokenRequest{
+			Subject: "driver", ExpiresAt: time.Now().Add(validFor), Permissions: auth.Permissions{Subscribe: []string{pattern}},
+		})
+		requireSuccess(t, err)
+		return token
+	}
+	if output := c.runAdminCommand("topic", "trip/9/request", "--token", signToken(time.Hour, "trip/8/#")); strings.Contains(output, "private") {
+		t.Errorf("a token for another topic reads the messages:\n%s", output)
+	}
+
+	authority := "--tls-ca=" + filepath.Join(c.credentials, auth.ClientCAPath)
+	expectOutput(t, 1, "expired", "sub", "a", authority, "--server", c.gateway.ClientAddress, "--token", signToken(-time.Hour, "#"))
+	asViewer := []string{authority, "--admin", c.gateway.AdminAddress, "--admin-token-file", filepath.Join(c.credentials, auth.ViewerTokenPath)}
+	expectOutput(t, 0, "expired", append([]string{"clients", "driver"}, asViewer...)...)
+	expectOutput(t, 0, `"32MiB"`, append([]string{"settings"}, asViewer...)...)
+	expectOutput(t, 1, "viewer token", append([]string{"ban", "driver"}, asViewer...)...)
+}

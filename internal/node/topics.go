@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (n *node) newTopics(topology *admin.Topology) *admin.Topics {
+	return &admin.Topics{
+		Topology: topology, GetStatus: n.agent.GetTopicStatus, CheckReader: n.checkTopicReader,
+		ReadContent: n.readTopicContent, SampleTraffic: n.sampleTopicTraffic,
+	}
+}
+
+// checkTopicReader applies the rules of a subscription, because an admin token permits no reading of messages.
+func (n *node) checkTopicReader(token, name string) error {
+	if n.credentials.Verifier == nil {
+		return nil
+	}
+	switch identity, err := n.credentials.Verifier.VerifyToken(token); {
+	case err != nil:
+		return err
+	case n.agent.IsBanned(identity.Subject):
+		return fmt.Errorf("subject %q is banned", identity.Subject)
+	case !identity.CanSubscribe([]byte(name)):
+		return fmt.Errorf("the token of subject %q does not permit it", identity.Subject)
+	}
+	return nil
+}
+
+func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest) (*admin.TopicContent, error) {
+	var description *topic.Description
+	name := []byte(request.Topic)
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker == nil {
+			return
+		}
+		if state, _ := e.Broker.FindLedState(wire.FindShard(name, e.Broker.CountShards())); state != nil {
+			description = new(state.Describe(name, admin.MaxTopicMessageCount))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if description == nil {
+		return nil, errors.New("the node does not lead the topic's shard")
+	}
+	result := &admin.TopicContent{MessageCount: description.MessageCount, ByteCount: description.ByteCount, Messages: []admin.StoredMessage{}}
+	for index, encoded := range description.Latest {
+		var content wire.Content
+		if err := content.Decode(encoded); err != nil {
+			return nil, err
+		}
+		result.LastPublishedAt = time.UnixMicro(content.UnixMicro).UTC()
+		if len(content.Publisher) > 0 {
+			load := telemetry.Load{Name: string(content.Publisher), MessageCount: 1, ByteCount: int64(len(content.Payload))}
+			result.Subjects = append(result.Subjects, load)
+		}
+		if laterCount := len(description.Latest) - 1 - index; laterCount < request.MessageCount {
+			position := wire.Position{Epoch: description.Head.Epoch, Sequence: description.Head.Sequence - uint64(laterCount)}
+			result.Messages = append(result.Messages, convertToStoredMessage(position, &content))
+		}
+	}
+	result.Subjects = telemetry.MergeLoads(result.Subjects, admin.TopCount)
+	return result, nil
+}
+
+func convertToStoredMessage(position wire.Position, content *wire.Content) admin.StoredMessage {
+	message := admin.StoredMessage{
+		Position: position.String(), Timestamp: time.UnixMicro(content.UnixMicro).UTC(), Publisher: string(content.Publisher),
+		PayloadBytes: len(content.Payload),
+	}
+	prefix := content.Payload[:min(len(content.Payload), admin.MaxPayloadPrefixBytes)]
+	if utf8.Valid(content.Payload) {
+		message.Payload = strings.ToValidUTF8(string(prefix), "")
+	} else {
+		message.PayloadBase64 = prefix
+	}
+	return message
+}
+
+func (n *node) sampleTopicTraffic(ctx context.Context, request admin.TopicRequest) (*admin.TopicTraffic, error) {
+	if !n.config.servesClients() {
+		return nil, errors.New("the node serves no clients")
+	}
+	// A watch that has started must finish, even if the caller has gone.
+	watchContext := context.WithoutCancel(ctx)
+	var watch *gateway.TopicWatch
+	if err := n.callEngine(watchContext, func(e *engine.Engine) { watch = e.Gateway.Samplers.StartWatch(request.Topic) }); err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	time.Sleep(admin.SampleWindow)
+	var window map[string]telemetry.Load
+	if err := n.callEngine(watchContext, func(e *engine.Engine) { window = e.Gateway.Samplers.FinishWatch(watch) }); err != nil {
+		return nil, err
+	}
+	var total telemetry.Load
+	for _, load := range window {
+		total.MessageCount += load.MessageCount
+		total.ByteCount += load.ByteCount
+	}
+	elapsed := time.Since(start)
+	scan, err := n.scanClients(ctx, gateway.ClientQuery{Topic: request.Topic, Order: gateway.ByLag, Limit: admin.TopCount})
+	if err != nil {
+		return nil, err
+	}
+	return &admin.TopicTraffic{
+		Rate: new(convertToRate(total, elapsed)), Publishers: rankRates(window, elapsed),
+		SubscriberCount: scan.ConnectionCount, Subscribers: scan.ListClients(),
+	}, nil
+}
