@@ -1,7 +1,39 @@
-# docs/operations.md says what to do about each alert.
+# docs/runbook.md says what to do about each alert.
 groups:
   - name: hivelane
     rules:
+      # These two cover every reason for which `hivelane status` is not healthy, except those with an alert of their own.
+      - alert: HivelaneClusterCritical
+        expr: max by (job, reason) (hivelane_cluster_problems{effect="critical", reason!="shards_unavailable"}) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster is critical: {{ $labels.reason }}; see `hivelane status`"
+      - alert: HivelaneClusterDegraded
+        expr: max by (job, reason) (hivelane_cluster_problems{effect="degraded", reason!~"shards_under_replicated|catalog_unavailable|publishes_refused"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is degraded: {{ $labels.reason }}; see `hivelane status`"
+      - alert: HivelaneMessagesLost
+        expr: max by (job) (hivelane_cluster_problems{reason="messages_lost"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards were re-created and may have lost messages; see `hivelane events`"
+      - alert: HivelaneGapNotices
+        expr: sum by (job) (increase(hivelane_gap_notices_total[5m])) > 0 or max by (job) (hivelane_cluster_problems{reason="gap_notices"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Subscribers have missed messages"
+      - alert: HivelaneRedundancyLost
+        expr: >-
+          max by (job) (hivelane_cluster_under_replicated_shards) > 0
+          and max by (job) (hivelane_cluster_problems{reason="broker_down"}) > 0
+          unless sum by (job) (rate(hivelane_broker_backfilled_bytes_total[2m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A broker is down, and {{ $value }} shards are not being repaired"
       - alert: HivelaneShardsUnavailable
         expr: max by (job) (hivelane_cluster_unavailable_shards) > 0
         for: 15s
@@ -81,6 +113,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} subscriptions on {{ or $labels.node $labels.instance }} are behind"
+      - alert: HivelaneSubscriberNearWindowEnd
+        expr: max_over_time(hivelane_subscriber_lag_window_ratio[30s]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A subscriber on {{ or $labels.node $labels.instance }} is behind by {{ $value | humanizePercentage }} of the retention window; see `hivelane clients --sort lag`"
       - alert: HivelaneConsumerLagging
         expr: max by (job, type, id) (hivelane_consumer_lag_window_ratio) > 0.25
         for: 1m
@@ -108,6 +146,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.node $labels.instance }} has ended MQTT sessions that missed messages"
+      - alert: HivelaneTokensRefused
+        expr: sum by (job) (rate(hivelane_token_refusals_total[5m])) > 0.1 * sum by (job) (rate(hivelane_connections_accepted_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of the new connections fail to authenticate; see `hivelane clients --closed`"
       - alert: HivelaneTokenKeysStale
         expr: hivelane_jwks_age_seconds > 300
         labels: {severity: warning}

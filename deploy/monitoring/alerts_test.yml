@@ -42,6 +42,14 @@ tests:
       - {series: 'hivelane_jwks_age_seconds{job="hivelane", instance="g"}', values: 0+30x40}
       - {series: 'hivelane_consumer_lag_window_ratio{job="hivelane", instance="a", type="checkpoint", id="7f"}', values: 0.9x40}
       - {series: 'hivelane_consumer_dead_letters{job="hivelane", instance="a", type="group", id="7f"}', values: 1x40}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="no_gateway", effect="critical"}', values: 1x40}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="node_isolated", effect="degraded"}', values: 1x40}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="messages_lost", effect="warning"}', values: 1x40}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="broker_down", effect="warning"}', values: 1x40}
+      - {series: 'hivelane_gap_notices_total{job="hivelane", instance="g"}', values: 0+1x40}
+      - {series: 'hivelane_subscriber_lag_window_ratio{job="hivelane", instance="g"}', values: 0.6x40}
+      - {series: 'hivelane_token_refusals_total{job="hivelane", instance="g"}', values: 0+5x40}
+      - {series: 'hivelane_connections_accepted_total{job="hivelane", instance="g"}', values: 0+10x40}
       - {series: 'hivelane_connections{job="hivelane", instance="g"}', values: 90x40}
       - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
       - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 86400x40}
@@ -51,7 +59,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 20}
+          - {labels: "{}", value: 27}
 
   - name: one node of a host stays down
     interval: 1m
@@ -109,3 +117,73 @@ tests:
           - exp_labels: {severity: warning, job: hivelane, id: 7f}
             exp_annotations: {summary: "A group has 2 dead letters, which expire with the retention window; see `hivelane groups 7f`"}
       - {eval_time: 3m, alertname: HivelaneDeadLetters, exp_alerts: []}
+
+  - name: a restart of the whole cluster alerts, although no counter was seen to rise
+    interval: 15s
+    input_series:
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="messages_lost", effect="warning"}', values: 0 _ 1x4}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="gap_notices", effect="warning"}', values: 0 _ 1x4}
+      - {series: 'hivelane_gap_notices_total{job="hivelane", instance="g"}', values: _ _ 4x4}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: HivelaneMessagesLost, exp_alerts: []}
+      - eval_time: 30s
+        alertname: HivelaneMessagesLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane}
+            exp_annotations: {summary: "Shards were re-created and may have lost messages; see `hivelane events`"}
+      - eval_time: 30s
+        alertname: HivelaneGapNotices
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane}
+            exp_annotations: {summary: "Subscribers have missed messages"}
+
+  - name: the last gateway dies, and two brokers report it
+    interval: 15s
+    input_series:
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="no_gateway", effect="critical"}', values: 0 1x4}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="b", reason="no_gateway", effect="critical"}', values: 0 1x4}
+    alert_rule_test:
+      - eval_time: 30s
+        alertname: HivelaneClusterCritical
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane, reason: no_gateway}
+            exp_annotations: {summary: "The cluster is critical: no_gateway; see `hivelane status`"}
+
+  - name: one subscriber stays behind, while a phone on another gateway only catches up
+    interval: 15s
+    input_series:
+      - {series: 'hivelane_subscriber_lag_window_ratio{job="hivelane", instance="g"}', values: 0.6x10}
+      - {series: 'hivelane_subscriber_lag_window_ratio{job="hivelane", instance="h"}', values: 0 0 0 0.9 0x6}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HivelaneSubscriberNearWindowEnd
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane, instance: g}
+            exp_annotations: {summary: "A subscriber on g is behind by 60% of the retention window; see `hivelane clients --sort lag`"}
+
+  - name: a dead broker alerts only once its repair stands still
+    interval: 15s
+    input_series:
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="broker_down", effect="warning"}', values: 1x40}
+      - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="a"}', values: 600x40}
+      - {series: 'hivelane_broker_backfilled_bytes_total{job="hivelane", instance="a"}', values: 0+1000x16 16000x24}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: HivelaneRedundancyLost, exp_alerts: []}
+      - eval_time: 8m
+        alertname: HivelaneRedundancyLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane}
+            exp_annotations: {summary: "A broker is down, and 600 shards are not being repaired"}
+
+  - name: a certificate alerts from its renewal date
+    interval: 1m
+    input_series:
+      - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="server"}', values: 87600x30}
+      - {series: 'hivelane_certificate_renewal_timestamp_seconds{job="hivelane", instance="g", certificate="server"}', values: 600x30}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: HivelaneCertificateExpiring, exp_alerts: []}
+      - eval_time: 20m
+        alertname: HivelaneCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, job: hivelane, instance: g, certificate: server}
+            exp_annotations: {summary: "The server certificate of g expires in 1d 0h 0m 0s"}

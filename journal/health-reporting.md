@@ -1,0 +1,40 @@
+# Reporting health, lag and events
+
+## Problem
+
+`status`, the dashboard and the alerts each judged health by their own rule, and an operator's trial found all three wrong: healthy without a gateway, "Degraded"
+without a reason, an outage invented after a pause of the serving node, a lag of 0 for a worker 19,800 messages behind, and 657 publishes/s for 300 refused ones.
+Collection did not scale either. `status` opened a connection to every node, and every scraped broker fetched the whole status: one scrape of 192 nodes stalled the
+catalog's leader for about 400 ms.
+
+## Where health is computed
+
+| Option | Cost with 1,200 nodes on 150 hosts | Verdict |
+|---|---|---|
+| The asking node polls all others | 1,200 connections per `status`, and no history | The previous design |
+| One node polls all periodically | 1,200 requests per period from one host, which may send about 1,000 packets/s in all | Too many |
+| Events and gateways in the catalog's log | A disk write per event, and a format that needs finalization | Too much for data that decides nothing |
+| **Reports ride on the catalog sessions when they change** | No packet while nothing changes | Chosen |
+
+The leader derives the events from consecutive statuses, and copies its history to the voters, one of which succeeds it. It records none during the first seconds after its
+election or a pause of its own. In a cluster of more than 16 brokers only the voters export the cluster's metrics, and the leader encodes one status per interval for all who ask.
+A lag's text is rounded to a doubling, so that it changes rarely. Clients can cause only a third of the events, so they cannot displace a failure.
+
+A dead broker whose replicas are rebuilt, one dead gateway of several, and a past loss are warnings. As a bad health they would block `status --wait`, and with it rollouts,
+until an operator intervenes or an hour passes. A loss has its own critical alert instead.
+
+## Calls to all nodes
+
+Above 32 nodes a call goes to one node per host, which relays it over loopback and compresses the answers. Connections are kept for 90 s. Timeouts count only the time in which the
+caller runs; a wall-clock timeout is what blamed live nodes after a pause.
+
+## Where traffic is counted
+
+The tiers' counters included retries, lease records and messages that only entered a queue, and each tier had its own. Counting at the client's connection has none of these
+and covers every protocol once. A publish counts at its first attempt, so one whose first attempt died with a gateway is not counted by the next.
+
+## Where a lag hides
+
+Counting filters in the gateway would not have shown the slow worker: the SDK buffers megabytes and then closes the subscription until they are handled, so the gateway has nothing
+to measure. The SDK therefore reports its oldest buffered message in its pings, whose body the previous release ignores. The gateway takes its own part from the timestamp of a message that
+a sink refuses, which costs an accepted message nothing.
