@@ -82,3 +82,7 @@ Single runs of `hivelane dev` with 3 brokers, on a shared 32-core machine:
 | | | One copy of each filter per process: 43 ms; 175-184 MiB |
 
 Without rules, `BenchmarkApply` with 20,000 topics and batches of 4 took 328 to 436 ns per publish before and 351 to 398 ns after, in four alternating pairs.
+
+A cluster of 4feb343 with 2 shards got 40,000 locations of 200 B per second under a 5 s rule, and one lasting message per 100. Under that load it was upgraded and finalized, and
+each broker was then killed twice. After 2.2 million locations a broker held 1 to 2 MiB. All 21,558 lasting messages were read in order, without a notice by their own filter and
+with 18 by one that spans the rule. `TestBackfillFromSourcesThatEraseAtDifferentPaces` fails without the zeros before a range, after it, or within it.

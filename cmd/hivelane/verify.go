@@ -135,7 +135,7 @@ func (f *verifyFlags) runVerify(command *cobra.Command) (err error) {
 		f.faultNames = listSupportedFaults(f.cluster.Hosts > 0)
 	}
 	if !isLocal && !command.Flags().Changed("group-workers") {
-		// A group needs a finalized cluster and its own permission.
+		// A group needs its own permission.
 		f.workload.GroupWorkerCount = 0
 	}
 	if err := f.validate(isLocal); err != nil {
