@@ -315,7 +315,7 @@ type messageStream struct {
 const gatewayHeartbeatInterval = 3 * time.Second
 
 func newMessageStream(conn net.Conn, isBroker bool) *messageStream {
-	s := &messageStream{conn: conn, timeout: control.SilenceTimeout, writer: bufio.NewWriter(conn), limiter: &io.LimitedReader{R: conn}}
+	s := &messageStream{conn: conn, timeout: control.SilenceTimeout, writer: bufio.NewWriter(conn), limiter: &io.LimitedReader{R: timeSlicedReader{conn}}}
 	if !isBroker {
 		s.timeout += gatewayHeartbeatInterval
 	}
@@ -325,6 +325,7 @@ func newMessageStream(conn net.Conn, isBroker bool) *messageStream {
 
 // send has no timeout of its own: when receive times out, its caller closes the connection.
 func (s *messageStream) send(message any) error {
+	waitForTimeSlice()
 	if err := s.encoder.Encode(message); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *r
 			defer conn.Close()
 			defer context.AfterFunc(a.ctx, func() { conn.Close() })()
 			var message request
-			if conn.SetDeadline(time.Now().Add(frameTimeout)) != nil || readFrame(conn, maxRequestBytes, &message) != nil {
+			if conn.SetDeadline(time.Now().Add(frameTimeout)) != nil || readFrame(timeSlicedReader{conn}, maxRequestBytes, &message) != nil {
 				return
 			}
 			if err := a.checkRequest(&message); err != nil {
@@ -60,6 +60,7 @@ func (a *Agent) checkRequest(message *request) error {
 
 // respond writes the response and clears the deadlines. It returns whether the request has succeeded.
 func (a *Agent) respond(conn net.Conn, body any, err error) bool {
+	waitForTimeSlice()
 	answer := response{Sender: a.buildHeader()}
 	if err == nil {
 		answer.Body, err = json.Marshal(body)

@@ -3,11 +3,15 @@ package control
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/placement"
 )
+
+// yieldMachineCount machines take about 0.5 ms to project. See iterateShardIDs for the reason to yield.
+const yieldMachineCount = 16
 
 // lossProjector estimates the memory that a complete repair would need. Running the placement for the loss of each
 // machine would take seconds, so it divides each lost replica among the machines that could take it, by their memory.
@@ -89,6 +93,9 @@ func (p *lossProjector) appendCandidates(candidates, survivors []int, machineLim
 func (p *lossProjector) projectMachineLoss() []int64 {
 	projectedBytes := slices.Clone(p.usedBytes)
 	for machine := range p.zones {
+		if machine%yieldMachineCount == yieldMachineCount-1 {
+			runtime.Gosched()
+		}
 		for broker, gainedBytes := range p.projectLoss(func(broker int) bool { return p.machines[broker] == machine }) {
 			projectedBytes[broker] = max(projectedBytes[broker], p.usedBytes[broker]+gainedBytes)
 		}
