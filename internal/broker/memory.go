@@ -94,6 +94,8 @@ func (b *Broker) getClientBytes() int64 {
 	// near the capacity, since other leaders learn only from it that they must refuse that principal.
 	pool := makeClientPool(b.config.MemoryLimitBytes, b.getCompleteBytes(), false)
 	excessBytes := max(b.memory.ledger.GetLargestHolding()-pool.GetMaxShare(), 0)
+	// Unapplied entries take from the reserve too, since a runaway's pins accumulate while a group commits nothing.
+	excessBytes += b.memory.pendingBytes
 	return min(pool.Used, max(pool.Used-excessBytes, pool.Capacity-pool.Capacity/lightShareDivisor))
 }
 
