@@ -28,7 +28,7 @@ func (e *heardError) Unwrap() error { return ErrRetry }
 
 // listWitnesses returns the live brokers that hear node, themselves or through a gateway.
 func (v *View) listWitnesses(node wire.NodeID) (names []string) {
-	// A broker of protocol version 2 reports no HeardBrokers, but does name the leaders that it follows.
+	// A report is built in parts, so a replica can follow a leader whose session opened after HeardBrokers was listed.
 	isFollowed := func(replica assignment.ReplicaReport) bool {
 		return int(replica.Shard) < len(v.state.Shards) && slices.Contains(v.state.Shards[replica.Shard].Members, wire.Member{ID: replica.Leader, Node: node})
 	}
