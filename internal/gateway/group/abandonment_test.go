@@ -51,7 +51,7 @@ func TestJoinsOfOnePrincipalArePacedAndDelayNoOther(t *testing.T) {
 	if count := h.countRecords(wire.GroupLeasePrefix); count > groupCount*shardCount/2 {
 		t.Errorf("%d leases existed when the other principal got its message, expected fewer than half", count)
 	}
-	h.runFor(2 * time.Second)
+	h.runFor(4 * time.Second)
 	h.checkEqual("leases", h.countRecords(wire.GroupLeasePrefix), (groupCount+1)*shardCount)
 }
 

@@ -2,6 +2,10 @@ package group
 
 import "github.com/hivelane/hivelane/internal/wire"
 
+// extraCreationSlotCount lowers the number of new lease records in flight. All shards have about as many records,
+// so one group can make each of their hash tables grow, which takes a broker up to 0.4 ms per shard.
+const extraCreationSlotCount = 15
+
 // creation gives a new group a lease record on every shard, which fixes where it starts. Several members may
 // do so at once: the first write to a shard wins.
 type creation struct {
@@ -51,13 +55,17 @@ func (c *creation) writeRecords() {
 	c.pendingCount = 1
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		start := c.starts[shard]
-		if len(start.value) > 0 {
+		if len(start.value) > 0 || m.isRemoved {
 			return
 		}
 		record := leaseRecord{cursor: wire.ConvertToShardCursor(start.position), isGapPending: start.status == wire.StatusUnknown && !hasNotice}
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
 		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.Position{}, record.encode())
-		m.tier.propose(shard, write, &m.isRemoved, func(answer result) { c.countAnswer(answer, finish) })
+		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
+		m.tier.propose(shard, write, &m.isRemoved, func(answer result) {
+			m.tier.pacer.releaseSlots(slots)
+			c.countAnswer(answer, finish)
+		})
 	}, func() { c.countAnswer(result{}, finish) })
 }

@@ -143,7 +143,7 @@ type proposal struct {
 	isAbandoned *bool
 	done        func(answer result)
 	// slot is the latest attempt's slot in the pacer.
-	slot pacerSlot
+	slot heldSlots
 }
 
 func (t *Groups) propose(shard wire.ShardID, command []byte, isAbandoned *bool, done func(answer result)) {
@@ -154,7 +154,7 @@ func (p *proposal) send() {
 	if *p.isAbandoned {
 		return
 	}
-	p.slot = p.tier.pacer.acquireSlot(p.tier.getTime())
+	p.slot = p.tier.pacer.acquireSlots(p.tier.getTime(), 1)
 	if !p.tier.config.Ingress.Propose(p, ingress.Tag{}, p.shard, p.command) {
 		p.HandleResult(ingress.Tag{}, wire.StatusBusy, wire.Position{}, nil)
 	}
@@ -162,7 +162,7 @@ func (p *proposal) send() {
 
 // HandleResult implements ingress.Sink.
 func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
-	p.tier.pacer.releaseSlot(p.slot)
+	p.tier.pacer.releaseSlots(p.slot)
 	if status == wire.StatusRetry || status == wire.StatusUnavailable || status.IsTransient() {
 		p.tier.schedule(p.tier.computeBackoff(maxRetryDelay, p.failureCount), p.send)
 		p.failureCount++

@@ -16,7 +16,7 @@ const (
 	// All slots are freed once per slotPeriod, so that a shard that does not answer delays no other.
 	slotPeriod = 20 * time.Millisecond
 	// shardsPerTurn bounds the work of one Poll.
-	shardsPerTurn = 32
+	shardsPerTurn = 16
 )
 
 // pacer spreads out the work that takes a proposal on every shard, such as a join. Each unanswered proposal of
@@ -31,8 +31,11 @@ type pacer struct {
 	periodEnd time.Duration
 }
 
-// pacerSlot is the end of the period in which a slot was acquired.
-type pacerSlot time.Duration
+// heldSlots are count slots of the period that ends at periodEnd.
+type heldSlots struct {
+	count     int
+	periodEnd time.Duration
+}
 
 type visitQueue struct {
 	principal string
@@ -65,23 +68,23 @@ func (p *pacer) addVisit(principal string, visit *shardVisit) {
 	queue.visits.Push(visit)
 }
 
-func (p *pacer) acquireSlot(now time.Duration) pacerSlot {
+func (p *pacer) acquireSlots(now time.Duration, count int) heldSlots {
 	if now >= p.periodEnd {
 		p.slotCount = 0
 		p.periodEnd = now + slotPeriod
 	}
-	p.slotCount++
-	return pacerSlot(p.periodEnd)
+	p.slotCount += count
+	return heldSlots{count, p.periodEnd}
 }
 
-func (p *pacer) releaseSlot(slot pacerSlot) {
-	if slot != pacerSlot(p.periodEnd) {
+func (p *pacer) releaseSlots(held heldSlots) {
+	if held.periodEnd != p.periodEnd {
 		return
 	}
-	if p.slotCount == 0 {
-		invariant.Panicf("a slot of the period that ends at %s is released twice", p.periodEnd)
+	if p.slotCount < held.count {
+		invariant.Panicf("%d slots are released, but slotCount=%d", held.count, p.slotCount)
 	}
-	p.slotCount--
+	p.slotCount -= held.count
 }
 
 // getDeadline returns the time from which continueVisits has work, unless an answer frees a slot earlier.
