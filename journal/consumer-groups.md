@@ -23,6 +23,8 @@ lease for a dead member's. A gateway stops delivering 3 s after it sent its last
 
 A failure of the worker together with its gateway counts no attempt, since nobody logs the range.
 
+[group-operations.md](group-operations.md) replaced the heartbeats in the membership record.
+
 ## What failed
 
 - The simulator's first 300 seeds had 7 silent losses. The cause, judged from the fix, was that a loss of more than f replicas had taken the membership record too, so the next member

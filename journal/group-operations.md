@@ -1,0 +1,71 @@
+# Groups at scale: membership, gaps, abandoned groups and administration
+
+Real processes ran on 32 cores under a load average of 40 to 170 from other work: three brokers, 1,024 shards. "Before" is 4feb343.
+Options without a figure were rejected by reasoning.
+
+## Membership
+
+Each gateway rewrote the group's one membership record by compare-and-swap every 500 ms. Joins timed out at about 100 gateways, and idle groups were costly.
+A gateway also judged others only by its own observation. With seed 19 of `TestGroupSurvivesTheDeathOfAGatewayWithItsWorker`, all members were on the dead gateway,
+so the next gateway started its 3 s when the workers arrived, and the pause was 5.6 s.
+
+Now each gateway renews a record of its own with a time to live, and probes that of its successor in a ring. Log time stops during a failover, and an absent
+record is evidence for a newcomer too. Brokers needed no new command. The known race of this design, a removed gateway that renews and keeps delivering,
+is closed by requiring a membership write after each re-creation of the record.
+
+| 200 idle groups on three gateways | CPU time, as a multiple of 200 filters in the same run |
+|---|---|
+| Before, six runs | 3.7 to 4.1 |
+| A heartbeat record per group and gateway, on one aligned tick, with idle members that no longer visit their leases (4868c66); one run | 2.4 |
+| Also half the probes and a quarter of the reads; three runs | 2.2 to 2.4 |
+| 16 records per gateway, shared by its groups, with a probe at every heartbeat (9424671); three runs | 1.8 to 2.0 |
+
+The third row was a wrong guess: it removed 42% of the proposals and almost no CPU time, so reads are cheap beside writes and wake-ups. It also delayed the
+removal of many dead gateways past 4 s. Rejected: a broker command that stamps entries inside the record, because a compare-and-swap would overwrite the stamps, so
+joins and leaves would have to move into the broker too, beside the old path for upgrades.
+
+In the simulator, with 16 ms per write, 512 members on 400 gateways joined at once in 7.75 s. No lease moved in the next 8 s, and no message took over 22 ms.
+
+## Joins
+
+A join proposed on all shards at once. One subject creates 896 groups; the delay is the longest of another subject's deliveries, in three runs:
+
+| Design | Delay | Time to create |
+|---|---|---|
+| Before | 2.8 to 4.5 s | 10 to 12 s |
+| 128 proposals in flight per gateway, principals in turn | 95 to 137 ms | 18 to 20 s |
+| Also 16 to 23 for new records | 27 to 32 ms | 35 to 38 s |
+
+The second row's delay looked like noise from the machine. The stall log showed 55 ms of CPU time on each broker at the last groups, which fits Go's maps: a table
+splits at 896 entries, and every shard reaches that with the same group. A join is charged by its principal's turn, and not to its publish rate, which would have broken existing tokens.
+
+## Gap notices
+
+One outage is a gap on nearly every shard. With a handler of 100 ms, a pass over 1,000 notices outlasted a 30 s rule, and a group handled 5 of 30,000 new messages.
+`filterfeed` now holds the shards with a gap for 25 to 250 ms and sends one notice. Together with the [member's merging](group-delivery.md), a group and a checkpoint each handled
+30,000 of 30,000 after one notice. A checkpoint has only the first of the two; the member's part was not measured alone.
+
+The batch keeps 1 MiB of the messages after the gaps. Scanning them again could find the rule's next step each time, and never deliver. Merging in the SDK's queue was
+rejected: it would not help handlers, MQTT or `sub`, which have no queue.
+
+## Abandoned groups
+
+408 groups filled brokers of 128 MiB for seven days. Lease records now have a limit, and are evicted under pressure once their cursors are behind the window, where they only decide a gap notice.
+
+| 128 MiB brokers; a client without a token creates groups in a loop | Groups | Another client's 2,000 publishes | Its new group |
+|---|---|---|---|
+| Before, window of 10 s | 408 | All refused | Not recorded |
+| Eviction and a limit of 40%, window of 10 s | 600, the loop's end | None refused | Created |
+| A limit of 60%, window of 10 minutes | 256 | 42 refused | Refused |
+| A limit of 40%, window of 10 minutes | 171 | None refused | Refused |
+
+The last refusal lasts until a deletion or for 1.25 windows. Evicting younger records would end it, but would make a group that is between two deploys repeat acknowledged work.
+A short time to live for all lease records would give false gaps without any pressure.
+
+## Lag and redelivery
+
+- **Lag** is measured on the brokers, since the most urgent case has no member. They visit topics and use each topic's index, so the cost does not follow the backlog.
+  Scanning from the cursor would read a quarter of the window's traffic for each idle group.
+- **Redelivery** stores a copy in the original shard, under a reserved name that filters match as the original topic and gateways pass to one group. Leases, order and retries
+  therefore need no change. Publishing to the original topic would repeat the message for every other subscriber, and a second feed needs a second cursor in each lease.
+- **Seek and delete** need a group without members. A holder learns of a changed lease only at its next commit, and would keep delivering until then.
