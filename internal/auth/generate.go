@@ -91,7 +91,7 @@ func (s credentialSet) signClientToken() ([]byte, error) {
 	token, err := SignToken(s.getPath(SigningKeyPath), TokenRequest{
 		Subject:     "operator",
 		ExpiresAt:   time.Now().Add(ClientTokenValidity),
-		Permissions: Permissions{Publish: everything, Subscribe: everything, Filter: everything},
+		Permissions: Permissions{Publish: everything, Subscribe: everything, Filter: everything, Group: []string{"+"}},
 	})
 	return []byte(token + "\n"), err
 }
