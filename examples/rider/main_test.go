@@ -1,10 +1,6 @@
 package main
 
 import (
-	"crypto/sha256"
-	"crypto/tls"
-	"crypto/x509"
-	"encoding/base64"
 	"fmt"
 	"net/http/httptest"
 	"os"
@@ -49,27 +45,10 @@ func openPage(t *testing.T, o options, credentials string) *fixture {
 	t.Cleanup(server.Close)
 	var browserOptions []chromedp.ExecAllocatorOption
 	if credentials != "" {
-		browserOptions = append(browserOptions, trustServerKey(t, f.gateways[0].ClientAddress, o.authorityPath))
+		browserOptions = append(browserOptions, browsertest.TrustServerKey(t, f.gateways[0].ClientAddress, o.authorityPath))
 	}
 	f.Page = browsertest.OpenPage(t, server.URL, browserOptions...)
 	return f
-}
-
-// trustServerKey makes Chromium accept the key of the gateways' certificate, and no other.
-func trustServerKey(t *testing.T, address, authorityPath string) chromedp.ExecAllocatorOption {
-	authority, err := os.ReadFile(authorityPath)
-	if err != nil {
-		t.Fatal(err)
-	}
-	config := &tls.Config{RootCAs: x509.NewCertPool()}
-	config.RootCAs.AppendCertsFromPEM(authority)
-	conn, err := tls.Dial("tcp", address, config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	digest := sha256.Sum256(conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
-	return chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(digest[:]))
 }
 
 func (f *fixture) waitForText(id, expected string) {

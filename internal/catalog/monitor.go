@@ -143,7 +143,7 @@ func (l *leader) runMonitor() {
 	brokerCount := len(l.node.fsm.getState().Brokers)
 	gatewayGracePeriod := gatewayHeartbeatInterval + 2*control.SilenceTimeout + 2*time.Duration(brokerCount)*retryDelayPerBroker
 	var previous *control.Status
-	runningSince, tickedAt := l.startedAt, time.Now()
+	runningSince, conclusiveAt, tickedAt := l.startedAt, l.startedAt, time.Now()
 	for interval := monitorInterval; waitForSignal(l.ctx, interval, nil); {
 		// After a pause of this process, as after an election, the nodes' silence says nothing about them.
 		if time.Since(tickedAt) > interval+control.SilenceTimeout/2 {
@@ -159,7 +159,12 @@ func (l *leader) runMonitor() {
 		if !view.HasCatalogQuorum() {
 			continue
 		}
-		if time.Since(runningSince) > control.SilenceTimeout && !view.IsInconclusive() {
+		if !view.IsInconclusive() {
+			conclusiveAt = tickedAt
+		}
+		// Reports disagree during a transfer of leadership, but only a real fault lasts.
+		isCredible := !view.IsInconclusive() || time.Since(conclusiveAt) > interval+control.SilenceTimeout
+		if isCredible && time.Since(runningSince) > control.SilenceTimeout {
 			status := l.buildStatus(view)
 			l.recordStatus(previous, status)
 			previous, interval = status, max(monitorInterval, computeStatusLifetime(len(status.Nodes))/2)

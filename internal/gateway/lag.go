@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -19,7 +20,7 @@ type SubscriptionInfo struct {
 	Group  string `json:"group,omitempty"`
 	// LagMillis is the age of the oldest message that the client has not handled.
 	LagMillis int64 `json:"lag_ms"`
-	// PendingCount is a lower bound of their number: those of a filter are counted only once they have left the brokers.
+	// PendingCount is a lower bound of their number: a filter's cursors count bytes, not messages.
 	PendingCount uint64 `json:"pending_count"`
 }
 
@@ -38,6 +39,11 @@ func (g *Gateway) ComputeLagMillis(unixMicro int64) int64 {
 		return 0
 	}
 	return max(g.Clock.UnixMicro-unixMicro, 0) / 1000
+}
+
+// DescribeFilter returns what waits in the filter tier for a subscription to pattern.
+func (g *Gateway) DescribeFilter(pattern string, s *filterfeed.Subscription) SubscriptionInfo {
+	return SubscriptionInfo{Filter: pattern, LagMillis: g.ComputeLagMillis(s.GetOldestTimestamp()), PendingCount: s.CountSkippedMessages()}
 }
 
 // DescribeMember returns a group membership as a subscription.

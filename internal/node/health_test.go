@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/testing/browsertest"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
@@ -120,4 +122,36 @@ func TestOperatorFindsASlowFilterAndARefusedToken(t *testing.T) {
 	expectOutput(t, 0, "expired", append([]string{"clients", "driver"}, asViewer...)...)
 	expectOutput(t, 0, `"32MiB"`, append([]string{"settings"}, asViewer...)...)
 	expectOutput(t, 1, "viewer token", append([]string{"ban", "driver"}, asViewer...)...)
+	checkDashboardViews(t, c, token)
+}
+
+// checkDashboardViews follows the same causes in a browser, as a viewer.
+func checkDashboardViews(t *testing.T, c *securedCluster, clientToken string) {
+	viewerToken, err := os.ReadFile(filepath.Join(c.credentials, auth.ViewerTokenPath))
+	requireSuccess(t, err)
+	trustedKey := browsertest.TrustServerKey(t, c.gateway.AdminAddress, filepath.Join(c.credentials, auth.ClientCAPath))
+	page := browsertest.OpenPage(t, c.gateway.GetAdminURL(), trustedKey)
+	page.SetViewport(390, 844)
+	submitInput := func(id, value string) {
+		page.WaitUntil(fmt.Sprintf(`document.getElementById(%q).checkVisibility()`, id))
+		page.Evaluate(fmt.Sprintf(`Object.assign(document.getElementById(%q), { value: %q }).form.requestSubmit()`, id, value))
+	}
+	waitForText := func(text string) {
+		page.WaitUntil(fmt.Sprintf(`document.querySelector("#detail-content").innerText.includes(%q)`, text))
+		page.ExpectValues(map[string]string{
+			`/NaN|undefined/.test(document.body.innerText)`: "false", `document.documentElement.scrollWidth <= innerWidth`: "true",
+		})
+	}
+	submitInput("token", string(viewerToken))
+	submitInput("search-text", "trip/9/request")
+	waitForText("a token is required")
+	submitInput("client-token", clientToken)
+	waitForText("private-49")
+	for fragment, text := range map[string]string{
+		"client=driver": "No subscription", "clients": "trip/+/request", "groups": "Consumer groups", "storage": "trip/#",
+		"nodes": "machine-3", "settings=broker-0": "data-dir",
+	} {
+		page.Evaluate(fmt.Sprintf("location.hash = %q", fragment))
+		waitForText(text)
+	}
 }

@@ -78,7 +78,9 @@ func (h *History) recordNodeChanges(now time.Time, previous, current []NodeStatu
 			h.AddEvent(now, "", "%s %s", problem.FormatNames(change.names), change.verb)
 		}
 	}
-	if movedShardCount > 0 {
+	if movedShardCount == 1 {
+		h.AddEvent(now, "", "leadership of 1 shard moved to %s", successors[0])
+	} else if movedShardCount > 1 {
 		h.AddEvent(now, "", "leadership of %d shards moved to %s", movedShardCount, problem.FormatNames(successors))
 	}
 }

@@ -42,8 +42,9 @@ type feed struct {
 	// unknownHeadCount is the number of shards that no source has reported.
 	unknownHeadCount int
 	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
-	subscriptions []*Subscription
-	sweeper       sweeper
+	subscriptions    []*Subscription
+	liveMessageCount uint64
+	sweeper          sweeper
 	// retryAt is the time of the latest timer that reopens closed shards.
 	retryAt   time.Duration
 	isChanged bool
@@ -159,8 +160,8 @@ func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
 	if _, err := f.recordSpan(message.Span); err != nil {
 		return err
 	}
-	feeds.liveMessageCount++
-	if feeds.liveMessageCount%latencySampleInterval == 0 {
+	f.liveMessageCount++
+	if f.liveMessageCount%latencySampleInterval == 0 {
 		feeds.statistics.DeliveryLatency.Observe(time.Duration(feeds.clock.UnixMicro-wire.ReadTimestamp(message.Content)) * time.Microsecond)
 	}
 	if f.needsSweep() {

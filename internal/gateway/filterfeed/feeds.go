@@ -92,8 +92,7 @@ type Feeds struct {
 	spans   wire.Spans
 	command []byte
 
-	liveMessageCount uint64
-	statistics       Statistics
+	statistics Statistics
 }
 
 // New returns a Feeds and registers its frame handlers.

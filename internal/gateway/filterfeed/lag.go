@@ -12,6 +12,8 @@ const lagMemory = time.Second
 type lagEstimate struct {
 	// oldestUnixMicro is the timestamp of the last refused message.
 	oldestUnixMicro int64
+	// liveMessageCount is that of the feed at the last refusal.
+	liveMessageCount uint64
 	// validUntil ends the estimate unless the subscription is blocked.
 	validUntil time.Duration
 }
@@ -19,7 +21,8 @@ type lagEstimate struct {
 // blockAt records that the sink has refused a message with the timestamp unixMicro.
 func (s *Subscription) blockAt(unixMicro int64) {
 	if !s.isClosed {
-		s.isBlocked, s.lag.oldestUnixMicro = true, unixMicro
+		s.isBlocked = true
+		s.lag = lagEstimate{oldestUnixMicro: unixMicro, liveMessageCount: s.feed.liveMessageCount}
 	}
 }
 
@@ -41,4 +44,12 @@ func (s *Subscription) GetOldestTimestamp() (unixMicro int64) {
 		}
 	}
 	return 0
+}
+
+// CountSkippedMessages returns the number of live messages since the sink became full. They all wait for it.
+func (s *Subscription) CountSkippedMessages() uint64 {
+	if !s.isBlocked {
+		return 0
+	}
+	return s.feed.liveMessageCount - s.lag.liveMessageCount
 }

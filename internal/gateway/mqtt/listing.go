@@ -35,7 +35,7 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 		case s.member != nil:
 			list = append(list, gateway.DescribeMember(s.member.Member))
 		case s.feed != nil:
-			list = append(list, gateway.SubscriptionInfo{Filter: s.filter, LagMillis: g.ComputeLagMillis(s.feed.GetOldestTimestamp())})
+			list = append(list, g.DescribeFilter(s.filter, s.feed))
 		}
 	}
 	return list

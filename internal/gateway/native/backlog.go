@@ -43,8 +43,7 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 		if sink := c.filters.byID[id]; sink.group != nil {
 			list = append(list, gateway.DescribeMember(sink.group.member))
 		} else {
-			lagMillis := c.gateway.ComputeLagMillis(sink.subscription.GetOldestTimestamp())
-			list = append(list, gateway.SubscriptionInfo{Filter: sink.pattern, LagMillis: lagMillis})
+			list = append(list, c.gateway.DescribeFilter(sink.pattern, sink.subscription))
 		}
 	}
 	return append(list, c.reportedBacklogs...)

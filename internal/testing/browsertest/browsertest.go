@@ -3,6 +3,10 @@ package browsertest
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -113,4 +117,21 @@ func (p *Page) ExpectValues(expectedByExpression map[string]string) {
 			p.t.Errorf("%s = %q, expected %q", expression, actual, expected)
 		}
 	}
+}
+
+// TrustServerKey makes Chromium accept the key of the certificate at address, and no other.
+func TrustServerKey(t *testing.T, address, authorityPath string) chromedp.ExecAllocatorOption {
+	authority, err := os.ReadFile(authorityPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	config.RootCAs.AppendCertsFromPEM(authority)
+	conn, err := tls.Dial("tcp", address, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	digest := sha256.Sum256(conn.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
+	return chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(digest[:]))
 }

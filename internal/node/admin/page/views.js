@@ -133,7 +133,8 @@ async function loadStorage(filter) {
     ...createWarnings([usage.sampled_shard_count < usage.shard_count && `only ${usage.sampled_shard_count} of ${usage.shard_count} shards answered`]),
     createElement("section", "columns",
       createPanel("One replica, by topic prefix", createTable(usage.prefixes.slice(0, maxRowCount), "Nothing is stored", [
-        ["Prefix", (row) => createLink(row.name.endsWith("/#") ? "storage" : "topic", row.name)],
+        // The nodes' own topics start with "$", and cannot be looked up.
+        ["Prefix", ({ name }) => (name.startsWith("$") ? createName(name) : createLink(name.endsWith("/#") ? "storage" : "topic", name))],
         ["Stored", (row) => formatBytes(row.bytes), "number"],
       ])),
       createPanel("By principal", createTable(usage.principals.slice(0, maxRowCount), "Nothing is stored", [
