@@ -9,18 +9,17 @@ const assumedSlowRoundTripMillis = 300
 // field at the latest, and ignores the others.
 type HealthReport struct {
 	// IsReceiverSlow is set if the sender's round trip to the receiver's machine stays above SlowRoundTripMillis,
-	// and IsReceiverOutlier if it stays far above.
-	IsReceiverSlow, IsReceiverOutlier bool
-	SlowRoundTripMillis               uint16
-	// IsSenderOutlier is set if most machines have told the sender so.
-	IsSenderOutlier bool
+	// and IsReceiverOutlier if it stays far above. IsSenderOutlier is the verdict of most machines on the sender.
+	IsReceiverSlow, IsReceiverOutlier, IsSenderOutlier bool
+	// CommonRoundTripMillis is the round trip that most of the sender's other machines reach.
+	SlowRoundTripMillis, CommonRoundTripMillis uint16
 	// Goodput is the sender's rate of acknowledged publishes per second. IsThrottled is set if its clients wait for
 	// admission, and IsClusterOverloaded if the cause is the cluster's demand and not a fault.
 	Goodput                          uint32
 	IsThrottled, IsClusterOverloaded bool
 	// PausedMillis and PreemptedMillis are decaying sums of the sender's long and short times without a CPU.
 	PausedMillis, PreemptedMillis uint16
-	// ExcusedSilenceMillis is the receiver's silence, if the sender tolerates it only because most hosts are slow.
+	// ExcusedSilenceMillis is the receiver's silence, if the sender tolerates it only because of congestion.
 	ExcusedSilenceMillis uint16
 	// HeardBrokerCount is the number of brokers that are not silent for the sender, itself included.
 	HeardBrokerCount uint16
@@ -28,8 +27,9 @@ type HealthReport struct {
 
 func (h *HealthReport) append(buffer []byte) []byte {
 	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsSenderOutlier)
+	buffer = AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.CommonRoundTripMillis)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, h.Goodput), h.IsThrottled), h.IsClusterOverloaded)
-	buffer = AppendUint16(AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.PausedMillis), h.PreemptedMillis)
+	buffer = AppendUint16(AppendUint16(buffer, h.PausedMillis), h.PreemptedMillis)
 	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.HeardBrokerCount)
 }
 
@@ -42,7 +42,8 @@ func (h *HealthReport) read(r *Reader) {
 		return
 	}
 	h.IsReceiverOutlier, h.IsSenderOutlier = r.ReadBool(), r.ReadBool()
+	h.SlowRoundTripMillis, h.CommonRoundTripMillis = r.ReadUint16(), r.ReadUint16()
 	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
-	h.SlowRoundTripMillis, h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16(), r.ReadUint16()
+	h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16()
 	h.ExcusedSilenceMillis, h.HeardBrokerCount = r.ReadUint16(), r.ReadUint16()
 }

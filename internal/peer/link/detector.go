@@ -180,7 +180,10 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	if h == nil || silence >= failover.MaxBrokerLinkTimeout {
 		return false
 	}
-	return m.overload.isClusterOverloaded || silence < heartbeatTime+retransmissionFactor*h.queueingPeak
+	// The queue must be this path's own for one of the two ends. A slow host finds the same queue on all of its paths.
+	commonRoundTrip := min(m.hostTable.commonRoundTrip, convertFromMillis(p.liveness.report.CommonRoundTripMillis))
+	pathQueueing := h.queueingPeak - commonRoundTrip
+	return m.overload.isClusterOverloaded || silence < heartbeatTime+retransmissionFactor*pathQueueing
 }
 
 func (m *Manager) checkEstablishedSession(peer *Peer) {

@@ -43,14 +43,15 @@ func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers
 
 func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	report := wire.HealthReport{
-		IsSenderOutlier:     m.assessment.isOutlier,
-		Goodput:             uint32(m.overload.ownGoodput),
-		IsThrottled:         m.clock.Now < m.overload.throttledUntil,
-		IsClusterOverloaded: m.overload.isClusterOverloaded,
-		SlowRoundTripMillis: convertToMillis(m.hostTable.slowRoundTrip),
-		PausedMillis:        convertToMillis(m.pauses.paused.recentTime),
-		PreemptedMillis:     convertToMillis(m.getReportedPreemptedTime()),
-		HeardBrokerCount:    uint16(m.assessment.heardBrokerCount),
+		IsSenderOutlier:       m.assessment.isOutlier,
+		Goodput:               uint32(m.overload.ownGoodput),
+		IsThrottled:           m.clock.Now < m.overload.throttledUntil,
+		IsClusterOverloaded:   m.overload.isClusterOverloaded,
+		SlowRoundTripMillis:   convertToMillis(m.hostTable.slowRoundTrip),
+		CommonRoundTripMillis: convertToMillis(m.hostTable.commonRoundTrip),
+		PausedMillis:          convertToMillis(m.pauses.paused.recentTime),
+		PreemptedMillis:       convertToMillis(m.getReportedPreemptedTime()),
+		HeardBrokerCount:      uint16(m.assessment.heardBrokerCount),
 	}
 	if h := m.hostTable.byMachine[receiver.Info.Machine]; h != nil {
 		report.IsReceiverSlow = h.slowTime >= failover.DegradationDelay
