@@ -2,7 +2,9 @@ package broker
 
 import (
 	"slices"
+	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -11,6 +13,8 @@ import (
 type slowReports struct {
 	// byGateway has no empty list.
 	byGateway map[link.Session][]wire.NodeID
+	// reportedAt has the time at which each listed broker last entered a list.
+	reportedAt map[wire.NodeID]time.Duration
 	// hasSelf is set if a list names this broker. It saves a lookup for each result.
 	hasSelf bool
 }
@@ -27,18 +31,40 @@ func (b *Broker) handleSlowBrokers(gateway link.Session, body []byte) error {
 
 func (b *Broker) setSlowReport(gateway link.Session, nodes []wire.NodeID) {
 	reports := &b.slowReports
+	previousNodes, previousTimes := reports.byGateway[gateway], reports.reportedAt
 	delete(reports.byGateway, gateway)
 	if len(nodes) > 0 {
 		reports.byGateway[gateway] = nodes
 	}
-	var reported []wire.NodeID
+	reports.reportedAt = make(map[wire.NodeID]time.Duration)
 	for _, list := range reports.byGateway {
-		reported = append(reported, list...)
+		for _, node := range list {
+			reports.reportedAt[node] = previousTimes[node]
+		}
 	}
-	slices.Sort(reported)
-	reported = slices.Compact(reported)
-	reports.hasSelf = slices.Contains(reported, b.self)
-	b.groups.SetReportedNodes(reported)
+	for _, node := range nodes {
+		if !slices.Contains(previousNodes, node) {
+			reports.reportedAt[node] = b.clock.Now
+		}
+	}
+	_, reports.hasSelf = reports.reportedAt[b.self]
+	b.groups.SetReportedNodes(reports.listLatest())
+}
+
+// listLatest returns the brokers of the latest fault. A gateway lists a broker for as long as its quarantine lasts,
+// which must neither confirm nor block a challenge during the next fault.
+func (r *slowReports) listLatest() (nodes []wire.NodeID) {
+	var latest time.Duration
+	for _, reportedAt := range r.reportedAt {
+		latest = max(latest, reportedAt)
+	}
+	for node, reportedAt := range r.reportedAt {
+		if latest-reportedAt <= failover.MaxPause {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // isReportedSlowBy reports whether results for gateway should also go through the other members.
