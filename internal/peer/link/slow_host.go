@@ -195,12 +195,9 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 // endBackloggedSessions discards the queues of more than failover.MaxPause to a quarantined host. The tiers have
 // repeated those frames elsewhere, and the host could serve nothing new until the last of them had arrived.
 //
-// It waits until another host is delayed too, since a new session that starts during the fault is worse than the old.
+// A gateway keeps its sessions: it would return to a new one, which looks fast until it has a backlog again.
 func (m *Manager) endBackloggedSessions() {
-	isNewlyDelayed := func(h *host) bool {
-		return !h.isQuarantined && h.measuredAt == m.clock.Now && h.roundTrip > failover.SlowRoundTrip
-	}
-	if !slices.ContainsFunc(m.hostTable.hosts, isNewlyDelayed) {
+	if !m.config.Self.Roles.Has(wire.RoleBroker) {
 		return
 	}
 	for peer := range m.ListPeers() {
