@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -102,6 +103,25 @@ func TestObservability(t *testing.T) {
 					t.Errorf("%s uses %s, which no node exports", path, name)
 				}
 			}
+		}
+	})
+
+	t.Run("a resume adds no latency sample", func(t *testing.T) {
+		const messageCount, series = 64, `hivelane_latency_seconds_count{stage="delivery"} `
+		idle := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1}).Nodes[0]
+		conn, err := client.Connect(newTestContext(t), []string{idle.ClientAddress})
+		requireSuccess(t, err)
+		defer conn.Close()
+		first, err := conn.Publish(t.Context(), "trip/1", nil)
+		requireSuccess(t, err)
+		for range messageCount {
+			_, err := conn.Publish(t.Context(), "trip/1", nil)
+			requireSuccess(t, err)
+		}
+		expectOutput(t, 0, "", "sub", "trip/1", "--after", first.String(), fmt.Sprint("--count=", messageCount), "--server", idle.ClientAddress)
+		_, metrics := fetchURL(idle.GetAdminURL() + "/metrics")
+		if !strings.Contains(metrics, series+"0\n") || !strings.Contains(metrics, fmt.Sprintln("hivelane_deliveries_total", messageCount)) {
+			t.Errorf("expected %d deliveries and no latency sample in:\n%s", messageCount, metrics)
 		}
 	})
 

@@ -58,6 +58,8 @@ type History struct {
 	// Gateways is sorted by name, and SeenRoles has the roles of every gateway that it has ever had.
 	Gateways  []GatewayRecord
 	SeenRoles wire.Roles
+	// HasAllGateways is set once every running gateway has had the time to be recorded.
+	HasAllGateways bool
 	// LostShardCount shards were re-created, the last at LostAt, without a pause of lossReportDuration.
 	LostShardCount int
 	LostAt         time.Time
@@ -124,7 +126,9 @@ func (h *History) RemoveGateway(name string) bool {
 }
 
 // UpdateGateways marks the gateways without a session as down, and forgets them after downGatewayLifetime.
+// The caller has waited until every running gateway could open its session.
 func (h *History) UpdateGateways(now time.Time, hasSession func(wire.NodeID) bool) {
+	h.HasAllGateways = true
 	for _, record := range slices.Clone(h.Gateways) {
 		switch {
 		case hasSession(record.Info.ID):
@@ -162,7 +166,7 @@ func (h *History) CompleteStatus(now time.Time, status *Status, reports map[stri
 		report := reports[node.Name]
 		node.Version, node.StartedAt, problemsByNode[node.Name] = report.Version, report.StartedAt, report.Problems
 	}
-	status.Add(describeMissingRoles(status.Nodes, h.SeenRoles)...)
+	status.Add(h.describeMissingRoles(status.Nodes)...)
 	if h.LostShardCount > 0 && now.Sub(h.LostAt) < lossReportDuration {
 		lost := problem.New(problem.MessagesLost, "%d shards lost too many replicas and were re-created at %s, so their messages "+
 			"may be lost; subscribers that missed some got a gap notice", h.LostShardCount, h.LostAt.UTC().Format(time.RFC3339))
@@ -174,7 +178,7 @@ func (h *History) CompleteStatus(now time.Time, status *Status, reports map[stri
 }
 
 // describeMissingRoles names the roles for clients that no running node has.
-func describeMissingRoles(nodes []NodeStatus, seenRoles wire.Roles) []problem.Problem {
+func (h *History) describeMissingRoles(nodes []NodeStatus) []problem.Problem {
 	var roleNames, actions []string
 	reason := problem.AwaitingGateway
 	for _, tier := range []struct {
@@ -185,11 +189,11 @@ func describeMissingRoles(nodes []NodeStatus, seenRoles wire.Roles) []problem.Pr
 			continue
 		}
 		roleNames, actions = append(roleNames, tier.role.ListNames()...), append(actions, tier.action)
-		if seenRoles.Has(tier.role) || slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.HasRole(tier.role) }) {
+		if h.SeenRoles.Has(tier.role) || slices.ContainsFunc(nodes, func(node NodeStatus) bool { return node.HasRole(tier.role) }) {
 			reason = problem.NoGateway
 		}
 	}
-	if len(roleNames) == 0 {
+	if len(roleNames) == 0 || reason == problem.AwaitingGateway && !h.HasAllGateways {
 		return nil
 	}
 	return []problem.Problem{problem.New(reason, "no running node has the %s role, so no client can %s; start a gateway",

@@ -76,3 +76,11 @@ func TestClientsDisplaceNoFailureFromTheEvents(t *testing.T) {
 	f.recordEvents()
 	checkEqual(t, "number of problems", len(f.previous.Problems), 0)
 }
+
+func TestLeaderWithoutAHistoryWaitsForTheGateways(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.History = History{}
+	checkEqual(t, "events", f.recordEvents(), "")
+	f.UpdateGateways(f.now, nil)
+	checkEqual(t, "an event names the missing roles", strings.Contains(f.recordEvents(), "ingress or egress"), true)
+}
