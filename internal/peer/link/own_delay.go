@@ -70,15 +70,19 @@ func convertToMillis(duration time.Duration) uint16 {
 func convertFromMillis(millis uint16) time.Duration { return time.Duration(millis) * time.Millisecond }
 
 func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
+	// A verdict outlasts its fault by a second or two, in which the peer may be needed for the next slow host.
+	isNewOutlier := report.IsSenderOutlier && peer.hasReport() && !peer.liveness.report.IsSenderOutlier
 	peer.liveness.report = report
 	if h := peer.liveness.host; h != nil {
 		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
 	}
-	if report.IsSenderOutlier {
+	if isNewOutlier {
 		// A cap that is shared fairly can leave this session fast, and still delay what the peer forwards for this node.
 		peer.Quarantine()
 	}
 }
+
+func (p *Peer) hasReport() bool { return p.liveness.report.SlowRoundTripMillis != 0 }
 
 func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
@@ -92,7 +96,7 @@ func (m *Manager) noteSessionEnd(peer *Peer) {
 // The time since the last received byte does not count, because the peer's report would be out of date.
 func (p *Peer) exceedsPeersLimit() bool {
 	state := &p.liveness
-	if state.report.SlowRoundTripMillis == 0 {
+	if !p.hasReport() {
 		// The peer answers the handshake with its first report. A sudden delay ends sessions, and delays that answer.
 		limit := outlierFactor * state.host.reportedSlowRoundTrip
 		return limit > 0 && p.clock.Now-state.delay.startedAt > limit
