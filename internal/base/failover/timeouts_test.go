@@ -18,6 +18,8 @@ const (
 	clientFailoverTime  = ClientPingDelay + 2*ClientKeepalive + resumeTime
 	// slowDetectionTime starts when the delay does. A heartbeat and its echo each wait for a tick.
 	slowDetectionTime = 2*tickInterval + SlowRoundTrip + brokerDetectionTime + LargeClusterAllowance + tickInterval
+	// degradationTime allows for the two heartbeat periods of a gateway's link, which are shorter than its timeout.
+	degradationTime = GatewayLinkTimeout + 2*SlowRoundTrip + DegradationDelay + tickInterval
 )
 
 func TestFailoversEndWithinMaxPause(t *testing.T) {
@@ -28,6 +30,7 @@ func TestFailoversEndWithinMaxPause(t *testing.T) {
 		"silent gateway, then a silent leader": clientFailoverTime + brokerFailoverTime,
 		"silent gateway, long keepalive":       ProbePingDelay + ProbePingTimeout + resumeTime,
 		"isolated gateway":                     MaxGatewayLinkTimeout + tickInterval + IsolationDelay + resumeTime,
+		"degraded gateway":                     degradationTime + MoveTimeout + resumeTime,
 		"broken link from gateway to leader":   MaxGatewayLinkTimeout + tickInterval + 2*LinkCheckInterval + resumeTime,
 		"silent relay, then a silent leader":   RelayLinkTimeout + tickInterval + resumeTime + brokerFailoverTime,
 		"slow leader, one failed challenge":    slowDetectionTime + ChallengeInterval + electionTime + resumeTime,
