@@ -58,10 +58,10 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 		// The broker holds its replicas as usual, and a rolling restart stops here. A node that serves
 		// clients stays ready, or it would leave its load balancer.
 		return n.settingsError
-	case !hasRoutes:
-		return errors.New("the node reaches no shard's leader")
 	case status.State == health.Isolated:
 		return fmt.Errorf("the node is %s", status)
+	case !hasRoutes:
+		return errors.New("the node reaches no shard's leader")
 	case n.config.servesClients() && !n.hasInitialRoutes.Load():
 		return errors.New("the node is waiting for the routes of all shards")
 	case n.config.isBroker():

@@ -35,7 +35,7 @@ type Session interface {
 	// frames then cost no packet.
 	IsLocal() bool
 
-	// IsSuspected, IsQuarantined and IsRecovering give the slow-host verdict on the node's host (slow_host.go).
+	// IsSuspected, IsQuarantined and IsRecovering give the slow-host verdict on the node's host (quarantine.go).
 	IsSuspected() bool
 	IsQuarantined() bool
 	IsRecovering() bool

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,9 +10,6 @@ import (
 
 // Each node compares its round trips to the brokers on other hosts. A host is slow if its round trip is far above
 // those of nearly all others, so congestion of the network, or of this node, makes no host slow (journal/slow-nodes.md).
-//
-// A slow host is suspected at once, and quarantined if it stays slow. Both are opinions of this node:
-// they select routes, and a majority of a group must share them to replace its leader.
 
 const (
 	// A round trip is slow above failover.SlowRoundTrip plus slowFactor times the baseline. That is the highest recent
@@ -36,10 +32,6 @@ const (
 	largeFrameBytes   = 16 << 10
 	// Evidence of a delay falls recoveryDivisor times slower than it rises, so that intermittent delays add up.
 	recoveryDivisor = 4
-	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
-	// doubles each time, until the host has been out of quarantine for maxQuarantineDuration.
-	minQuarantineDuration = 30 * time.Second
-	maxQuarantineDuration = 2 * time.Minute
 )
 
 // host is the state of the brokers with one machine label. It outlives their sessions.
@@ -112,34 +104,6 @@ type hostTable struct {
 	byteCounts []int
 }
 
-// IsSuspected reports whether the peer is a broker whose host was slow within failover.SuspicionDuration, or that is down.
-func (p *Peer) IsSuspected() bool {
-	return p.isDown || p.liveness.host != nil && p.clock.Now < p.liveness.host.suspectedUntil
-}
-
-// IsQuarantined reports whether the peer is a broker that no delivery should wait for, if another can serve it.
-func (p *Peer) IsQuarantined() bool {
-	return p.isDown || p.liveness.host != nil && p.liveness.host.isQuarantined
-}
-
-// IsRecovering reports whether the latest quarantine of the peer's host has time left. That holds even after
-// another host has replaced it in the quarantine, so that its leaderships do not return early.
-func (p *Peer) IsRecovering() bool {
-	return p.liveness.host != nil && p.clock.Now < p.liveness.host.quarantinedUntil
-}
-
-// Quarantine implements Session.
-func (p *Peer) Quarantine() {
-	if h := p.liveness.host; h != nil && !h.isQuarantined {
-		h.isConfirmedByOthers = true
-	}
-}
-
-// ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
-func (m *Manager) ObserveQuarantine(observer func()) {
-	m.hostTable.observers = append(m.hostTable.observers, observer)
-}
-
 // findHost returns nil for a peer that is not compared.
 func (m *Manager) findHost(peer *Peer) *host {
 	machine, table := peer.Info.Machine, &m.hostTable
@@ -190,22 +154,6 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	}
 	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return table.byMachine[h.machine] == nil })
 	m.endBackloggedSessions()
-}
-
-// endBackloggedSessions discards the queues of more than failover.MaxPause to a quarantined host. The tiers have
-// repeated those frames elsewhere, and the host could serve nothing new until the last of them had arrived.
-//
-// A gateway keeps its sessions: it would return to a new one, which looks fast until it has a backlog again.
-func (m *Manager) endBackloggedSessions() {
-	if !m.config.Self.Roles.Has(wire.RoleBroker) {
-		return
-	}
-	for peer := range m.ListPeers() {
-		h, roundTrip := peer.liveness.host, peer.EstimateRoundTrip()
-		if h != nil && h.isQuarantined && roundTrip > failover.MaxPause+m.hostTable.slowRoundTrip {
-			peer.close(fmt.Errorf("frames wait for %s in queues", roundTrip))
-		}
-	}
 }
 
 // measureHosts updates the hosts that have a session, and returns their baseline and the median of their recentBytes.
@@ -263,56 +211,4 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 	}
 	skippedCount := minSkippedCount + hostCount/hostsPerSkipped
 	return table.peaks[max(hostCount-1-skippedCount, medianIndex)], table.byteCounts[medianIndex]
-}
-
-func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Duration) {
-	now, table := m.clock.Now, &m.hostTable
-	h.slowTime = accumulateEvidence(h.slowTime, isSlow, tickInterval, h.confirmationDelay)
-	isConfirmed := h.isConfirmedByOthers || isSlow && h.slowTime == h.confirmationDelay
-	h.isConfirmedByOthers = false
-	if isSlow || isConfirmed {
-		h.suspectedUntil = now + failover.SuspicionDuration
-	}
-	if isConfirmed {
-		table.lastSlowHost = h
-		if !h.isQuarantined {
-			m.quarantineHost(h)
-		}
-		h.quarantinedUntil = now + h.quarantineDuration
-	}
-	isReplaced := h != table.lastSlowHost && now >= h.suspectedUntil
-	if h.isQuarantined && (isReplaced || now >= h.quarantinedUntil) {
-		m.endQuarantine(h)
-	}
-}
-
-func (m *Manager) quarantineHost(h *host) {
-	switch sinceEnd := m.clock.Now - h.quarantinedUntil; {
-	case h.quarantineDuration == 0 || sinceEnd > maxQuarantineDuration:
-		h.quarantineDuration = minQuarantineDuration
-	case sinceEnd >= 0:
-		h.quarantineDuration = min(2*h.quarantineDuration, maxQuarantineDuration)
-	default:
-		// Another host had replaced h in the quarantine. Its leaderships never returned, so this is no relapse.
-	}
-	h.isQuarantined = true
-	m.statistics.QuarantineCount++
-	m.hostTable.notifyObservers()
-	m.config.Logger.Warn("slow host quarantined", "machine", h.machine,
-		"round_trip", h.roundTrip, "slow_round_trip", m.hostTable.slowRoundTrip, "duration", h.quarantineDuration)
-}
-
-func (m *Manager) endQuarantine(h *host) {
-	m.config.Logger.Info("quarantine ended", "machine", h.machine)
-	h.isQuarantined = false
-	if m.hostTable.lastSlowHost == h {
-		m.hostTable.lastSlowHost = nil
-	}
-	m.hostTable.notifyObservers()
-}
-
-func (t *hostTable) notifyObservers() {
-	for _, observer := range t.observers {
-		observer()
-	}
 }
