@@ -57,6 +57,8 @@ type Controller struct {
 	observations       map[wire.NodeID]*observation
 	// partitionedSince has the uptime from which each broker that lacks links has been a candidate for Down.
 	partitionedSince map[wire.NodeID]time.Duration
+	// brokenSince has the uptime at which both ends reported each link as broken, until neither does.
+	brokenSince map[[2]wire.NodeID]time.Duration
 	// linkedUptimes has the last uptime at which most machines had a session to each candidate for Down.
 	linkedUptimes map[wire.NodeID]time.Duration
 	// voters and leader are the data directories in the catalog's Raft configuration.
@@ -106,6 +108,7 @@ func NewController(options Options, now time.Duration, unixSeconds int64) *Contr
 		lastCallAt:       now,
 		lastJoinAt:       now,
 		observations:     map[wire.NodeID]*observation{},
+		brokenSince:      map[[2]wire.NodeID]time.Duration{},
 		linkedUptimes:    map[wire.NodeID]time.Duration{},
 	}
 }

@@ -48,3 +48,23 @@ func TestBrokerWithSessionsToMostMachinesStaysUpLonger(t *testing.T) {
 		})
 	}
 }
+
+func TestLinkThatOnlyOneEndReopensStaysBroken(t *testing.T) {
+	for _, doBothEndsReopen := range []bool{false, true} {
+		c := newTestCluster(t, 5, 3)
+		dialer, acceptor := c.brokers[1], c.brokers[0]
+		c.editReport = func(reporter *testBroker, report *assignment.Report) {
+			switch isOpen := c.now/time.Second%2 == 0; {
+			case reporter == acceptor && !isOpen:
+				report.UnlinkedBrokers = append(report.UnlinkedBrokers, dialer.Info.ID)
+			case reporter == dialer && (!isOpen || !doBothEndsReopen):
+				report.UnlinkedBrokers = append(report.UnlinkedBrokers, acceptor.Info.ID)
+			}
+		}
+		c.run(DefaultOptions().MassFailureDelay + 2*time.Second)
+		for range 100 {
+			c.step()
+			checkEqual(t, "one end is down", c.state.Brokers[0].Down || c.state.Brokers[1].Down, !doBothEndsReopen)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,13 +23,17 @@ func (c *Controller) getPartitionDelay(state *State) time.Duration {
 func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (partitioned []Broker) {
 	previous := c.partitionedSince
 	c.partitionedSince = map[wire.NodeID]time.Duration{}
-	for _, broker := range c.coverBrokenLinks(now, state) {
+	cover := c.coverBrokenLinks(now, state)
+	faultDurations := c.measureBrokenLinks()
+	for _, broker := range cover {
 		since, found := previous[broker.Info.ID]
 		if !found {
 			since = c.uptime
 		}
 		c.partitionedSince[broker.Info.ID] = since
-		if !c.mayBeCongested(now, state, &broker, c.uptime-since) && c.uptime-since >= c.getPartitionDelay(state) {
+		faultDuration := faultDurations[broker.Info.ID]
+		isDue := c.uptime-since >= c.getPartitionDelay(state) || faultDuration >= max(c.options.MassFailureDelay, c.options.RepairDelay)
+		if !c.mayBeCongested(now, state, &broker, faultDuration) && isDue {
 			broker.Down = true
 			partitioned = append(partitioned, broker)
 		}
@@ -36,9 +41,20 @@ func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (pa
 	return partitioned
 }
 
+// measureBrokenLinks returns, by broker, for how long its oldest broken link has been broken.
+func (c *Controller) measureBrokenLinks() map[wire.NodeID]time.Duration {
+	durations := map[wire.NodeID]time.Duration{}
+	for ends, since := range c.brokenSince {
+		for _, id := range ends {
+			durations[id] = max(durations[id], c.uptime-since)
+		}
+	}
+	return durations
+}
+
 // listBrokenLinks returns, for each of the live brokers, the others to which its link is broken. Both
 // ends must report that: one end alone also misses a peer that has just been paused or is starting.
-func (c *Controller) listBrokenLinks(brokers []Broker) map[wire.NodeID][]wire.NodeID {
+func (c *Controller) listBrokenLinks(state *State, brokers []Broker) map[wire.NodeID][]wire.NodeID {
 	isUnlinked := map[[2]wire.NodeID]bool{}
 	brokenLinks := map[wire.NodeID][]wire.NodeID{}
 	for _, broker := range brokers {
@@ -47,17 +63,34 @@ func (c *Controller) listBrokenLinks(brokers []Broker) map[wire.NodeID][]wire.No
 			isUnlinked[[2]wire.NodeID{id, peer}] = true
 			if isUnlinked[[2]wire.NodeID{peer, id}] {
 				brokenLinks[id], brokenLinks[peer] = append(brokenLinks[id], peer), append(brokenLinks[peer], id)
+				if _, found := c.brokenSince[[2]wire.NodeID{peer, id}]; !found {
+					c.brokenSince[[2]wire.NodeID{peer, id}] = c.uptime
+				}
 			}
 		}
 	}
+	c.deleteRepairedLinks(state, isUnlinked)
 	return brokenLinks
+}
+
+// deleteRepairedLinks removes from brokenSince the links that neither end reports in isUnlinked, or that have an end
+// that is not up. One end's session is no repair: if one direction is blocked, each dial opens one for a moment.
+func (c *Controller) deleteRepairedLinks(state *State, isUnlinked map[[2]wire.NodeID]bool) {
+	isUp := make(map[wire.NodeID]bool, len(state.Brokers))
+	for _, broker := range state.Brokers {
+		isUp[broker.Info.ID] = !broker.Down
+	}
+	maps.DeleteFunc(c.brokenSince, func(ends [2]wire.NodeID, _ time.Duration) bool {
+		isReported := isUnlinked[ends] || isUnlinked[[2]wire.NodeID{ends[1], ends[0]}]
+		return !isReported || !isUp[ends[0]] || !isUp[ends[1]]
+	})
 }
 
 // coverBrokenLinks returns brokers without which all live ones are linked, taking the one that lacks the
 // most links first. It returns none if that takes half of them: no side of the fault is then the better one.
 func (c *Controller) coverBrokenLinks(now time.Duration, state *State) (cover []Broker) {
 	remaining := slices.DeleteFunc(slices.Clone(state.Brokers), func(broker Broker) bool { return broker.Down || !c.isLive(now, broker.Info.ID) })
-	brokenLinks := c.listBrokenLinks(remaining)
+	brokenLinks := c.listBrokenLinks(state, remaining)
 	// Of two brokers that lack equally many links, the catalog's leader stays, or the transfer would delay the repair.
 	getRank := func(broker Broker) int {
 		return 2*len(brokenLinks[broker.Info.ID]) - countIf(broker.DirectoryID == c.leader)
@@ -76,10 +109,15 @@ func (c *Controller) coverBrokenLinks(now time.Duration, state *State) (cover []
 	return nil
 }
 
-// hasAllLinks reports whether a live broker is linked to every broker that is up and may be running.
+// hasAllLinks reports whether a live broker is linked to every broker that is up and may be running,
+// according to both ends.
 func (c *Controller) hasAllLinks(state *State, node wire.NodeID) bool {
 	unlinked := c.observations[node].report.UnlinkedBrokers
 	return !slices.ContainsFunc(state.Brokers, func(peer Broker) bool {
-		return !peer.Down && c.getSilence(peer.Info.ID) <= SilenceTimeout && slices.Contains(unlinked, peer.Info.ID)
+		if peer.Down || c.getSilence(peer.Info.ID) > SilenceTimeout {
+			return false
+		}
+		other := c.observations[peer.Info.ID]
+		return slices.Contains(unlinked, peer.Info.ID) || other != nil && slices.Contains(other.report.UnlinkedBrokers, node)
 	})
 }
