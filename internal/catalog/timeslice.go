@@ -3,7 +3,6 @@ package catalog
 import (
 	"io"
 	"runtime"
-	"sync"
 	"time"
 )
 
@@ -15,16 +14,17 @@ import (
 const timeSliceDuration = 4 * time.Millisecond
 
 // timeSlice belongs to the process, as the processor does.
-var timeSlice struct {
-	// mutex guards startedAt. It is held during a yield, which takes the other callers off the run queue.
-	mutex     sync.Mutex
+var timeSlice = struct {
+	// semaphore guards startedAt. It is held during a yield, which takes the other callers off the run queue.
+	// A contended sync.Mutex would run the next waiter within Unlock, so all would pass before any has worked.
+	semaphore chan struct{}
 	startedAt time.Time
-}
+}{semaphore: make(chan struct{}, 1)}
 
 // waitForTimeSlice lets the event loop run first if the callers have had the processor for timeSliceDuration.
 func waitForTimeSlice() {
-	timeSlice.mutex.Lock()
-	defer timeSlice.mutex.Unlock()
+	timeSlice.semaphore <- struct{}{}
+	defer func() { <-timeSlice.semaphore }()
 	if time.Since(timeSlice.startedAt) >= timeSliceDuration {
 		runtime.Gosched()
 		timeSlice.startedAt = time.Now()
