@@ -12,8 +12,9 @@ const zeroCutset = "\x00"
 // getChunkEnd returns the end of the chunk that has the byte at offset.
 func getChunkEnd(offset uint64) uint64 { return (offset/ChunkBytes + 1) * ChunkBytes }
 
-// clearRange overwrites the bytes [start, end) with zeros.
+// clearRange overwrites those of the bytes [start, end) with zeros that are within the stream.
 func (s *byteStream) clearRange(start, end uint64) {
+	start, end = max(start, s.start), min(end, s.end)
 	for ; start < end; start = getChunkEnd(start) {
 		if s.getChunkID(start) != zeroChunk {
 			clear(s.getWritable(start)[:min(getChunkEnd(start), end)-start])
@@ -89,7 +90,6 @@ func (s *Store) CountZerosBefore(offset uint64) uint64 {
 // WriteZeros stores zeros that another replica holds in [start, end). They replace this replica's own bytes,
 // which then belong to a message that the other one has erased.
 func (s *Store) WriteZeros(start, end uint64) {
-	start, end = max(start, s.messages.start), min(end, s.messages.end)
 	if start < end {
 		s.messages.clearRange(start, end)
 		s.replaceHoles(start, end, func(hole) (hole, bool) { return hole{}, false })

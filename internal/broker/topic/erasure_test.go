@@ -130,3 +130,22 @@ func TestEveryCursorIsServedAndKnowsItsRemovedMatchesAfterTheErasure(t *testing.
 		}
 	}
 }
+
+// The zeros of one reply fill a part of another's range, whose start expires before that reply arrives.
+func TestBackfillOfARangeThatHasPartlyExpired(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	content := encodeContent(strings.Repeat("x", 3*retention.ChunkBytes))
+	f.publish("a/0", content)
+	f.advance(testRetention / 2)
+	f.publish("a/0", content)
+	f.purgeAndMark("a/0")
+	eraseAll(f.Shard)
+	replica := topic.New(topic.Config{Generation: testGeneration, Retention: testRetention, Pool: f.pool})
+	checkEqual(t, "Restore error", replica.Restore(f.AppendSnapshot(nil)), nil)
+
+	copyRange(f.Shard, replica, f.EndOffset()-1, 1)
+	replica.Apply(f.now+testRetention*3/4, wire.TickCommand)
+	copyRange(f.Shard, replica, 0, int64(f.EndOffset()-1))
+	checkEqual(t, "the first message has expired", replica.StartOffset() > 0, true)
+	checkEqual(t, "MissingBytes()", replica.MissingBytes(), 0)
+}
