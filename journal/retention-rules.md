@@ -60,11 +60,19 @@ These were rejected by argument:
 |---|---|
 | Advance the stream's start past removed messages | One long-lived message, which is the reason for the long window, stops it. |
 | Keep each topic's last removed header, and report the gap there | A reader passes an erased match without a notice, moves to a lagging replica that still serves the last one, and has a silent loss. |
-| A gap whenever a rule overlaps the filter | A false gap ends an MQTT session. It remains the answer above 65,536 topics in a shard, where the visit would stall the loop. |
+| A gap whenever a rule overlaps the filter | A false gap ends an MQTT session. |
 | Backfill as before | A range can end within a message. If its rest came from a source that had not erased it, a scan would skip the zeros and parse a payload as a header. A reply therefore carries the lengths of the adjoining zeros, which also copies a long erased range in one reply. |
 
 Refusing empty contents, whose header starts with a zero, was built first; the model test publishes them. Their size is now a varint of two bytes.
-The cost of the design is that a notice can come before the missed match, once per scan result.
+The cost of the design is that a notice can come before the missed match: only the last removed offset of a topic is known.
+
+At first each scan result searched the topic table again. So one purge gave a notice per result (20 in `TestEachPurgeGivesOneGapInAScanOfManyResults`), and above 65,536 topics,
+where the search would stall the loop, an overlapping rule gave a false one. A scan now returns a `RemovalCheck`, which the gateway passes to the next: a digest of the overlapping
+rules and their offsets, and the next topic slot. Slots are replicated, so any replica with the same digest continues the search, and brokers keep nothing for a reader.
+A cache in the broker was rejected because many filters could evict each other's progress. A changed digest restarts the search, so a search that needs longer than a rule's
+interval (by calculation, above 10 million topics in one shard under a 5 s rule) waits instead of answering wrongly.
+
+A rule takes about 310 B per shard without its samples, which was outside the memory account. It now counts 640 B.
 
 Erasure also made one pass per rule, and one rule of one shard used a whole step of 1 ms, so 32 rules on 1,024 shards needed 33 s per round. Purges and rules are now one
 kind of rule, one pass serves all, and shards share a step.

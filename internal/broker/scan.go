@@ -39,7 +39,8 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
 	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
-		if result := b.scanState(archived, cursor, request); result.Status == wire.FetchServed && result.Range.EndOffset > cursor.Offset {
+		result := b.scanState(archived, cursor, request)
+		if result.Status == wire.FetchServed && (result.Range.EndOffset > cursor.Offset || result.Check.IsPending()) {
 			return result
 		}
 	}
@@ -84,8 +85,10 @@ type scanMatches struct {
 	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
 	span wire.Span
 	// removedOffset is the end of the last removed match before the messages, or 0, and removal their reason.
-	removedOffset  uint64
-	removal        wire.GapReason
+	removedOffset uint64
+	removal       wire.GapReason
+	// check starts as the request's, and becomes the result's.
+	check          wire.RemovalCheck
 	isComplete     bool
 	hasErasedRange bool
 }
@@ -99,20 +102,29 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 	case message.Removal == wire.GapNone:
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
-	default:
+	case !m.check.IsComplete():
 		m.addRemoval(message.EndOffset, message.Removal)
 	}
 }
 
-// addErasedRange counts the range as a removed match if one is in it or follows it. The first range of a result
-// thus stands for the later ones.
+// addErasedRange counts the range as a removed match if one is in it or follows it. Its notice thus stands for all
+// matches that are removed so far, which check tells the reader's later scans.
 func (m *scanMatches) addErasedRange(erased *topic.Message) {
-	if m.hasErasedRange {
+	if m.hasErasedRange || m.check.IsComplete() {
 		return
 	}
 	m.hasErasedRange = true
-	if reason := m.state.FindRemovedMatch(m.pattern, erased.Offset); reason != wire.GapNone {
+	reason, check := m.state.FindRemovedMatch(m.pattern, erased.Offset, int(m.check.NextSlot))
+	if reason != wire.GapNone {
 		m.addRemoval(erased.EndOffset, reason)
+	}
+	if m.isComplete {
+		return // The next result starts at the range, and has the notice.
+	}
+	m.check = check
+	if check.IsPending() {
+		m.span.EndOffset = erased.Offset
+		m.isComplete = true
 	}
 }
 
@@ -126,7 +138,11 @@ func (m *scanMatches) addRemoval(endOffset uint64, reason wire.GapReason) {
 }
 
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	matches := scanMatches{state: state, pattern: request.Filter, frames: b.filters.frames[:0], span: wire.Span{Shard: request.Shard, Generation: cursor.Generation}}
+	matches := scanMatches{
+		state: state, pattern: request.Filter, frames: b.filters.frames[:0],
+		span:  wire.Span{Shard: request.Shard, Generation: cursor.Generation},
+		check: state.ResumeRemovalCheck(request.Filter, request.Check),
+	}
 	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, matches.addMessage)
 	span := matches.span
 	span.StartOffset, span.EndOffset = first.Offset, first.EndOffset
@@ -150,5 +166,5 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 	if matches.removedOffset != 0 {
 		span.StartOffset, first.Gap = matches.removedOffset, first.Gap.Merge(matches.removal)
 	}
-	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Range: span, Messages: matches.frames}
+	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
 }

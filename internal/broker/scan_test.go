@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"bytes"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +49,77 @@ func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 		if result.Gap != test.expectedGap || result.Range.EndOffset != test.expectedEndOffset || len(result.Messages) == 0 {
 			t.Errorf("the scan of %q from offset %d gives %+v, expected messages up to offset %d after the gap %q",
 				test.pattern, test.offset, result, test.expectedEndOffset, test.expectedGap)
+		}
+	}
+}
+
+// scanAll reads a shard's stream as a gateway does, and returns the number of results and of gaps among them.
+func scanAll(t *testing.T, state *topic.Shard, pattern string, betweenScans func()) (resultCount, gapCount int) {
+	request := wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte(pattern)}
+	for ; request.Cursor.Offset < state.EndOffset(); resultCount++ {
+		result := new(Broker).scanState(state, request.Cursor, &request)
+		if result.Status != wire.FetchServed || result.Range.GetEnd() == request.Cursor && result.Check == request.Check {
+			t.Fatalf("the scan %+v gives %+v, expected progress", request, result)
+		}
+		if result.Gap != wire.GapNone {
+			gapCount++
+		}
+		request.Cursor, request.Check = result.Range.GetEnd(), result.Check
+		betweenScans()
+	}
+	return resultCount, gapCount
+}
+
+// purgedShard is a shard that erases completely.
+type purgedShard struct{ *topic.Shard }
+
+func newPurgedShard() purgedShard {
+	state := topic.New(topic.Config{Generation: 1, Retention: time.Minute, Pool: retention.NewPool(false)})
+	state.Apply(0, wire.AppendVersionCommand(nil, wire.VersionCompleteErasure))
+	return purgedShard{state}
+}
+
+func (s purgedShard) publish(name string, contentBytes int) {
+	command := wire.PublishCommand{Topic: []byte(name), Content: bytes.Repeat([]byte("x"), contentBytes)}
+	command.Counter = s.EndOffset() + 1
+	s.Apply(0, command.Append(nil))
+}
+
+func (s purgedShard) purgeAndErase(pattern string) {
+	s.Apply(0, (&wire.PurgeCommand{Filter: []byte(pattern)}).Append(nil))
+	for s.NeedsErasure() {
+		s.ContinueErasure(topic.ErasureStepBytes)
+	}
+}
+
+func TestEachPurgeGivesOneGapInAScanOfManyResults(t *testing.T) {
+	state := newPurgedShard()
+	for range 20 {
+		state.publish("trip/location", 10)
+		state.publish("trip/fare", 10)
+		state.publish("trip/status", maxScanResultBytes)
+	}
+	state.purgeAndErase("trip/location")
+	if resultCount, gapCount := scanAll(t, state.Shard, "trip/#", func() {}); resultCount < 20 || gapCount != 1 {
+		t.Errorf("%d of %d results have a gap, expected 1 of at least 20", gapCount, resultCount)
+	}
+	purgeFares := sync.OnceFunc(func() { state.purgeAndErase("trip/fare") })
+	if _, gapCount := scanAll(t, state.Shard, "trip/#", purgeFares); gapCount != 2 {
+		t.Errorf("%d results have a gap if a second purge follows the first result, expected 2", gapCount)
+	}
+}
+
+func TestScanOfAShardWithManyTopicsHasAGapOnlyForAMissedMatch(t *testing.T) {
+	state := newPurgedShard()
+	state.publish("driver/location", 1)
+	for index := range 140_000 {
+		state.publish(fmt.Sprint("trip/", index), 1)
+	}
+	state.publish("rider/location", 1)
+	state.purgeAndErase("+/location")
+	for pattern, expected := range map[string]int{"trip/+": 0, "rider/+": 1} {
+		if _, gapCount := scanAll(t, state.Shard, pattern, func() {}); gapCount != expected {
+			t.Errorf("the scan of %q has %d gaps, expected %d", pattern, gapCount, expected)
 		}
 	}
 }

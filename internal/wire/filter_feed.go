@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Frames from egress to brokers for filters use types 160 to 175.
 const (
@@ -83,20 +86,56 @@ func (f *FilterRefusal) Decode(body []byte) error {
 	return r.Finish("filter refusal frame")
 }
 
-// Scan reads a shard's retained messages that match Filter. A session's scans are answered in order.
+// RemovalCheck is the progress of a search for a filter's removed matches after a cursor. A ScanResult returns it,
+// and the next Scan of the same reader passes it to any replica. Only a shard of VersionCompleteErasure starts one,
+// and the zero value is not encoded.
+type RemovalCheck struct {
+	// RuleDigest identifies the removal rules that overlap the filter, and how far each has advanced.
+	RuleDigest uint64
+	// NextSlot is the first topic slot that has yet to be searched, or NoRemainingSlot.
+	NextSlot uint32
+}
+
+// NoRemainingSlot is the NextSlot of a reader that has had a gap notice, or that needs none.
+const NoRemainingSlot = math.MaxUint32
+
+func (c RemovalCheck) append(buffer []byte) []byte {
+	return AppendUint32(AppendUint64(buffer, c.RuleDigest), c.NextSlot)
+}
+
+func (r *Reader) readRemovalCheck() RemovalCheck {
+	return RemovalCheck{RuleDigest: r.ReadUint64(), NextSlot: r.ReadUint32()}
+}
+
+// IsZero reports whether no search has started.
+func (c RemovalCheck) IsZero() bool { return c == RemovalCheck{} }
+
+// IsComplete reports whether the reader may pass removed matches without a further notice.
+func (c RemovalCheck) IsComplete() bool { return c.NextSlot == NoRemainingSlot }
+
+// IsPending reports whether the search needs another Scan.
+func (c RemovalCheck) IsPending() bool { return !c.IsZero() && !c.IsComplete() }
+
+// Scan reads a shard's stored messages that match Filter. A session's scans are answered in order.
 type Scan struct {
 	Shard  ShardID
 	Cursor ShardCursor
 	// AcceptLoss is as in Fetch.
 	AcceptLoss bool
 	Filter     []byte
+	// Check is that of the ScanResult that led to Cursor.
+	Check RemovalCheck
 }
 
 // Append appends the frame.
 func (f *Scan) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScan)
 	buffer = AppendBool(Spans(buffer).Add(MakeEmptySpan(f.Shard, f.Cursor)), f.AcceptLoss)
-	return EndFrame(AppendBytes16(buffer, f.Filter), start)
+	buffer = AppendBytes16(buffer, f.Filter)
+	if !f.Check.IsZero() {
+		buffer = f.Check.append(buffer)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
@@ -104,6 +143,10 @@ func (f *Scan) Decode(body []byte) error {
 	r := NewReader(body)
 	span := r.readSpan()
 	f.Shard, f.Cursor, f.AcceptLoss, f.Filter = span.Shard, span.GetEnd(), r.ReadBool(), r.ReadBytes16()
+	f.Check = RemovalCheck{}
+	if r.HasMore() {
+		f.Check = r.readRemovalCheck()
+	}
 	return r.Finish("scan frame")
 }
 
@@ -114,22 +157,31 @@ type ScanResult struct {
 	Gap GapReason
 	// RuleRetention is set if a scan from the oldest message has skipped what a retention rule of that length had expired.
 	RuleRetention time.Duration
-	// Range is the part of the stream that was read.
+	// Check is valid for the cursors in Range, once the reader has had the notice of Gap.
+	Check RemovalCheck
+	// Range is the part of the stream that was read. It can be empty while Check is pending.
 	Range Span
 	// Messages holds the range's matches as whole FilterMessage frames.
 	Messages []byte
 }
 
-// extendedGap is an escape in a ScanResult's gap byte. Gap and RuleRetention then follow it.
-const extendedGap GapReason = 0xff
+// These are escapes in a ScanResult's gap byte. Gap and RuleRetention follow both, and Check follows checkedGap.
+const (
+	checkedGap  GapReason = 0xfe
+	extendedGap GapReason = 0xff
+)
 
 // Append appends the frame.
 func (f *ScanResult) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScanResult)
-	if f.RuleRetention == 0 && f.Gap != extendedGap {
-		buffer = append(buffer, byte(f.Status), byte(f.Gap))
-	} else {
-		buffer = AppendUint64(append(buffer, byte(f.Status), byte(extendedGap), byte(f.Gap)), uint64(f.RuleRetention))
+	buffer = append(buffer, byte(f.Status))
+	switch {
+	case !f.Check.IsZero():
+		buffer = f.Check.append(AppendUint64(append(buffer, byte(checkedGap), byte(f.Gap)), uint64(f.RuleRetention)))
+	case f.RuleRetention != 0 || f.Gap >= checkedGap:
+		buffer = AppendUint64(append(buffer, byte(extendedGap), byte(f.Gap)), uint64(f.RuleRetention))
+	default:
+		buffer = append(buffer, byte(f.Gap))
 	}
 	return EndFrame(append(Spans(buffer).Add(f.Range), f.Messages...), start)
 }
@@ -137,9 +189,12 @@ func (f *ScanResult) Append(buffer []byte) []byte {
 // Decode parses the frame's body.
 func (f *ScanResult) Decode(body []byte) error {
 	r := NewReader(body)
-	f.Status, f.Gap, f.RuleRetention = FetchStatus(r.ReadUint8()), GapReason(r.ReadUint8()), 0
-	if f.Gap == extendedGap {
+	*f = ScanResult{Status: FetchStatus(r.ReadUint8()), Gap: GapReason(r.ReadUint8())}
+	if escape := f.Gap; escape >= checkedGap {
 		f.Gap, f.RuleRetention = GapReason(r.ReadUint8()), time.Duration(r.ReadUint64())
+		if escape == checkedGap {
+			f.Check = r.readRemovalCheck()
+		}
 	}
 	f.Range, f.Messages = r.readSpan(), r.ReadRest()
 	return r.Finish("scan result frame")

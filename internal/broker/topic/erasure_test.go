@@ -124,7 +124,8 @@ func TestEveryCursorIsServedAndKnowsItsRemovedMatchesAfterTheErasure(t *testing.
 				if filter.Match([]byte(pattern), message.Topic) {
 					expected = expected.Merge(message.Removal)
 				}
-				checkEqual(t, "FindRemovedMatch("+pattern+")", f.FindRemovedMatch([]byte(pattern), message.Offset), expected)
+				reason, _ := f.FindRemovedMatch([]byte(pattern), message.Offset, 0)
+				checkEqual(t, "FindRemovedMatch("+pattern+")", reason, expected)
 				checkEqual(t, "Scan status", f.Scan(message.Offset, 1, false, func(*topic.Message) {}).Status, topic.ReadServed)
 			}
 		}

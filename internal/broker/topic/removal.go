@@ -9,6 +9,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
+// removalRuleBytes estimates a rule with its samples and its nodes in the trie. All shards share its filter's text.
+const removalRuleBytes = 640
+
 // removalRule removes the messages before endOffset whose topic matches filter. A purge sets endOffset once,
 // and a retention rule advances it with log time. Every replica reports the removed messages as a gap from the
 // same log entry on, and then erases them at its own pace (erasure.go).

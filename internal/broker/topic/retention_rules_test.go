@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -133,4 +134,31 @@ func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
 	checkEqual(t, "start of a covered filter", fmt.Sprint(f.FindEarliestOffset([]byte("location/+"))), fmt.Sprint(f.EndOffset(), 5*time.Second))
 	checkEqual(t, "start of a wider filter", fmt.Sprint(f.FindEarliestOffset([]byte("#"))), "0 0s")
 	f.publish("location/1", location)
+}
+
+func TestRulesAreInTheMemoryAccount(t *testing.T) {
+	var patterns []string
+	for index := range wire.MaxRetentionRuleCount {
+		patterns = append(patterns, fmt.Sprint("city/", index, strings.Repeat("/+", 400), "/#"))
+	}
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	fixtures := make([]*fixture, 64)
+	for index := range fixtures {
+		fixtures[index] = newFixture(t, topic.Config{})
+	}
+	heapBytes, accountedBytes := -measureHeap(), int64(0)
+	for _, f := range fixtures {
+		f.setRules(wire.MinRuleRetention, patterns...)
+		accountedBytes += f.MemoryBytes()
+	}
+	heapBytes += measureHeap()
+	runtime.KeepAlive(fixtures)
+	if accountedBytes < heapBytes || accountedBytes > 3*heapBytes {
+		t.Errorf("the rules take %d bytes, and MemoryBytes counts %d", heapBytes, accountedBytes)
+	}
 }

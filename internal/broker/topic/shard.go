@@ -127,7 +127,7 @@ func (s *Shard) Release() {
 func (s *Shard) MemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
-		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{}))
+		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes
 }
 
 // RetainedBytes returns the size of the unexpired message stream, including its missing ranges.

@@ -18,6 +18,8 @@ type catchUpState struct {
 	// awaitedResultBytes is the estimate for the scans that a broker has or will get.
 	awaitedResultBytes int
 	selectivity        selectivity
+	// removalChecks has an element only for a shard that is behind and has passed removed messages.
+	removalChecks map[int]removalCheck
 	// isScheduled is set while the subscription is in Feeds.runnable.
 	isScheduled bool
 }

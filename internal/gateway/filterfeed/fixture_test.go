@@ -32,6 +32,8 @@ type mockBroker struct {
 	// A replica without a leader accepts feeds, but gets no messages.
 	refusesFeeds, hasNoLeader bool
 	openCount                 int
+	// scanHandler answers the scans if it is set.
+	scanHandler func(peer link.Session, request *wire.Scan)
 }
 
 type fixture struct {
@@ -85,6 +87,10 @@ func (b *mockBroker) closeFeed() {
 func (b *mockBroker) handleScan(peer link.Session, body []byte) error {
 	var request wire.Scan
 	err := request.Decode(body)
+	if b.scanHandler != nil {
+		b.scanHandler(peer, &request)
+		return err
+	}
 	start := max(request.Cursor.Offset, b.missingCount)
 	result := wire.ScanResult{Range: makeSpan(start, min(start+10, b.fixture.head))}
 	if start != request.Cursor.Offset {

@@ -22,7 +22,7 @@ const (
 	// as after a reconnect, share one round trip.
 	minScanCostBytes = 1 << 10
 	maxScanCostBytes = 64 << 10
-	// maxSubscriptionResultBytes bounds the expected results that are read in vain when a sink becomes full.
+	// maxSubscriptionResultBytes bounds the expected results that are discarded when a sink becomes full.
 	maxSubscriptionResultBytes = 8 * maxScanCostBytes
 	// minResultBytes is charged for a scan that is expected to match nothing.
 	minResultBytes = 256
@@ -37,8 +37,9 @@ const (
 type scan struct {
 	subscription *Subscription
 	shardIndex   int
-	// requested is the cursor in the outstanding request.
+	// requested and check are those of the outstanding request.
 	requested wire.ShardCursor
+	check     wire.RemovalCheck
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
 
@@ -166,7 +167,11 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 			continue
 		}
 		sc.requested = s.cursors[sc.shardIndex].get()
-		request := wire.Scan{Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss, Filter: []byte(s.feed.filter)}
+		sc.check = s.getRemovalCheck(sc.shardIndex)
+		request := wire.Scan{
+			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
+			Filter: []byte(s.feed.filter), Check: sc.check,
+		}
 		queue.peer.Commit(request.Append(queue.peer.Buffer(len(request.Filter))), stream.Immediate)
 		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
 		queue.sentBytes += sc.costBytes
@@ -312,12 +317,15 @@ func (feeds *Feeds) applyNextResult(queue *scanQueue) {
 
 func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 	s, index := sc.subscription, sc.shardIndex
-	// A live span may have moved the cursor, which makes a gap or a failure obsolete.
-	isCurrent := s.cursors[index].get() == sc.requested
+	// A live span or the sink may have moved or stopped the cursor, which makes the result obsolete.
+	cursor := &s.cursors[index]
+	isCurrent := !cursor.isHeld && cursor.get() == sc.requested && s.getRemovalCheck(index) == sc.check
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:
 		s.failCursor(index, "is not at the start of a message")
+	case result.Status == wire.FetchServed && result.Check.IsPending() && result.Range.GetEnd() == sc.requested:
+		s.setRemovalCheck(index, result.Check)
 	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(sc.requested) <= 0:
 		sc.round.IsInconclusive = sc.round.IsInconclusive || result.Status != wire.FetchNotHere
 		return scanFailed
@@ -354,6 +362,7 @@ func (s *Subscription) findGapReason(index int, result *wire.ScanResult) wire.Ga
 
 // deliverRange delivers as much of a result as the sink takes. The sink has had the notice of any gap.
 func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
+	defer s.setRemovalCheck(index, result.Check)
 	t, rest := s.feed.tier, result.Range
 	if rest.GetStart() != s.cursors[index].get() {
 		t.spans = t.spans[:0].Add(wire.MakeEmptySpan(rest.Shard, rest.GetStart()))

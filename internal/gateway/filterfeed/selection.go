@@ -24,11 +24,23 @@ func (s *Subscription) OpenShard(shard wire.ShardID, cursor wire.ShardCursor) {
 	}
 	s.cursors[shard].isHeld = false
 	s.cursors[shard].set(cursor)
+	// The sink may have discarded the notice that completed the check.
+	delete(s.removalChecks, int(shard))
 	s.feed.markChanged()
 	s.catchUp(int(shard))
 }
 
-// CloseShard stops a shard's messages. The progress of a scan that was under way may still follow.
+// ContinueShard is OpenShard for a sink that has kept everything up to its CloseShard, which cursor follows.
+func (s *Subscription) ContinueShard(shard wire.ShardID, cursor wire.ShardCursor) {
+	if s.isClosed {
+		return
+	}
+	check := s.getRemovalCheck(int(shard))
+	s.OpenShard(shard, cursor)
+	s.setRemovalCheck(int(shard), check)
+}
+
+// CloseShard stops a shard's messages. The progress of a scan's result that is being delivered may still follow.
 func (s *Subscription) CloseShard(shard wire.ShardID) {
 	if !s.isClosed {
 		s.cursors[shard].isHeld = true

@@ -118,7 +118,8 @@ func (l *lease) popEntry() {
 		l.feed = feedOpening
 		m.tier.schedule(0, func() {
 			if l.feed == feedOpening {
-				l.openFeed()
+				l.feed = feedOpen
+				m.subscription.ContinueShard(l.shard, l.receivedEnd)
 			}
 		})
 	}
