@@ -18,7 +18,7 @@ is closed by requiring a membership write after each re-creation of the record.
 | Before, six runs | 3.7 to 4.1 |
 | A heartbeat record per group and gateway, on one aligned tick, with idle members that no longer visit their leases (4868c66); one run | 2.4 |
 | Also half the probes and a quarter of the reads; three runs | 2.2 to 2.4 |
-| 16 records per gateway, shared by its groups, with a probe at every heartbeat (9424671); three runs | 1.8 to 2.0 |
+| 16 records per gateway, shared by its groups, with a probe at every heartbeat (f9c45b8); three runs | 1.8 to 2.0 |
 
 The third row was a wrong guess: it removed 42% of the proposals and almost no CPU time, so reads are cheap beside writes and wake-ups. It also delayed the
 removal of many dead gateways past 4 s. Rejected: a broker command that stamps entries inside the record, because a compare-and-swap would overwrite the stamps, so

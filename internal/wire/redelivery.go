@@ -27,3 +27,18 @@ func SplitRedeliveryTopic(name []byte) (groupID, topic []byte) {
 	}
 	return name[len(redeliveryPrefix):idEnd], name[idEnd+1:]
 }
+
+// OriginalPositionHeader names the header with the position of the message that a dead letter or a redelivery copies.
+const OriginalPositionHeader = "dead-letter-position"
+
+// FindOriginalPosition returns the OriginalPositionHeader of an encoded Content, or the zero Position.
+func FindOriginalPosition(encodedContent []byte) (position Position) {
+	var content Content
+	_ = content.Decode(encodedContent) // Malformed content has no headers.
+	for name, value := range content.Headers.All() {
+		if string(name) == OriginalPositionHeader {
+			position, _ = ParsePosition(string(value))
+		}
+	}
+	return position
+}

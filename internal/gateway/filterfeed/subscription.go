@@ -1,6 +1,7 @@
 package filterfeed
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -297,11 +298,14 @@ func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bo
 	}
 	statistics, cursor, delivered := &s.feed.tier.statistics, &s.cursors[index], *message
 	delivered.Span.StartOffset = cursor.offset
-	groupID, topic := wire.SplitRedeliveryTopic(message.Topic)
-	if groupID != nil && string(groupID) != s.groupID {
-		return s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(delivered.Span)})
+	if groupID, topic := wire.SplitRedeliveryTopic(message.Topic); groupID != nil {
+		if string(groupID) != s.groupID {
+			return s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(delivered.Span)})
+		}
+		delivered.Topic = topic
+		// The copy's own position has a later epoch, after which a handler would take new messages for old ones.
+		delivered.Position = cmp.Or(wire.FindOriginalPosition(message.Content), message.Position)
 	}
-	delivered.Topic = topic
 	if !s.sink.HandleFilterMessage(delivered) {
 		if message.IsRetained() {
 			s.block()

@@ -107,7 +107,7 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 	_ = content.Decode(encodedContent) // Ingress has encoded it.
 	headers := wire.Headers(nil).
 		Add(deadLetterHeaderPrefix+"topic", string(topic)).
-		Add(deadLetterHeaderPrefix+"position", position.String()).
+		Add(wire.OriginalPositionHeader, position.String()).
 		Add(deadLetterHeaderPrefix+"attempts", strconv.Itoa(int(l.failure.count))).
 		Add(deadLetterHeaderPrefix+"reason", reason).
 		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher))
@@ -122,9 +122,11 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 	content.Flags &^= wire.PublishRetain
 	// Brokers charge a message to its publisher.
 	content.Publisher = fairshare.DecodePrincipal([]byte(m.request.Principal)).Subject
+	// Each holder of the lease derives the same producer, so the shard drops a second copy. The cursor tells a
+	// redelivery from its original, as the position does not.
+	cursor := l.queue.getHead().end.ConvertToPosition()
 	return wire.PublishCommand{
-		// Each holder of the lease derives the same producer, so the shard drops a second copy.
-		Producer:      xxhash.Sum64(wire.AppendPosition(append([]byte(m.group.id), topic...), position)),
+		Producer:      xxhash.Sum64(wire.AppendPosition(append([]byte(m.group.id), topic...), cursor)),
 		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 		Topic:         m.selectDeadLetterTopic(topic), Content: content.Append(nil),
 	}

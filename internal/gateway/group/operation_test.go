@@ -93,13 +93,21 @@ func TestRedeliveryReachesOnlyItsGroupAndOnlyOnce(t *testing.T) {
 	h.publish(1, "valid")
 	h.runFor(2 * time.Second)
 	original := other.expectBatch("poison#1 valid#1")[0]
+
+	// The first copy fails too, and becomes a second dead letter.
+	report, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error before the fix", []any{report.RedeliveredCount, err}, "[1 <nil>]")
+	h.publish(1, "valid")
+	h.runFor(2 * time.Second)
+	other.expectBatch("valid#1")
 	w.takeBatch()
 	w.isValid = func(string) bool { return true }
 
-	report, err := h.redeliverDeadLetters()
+	report, err = h.redeliverDeadLetters()
 	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[1 <nil>]")
 	copied := w.expectBatch("poison#1")[0]
 	h.checkEqual("topic", string(copied.Topic), findTopic(0))
+	h.checkEqual("position", copied.Position, original.Position)
 	h.checkEqual("publisher", string(copied.content.Publisher), "phone")
 	h.checkEqual("headers", copied.content.Headers, wire.Headers(nil).Add("trace", "7").Add("dead-letter-position", original.Position.String()))
 

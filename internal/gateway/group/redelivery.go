@@ -156,7 +156,7 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 		}
 	}
 	content.UnixMicro = r.tier.config.Clock.UnixMicro
-	content.Headers = headers.Add(deadLetterHeaderPrefix+"position", string(added["position"]))
+	content.Headers = headers.Add(wire.OriginalPositionHeader, string(added["position"]))
 	if publisher, found := added["publisher"]; found {
 		content.Publisher = publisher
 	}
