@@ -135,11 +135,11 @@ func printConsumerTables(output io.Writer, rows []*consumerRow) error {
 			row.Type, name, row.Filter, memberCount, row.PendingCount, row.GetLag(), 100*row.WindowRatio, deadLetterCount, row.ID)
 	}
 	if len(members) > 0 {
-		fmt.Fprintln(table, "\nGROUP\tFILTER\tMEMBER\tGATEWAY\tSHARDS\tACKNOWLEDGED\tIN FLIGHT\tLAG\tBEHIND")
+		fmt.Fprintln(table, "\nGROUP\tFILTER\tMEMBER\tGATEWAY\tSHARDS\tACKNOWLEDGED\tEXPIRED\tIN FLIGHT\tLAG\tBEHIND")
 	}
 	for _, m := range members {
-		fmt.Fprintf(table, "%q\t%q\t%q\t%s\t%d\t%d\t%d\t%s\t%s\n", m.Group, m.Filter, m.Member, m.Gateway, m.ShardCount, m.AcknowledgedCount,
-			m.InFlightCount, time.Duration(m.LagMillis)*time.Millisecond, humanize.IBytes(m.LagBytes))
+		fmt.Fprintf(table, "%q\t%q\t%q\t%s\t%d\t%d\t%d\t%d\t%s\t%s\n", m.Group, m.Filter, m.Member, m.Gateway, m.ShardCount, m.AcknowledgedCount,
+			m.ExpiredCount, m.InFlightCount, time.Duration(m.LagMillis)*time.Millisecond, humanize.IBytes(m.LagBytes))
 	}
 	return table.Flush()
 }

@@ -135,6 +135,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A group has {{ $value }} dead letters, which expire with the retention window; see `hivelane groups {{ $labels.id }}`"
+      - alert: HivelaneGroupMessagesExpired
+        expr: increase(hivelane_group_expired_messages_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Messages expired before a group's member on {{ or $labels.node $labels.instance }} got them; its log names the group"
       - alert: HivelaneConnectionsNearLimit
         expr: hivelane_connections / hivelane_connection_limit > 0.85
         for: 5m

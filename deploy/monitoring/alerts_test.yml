@@ -50,6 +50,7 @@ tests:
       - {series: 'hivelane_subscriber_lag_window_ratio{job="hivelane", instance="g"}', values: 0.6x40}
       - {series: 'hivelane_token_refusals_total{job="hivelane", instance="g"}', values: 0+5x40}
       - {series: 'hivelane_connections_accepted_total{job="hivelane", instance="g"}', values: 0+10x40}
+      - {series: 'hivelane_group_expired_messages_total{job="hivelane", instance="g"}', values: 0+1x40}
       - {series: 'hivelane_connections{job="hivelane", instance="g"}', values: 90x40}
       - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
       - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 86400x40}
@@ -59,7 +60,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 27}
+          - {labels: "{}", value: 28}
 
   - name: one node of a host stays down
     interval: 1m

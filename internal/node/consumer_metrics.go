@@ -39,6 +39,7 @@ func (c consumerCollector) Collect(metrics chan<- prometheus.Metric) {
 		w.writeGauge("group_members", "Members of consumer groups on this node.", float64(members.MemberCount))
 		w.writeGauge("group_member_lag_seconds", "Age of the oldest message that waits for one of them.", members.MaxLag.Seconds())
 		w.writeCounter("group_dead_letters_total", "Messages that these members' groups gave up.", float64(members.DeadLetterCount))
+		w.writeCounter("group_expired_messages_total", "Messages whose expiry interval passed before an MQTT member got them.", float64(members.ExpiredCount))
 	}
 	if list := c.consumerList.Load(); list != nil {
 		w.writeBacklogMetrics(list)

@@ -68,7 +68,7 @@ type deliveries struct {
 	credit       credit
 	// These count the deliveries in deliveryPending.
 	pendingCount, pendingBytes, pendingSuspectCount int
-	acknowledgedCount                               uint64
+	acknowledgedCount, expiredCount                 uint64
 	// lastSuccessSequence is the highest sequence of an acknowledged message.
 	lastSuccessSequence uint64
 	// failingShards has up to outageShardCount of the shards that have failed since the last success.

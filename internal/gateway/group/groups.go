@@ -57,6 +57,8 @@ type Statistics struct {
 	// MaxLag is the highest MemberInfo.LagMillis.
 	MaxLag          time.Duration
 	DeadLetterCount uint64
+	// ExpiredCount counts the calls of Member.RecordExpiredMessage.
+	ExpiredCount uint64
 }
 
 // Groups is a node's tier of consumer groups.

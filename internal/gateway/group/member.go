@@ -60,7 +60,7 @@ const (
 )
 
 // Sink is the client protocol's side of a member. No method is called during Join, and only
-// HandleGroupFailure may call the Member.
+// HandleGroupFailure may call the Member, except for its RecordExpiredMessage.
 type Sink interface {
 	// ConfirmJoin precedes the deliveries. The group gets every message that is acknowledged after it.
 	ConfirmJoin()

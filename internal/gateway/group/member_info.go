@@ -16,6 +16,8 @@ type MemberInfo struct {
 	ShardCount        int    `json:"shard_count"`
 	AcknowledgedCount uint64 `json:"acknowledged_count"`
 	InFlightCount     int    `json:"in_flight_count"`
+	// ExpiredCount counts the messages that were withheld, because their Message Expiry Interval had passed.
+	ExpiredCount uint64 `json:"expired_count"`
 	// LagMillis is the age of the oldest unacknowledged message that the gateway has read.
 	LagMillis int64 `json:"lag_ms"`
 	// LagBytes is the part of the shards' streams after the cursors, including the messages of other topics.
@@ -25,7 +27,8 @@ type MemberInfo struct {
 // Describe returns the member's current figures.
 func (m *Member) Describe() MemberInfo {
 	info := MemberInfo{
-		Group: m.request.Name, Filter: m.request.Filter, Member: m.request.Label, AcknowledgedCount: m.acknowledgedCount, InFlightCount: m.pendingCount,
+		Group: m.request.Name, Filter: m.request.Filter, Member: m.request.Label,
+		ExpiredCount: m.expiredCount, AcknowledgedCount: m.acknowledgedCount, InFlightCount: m.pendingCount,
 	}
 	addAge := func(unixMicro int64) {
 		if unixMicro != 0 {

@@ -270,10 +270,13 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 // replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
 // unless that is too large for it as well.
 func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
-	if dropped.kind == kindShared && reason == reasonTooLarge && !dropped.position.IsZero() {
-		// Another member of the group may accept the message.
-		dropped.subscription.member.isOversize = true
-		return true
+	if member := dropped.subscription.member; dropped.kind == kindShared && !dropped.position.IsZero() {
+		if reason == reasonTooLarge {
+			// Another member of the group may accept the message.
+			member.isOversize = true
+			return true
+		}
+		member.hasExpired = true
 	}
 	if !c.sendsPositions || dropped.kind == kindRetained || dropped.position.IsZero() {
 		c.completeDelivery(&dropped.origin)

@@ -56,6 +56,8 @@ type sharedMember struct {
 	// message is set while it is being delivered. isOversize means that it exceeds the client's packet size.
 	message    *wire.GroupMessage
 	isOversize bool
+	// hasExpired is set if its Message Expiry Interval has passed.
+	hasExpired bool
 }
 
 func (c *connection) joinGroup(joined *subscription) *packet.Error {
@@ -98,9 +100,13 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 		return group.Completed
 	}
 	lastOrder := c.outbox.lastOrder
-	m.message, m.isOversize = message, false
+	m.message = message
+	m.isOversize, m.hasExpired = false, false
 	isSent := c.sendDelivery(&next)
 	m.message = nil
+	if isSent && m.hasExpired {
+		m.RecordExpiredMessage(message.Topic)
+	}
 	switch {
 	case !isSent:
 		return m.block()

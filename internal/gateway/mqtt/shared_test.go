@@ -264,3 +264,18 @@ func TestTokensDecideWhoJoinsAGroup(t *testing.T) {
 	replacement.subscribe(sharedFilter)
 	replacement.expectPayloads("2")
 }
+
+func TestExpiredSharedMessageIsCountedForAMemberWithoutPositions(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, publisher := c.connect(0, "worker", withSession(60)), c.connect(1, "publisher")
+	worker.subscribe(sharedFilter)
+	worker.closeSocket()
+	c.run(100 * time.Millisecond)
+	publisher.tryPublish(packets.Publish{Topic: "quote/1", Properties: &packets.Properties{MessageExpiry: new(uint32(1))}})
+	publisher.publish("quote/1", "last")
+	c.run(2 * time.Second)
+	c.resume(0, "worker", withSession(60)).expectPayloads("last")
+	groups := c.gateways[0].engine.Groups
+	checkEqual(t, "the gateway's count", groups.GetStatistics().ExpiredCount, 1)
+	checkEqual(t, "the member's count", groups.ListMembers("")[0].ExpiredCount, 1)
+}
