@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -42,7 +41,7 @@ In a cluster with credentials, the messages are shown only with a --token that m
 		}
 		var report admin.TopicReport
 		err := adminFlags.call(command.Context(), http.MethodPost, admin.TopicPath, request, &report)
-		if answer, found := errors.AsType[*adminError](err); found && answer.statusCode == http.StatusNotFound {
+		if isUnknownPath(err) {
 			report.Omissions = []string{"--admin runs the previous release, which reports only the replicas"}
 			err = adminFlags.call(command.Context(), http.MethodGet, catalog.TopicPath+"?name="+url.QueryEscape(request.Topic), nil, &report)
 		}
