@@ -18,7 +18,11 @@ func (h *History) RecordEvents(now time.Time, previous, current *Status) []Event
 	if previous != nil {
 		h.recordNodeChanges(now, previous.Nodes, current.Nodes)
 	}
-	h.recordProblems(now, current.ProblemDetails)
+	leaderCounts := h.recordLeaderships(now, current.Nodes)
+	h.recordProblems(now, slices.DeleteFunc(slices.Clone(current.ProblemDetails), func(found problem.Problem) bool {
+		// For up to a ReportInterval after any crash, the other brokers' reports still list their links to it.
+		return found.Reason == problem.BrokerUnreported && previous != nil && !slices.ContainsFunc(previous.ProblemDetails, found.IsSame)
+	}))
 	if current.Health != cmp.Or(h.Health, problem.Healthy) {
 		var severity problem.Severity
 		if !current.Healthy {
@@ -27,7 +31,12 @@ func (h *History) RecordEvents(now time.Time, previous, current *Status) []Event
 		h.Health = current.Health
 		h.AddEvent(now, severity, "the cluster is %s", current.Health)
 	}
-	return slices.Clone(h.Events[max(len(h.Events)-int(h.Version-initialVersion), 0):])
+	events := slices.Clone(h.Events[max(len(h.Events)-int(h.Version-initialVersion), 0):])
+	if !maps.Equal(h.LeaderCounts, leaderCounts) {
+		h.LeaderCounts = leaderCounts
+		h.Version++
+	}
+	return events
 }
 
 // recordNodeStates compares with the History, so that a new leader reports the failure of the previous one.
@@ -55,8 +64,7 @@ func (h *History) recordNodeChanges(now time.Time, previous, current []NodeStatu
 	for _, node := range previous {
 		unmatched[node.Name] = node
 	}
-	var joined, restarted, successors []string
-	movedShardCount := 0
+	var joined, restarted []string
 	for _, node := range current {
 		earlier, wasListed := unmatched[node.Name]
 		delete(unmatched, node.Name)
@@ -64,10 +72,6 @@ func (h *History) recordNodeChanges(now time.Time, previous, current []NodeStatu
 			joined = append(joined, node.Name)
 		} else if !earlier.StartedAt.IsZero() && node.StartedAt.After(earlier.StartedAt) {
 			restarted = append(restarted, node.Name)
-		}
-		if gainedCount := node.LeaderCount - earlier.LeaderCount; earlier.Reachable && gainedCount > 0 {
-			successors = append(successors, node.Name)
-			movedShardCount += gainedCount
 		}
 	}
 	for _, change := range []struct {
@@ -78,11 +82,27 @@ func (h *History) recordNodeChanges(now time.Time, previous, current []NodeStatu
 			h.AddEvent(now, "", "%s %s", problem.FormatNames(change.names), change.verb)
 		}
 	}
+}
+
+// recordLeaderships returns the next History.LeaderCounts, which is never modified.
+func (h *History) recordLeaderships(now time.Time, nodes []NodeStatus) (leaderCounts map[string]int) {
+	var successors []string
+	leaderCounts, movedShardCount := map[string]int{}, 0
+	for _, node := range nodes {
+		if node.LeaderCount > 0 {
+			leaderCounts[node.Name] = node.LeaderCount
+		}
+		if gainedCount := node.LeaderCount - h.LeaderCounts[node.Name]; len(h.LeaderCounts) > 0 && gainedCount > 0 {
+			successors = append(successors, node.Name)
+			movedShardCount += gainedCount
+		}
+	}
 	if movedShardCount == 1 {
 		h.AddEvent(now, "", "leadership of 1 shard moved to %s", successors[0])
 	} else if movedShardCount > 1 {
 		h.AddEvent(now, "", "leadership of %d shards moved to %s", movedShardCount, problem.FormatNames(successors))
 	}
+	return leaderCounts
 }
 
 // recordProblems reports a problem when it starts, whenever its magnitude reaches a new maximum, and when it ends.

@@ -64,9 +64,10 @@ type History struct {
 	LostShardCount int
 	LostAt         time.Time
 
-	// OpenProblems, NodeStates and Health are as the Events last reported them. NodeStates omits NodeUp.
+	// The remaining fields are as the Events last reported them. NodeStates omits NodeUp.
 	OpenProblems []problem.Problem
 	NodeStates   map[string]string
+	LeaderCounts map[string]int
 	Health       string
 }
 

@@ -84,3 +84,11 @@ func TestLeaderWithoutAHistoryWaitsForTheGateways(t *testing.T) {
 	f.UpdateGateways(f.now, nil)
 	checkEqual(t, "an event names the missing roles", strings.Contains(f.recordEvents(), "ingress or egress"), true)
 }
+
+func TestNewLeaderReportsTheLeadershipsThatMovedBeforeIt(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.broker.LeaderCount = 5
+	checkEqual(t, "events", f.recordEvents(), "")
+	f.broker.LeaderCount, f.previous = 8, nil
+	checkEqual(t, "events", f.recordEvents(), "leadership of 3 shards moved to broker")
+}
