@@ -19,6 +19,8 @@ catalog's leader for about 400 ms.
 The leader derives the events from consecutive statuses, and copies its history to the voters, one of which succeeds it. It records none during the first seconds after its
 election or a pause of its own. In a cluster of more than 16 brokers only the voters export the cluster's metrics, and the leader encodes one status per interval for all who ask.
 A lag's text is rounded to a doubling, so that it changes rarely. Clients can cause only a third of the events, so they cannot displace a failure.
+One status of 1,200 modeled brokers on 150 machines with 4,096 shards has 302 kB, and took the leader 30 to 59 ms on a loaded machine. So at
+that size the leader builds one every 2.4 s instead of every second.
 
 A dead broker whose replicas are rebuilt, one dead gateway of several, and a past loss are warnings. As a bad health they would block `status --wait`, and with it rollouts,
 until an operator intervenes or an hour passes. A loss has its own critical alert instead.
@@ -26,12 +28,14 @@ until an operator intervenes or an hour passes. A loss has its own critical aler
 ## Calls to all nodes
 
 Above 32 nodes a call goes to one node per host, which relays it over loopback and compresses the answers. Connections are kept for 90 s. Timeouts count only the time in which the
-caller runs; a wall-clock timeout is what blamed live nodes after a pause.
+caller runs; a wall-clock timeout is what blamed live nodes after a pause. With 40 real nodes an overview took 1.0 s, and 4.5 s once when a relaying node had just been paused.
 
 ## Where traffic is counted
 
 The tiers' counters included retries, lease records and messages that only entered a queue, and each tier had its own. Counting at the client's connection has none of these
 and covers every protocol once. A publish counts at its first attempt, so one whose first attempt died with a gateway is not counted by the next.
+`BenchmarkNativeOverhead`, 30 alternating runs on a machine with twice as many runnable threads as cores: the best took 592 ns per message before and 573 ns after, and the medians
+1,087 and 1,187 ns, within a spread of 2.5 to 3 times. No benchmark of the message path gained an allocation.
 
 ## Where a lag hides
 
