@@ -137,6 +137,7 @@ func TestPublishOverHTTP(t *testing.T) {
 		formatRequest("a/é", strings.Repeat(largest, 16)):              413,
 		"POST /publish/a HTTP/1.1\n\nPOST /publish/a HTTP/1.1\r\n\r\n": 400,
 		"\x16\x03\x01": 400,
+		"POST /publish/a HTTP/1.1\r\nHost: a\r\nContent-Length: 9999999\r\n\r\n":            413,
 		"PUT /publish/a HTTP/1.1\r\nHost: a\r\n\r\n":                                        405,
 		"GET /publish/a HTTP/1.1\r\nHost: a\r\n\r\n":                                        405,
 		"POST /a HTTP/1.1\r\nHost: a\r\n\r\n":                                               404,

@@ -76,12 +76,12 @@ func (f *testFleet) sumStatistics() (sum Statistics) {
 	return sum
 }
 
-// findTunnel returns a tunnel from one of nodes whose owners are both other nodes, and its sender.
+// findTunnel returns a tunnel from one of nodes to a broker, whose owners are both other nodes, and its sender.
 func (f *testFleet) findTunnel(nodes []*testNode) (*tunnel, *testNode) {
 	for _, n := range nodes {
 		for _, r := range n.Transport.table.routes {
 			for _, p := range r.paths {
-				if r.owner != nil && p.handle != 0 && len(p.node.tunnels) > 0 && f.FindNode(p.node.id).Transport.statistics.OwnedCount == 0 {
+				if r.owner != nil && isBroker(&r.remoteOwner) && p.handle != 0 && len(p.node.tunnels) > 0 && f.FindNode(p.node.id).Transport.statistics.OwnedCount == 0 {
 					return p.node.tunnels[0], n
 				}
 			}
@@ -101,7 +101,6 @@ func TestHostsShareTheConfiguredConnections(t *testing.T) {
 	} {
 		f := startFleet(t, 1, test.brokerHostCount, 3, test.trunkCount)
 		f.Run(20 * time.Second)
-		f.dialCount, f.LostSessionCount = 0, 0
 		f.SendInterval = 5 * time.Millisecond
 		f.Run(time.Second)
 		f.ExpectAllDelivered()
@@ -279,7 +278,9 @@ func TestFramesLargerThanTheCreditPass(t *testing.T) {
 }
 
 func TestPausedDestinationBlocksNoTrunkAndTimesOut(t *testing.T) {
-	const nodesPerHost, creditBytes = 3, trunkCreditBytes / 3 / 2
+	// With four nodes, a host of brokers has one that owns no trunk.
+	const nodesPerHost = 4
+	const creditBytes = trunkCreditBytes / nodesPerHost / 2
 	f := startFleet(t, 1, 2, nodesPerHost, 1)
 	tunnel, sender := f.findTunnel(f.Nodes)
 	destination, session := f.FindNode(tunnel.node.id), sender.Links.GetPeer(tunnel.node.id)
@@ -290,7 +291,7 @@ func TestPausedDestinationBlocksNoTrunkAndTimesOut(t *testing.T) {
 	if queuedBytes := f.listOwners(tunnel)[1].Links.GetPeer(destination.Info.ID).QueuedBytes(); queuedBytes < creditBytes/2 || queuedBytes > creditBytes {
 		t.Errorf("the owner holds %d bytes for the destination, expected nearly %d", queuedBytes, creditBytes)
 	}
-	f.Run(time.Second)
+	f.Run(300 * time.Millisecond)
 	if !session.IsClosed() || f.LongestDelay > 10*time.Millisecond {
 		t.Errorf("IsClosed=%t, longest delay of other sessions %s, expected a timeout and at most 10ms", session.IsClosed(), f.LongestDelay)
 	}
@@ -324,6 +325,26 @@ func TestSessionsKeepTheirOrderUnderRandomFaults(t *testing.T) {
 			if count := n.Links.GetStatistics().RejectionCount; count > 0 || f.sumStatistics().TakeoverCount == 0 {
 				t.Errorf("seed %d: %s rejected %d sessions, %+v; expected none, and some takeovers", seed, n.Address, count, f.sumStatistics())
 			}
+		}
+	}
+}
+
+func TestInvalidChunkEndsOnlyItsSession(t *testing.T) {
+	for name, makeChunk := range map[string]func(*tunnel) wire.Chunk{
+		"an acknowledgment beyond the data": func(tunnel *tunnel) wire.Chunk {
+			return wire.Chunk{Kind: wire.ChunkAcknowledgingData, Channel: tunnel.channel, Acknowledged: 1 << 30}
+		},
+		"an attachment beyond the data": func(tunnel *tunnel) wire.Chunk {
+			return wire.Chunk{Kind: wire.ChunkAttach, SenderEnd: tunnel.ownEnd, AttachCount: 100, Offset: 1 << 30}
+		},
+	} {
+		f := startFleet(t, 1, 2, 4, 1)
+		tunnel, sender := f.findTunnel(f.Nodes)
+		sender.Call(func() { tunnel.path.sendChunk(new(makeChunk(tunnel)), wire.ChunkImmediate) })
+		f.Run(time.Second)
+		if !tunnel.isClosed || f.dialCount != 0 || f.LostSessionCount != 2 {
+			t.Errorf("%s: isClosed=%t, %d dials and %d ends of sessions, expected only the 2 ends of that tunnel",
+				name, tunnel.isClosed, f.dialCount, f.LostSessionCount)
 		}
 	}
 }
