@@ -12,6 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/native"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -56,8 +57,13 @@ func newFixture(tb testing.TB, config gateway.Config) *fixture {
 		Ingress: ingress.New(ingress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: f.Logger}),
 		Egress:  egress.New(egress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger}),
 	}, config)
-	f.gateway.Filters = filterfeed.New(filterfeed.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Ingress: f.gateway.Ingress})
-	node.Tiers, node.AcceptClient = []stream.Machine{f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters, f.gateway}, func(conn stream.Conn) stream.Handler { return native.Accept(f.gateway, conn) }
+	f.gateway.Filters = filterfeed.New(filterfeed.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Ingress: f.gateway.Ingress})
+	f.gateway.Groups = group.New(group.Config{
+		Self: node.Info.ID, Clock: &node.Clock, Random: f.Random, Logger: f.Logger, Routes: node.Routes,
+		Ingress: f.gateway.Ingress, Egress: f.gateway.Egress, Filters: f.gateway.Filters,
+	})
+	node.Tiers = []stream.Machine{f.gateway.Ingress, f.gateway.Egress, f.gateway.Filters, f.gateway.Groups, f.gateway}
+	node.AcceptClient = func(conn stream.Conn) stream.Handler { return native.Accept(f.gateway, conn) }
 	f.clients = f.StartProcess("clients")
 	f.clients.Machine = idleMachine{}
 	f.AnnounceRoutes(1, 1)

@@ -308,6 +308,10 @@ func FuzzSession(fuzz *testing.F) {
 	fuzz.Add((&wire.Subscribe{ID: 1, Topic: []byte("a")}).Append((&wire.Unsubscribe{ID: 1}).Append(pingFrame)))
 	fuzz.Add((&wire.Publish{PublishHeader: wire.PublishHeader{Counter: 1}, Topic: []byte("a")}).Append((&wire.RefreshToken{}).Append(nil)))
 	fuzz.Add((&wire.SubscribeFilter{ID: 2, Partition: wire.AllShards, Filter: []byte("a/#")}).Append(nil))
+	fuzz.Add((&wire.Ping{Backlogs: []wire.Backlog{{Filter: "a", MessageCount: 1}}}).Append(nil))
+	join := wire.JoinGroup{ID: 3, Filter: "a", Name: "g", TimeoutMillis: 1000, MaxAttemptCount: 2}
+	credit, result := wire.GroupCredit{ID: 3, BatchSize: 1, Concurrency: 1}, wire.GroupResult{ID: 3, Outcome: wire.GroupFailed}
+	fuzz.Add((&wire.LeaveGroup{ID: 3}).Append(result.Append(credit.Append(join.Append(nil)))))
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
 		f := newFixture(t, gateway.Config{})
 		validClient, c := f.connect(newHello("")), f.connect(newHello(""))

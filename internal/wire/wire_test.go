@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand" //nolint:depguard // testing/quick takes this version.
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/quick"
@@ -25,9 +26,16 @@ var (
 		&TunnelOffer{}, &TunnelEnd{}, &DivertedChunk{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
+		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{},
 		&UpdateFilterFeed{}, &ChargedFilterFeed{}, &FilterRefusal{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
 	}
-	structures = []codec{&PublishCommand{}, &RecordCommand{}, &RetainedList{}}
+	structures = []codec{&PublishCommand{}, &RecordCommand{}, &RetainedList{}, &ConsumerName{}, &PurgeCommand{}}
+	// Random values of these are invalid or lose a field, so only FuzzDecoders uses them.
+	restrictedFrames = []codec{
+		&GroupEvent{}, &GroupCredit{}, &GroupResult{}, &Ping{}, &Finalized{},
+		&InheritanceRequest{}, &InheritanceReply{},
+	}
+	restrictedStructures = []codec{&InheritCommand{}, &RetentionPolicy{}}
 )
 
 func createLike(prototype codec) codec {
@@ -94,7 +102,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add([]byte(clientMagic + strings.Repeat("\x00", 80)))
 	f.Add([]byte(strings.Repeat("\x01\x00", 200)))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		visitCodecs(func(prototype codec, isFrame bool) {
+		checkDecoder := func(prototype codec, isFrame bool) {
 			if value := createLike(prototype); value.Decode(body) == nil {
 				// The first encoding drops what has no meaning, such as the flag of an empty list.
 				normalized := createLike(prototype)
@@ -103,8 +111,15 @@ func FuzzDecoders(f *testing.F) {
 				}
 				checkRoundTrip(t, normalized, isFrame)
 			}
-		})
+		}
+		visitCodecs(checkDecoder)
+		for index, prototype := range slices.Concat(restrictedFrames, restrictedStructures) {
+			checkDecoder(prototype, index < len(restrictedFrames))
+		}
+		_, chunkErr := new(Chunk).DecodePrefix(body)
 		for _, err := range []error{
+			chunkErr, new(QuotaUsage).Decode(body), new(TrunkOutput).Decode(body), new(TrunkAdvice).Decode(body),
+			new(BackfillReply).Decode(body, MinPeerProtocolVersion),
 			new(Content).Decode(body), new(Configuration).Decode(body), new(BackfillReply).Decode(body, PeerProtocolVersion),
 		} {
 			if err != nil && !errors.Is(err, ErrMalformed) {

@@ -21,7 +21,11 @@ func listSampleCommands() [][]byte {
 		header := wire.PublishHeader{Counter: counter, LowestCounter: 1, Flags: wire.PublishRetain}
 		commands = append(commands, (&wire.PublishCommand{PublishHeader: header, Topic: []byte("a"), Content: encodeContent("payload")}).Append(nil))
 	}
-	return commands
+	policy := wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "+", Retention: wire.MinRuleRetention}}}
+	return append(commands,
+		policy.Append(nil), (&wire.PurgeCommand{Filter: []byte("a")}).Append(nil),
+		wire.PinCommand{Filter: []byte("#"), Lifetime: time.Minute}.Append(nil),
+		wire.ListRetainedCommand{Filter: []byte("#")}.Append(nil), wire.FindPastEndCommand{Age: time.Second}.Append(nil))
 }
 
 func (f *fixture) applySampleCommands() {
@@ -46,6 +50,7 @@ func FuzzApply(fuzz *testing.F) {
 			command := r.ReadBytes16()
 			original.Apply(original.now, command)
 			restored.Apply(original.now, command)
+			eraseAll(original.Shard)
 			checkEqual(t, "snapshots are equal", bytes.Equal(original.AppendSnapshot(nil), restored.AppendSnapshot(nil)), true)
 		}
 		original.advance(200 * 365 * 24 * time.Hour)
@@ -72,6 +77,8 @@ func FuzzRestore(fuzz *testing.F) {
 		for range 3 {
 			f.Read([]byte("a"), wire.Position{}, 1000, true, nil)
 			f.Scan(f.StartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})
+			f.FindRemovedMatch([]byte("#"), 0, 0)
+			f.ContinueErasure(topic.ErasureStepBytes)
 			f.applySampleCommands()
 			f.now *= 4
 		}

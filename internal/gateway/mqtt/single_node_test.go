@@ -126,6 +126,11 @@ func FuzzConnection(fuzz *testing.F) {
 	)
 	fuzz.Add(conversation, append(conversation, encodePackets(&packets.Disconnect{})...))
 	fuzz.Add([]byte("\x10\x0d\x00\x04MQTT\x04\x00\x00\x00\x00\x01a\x82\x06\x00\x01\x00\x01#\x01\x34\x06\x00\x01t\x00\x07x"), conversation)
+	fuzz.Add(encodePackets(
+		makeConnect("b", withUserProperties("group_timeout", "1s", "max_attempts", "2")),
+		&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "$share/g/t/+", QoS: 1}}},
+		&packets.Publish{Topic: "t/a"}, &packets.Publish{Topic: "$hivelane/retry", Payload: []byte("1 5s")},
+	), conversation)
 	fuzz.Fuzz(func(t *testing.T, first, second []byte) {
 		n := newSingleNode(gateway.Config{})
 		conns := []*memoryConn{n.open(), n.open()}
