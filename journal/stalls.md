@@ -103,3 +103,23 @@ The run's longest pause was 265 ms. It was not located in time; the p99 of the k
 **`peak.toml` at 0.1** on 20 cores for 60 s, at 8013a18: it passed, with 1.5 ms for the small topics. The nodes had 49 stalls above 5 ms, 47 of them the host's (up to 21 ms) and 2 the
 collector's (6 ms). The slowest small message took 21 ms, in a second in which the probe saw 18. The report's pause, which includes the warm-up and reconnects, was 65 ms for the trips
 and 112 ms for the surge topics. The pauses of 300 to 416 ms did not recur, and their cause remains unknown.
+
+## The catalog's leader among hundreds of nodes
+
+With 192 nodes, the catalog's goroutines held the leader's event loop for 364 ms, and its links timed out. The loop resumes only after every runnable
+goroutine has run, so the yields inside each of them do not help when there is one per node.
+
+The measurement used real agents over loopback: the leader in a process with one processor, and 255 brokers with modeled groups and 450 gateways in another.
+The figures are the leader's CPU time in one yield, on a busy machine.
+
+| Version | All nodes start | All brokers ask for the status | A third of the brokers stop |
+|---|---|---|---|
+| Before (one run) | 88 ms | 639 ms | 22 ms |
+| Slices of 4 ms behind a mutex, and a cached status (three runs) | 40 to 43 ms | 9 to 408 ms | 11 to 22 ms |
+| The slices behind a channel (kept; three runs) | 18 to 26 ms | 12 to 15 ms | 14 to 27 ms |
+
+A contended `sync.Mutex` switches to the next waiter within `Unlock`, so all waiters passed the check before any had used time.
+
+The same runs exhausted 20,000 file descriptors once the brokers had stopped. A route search asks three relays, and a relay that could not reach the
+destination started its own search, so the searches for a dead broker spread to every broker. Limiting their depth to two took the other nodes from
+19,400 dials/s, which was all that their process could make, to 1,600 to 1,700. Only then was the cluster healthy again after 11 s.

@@ -195,9 +195,10 @@ func (a *Agent) observePeer(peer header, isRaftGoroutine bool) error {
 // openConnection sends a request, decodes the response into body (unless nil) and returns the
 // connection. It takes the current route to address. ctx limits only this exchange.
 func (a *Agent) openConnection(ctx context.Context, dial DialFunc, address string, message request, body any) (net.Conn, header, error) {
-	conn, sender, err := a.openOnRoute(ctx, dial, address, a.getRelay(address), message, body)
+	target := relayTarget{Address: address, IsRaft: message.Kind == kindRaft}
+	conn, sender, err := a.openOnRoute(ctx, dial, a.getRelay(address), target, message, body)
 	if sender.Node.Address != address && !errors.Is(err, context.Canceled) {
-		a.handleRouteFailure(address)
+		a.handleRouteFailure(address, 0)
 	}
 	return conn, sender, err
 }

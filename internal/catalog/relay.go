@@ -17,6 +17,8 @@ type relayTarget struct {
 	Address string `json:"address"`
 	// IsRaft selects the destination's Raft service instead of its RPC service.
 	IsRaft bool `json:"is_raft,omitempty"`
+	// SearchDepth is the depth of the route search that the connection belongs to: see maxSearchDepth.
+	SearchDepth int `json:"search_depth,omitempty"`
 	// Trail has the addresses of the nodes that the connection has passed, starting with its origin.
 	Trail []string `json:"trail,omitempty"`
 }
@@ -76,7 +78,7 @@ func (a *Agent) dialRelayTarget(target relayTarget) (net.Conn, error) {
 	conn, err := a.dialRoute(ctx, dial, a.getRelay(target.Address), target)
 	if err != nil {
 		// The origin's next search then finds a route through two relays.
-		a.handleRouteFailure(target.Address)
+		a.handleRouteFailure(target.Address, target.SearchDepth+1)
 	}
 	return conn, err
 }

@@ -26,6 +26,9 @@ const (
 	// uses its own route, so a route to a leader that few brokers reach spreads from node to node.
 	backgroundRelayCount = 3
 	sessionRelayCount    = 8
+	// A relay that cannot reach a destination starts a search of its own, one level deeper. Without maxSearchDepth,
+	// those for a dead broker would spread to every broker and never end.
+	maxSearchDepth = 2
 	// directRoute is the relay address of a route without a relay.
 	directRoute = ""
 )
@@ -45,16 +48,20 @@ func (a *Agent) getRelay(address string) string {
 	defer a.mutex.Unlock()
 	relay := a.routes.relays[address]
 	if relay != directRoute {
-		a.startRouteSearch(address, relayRecheckInterval)
+		a.startRouteSearch(address, relayRecheckInterval, 0)
 	}
 	return relay
 }
 
-// handleRouteFailure is called when the broker at address has not answered on the current route.
-func (a *Agent) handleRouteFailure(address string) {
+// handleRouteFailure is called when the broker at address has not answered on the current route. depth is 0
+// unless this broker was the relay of another node.
+func (a *Agent) handleRouteFailure(address string, depth int) {
+	if depth > maxSearchDepth {
+		return
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.startRouteSearch(address, routeSearchInterval)
+	a.startRouteSearch(address, routeSearchInterval, depth)
 }
 
 // handleUnlinkedBrokers searches another route for the session as soon as the link to its first hop has
@@ -68,7 +75,7 @@ func (a *Agent) handleUnlinkedBrokers(current *session, unlinkedBrokers []wire.N
 		firstHop = current.leaderAddress
 	}
 	if a.isUnlinked(firstHop) {
-		a.startRouteSearch(current.leaderAddress, routeSearchInterval)
+		a.startRouteSearch(current.leaderAddress, routeSearchInterval, 0)
 	}
 }
 
@@ -80,7 +87,7 @@ func (a *Agent) isUnlinked(address string) bool {
 }
 
 // startRouteSearch searches in the background, unless a search began less than minInterval ago. The caller holds mutex.
-func (a *Agent) startRouteSearch(address string, minInterval time.Duration) {
+func (a *Agent) startRouteSearch(address string, minInterval time.Duration, depth int) {
 	if a.ctx.Err() != nil || a.identity.Cluster.ID == 0 || time.Since(a.routes.searchedAt[address]) < minInterval {
 		return
 	}
@@ -90,14 +97,14 @@ func (a *Agent) startRouteSearch(address string, minInterval time.Duration) {
 		}
 	}
 	a.routes.searchedAt[address] = time.Now()
-	a.goroutines.Go(func() { _, _ = a.searchRoute(a.ctx, address, backgroundRelayCount) }) // The next failed request searches again.
+	a.goroutines.Go(func() { _, _ = a.searchRoute(a.ctx, address, backgroundRelayCount, depth) }) // The next failed request searches again.
 }
 
 // searchRoute adopts the first route on which the broker that advertises address answers. If there is
 // none, the route becomes direct and the error says why that one failed. A session to that broker on another
 // route is reopened.
-func (a *Agent) searchRoute(ctx context.Context, address string, relayCount int) (relay string, err error) {
-	relay, err = a.probeRoutes(ctx, address, a.listRouteStages(address, relayCount))
+func (a *Agent) searchRoute(ctx context.Context, address string, relayCount, depth int) (relay string, err error) {
+	relay, err = a.probeRoutes(ctx, address, a.listRouteStages(address, relayCount), depth)
 	if ctx.Err() != nil {
 		return directRoute, ctx.Err()
 	}
@@ -147,7 +154,7 @@ func (a *Agent) listRouteStages(address string, relayCount int) [][]string {
 }
 
 // probeRoutes starts each stage after routeStageDelay, or as soon as all earlier probes have failed.
-func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]string) (relay string, directError error) {
+func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]string, depth int) (relay string, directError error) {
 	type probeResult struct {
 		relay string
 		err   error
@@ -161,7 +168,7 @@ func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]stri
 		var nextStage <-chan time.Time
 		if len(stages) > 0 {
 			for _, candidate := range stages[0] {
-				probes.Go(func() { results <- probeResult{candidate, a.probeRoute(ctx, address, candidate)} })
+				probes.Go(func() { results <- probeResult{candidate, a.probeRoute(ctx, address, candidate, depth)} })
 			}
 			pendingCount += len(stages[0])
 			stages, nextStage = stages[1:], time.After(routeStageDelay)
@@ -186,9 +193,9 @@ func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]stri
 
 // probeRoute returns nil if the broker that advertises address answers through relay. While a name
 // resolves to a previous IP address on this node, it can be up to date on the relay.
-func (a *Agent) probeRoute(ctx context.Context, address, relay string) error {
+func (a *Agent) probeRoute(ctx context.Context, address, relay string, depth int) error {
 	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64}
-	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, address, relay, message, nil)
+	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, relay, relayTarget{Address: address, SearchDepth: depth}, message, nil)
 	if err != nil {
 		return err
 	}
@@ -200,12 +207,12 @@ func (a *Agent) probeRoute(ctx context.Context, address, relay string) error {
 }
 
 // openOnRoute is openConnection on the route through relay.
-func (a *Agent) openOnRoute(ctx context.Context, dial DialFunc, address, relay string, message request, body any) (net.Conn, header, error) {
-	conn, err := a.dialRoute(ctx, dial, relay, relayTarget{Address: address, IsRaft: message.Kind == kindRaft})
+func (a *Agent) openOnRoute(ctx context.Context, dial DialFunc, relay string, target relayTarget, message request, body any) (net.Conn, header, error) {
+	conn, err := a.dialRoute(ctx, dial, relay, target)
 	if err != nil {
 		return nil, header{}, err
 	}
-	sender, err := a.exchangeRequest(ctx, conn, address, message, body)
+	sender, err := a.exchangeRequest(ctx, conn, target.Address, message, body)
 	if err != nil {
 		return nil, sender, err
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -134,4 +135,23 @@ func TestBrokerThatLearnedAnEpochEarlyStillPromisesItOnce(t *testing.T) {
 	checkError(t, broker.checkRequest(&request{Sender: promise.Sender, Kind: kindInspect}), "not yet in the same")
 	checkNoError(t, broker.promiseEpoch(1))
 	checkError(t, broker.promiseEpoch(1), "another recovery")
+}
+
+func TestSearchForADeadBrokerSpreadsOnlyToItsMaximumDepth(t *testing.T) {
+	c := startTestCluster(t, 3)
+	origin, relay := c.brokers[0], c.brokers[1]
+	for depth := range maxSearchDepth + 1 {
+		// Only the relay knows the address, so no other broker causes a search for it.
+		address := fmt.Sprintf("dead-%d:1", depth)
+		relay.mutex.Lock()
+		relay.peerAddresses[uint64(depth)] = address
+		relay.mutex.Unlock()
+		_, err := origin.dialRoute(t.Context(), nil, relay.config.Self.Address, relayTarget{Address: address, SearchDepth: depth})
+		relay.mutex.Lock()
+		_, hasSearched := relay.routes.searchedAt[address]
+		relay.mutex.Unlock()
+		if expected := depth < maxSearchDepth; err == nil || hasSearched != expected {
+			t.Errorf("depth %d: error = %v and hasSearched = %t, expected an error and %t", depth, err, hasSearched, expected)
+		}
+	}
 }

@@ -174,13 +174,13 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 
 // dialSession verifies the route first, since a broken one would hold the request for registrationTimeout.
 func (a *Agent) dialSession(current *session, message request) (conn net.Conn, term uint64, err error) {
-	current.relay, err = a.searchRoute(current.ctx, current.leaderAddress, sessionRelayCount)
+	current.relay, err = a.searchRoute(current.ctx, current.leaderAddress, sessionRelayCount, 0)
 	if err != nil {
 		return nil, 0, err
 	}
 	ctx, cancel := context.WithTimeout(current.ctx, registrationTimeout)
 	defer cancel()
-	conn, _, err = a.openOnRoute(ctx, a.config.DialRPC, current.leaderAddress, current.relay, message, &term)
+	conn, _, err = a.openOnRoute(ctx, a.config.DialRPC, current.relay, relayTarget{Address: current.leaderAddress}, message, &term)
 	return conn, term, err
 }
 
