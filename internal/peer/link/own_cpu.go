@@ -10,6 +10,8 @@ const (
 	maxCountedPause = 400 * time.Millisecond
 	pauseMemory     = time.Second
 	minStarvedTime  = pauseMemory / 2
+	// A starved node was paused for starvationMargin more than the other machines. The verdict ends below that time.
+	starvationMargin = pauseMemory * 3 / 10
 
 	// maxCountedPreemption per tick makes minPreemptedTime a series of at least eight preemptions.
 	maxCountedPreemption = 15 * time.Millisecond
@@ -68,10 +70,23 @@ func (m *Manager) assessCPU() {
 	}
 	meter.paused.update(now, m.clock.PausedTime, maxCountedPause, pauseMemory)
 	meter.preempted.update(now, m.clock.PreemptedTime, maxCountedPreemption, preemptionMemory)
-	m.assessment.isStarved = m.isMajority(func(h *host) bool {
-		return meter.paused.recentTime > max(minStarvedTime, slowFactor*h.opinion.pausedTime)
-	})
+	m.assessStarvation()
+	m.assessPreemption()
+}
 
+func (m *Manager) assessStarvation() {
+	ownTime := m.pauses.paused.recentTime
+	if m.assessment.isStarved {
+		m.assessment.isStarved = ownTime > starvationMargin
+		return
+	}
+	// A starved node loses its sessions, so the absence of reports does not count against the verdict.
+	isPausedAsMuch := func(h *host) bool { return h.opinion.pausedTime+starvationMargin > ownTime }
+	m.assessment.isStarved = ownTime > minStarvedTime && len(m.hostTable.hosts) > 0 && !m.isMajority(isPausedAsMuch)
+}
+
+func (m *Manager) assessPreemption() {
+	now, meter := m.clock.Now, &m.pauses
 	var othersTime time.Duration
 	hasOtherMachine := false
 	for h := range m.listVotingHosts() {
