@@ -32,7 +32,7 @@ type mover struct {
 	drainPeriod time.Duration
 	// detail tells a client that is disconnected why.
 	detail string
-	// searchingSince has the producers that were rejected. It is nil unless the gateway is degraded or isolated.
+	// searchingSince has the producers that were rejected. It is nil while the gateway is healthy.
 	searchingSince map[uint64]time.Duration
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining        []*Client
@@ -50,8 +50,8 @@ func (g *Gateway) isDraining() bool { return g.Health.GetStatus().State == healt
 
 func (g *Gateway) handleHealthChange(status health.Status) {
 	m := &g.mover
-	m.remaining, m.searchingSince = nil, nil
 	if status.State == health.Healthy {
+		m.remaining, m.searchingSince = nil, nil
 		return
 	}
 	m.detail = "the gateway is " + status.String()
@@ -59,7 +59,10 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 		g.startMoves(m.drainPeriod)
 		return
 	}
-	m.searchingSince = make(map[uint64]time.Duration)
+	// A node that alternates between the two states must not restart each client's search.
+	if m.searchingSince == nil {
+		m.searchingSince = make(map[uint64]time.Duration)
+	}
 	if status.State == health.Isolated {
 		g.startMoves(0)
 		return
