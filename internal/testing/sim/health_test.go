@@ -141,6 +141,28 @@ func TestClientsLeaveAnUnhealthyHost(t *testing.T) {
 	}
 }
 
+// A client stays on its new gateway, so the moves need no backoff.
+func TestRepeatedFaultOfOneHostMovesEachClientOnce(t *testing.T) {
+	testScenario(t, configureHealthHosts(3), func(s *Simulation) {
+		s.startPeriodicPublishes()
+		host, expectedCount := s.nodes[0].listHostNodes(), 0
+		for _, n := range host {
+			expectedCount += n.engine.Gateway.GetStatistics().ConnectionCount
+		}
+		for range 8 {
+			stop := s.preemptRepeatedly(250*time.Millisecond, 3*time.Millisecond, host...)
+			s.runFor(2 * time.Second)
+			s.expectHealth(health.Status{State: health.Degraded, Reason: health.ReasonStarved}, host...)
+			stop()
+			s.runFor(2 * time.Second)
+			s.expectHealth(health.Status{}, s.nodes...)
+		}
+		if actual := s.countHealthReactions().movedCount; actual != uint64(expectedCount) {
+			s.abortf("%d clients were asked to move, expected the host's %d", actual, expectedCount)
+		}
+	})
+}
+
 // The node still reaches most machines and most leaders.
 func TestNodeWithoutALinkToAnyReplicaOfAShardIsIsolated(t *testing.T) {
 	configure := func(config *Config) {
