@@ -110,7 +110,7 @@ type GroupMember struct {
 
 // JoinGroup joins the consumer group of the filter pattern and name, and waits for the confirmation, which ctx
 // bounds. The members share the topics: each topic is handled by one member at a time, in order. A new group
-// starts with the oldest retained messages. The caller must then call Consume, ConsumeBatches or Close.
+// starts with the oldest stored messages. The caller must then call Consume, ConsumeBatches or Close.
 func (c *Conn) JoinGroup(ctx context.Context, pattern, name string, options ...GroupOption) (*GroupMember, error) {
 	m := &GroupMember{conn: c, pattern: pattern, available: make(chan struct{}, 1), ended: make(chan struct{})}
 	if err := m.join(ctx, name, options); err != nil {

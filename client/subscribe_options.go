@@ -46,12 +46,12 @@ func WithResumeAfter(position Position) SubscribeOption {
 	return func(s *subscribeSettings) { s.setStart(wire.StartAfter); s.after = position }
 }
 
-// WithEarliest starts with the oldest retained message.
+// WithEarliest starts with the oldest stored message.
 func WithEarliest() SubscribeOption {
 	return func(s *subscribeSettings) { s.setStart(wire.StartEarliest) }
 }
 
-// WithLatest starts with the newest retained message, if there is one.
+// WithLatest starts with the newest stored message, if there is one.
 func WithLatest() SubscribeOption {
 	return func(s *subscribeSettings) { s.setStart(wire.StartLatest) }
 }
@@ -84,14 +84,14 @@ func WithPartition(index, count int) SubscribeOption {
 
 // WithCursor resumes a filter after the messages that cursors cover. Several cursors are merged, so
 // those of all the parts of one partitioning resume any part of another. Topics that no cursor
-// covers start with their oldest retained message.
+// covers start with their oldest stored message.
 func WithCursor(cursors ...Cursor) SubscribeOption {
 	return func(s *subscribeSettings) { s.setStart(wire.StartEarliest); s.isFilter, s.cursors = true, cursors }
 }
 
 // WithCheckpoint resumes a filter from the cursor that the cluster stores for name, the filter and
 // the token's subject, and saves the subscription's cursor there every second. A new checkpoint
-// starts with the oldest retained messages. It is independent of WithPartition, so the number of
+// starts with the oldest stored messages. It is independent of WithPartition, so the number of
 // instances can change. Messages after the last save are delivered again after a restart; see
 // Subscription.SaveCheckpoint.
 func WithCheckpoint(name string) SubscribeOption {

@@ -168,7 +168,7 @@ func addSecurityFlags(flags *pflag.FlagSet, config *node.Config) {
 
 func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.Var(newByteSize(&config.Broker.MemoryLimitBytes), "memory-limit", "memory of the node: a broker's messages, and a gateway's connections and buffers (default 60% of the cgroup or host)")
-	flags.Var(newByteSize(&config.Broker.TopicQuotaBytes), "topic-quota", "retained bytes of one topic (default a quarter of --memory-limit)")
+	flags.Var(newByteSize(&config.Broker.TopicQuotaBytes), "topic-quota", "stored bytes of one topic (default a quarter of --memory-limit)")
 	flags.IntVar(&config.Broker.RelayFanOut, "relay-fan-out", 0, "egress nodes that a broker feeds with one topic before they relay to each other (default 16)")
 	flags.IntVar(&config.Loop.MaxClientConnections, "max-connections", 0, "client connections of a gateway (default as many as the file limit and --memory-limit allow)")
 	config.Gateway.MaxPayloadBytes = gateway.DefaultMaxPayloadBytes

@@ -19,7 +19,7 @@ func newSafeToStopCommand() *cobra.Command {
 		Use:   "safe-to-stop {NODE... | HOST... | --zone ZONE}",
 		Short: "Check whether nodes or hosts can be stopped together without loss",
 		Long: `Exit 0 if, without the given nodes or hosts, every shard keeps a majority of in-sync replicas and a complete copy
-of its retained messages, and the catalog keeps its majority. Otherwise print the reasons and exit 1.
+of its stored messages, and the catalog keeps its majority. Otherwise print the reasons and exit 1.
 A warning says if the other brokers lack the memory to rebuild the replicas during a long stop.
 
 The answer reserves nothing: two callers can each be told that their node is safe to stop.`,

@@ -27,7 +27,7 @@ var hostFlagUsages = map[string]string{
 	"advertise":       "`address` at which other nodes dial the first node; the other nodes use the ports above it (default --listen)",
 	"reuse-port":      "share the client ports with other processes that set it, such as the gateways that this host replaces",
 	"memory-limit":    "memory of the host, divided among its nodes (default 60% of the cgroup or host)",
-	"topic-quota":     "retained bytes of one topic (default a quarter of one node's memory)",
+	"topic-quota":     "stored bytes of one topic (default a quarter of one node's memory)",
 	"max-connections": "client connections of the host (default as many as the file limit and --memory-limit allow)",
 	"drain-rate":      "clients per second that a stopping host moves away, or more to meet --shutdown-timeout",
 	safeStopFlagName:  "how long the host keeps serving after SIGTERM while another one is stopping or under-replicated; 0 lets a whole cluster stop",

@@ -58,8 +58,8 @@ not acknowledged goes to another member. Both --checkpoint and --group need --ex
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.after, "after", nil, "resume after `[TOPIC=]POSITION`, or after a filter's cursor; repeat it for several topics")
-	flags.BoolVar(&options.earliest, "earliest", false, "start with the oldest retained message")
-	flags.BoolVar(&options.latest, "latest", false, "start with the newest retained message")
+	flags.BoolVar(&options.earliest, "earliest", false, "start with the oldest stored message")
+	flags.BoolVar(&options.latest, "latest", false, "start with the newest stored message")
 	flags.Int64Var(&options.count, "count", 0, "exit after `N` messages (default: never)")
 	flags.BoolVar(&options.withTopic, "with-topic", false, "print the topic and a space before each payload")
 	flags.StringVar(&options.partition, "partition", "", "receive only part `INDEX/COUNT` of a filter's topics; INDEX starts at 0")

@@ -25,7 +25,7 @@ const (
 	backfillRetryDelay = 100 * time.Millisecond
 )
 
-// backfill copies the retained messages that a snapshot left out.
+// backfill copies the stored messages that a snapshot left out.
 type backfill struct {
 	// shards may have missing bytes that belong to no task. The first maxBackfillShardCount get tasks in turn.
 	shards        []*shard
@@ -200,7 +200,7 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 	}
 	// The catalog deletes a member only once it is dead or no backfill needs it.
 	if isLost {
-		b.logger.Error("retained messages are lost", "shard", s.id, "offset", missing.Offset, "length_bytes", missing.Length)
+		b.logger.Error("stored messages are lost", "shard", s.id, "offset", missing.Offset, "length_bytes", missing.Length)
 		s.state.AbandonRange(missing.Offset, int64(missing.Length))
 	}
 	return isLost

@@ -31,7 +31,7 @@ func TestQueuesToSlowGatewaysShareOneBudgetAndCountAsMemory(t *testing.T) {
 	statistics := source.GetStatistics()
 	const budgetBytes = limitBytes / backlogDivisor
 	if queuedBytes := statistics.MemoryBytes - statistics.RetainedBytes; queuedBytes < budgetBytes/2 || queuedBytes > budgetBytes*3/2 {
-		t.Fatalf("memory besides the retained messages is %d bytes, expected about %d", queuedBytes, budgetBytes)
+		t.Fatalf("memory besides the stored messages is %d bytes, expected about %d", queuedBytes, budgetBytes)
 	}
 	if statistics.FeedCount != 1 || len(source.gateways) != gatewayCount+1 {
 		t.Fatalf("%d feeds are open on %d links, expected 1 on %d", statistics.FeedCount, len(source.gateways), gatewayCount+1)

@@ -25,7 +25,7 @@ const (
 )
 
 // ShardCursor is a point between two messages of a shard's stream, which is identical on all
-// replicas. The zero ShardCursor precedes the oldest retained message of any generation.
+// replicas. The zero ShardCursor precedes the oldest stored message of any generation.
 type ShardCursor struct {
 	Generation Generation
 	Offset     uint64

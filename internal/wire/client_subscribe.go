@@ -9,9 +9,9 @@ const (
 	StartNext Start = iota
 	// StartAfter resumes after a position.
 	StartAfter
-	// StartEarliest begins with the oldest retained message.
+	// StartEarliest begins with the oldest stored message.
 	StartEarliest
-	// StartLatest begins with the newest retained message, if there is one.
+	// StartLatest begins with the newest stored message, if there is one.
 	StartLatest
 	// StartRetained begins a filter with the messages that were published with PublishRetain.
 	StartRetained

@@ -159,7 +159,7 @@ func (f *CloseFeed) Decode(body []byte) error {
 // FetchResult unless the session ends.
 type Fetch struct {
 	Request uint64
-	// After is zero to read from the oldest retained message of the topic's current record.
+	// After is zero to read from the oldest stored message of the topic's current record.
 	After Position
 	// MaxBytes bounds the result, which still has one message if that one is larger.
 	MaxBytes uint32

@@ -40,7 +40,7 @@ func (s Search) FindCapacity() (*report.Report, error) {
 	if err != nil {
 		return probed, err
 	}
-	// A longer run meets more faults, more retained data and more noise, so it may need a lower scale.
+	// A longer run meets more faults, more stored data and more noise, so it may need a lower scale.
 	var last *report.Report
 	scale, step := probed.Scale, 1+s.Precision
 	for range maxBracketStepCount {

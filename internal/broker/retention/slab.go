@@ -37,7 +37,7 @@ func mapSmallSlab() slab {
 func mapMemory(sizeBytes int) []byte {
 	mapping, err := unix.Mmap(-1, 0, sizeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		panic(fmt.Errorf("map %d bytes for retained messages: %w", sizeBytes, err))
+		panic(fmt.Errorf("map %d bytes for stored messages: %w", sizeBytes, err))
 	}
 	return mapping
 }
@@ -48,6 +48,6 @@ func unmapSlab(mapping []byte) {
 		return
 	}
 	if err := unix.Munmap(mapping); err != nil {
-		panic(fmt.Errorf("unmap %d bytes of retained messages: %w", len(mapping), err))
+		panic(fmt.Errorf("unmap %d bytes of stored messages: %w", len(mapping), err))
 	}
 }

@@ -58,7 +58,7 @@ type timeMark struct {
 type Store struct {
 	// markEndsAt is the log time from which a message needs a new time mark.
 	markEndsAt time.Duration
-	// quotaBytes limits one topic's retained content, or is 0.
+	// quotaBytes limits one topic's stored content, or is 0.
 	quotaBytes uint64
 	// spanLimitBytes is the size of content after which a topic gets an index entry.
 	spanLimitBytes uint32
@@ -193,7 +193,7 @@ func (s *Store) discardBefore(messageOffset, indexOffset uint64) {
 	s.restoredEnds = slices.DeleteFunc(s.restoredEnds, func(offset uint64) bool { return offset <= messageOffset })
 }
 
-// QuotaBytes returns the limit on one topic's retained content, or 0 if there is none.
+// QuotaBytes returns the limit on one topic's stored content, or 0 if there is none.
 func (s *Store) QuotaBytes() uint64 { return s.quotaBytes }
 
 // SetQuota sets the limit that HasQuota checks.

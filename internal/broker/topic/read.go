@@ -35,7 +35,7 @@ type ReadResult struct {
 }
 
 // Read returns a topic's messages after a position, up to maxBytes of content but at least one, in the
-// storage of contents. A cursor that cannot be served gives a gap and the oldest retained messages.
+// storage of contents. A cursor that cannot be served gives a gap and the oldest stored messages.
 // With acceptLoss, missing messages are such a gap.
 func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss bool, contents [][]byte) ReadResult {
 	result := ReadResult{Status: ReadAhead, Cursor: after, Contents: contents[:0]}
@@ -66,7 +66,7 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 	return ReadResult{ReadServed, gap.Merge(stored.Gap), s.makePosition(record.creation, stored.Cursor), result.Head, stored.Contents}
 }
 
-// StartOffset returns the offset of the oldest retained message, or EndOffset if there is none.
+// StartOffset returns the offset of the oldest stored message, or EndOffset if there is none.
 func (s *Shard) StartOffset() uint64 { return s.store.StartOffset() }
 
 // EndOffset returns the offset that the next message will have.

@@ -136,7 +136,7 @@ func (s *Shard) RetainedBytes() int64 { return int64(s.EndOffset() - s.StartOffs
 // TopicCount returns the number of topic records.
 func (s *Shard) TopicCount() int { return s.topics.used.Count() }
 
-// QuotaBytes returns the limit on one topic's retained content, or 0 if there is none.
+// QuotaBytes returns the limit on one topic's stored content, or 0 if there is none.
 func (s *Shard) QuotaBytes() int64 { return int64(s.store.QuotaBytes()) }
 
 // Apply executes a committed command. position is that of a publish, the head after a touch, or the

@@ -104,7 +104,7 @@ func isConverged(shard *assignment.Shard, leader *assignment.ReplicaReport) bool
 	return leader.Converged && leader.TargetVersion == shard.TargetVersion
 }
 
-// countSettledMembers counts the target's members that report the final configuration and all retained messages.
+// countSettledMembers counts the target's members that report the final configuration and all stored messages.
 // A report from before that configuration can precede a snapshot, which leaves messages missing.
 func (v *View) countSettledMembers(id wire.ShardID) int {
 	shard := &v.state.Shards[id]

@@ -64,7 +64,7 @@ type StopVerdict struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
-// CheckStop decides whether every shard keeps a quorum and a complete copy of its retained messages,
+// CheckStop decides whether every shard keeps a quorum and a complete copy of its stored messages,
 // and the catalog its majority, without the named brokers.
 func (v *View) CheckStop(names []string) *StopVerdict {
 	isStopped := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
@@ -80,7 +80,7 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would be without a majority of in-sync replicas", quorumLossCount))
 	}
 	if dataLossCount > 0 {
-		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would lose their last complete copy of the retained messages", dataLossCount))
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would lose their last complete copy of the stored messages", dataLossCount))
 	}
 	if liveCount := v.countLiveVoters(isStopped); len(v.voters) > 0 && !isMajority(liveCount, len(v.voters)) {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the catalog would have %d of its %d voters running", liveCount, len(v.voters)))

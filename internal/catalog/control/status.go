@@ -79,7 +79,7 @@ type NodeStatus struct {
 	MemoryLimitBytes int64 `json:"memory_limit_bytes"`
 	// ProjectedMemoryBytes is what the broker would hold after a complete repair of the loss of any one machine.
 	ProjectedMemoryBytes int64 `json:"projected_memory_bytes"`
-	// MissingBytes is the retained data that the broker has yet to copy.
+	// MissingBytes is the stored data that the broker has yet to copy.
 	MissingBytes int64 `json:"missing_bytes"`
 	// DiskError is the reason why the broker cannot use its data directory. It then has no catalog vote.
 	DiskError string `json:"disk_error,omitempty"`

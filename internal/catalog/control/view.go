@@ -114,7 +114,7 @@ func (v *View) findLeader(id wire.ShardID) *assignment.ReplicaReport {
 	return leader
 }
 
-// hasFullWindow reports whether the member is live and holds all retained messages.
+// hasFullWindow reports whether the member is live and holds all stored messages.
 func (v *View) hasFullWindow(id wire.ShardID, member wire.Member) bool {
 	replica := v.findLiveReplica(id, member)
 	return replica != nil && len(replica.Voters) > 0 && replica.MissingBytes == 0

@@ -352,7 +352,7 @@ func (s *Subscription) findGapReason(index int, result *wire.ScanResult) wire.Ga
 	if result.Range.GetStart() == cursor {
 		return wire.GapNone
 	}
-	// A cursor at "the oldest retained message" that waited for a whole window, or its rule's retention, has skipped new ones.
+	// A cursor at "the oldest stored message" that waited for a whole window, or its rule's retention, has skipped new ones.
 	retention := cmp.Or(result.RuleRetention, t.routes.GetCluster().Retention)
 	if cursor.Generation == 0 && result.Range.StartOffset > 0 && t.clock.Now-s.openedAt >= retention {
 		return cmp.Or(result.Gap, wire.GapExpired)

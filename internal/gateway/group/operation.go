@@ -192,7 +192,7 @@ func (o *operation) deleteMembership(done func()) {
 }
 
 // Seek moves the cursors of the group with the ID id, which must have no members, to where the shards' streams
-// ended age ago, or else to their oldest retained messages. It calls done once.
+// ended age ago, or else to their oldest stored messages. It calls done once.
 func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 	o := t.startOperation(id, done)
 	seekShard := func(shard wire.ShardID, shardDone func()) {

@@ -241,7 +241,7 @@ func (c *connection) stopSubscriptions() {
 func (c *connection) listAcknowledgedCursors() []*subscription {
 	copies := make([]*subscription, len(c.subscriptions.byID))
 	for id, original := range c.subscriptions.byID {
-		// A filter without its first cursors would resume at the oldest retained messages.
+		// A filter without its first cursors would resume at the oldest stored messages.
 		if original == nil || original.handleConfirmation != nil {
 			continue
 		}

@@ -17,7 +17,7 @@ import (
 const (
 	// GroupCommandPath answers a POST of GroupCommand with a GroupCommandResult.
 	GroupCommandPath = "/v1/group-command"
-	// MaxSeekAge precedes every retained message.
+	// MaxSeekAge precedes every stored message.
 	MaxSeekAge = 10 * 365 * 24 * time.Hour
 )
 

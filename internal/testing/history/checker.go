@@ -20,7 +20,7 @@ const (
 type Checker struct {
 	limits Limits
 	now    time.Duration
-	// horizon is the age beyond which no message is retained or sent again.
+	// horizon is the age beyond which no message is stored or sent again.
 	horizon       time.Duration
 	nextPruneTime time.Duration
 	lossPermitted bool

@@ -80,7 +80,7 @@ func TestMemoryReturnsAfterEachRound(t *testing.T) {
 			idleBytes = append(idleBytes, measureHeapBytes())
 			for _, n := range s.selectNodes(wire.RoleBroker) {
 				if statistics := n.engine.Broker.GetStatistics(); statistics.TopicCount != 0 || statistics.FeedCount != 0 || statistics.RetainedBytes != 0 {
-					s.abortf("%s still has %d topics, %d feeds and %d retained bytes", n.info.Name, statistics.TopicCount, statistics.FeedCount, statistics.RetainedBytes)
+					s.abortf("%s still has %d topics, %d feeds and %d stored bytes", n.info.Name, statistics.TopicCount, statistics.FeedCount, statistics.RetainedBytes)
 				}
 			}
 		}

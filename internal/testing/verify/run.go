@@ -120,7 +120,7 @@ func (r *Run) PermitLoss() {
 // GetReport returns the results so far.
 func (r *Run) GetReport() history.Report { return r.recorder.getReport() }
 
-// Finish stops the workload, waits until every operation has completed, reads the retained messages
+// Finish stops the workload, waits until every operation has completed, reads the stored messages
 // once more and returns the verdict. The faults must have ended. If ctx ends first, the report covers
 // only safety and the error is ctx's.
 func (r *Run) Finish(ctx context.Context) (history.Report, error) {
