@@ -92,7 +92,7 @@ func newUndrainCommand() *cobra.Command {
 func newRemoveCommand() *cobra.Command {
 	return configureBrokerChange(&cobra.Command{
 		Use:   "remove {NODE | HOST}...",
-		Short: "Forget nodes that have been stopped for good",
+		Short: "Forget nodes that have been stopped permanently",
 		Long: `Delete the named brokers from the catalog. Each must be stopped and hold no replica: drain it before
 stopping it, or let the cluster rebuild its replicas. A removed broker that starts again joins as a new one.
 

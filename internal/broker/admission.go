@@ -49,7 +49,7 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged {
 		return refused
 	}
-	// In a broker that is full for good, a removal or a session must not wait.
+	// In a broker that stays full, a command that adds no message, such as a deletion or a session, must not wait.
 	addsMessage := isPublish && demand.ByteCount > 0
 	mustWait := addsMessage && b.isReserveExhausted()
 	if isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes); !isLight {

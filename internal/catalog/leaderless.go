@@ -287,7 +287,7 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 	if err != nil {
 		return nil, err
 	}
-	if err := view.CheckUnheard(lostNames...); err != nil {
+	if err := view.CheckUnlinked(lostNames...); err != nil {
 		return nil, err
 	}
 	return s.state.Rebuild(epoch, lostNames)

@@ -162,7 +162,7 @@ func (s *UpgradeStatus) checkFinalization() error {
 	return nil
 }
 
-// Finalize enables this release's formats for good. It does nothing in a finalized cluster.
+// Finalize enables this release's formats permanently. It does nothing in a finalized cluster.
 func (a *Agent) Finalize(ctx context.Context) error {
 	// A leader of the previous release would report success, since the cluster is finalized at its version.
 	status, err := a.GetUpgradeStatus(ctx)

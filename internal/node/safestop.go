@@ -35,12 +35,12 @@ func (n *node) waitForSafeStop(ctx context.Context) error {
 	}
 }
 
-// waitForStopAdmission calls reserve until it succeeds or isHarmless holds, and then returns "". If ctx
+// waitForStopAdmission calls reserve until it succeeds or canSkipWait holds, and then returns "". If ctx
 // ends first, it returns the reason of the last refusal.
-func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Context) error, isHarmless func() bool) (reason string) {
+func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Context) error, canSkipWait func() bool) (reason string) {
 	for {
 		refusal := reserve(ctx)
-		if refusal == nil || isHarmless() {
+		if refusal == nil || canSkipWait() {
 			return ""
 		}
 		if refusal.Error() != reason && (ctx.Err() == nil || reason == "") {

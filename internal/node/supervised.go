@@ -59,15 +59,15 @@ func (n *node) answerStopRequest(ctx context.Context) {
 	}
 	verdict := &supervision.getEntry().StopVerdict
 	// A broker without replicas goes on asking, because its siblings may have some.
-	publishHarmlessness := func() bool {
+	publishVerdict := func() bool {
 		if n.canSkipSafeStop(ctx) {
-			verdict.Store(hoststate.StopHarmless)
+			verdict.Store(hoststate.StopWaitUnneeded)
 		} else {
 			verdict.Store(hoststate.StopRefused)
 		}
 		return false
 	}
-	if n.waitForStopAdmission(ctx, n.agent.ReserveMachineStop, publishHarmlessness) == "" {
+	if n.waitForStopAdmission(ctx, n.agent.ReserveMachineStop, publishVerdict) == "" {
 		verdict.Store(hoststate.StopAdmitted)
 	}
 }

@@ -21,8 +21,8 @@ type HealthReport struct {
 	PausedMillis, PreemptedMillis uint16
 	// ExcusedSilenceMillis is the receiver's silence, if the sender tolerates it only because of congestion.
 	ExcusedSilenceMillis uint16
-	// HeardBrokerCount is the number of brokers that are not silent for the sender, itself included.
-	HeardBrokerCount uint16
+	// ResponsiveBrokerCount is the number of brokers that are not silent for the sender, itself included.
+	ResponsiveBrokerCount uint16
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {
@@ -30,7 +30,7 @@ func (h *HealthReport) append(buffer []byte) []byte {
 	buffer = AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.CommonRoundTripMillis)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, h.Goodput), h.IsThrottled), h.IsClusterOverloaded)
 	buffer = AppendUint16(AppendUint16(buffer, h.PausedMillis), h.PreemptedMillis)
-	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.HeardBrokerCount)
+	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.ResponsiveBrokerCount)
 }
 
 func (h *HealthReport) read(r *Reader) {
@@ -45,5 +45,5 @@ func (h *HealthReport) read(r *Reader) {
 	h.SlowRoundTripMillis, h.CommonRoundTripMillis = r.ReadUint16(), r.ReadUint16()
 	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
 	h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16()
-	h.ExcusedSilenceMillis, h.HeardBrokerCount = r.ReadUint16(), r.ReadUint16()
+	h.ExcusedSilenceMillis, h.ResponsiveBrokerCount = r.ReadUint16(), r.ReadUint16()
 }

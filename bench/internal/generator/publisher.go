@@ -162,7 +162,7 @@ func (p *publisher) fire(scheduled, now time.Duration) time.Duration {
 	return p.schedule.Time
 }
 
-// Prefetch implements target.Prefetcher. It takes no lock: a stale pointer only loads memory in vain.
+// Prefetch implements target.Prefetcher. It takes no lock: a stale pointer only loads memory needlessly.
 //
 //go:norace
 func (pending *pendingPublish) Prefetch(depth int) {

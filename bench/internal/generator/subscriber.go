@@ -254,7 +254,7 @@ func (s *subscription) advance(position target.Position) bool {
 	return true
 }
 
-// Prefetch implements target.Prefetcher. It takes no lock: a stale pointer only loads memory in vain.
+// Prefetch implements target.Prefetcher. It takes no lock: a stale pointer only loads memory needlessly.
 //
 //go:norace
 func (a *attachment) Prefetch(depth int) {

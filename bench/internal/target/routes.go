@@ -13,7 +13,7 @@ import (
 const publishRouteCount = 128
 
 // messageRoute has the addresses that a delivery or an acknowledgment touches. It would otherwise meet
-// them one cache miss after another, which is most of its cost. A stale route only loads memory in vain.
+// them one cache miss after another, which is most of its cost. A stale route only loads memory needlessly.
 type messageRoute struct {
 	receiver Prefetcher
 	// These are nil for an acknowledgment and for MQTT.

@@ -14,7 +14,7 @@
 //
 // A configuration takes effect when it is appended, governs its own entry, and reverts on
 // truncation. Every member votes and may campaign whether or not it is a voter, counting the voters
-// of its latest configuration; otherwise one crash during a change could block the group for good.
+// of its latest configuration; otherwise one crash during a change could block the group permanently.
 //
 // Heartbeats belong to links, so a settled group has no timer and sends nothing. The package is
 // sans-I/O and deterministic, and runs on one goroutine.

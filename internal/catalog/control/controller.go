@@ -91,10 +91,10 @@ type Controller struct {
 
 // observation is what the controller knows first hand about one incarnation.
 type observation struct {
-	isConnected bool
-	heardAt     time.Duration
-	heardUptime time.Duration
-	report      assignment.Report
+	isConnected   bool
+	contactAt     time.Duration
+	contactUptime time.Duration
+	report        assignment.Report
 	// voterDigest identifies the catalog configuration in the broker's own Raft log.
 	voterDigest uint64
 }
@@ -127,7 +127,7 @@ func (c *Controller) recordContact(now time.Duration, node wire.NodeID) *observa
 		o = &observation{}
 		c.observations[node] = o
 	}
-	o.isConnected, o.heardAt, o.heardUptime = true, now, c.uptime
+	o.isConnected, o.contactAt, o.contactUptime = true, now, c.uptime
 	return o
 }
 
@@ -160,13 +160,13 @@ func AreReplicasEquivalent(a, b assignment.ReplicaReport) bool {
 
 func (c *Controller) isLive(now time.Duration, node wire.NodeID) bool {
 	o := c.observations[node]
-	return o != nil && o.isConnected && now-o.heardAt <= SilenceTimeout
+	return o != nil && o.isConnected && now-o.contactAt <= SilenceTimeout
 }
 
 // getSilence returns for how long the running controller has not heard from node.
 func (c *Controller) getSilence(node wire.NodeID) time.Duration {
 	if o := c.observations[node]; o != nil {
-		return c.uptime - o.heardUptime
+		return c.uptime - o.contactUptime
 	}
 	return c.uptime
 }

@@ -23,7 +23,7 @@ func (v *View) isInSync(id wire.ShardID, leader *assignment.ReplicaReport, membe
 }
 
 func (v *View) isComplete(id wire.ShardID, leader *assignment.ReplicaReport, member wire.Member) bool {
-	return v.isInSync(id, leader, member) && v.hasFullWindow(id, member)
+	return v.isInSync(id, leader, member) && v.hasAllMessages(id, member)
 }
 
 func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
@@ -70,7 +70,7 @@ func (v *View) findInconclusiveShard() bool {
 			continue
 		}
 		liveCount := countMatches(shard.Members, func(member wire.Member) bool { return v.nodes[member.Node].isLive })
-		fullCount := countMatches(shard.Target, func(member wire.Member) bool { return v.hasFullWindow(id, member) })
+		fullCount := countMatches(shard.Target, func(member wire.Member) bool { return v.hasAllMessages(id, member) })
 		if !health.isAvailable && isMajority(liveCount, len(shard.Target)) || fullCount == len(shard.Target) {
 			return true
 		}

@@ -170,7 +170,7 @@ func (c *Controller) RemoveBrokers(now time.Duration, state *State, names []stri
 // broker keeps its replicas: only those of its predecessors are declared lost. It fails if another node
 // has a link to one of those incarnations.
 func (c *Controller) DeclareLost(now time.Duration, state *State, names []string) (*Change, error) {
-	if err := c.NewView(now, state).CheckUnheard(names...); err != nil {
+	if err := c.NewView(now, state).CheckUnlinked(names...); err != nil {
 		return nil, err
 	}
 	change := state.newChange()

@@ -85,8 +85,8 @@ func (c *Controller) isLinkedToMostMachines(now time.Duration, state *State, bro
 		}
 		// HeardBrokers alone includes the sessions of gateways, which replicate nothing.
 		report := &c.observations[peer.Info.ID].report
-		_, isHeard := slices.BinarySearch(report.HeardBrokers, broker.Info.ID)
-		isLinked[machine] = isHeard && !slices.Contains(report.UnlinkedBrokers, broker.Info.ID)
+		_, hasSession := slices.BinarySearch(report.HeardBrokers, broker.Info.ID)
+		isLinked[machine] = hasSession && !slices.Contains(report.UnlinkedBrokers, broker.Info.ID)
 		linkedCount += countIf(isLinked[machine])
 	}
 	return isMajority(linkedCount, len(isLinked))

@@ -110,7 +110,7 @@ func (v *View) countSettledMembers(id wire.ShardID) int {
 	shard := &v.state.Shards[id]
 	return countMatches(shard.Target, func(member wire.Member) bool {
 		replica := v.findLiveReplica(id, member)
-		return v.hasFullWindow(id, member) && replica.TargetVersion == shard.TargetVersion && len(replica.OldVoters) == 0
+		return v.hasAllMessages(id, member) && replica.TargetVersion == shard.TargetVersion && len(replica.OldVoters) == 0
 	})
 }
 

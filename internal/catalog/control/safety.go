@@ -105,7 +105,7 @@ func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport,
 	if leader == nil || !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)) {
 		return true, false
 	}
-	return false, !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasFullWindow(id, member) })
+	return false, !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasAllMessages(id, member) })
 }
 
 // LossImpact describes the shards that have members on incarnations which are gone or declared lost.

@@ -141,18 +141,18 @@ func (v *View) BuildStatus() *Status {
 			}
 		}
 	}
-	var heardNames []string
+	var linkedNames []string
 	for index := range state.Brokers {
 		v.fillBrokerStatus(&state.Brokers[index], &status.Nodes[index])
-		if name := state.Brokers[index].Info.Name; v.CheckUnheard(name) != nil {
-			heardNames, isBlocking[index] = append(heardNames, name), false
+		if name := state.Brokers[index].Info.Name; v.CheckUnlinked(name) != nil {
+			linkedNames, isBlocking[index] = append(linkedNames, name), false
 		}
 	}
 	status.Settled = status.UnderReplicatedShardCount == 0 && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
-	if len(heardNames) > 0 {
+	if len(linkedNames) > 0 {
 		status.Add(problem.New(problem.BrokerUnreported, "other nodes have links to %s, from which the catalog has no report; "+
-			"check the log and the peer port's network there", strings.Join(heardNames, ", ")))
+			"check the log and the peer port's network there", strings.Join(linkedNames, ", ")))
 	}
 	status.Add(problem.NewList(problem.DiskFailed, v.describeFailedDisks())...)
 	status.Add(problem.NewList(problem.Configuration, state.listZoneProblems())...)

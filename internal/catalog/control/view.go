@@ -114,8 +114,8 @@ func (v *View) findLeader(id wire.ShardID) *assignment.ReplicaReport {
 	return leader
 }
 
-// hasFullWindow reports whether the member is live and holds all stored messages.
-func (v *View) hasFullWindow(id wire.ShardID, member wire.Member) bool {
+// hasAllMessages reports whether the member is live and holds all stored messages.
+func (v *View) hasAllMessages(id wire.ShardID, member wire.Member) bool {
 	replica := v.findLiveReplica(id, member)
 	return replica != nil && len(replica.Voters) > 0 && replica.MissingBytes == 0
 }

@@ -6,10 +6,10 @@ import (
 )
 
 // A machine's brokers are numbered in the order of their names, and a broker's number is its lane. On
-// each machine, a shard has one home broker, which depends only on the machine's broker count. So on
+// each machine, a shard has one lane broker, which depends only on the machine's broker count. So on
 // equal machines the replicas of a group share a lane, and a broker replicates over one link per machine.
 //
-// Even load comes first: a replica is off-lane if its home is excluded or would have too many.
+// Even load comes first: a replica is off-lane if its lane broker is excluded or would have too many.
 
 // maxOffLaneDivisor gives the share of off-lane replicas above which unequal machines are realigned.
 const maxOffLaneDivisor = 4
@@ -65,16 +65,16 @@ func divideShards(shardCount, laneCount int) []int {
 	return shardLanes
 }
 
-func (l *machineLanes) getHome(shard int) int { return l.brokers[l.shardLanes[shard]] }
+func (l *machineLanes) getLaneBroker(shard int) int { return l.brokers[l.shardLanes[shard]] }
 
-func (p *planner) isHome(shard, broker int) bool {
-	return p.lanes[p.machines[broker]].getHome(shard) == broker
+func (p *planner) isOnLane(shard, broker int) bool {
+	return p.lanes[p.machines[broker]].getLaneBroker(shard) == broker
 }
 
 func (p *planner) countOffLaneReplicas() (count int) {
 	for shard, group := range p.groups {
 		for _, broker := range group {
-			if !p.isHome(shard, broker) {
+			if !p.isOnLane(shard, broker) {
 				count++
 			}
 		}
@@ -82,15 +82,15 @@ func (p *planner) countOffLaneReplicas() (count int) {
 	return count
 }
 
-// isRealignmentDue reports whether replicas with data may move only to get home. While the machines are
-// unequal or a broker is excluded, the homes are likely to change again, so a small share stays off-lane.
+// isRealignmentDue reports whether replicas with data may move only to reach their lane. While the machines are
+// unequal or a broker is excluded, the lanes are likely to change again, so a small share stays off-lane.
 func (p *planner) isRealignmentDue() bool {
 	isUnequal := func(l machineLanes) bool { return len(l.brokers) != len(p.lanes[0].brokers) }
 	isUniform := len(p.included) == len(p.Brokers) && !slices.ContainsFunc(p.lanes, isUnequal)
 	return p.Rebalance && (isUniform || maxOffLaneDivisor*p.countOffLaneReplicas() > p.ShardCount*p.ReplicaCount)
 }
 
-// alignReplicas moves off-lane replicas home wherever that keeps the load as even, and reports whether it moved any.
+// alignReplicas moves off-lane replicas to their lanes wherever that keeps the load as even, and reports whether it moved any.
 func (p *planner) alignReplicas(mayMoveData bool) (hasMoved bool) {
 	for _, source := range p.included {
 		for p.alignReplicaFrom(source, mayMoveData) {
@@ -103,7 +103,7 @@ func (p *planner) alignReplicas(mayMoveData bool) (hasMoved bool) {
 // replicaMove takes shard from the broker source.
 type replicaMove struct{ shard, source int }
 
-// alignReplicaFrom finds, breadth first, a chain of moves to homes that starts with an off-lane replica
+// alignReplicaFrom finds, breadth first, a chain of moves to lanes that starts with an off-lane replica
 // of source, and applies it. The chain ends at source or at a less loaded broker, and those inside keep their counts.
 func (p *planner) alignReplicaFrom(source int, mayMoveData bool) bool {
 	reachedThrough := slices.Repeat([]replicaMove{{shard: -1}}, len(p.Brokers))
@@ -115,16 +115,16 @@ func (p *planner) alignReplicaFrom(source int, mayMoveData bool) bool {
 				continue
 			}
 			for machine := range p.lanes {
-				home := p.lanes[machine].getHome(shard)
-				if home == broker || reachedThrough[home].shard >= 0 || p.Brokers[home].Excluded || !p.canJoin(shard, home, broker, p.zoneLimit) {
+				laneBroker := p.lanes[machine].getLaneBroker(shard)
+				if laneBroker == broker || reachedThrough[laneBroker].shard >= 0 || p.Brokers[laneBroker].Excluded || !p.canJoin(shard, laneBroker, broker, p.zoneLimit) {
 					continue
 				}
-				reachedThrough[home] = replicaMove{shard: shard, source: broker}
-				if home == source || len(p.brokerShards[home]) < len(p.brokerShards[source]) {
-					p.applyChain(source, home, reachedThrough)
+				reachedThrough[laneBroker] = replicaMove{shard: shard, source: broker}
+				if laneBroker == source || len(p.brokerShards[laneBroker]) < len(p.brokerShards[source]) {
+					p.applyChain(source, laneBroker, reachedThrough)
 					return true
 				}
-				queue = append(queue, home)
+				queue = append(queue, laneBroker)
 			}
 		}
 	}
@@ -133,17 +133,17 @@ func (p *planner) alignReplicaFrom(source int, mayMoveData bool) bool {
 
 // listMovableShards returns the broker's off-lane shards, and then the others unless isOffLaneOnly.
 func (p *planner) listMovableShards(broker int, isOffLaneOnly, mayMoveData bool) []int {
-	var offLane, atHome []int
+	var offLane, onLane []int
 	for _, shard := range p.brokerShards[broker] {
 		switch {
 		case !mayMoveData && p.holdsData(shard, broker):
-		case !p.isHome(shard, broker):
+		case !p.isOnLane(shard, broker):
 			offLane = append(offLane, shard)
 		case !isOffLaneOnly:
-			atHome = append(atHome, shard)
+			onLane = append(onLane, shard)
 		}
 	}
-	return append(offLane, atHome...)
+	return append(offLane, onLane...)
 }
 
 func isShardInChain(shard, end, source int, reachedThrough []replicaMove) bool {

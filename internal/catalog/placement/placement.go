@@ -57,7 +57,7 @@ func Compute(input Input) (Placement, error) {
 	p.keepPreviousReplicas()
 	p.fillGroups()
 	for hasAligned := true; hasAligned; {
-		p.balanceReplicas(movesToHomes)
+		p.balanceReplicas(movesToLanes)
 		p.balanceReplicas(movesToAnyBroker)
 		hasAligned = p.alignReplicas(false) || p.isRealignmentDue() && p.alignReplicas(true)
 	}

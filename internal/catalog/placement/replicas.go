@@ -8,7 +8,7 @@ const (
 	loadWeight        = 8
 	brokerPairWeight  = 12
 	machinePairWeight = 1
-	// offLaneCost makes any home cheaper than any other broker.
+	// offLaneCost makes any lane broker cheaper than any other broker.
 	offLaneCost = 1 << 20
 	// dataMoveCost makes any move of a replica without data cheaper than any move of one with data.
 	dataMoveCost = 1 << 24
@@ -21,7 +21,7 @@ const (
 type moveScope uint8
 
 const (
-	movesToHomes moveScope = iota
+	movesToLanes moveScope = iota
 	movesToAnyBroker
 )
 
@@ -63,7 +63,7 @@ func (p *planner) getSharingCost(shard, broker, replaced int) int {
 }
 
 func (p *planner) getLaneCost(shard, broker int) int {
-	if p.isHome(shard, broker) {
+	if p.isOnLane(shard, broker) {
 		return 0
 	}
 	return offLaneCost
@@ -149,7 +149,7 @@ func (p *planner) chooseReplicaToMove(source, destination int, scope moveScope) 
 	// Replicas without data were appended last.
 	for index := len(shards) - 1; index >= 0 && candidateCount < maxMoveCandidates; index-- {
 		shard := shards[index]
-		if scope == movesToHomes && !p.isHome(shard, destination) {
+		if scope == movesToLanes && !p.isOnLane(shard, destination) {
 			continue
 		}
 		holdsData := p.holdsData(shard, source)

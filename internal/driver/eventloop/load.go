@@ -3,8 +3,8 @@ package eventloop
 import "time"
 
 const (
-	// loadWindow is the period over which the loop measures its load.
-	loadWindow = 20 * time.Millisecond
+	// loadPeriod is the period over which the loop measures its load.
+	loadPeriod = 20 * time.Millisecond
 	// activeIterationInterval is the longest mean time between the iterations of an active loop.
 	activeIterationInterval = 2 * time.Millisecond
 	// messageLinger keeps a node with 100 messages/s awake, which saves each of their hops about 40 µs.
@@ -43,7 +43,7 @@ func (m *loadMeter) recordIteration(now, busyTime time.Duration, messageCount ui
 		m.messageCount, m.moderateUntil = messageCount, now+messageLinger
 	}
 	elapsed := now - m.windowStart
-	if elapsed < loadWindow {
+	if elapsed < loadPeriod {
 		return
 	}
 	level := loadIdle

@@ -20,7 +20,7 @@ func TestLoadMeterClassifiesLastWindow(t *testing.T) {
 		{"saturation with long iterations", 5 * time.Millisecond, 5 * time.Millisecond, 0, loadBusy},
 		{"rare long iterations", 50 * time.Millisecond, 5 * time.Millisecond, 0, loadIdle},
 	} {
-		for end := now + 2*loadWindow; now < end; {
+		for end := now + 2*loadPeriod; now < end; {
 			now += test.interval
 			messageCount += test.messageCount
 			meter.recordIteration(now, test.busyTime, messageCount)

@@ -60,7 +60,7 @@ func (p *publisher) sendAttempts() {
 	var attempt wire.Publish
 	// TakeAttempt can itself end a publish, so isAbandoning is read after it.
 	for p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
-		// A result is resolved for good only once the client has seen it, which only the client knows.
+		// A result is resolved permanently only once the client has seen it, which only the client knows.
 		if p == c.inbox.named {
 			attempt.LowestCounter = 0
 		} else {

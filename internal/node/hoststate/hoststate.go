@@ -56,8 +56,8 @@ const (
 // The values of Node.StopVerdict.
 const (
 	StopRefused = iota
-	// StopHarmless says that a wait would save no message of this broker, and nothing about the others.
-	StopHarmless
+	// StopWaitUnneeded says that a wait would save no message of this broker, and nothing about the others.
+	StopWaitUnneeded
 	// StopAdmitted says that the catalog has admitted the stop of the whole host.
 	StopAdmitted
 )

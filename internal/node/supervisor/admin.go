@@ -103,7 +103,7 @@ func (p *adminProcess) CheckHealth(ctx context.Context) error {
 }
 
 // CheckReadiness implements admin.Node. Every node must be ready. On a host that serves clients, a node that
-// stays down does not count, or one failed core would take the others out of their load balancer for good.
+// stays down does not count, or one failed core would take the others out of their load balancer permanently.
 func (p *adminProcess) CheckReadiness(ctx context.Context) error {
 	if p.table.IsStopping.Load() {
 		return errors.New("the host is shutting down")

@@ -123,7 +123,7 @@ func (s *supervisor) superviseUntil(ctx context.Context, revivals <-chan os.Sign
 	}
 }
 
-// hasStartFailed is false for good once a node has joined. If the supervisor exited then, its own restart
+// hasStartFailed is false permanently once a node has joined. If the supervisor exited then, its own restart
 // would resume the crash loop, and the replicas would never be rebuilt.
 func (s *supervisor) hasStartFailed() bool {
 	return !s.hasNodeJoined && !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return !n.isDown() })
@@ -236,7 +236,7 @@ func (s *supervisor) waitForSafeStop() {
 
 // checkStopAdmission asks each broker that has not been asked, and reports whether their answers let the host stop.
 func (s *supervisor) checkStopAdmission() bool {
-	isHarmless := true
+	canSkipWait := true
 	for _, n := range s.nodes {
 		// A broker whose loop does not run has not joined, and has no replica.
 		if !n.isBroker() || n.entry.Loop.GetIterationCount() == 0 {
@@ -247,10 +247,10 @@ func (s *supervisor) checkStopAdmission() bool {
 		case hoststate.StopAdmitted:
 			return true
 		case hoststate.StopRefused:
-			isHarmless = false
+			canSkipWait = false
 		}
 	}
-	return isHarmless
+	return canSkipWait
 }
 
 // drainNodes lets the nodes move their clients and leaderships away, and waits for their exits.

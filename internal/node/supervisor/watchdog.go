@@ -21,9 +21,9 @@ const (
 	// busyResetTickCount applies instead of resetTickCount to a node that uses CPU time. Such a node is more often overloaded
 	// than in an endless loop, and reconnecting clients would add to the load.
 	busyResetTickCount = gatewayKillTickCount
-	// A node is busy if it has used minBusyCPUTime in the busyWindowTickCount ticks before resetTickCount.
-	busyWindowTickCount = 3
-	minBusyCPUTime      = busyWindowTickCount * tickInterval / 20
+	// A node is busy if it has used minBusyCPUTime in the busyPeriodTickCount ticks before resetTickCount.
+	busyPeriodTickCount = 3
+	minBusyCPUTime      = busyPeriodTickCount * tickInterval / 20
 	// brokerKillTickCount is far longer, because a broker that resumes still has its replicas.
 	brokerKillTickCount = int(30 * time.Second / tickInterval)
 	// killIntervalTickCount limits the harm when the machine is slow and no node is at fault.
@@ -37,8 +37,8 @@ type progress struct {
 	iterationCount uint64
 	// stalledTickCount is the number of ticks since iterationCount changed.
 	stalledTickCount int
-	// windowCPUTime is the process's CPU time at the start of the window that decides isBusy.
-	windowCPUTime time.Duration
+	// periodCPUTime is the process's CPU time at the start of the period that decides isBusy.
+	periodCPUTime time.Duration
 	isBusy        bool
 }
 
@@ -54,10 +54,10 @@ func (p *progress) recordTick(iterationCount uint64) {
 // checkResetDue is called after each recordTick, and returns true once per stall.
 func (p *progress) checkResetDue(readCPUTime func() time.Duration) bool {
 	switch p.stalledTickCount {
-	case resetTickCount - busyWindowTickCount:
-		p.windowCPUTime = readCPUTime()
+	case resetTickCount - busyPeriodTickCount:
+		p.periodCPUTime = readCPUTime()
 	case resetTickCount:
-		p.isBusy = readCPUTime()-p.windowCPUTime >= minBusyCPUTime
+		p.isBusy = readCPUTime()-p.periodCPUTime >= minBusyCPUTime
 		return !p.isBusy
 	case busyResetTickCount:
 		return p.isBusy

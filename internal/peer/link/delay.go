@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A delay window ends once it has lasted minDelayWindow and has minDelaySampleCount samples, so that
+	// A delay period ends once it has lasted minDelayPeriod and has minDelaySampleCount samples, so that
 	// one pause of this node or of a peer does not move the result.
-	minDelayWindow      = 500 * time.Millisecond
+	minDelayPeriod      = 500 * time.Millisecond
 	minDelaySampleCount = 12
 	// minSampleInterval gives the links equal weights, whatever their heartbeat periods.
 	minSampleInterval = 900 * time.Millisecond
@@ -110,10 +110,10 @@ func (l *OneWayDelay) AddReading(now, peerClock, echo time.Duration) time.Durati
 // queueingMeter measures how long the frames from other nodes wait in queues. It sees a saturated
 // network stack or a packet rate limit, during which the event loop itself is idle.
 type queueingMeter struct {
-	// quartile is the upper one of the last window: the median misses a machine that is throttled for a
+	// quartile is the upper one of the last period: the median misses a machine that is throttled for a
 	// third of the time. delay is the lower of the last two, since busy links send few samples, at one instant.
 	quartile, delay time.Duration
-	windowStart     time.Duration
+	periodStart     time.Duration
 	samples         []time.Duration
 }
 
@@ -131,15 +131,15 @@ func (q *queueingMeter) addSample(peer *Peer, now time.Duration, heartbeat *wire
 	}
 }
 
-// finishWindow reports whether it has updated delay.
-func (q *queueingMeter) finishWindow(now time.Duration) bool {
-	if now-q.windowStart < minDelayWindow || len(q.samples) < minDelaySampleCount {
+// finishPeriod reports whether it has updated delay.
+func (q *queueingMeter) finishPeriod(now time.Duration) bool {
+	if now-q.periodStart < minDelayPeriod || len(q.samples) < minDelaySampleCount {
 		return false
 	}
 	slices.Sort(q.samples)
 	quartile := min(q.samples[len(q.samples)*3/4], maxQueueingDelay)
 	q.delay, q.quartile = min(quartile, q.quartile), quartile
-	q.samples, q.windowStart = q.samples[:0], now
+	q.samples, q.periodStart = q.samples[:0], now
 	return true
 }
 

@@ -161,7 +161,7 @@ func (m *Manager) Poll() time.Duration {
 	if m.clock.Now >= m.detector.nextTickAt {
 		m.sessions = slices.DeleteFunc(m.sessions, (*Peer).IsClosed)
 		m.checkSessions()
-		if m.queueing.finishWindow(m.clock.Now) {
+		if m.queueing.finishPeriod(m.clock.Now) {
 			m.adaptFlushInterval()
 		}
 		m.isDialDue = true

@@ -22,17 +22,17 @@ const (
 	// maxDistance is the most that a session's shortest round trip excuses. A session that starts during a
 	// fault would otherwise take the fault for its distance.
 	maxDistance = 400 * time.Millisecond
-	// hearingTimeout is the silence after which a report no longer counts a broker. It is below every link timeout.
-	hearingTimeout = 250 * time.Millisecond
+	// responseTimeout is the silence after which a report no longer counts a broker. It is below every link timeout.
+	responseTimeout = 250 * time.Millisecond
 )
 
 // ownAssessment is what the reports of the other machines said about this node at the last tick.
 type ownAssessment struct {
 	isOutlier, isStarved, isMissingBrokers bool
-	// heardBrokerCount includes this node if it is a broker.
-	heardBrokerCount int
-	// lostBrokerHeardAt is the latest time at which a broker whose session has ended was heard.
-	lostBrokerHeardAt time.Duration
+	// responsiveBrokerCount includes this node if it is a broker.
+	responsiveBrokerCount int
+	// lostBrokerContactAt is the latest time at which a broker whose session has ended sent a frame.
+	lostBrokerContactAt time.Duration
 }
 
 // IsOutlier reports whether most other machines find this node or its machine slow, and one of them an outlier.
@@ -51,7 +51,7 @@ func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 		CommonRoundTripMillis: convertToMillis(m.hostTable.commonRoundTrip),
 		PausedMillis:          convertToMillis(m.pauses.paused.recentTime),
 		PreemptedMillis:       convertToMillis(m.getReportedPreemptedTime()),
-		HeardBrokerCount:      uint16(m.assessment.heardBrokerCount),
+		ResponsiveBrokerCount: uint16(m.assessment.responsiveBrokerCount),
 	}
 	if h := m.hostTable.byMachine[receiver.Info.Machine]; h != nil {
 		report.IsReceiverSlow = h.slowTime >= failover.DegradationDelay
@@ -86,7 +86,7 @@ func (p *Peer) hasReport() bool { return p.liveness.report.SlowRoundTripMillis !
 
 func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
-		m.assessment.lostBrokerHeardAt = max(m.assessment.lostBrokerHeardAt, m.clock.Now-peer.liveness.currentSilence)
+		m.assessment.lostBrokerContactAt = max(m.assessment.lostBrokerContactAt, m.clock.Now-peer.liveness.currentSilence)
 	}
 }
 
@@ -114,9 +114,9 @@ type hostOpinion struct {
 // collectReports fills each host's opinion, and compares the numbers of brokers.
 func (m *Manager) collectReports() {
 	own := &m.assessment
-	linkedCount, heardCount, maxReportedCount := 0, 0, 0
+	linkedCount, responsiveCount, maxReportedCount := 0, 0, 0
 	if m.config.Self.Roles.Has(wire.RoleBroker) {
-		linkedCount, heardCount = 1, 1
+		linkedCount, responsiveCount = 1, 1
 	}
 	for peer := range m.ListPeers() {
 		state := &peer.liveness
@@ -124,8 +124,8 @@ func (m *Manager) collectReports() {
 			continue
 		}
 		linkedCount++
-		if state.currentSilence < max(hearingTimeout, peer.GetHeartbeatPeriod()) {
-			heardCount++
+		if state.currentSilence < max(responseTimeout, peer.GetHeartbeatPeriod()) {
+			responsiveCount++
 		}
 		if state.host == nil {
 			continue
@@ -137,11 +137,11 @@ func (m *Manager) collectReports() {
 		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
 		opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
 		// An earlier report may still count a broker that has died.
-		if state.peerClockAt > own.lostBrokerHeardAt+hearingTimeout {
-			maxReportedCount = max(maxReportedCount, int(state.report.HeardBrokerCount))
+		if state.peerClockAt > own.lostBrokerContactAt+responseTimeout {
+			maxReportedCount = max(maxReportedCount, int(state.report.ResponsiveBrokerCount))
 		}
 	}
-	own.heardBrokerCount, own.isMissingBrokers = heardCount, maxReportedCount > linkedCount
+	own.responsiveBrokerCount, own.isMissingBrokers = responsiveCount, maxReportedCount > linkedCount
 }
 
 // listVotingHosts yields the hosts that had a session recently. A slow network and a starved CPU also end sessions,

@@ -144,7 +144,7 @@ func (p *Peer) dispatchFrames(data []byte) int {
 		p.close(fmt.Errorf("frames may be %s old, above the limit of %s", age, wire.MaxLinkAge))
 	}
 	consumedBytes, unprefetchedBytes := 0, len(data)
-	if p.tunnel != nil && len(data) < minTunnelWindowBytes {
+	if p.tunnel != nil && len(data) < minTunnelPrefetchBytes {
 		unprefetchedBytes = -1
 	}
 	for p.state != sessionClosed {

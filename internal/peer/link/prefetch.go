@@ -2,18 +2,18 @@ package link
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// prefetchWindowBytes keeps what a Prefetcher loads within the processor's cache until it is used.
-const prefetchWindowBytes = 16 << 10
+// prefetchBatchBytes keeps what a Prefetcher loads within the processor's cache until it is used.
+const prefetchBatchBytes = 16 << 10
 
-// minTunnelWindowBytes is the smallest chunk that its own session prefetches.
-const minTunnelWindowBytes = 4 << 10
+// minTunnelPrefetchBytes is the smallest chunk that its own session prefetches.
+const minTunnelPrefetchBytes = 4 << 10
 
 // Prefetcher loads the memory that the handlers of frames will need, so that their cache misses
 // overlap (journal/broker-cache-misses.md). Each stage, from 0 on, follows the pointers that the previous
 // one loaded, until it returns false. The bodies are unchecked. A Prefetcher changes no result.
 type Prefetcher func(stage int, frames []wire.RawFrame) (hasNextStage bool)
 
-// prefetchState holds the Prefetchers, and scratch space for one window.
+// prefetchState holds the Prefetchers, and scratch space for one batch.
 type prefetchState struct {
 	prefetchers, unfinished []Prefetcher
 	frames                  []wire.RawFrame
@@ -24,14 +24,14 @@ func (m *Manager) AddPrefetcher(prefetcher Prefetcher) {
 	m.prefetch.prefetchers = append(m.prefetch.prefetchers, prefetcher)
 }
 
-// appendTunneledFrames lets the small chunks in one read of a ring share a window, since most have a single frame.
+// appendTunneledFrames lets the small chunks in one read of a ring share a batch, since most have a single frame.
 // A chunk that starts within a frame yields meaningless frames, which only waste loads.
 func appendTunneledFrames(frames []wire.RawFrame, trunkInput []byte) []wire.RawFrame {
 	var input wire.TrunkInput
 	var chunk wire.Chunk
 	_ = input.Decode(trunkInput) // After an error, the fields are empty.
 	_, _ = chunk.DecodePrefix(input.Chunk)
-	for data := chunk.Data; len(data) < minTunnelWindowBytes; {
+	for data := chunk.Data; len(data) < minTunnelPrefetchBytes; {
 		frameType, body, frameBytes, _ := wire.SplitFrame(data, wire.MaxPeerBodyBytes)
 		if frameBytes == 0 {
 			break
@@ -41,11 +41,11 @@ func appendTunneledFrames(frames []wire.RawFrame, trunkInput []byte) []wire.RawF
 	return frames
 }
 
-// prefetchFrames covers the window at the start of data, and returns the number of bytes after it.
+// prefetchFrames covers the batch at the start of data, and returns the number of bytes after it.
 func (m *Manager) prefetchFrames(data []byte) (remainingBytes int) {
 	p := &m.prefetch
 	frames, offset := p.frames[:0], 0
-	for offset < prefetchWindowBytes {
+	for offset < prefetchBatchBytes {
 		frameType, body, frameBytes, _ := wire.SplitFrame(data[offset:], wire.MaxPeerBodyBytes)
 		if frameBytes == 0 {
 			offset = len(data)

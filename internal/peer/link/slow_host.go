@@ -41,8 +41,8 @@ type host struct {
 	roundTrip, peak, measuredAt time.Duration
 	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
 	queueingPeak time.Duration
-	// recentBytes is the traffic with the host. It decays like peak. provenBytes is its maximum while the host was fast.
-	recentBytes, provenBytes int
+	// recentBytes is the traffic with the host. It decays like peak. maxFastBytes is its maximum while the host was fast.
+	recentBytes, maxFastBytes int
 	// sampledBytes was recentBytes at sampledAt. It is proven once echoedAt, the oldest of the sessions' echoes, is later.
 	sampledBytes        int
 	sampledAt, echoedAt time.Duration
@@ -63,13 +63,13 @@ type host struct {
 	reportedSlowRoundTrip     time.Duration
 }
 
-// updateProvenBytes waits for an echo, because a burst that was just sent has not yet made the round trip slow.
-func (h *host) updateProvenBytes(now time.Duration) {
+// updateMaxFastBytes waits for an echo, because a burst that was just sent has not yet made the round trip slow.
+func (h *host) updateMaxFastBytes(now time.Duration) {
 	switch {
 	case h.peak >= failover.SlowRoundTrip/2:
 		h.sampledBytes = 0
 	case h.echoedAt >= h.sampledAt:
-		h.provenBytes = max(h.provenBytes, h.sampledBytes)
+		h.maxFastBytes = max(h.maxFastBytes, h.sampledBytes)
 		h.sampledBytes, h.sampledAt = h.recentBytes, now
 	}
 }
@@ -77,7 +77,7 @@ func (h *host) updateProvenBytes(now time.Duration) {
 // isSaturated reports whether the host's traffic explains a slow round trip, so that another host might be as slow
 // with it. The traffic must be far more than the host ever had while it was fast.
 func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
-	newBytes := h.recentBytes - 2*h.provenBytes
+	newBytes := h.recentBytes - 2*h.maxFastBytes
 	isBusiest := newBytes > slowFactor*medianBytes && h.recentBytes > minSaturatedBytes
 	// The chains forward a large entry, so the median host has it too.
 	hasLargeFrame := newBytes > 0 && now < h.largeFrameUntil
@@ -192,7 +192,7 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
 		if h.measuredAt == now {
 			h.peak = max(h.peak, h.roundTrip)
-			h.updateProvenBytes(now)
+			h.updateMaxFastBytes(now)
 			table.peaks = append(table.peaks, h.peak)
 			table.byteCounts = append(table.byteCounts, h.recentBytes)
 		}

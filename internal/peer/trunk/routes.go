@@ -132,11 +132,11 @@ func (t *Trunks) updateRoute(frame *wire.TrunkRoute, owner *link.Peer, own *conn
 }
 
 // removeRoute lets the tunnels wait for the trunk's replacement, except those with the node that may have died.
-func (t *Trunks) removeRoute(r *route, suspect wire.NodeID) {
+func (t *Trunks) removeRoute(r *route, lostOwner wire.NodeID) {
 	// A replacement takes a round trip each for TCP, TLS, the handshake and the endpoints.
 	replacementTime := failover.TunnelAllowance + 4*t.links.GetRoundTripMargin()
 	for _, p := range slices.Clone(r.paths) {
-		if p.node.id == suspect {
+		if p.node.id == lostOwner {
 			t.removePath(p, 0)
 		} else {
 			t.removePath(p, replacementTime)

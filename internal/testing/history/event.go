@@ -63,7 +63,7 @@ const (
 	Fault Kind = "fault"
 	// LossPermitted says that more than f replicas of Topic may have failed. An empty Topic means all.
 	LossPermitted Kind = "loss_permitted"
-	// MajorityLost says that Topic's group of Generation has lost its majority for good.
+	// MajorityLost says that Topic's group of Generation has lost its majority permanently.
 	MajorityLost Kind = "majority_lost"
 	// Settled says that the faults ended long ago: no operation may still be incomplete.
 	Settled Kind = "settled"

@@ -9,22 +9,22 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A broker process that sends the catalog no reports is still "heard" while another node has a link to
+// A broker process that sends the catalog no reports is still linked while another node has a link to
 // it. It is then running and may be acknowledging publishes.
 
-// heardError refuses to give up a process that is heard. It is an ErrRetry, because the links to a process
+// linkedProcessError refuses to give up a process that is linked. It is an ErrRetry, because the links to a process
 // that has just stopped take a moment to time out.
-type heardError struct {
+type linkedProcessError struct {
 	name      string
 	witnesses []string
 }
 
-func (e *heardError) Error() string {
+func (e *linkedProcessError) Error() string {
 	return fmt.Sprintf("a process of broker %q is running: it sends no reports to the catalog, but %s or their gateways have links to it; stop it first",
 		e.name, strings.Join(e.witnesses, ", "))
 }
 
-func (e *heardError) Unwrap() error { return ErrRetry }
+func (e *linkedProcessError) Unwrap() error { return ErrRetry }
 
 // listWitnesses returns the live brokers that hear node, themselves or through a gateway.
 func (v *View) listWitnesses(node wire.NodeID) (names []string) {
@@ -54,12 +54,12 @@ func (v *View) listUnreportedProcesses(name string) (nodes []wire.NodeID) {
 	return slices.DeleteFunc(nodes, func(node wire.NodeID) bool { return v.nodes[node].isLive || v.nodes[node].isGone })
 }
 
-// CheckUnheard returns an error if a process of one of the named brokers sends no reports but is heard.
-func (v *View) CheckUnheard(names ...string) error {
+// CheckUnlinked returns an error if a process of one of the named brokers sends no reports but is linked.
+func (v *View) CheckUnlinked(names ...string) error {
 	for _, name := range names {
 		for _, node := range v.listUnreportedProcesses(name) {
 			if witnesses := v.listWitnesses(node); len(witnesses) > 0 {
-				return &heardError{name: name, witnesses: witnesses}
+				return &linkedProcessError{name: name, witnesses: witnesses}
 			}
 		}
 	}
