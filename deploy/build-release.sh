@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds one archive per platform, with the binary, shell completion, the docs and the deployment files.
+# Builds one archive per platform, with the binary, shell completion and the files of release-files.txt.
 # Usage: deploy/build-release.sh OUTPUT_DIRECTORY [VERSION]
 set -euo pipefail
 
@@ -25,7 +25,8 @@ archives=()
 for platform in $platforms; do
   name="hivelane-$version-${platform/\//-}"
   GOOS=${platform%/*} GOARCH=${platform#*/} build_binary "$staging_directory/$name/hivelane"
-  cp -R README.md CHANGELOG.md docs deploy "$staging_directory/completions" "$staging_directory/$name"
+  tar -cf - -T deploy/release-files.txt | tar -C "$staging_directory/$name" -xf -
+  cp -R "$staging_directory/completions" "$staging_directory/$name"
   tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
   archives+=("$name.tar.gz")
 done

@@ -1,3 +1,3 @@
 // Package layout has no code. Its tests enforce the direction of the imports between the other
-// packages, and that the sans-I/O ones stay deterministic.
+// packages, that the sans-I/O ones stay deterministic, and that the links in the documentation resolve.
 package layout
