@@ -62,9 +62,9 @@ Tokens of any older key become invalid, and the nodes close their connections.
 	}
 	return fmt.Sprintf(`Generated credentials. The certificates expire on %s.
 
-Nodes:       hivelane node --credentials %s ...
+Nodes:       hivelane serve --credentials %s ...
 Clients:     hivelane sub --tls-ca %s --token-file %s TOPIC
-Operators:   export HIVELANE_TLS_CA=%[3]s HIVELANE_ADMIN_TOKEN=$(cat %[5]s)
+Operators:   export HIVELANE_TLS_CA=%[3]s HIVELANE_ADMIN_TOKEN_FILE=%[5]s
 More tokens: hivelane token --key %s --subject NAME --subscribe PATTERN
 `, expiry, getPath(auth.NodeDirectory), getPath(auth.ClientCAPath), getPath(auth.ClientTokenPath),
 		getPath(auth.AdminTokenPath), getPath(auth.SigningKeyPath)), auth.Generate(directory, hosts)
