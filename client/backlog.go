@@ -2,88 +2,154 @@ package client
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // A slow application's messages wait in this process, where the gateway cannot see them. So pings report them.
 
 const (
-	// minWatchedItemCount is the length from which pings examine a receiveQueue. A ping therefore costs nothing
-	// per idle subscription.
-	minWatchedItemCount = 8
+	// minUrgentItemCount is the length from which a receiveQueue causes a ping of its own. A client with a long
+	// keepalive therefore sends none for occasional messages.
+	minUrgentItemCount = 8
 	// minReportedAge keeps the pings of an application that keeps up empty.
 	minReportedAge = time.Second
+	lagResolution  = 10 * time.Millisecond
 )
 
-// backlogTracker finds the subscriptions that are behind. Conn.mutex guards it, except for isDispatching.
+// backlogTracker finds the subscriptions that are behind. It is safe for concurrent use.
 type backlogTracker struct {
-	watched map[*Subscription]struct{}
-	// dispatched describes the events whose handlers run while isDispatching is set.
-	dispatched    wire.Backlog
-	isDispatching atomic.Bool
+	// handling is the subscription whose handler is running, or nil, and handledUnixMicro its message's timestamp.
+	handling         atomic.Pointer[Subscription]
+	handledUnixMicro atomic.Int64
+
+	// mutex guards busyQueues. It is acquired after receiveQueue.mutex.
+	mutex sync.Mutex
+	// busyQueues has the queues with an unhandled item, so that a ping costs nothing per idle subscription.
+	busyQueues map[*receiveQueue]struct{}
 }
 
-func (t *backlogTracker) watchSubscription(s *Subscription) {
-	if t.watched == nil {
-		t.watched = make(map[*Subscription]struct{})
+func (t *backlogTracker) addQueue(q *receiveQueue) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.busyQueues == nil {
+		t.busyQueues = make(map[*receiveQueue]struct{})
 	}
-	t.watched[s] = struct{}{}
+	t.busyQueues[q] = struct{}{}
 }
 
-// startDispatch reports whether events has a message. The caller must then clear isDispatching after them.
-func (t *backlogTracker) startDispatch(events []clientcore.Event) bool {
-	for index := range events {
-		event := &events[index]
-		if s, isSubscription := event.Context.(*Subscription); isSubscription && event.Kind == clientcore.EventMessage {
-			t.dispatched = wire.Backlog{Filter: s.topic, MessageCount: 1, OldestUnixMicro: wire.ReadTimestamp(event.Content)}
-			t.isDispatching.Store(true)
-			return true
-		}
+func (t *backlogTracker) removeQueue(q *receiveQueue) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.busyQueues, q)
+}
+
+func (t *backlogTracker) listQueues() []*receiveQueue {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.busyQueues))
+}
+
+// selectLagTimestamp returns the time since which message has waited for s. A retained message can be of any age
+// without the subscriber being behind.
+func (s *Subscription) selectLagTimestamp(message *Message) (unixMicro int64) {
+	if message.IsRetained {
+		return max(message.Timestamp.UnixMicro(), s.openedUnixMicro)
 	}
-	return false
+	return message.Timestamp.UnixMicro()
+}
+
+// startHandler records the message that the handler of s gets next. A store costs more than the rest of this function,
+// so it skips those that would change the reported lag by less than lagResolution.
+func (t *backlogTracker) startHandler(s *Subscription, unixMicro int64) {
+	if difference := time.Duration(unixMicro-t.handledUnixMicro.Load()) * time.Microsecond; difference.Abs() >= lagResolution {
+		t.handledUnixMicro.Store(unixMicro)
+	}
+	if t.handling.Load() != s {
+		t.handling.Store(s)
+	}
 }
 
 // listBacklogs implements clientcore.Config.ListBacklogs.
 func (t *backlogTracker) listBacklogs() (backlogs []wire.Backlog, needsAnotherReport bool) {
 	maxUnixMicro := time.Now().Add(-minReportedAge).UnixMicro()
-	if t.isDispatching.Load() && t.dispatched.OldestUnixMicro <= maxUnixMicro {
-		backlogs = append(backlogs, t.dispatched)
+	if s, unixMicro := t.handling.Load(), t.handledUnixMicro.Load(); s != nil && unixMicro <= maxUnixMicro {
+		backlogs = append(backlogs, wire.Backlog{Filter: s.topic, MessageCount: 1, OldestUnixMicro: unixMicro})
 	}
-	for s := range t.watched {
-		backlog, isWatched := s.queue.measureBacklog(maxUnixMicro)
-		if !isWatched || s.isClosed.Load() {
-			delete(t.watched, s)
-		} else if backlog.MessageCount > 0 {
-			backlog.Filter = s.topic
+	queues := t.listQueues()
+	for _, q := range queues {
+		if backlog := q.measureBacklog(maxUnixMicro); backlog.MessageCount > 0 {
 			backlogs = append(backlogs, backlog)
 		}
 	}
 	slices.SortFunc(backlogs, func(a, b wire.Backlog) int { return cmp.Compare(a.OldestUnixMicro, b.OldestUnixMicro) })
-	return backlogs[:min(len(backlogs), wire.MaxPingBacklogCount)], len(backlogs)+len(t.watched) > 0
+	return backlogs[:min(len(backlogs), wire.MaxPingBacklogCount)], len(backlogs)+len(queues) > 0
 }
 
-// measureBacklog counts the messages, unless the first is later than maxUnixMicro. It clears isWatched in a short queue.
-func (q *receiveQueue) measureBacklog(maxUnixMicro int64) (backlog wire.Backlog, isWatched bool) {
+// backlogState says how a receiveQueue is reported.
+type backlogState uint8
+
+const (
+	// backlogIdle: the queue is not in backlogTracker.busyQueues. In the other states it is.
+	backlogIdle backlogState = iota
+	backlogBusy
+	// backlogUrgent: the queue has had minUrgentItemCount items since it was last idle.
+	backlogUrgent
+)
+
+// markBusy follows a push, and reports whether the queue has become urgent. It runs under q.mutex.
+func (q *receiveQueue) markBusy() bool {
+	switch {
+	case q.backlogState == backlogIdle && !q.hasEnded:
+		q.backlogState = backlogBusy
+		q.backlogs.addQueue(q)
+	case q.backlogState == backlogBusy && q.items.Len() >= minUrgentItemCount:
+		q.backlogState = backlogUrgent
+		return true
+	}
+	return false
+}
+
+// markIdle runs under q.mutex, once the application has handled every item or the queue has ended.
+func (q *receiveQueue) markIdle() {
+	q.takenUnixMicro = 0
+	if q.backlogState != backlogIdle {
+		q.backlogState = backlogIdle
+		q.backlogs.removeQueue(q)
+	}
+}
+
+// finishTaken records that the loop has ended, so that nothing handles the item that it took last.
+func (q *receiveQueue) finishTaken() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isWatched = (q.items.Len() >= minWatchedItemCount || q.isFull.Load()) && !q.hasEnded
-	for index := range q.items.Len() {
-		item := q.items.GetPointer(index)
-		if item.isSilent || item.err != nil {
-			continue
-		}
-		if backlog.MessageCount == 0 {
-			backlog.OldestUnixMicro = item.message.Timestamp.UnixMicro()
-		}
-		if backlog.OldestUnixMicro > maxUnixMicro {
-			break
-		}
-		backlog.MessageCount++
+	q.takenUnixMicro = 0
+	if q.items.Len() == 0 {
+		q.markIdle()
 	}
-	return backlog, q.isWatched
+}
+
+// measureBacklog counts the unhandled messages, unless the first is later than maxUnixMicro.
+func (q *receiveQueue) measureBacklog(maxUnixMicro int64) wire.Backlog {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	backlog := wire.Backlog{Filter: q.topic}
+	addMessage := func(unixMicro int64) {
+		backlog.OldestUnixMicro = cmp.Or(backlog.OldestUnixMicro, unixMicro)
+		if unixMicro != 0 && backlog.OldestUnixMicro <= maxUnixMicro {
+			// A filter's shards catch up in turns, so the first message need not be the oldest.
+			backlog.OldestUnixMicro = min(backlog.OldestUnixMicro, unixMicro)
+			backlog.MessageCount++
+		}
+	}
+	addMessage(q.takenUnixMicro)
+	for index := 0; index < q.items.Len() && backlog.OldestUnixMicro <= maxUnixMicro; index++ {
+		addMessage(q.items.GetPointer(index).unixMicro)
+	}
+	return backlog
 }

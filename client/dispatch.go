@@ -22,9 +22,6 @@ func (c *Conn) dispatchAndUnlock() {
 	defer c.dispatchMutex.Unlock()
 	batch := c.events
 	c.events, c.hasDispatcher = nil, false
-	if batch != nil && c.backlogs.startDispatch(*batch) {
-		defer c.backlogs.isDispatching.Store(false)
-	}
 	c.mutex.Unlock()
 	if batch == nil {
 		return
@@ -40,6 +37,7 @@ func (c *Conn) dispatchAndUnlock() {
 			close(receiver.done)
 		}
 	}
+	c.backlogs.handling.Store(nil)
 	clear(*batch)
 	*batch = (*batch)[:0]
 	eventBatches.Put(batch)

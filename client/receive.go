@@ -21,6 +21,8 @@ type delivery struct {
 	// span or spans advance a filter's cursor once the application has processed the delivery.
 	span  wire.Span
 	spans wire.Spans
+	// unixMicro is the timestamp by which a message counts toward the lag, and otherwise 0.
+	unixMicro int64
 	// isSilent is set for progress, which the application does not see.
 	isSilent bool
 }
@@ -46,6 +48,7 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 			return
 		}
 		defer s.queue.isReceiving.Store(false)
+		defer s.queue.finishTaken()
 		s.progress.advance(s.queue.interrupted.span, s.queue.interrupted.spans)
 		s.queue.interrupted = delivery{}
 		for {
@@ -73,6 +76,8 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 // receiveQueue passes deliveries from the reader to ReceiveMessages. It is full from limitBytes until
 // it has drained to half of that; it still accepts the rest of the read that filled it.
 type receiveQueue struct {
+	topic       string
+	backlogs    *backlogTracker
 	limitBytes  int
 	available   chan struct{}
 	isFull      atomic.Bool
@@ -84,14 +89,15 @@ type receiveQueue struct {
 	mutex       sync.Mutex
 	items       fifo.Queue[delivery]
 	queuedBytes int
-	// isWatched is set while the subscription is in backlogTracker.watched.
-	isWatched bool
-	hasEnded  bool
-	endErr    error
+	// takenUnixMicro is delivery.unixMicro of the item that the loop is handling.
+	takenUnixMicro int64
+	backlogState   backlogState
+	hasEnded       bool
+	endErr         error
 }
 
-func newReceiveQueue(limitBytes int) *receiveQueue {
-	return &receiveQueue{limitBytes: limitBytes, available: make(chan struct{}, 1)}
+func newReceiveQueue(topic string, limitBytes int, backlogs *backlogTracker) *receiveQueue {
+	return &receiveQueue{topic: topic, backlogs: backlogs, limitBytes: limitBytes, available: make(chan struct{}, 1)}
 }
 
 func (q *receiveQueue) notify() {
@@ -101,14 +107,14 @@ func (q *receiveQueue) notify() {
 	}
 }
 
-// push reports whether item has set isFull or isWatched.
+// push reports whether item has made the queue full or urgent.
 func (q *receiveQueue) push(item *delivery) (hasChangedState bool) {
 	q.mutex.Lock()
 	q.items.Push(*item)
 	q.queuedBytes += item.getSize()
 	hasChangedState = q.queuedBytes >= q.limitBytes && !q.isFull.Swap(true)
-	if !q.isWatched && q.items.Len() >= minWatchedItemCount {
-		q.isWatched, hasChangedState = true, true
+	if q.markBusy() {
+		hasChangedState = true
 	}
 	q.mutex.Unlock()
 	q.notify()
@@ -119,6 +125,7 @@ func (q *receiveQueue) push(item *delivery) (hasChangedState bool) {
 func (q *receiveQueue) end(err error) {
 	q.mutex.Lock()
 	q.hasEnded, q.endErr = true, err
+	q.markIdle()
 	q.mutex.Unlock()
 	q.notify()
 }
@@ -129,11 +136,13 @@ func (q *receiveQueue) take(ctx context.Context) (item delivery, hasDrained bool
 		q.mutex.Lock()
 		if q.items.Len() > 0 {
 			item = q.items.Pop()
+			q.takenUnixMicro = item.unixMicro
 			q.queuedBytes -= item.getSize()
 			hasDrained = q.queuedBytes <= q.limitBytes/2 && q.isFull.Load() && q.isFull.Swap(false)
 			q.mutex.Unlock()
 			return item, hasDrained, nil
 		}
+		q.markIdle()
 		hasEnded, endErr := q.hasEnded, q.endErr
 		q.mutex.Unlock()
 		if hasEnded {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -22,6 +23,8 @@ type Subscription struct {
 	isClosed atomic.Bool
 	// reportsClose passes the ErrClosed of Conn.Close to handler.
 	reportsClose bool
+	// openedUnixMicro is the time of the call of Subscribe.
+	openedUnixMicro int64
 	// progress is nil unless topic is a filter.
 	progress *filterProgress
 
@@ -52,8 +55,9 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	}
 	confirmed := make(chan error, 1)
 	s := &Subscription{conn: c, topic: topic, handler: settings.handler, reportsClose: settings.reportsClose, confirmed: confirmed}
+	s.openedUnixMicro = time.Now().UnixMicro()
 	if s.handler == nil {
-		s.queue = newReceiveQueue(settings.receiveBufferBytes)
+		s.queue = newReceiveQueue(topic, settings.receiveBufferBytes, &c.backlogs)
 	}
 	if settings.isFilter {
 		if s.progress, err = newFilterProgress(topic, settings); err != nil {
@@ -133,6 +137,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		}
 		item.message.Position = event.Position
 		item.message.setContent(content, names)
+		item.unixMicro = s.selectLagTimestamp(&item.message)
 	case clientcore.EventProgress:
 		item.isSilent, item.spans = true, bytes.Clone(event.Content)
 	case clientcore.EventRetainedEnd:
@@ -157,6 +162,9 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		}
 	}
 	if s.queue == nil {
+		if item.unixMicro != 0 {
+			s.conn.backlogs.startHandler(s, item.unixMicro)
+		}
 		if !item.isSilent {
 			s.handler(item.message, item.err)
 		}
@@ -170,7 +178,6 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 func (s *Subscription) applyQueueState() {
 	s.conn.mutex.Lock()
 	s.conn.core.SetPaused(s.state, s.queue.isFull.Load())
-	s.conn.backlogs.watchSubscription(s)
 	s.conn.core.RequestBacklogReport()
 	s.conn.pollAndUnlock()
 }

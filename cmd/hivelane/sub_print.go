@@ -14,8 +14,13 @@ import (
 	"github.com/hivelane/hivelane/client"
 )
 
-// flushTimeout limits the wait for a handler whose write to stdout blocks.
-const flushTimeout = 5 * time.Second
+const (
+	// flushTimeout limits the wait for a handler whose write to stdout blocks.
+	flushTimeout = 5 * time.Second
+	// maxBufferedSpan limits the range of the timestamps that wait for stdout. The SDK reports the lag of the message
+	// in the handler, so older ones in the buffer would be missing from it.
+	maxBufferedSpan = 500 * time.Millisecond
+)
 
 var errCountReached = errors.New("--count is reached")
 
@@ -53,6 +58,8 @@ type messagePrinter struct {
 	line         []byte
 	messageCount int64
 	isStopped    bool
+	// flushedTimestamp is that of the last message for whose write the handler has waited.
+	flushedTimestamp time.Time
 }
 
 func newMessagePrinter(command *cobra.Command, options *subOptions, stop context.CancelCauseFunc) *messagePrinter {
@@ -131,8 +138,7 @@ func (p *messagePrinter) handleMessage(source *messageSource, message *client.Me
 		return
 	}
 	if err == nil {
-		p.line = p.options.appendLine(p.line[:0], message)
-		_, err = p.output.Write(p.line)
+		err = p.printMessage(message)
 		p.messageCount++
 		if err == nil && p.messageCount == p.options.count {
 			err = errCountReached
@@ -144,6 +150,16 @@ func (p *messagePrinter) handleMessage(source *messageSource, message *client.Me
 		p.isStopped = true
 		p.stop(err)
 	}
+}
+
+// printMessage runs under p.mutex.
+func (p *messagePrinter) printMessage(message *client.Message) error {
+	p.line = p.options.appendLine(p.line[:0], message)
+	if _, err := p.output.Write(p.line); err != nil || message.Timestamp.Sub(p.flushedTimestamp) < maxBufferedSpan {
+		return err
+	}
+	p.flushedTimestamp = message.Timestamp
+	return p.output.Flush()
 }
 
 // printGap writes to output with --json, and otherwise to diagnostics.

@@ -209,7 +209,9 @@ func selectPingDelay(keepalive time.Duration, serverCount int) time.Duration {
 
 func (c *Connection) getPingDeadline() time.Duration {
 	interval := max(maxPingInterval, c.core.config.Keepalive)
-	if c.needsBacklogReport {
+	// A stuck handler requests no report, and a client that keeps publishing sends no keepalive pings.
+	reportsRegularly := c.core.config.ListBacklogs != nil && c.core.config.Keepalive <= DefaultKeepalive
+	if c.needsBacklogReport || reportsRegularly {
 		interval = backlogReportInterval
 	}
 	return min(c.lastSentAt+c.core.config.Keepalive, c.lastPingAt+interval)
