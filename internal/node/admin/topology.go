@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync"
@@ -29,9 +31,14 @@ const (
 	idleTimeout = 90 * time.Second
 	// timeoutStep is the most that one pause of this process takes from a timeout.
 	timeoutStep = 100 * time.Millisecond
+	// relayTimeout is the time for the hop to a relaying node, which sends its response's header at once.
+	relayTimeout = 5 * timeoutStep
 )
 
-var errNoAnswer = errors.New("no answer")
+var (
+	errNoAnswer    = errors.New("no answer")
+	errRelaySilent = errors.New("the relaying node does not answer")
+)
 
 // Topology calls the other nodes of the cluster.
 type Topology struct {
@@ -186,14 +193,30 @@ func getHostPart(address string) string {
 // callThroughRelay is callAddresses for the nodes of one host, with one request if the relaying node answers.
 func (t *Topology) callThroughRelay(ctx context.Context, addresses []string, call nodeCall) []nodeAnswer {
 	relayIndex := slices.IndexFunc(addresses, func(address string) bool { return !t.hasFailed(address) })
-	if len(addresses) > 1 && relayIndex >= 0 {
-		relayCall := newNodeCall(relayPath, relayRequest{Call: call, Addresses: addresses}, call.Timeout+5*timeoutStep)
-		var answers []nodeAnswer
-		if t.callNode(ctx, addresses[relayIndex], relayCall).decode(&answers) == nil && len(answers) == len(addresses) {
-			return answers
-		}
+	if len(addresses) == 1 || relayIndex < 0 {
+		return t.callAddresses(ctx, addresses, call)
+	}
+	answers, err := t.callRelay(ctx, addresses[relayIndex], relayRequest{Call: call, Addresses: addresses})
+	if err == nil && len(answers) == len(addresses) {
+		return answers
+	}
+	if errors.Is(err, errRelaySilent) {
+		// A paused node must delay the caller no longer for being the relaying one.
+		call.Timeout = max(call.Timeout-relayTimeout, call.Timeout/2)
 	}
 	return t.callAddresses(ctx, addresses, call)
+}
+
+// callRelay returns errRelaySilent if the node at address has not begun its response after relayTimeout.
+func (t *Topology) callRelay(ctx context.Context, address string, request relayRequest) (answers []nodeAnswer, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	headerContext, stopHeaderTimer := withRunningTimeout(ctx, relayTimeout)
+	defer stopHeaderTimer()
+	keepCall := context.AfterFunc(headerContext, func() { cancel(errRelaySilent) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { keepCall() }})
+	err = t.callNode(ctx, address, newNodeCall(relayPath, request, request.Call.Timeout+relayTimeout)).decode(&answers)
+	return answers, cmp.Or(context.Cause(ctx), err)
 }
 
 // relayRequest asks a node to call nodes of its own host.
@@ -214,9 +237,10 @@ func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
 			http.Error(response, "expected a call for the addresses of this host", http.StatusBadRequest)
 			return
 		}
-		answers := t.callAddresses(httpRequest.Context(), request.Addresses, request.Call)
 		// The answers are alike, so they usually fit into one packet. The Transport decompresses them.
 		response.Header().Set("Content-Encoding", "gzip")
+		_ = http.NewResponseController(response).Flush() // See relayTimeout. Without the header, the caller calls directly.
+		answers := t.callAddresses(httpRequest.Context(), request.Addresses, request.Call)
 		compressor := gzip.NewWriter(response)
 		defer compressor.Close()
 		_ = json.NewEncoder(compressor).Encode(answers) // An error here means that the caller has gone.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -62,6 +64,29 @@ func TestLargeClusterGetsOneRequestPerHost(t *testing.T) {
 	isFirstNodeFailing.Store(true)
 	expectAnswers(hostCount*nodesPerHost - 1)
 	expectAnswers(hostCount*nodesPerHost - 1)
+}
+
+func TestRelayIsAbandonedOnlyIfItSendsNoHeader(t *testing.T) {
+	topology := NewTopology(nil, func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	t.Cleanup(topology.client.CloseIdleConnections)
+	// Until it is started, the server's kernel accepts connections as that of a paused node does.
+	server := httptest.NewUnstartedServer(nil)
+	t.Cleanup(server.Close)
+	address := server.Listener.Addr().String()
+	server.Config.Handler = NewPeerHandler(topology, address, func(context.Context) (*Activity, error) {
+		time.Sleep(SampleWindow)
+		return new(Activity), nil
+	})
+	request := relayRequest{Call: newNodeCall("/", nil, time.Minute), Addresses: []string{address}}
+	if _, err := topology.callRelay(t.Context(), address, request); !errors.Is(err, errRelaySilent) {
+		t.Errorf("callRelay() of a paused node = %v, expected errRelaySilent", err)
+	}
+	server.Start()
+	if answers, err := topology.callRelay(t.Context(), address, request); err != nil || answers[0].Error != "" {
+		t.Errorf("callRelay() with a call that outlasts relayTimeout = %v, %v, expected an answer", answers, err)
+	}
 }
 
 func TestRelayDialsOnlyItsOwnHost(t *testing.T) {
