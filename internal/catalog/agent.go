@@ -75,6 +75,7 @@ type Agent struct {
 	history    atomic.Pointer[control.History]
 
 	projectedMemoryBytes atomic.Int64
+	retentionPolicy      atomic.Pointer[wire.RetentionPolicy]
 	finalizedVersion     atomic.Int64
 	buildUpgradeReport   atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
 
@@ -109,6 +110,8 @@ type Agent struct {
 	// bans is the newest list that the node has seen. applyBans may be nil.
 	bans      control.BanList
 	applyBans func(subjects []string)
+	// stoppedGateways has the senders of the latest stop notices, the oldest first.
+	stoppedGateways []wire.NodeID
 	// peerAddresses maps a data directory to the address at which its broker has been seen. It is needed
 	// when brokers restart on new addresses while there is no leader to record them.
 	peerAddresses map[uint64]string
@@ -312,6 +315,7 @@ func (a *Agent) acceptState(state *control.State) error {
 	}
 	a.state = state
 	a.adoptBans(&state.Bans)
+	a.retentionPolicy.Store(&state.RetentionPolicy)
 	a.raiseFinalizedVersion(state.FinalizedVersion)
 	if previous == nil || previous.DirectoryVersion != state.DirectoryVersion || len(previous.Shards) != len(state.Shards) {
 		a.directory = state.BuildDirectory()

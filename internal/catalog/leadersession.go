@@ -161,6 +161,7 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 }
 
 func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream *messageStream, version uint64, banVersion *uint64) {
+	var policyVersion uint64
 	for {
 		select {
 		case <-current.sendSignal:
@@ -180,6 +181,9 @@ func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream
 		} else if banVersion != nil {
 			bans := l.node.fsm.getState().Bans
 			message.Bans, banVersion = selectNewerBans(bans, *banVersion), &bans.Version
+		}
+		if policy := l.node.fsm.getState().RetentionPolicy; !current.isBroker && policy.Version > policyVersion {
+			message.RetentionPolicy, policyVersion = &policy, policy.Version
 		}
 		if stream.send(&message) != nil {
 			return

@@ -152,6 +152,7 @@ func (l *leader) runMonitor() {
 		tickedAt = time.Now()
 		if time.Since(runningSince) > gatewayGracePeriod {
 			l.mutex.Lock()
+			l.removeStoppedGateways()
 			l.history.UpdateGateways(tickedAt, func(id wire.NodeID) bool { return l.sessions[id] != nil })
 			l.mutex.Unlock()
 		}

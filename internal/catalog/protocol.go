@@ -281,6 +281,8 @@ type leaderMessage struct {
 	PollNumber uint64
 	// Bans is set for a gateway whose list is outdated.
 	Bans *control.BanList
+	// RetentionPolicy is set for a gateway, in the first message of a session and after each change.
+	RetentionPolicy *wire.RetentionPolicy
 	// History is set for an observer whose copy is outdated.
 	History *control.History
 	// ProjectedMemoryBytes is that field of the broker's control.NodeStatus, or 0 while it is unknown.

@@ -59,3 +59,11 @@ func (l *leader) changeRetention(rule wire.RetentionRule) (*RetentionResponse, e
 	state := l.node.fsm.getState()
 	return &RetentionResponse{Default: state.Cluster.Retention, Rules: append([]wire.RetentionRule{}, state.RetentionPolicy.Rules...), Changed: isChanged}, err
 }
+
+// ListRetentionRules returns the rules that this node last got from a leader. The caller must not modify them.
+func (a *Agent) ListRetentionRules() []wire.RetentionRule {
+	if policy := a.retentionPolicy.Load(); policy != nil {
+		return policy.Rules
+	}
+	return nil
+}

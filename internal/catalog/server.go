@@ -87,6 +87,8 @@ func (a *Agent) serveRequest(conn net.Conn, message *request) {
 		body = a.buildDescription(message)
 	case kind == kindAnnounce:
 		a.handleAnnouncement(message.Sender.Node.Address, message.Term)
+	case kind == kindStopNotice:
+		a.handleStopNotice(message.Sender.Node.ID)
 	case kind == kindRelay:
 		a.serveRelay(conn, message.Relay)
 		return

@@ -198,6 +198,9 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 		if message.ProjectedMemoryBytes > 0 {
 			a.projectedMemoryBytes.Store(message.ProjectedMemoryBytes)
 		}
+		if message.RetentionPolicy != nil {
+			a.retentionPolicy.Store(message.RetentionPolicy)
+		}
 		if message.History != nil {
 			a.history.Store(message.History)
 		}

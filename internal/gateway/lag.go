@@ -3,10 +3,12 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
@@ -22,6 +24,24 @@ type SubscriptionInfo struct {
 	LagMillis int64 `json:"lag_ms"`
 	// PendingCount is a lower bound of their number: a filter's cursors count bytes, not messages.
 	PendingCount uint64 `json:"pending_count"`
+}
+
+// RetentionWindows says how long a subscriber may lag before it misses messages.
+type RetentionWindows struct {
+	// Default is the cluster's window, which Rules shorten.
+	Default time.Duration
+	Rules   []wire.RetentionRule
+}
+
+// FindWindow returns the shortest window of any topic that pattern, a topic or a filter, can match.
+func (r *RetentionWindows) FindWindow(pattern string) time.Duration {
+	window := r.Default
+	for _, rule := range r.Rules {
+		if rule.Retention < window && filter.Overlap([]byte(rule.Filter), []byte(pattern)) {
+			window = rule.Retention
+		}
+	}
+	return window
 }
 
 // SubscriptionSource is the part of a Protocol that has subscriptions.

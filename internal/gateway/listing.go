@@ -82,6 +82,8 @@ type ClientQuery struct {
 	Topic string      `json:"topic,omitempty"`
 	Order ClientOrder `json:"sort,omitempty"`
 	Limit int         `json:"limit"`
+	// Retention, unless it is nil, makes the scan compute ClientScan.MaxWindowRatio.
+	Retention *RetentionWindows `json:"-"`
 }
 
 // ClientScan answers a ClientQuery in steps, so that 100,000 connections delay no message. Unless the query has a
@@ -90,6 +92,8 @@ type ClientScan struct {
 	// ConnectionCount counts the selected connections, listed or not. Of those, LaggingCount have a lag of at least
 	// MinLag, in LaggingSubscriptionCount subscriptions.
 	ConnectionCount, LaggingCount, LaggingSubscriptionCount int
+	// MaxWindowRatio is the highest lag of such a subscription divided by its retention window.
+	MaxWindowRatio float64
 
 	query     ClientQuery
 	unvisited []*Client
@@ -109,7 +113,10 @@ func (s *ClientScan) Continue() (isComplete bool) {
 		c := s.unvisited[0]
 		cost += 1 + (int(c.subscriptionCount)+int(c.charged.cursorCount))/32
 		if c.isActive && !c.isClosed && (s.query.Subject == "" || c.isSelectedBy(s.query.Subject)) {
+			previousCount := s.LaggingSubscriptionCount
 			s.visitClient(c)
+			// Each lagging subscription is compared with all retention rules.
+			cost += s.LaggingSubscriptionCount - previousCount
 		}
 	}
 	return len(s.unvisited) == 0
@@ -129,6 +136,10 @@ func (s *ClientScan) visitClient(c *Client) {
 		info.LagMillis = max(info.LagMillis, subscription.LagMillis)
 		if subscription.LagMillis >= MinLag.Milliseconds() {
 			s.LaggingSubscriptionCount++
+			if s.query.Retention != nil {
+				window := s.query.Retention.FindWindow(subscription.Filter)
+				s.MaxWindowRatio = max(s.MaxWindowRatio, float64(subscription.LagMillis)/1000/window.Seconds())
+			}
 		}
 	}
 	s.ConnectionCount++

@@ -79,6 +79,50 @@ func TestHealthFollowsGatewaysAndLosses(t *testing.T) {
 	waitForOutput(t, "16 shards lost", readEvents)
 }
 
+func TestGatewayThatStopsWithoutACatalogLeaderIsNotListedAsDown(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 3, Shards: 16})
+	gateways := cluster.FindNodes(devcluster.RoleEgress)
+	// The event shows that the leader has begun to share its history, which lists all three gateways.
+	requireSuccess(t, gateways[2].Kill())
+	waitForOutput(t, "gateway-2 is down", func() string {
+		_, output := runCommand(t, "events", "--admin", gateways[0].AdminAddress)
+		return output
+	})
+	leaderName := waitForHealth(t, gateways[0], "healthy").Catalog.Leader
+	brokers := cluster.FindNodes(devcluster.RoleBroker)
+	leader := brokers[slices.IndexFunc(brokers, func(node *devcluster.Node) bool { return node.Name == leaderName })]
+	requireSuccess(t, leader.Kill())
+	requireSuccess(t, errors.Join(gateways[0].Terminate(newTestContext(t)), gateways[1].Kill(), leader.Start()))
+
+	status := waitForHealth(t, leader, "critical", problem.NoGateway, problem.GatewayDown)
+	if listed := status.Nodes[len(brokers):]; len(listed) != 2 || listed[0].Name != "gateway-1" {
+		t.Errorf("the gateways are %+v, expected only the two killed ones", listed)
+	}
+}
+
+func TestLagOfOneUnhandledMessageIsComparedWithItsRule(t *testing.T) {
+	t.Parallel()
+	c, ctx := startSecuredCluster(t), newTestContext(t)
+	c.runAdminCommand("retention", "set", "trip/+/location", "5s")
+	conn := c.connect("stuck")
+	subscription, err := conn.Subscribe(ctx, "trip/#")
+	requireSuccess(t, err)
+	_, err = conn.Publish(ctx, "trip/9/location", nil)
+	requireSuccess(t, err)
+	readMetrics := func() string {
+		metrics, _ := c.gateway.FetchAdminPath(ctx, "/metrics") // An error gives no match.
+		return string(metrics)
+	}
+	for _, err := range subscription.ReceiveMessages(ctx) {
+		requireSuccess(t, err)
+		waitForOutput(t, `(?m)^hivelane_subscriber_lag_window_ratio (0\.[5-9]|[1-9])`, readMetrics)
+		waitForHealth(t, c.gateway, "healthy", problem.SubscriberLagging)
+		break
+	}
+	waitForOutput(t, `(?m)^hivelane_subscriber_lag_seconds 0$`, readMetrics)
+}
+
 func TestOperatorFindsASlowFilterAndARefusedToken(t *testing.T) {
 	t.Parallel()
 	const messageCount = 50

@@ -47,6 +47,7 @@ func (n *node) scanClients(ctx context.Context, query gateway.ClientQuery) (*gat
 // subscriberLag is the result of one scan of all connections.
 type subscriberLag struct {
 	connectionCount, subscriptionCount int
+	maxWindowRatio                     float64
 	// clients has the connections with the highest lags of at least gateway.MinLag, the highest first.
 	clients []gateway.ClientInfo
 }
@@ -62,17 +63,22 @@ func (n *node) getSubscriberLag() *subscriberLag {
 	return cmp.Or(n.subscriberLag.Load(), new(subscriberLag))
 }
 
+func (n *node) getRetentionWindows() *gateway.RetentionWindows {
+	return &gateway.RetentionWindows{Default: n.cluster.Retention, Rules: n.agent.ListRetentionRules()}
+}
+
 // measureSubscriberLag updates n.subscriberLag, and with it the connections' rates, until ctx ends.
 func (n *node) measureSubscriberLag(ctx context.Context) {
 	for interval := reportInterval; sleepFor(ctx, interval); {
-		scan, err := n.scanClients(ctx, gateway.ClientQuery{Order: gateway.ByLag, Limit: admin.LaggingClientCount})
+		query := gateway.ClientQuery{Order: gateway.ByLag, Limit: admin.LaggingClientCount, Retention: n.getRetentionWindows()}
+		scan, err := n.scanClients(ctx, query)
 		if err != nil {
 			return
 		}
 		isCurrent := func(client gateway.ClientInfo) bool { return client.LagMillis < gateway.MinLag.Milliseconds() }
 		n.subscriberLag.Store(&subscriberLag{
 			connectionCount: scan.LaggingCount, subscriptionCount: scan.LaggingSubscriptionCount,
-			clients: slices.DeleteFunc(scan.ListClients(), isCurrent),
+			maxWindowRatio: scan.MaxWindowRatio, clients: slices.DeleteFunc(scan.ListClients(), isCurrent),
 		})
 		interval = max(reportInterval, time.Duration(scan.ConnectionCount)*scanIntervalPerConnection)
 	}
@@ -114,9 +120,11 @@ func newLagProblem(reason problem.Reason, subject string, lag, threshold time.Du
 }
 
 func (n *node) listLagProblems() (problems []problem.Problem) {
-	threshold := min(maxHarmlessLag, n.cluster.Retention/2)
+	windows := n.getRetentionWindows()
+	findThreshold := func(pattern string) time.Duration { return min(maxHarmlessLag, windows.FindWindow(pattern)/2) }
 	for _, client := range n.getSubscriberLag().clients {
 		lag, subscription := time.Duration(client.LagMillis)*time.Millisecond, client.Subscriptions[0]
+		threshold := findThreshold(subscription.Filter)
 		// A member's lag is reported as its group's.
 		if lag >= threshold && subscription.Group == "" && len(problems) < maxLagProblemCount {
 			subject := fmt.Sprintf("subscriber %q of %q", cmp.Or(client.Subject, client.Name, client.Address), subscription.Filter)
@@ -126,7 +134,7 @@ func (n *node) listLagProblems() (problems []problem.Problem) {
 	list := cmp.Or(n.consumerList.Load(), new(admin.ConsumerList))
 	consumers := slices.SortedFunc(slices.Values(list.Consumers), func(a, b admin.Consumer) int { return cmp.Compare(b.LagMillis, a.LagMillis) })
 	for _, consumer := range consumers[:min(len(consumers), maxLagProblemCount)] {
-		if consumer.GetLag() >= threshold {
+		if threshold := findThreshold(consumer.Filter); consumer.GetLag() >= threshold {
 			subject := fmt.Sprintf("%s %q of %q", consumer.Type, consumer.Name, consumer.Filter)
 			problems = append(problems, newLagProblem(problem.ConsumerLagging, subject, consumer.GetLag(), threshold, "groups"))
 		}

@@ -137,6 +137,7 @@ func (n *node) drainNode(ctx context.Context) {
 			}
 		})
 	}
+	tiers.Go(func() { n.sendStopNotices(ctx) })
 	if err := n.sendReport(ctx); err != nil {
 		n.logger.Warn("the catalog may take this shutdown for a crash", "error", err)
 	}

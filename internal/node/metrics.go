@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -103,7 +102,7 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 		w.writeIngressMetrics(&s.ingress, &s.gateway)
 	}
 	if c.self.Roles.Has(wire.RoleEgress) {
-		w.writeSubscriberMetrics(s, c.getSubscriberLag(), c.cluster.Retention)
+		w.writeSubscriberMetrics(s, c.getSubscriberLag())
 		w.writeEgressMetrics(&s.egress)
 		w.writeFilterMetrics(&s.filters)
 	}
@@ -231,13 +230,13 @@ func (w metricWriter) writeIngressMetrics(s *ingress.Statistics, clients *gatewa
 }
 
 // writeSubscriberMetrics covers topics, filters and consumer groups.
-func (w metricWriter) writeSubscriberMetrics(s *statistics, lag *subscriberLag, retention time.Duration) {
+func (w metricWriter) writeSubscriberMetrics(s *statistics, lag *subscriberLag) {
 	w.writeCounter("deliveries_total", "Messages written to subscribers.", float64(s.gateway.DeliveryCount))
 	w.writeCounter("delivered_bytes_total", "Bytes of those messages.", float64(s.gateway.DeliveredBytes))
 	w.writeGauge("subscriptions", "Open subscriptions of clients.", float64(s.gateway.SubscriptionCount))
 	w.writeGauge("lagging_subscriptions", "Subscriptions that are at least a second behind.", float64(lag.subscriptionCount))
 	w.writeGauge("subscriber_lag_seconds", "Age of the oldest message that a connected subscriber has not handled.", lag.getMaximum().Seconds())
-	w.writeGauge("subscriber_lag_window_ratio", "That age divided by the cluster's retention window.", lag.getMaximum().Seconds()/retention.Seconds())
+	w.writeGauge("subscriber_lag_window_ratio", "Highest such age divided by the retention window of the subscription's topics.", lag.maxWindowRatio)
 	w.writeCounter("gap_notices_total", "Notices that a subscriber missed messages.", float64(s.egress.GapCount+s.filters.GapCount))
 	w.writeLatency("delivery", s.getDeliveryLatency())
 }

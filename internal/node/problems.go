@@ -37,6 +37,7 @@ func (n *node) updateReport(ctx context.Context) {
 	if problems := n.listOwnProblems(ctx); ctx.Err() == nil {
 		n.agent.SetNodeReport(&control.NodeReport{
 			Version: n.config.Version, StartedAt: n.startedAt, Problems: problems, IsStopping: n.isStopping.Load(),
+			StoppedGateways: n.agent.ListStoppedGateways(),
 		})
 	}
 }
@@ -51,6 +52,13 @@ func (n *node) sendReport(ctx context.Context) error {
 	defer cancel()
 	n.agent.FlushNodeReport(ctx)
 	return ctx.Err()
+}
+
+// sendStopNotices informs the catalog's next leader of a gateway's shutdown, in case sendReport reaches none.
+func (n *node) sendStopNotices(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	n.agent.SendStopNotices(ctx)
 }
 
 // sleepFor returns false if ctx ends first.

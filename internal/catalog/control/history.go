@@ -39,6 +39,8 @@ type NodeReport struct {
 	Problems  []problem.Problem
 	// IsStopping tells a shutdown from a crash.
 	IsStopping bool
+	// StoppedGateways has the gateways that have announced their shutdown to this broker.
+	StoppedGateways []wire.NodeID
 }
 
 // GatewayRecord is a node without the broker role that has had a session with the catalog.
