@@ -209,7 +209,7 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
 	f := &b.backfill
 	task.source, task.sentAt = source, b.clock.Now
-	task.request.PurgeCount = task.shard.state.CountPurges()
+	task.request.PurgeCount = task.shard.state.CountRemovals()
 	task.sample = backfillSample{
 		source: source.GetInfo().ID, inFlightBytes: f.countInFlightBytes(), isProbe: isBackfillProbing(b.clock),
 	}
@@ -228,7 +228,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 		// An expired range is not lost: the requester has yet to apply the entry that expired it.
 		isApplyPending := request.Offset < s.state.StartOffset() || s.state.EndOffset() < request.Offset+uint64(request.Length)
 		// The requester would serve the erased contents of a purge that it has not applied.
-		isPurgePending := request.PurgeCount < s.state.CountPurges()
+		isPurgePending := request.PurgeCount < s.state.CountRemovals()
 		reply.IsLagging = (isApplyPending || isPurgePending) && !s.group.GetRecord().Fenced
 		if !isPurgePending {
 			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), maxBackfillRequestBytes))

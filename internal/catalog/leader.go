@@ -79,7 +79,7 @@ func (a *Agent) runLeaders(node *raftNode) {
 }
 
 func (a *Agent) runLeader(node *raftNode) {
-	options := control.DefaultOptions()
+	options := control.NewDefaultOptions()
 	options.RepairDelay = cmp.Or(a.config.RepairDelay, options.RepairDelay)
 	l := &leader{
 		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),

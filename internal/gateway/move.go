@@ -153,7 +153,7 @@ func (c *Client) requestMove() {
 	case c.isService():
 		c.closeAt = g.Clock.Now + failover.MoveTimeout
 		stream.ResetOnClose(c.Conn)
-	case c.Conn.UnacknowledgedBytes() > 0:
+	case c.Conn.CountUnacknowledgedBytes() > 0:
 		stream.ResetOnClose(c.Conn)
 	}
 	c.scheduleCheck()

@@ -116,7 +116,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	for _, service := range services {
 		service.AddPeerRoutes(peerHandler)
 	}
-	n.serveHTTP(ctx, n.peerPort.Listener(eventloop.ServiceTelemetry), peerHandler)
+	n.serveHTTP(ctx, n.peerPort.GetListener(eventloop.ServiceTelemetry), peerHandler)
 	if n.adminListener == nil {
 		return
 	}

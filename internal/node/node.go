@@ -160,7 +160,7 @@ func (n *node) startAgent() (err error) {
 	config := &n.config
 	n.self = wire.NodeInfo{
 		ID: wire.NodeID(1 + rand.Uint64N(math.MaxUint64)), Name: config.Name, Roles: config.Roles, Machine: config.Machine, Zone: config.Zone,
-		Address: fillBoundAddress(config.Advertise, n.peerPort.Address()),
+		Address: fillBoundAddress(config.Advertise, n.peerPort.GetAddress()),
 	}
 	n.listenForRings()
 	if n.adminListener != nil {
@@ -173,8 +173,8 @@ func (n *node) startAgent() (err error) {
 	}
 	if config.isBroker() {
 		agentConfig.DataDirectory = config.DataDirectory
-		agentConfig.RPCListener = n.peerPort.Listener(eventloop.ServiceCatalogRPC)
-		agentConfig.RaftListener = n.peerPort.Listener(eventloop.ServiceCatalogRaft)
+		agentConfig.RPCListener = n.peerPort.GetListener(eventloop.ServiceCatalogRPC)
+		agentConfig.RaftListener = n.peerPort.GetListener(eventloop.ServiceCatalogRaft)
 	}
 	if n.agent, err = catalog.Start(agentConfig); err != nil {
 		return err
@@ -192,7 +192,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 	e := engine.New(engine.Config{
 		Self: n.self, Cluster: cluster, Directory: directory, FinalizedVersion: n.agent.GetFinalizedVersion(),
 		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
-		Clock: n.loop.Clock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+		Clock: n.loop.GetClock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		TrunkCount: trunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,
 	})
 	n.engine.Store(e)
@@ -224,7 +224,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 	}
 	for _, listener := range n.clientListeners {
 		listener.Serve(listener.getAcceptor(e))
-		n.logger.Info("serving clients", "protocol", listener.protocol, "address", listener.Address())
+		n.logger.Info("serving clients", "protocol", listener.protocol, "address", listener.GetAddress())
 	}
 	n.logger.Info("cluster joined", "cluster_id", fmt.Sprintf("%016x", cluster.ID), "shard_count", cluster.ShardCount,
 		"replica_count", cluster.ReplicaCount, "retention", cluster.Retention)

@@ -47,8 +47,10 @@ func (p *Pool) SetOffload(offload func(work, done func())) {
 // UsedBytes returns the size of the chunks that hold messages and their index, without table pages.
 func (p *Pool) UsedBytes() int64 { return p.streams.chunkCount*ChunkBytes + p.packedBytes }
 
-// MappedBytes returns the size of all slabs, including their free chunks.
-func (p *Pool) MappedBytes() int64 { return p.tables.getMappedBytes() + p.streams.getMappedBytes() }
+// CountMappedBytes returns the size of all slabs, including their free chunks.
+func (p *Pool) CountMappedBytes() int64 {
+	return p.tables.getMappedBytes() + p.streams.getMappedBytes()
+}
 
 // ResidentBytes returns the part of MappedBytes that occupies physical memory.
 func (p *Pool) ResidentBytes() int64 {

@@ -36,9 +36,9 @@ func TestPoolReusesChunksAndReturnsSlabs(t *testing.T) {
 					ids[index], chunks[index] = test.allocate(pool)
 					wire.AppendUint32(chunks[index][:0], uint32(index))
 				}
-				if expected := int64(usedSlabCount * hugePageBytes); pool.MappedBytes() != expected || pool.UsedBytes() != test.expectedUsedBytes {
-					t.Errorf("MappedBytes() = %d and UsedBytes() = %d with %d slabs in use, expected %d and %d",
-						pool.MappedBytes(), pool.UsedBytes(), usedSlabCount, expected, test.expectedUsedBytes)
+				if expected := int64(usedSlabCount * hugePageBytes); pool.CountMappedBytes() != expected || pool.UsedBytes() != test.expectedUsedBytes {
+					t.Errorf("CountMappedBytes() = %d and UsedBytes() = %d with %d slabs in use, expected %d and %d",
+						pool.CountMappedBytes(), pool.UsedBytes(), usedSlabCount, expected, test.expectedUsedBytes)
 				}
 				for _, index := range random.Perm(len(ids)) {
 					if r := wire.NewReader(chunks[index][:]); r.ReadUint32() != uint32(index) {
@@ -46,8 +46,8 @@ func TestPoolReusesChunksAndReturnsSlabs(t *testing.T) {
 					}
 					test.free(pool, ids[index])
 				}
-				if expected := int64(minSpareSlabCount * hugePageBytes); pool.MappedBytes() != expected {
-					t.Errorf("MappedBytes() = %d with nothing in use, expected %d", pool.MappedBytes(), expected)
+				if expected := int64(minSpareSlabCount * hugePageBytes); pool.CountMappedBytes() != expected {
+					t.Errorf("CountMappedBytes() = %d with nothing in use, expected %d", pool.CountMappedBytes(), expected)
 				}
 			}
 		})

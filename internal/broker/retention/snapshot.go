@@ -33,7 +33,7 @@ func ReadChain(r *wire.Reader) Chain {
 
 // AppendSnapshotHeader appends the first part of a snapshot.
 func (s *Store) AppendSnapshotHeader(buffer []byte) []byte {
-	for _, field := range [...]uint64{s.quotaBytes, uint64(s.markEndsAt), s.messages.start, s.messages.end, s.index.start, uint64(s.IndexBytes())} {
+	for _, field := range [...]uint64{s.quotaBytes, uint64(s.markEndsAt), s.messages.start, s.messages.end, s.index.start, uint64(s.CountIndexBytes())} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
 	return buffer
@@ -60,8 +60,8 @@ func (s *Store) ReadSnapshotHeader(r *wire.Reader) (indexEntryCount uint64, err 
 	return indexBytes / indexEntryBytes, nil
 }
 
-// IndexEntryCount returns the number of unexpired index entries.
-func (s *Store) IndexEntryCount() int { return int(s.IndexBytes() / indexEntryBytes) }
+// CountIndexEntries returns the number of unexpired index entries.
+func (s *Store) CountIndexEntries() int { return int(s.CountIndexBytes() / indexEntryBytes) }
 
 // AppendIndexEntry appends an index entry for a snapshot. The oldest has the ordinal 0.
 func (s *Store) AppendIndexEntry(buffer []byte, ordinal int) []byte {
@@ -74,9 +74,9 @@ func (s *Store) CountRestoredEntries() int { return s.restoredEntryCount }
 // ReadIndexEntry stores the entry of ordinal. Those between it and the previous one are erased.
 func (s *Store) ReadIndexEntry(r *wire.Reader, ordinal int) error {
 	encoded := r.ReadBytes(indexEntryBytes)
-	if encoded == nil || ordinal < s.restoredEntryCount || ordinal >= s.IndexEntryCount() {
+	if encoded == nil || ordinal < s.restoredEntryCount || ordinal >= s.CountIndexEntries() {
 		return fmt.Errorf("%w snapshot: index entry %d of %d follows %d entries",
-			wire.ErrMalformed, ordinal, s.IndexEntryCount(), s.restoredEntryCount)
+			wire.ErrMalformed, ordinal, s.CountIndexEntries(), s.restoredEntryCount)
 	}
 	address := s.index.start + uint64(ordinal)*indexEntryBytes
 	s.index.writeAt(address, encoded)
@@ -95,7 +95,7 @@ func (s *Store) FindIndexEntry(ordinal int) int {
 	if _, found := s.loadIndexEntry(address); !found {
 		ordinal += int(s.index.countLeadingZeros(address, s.index.end) / indexEntryBytes)
 	}
-	if ordinal >= s.IndexEntryCount() {
+	if ordinal >= s.CountIndexEntries() {
 		return -1
 	}
 	return ordinal

@@ -102,11 +102,13 @@ func (s *Store) StartOffset() uint64 { return s.messages.start }
 // EndOffset returns the offset that the next message will have.
 func (s *Store) EndOffset() uint64 { return s.messages.end }
 
-// IndexBytes returns the size of the unexpired index.
-func (s *Store) IndexBytes() int64 { return int64(s.index.end - s.index.start) }
+// CountIndexBytes returns the size of the unexpired index.
+func (s *Store) CountIndexBytes() int64 { return int64(s.index.end - s.index.start) }
 
-// DirectoryBytes returns the heap memory that locates the store's chunks.
-func (s *Store) DirectoryBytes() int64 { return 4 * int64(cap(s.messages.chunks)+cap(s.index.chunks)) }
+// CountDirectoryBytes returns the heap memory that locates the store's chunks.
+func (s *Store) CountDirectoryBytes() int64 {
+	return 4 * int64(cap(s.messages.chunks)+cap(s.index.chunks))
+}
 
 // HotBytes is the size of the first fields of a Store, which each Append uses.
 const HotBytes = unsafe.Offsetof(Store{}.messages) + unsafe.Offsetof(byteStream{}.pool)

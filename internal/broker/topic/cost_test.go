@@ -96,7 +96,7 @@ func TestMemoryReturnsAfterShortLivedTopicsAndProducers(t *testing.T) {
 			f.publish("steady", nil)
 			f.advance(5 * time.Second)
 		}
-		levels = append(levels, [3]int64{f.MemoryBytes(), f.pool.UsedBytes(), f.pool.MappedBytes()})
+		levels = append(levels, [3]int64{f.MemoryBytes(), f.pool.UsedBytes(), f.pool.CountMappedBytes()})
 		checkEqual(t, "TopicCount()", f.TopicCount(), 1)
 	}
 	for _, level := range levels {

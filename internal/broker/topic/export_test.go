@@ -23,3 +23,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	}
 	return reader.Install()
 }
+
+// previous_release_test.go also compiles in the previous release, and so uses that release's names.
+
+func (s *Shard) CountPurges() uint32 { return s.CountRemovals() }

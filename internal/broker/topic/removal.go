@@ -109,6 +109,6 @@ func (s *removalSet) findRemovedOffset(name []byte) (removedOffset uint64, reaso
 	return removedOffset, reason
 }
 
-// CountPurges returns a number that grows with each purge and each advance of a retention rule. Raw ranges may have
+// CountRemovals returns a number that grows with each purge and each advance of a retention rule. Raw ranges may have
 // erased messages, so they must not be copied to a replica with a lower count, which would serve them.
-func (s *Shard) CountPurges() uint32 { return s.removals.advanceCount }
+func (s *Shard) CountRemovals() uint32 { return s.removals.advanceCount }

@@ -120,7 +120,7 @@ func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
 	for status := wire.StatusAcknowledged; status == wire.StatusAcknowledged; status, _ = f.tryPublish("location/1", 0, location) {
 		f.publish("trip", trip)
 	}
-	previousBytes, previousCount := f.pool.UsedBytes(), f.CountPurges()
+	previousBytes, previousCount := f.pool.UsedBytes(), f.CountRemovals()
 	f.advance(5500 * time.Millisecond)
 	eraseAll(f.Shard)
 	replicaPool := retention.NewPool(false)
@@ -130,7 +130,7 @@ func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
 	if usedBytes := max(f.pool.UsedBytes(), replicaPool.UsedBytes(), chargedBytes); usedBytes > previousBytes/4 {
 		t.Fatalf("%d of %d bytes are in use or charged after the expiry, expected at most a quarter", usedBytes, previousBytes)
 	}
-	checkEqual(t, "the expiry holds back a backfill to a lagging replica", f.CountPurges() > previousCount, true)
+	checkEqual(t, "the expiry holds back a backfill to a lagging replica", f.CountRemovals() > previousCount, true)
 	checkEqual(t, "start of a covered filter", fmt.Sprint(f.FindEarliestOffset([]byte("location/+"))), fmt.Sprint(f.EndOffset(), 5*time.Second))
 	checkEqual(t, "start of a wider filter", fmt.Sprint(f.FindEarliestOffset([]byte("#"))), "0 0s")
 	f.publish("location/1", location)

@@ -126,7 +126,7 @@ func (s *Shard) Release() {
 // MemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
 func (s *Shard) MemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
-		s.store.DirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
+		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes
 }
 

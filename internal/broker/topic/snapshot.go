@@ -88,7 +88,7 @@ func (s *Shard) NewSnapshotWriter() *SnapshotWriter { return &SnapshotWriter{sha
 func (w *SnapshotWriter) AppendPart(buffer []byte, limitBytes int) (extended []byte, isDone bool) {
 	s := w.shard
 	// The tables are at least as large as their encoding, and the last entry is usually small.
-	buffer = slices.Grow(buffer, min(int(s.MemoryBytes()+s.store.IndexBytes()), limitBytes+limitBytes/16))
+	buffer = slices.Grow(buffer, min(int(s.MemoryBytes()+s.store.CountIndexBytes()), limitBytes+limitBytes/16))
 	sections := s.getSnapshotSections()
 	for ; w.section < len(sections); w.section, w.entryIndex, w.hasHeader = w.section+1, 0, false {
 		section := &sections[w.section]

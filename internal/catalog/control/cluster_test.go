@@ -59,7 +59,7 @@ func newEmptyCluster(t *testing.T, founderCount, replicaCount int) *testCluster 
 func (c *testCluster) getUnixSeconds() int64 { return testStartUnix + int64(c.now/time.Second) }
 
 func (c *testCluster) replaceController() {
-	c.controller = NewController(DefaultOptions(), c.now, c.getUnixSeconds())
+	c.controller = NewController(NewDefaultOptions(), c.now, c.getUnixSeconds())
 }
 
 func (c *testCluster) allocateID() uint64 {

@@ -36,8 +36,8 @@ type Options struct {
 	MaxRebalanceDelay time.Duration
 }
 
-// DefaultOptions returns the production delays.
-func DefaultOptions() Options {
+// NewDefaultOptions returns the production delays.
+func NewDefaultOptions() Options {
 	return Options{
 		RepairDelay:       DefaultRepairDelay,
 		MassFailureDelay:  30 * time.Second,

@@ -40,7 +40,7 @@ func TestFirstPlacementWaitsForAnArrivingBrokerButNotForever(t *testing.T) {
 	for range 3 {
 		c.addBroker()
 	}
-	c.run(DefaultOptions().MaxRebalanceDelay - time.Second)
+	c.run(NewDefaultOptions().MaxRebalanceDelay - time.Second)
 	checkEqual(t, "shard count during the wait", len(c.state.Shards), 0)
 	c.settle()
 }
@@ -173,7 +173,7 @@ func TestMassUnreachabilityDelaysRepair(t *testing.T) {
 	c := newTestCluster(t, 10, 3)
 	version := c.state.Version
 	c.setPaused(true, c.brokers[:5]...)
-	c.run(DefaultOptions().MassFailureDelay - time.Second)
+	c.run(NewDefaultOptions().MassFailureDelay - time.Second)
 	checkEqual(t, "version", c.state.Version, version)
 	c.run(2 * time.Second)
 	checkEqual(t, "state", c.getNodeStatus(c.brokers[0]).State, NodeDown)
@@ -384,7 +384,7 @@ func TestOutgoingMemberIsDeletedOnlyOnCurrentEvidence(t *testing.T) {
 			// Member 1 counts as down, and member 3 is gone.
 			var members []wire.Member
 			state := &State{Version: 7, LossVersion: 7, Cluster: wire.Cluster{ShardCount: 1}}
-			controller := NewController(DefaultOptions(), 0, 0)
+			controller := NewController(NewDefaultOptions(), 0, 0)
 			for index, replica := range []assignment.ReplicaReport{leader, test.second, {}, test.fourth} {
 				member := wire.Member{ID: wire.MemberID(index + 1), Node: wire.NodeID(index + 1)}
 				members, replica.Member = append(members, member), member.ID

@@ -222,7 +222,7 @@ func TestVotersConverge(t *testing.T) {
 		{"voters spread over new zones", "a1 b1 c1 d1 e1 f2 g2 h3", []uint64{1, 2, 3, 4, 5}, []uint64{4, 5, 6, 7, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			state, controller := &State{}, NewController(DefaultOptions(), 0, 0)
+			state, controller := &State{}, NewController(NewDefaultOptions(), 0, 0)
 			for index, text := range strings.Fields(test.brokers) {
 				broker := Broker{Info: wire.NodeInfo{ID: wire.NodeID(index + 1), Machine: text[:1], Zone: text[1:2]}, Draining: text[2:] == "r"}
 				broker.DirectoryID, broker.Down = uint64(index+1), text[2:] == "d" || text[2:] == "p"

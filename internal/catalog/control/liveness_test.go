@@ -9,7 +9,7 @@ import (
 )
 
 func TestBrokerWithSessionsToMostMachinesStaysUpLonger(t *testing.T) {
-	longDelay := DefaultOptions().MassFailureDelay
+	longDelay := NewDefaultOptions().MassFailureDelay
 	for _, test := range []struct {
 		name     string
 		isSilent bool
@@ -61,7 +61,7 @@ func TestLinkThatOnlyOneEndReopensStaysBroken(t *testing.T) {
 				report.UnlinkedBrokers = append(report.UnlinkedBrokers, acceptor.Info.ID)
 			}
 		}
-		c.run(DefaultOptions().MassFailureDelay + 2*time.Second)
+		c.run(NewDefaultOptions().MassFailureDelay + 2*time.Second)
 		for range 100 {
 			c.step()
 			checkEqual(t, "one end is down", c.state.Brokers[0].Down || c.state.Brokers[1].Down, !doBothEndsReopen)

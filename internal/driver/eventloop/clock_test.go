@@ -17,13 +17,13 @@ func TestClockIsNotBehindTheSendingOfLinkBytes(t *testing.T) {
 			consumedBytes := len(data) - len(data)%stampBytes
 			if consumedBytes > 0 {
 				sentAt := time.Duration(binary.BigEndian.Uint64(data[consumedBytes-stampBytes:]))
-				maxStaleness = max(maxStaleness, sentAt-loop.Clock().Now)
+				maxStaleness = max(maxStaleness, sentAt-loop.GetClock().Now)
 			}
 			receivedCount += consumedBytes / stampBytes
 			return consumedBytes
 		}}
 	})
-	client := dialTCP(t, port.Address())
+	client := dialTCP(t, port.GetAddress())
 	sendBytes(t, client, string([]byte{byte(serviceLink)}))
 	for range stampCount {
 		sendBytes(t, client, string(binary.BigEndian.AppendUint64(nil, uint64(loop.readTime()))))

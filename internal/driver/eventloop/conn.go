@@ -81,7 +81,7 @@ func (c *conn) QueuedBytes() int {
 	return c.queue.byteCount
 }
 
-func (c *conn) UnacknowledgedBytes() int {
+func (c *conn) CountUnacknowledgedBytes() int {
 	if c.closed {
 		return c.abandonedBytes
 	}
@@ -178,7 +178,7 @@ func (c *conn) notifyHandler() {
 
 // release writes what the kernel accepts, closes the socket and returns the buffers to their pools.
 func (c *conn) release() {
-	c.abandonedBytes = c.UnacknowledgedBytes()
+	c.abandonedBytes = c.CountUnacknowledgedBytes()
 	c.closed = true
 	c.writeUntilBlocked()
 	if c.codec != nil {

@@ -258,7 +258,7 @@ func TestUnacknowledgedBytesOutliveAReset(t *testing.T) {
 		server, data := receiveValue(t, conns).(*conn), generateBytes(1, totalBytes)
 		callOnLoop(t, loop, func() { queueBytes(server, []byte(data), stream.Normal) })
 		expectBytes(t, client, data)
-		waitUntil(t, loop, func() bool { return server.UnacknowledgedBytes() == 0 })
+		waitUntil(t, loop, func() bool { return server.CountUnacknowledgedBytes() == 0 })
 
 		// The client's receive buffer fills, and the server's kernel keeps the rest.
 		waitUntil(t, loop, func() bool {
@@ -271,8 +271,8 @@ func TestUnacknowledgedBytesOutliveAReset(t *testing.T) {
 		requireNoError(t, client.Close())
 		waitUntil(t, loop, func() bool { return server.closed })
 		callOnLoop(t, loop, func() {
-			if server.UnacknowledgedBytes() == 0 {
-				t.Error("UnacknowledgedBytes() = 0 after a reset, expected the bytes that the kernel held")
+			if server.CountUnacknowledgedBytes() == 0 {
+				t.Error("CountUnacknowledgedBytes() = 0 after a reset, expected the bytes that the kernel held")
 			}
 		})
 	})

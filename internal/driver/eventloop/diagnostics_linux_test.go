@@ -19,7 +19,7 @@ func TestLinkReportsItsByteCountsWhileOpenAndAtItsEnd(t *testing.T) {
 			return len(data)
 		}}
 	})
-	client := dialTCP(t, port.Address())
+	client := dialTCP(t, port.GetAddress())
 	sendBytes(t, client, string([]byte{byte(serviceLink)})+"hello")
 	const expectedWhileOpen = "committed_bytes=3 written_bytes=0 read_bytes=6 inq=0 outq=0"
 	if description := receiveValue(t, descriptions); !strings.Contains(description, expectedWhileOpen) {

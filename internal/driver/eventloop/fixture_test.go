@@ -118,7 +118,7 @@ func serveClients(t testing.TB, loop *Loop, config ListenerConfig, accept stream
 	listener, err := loop.ListenClients(config)
 	requireNoError(t, err)
 	listener.Serve(accept)
-	return listener.Address()
+	return listener.GetAddress()
 }
 
 func dialTCP(t testing.TB, address string) net.Conn {

@@ -22,8 +22,8 @@ func expectOldestIsReplaced(t *testing.T, address string) {
 func TestSilentConnectionsDoNotFillThePeerPort(t *testing.T) {
 	port := startPeerPort(t, nil)
 	port.ServeLinks(startLoop(t, Config{}), acceptEcho)
-	expectOldestIsReplaced(t, port.Address())
-	client, err := PeerDialer{}.DialService(t.Context(), port.Address(), serviceLink)
+	expectOldestIsReplaced(t, port.GetAddress())
+	client, err := PeerDialer{}.DialService(t.Context(), port.GetAddress(), serviceLink)
 	requireNoError(t, err)
 	defer client.Close()
 	sendBytes(t, client, "hello")

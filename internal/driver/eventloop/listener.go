@@ -90,8 +90,8 @@ func (s *Listener) register() {
 	}
 }
 
-// Address returns the bound host and port.
-func (s *Listener) Address() string { return s.address }
+// GetAddress returns the bound host and port.
+func (s *Listener) GetAddress() string { return s.address }
 
 // Serve starts to accept connections. accept runs on the loop, after a connection's handshakes.
 func (s *Listener) Serve(accept stream.Acceptor) {

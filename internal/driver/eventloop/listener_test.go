@@ -46,7 +46,7 @@ func TestFileLimitRefusesClientsInBacklog(t *testing.T) {
 	loop := startLoop(t, Config{})
 	listener, err := loop.ListenClients(ListenerConfig{Address: anyPort, Refusal: []byte("full")})
 	requireNoError(t, err)
-	clients := []net.Conn{dialTCP(t, listener.Address()), dialTCP(t, listener.Address())}
+	clients := []net.Conn{dialTCP(t, listener.GetAddress()), dialTCP(t, listener.GetAddress())}
 
 	var original syscall.Rlimit
 	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
@@ -75,7 +75,7 @@ func TestClosedListenerKeepsItsConnections(t *testing.T) {
 		loop := startLoop(t, config)
 		listener, err := loop.ListenClients(ListenerConfig{Address: anyPort})
 		requireNoError(t, err)
-		client := dialTCP(t, listener.Address())
+		client := dialTCP(t, listener.GetAddress())
 		sendBytes(t, client, "a")
 		listener.Serve(acceptEcho)
 		expectBytes(t, client, "a")
@@ -83,7 +83,7 @@ func TestClosedListenerKeepsItsConnections(t *testing.T) {
 		sendBytes(t, client, "b")
 		expectBytes(t, client, "b")
 		callOnLoop(t, loop, func() {})
-		serveClients(t, loop, ListenerConfig{Address: listener.Address()}, acceptEcho)
+		serveClients(t, loop, ListenerConfig{Address: listener.GetAddress()}, acceptEcho)
 	})
 }
 

@@ -161,8 +161,8 @@ func NewLoop(config Config) (*Loop, error) {
 	return l, nil
 }
 
-// Clock returns the clock that the loop updates. It may be called before Run.
-func (l *Loop) Clock() *stream.Clock { return &l.clock }
+// GetClock returns the clock that the loop updates. It may be called before Run.
+func (l *Loop) GetClock() *stream.Clock { return &l.clock }
 
 // GetStatistics returns the current counters.
 func (l *Loop) GetStatistics() Statistics { return l.statistics }

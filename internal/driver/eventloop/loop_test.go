@@ -20,7 +20,7 @@ func TestLoopPollsAtEachDeadline(t *testing.T) {
 		deadline := time.Duration(0)
 		done := make(chan uint64, 1)
 		runLoop(t, loop, machineFunc(func() time.Duration {
-			switch now := loop.Clock().Now; {
+			switch now := loop.GetClock().Now; {
 			case now < deadline:
 			case len(delays) > 0:
 				deadline, delays = now+delays[0], delays[1:]

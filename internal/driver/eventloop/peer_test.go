@@ -36,7 +36,7 @@ func TestLinkCarriesBytesBetweenLoops(t *testing.T) {
 			dialer := startLoop(t, config)
 			received := make(chan string, 1)
 			callOnLoop(t, dialer, func() {
-				dialer.DialPeer(port.Address(), func(conn stream.Conn) stream.Handler {
+				dialer.DialPeer(port.GetAddress(), func(conn stream.Conn) stream.Handler {
 					queueBytes(conn, []byte(data), stream.Immediate)
 					return &testHandler{onData: func(echoed []byte) int {
 						if len(echoed) < len(data) {
@@ -59,7 +59,7 @@ func TestLinkKeepsBytesBehindPreamble(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, peerTLS PeerTLS) {
 		port := startPeerPort(t, peerTLS)
 		port.ServeLinks(startLoop(t, Config{}), acceptEcho)
-		client := dialTCP(t, port.Address())
+		client := dialTCP(t, port.GetAddress())
 		if peerTLS != nil {
 			client = tls.Client(client, peerTLS())
 		}
@@ -75,9 +75,9 @@ func TestPeerPortRoutesByService(t *testing.T) {
 		if runtime.GOOS == "linux" {
 			dialer.SourceIP = net.IPv4(127, 0, 0, 9)
 		}
-		listeners := map[Service]net.Listener{ServiceCatalogRPC: port.Listener(ServiceCatalogRPC), ServiceCatalogRaft: port.Listener(ServiceCatalogRaft)}
+		listeners := map[Service]net.Listener{ServiceCatalogRPC: port.GetListener(ServiceCatalogRPC), ServiceCatalogRaft: port.GetListener(ServiceCatalogRaft)}
 		for service, listener := range listeners {
-			client, err := dialer.DialService(t.Context(), port.Address(), service)
+			client, err := dialer.DialService(t.Context(), port.GetAddress(), service)
 			requireNoError(t, err)
 			server, err := listener.Accept()
 			requireNoError(t, err)
@@ -92,7 +92,7 @@ func TestPeerPortRoutesByService(t *testing.T) {
 			}
 		}
 		for _, service := range []Service{ServiceCatalogRPC, ServiceTelemetry, 'G'} {
-			client, err := dialer.DialService(t.Context(), port.Address(), service)
+			client, err := dialer.DialService(t.Context(), port.GetAddress(), service)
 			requireNoError(t, err)
 			requireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
 			expectClose(t, client)
@@ -119,7 +119,7 @@ func TestPeerPortRefusesForeignDialers(t *testing.T) {
 		"foreign CA":         presentCertificates(foreign.PeerTLS().Certificates...),
 		"server certificate": presentCertificates(*serverCertificate),
 	} {
-		client, err := PeerDialer{TLS: peerTLS}.DialService(t.Context(), port.Address(), serviceLink)
+		client, err := PeerDialer{TLS: peerTLS}.DialService(t.Context(), port.GetAddress(), serviceLink)
 		requireNoError(t, err) // In TLS 1.3 the client finishes first.
 		_, _ = io.WriteString(client, "hello")
 		if received := expectClose(t, client); received == "hello" {
@@ -127,7 +127,7 @@ func TestPeerPortRefusesForeignDialers(t *testing.T) {
 		}
 		requireNoError(t, client.Close())
 	}
-	if _, err := (PeerDialer{TLS: foreign.PeerTLS}).DialService(t.Context(), port.Address(), serviceLink); err == nil {
+	if _, err := (PeerDialer{TLS: foreign.PeerTLS}).DialService(t.Context(), port.GetAddress(), serviceLink); err == nil {
 		t.Error("a dialer accepted a node of another CA")
 	}
 }

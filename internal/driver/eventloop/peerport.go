@@ -58,8 +58,8 @@ func ListenPeers(address string, peerTLS PeerTLS, logger *slog.Logger) (*PeerPor
 	return p, nil
 }
 
-// Address returns the bound host and port.
-func (p *PeerPort) Address() string { return p.listener.Addr().String() }
+// GetAddress returns the bound host and port.
+func (p *PeerPort) GetAddress() string { return p.listener.Addr().String() }
 
 // ServeLinks hands link connections to loop, on which accept runs.
 func (p *PeerPort) ServeLinks(loop *Loop, accept stream.Acceptor) {
@@ -71,8 +71,8 @@ func (p *PeerPort) ServeLinks(loop *Loop, accept stream.Acceptor) {
 	}
 }
 
-// Listener returns a listener for the connections of service. It replaces any earlier one.
-func (p *PeerPort) Listener(service Service) net.Listener {
+// GetListener returns a listener for the connections of service. It replaces any earlier one.
+func (p *PeerPort) GetListener(service Service) net.Listener {
 	s := &serviceListener{address: p.listener.Addr(), connections: make(chan net.Conn)}
 	s.lifetime, s.cancel = context.WithCancel(p.lifetime)
 	p.setHandler(service, s.offerConnection)

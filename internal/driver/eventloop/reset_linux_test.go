@@ -48,8 +48,8 @@ func TestInputBeforeAResetIsReadAfterAFailedWrite(t *testing.T) {
 		if err := receiveValue(t, closed); err == nil || string(received) != "last request" {
 			t.Errorf("received %q and then the error %v, expected the last request and an error", received, err)
 		}
-		if byteCount := server.UnacknowledgedBytes(); byteCount < committedBytes {
-			t.Errorf("UnacknowledgedBytes() = %d, expected at least %d", byteCount, committedBytes)
+		if byteCount := server.CountUnacknowledgedBytes(); byteCount < committedBytes {
+			t.Errorf("CountUnacknowledgedBytes() = %d, expected at least %d", byteCount, committedBytes)
 		}
 	})
 }

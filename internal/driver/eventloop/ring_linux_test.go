@@ -26,9 +26,9 @@ func newRingHost(peerTLS PeerTLS) *ring.Host { return &ring.Host{Machine: rand.T
 func serveRingLinks(t testing.TB, loop *Loop, host *ring.Host, accept stream.Acceptor) string {
 	t.Helper()
 	port := startPeerPort(t, host.TLS)
-	requireNoError(t, port.ListenRings(host, port.Address()))
+	requireNoError(t, port.ListenRings(host, port.GetAddress()))
 	port.ServeLinks(loop, accept)
-	return port.Address()
+	return port.GetAddress()
 }
 
 // echoClient keeps windowBytes of a pattern in flight and checks the echo. Only its loop uses the fields.

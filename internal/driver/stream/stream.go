@@ -37,9 +37,9 @@ type Conn interface {
 	Commit(buffer []byte, urgency Urgency)
 	// QueuedBytes returns the number of committed bytes that the kernel has not accepted yet.
 	QueuedBytes() int
-	// UnacknowledgedBytes returns the number of committed bytes that the other end's TCP has not
+	// CountUnacknowledgedBytes returns the number of committed bytes that the other end's TCP has not
 	// acknowledged, plus their TLS and WebSocket framing. It costs a system call, and keeps its value after a close.
-	UnacknowledgedBytes() int
+	CountUnacknowledgedBytes() int
 	// NotifyWhenDrained requests one HandleDrain call once QueuedBytes is zero.
 	NotifyWhenDrained()
 	// SetReadPaused stops or restarts HandleData calls. On restart, unconsumed bytes are offered again.

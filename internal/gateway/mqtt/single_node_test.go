@@ -79,7 +79,7 @@ type memoryConn struct {
 func (c *memoryConn) Buffer(int) []byte                      { return c.written }
 func (c *memoryConn) Commit(buffer []byte, _ stream.Urgency) { c.written = buffer }
 func (c *memoryConn) QueuedBytes() int                       { return 0 }
-func (c *memoryConn) UnacknowledgedBytes() int               { return 0 }
+func (c *memoryConn) CountUnacknowledgedBytes() int          { return 0 }
 func (c *memoryConn) NotifyWhenDrained()                     {}
 func (c *memoryConn) SetReadPaused(isPaused bool)            { c.isPaused = isPaused }
 func (c *memoryConn) Close()                                 { c.isClosed = true }

@@ -48,7 +48,7 @@ func (c *connection) addInTransit(sent *origin) {
 // confirmTransit completes the deliveries whose last byte has been acknowledged.
 func (c *connection) confirmTransit() {
 	if writtenBytes := c.outbox.writtenBytes; c.outbox.transit != nil {
-		c.completeTransit(writtenBytes - min(uint64(c.Conn.UnacknowledgedBytes()), writtenBytes))
+		c.completeTransit(writtenBytes - min(uint64(c.Conn.CountUnacknowledgedBytes()), writtenBytes))
 	}
 }
 

@@ -31,7 +31,7 @@ func (s *Simulation) expectRecoveryRefusal(n *node) {
 }
 
 func TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken(t *testing.T) {
-	options := control.DefaultOptions()
+	options := control.NewDefaultOptions()
 	for _, test := range []struct {
 		name            string
 		brokenLinkCount int

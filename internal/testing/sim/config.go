@@ -68,7 +68,7 @@ type Config struct {
 func NewDefaultConfig(seed uint64) Config {
 	return Config{
 		Seed: seed, ReplicaCount: 3, ShardCount: 2, BrokerCount: 4, GatewayCount: 2, Retention: 10 * time.Minute,
-		Broker: broker.Config{OnHeap: true}, Controller: control.DefaultOptions(), CatalogDelay: time.Millisecond,
+		Broker: broker.Config{OnHeap: true}, Controller: control.NewDefaultOptions(), CatalogDelay: time.Millisecond,
 		Network:     simnet.NewFastConditions(),
 		ClientCount: 3, TopicCount: 4, ActionInterval: 20 * time.Millisecond, MaxPayloadBytes: 200,
 	}

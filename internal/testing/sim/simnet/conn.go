@@ -89,7 +89,7 @@ func (c *conn) chargeBuffers() {
 
 func (c *conn) QueuedBytes() int { return len(c.queue) }
 
-func (c *conn) UnacknowledgedBytes() int { return c.unacknowledgedBytes }
+func (c *conn) CountUnacknowledgedBytes() int { return c.unacknowledgedBytes }
 
 func (c *conn) NotifyWhenDrained() {
 	c.notifyDrain = true

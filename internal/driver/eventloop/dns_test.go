@@ -11,7 +11,7 @@ import (
 func TestDialReachesTheRunningOneOfTwoAddressRecords(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, peerTLS PeerTLS) {
 		running := startPeerPort(t, peerTLS)
-		listener := running.Listener(ServiceTelemetry)
+		listener := running.GetListener(ServiceTelemetry)
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				_, _ = conn.Write([]byte{1})
@@ -19,7 +19,7 @@ func TestDialReachesTheRunningOneOfTwoAddressRecords(t *testing.T) {
 			}
 		}()
 		// A listener that never calls Accept behaves like that of a paused process.
-		_, port, _ := net.SplitHostPort(running.Address())
+		_, port, _ := net.SplitHostPort(running.GetAddress())
 		paused, err := net.Listen("tcp", net.JoinHostPort("127.0.0.2", port))
 		if err != nil {
 			t.Skipf("no second loopback address: %v", err)
