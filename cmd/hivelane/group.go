@@ -95,13 +95,7 @@ func addGroupAction(request *admin.GroupCommand, command *cobra.Command) *cobra.
 		if err := adminFlags.call(ctx, http.MethodPost, admin.GroupCommandPath, request, &result); err != nil {
 			return err
 		}
-		if err := printGroupResult(command.OutOrStdout(), request.Action, &result, *asJSON); err != nil {
-			return err
-		}
-		if result.RedeliveryReport != nil && result.SkippedCount > 0 {
-			return fmt.Errorf("%d dead letters were skipped, because their topics are too long to be redelivered", result.SkippedCount)
-		}
-		return nil
+		return printGroupResult(command.OutOrStdout(), request.Action, &result, *asJSON)
 	}
 	return command
 }

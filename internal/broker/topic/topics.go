@@ -43,8 +43,13 @@ type topicTable struct {
 }
 
 // isValidName checks only the length. Gateways apply wire.ValidateTopic to what clients send, and use
-// reserved names themselves.
-func isValidName(name []byte) bool { return len(name) > 0 && len(name) <= wire.MaxTopicBytes }
+// reserved names themselves. The prefix of a redelivery does not count, so that every topic can have one.
+func isValidName(name []byte) bool {
+	if len(name) > wire.MaxTopicBytes {
+		_, name = wire.SplitRedeliveryTopic(name)
+	}
+	return len(name) > 0 && len(name) <= wire.MaxTopicBytes
+}
 
 func hashName(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
 

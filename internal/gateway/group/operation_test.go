@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,4 +126,16 @@ func TestRedeliveryNeedsAFinalizedCluster(t *testing.T) {
 	h := newHarness(t, 0, wire.VersionRedelivery-1)
 	_, err := h.redeliverDeadLetters()
 	h.checkEqual("error", err, "a redelivery needs a finalized cluster; see `hivelane upgrade status`")
+}
+
+func TestDeadLetterOfTheLongestTopicIsRedelivered(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w, topic := h.startFailingWorker(), "job/"+strings.Repeat("x", wire.MaxTopicBytes-len("job/"))
+	h.publishContents(topic, wire.Content{Payload: []byte("poison")})
+	h.publish((int(wire.FindShard([]byte(topic), shardCount))+1)%shardCount, "valid")
+	h.runFor(2 * time.Second)
+	w.closeMember(group.Left)
+	report, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[1 <nil>]")
+	h.checkEqual("topic", string(h.startWorker().expectBatch("poison#1")[0].Topic), topic)
 }

@@ -19,8 +19,6 @@ const maxRedeliveryBytes = 1 << 20
 // RedeliveryReport counts the dead letters of one Redeliver.
 type RedeliveryReport struct {
 	RedeliveredCount int `json:"redelivered_count"`
-	// SkippedCount counts those whose topic is too long for wire.FormatRedeliveryTopic.
-	SkippedCount int `json:"skipped_count"`
 }
 
 // redelivery copies a group's dead letters into the streams of their original shards; see
@@ -177,10 +175,6 @@ func (r *redelivery) copyDeadLetter(deadLetter *wire.FilterMessage) {
 		Producer:      xxhash.Sum64(wire.AppendPosition(append([]byte(r.id), deadLetter.Topic...), deadLetter.Position)),
 		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 		Topic:         wire.FormatRedeliveryTopic(r.id, topic), Content: content.Append(nil),
-	}
-	if len(publish.Topic) > wire.MaxTopicBytes {
-		r.report.SkippedCount++
-		return
 	}
 	shard := wire.FindShard(topic, r.tier.shardCount)
 	r.queueCommand(queuedCommand{shard: shard, command: publish.Append(nil), done: func() { r.report.RedeliveredCount++ }})
