@@ -10,20 +10,27 @@ import (
 const (
 	// creditPeriod is the handler time for which a worker has deliveries waiting. A handover from a worker that
 	// cannot return deliveries waits as long.
-	creditPeriod      = 100 * time.Millisecond
-	minMeasuredCredit = 8
-	maxMeasuredCredit = 2048
-	maxGrantedCredit  = 64 << 10
+	creditPeriod = 100 * time.Millisecond
+	// The base credit is what the worker finishes in baseCreditPeriod, from 1 to maxBaseCredit. A stopping gateway
+	// waits that long for a worker that cannot return deliveries, so it must be well below the shutdown timeout.
+	baseCreditPeriod = 8 * time.Second
+	maxBaseCredit    = 8
+	// initialCreditWithoutRecall is the base credit of such a worker before its first acknowledgment.
+	initialCreditWithoutRecall = 4
+	// serialAcknowledgmentCount is the number of acknowledgments after which such a worker is assumed to use no retries.
+	serialAcknowledgmentCount = 100
+	maxMeasuredCredit         = 2048
+	maxGrantedCredit          = 64 << 10
 	// sampleDuration is the resolution at which acknowledgments are counted.
 	sampleDuration = creditPeriod / 10
 	// maxRoundTrip limits the latency that is attributed to the network instead of the handler.
 	maxRoundTrip = 500 * time.Millisecond
 )
 
-// credit limits a member's deliveries in flight. It is the larger of two values: the granted credit is two batches
-// for each concurrent call, and the measured credit is the acknowledgments of creditPeriod plus one round trip.
+// credit limits a member's deliveries in flight. It is the largest of three values: the base credit, the granted
+// credit of two batches for each concurrent call, and the acknowledgments of creditPeriod plus one round trip.
 type credit struct {
-	granted, concurrency int
+	base, granted, concurrency int
 	// samples has the recent acknowledgments, and sampledCount is their sum.
 	samples      fifo.Queue[acknowledgmentSample]
 	sampledCount int
@@ -36,14 +43,23 @@ type acknowledgmentSample struct {
 	count     int
 }
 
-func newCredit() credit { return credit{concurrency: 1, minLatency: stream.Never} }
+func newCredit(lacksRecall bool) credit {
+	c := credit{base: maxBaseCredit, concurrency: 1, minLatency: stream.Never}
+	if lacksRecall {
+		c.base = initialCreditWithoutRecall
+	}
+	return c
+}
 
 func (c *credit) grant(batchSize, concurrency int) {
 	c.granted = min(2*min(batchSize, maxGrantedCredit)*concurrency, maxGrantedCredit)
 	c.concurrency = concurrency
 }
 
-func (c *credit) recordAcknowledgment(now, latency time.Duration) {
+func (c *credit) recordAcknowledgment(now time.Duration, acknowledged *delivery) {
+	latency := now - acknowledged.sentAt
+	timePerDelivery := max(latency/time.Duration(acknowledged.precedingCount+1), 1)
+	c.base = int(min(max(baseCreditPeriod/timePerDelivery, 1), maxBaseCredit))
 	c.minLatency = min(c.minLatency, latency)
 	if c.samples.Len() == 0 || now-c.samples.Get(c.samples.Len()-1).startedAt >= sampleDuration {
 		c.samples.Push(acknowledgmentSample{startedAt: now})
@@ -57,11 +73,19 @@ func (c *credit) computeLimit(now time.Duration) int {
 	for c.samples.Len() > 0 && now-c.samples.Get(0).startedAt > creditPeriod+min(c.minLatency, maxRoundTrip) {
 		c.sampledCount -= c.samples.Pop().count
 	}
-	return max(min(c.sampledCount, maxMeasuredCredit), minMeasuredCredit, c.granted)
+	return max(min(c.sampledCount, maxMeasuredCredit), c.base, c.granted)
 }
 
-// computeShardLimit returns one shard's part of the limit. A shard has one call at a time, so with more it would
+// computeShardLimit returns one shard's part of the credit. A shard has one call at a time, so with more it would
 // leave the other calls without messages.
-func (c *credit) computeShardLimit(now time.Duration) int {
-	return max(c.computeLimit(now)/c.concurrency, 1)
+func (m *Member) computeShardLimit() int {
+	// A worker without recall would run a shard's later deliveries before a retry. A limit of 1 prevents that, but
+	// allows a shard only one message per round trip, so it does not apply to a worker that uses no retries.
+	if m.request.LacksRecall && (m.usesRetries || m.acknowledgedCount < serialAcknowledgmentCount) {
+		return 1
+	}
+	return max(m.credit.computeLimit(m.tier.getTime())/m.credit.concurrency, 1)
 }
+
+// ExpectRetries records that the worker may report a failure without leaving.
+func (m *Member) ExpectRetries() { m.usesRetries = true }

@@ -44,7 +44,9 @@ type delivery struct {
 	// nextSequence is the lease's next delivery.
 	nextSequence uint64
 	contentBytes int32
-	state        deliveryState
+	// precedingCount is the number of deliveries that were pending at sentAt.
+	precedingCount int32
+	state          deliveryState
 	// evidence is what a failure of a suspect gives.
 	evidence   evidence
 	isIsolated bool
@@ -78,7 +80,8 @@ type deliveries struct {
 	// recalledShards wait for the next sendRecalls.
 	recalledShards wire.ShardList
 	// isSinkFull is set while an entry waits for the sink. A client at QoS 0 shows only by this that it is hung.
-	isSinkFull bool
+	isSinkFull  bool
+	usesRetries bool
 }
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
@@ -113,6 +116,7 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	}
 	m.scheduleTick()
 	message.Sequence = m.getLastSequence() + 1
+	record.precedingCount = int32(m.pendingCount)
 	outcome := m.sink.DeliverGroupMessage(message)
 	m.isSinkFull = outcome == Refused
 	switch outcome {
@@ -222,7 +226,7 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 		m.acknowledgedCount++
 		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
 		m.failingShards = nil
-		m.credit.recordAcknowledgment(now, now-resolved.sentAt)
+		m.credit.recordAcknowledgment(now, resolved)
 		if resolved.isIsolated {
 			m.suspectSuccessCount++
 		}

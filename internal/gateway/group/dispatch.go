@@ -66,7 +66,7 @@ func (l *lease) listHead() {
 		l.publishDeadLetter(reasonFailed)
 	case head.isOversize:
 		l.handleOversizeHead()
-	case int(l.inFlightCount) >= m.credit.computeShardLimit(m.tier.getTime()):
+	case int(l.inFlightCount) >= m.computeShardLimit():
 	case !l.isIsolated():
 		l.head = headReady
 		m.ready.Push(l.issueTicket())
@@ -96,7 +96,7 @@ func (l *lease) canSendAtOnce() bool {
 	if l.failure != nil || m.isSinkFull {
 		return false
 	}
-	return m.canDeliver() && int(l.inFlightCount) < m.credit.computeShardLimit(m.tier.getTime())
+	return m.canDeliver() && int(l.inFlightCount) < m.computeShardLimit()
 }
 
 func (l *lease) canBypassQueue() bool {

@@ -88,6 +88,8 @@ type JoinRequest struct {
 	MaxAttemptCount uint16
 	// StartsAtEnd makes a new group skip the messages that precede it.
 	StartsAtEnd bool
+	// LacksRecall means that Sink.RecallShards has no effect, so the worker runs every delivery that it has received.
+	LacksRecall bool
 }
 
 // Member is one worker of a group.
@@ -140,7 +142,7 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 		return nil, &filterfeed.RequestError{Status: wire.StatusInvalid, Detail: err.Error()}
 	}
 	m := &Member{tier: t, id: t.drawID(), request: request, sink: sink, leases: make([]*lease, t.shardCount)}
-	m.credit, m.deadLetterTopic = newCredit(), []byte(wire.FormatDeadLetterTopic(request.Name))
+	m.credit, m.deadLetterTopic = newCredit(request.LacksRecall), []byte(wire.FormatDeadLetterTopic(request.Name))
 	subscription, err := t.config.Filters.SubscribeSelected((*feedSink)(m), request.Principal, request.Filter)
 	if err != nil {
 		return nil, err

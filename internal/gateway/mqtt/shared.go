@@ -64,11 +64,14 @@ func (c *connection) joinGroup(joined *subscription) *packet.Error {
 	name, pattern := splitShared(joined.filter)
 	sink := &sharedMember{subscription: joined, connection: c}
 	member, refusal := c.JoinGroup(sink, group.JoinRequest{
-		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true,
+		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true, LacksRecall: true,
 		Timeout: time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond, MaxAttemptCount: c.memberLimits.maxAttemptCount,
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
+		if c.memberLimits.usesRetries {
+			member.ExpectRetries()
+		}
 	} else if refusal.Status.IsTransient() {
 		// No client repeats a refused SUBSCRIBE.
 		c.disconnect(translateRefusal(refusal))

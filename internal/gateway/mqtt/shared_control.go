@@ -24,6 +24,8 @@ const (
 type memberLimits struct {
 	timeoutMillis   uint32
 	maxAttemptCount uint16
+	// usesRetries is set by the first publish to retryTopic.
+	usesRetries bool
 }
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
@@ -39,7 +41,8 @@ func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_
 			return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected an integer", propertyMaxAttempts, text)
 		}
 	}
-	return memberLimits{uint32(timeout.Milliseconds()), uint16(maxAttemptCount)}, wire.ValidateGroupLimits(timeout, maxAttemptCount)
+	limits := memberLimits{timeoutMillis: uint32(timeout.Milliseconds()), maxAttemptCount: uint16(maxAttemptCount)}
+	return limits, wire.ValidateGroupLimits(timeout, maxAttemptCount)
 }
 
 // handleRetryRequest handles a publish to retryTopic. A request that is invalid closes the connection, since the
@@ -50,6 +53,12 @@ func (c *connection) handleRetryRequest(request *packet.Publish) *packet.Error {
 		return packet.NewError(packet.ReasonImplementationError,
 			"the payload of %s is %.64q, expected a packet identifier and an optional delay of up to %s, such as \"17 5s\"",
 			retryTopic, request.Payload, wire.MaxGroupRetryDelay)
+	}
+	if !c.memberLimits.usesRetries {
+		c.memberLimits.usesRetries = true
+		for _, member := range c.listMembers() {
+			member.ExpectRetries()
+		}
 	}
 	// An identifier that is not in flight is from the previous connection, whose deliveries are repeated anyway.
 	if sent := c.outbox.inFlight[packetID]; sent.subscription != nil {
@@ -66,7 +75,11 @@ func (c *connection) handleRetryRequest(request *packet.Publish) *packet.Error {
 	return nil
 }
 
+// parseRetryRequest returns the packetID 0, which no delivery has, for the empty request that announces later ones.
 func parseRetryRequest(text string) (packetID uint16, delay time.Duration, isValid bool) {
+	if text == "" {
+		return 0, 0, true
+	}
 	idText, delayText, hasDelay := strings.Cut(strings.TrimSpace(text), " ")
 	id, err := strconv.ParseUint(idText, 10, 16)
 	if err == nil && hasDelay {

@@ -279,3 +279,62 @@ func TestExpiredSharedMessageIsCountedForAMemberWithoutPositions(t *testing.T) {
 	checkEqual(t, "the gateway's count", groups.GetStatistics().ExpiredCount, 1)
 	checkEqual(t, "the member's count", groups.ListMembers("")[0].ExpiredCount, 1)
 }
+
+func TestRetryPrecedesTheLaterMessagesOfItsTopic(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		failingIndex   int
+		announcesRetry bool
+	}{{"early", 3, false}, {"late and announced", 150, true}} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			worker, publisher := c.connect(0, "worker"), c.connect(1, "publisher")
+			if test.announcesRetry {
+				worker.send(&packets.Publish{Topic: "$hivelane/retry"})
+			}
+			worker.subscribe(sharedFilter)
+			for index := range test.failingIndex + 10 {
+				publisher.publish("quote/1", fmt.Sprint(index))
+			}
+			for index := range test.failingIndex + 10 {
+				if index == test.failingIndex {
+					worker.requestRetry(expect[*packets.Publish](worker), "")
+				}
+				message := expect[*packets.Publish](worker)
+				checkEqual(t, "payload", string(message.Payload), fmt.Sprint(index))
+				worker.send(&packets.Puback{PacketID: message.PacketID})
+			}
+			worker.expectPayloads()
+		})
+	}
+}
+
+func TestSlowMemberFinishesItsDeliveriesWithinTheShutdownTimeout(t *testing.T) {
+	const handlerDuration = 3 * time.Second
+	c := newCluster(t, 1, gateway.Config{})
+	worker, publisher := c.connect(0, "worker"), c.connect(1, "publisher")
+	worker.subscribe(sharedFilter)
+	for index := range 30 {
+		publisher.publish(fmt.Sprint("quote/", index), "slow")
+	}
+	var inFlightCounts []int
+	for range 8 {
+		c.run(handlerDuration)
+		inFlightCounts = append(inFlightCounts, len(worker.received))
+		worker.send(&packets.Puback{PacketID: expect[*packets.Publish](worker).PacketID})
+	}
+	checkEqual(t, "deliveries in flight at the end of each call", fmt.Sprint(inFlightCounts), "[4 3 2 2 2 2 2 2]")
+}
+
+func TestGroupKeepsItsPositionAfterTheLastUnsubscribe(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker := c.connect(0, "worker")
+	worker.subscribe(sharedFilter)
+	worker.send(&packets.Unsubscribe{PacketID: worker.takePacketID(), Topics: []string{sharedFilter}})
+	worker.send(&packets.Disconnect{})
+	c.run(time.Second)
+	successor := c.connect(1, "successor")
+	successor.publish("quote/1", "during the deploy")
+	successor.subscribe(sharedFilter)
+	successor.expectPayloads("during the deploy")
+}
