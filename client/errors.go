@@ -54,14 +54,15 @@ const (
 	GapExpired = wire.GapExpired
 	// GapLost means that more replicas failed than the cluster tolerates.
 	GapLost = wire.GapLost
-	// GapNoCheckpoint means that the checkpoint of WithCheckpoint is new, expired or lost, and that messages
-	// before the oldest retained ones are gone. Only the application knows whether it needed those.
+	// GapNoCheckpoint means that the position of a checkpoint or a group is new, expired, evicted or lost. It continues
+	// with the oldest retained messages. Only the application knows whether it has handled those, or needed earlier ones.
 	GapNoCheckpoint = wire.GapNoCheckpoint
 	// GapPurged means that an operator removed the messages.
 	GapPurged = wire.GapPurged
 )
 
-// GapError reports that a subscription missed messages. The subscription continues.
+// GapError reports that a subscription may have missed messages: the cluster cannot always tell whether those that
+// are gone included one of its own. The subscription continues.
 type GapError struct {
 	// Topic is the subscription's topic or filter.
 	Topic  string
@@ -99,13 +100,19 @@ func (e *GapError) setShards(shards []int) {
 
 func (e *GapError) Error() string {
 	if e.Reason == GapNoCheckpoint {
-		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, and messages before the oldest retained ones are gone", e.Topic)
+		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, so it may have missed messages; "+
+			"continuing with the oldest retained ones, which may repeat", e.Topic)
 	}
 	if shardCount := len(e.ListShards()); shardCount > 1 {
-		return fmt.Sprintf("gap in filter %q: messages of %d shards %v; continuing with the oldest retained ones", e.Topic, shardCount, e.Reason)
+		return fmt.Sprintf("gap in filter %q: it may have missed messages of %d shards (%v); continuing with the oldest retained ones",
+			e.Topic, shardCount, e.Reason)
 	}
 	if e.Next.IsZero() {
-		return fmt.Sprintf("gap in filter %q: messages of shard %d %v", e.Topic, e.Shard, e.Reason)
+		return fmt.Sprintf("gap in filter %q: it may have missed messages of shard %d (%v)", e.Topic, e.Shard, e.Reason)
+	}
+	if e.After.Epoch != e.Next.Epoch {
+		return fmt.Sprintf("gap in topic %q: it may have missed messages after position %v (%v); continuing after position %v",
+			e.Topic, e.After, e.Reason, e.Next)
 	}
 	return fmt.Sprintf("gap in topic %q: messages after position %v %v; continuing after position %v", e.Topic, e.After, e.Reason, e.Next)
 }

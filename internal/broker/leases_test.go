@@ -13,6 +13,8 @@ func (f *fixture) writeLease(groupID, principal string) wire.Status {
 		Operation: wire.RecordPut, Key: []byte(wire.GroupLeasePrefix + groupID), Owner: []byte(wire.GroupOwnerPrefix + principal),
 		Value: make([]byte, 32<<10),
 	}
+	// The record has a holder, so it cannot be evicted.
+	command.Value[0] = 1
 	f.send(f.gateway, f.routes[0].Leader, &wire.Propose{Generation: 1, Cookie: f.lastCounter, Command: command.Append(nil)})
 	return f.results[f.lastCounter]
 }

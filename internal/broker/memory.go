@@ -55,6 +55,7 @@ type memoryAccount struct {
 	residentBytes int64
 
 	refusals fairshare.Refusals
+	eviction evictionRequest
 	// detail is scratch space.
 	detail []byte
 	ledger topic.Ledger

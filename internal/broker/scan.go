@@ -137,6 +137,11 @@ func (m *scanMatches) addRemoval(endOffset uint64, reason wire.GapReason) {
 	}
 }
 
+func (b *Broker) mayHaveExpiredMatch(state *topic.Shard, request *wire.Scan, offset uint64) bool {
+	return filter.CanMatchShard(string(request.Filter), request.Shard, b.cluster.ShardCount) &&
+		state.MayHaveExpiredMatch(request.Filter, offset)
+}
+
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
 	matches := scanMatches{
 		state: state, pattern: request.Filter, frames: b.filters.frames[:0],
@@ -160,7 +165,7 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 	if matches.isComplete {
 		span.EndOffset = matches.span.EndOffset
 	}
-	if first.Gap == wire.GapExpired && !state.MayHaveExpiredMatch(request.Filter, cursor.Offset) {
+	if first.Gap == wire.GapExpired && !b.mayHaveExpiredMatch(state, request, cursor.Offset) {
 		span.StartOffset, first.Gap = cursor.Offset, wire.GapNone
 	}
 	if matches.removedOffset != 0 {

@@ -1,10 +1,15 @@
 package wire
 
+import "time"
+
 // VersionGroupHeartbeats is the version from which every gateway keeps a heartbeat record for its group members.
 const VersionGroupHeartbeats = 4
 
 // VersionLeaseEviction is the version from which every gateway writes its leases several times per retention window.
 const VersionLeaseEviction = 4
+
+// VersionConsumerPins is the version from which every broker limits the pins of groups and checkpoints.
+const VersionConsumerPins = 4
 
 // A consumer is a consumer group or a checkpoint. The key of each of its records is one of these prefixes and
 // the consumer's ID, which is a hash of its name and filter.
@@ -23,7 +28,7 @@ const (
 	CheckpointNamePrefix = "checkpoint-name/"
 )
 
-// GroupOwnerPrefix starts the RecordCommand.Owner of a group's lease records and of its pin.
+// GroupOwnerPrefix starts the RecordCommand.Owner of a group's lease records and of a consumer's pin.
 const GroupOwnerPrefix = "group/"
 
 // ConsumerName is what a consumer's ID is the hash of. It is stored only for operators.
@@ -43,4 +48,18 @@ func (n *ConsumerName) Decode(value []byte) error {
 	r := NewReader(value)
 	n.Name, n.Filter, n.Subject = r.ReadString(), r.ReadString(), r.ReadString()
 	return r.Finish("consumer name")
+}
+
+// LeaseUsage is the part of a lease record by which brokers select records for eviction.
+type LeaseUsage struct {
+	HasHolder bool
+	// HeldDuration is the time for which the record has had a holder, up to its last write.
+	HeldDuration time.Duration
+}
+
+// DecodeLeaseUsage parses the value of a lease record, which package group encodes. An absent field is zero.
+func DecodeLeaseUsage(value []byte) LeaseUsage {
+	const heldDurationOffset = 59
+	holder, heldDuration := NewReader(value), NewReader(value[min(len(value), heldDurationOffset):])
+	return LeaseUsage{HasHolder: holder.ReadUint64() != 0, HeldDuration: time.Duration(heldDuration.ReadUint64())}
 }

@@ -25,6 +25,8 @@ type Ledger struct {
 	TableBytes int64
 	// LeaseBytes and GroupPinBytes are the parts of TableBytes for the lease records and the pins of consumer groups.
 	LeaseBytes, GroupPinBytes int64
+	// MembershipBytes is the part for their membership and name records.
+	MembershipBytes int64
 	fairshare.Sketch
 }
 

@@ -161,7 +161,7 @@ func (s *Shard) recordPinMatches(name []byte, offset uint64) {
 
 // MayHaveExpiredMatch reports whether a message that matches pattern, from offset on, may have expired.
 func (s *Shard) MayHaveExpiredMatch(pattern []byte, offset uint64) bool {
-	index, found := s.filterPins.find(string(pattern))
+	index, found := s.filterPins.find(filter.EnsureWildcard(string(pattern)))
 	if !found || offset < s.filterPins.pins[index].firstOffset {
 		return offset < s.StartOffset()
 	}

@@ -80,7 +80,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	}
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
-	s.countLease(record, 1)
+	s.countGroupRecord(record, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
 
@@ -90,7 +90,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	}
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
-	s.countLease(record, -1)
+	s.countGroupRecord(record, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
 		s.byKey, s.queue = nil, nil

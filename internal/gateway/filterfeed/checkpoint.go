@@ -204,7 +204,7 @@ func (feeds *Feeds) saveName(principal []byte, request *wire.SaveCheckpoint, key
 	name := wire.ConsumerName{
 		Name: string(request.Checkpoint), Filter: string(request.Filter), Subject: string(fairshare.DecodePrincipal(principal).Subject),
 	}
-	feeds.proposeNameRecord(&checkpointSave{pendingCount: 1, done: func(wire.Status, string) {}}, key, wire.RecordCommand{
+	feeds.proposeNameRecord(ignoredResult{}, key, wire.RecordCommand{
 		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()), Value: name.Append(nil),
 		Owner: append([]byte(wire.CheckpointNamePrefix), principal...), MaxOwnedCount: maxCheckpointCount,
 	})

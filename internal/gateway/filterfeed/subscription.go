@@ -87,7 +87,7 @@ type Subscription struct {
 	start   wire.Start
 	// openedAt is the time of the Subscribe.
 	openedAt time.Duration
-	// checkpoint is nil unless one is being loaded.
+	// checkpoint is nil unless the subscription resumes from one.
 	checkpoint *checkpointLoad
 	// startup is nil once no shard is held.
 	startup *startup
@@ -127,6 +127,7 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 	}
 	if len(request.Checkpoint) > 0 {
 		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey([]byte(principal), request.Filter, request.Checkpoint)}
+		s.scheduleCheckpointPin(feeds.routes.GetCluster().Retention / 4)
 	}
 	if request.Start == wire.StartRetained {
 		s.start = wire.StartNext
@@ -177,6 +178,9 @@ func (s *Subscription) Close() {
 	}
 	t := s.feed.tier
 	t.cursorCount -= len(s.cursors)
+	if s.checkpoint != nil {
+		s.pinCheckpoint()
+	}
 	if s.startup != nil {
 		s.startup.chargePage(-s.startup.answeredBytes)
 	}

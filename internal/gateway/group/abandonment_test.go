@@ -98,3 +98,73 @@ func TestEvictionTakesOnlyLeasesWhoseMessagesHaveExpired(t *testing.T) {
 	w.finishBatch(wire.GroupAcknowledged, notices...)
 	w.expectBatch("retained#1")
 }
+
+// abandonGroups creates count groups at once, each for another principal, and leaves them.
+func (h *harness) abandonGroups(count int) {
+	var members []*group.Member
+	for range count {
+		members = append(members, h.startJoins(fmt.Sprint("connection-", h.lastID), 1)...)
+	}
+	h.runFor(time.Second)
+	h.runOnGateway(func() {
+		for _, member := range members {
+			member.Close(group.Left, nil)
+		}
+	})
+}
+
+func TestAbandonedGroupsMakeRoomForNewOnes(t *testing.T) {
+	const limitBytes, roundCount, groupsPerRound = 4 << 20, 80, 10
+	h := newHarnessWithMemoryLimit(t, time.Hour, 0, limitBytes)
+	deployed := h.startWorker()
+	h.runFor(10 * time.Minute)
+	h.publish(0, "handled")
+	for _, w := range []*worker{deployed, h.joinGroup("job/+", "brief"), h.joinGroup("job/+", "deleted")} {
+		w.acknowledgeBatches(0)
+		w.closeMember(group.Left)
+	}
+	briefLeaseKey := wire.GroupLeasePrefix + group.ComputeID("job/+", "brief")
+	for round := 0; round < roundCount && h.countRecords(briefLeaseKey) > 0; round++ {
+		h.abandonGroups(groupsPerRound)
+	}
+	brief := h.joinGroup("job/+", "brief")
+	h.runFor(time.Second)
+	notices := brief.takeBatch()
+	h.checkEqual("notices and the first reason", []any{len(notices), notices[0].Gap}, "[1 no_checkpoint]")
+	brief.finishBatch(wire.GroupAcknowledged, notices...)
+	brief.expectBatch("handled#1")
+
+	// HandleGroupFailure fails the test if a join is refused.
+	for range roundCount {
+		h.abandonGroups(groupsPerRound)
+	}
+	if count := h.countRecords(wire.GroupNamePrefix); count >= roundCount*groupsPerRound {
+		t.Errorf("%d name records are left, expected those of the oldest evicted groups to be deleted", count)
+	}
+	h.publish(0, "next")
+	h.startWorker().expectBatch("next#1")
+	// Only a tombstone is left of this group, and the deletion removes it.
+	err := h.runOperation(func(groups *group.Groups, done func(error)) { groups.Delete(group.ComputeID("job/+", "deleted"), done) })
+	h.checkEqual("error of the deletion", err, "there is no such group")
+	recreated := h.joinGroup("job/+", "deleted")
+	h.runFor(time.Second)
+	recreated.expectBatch("handled#1 next#1")
+}
+
+func TestGroupOfOneTopicHasAGapOnlyIfItsMessageExpired(t *testing.T) {
+	const retention = 4 * time.Second
+	h := newHarness(t, retention, 0)
+	w := h.joinGroup(findTopic(5), "work")
+	for _, expected := range []string{"", "expired[5]"} {
+		w.closeMember(group.Left)
+		for index := range 10 * shardCount {
+			h.publishContents(fmt.Sprint("other/", index), wire.Content{})
+		}
+		if expected != "" {
+			h.publish(5, "expired")
+		}
+		h.runFor(3 * retention)
+		w = h.joinGroup(findTopic(5), "work")
+		w.expectBatch(expected)
+	}
+}

@@ -20,6 +20,22 @@ func (m *Member) createLeaseRecords() {
 		return
 	}
 	m.isInitializing = true
+	m.tier.propose(m.group.shard, buildRead(wire.RecordGet, []byte(wire.GroupTombstonesKey)), &m.isRemoved, func(answer result) {
+		if wire.GroupTombstones(answer.value).Contains(m.group.id) {
+			// The group is not new, so the acquisition of each evicted lease reports a gap.
+			m.finishCreation()
+		} else {
+			m.readStarts()
+		}
+	})
+}
+
+func (m *Member) finishCreation() {
+	m.group.hasLeaseRecords = true
+	m.group.requestWrite()
+}
+
+func (m *Member) readStarts() {
 	c := &creation{member: m, starts: make([]result, m.tier.shardCount), pendingCount: m.tier.shardCount}
 	read := buildRead(wire.RecordGetOrStart, m.group.leaseKey)
 	if m.group.record.startsAtEnd {
@@ -48,10 +64,6 @@ func (c *creation) countAnswer(answer result, handleLast func()) {
 // cannot tell a new group from one whose records have expired or been lost.
 func (c *creation) writeRecords() {
 	m, hasNotice := c.member, false
-	finish := func() {
-		m.group.hasLeaseRecords = true
-		m.group.requestWrite()
-	}
 	c.pendingCount = 1
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		start := c.starts[shard]
@@ -65,7 +77,7 @@ func (c *creation) writeRecords() {
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
 		m.tier.propose(shard, write, &m.isRemoved, func(answer result) {
 			m.tier.pacer.releaseSlots(slots)
-			c.countAnswer(answer, finish)
+			c.countAnswer(answer, m.finishCreation)
 		})
-	}, func() { c.countAnswer(result{}, finish) })
+	}, func() { c.countAnswer(result{}, m.finishCreation) })
 }

@@ -38,6 +38,10 @@ type harness struct {
 
 // newHarness takes 0 for the default retention and for the newest finalizedVersion.
 func newHarness(t *testing.T, retention time.Duration, finalizedVersion int) *harness {
+	return newHarnessWithMemoryLimit(t, retention, finalizedVersion, 0)
+}
+
+func newHarnessWithMemoryLimit(t *testing.T, retention time.Duration, finalizedVersion int, limitBytes int64) *harness {
 	t.Parallel()
 	h := &harness{T: t, world: simnet.NewWorld(rand.New(rand.NewPCG(1, 1)))}
 	brokerInfo := wire.NodeInfo{ID: 1, Name: "broker", Address: "broker", Roles: wire.RoleBroker}
@@ -52,7 +56,7 @@ func newHarness(t *testing.T, retention time.Duration, finalizedVersion int) *ha
 			Self: info, Directory: table.Directory, FinalizedVersion: finalizedVersion, Clock: &process.Clock, Network: process,
 			Cluster: wire.Cluster{ID: 1, ShardCount: shardCount, ReplicaCount: 1, Retention: cmp.Or(retention, 10*time.Minute)},
 			Random:  rand.New(rand.NewPCG(uint64(info.ID), 0)), Logger: slog.New(slog.DiscardHandler),
-			Broker: broker.Config{OnHeap: true, TopicQuotaBytes: topicQuotaBytes},
+			Broker: broker.Config{OnHeap: true, TopicQuotaBytes: topicQuotaBytes, MemoryLimitBytes: limitBytes},
 		})
 		process.Machine, process.AcceptPeer = node, node.AcceptPeer
 		if info.ID == brokerInfo.ID {

@@ -13,6 +13,8 @@ type leaseRecord struct {
 	revision wire.Position
 	// cursor follows the last acknowledged message.
 	cursor wire.ShardCursor
+	// heldDuration is wire.LeaseUsage.HeldDuration.
+	heldDuration time.Duration
 	// failure is nil unless the first message after cursor was delivered without success.
 	failure *failure
 	// isGapPending means that an earlier record was lost, and that no member has acknowledged the notice.
@@ -21,7 +23,7 @@ type leaseRecord struct {
 	isOffered bool
 }
 
-// encode ends with the fields that the previous release ignores, and omits them without a failure.
+// encode ends with the fields that the previous release ignores, and omits those that are zero.
 func (r *leaseRecord) encode() []byte {
 	var f failure
 	if r.failure != nil {
@@ -31,6 +33,9 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.suspectEnd.ConvertToPosition())
 	// The previous release makes a dead letter from this count alone, so the true one is in a later field.
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, min(f.count, 1)), r.isGapPending)
+	if r.heldDuration > 0 || r.failure != nil {
+		buffer = wire.AppendUint64(buffer, uint64(r.heldDuration))
+	}
 	if r.failure == nil {
 		return buffer
 	}
@@ -47,6 +52,7 @@ func decodeLease(value []byte) leaseRecord {
 	record := leaseRecord{holder: r.ReadUint64(), revision: r.ReadPosition(), cursor: wire.ConvertToShardCursor(r.ReadPosition())}
 	f := failure{suspectEnd: wire.ConvertToShardCursor(r.ReadPosition()), count: r.ReadUint16()}
 	record.isGapPending = r.ReadBool()
+	record.heldDuration = time.Duration(r.ReadUint64())
 	if f.count == 0 && !r.HasMore() {
 		return record
 	}

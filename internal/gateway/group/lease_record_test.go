@@ -14,6 +14,10 @@ func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	if encoded := record.encode(); len(encoded) != previousRecordBytes || decodeLease(encoded) != record {
 		t.Errorf("a record without a failure has %d bytes and decodes as %+v, expected %d and %+v", len(encoded), decodeLease(encoded), previousRecordBytes, record)
 	}
+	record.heldDuration = 14
+	if usage := wire.DecodeLeaseUsage(record.encode()); !usage.HasHolder || usage.HeldDuration != 14 || decodeLease(record.encode()) != record {
+		t.Errorf("the record has the usage %+v and decodes as %+v, expected %+v", usage, decodeLease(record.encode()), record)
+	}
 	record.isOffered = true
 	record.failure = &failure{
 		suspectEnd: suspectEnd, count: 6, messageUnixMicro: 7, lastUnixMicro: 8, delay: 9, duration: 10, evidence: evidencePermit,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -25,7 +26,9 @@ type leaseStorage struct {
 	version wire.Position
 	// takeoverAt is the time from which the stored holder is ignored, or 0.
 	takeoverAt time.Duration
-	pollCount  uint8
+	// heldSince is the start of the time that heldDuration does not include yet.
+	heldSince time.Duration
+	pollCount uint8
 	// isCommitDue means that the lease has changed since the start of its last write.
 	isWriting, isCommitDue bool
 }
@@ -64,7 +67,8 @@ func (l *lease) acquireIfFree(stored result) {
 	l.leaseRecord, l.version = record, stored.position
 	if len(stored.value) == 0 {
 		l.cursor = wire.ConvertToShardCursor(stored.position)
-		l.isGapPending = stored.status == wire.StatusUnknown
+		// The group's creation wrote the record, so it was evicted or lost, and acknowledged messages may repeat.
+		l.isGapPending = true
 		l.version = wire.Position{}
 	}
 	if l.pollCount > 0 {
@@ -77,6 +81,7 @@ func (l *lease) acquireIfFree(stored result) {
 	}
 	l.holder, l.revision = m.id, convertToRevision(m.group.version)
 	l.isOffered = false
+	l.heldSince = m.tier.getTime()
 	l.writeRecord(l.finishAcquisition)
 }
 
@@ -168,18 +173,31 @@ func (m *Member) commitChangedLeases() {
 // otherwise leave the window, and its record could be evicted.
 func (m *Member) scheduleRenewal() {
 	t := m.tier
-	renewLease := func(shard wire.ShardID) {
-		if l := m.leases[shard]; l != nil {
-			l.commitIfHeld()
-		}
-	}
 	// The timer outlives a member by minutes, so remove clears its reference to the member.
 	renew := new(func() {
-		t.visitShards(m.request.Principal, renewLease, nil)
+		m.renewLeases()
 		m.scheduleRenewal()
 	})
 	m.cancelRenewal = func() { *renew = func() {} }
 	t.schedule(min(t.config.Routes.GetCluster().Retention/4, maxRenewalInterval), func() { (*renew)() })
+}
+
+// renewLeases also renews the pins of their shards when those are due.
+func (m *Member) renewLeases() {
+	t, arePinsDue := m.tier, m.tier.getTime() >= m.nextPinAt
+	if arePinsDue {
+		m.nextPinAt = t.getTime() + filterfeed.PinRenewalInterval
+	}
+	t.visitShards(m.request.Principal, func(shard wire.ShardID) {
+		l := m.leases[shard]
+		if l == nil {
+			return
+		}
+		l.commitIfHeld()
+		if arePinsDue {
+			m.group.pinFilter(shard, &m.isRemoved, func(result) {})
+		}
+	}, nil)
 }
 
 func (l *lease) commitIfHeld() {
@@ -210,6 +228,8 @@ func (l *lease) commit(done func()) {
 	}
 	m := l.member
 	l.isWriting, l.isCommitDue = true, false
+	l.heldDuration += m.tier.getTime() - l.heldSince
+	l.heldSince = m.tier.getTime()
 	l.writeRecord(func(answer result) {
 		l.isWriting, l.version = false, answer.position
 		switch {

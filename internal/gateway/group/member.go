@@ -109,6 +109,7 @@ type Member struct {
 	// changedLeases wait for their commit.
 	changedLeases []*lease
 	cancelRenewal func()
+	nextPinAt     time.Duration
 	dispatcher
 	deliveries
 	notices

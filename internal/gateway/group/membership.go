@@ -7,7 +7,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/wire"
-	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // readPausePerEntry spaces a gateway's reads of the membership record by its size: 100 ms at maxMemberCount. Each
@@ -169,17 +168,21 @@ func (g *membership) completeWrite(written membershipRecord, version wire.Positi
 	}
 }
 
-// pinFilterIfVacant lets a group without members outlast the retention window, with a gap notice only if one of its
-// own messages expires. Without the pin, which brokers may refuse, each shard with any expired message has a gap.
 func (g *membership) pinFilterIfVacant() {
-	if len(g.record.entries) > 0 || !g.record.isInitialized || !filter.HasWildcard(g.filter) {
+	if len(g.record.entries) > 0 || !g.record.isInitialized {
 		return
 	}
-	pin := wire.PinCommand{Filter: []byte(g.filter), Owner: []byte(wire.GroupOwnerPrefix + g.principal), Lifetime: pinLifetime}
-	t, command, isAbandoned := g.tier, pin.Append(nil), false
+	t, isAbandoned := g.tier, false
 	t.visitShards(g.principal, func(shard wire.ShardID) {
-		t.propose(shard, command, &isAbandoned, func(answer result) { isAbandoned = answer.status != wire.StatusAcknowledged })
+		g.pinFilter(shard, &isAbandoned, func(answer result) { isAbandoned = answer.status != wire.StatusAcknowledged })
 	}, func() { t.schedule(releaseTimeout, func() { isAbandoned = true }) })
+}
+
+// pinFilter does not call done for a shard that takes no pin.
+func (g *membership) pinFilter(shard wire.ShardID, isAbandoned *bool, done func(answer result)) {
+	if pin := g.tier.config.Filters.BuildConsumerPin(g.principal, g.filter, shard); pin != nil {
+		g.tier.propose(shard, pin.Append(nil), isAbandoned, done)
+	}
 }
 
 // renewName stores the record by which operators find the group. It outlives the group's other records.
@@ -191,7 +194,7 @@ func (g *membership) renewName() {
 	g.nameRenewalAt = t.getTime() + recordRenewalInterval/2
 	command := wire.RecordCommand{
 		Operation: wire.RecordPut, Key: g.nameKey,
-		TimeToLiveMillis: uint64((recordLifetime + recordRenewalInterval).Milliseconds()),
+		TimeToLiveMillis: uint64((wire.GroupRecordLifetime + recordRenewalInterval).Milliseconds()),
 		Value:            (&wire.ConsumerName{Name: g.name, Filter: g.filter}).Append(nil),
 	}
 	setOwner(&command, g.principal)

@@ -172,8 +172,24 @@ func (t *Groups) Delete(id string, done func(err error)) {
 	}
 	o.waitUntilVacant(func() {
 		o.changeShards(func(shard wire.ShardID, shardDone func()) { o.replaceLease(shard, buildLeaseDeletion, shardDone) }, func() {
-			o.deleteMembership(func() { o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName) })
+			o.deleteTombstone(func() {
+				o.deleteMembership(func() { o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName) })
+			})
 		})
+	})
+}
+
+// deleteTombstone makes the next join create a new group, although an earlier one was evicted.
+func (o *operation) deleteTombstone(done func()) {
+	o.propose(o.shard, buildRead(wire.RecordGet, []byte(wire.GroupTombstonesKey)), func(stored result) {
+		tombstones := wire.GroupTombstones(stored.value)
+		if !tombstones.Contains(o.id) {
+			done()
+			return
+		}
+		write := tombstones.Remove(o.id).BuildWrite()
+		write.Operation, write.Expected = wire.RecordSwap, stored.position
+		o.propose(o.shard, write.Append(nil), func(result) { o.deleteTombstone(done) })
 	})
 }
 

@@ -5,17 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// recordLifetime far exceeds the retention window, so that a group that returns late is told of its gap.
-	recordLifetime = 7 * 24 * time.Hour
-	// pinLifetime is shorter, since a pin can be neither deleted nor evicted.
-	pinLifetime = 24 * time.Hour
 	// maxOwnedRecordCount limits the groups that one principal creates. Each has a record on every shard.
 	maxOwnedRecordCount = 1024
 	// maxMemberCount bounds the membership record to 15 KB.
@@ -57,7 +52,7 @@ func setOwner(command *wire.RecordCommand, principal string) {
 // buildSwap returns the command that replaces the record at key if its version is expected.
 func (t *Groups) buildSwap(key []byte, principal string, expected wire.Position, value []byte) []byte {
 	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Request: t.drawID(), Expected: expected, TimeToLiveMillis: uint64(recordLifetime.Milliseconds()),
+		Operation: wire.RecordSwap, Request: t.drawID(), Expected: expected, TimeToLiveMillis: uint64(wire.GroupRecordLifetime.Milliseconds()),
 		Key: key, Value: value,
 	}
 	setOwner(&command, principal)

@@ -32,7 +32,7 @@ func (c *connection) reportGap(target *subscription, reason wire.GapReason, posi
 	case c.session.loss == nil:
 		clock := c.server.clock
 		c.session.loss = &sessionLoss{
-			err:      packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason),
+			err:      packet.NewError(packet.ReasonUnspecified, "the session has ended, because it may have missed messages of %q (%s)", target.filter, reason),
 			deadline: clock.Now + maxFinalDeliveryDuration, gapUnixMicro: clock.UnixMicro,
 		}
 		// No save from now on is resumable, so the client learns of the gap however the connection ends.

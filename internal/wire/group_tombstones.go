@@ -1,0 +1,44 @@
+package wire
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// GroupTombstonesKey names the GroupTombstones of the groups whose membership records were on the shard.
+	GroupTombstonesKey = "group/tombstones"
+	// GroupRecordLifetime far exceeds the retention window, so that a group that returns late is told of its gap.
+	GroupRecordLifetime = 7 * 24 * time.Hour
+	// A tombstone is a prefix of a group's ID. A collision only gives a new group a needless notice.
+	groupTombstoneBytes = 8
+)
+
+// GroupTombstones tells the groups whose records were all evicted from new ones. The oldest comes first.
+type GroupTombstones []byte
+
+// Contains reports whether the group with the ID id has a tombstone.
+func (t GroupTombstones) Contains(id string) bool { return len(t.Remove(id)) < len(t) }
+
+// Remove returns a copy without the tombstone of id.
+func (t GroupTombstones) Remove(id string) (kept GroupTombstones) {
+	for tombstone := range slices.Chunk(t, groupTombstoneBytes) {
+		if string(tombstone) != id[:groupTombstoneBytes] {
+			kept = append(kept, tombstone...)
+		}
+	}
+	return kept
+}
+
+// Add returns a copy with the tombstone of id, and without the oldest ones that exceed limitBytes.
+func (t GroupTombstones) Add(id string, limitBytes int) GroupTombstones {
+	added := append(t.Remove(id), id[:groupTombstoneBytes]...)
+	return added[max(len(added)-limitBytes/groupTombstoneBytes*groupTombstoneBytes, 0):]
+}
+
+// BuildWrite returns the command that stores t.
+func (t GroupTombstones) BuildWrite() *RecordCommand {
+	return &RecordCommand{
+		Operation: RecordPut, Key: []byte(GroupTombstonesKey), Value: t, TimeToLiveMillis: uint64(GroupRecordLifetime.Milliseconds()),
+	}
+}
