@@ -15,12 +15,15 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-var scenarioSeedCount = flag.Uint64("scenario-seeds", scaleDown[uint64](3), "number of seeds of each scenario")
+var (
+	firstScenarioSeed = flag.Uint64("first-scenario-seed", 1, "first seed of each scenario")
+	scenarioSeedCount = flag.Uint64("scenario-seeds", scaleDown[uint64](3), "number of seeds of each scenario")
+)
 
 // testScenario runs scenario on a repaired cluster with one shard, for several seeds, and then checks liveness.
 func testScenario(t *testing.T, configure func(config *Config), scenario func(s *Simulation)) {
 	t.Helper()
-	testScenarioSeeds(t, 1, *scenarioSeedCount, configure, scenario)
+	testScenarioSeeds(t, *firstScenarioSeed, *firstScenarioSeed+*scenarioSeedCount-1, configure, scenario)
 }
 
 // testScenarioSeeds is testScenario for the seeds from first to last.
