@@ -30,7 +30,9 @@ Only the chosen design was built. The others were rejected by reasoning.
 | How is "one per two minutes" enforced? | A record that can be created only while absent, and expires by log time | Timestamps, which depend on wall clocks |
 | How many suspects are in flight? | One, plus one for each eight successes | Always one: 20,000 suspects at 200 ms take over an hour after an outage. Bisection: 11 more crashes for 2,048 messages |
 | How does an MQTT member ask for a retry? | A publish to `$hivelane/retry` | A PUBACK's reason code: MQTT 5 then requires the message to be discarded, and 3.1.1 has none |
-| What does a handover wait for? | The running calls; the SDK returns the rest on a recall | All deliveries in flight: eight calls of 3 s exceed the shutdown timeout. MQTT members still have this limit |
+| What does a handover wait for? | The running calls; the SDK returns the rest on a recall | All deliveries in flight: eight calls of 3 s exceed the shutdown timeout. |
+| And for an MQTT member, which cannot return any? | Its credit is 8 s of its measured calls, and starts at 4. Under a 3 s Paho handler a drain took 11.6 s, with no repeat or overlap in 40 messages | A longer shutdown timeout, since Kubernetes kills a pod after 30 s by default. A start at 1, since one slow call would stop a concurrent worker |
+| How does an MQTT retry keep the order? | One delivery per shard, for the first 100 and after any publish to `$hivelane/retry`, which may be empty | Always one: an existing worker with one topic and a round trip of 50 ms would fall to 20 messages/s. Refusing a retry that was not announced: the client still runs what it has received |
 
 ## What failed
 

@@ -58,9 +58,37 @@ rejected: it would not help handlers, MQTT or `sub`, which have no queue.
 | Eviction and a limit of 40%, window of 10 s | 600, the loop's end | None refused | Created |
 | A limit of 60%, window of 10 minutes | 256 | 42 refused | Refused |
 | A limit of 40%, window of 10 minutes | 171 | None refused | Refused |
+| Also eviction on demand; four clients | 800, the loop's end | None refused | Created in 0.07 s |
 
-The last refusal lasts until a deletion or for 1.25 windows. Evicting younger records would end it, but would make a group that is between two deploys repeat acknowledged work.
-A short time to live for all lease records would give false gaps without any pressure.
+The refusals lasted until a deletion or for 1.25 windows. Now a new lease record waits, and requests one sweep that evicts records without a holder. The longest of the 800 joins took 0.87 s.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Which group goes? | The highest ratio of time without a holder to time with one. A group that had run for 40 s outlasted 66 s of the loop and repeated nothing. | The longest without a member: the loop replaces all 171 groups in 14 s, so it would evict any service during its deploy |
+| When? | When a join or scarce memory needs it | At a fixed level: with many live groups, every deploy would lose its position |
+| Instead of eviction | | One cursor vector per vacant group. At 16 bytes per shard it only delays the limit by a factor of 20, and needs a transaction across shards. A short time to live gives false gaps without any pressure. |
+
+The first version also deleted the membership records of evicted groups, which otherwise grow without bound. A test then showed a repeat without a notice, since the group looked new.
+A tombstone of 8 bytes now replaces them.
+
+## False gaps
+
+Only a vacant group with a wildcard had a pin. Checkpoints and groups of one topic now have one too, and running consumers renew theirs, since a dead gateway sets none.
+With a window of 8 s and 500 expired messages of other topics, five such consumers got no notice, two of them after their gateway was killed. A pin costs 768 bytes per shard
+and a trie lookup per publish, which was not measured. Exactness for every filter would need the topics of all expired messages, so the notice says "may have missed".
+
+## A shared subscription outlives its sessions
+
+MQTT 5, section 4.8.2, ends a shared subscription and deletes its undelivered messages when no session is subscribed (checked through quotations of the specification).
+Here, a new clean client got 10 of 10 commands that were published after the last UNSUBSCRIBE.
+
+| Option | Verdict |
+|---|---|
+| End the group with its last session | Stock workers default to a clean session, so a crash of the only worker, or of the gateway that has all of them, would silently lose acknowledged publishes |
+| End it only at the last UNSUBSCRIBE | That is the documented way to leave without a repeat, so the careful deploy would lose messages and the crash would not |
+| Keep the position (chosen) | 4feb343 documents that "the group keeps its position while it has no member, whatever their sessions do". SDK members share the group and have no session. |
+
+A stale command has three remedies: its Message Expiry Interval, `group seek` and `group delete`. A lost one has none. The manual names the deviation.
 
 ## Lag and redelivery
 

@@ -60,6 +60,10 @@ func (f *groupFixture) waitUntilListed(ctx context.Context, t *testing.T, argume
 func startAdministeredCluster(t *testing.T) (context.Context, *groupFixture) {
 	t.Parallel()
 	options := devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: administeredShardCount}
+	return startGroupFixture(t, options)
+}
+
+func startGroupFixture(t *testing.T, options devcluster.Options) (context.Context, *groupFixture) {
 	f := &groupFixture{cluster: devclustertest.Start(t, options)}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
@@ -198,5 +202,24 @@ func TestStatusNamesAReaderOfOnlyTheParentDeadLetterTopic(t *testing.T) {
 	}
 	if output := f.runAdmin(t, 0, "status --wait"); !strings.Contains(output, `"dead-letter/old/#"`) || strings.Contains(output, "both") {
 		t.Errorf("status printed %q, expected a problem for dead-letter/old alone", output)
+	}
+}
+
+func TestCheckpointBehindTheWindowHasAGapOnlyIfItsMessageExpired(t *testing.T) {
+	t.Parallel()
+	options := devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: 1, Retention: 2 * time.Second}
+	ctx, f := startGroupFixture(t, options)
+	// handleMessage reports whether a gap notice precedes a new message.
+	handleMessage := func(prefix string) bool {
+		f.publish(ctx, t, prefix+"/0", "handled")
+		output := f.runSub(ctx, t, 0, prefix+"/+", "--checkpoint", prefix, "--json", "--exec", "cat", "--count", "1")
+		return strings.Contains(output, `"type":"gap"`)
+	}
+	handleMessage("quiet")
+	handleMessage("busy")
+	f.publish(ctx, t, "busy/0", "expires")
+	f.waitUntilListed(ctx, t, "busy", "checkpoint busy 0 0")
+	if quietHasGap, busyHasGap := handleMessage("quiet"), handleMessage("busy"); quietHasGap || !busyHasGap {
+		t.Errorf("quietHasGap=%t and busyHasGap=%t, expected false and true", quietHasGap, busyHasGap)
 	}
 }

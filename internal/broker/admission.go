@@ -152,7 +152,8 @@ func (b *Broker) ListProblems() []problem.Problem {
 	}
 	if b.exceedsLeasePercent(heavyOwnerLeasePercent) {
 		problems = append(problems, problem.New(problem.MemoryHigh,
-			"consumer groups hold so much memory that new ones may be refused; see `hivelane groups` and `hivelane group delete`"))
+			"consumer groups hold so much memory that new ones evict those without members, or are refused; "+
+				"see `hivelane groups` and `hivelane group delete`"))
 	}
 	return append(problems, problem.NewList(problem.PublishesRefused, b.memory.refusals.List(b.clock.Now))...)
 }

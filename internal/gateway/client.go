@@ -68,7 +68,9 @@ type Client struct {
 	isActive     bool
 	isClosed     bool
 	isMoving     bool
-	heapIndex    int32
+	// hasJoinedGroup is set by the first member of a consumer group.
+	hasJoinedGroup bool
+	heapIndex      int32
 	// turnRequestedAt is the start of the client's latest wait in the fairQueue, or 0.
 	turnRequestedAt time.Duration
 

@@ -31,6 +31,7 @@ func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.M
 	if err != nil {
 		return nil, &Refusal{Status: err.Status, Detail: err.Detail}
 	}
+	c.hasJoinedGroup = true
 	return member, nil
 }
 

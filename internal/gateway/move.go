@@ -79,9 +79,10 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 	m := &g.mover
 	m.remaining, m.nextAt, m.interval = slices.Clone(g.clients), g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
-	// Services go first, so that their TLS handshakes do not queue behind those of the phones.
+	// Services go first, so that their TLS handshakes do not queue behind those of the phones. That includes the
+	// members of groups, which can need most of a drain to finish their deliveries.
 	for index, c := range m.remaining {
-		if c.isService() {
+		if c.isService() || c.hasJoinedGroup {
 			m.remaining[index], m.remaining[serviceCount] = m.remaining[serviceCount], c
 			serviceCount++
 		}

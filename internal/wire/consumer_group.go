@@ -79,6 +79,8 @@ type JoinGroup struct {
 	Slot   uint16
 	Filter string
 	Name   string
+	// AcceptsShardLists is absent from the frames of the previous release, which reads one shard from a gap notice.
+	AcceptsShardLists bool
 }
 
 // IsJoinGroup reports whether the body of a TypeSubscribeFilter frame is a JoinGroup.
@@ -89,7 +91,8 @@ func (f *JoinGroup) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeSubscribeFilter)
 	buffer = AppendUint32(append(AppendUint32(buffer, f.ID), startGroup), f.TimeoutMillis)
 	buffer = AppendUint16(AppendUint16(buffer, f.MaxAttemptCount), f.Slot)
-	return EndFrame(AppendBytes16(AppendBytes16(buffer, f.Filter), f.Name), start)
+	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Name)
+	return EndFrame(AppendBool(buffer, f.AcceptsShardLists), start)
 }
 
 // Decode parses the frame's body.
@@ -99,6 +102,7 @@ func (f *JoinGroup) Decode(body []byte) error {
 	r.ReadUint8()
 	f.TimeoutMillis, f.MaxAttemptCount, f.Slot = r.ReadUint32(), r.ReadUint16(), r.ReadUint16()
 	f.Filter, f.Name = r.ReadString(), r.ReadString()
+	f.AcceptsShardLists = r.HasMore() && r.ReadBool()
 	return r.Finish("join group frame")
 }
 

@@ -90,6 +90,8 @@ type JoinRequest struct {
 	StartsAtEnd bool
 	// LacksRecall means that Sink.RecallShards has no effect, so the worker runs every delivery that it has received.
 	LacksRecall bool
+	// NeedsNoticePerShard means that the worker would take a gap notice for that of its first shard alone.
+	NeedsNoticePerShard bool
 }
 
 // Member is one worker of a group.

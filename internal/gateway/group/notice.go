@@ -11,6 +11,8 @@ import (
 const (
 	// noticeDelay lets the other shards find their gaps, which usually have the same cause.
 	noticeDelay = 50 * time.Millisecond
+	// maxNoticeDelay limits the further wait for the evicted records of other shards, whose writes are paced.
+	maxNoticeDelay = 3 * time.Second
 	// noticeRetryDelay follows a handler's failure on a notice, unless it requests another delay.
 	noticeRetryDelay = time.Second
 )
@@ -50,7 +52,16 @@ func (m *Member) addWaitingGap(l *lease) {
 
 func (m *Member) delayNotice(delay time.Duration) {
 	m.notice = noticeDelayed
+	m.scheduleNotice(delay, m.tier.getTime()+maxNoticeDelay)
+}
+
+func (m *Member) scheduleNotice(delay, deadline time.Duration) {
+	isAcquiringWithGap := func(l *lease) bool { return l != nil && l.state == leaseAcquiring && l.isGapPending }
 	m.tier.schedule(delay, func() {
+		if m.tier.getTime() < deadline && slices.ContainsFunc(m.leases, isAcquiringWithGap) {
+			m.scheduleNotice(noticeDelay, deadline)
+			return
+		}
 		m.notice = noticeDue
 		m.Resume()
 	})
@@ -66,7 +77,9 @@ func (m *Member) sendNotice() bool {
 	slices.SortFunc(m.waitingGaps, func(a, b ticket) int { return int(a.shard) - int(b.shard) })
 	first := m.waitingGaps[0]
 	reason := first.queue.getHead().gap
-	isCovered := func(waiting ticket) bool { return waiting.queue.getHead().gap == reason }
+	isCovered := func(waiting ticket) bool {
+		return waiting == first || !m.request.NeedsNoticePerShard && waiting.queue.getHead().gap == reason
+	}
 	var shards wire.ShardList
 	var covered []notifiedLease
 	for _, waiting := range m.waitingGaps {

@@ -45,6 +45,7 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	sink.member, refusal = c.JoinGroup(sink, group.JoinRequest{
 		Filter: request.Filter, Name: request.Name, Client: xxhash.Sum64(wire.AppendUint16(wire.AppendUint64(nil, c.producer), request.Slot)),
 		Timeout: time.Duration(request.TimeoutMillis) * time.Millisecond, MaxAttemptCount: request.MaxAttemptCount,
+		NeedsNoticePerShard: !request.AcceptsShardLists,
 	})
 	if refusal != nil {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)

@@ -24,11 +24,12 @@ func newGroupJoin() *groupJoin {
 	return &groupJoin{runningKeys: make(map[int32]bool), failedKeys: make(map[int32]bool)}
 }
 
-// JoinGroup opens a subscription as a member. It sets the request's ID and Slot.
+// JoinGroup opens a subscription as a member. It sets the request's ID, Slot and AcceptsShardLists.
 func (c *Core) JoinGroup(request wire.JoinGroup, context any) (*Subscription, error) {
 	if err := cmp.Or(c.closeErr, filter.Validate(request.Filter), wire.ValidateGroupName(request.Name)); err != nil {
 		return nil, err
 	}
+	request.AcceptsShardLists = true
 	request.Slot = 0
 	for c.isSlotUsed(&request) {
 		request.Slot++
