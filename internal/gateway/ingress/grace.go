@@ -9,8 +9,8 @@ import (
 const (
 	// maxGraceTime outlasts the replacement of a slow leader.
 	maxGraceTime = failover.HoldTimeout
-	// maxGraceCost is what the grace may add to the unanswered cost.
-	maxGraceCost = 1024
+	// minGraceCost is what the grace may add to the unanswered cost at any rate.
+	minGraceCost = 1024
 	// The grace covers the usual rate plus 1/graceSlackDivisor of it.
 	graceSlackDivisor = 8
 )
@@ -31,6 +31,11 @@ func (g *faultGrace) getMaxExcessCost() int64 {
 	return floorCost + g.usualCost*int64(maxLeaderQueue)/int64(ratePeriod)
 }
 
+// getMaxPendingCost returns what the grace may add to the unanswered cost.
+func (g *faultGrace) getMaxPendingCost() int64 {
+	return max(g.usualCost*int64(maxPathDelay)/int64(ratePeriod), minGraceCost)
+}
+
 func (g *faultGrace) getFreeCost() int64 {
 	if g.usedTime >= maxGraceTime {
 		return 0
@@ -49,8 +54,11 @@ func (g *faultGrace) advanceTime(elapsed time.Duration, bestCost int64, wasWindo
 	leakedCost := (g.usualCost + g.usualCost/graceSlackDivisor + floorCost) * int64(elapsed) / int64(ratePeriod)
 	if g.excessCost > 0 {
 		g.excessCost = min(max(g.excessCost-leakedCost, 0), g.getMaxExcessCost())
+	} else {
+		// The room of expectRetries lasts for maxGraceTime at most.
+		g.excessCost = min(g.excessCost+minGraceCost*int64(elapsed)/int64(maxGraceTime), 0)
 	}
 }
 
 // expectRetries makes room for the retries after a failover, which are no rise of the demand.
-func (g *faultGrace) expectRetries() { g.excessCost = -maxGraceCost }
+func (g *faultGrace) expectRetries() { g.excessCost = -minGraceCost }

@@ -4,53 +4,58 @@ import "time"
 
 const (
 	maxPathDelay = 500 * time.Millisecond
-	// A goodput that has lost 1/goodputLossDivisor of its peak has fallen, and one that has gained 1/goodputGainDivisor
-	// has risen.
-	goodputLossDivisor = 5
-	goodputGainDivisor = 32
+	// A latency or a goodput has risen if it exceeds that of the previous period by 1/riseDivisor.
+	riseDivisor = 16
 	// Each period of overload removes 1/pathDecayDivisor of pathEstimate.delay.
 	pathDecayDivisor = 4
 )
 
-// pathEstimate is how much slower the network has become since the base latencies were measured. Such a delay looks
-// like a queue, except that limiting a queue costs no goodput. Windows that took it for one would shrink with the
-// rate that they permit, down to their floor.
+// pathEstimate is how much slower the network has become since the base latencies were measured. Windows that took
+// such a delay for a queue would shrink with the rate that they permit, down to their floor.
 type pathEstimate struct {
 	delay time.Duration
-	// peakCost is the best goodput since the windows became full or delay was raised.
-	peakCost int64
-
-	// These describe the current period.
-	minExcessLatency time.Duration
-	excessLatencySum time.Duration
-	sampleCount      int
-	wasWindowFull    bool
+	// referenceCost is the goodput before clients began to wait, or when it had last halved.
+	referenceCost     int64
+	current, previous pathPeriod
 }
 
-func (p *pathEstimate) addSample(excessLatency time.Duration) {
-	if p.sampleCount == 0 || excessLatency < p.minExcessLatency {
-		p.minExcessLatency = excessLatency
+// pathPeriod describes the acknowledgments of one ratePeriod. Its latencies exclude the base latency.
+type pathPeriod struct {
+	minLatency, latencySum time.Duration
+	sampleCount            int
+	hasClientWaited        bool
+}
+
+func (p *pathPeriod) addSample(latency time.Duration) {
+	if p.sampleCount == 0 || latency < p.minLatency {
+		p.minLatency = latency
 	}
-	p.excessLatencySum += excessLatency
+	p.latencySum += latency
 	p.sampleCount++
 }
 
+func (p *pathPeriod) getMeanLatency() time.Duration {
+	return p.latencySum / time.Duration(max(p.sampleCount, 1))
+}
+
 // finishPeriod takes the best recent goodput of one period.
-func (p *pathEstimate) finishPeriod(bestCost int64, isWindowAlwaysFull bool) {
-	meanExcessLatency := p.excessLatencySum / time.Duration(max(p.sampleCount, 1))
-	next := pathEstimate{delay: p.delay, peakCost: bestCost}
+func (e *pathEstimate) finishPeriod(bestCost int64, isOverloadLasting bool) {
+	current, previous := e.current, e.previous
+	e.current, e.previous = pathPeriod{}, current
 	switch {
-	case !p.wasWindowFull, bestCost > p.peakCost+p.peakCost/goodputGainDivisor:
-	case bestCost < p.peakCost-p.peakCost/goodputLossDivisor:
-		next.delay = maxPathDelay
-	default:
-		// A window that stays full at a steady goodput is overload, so the capacity had fallen instead.
-		if isWindowAlwaysFull {
-			next.delay -= p.delay / pathDecayDivisor
+	case !current.hasClientWaited:
+		e.referenceCost = bestCost
+		// The queue of an overload would grow while nothing limits it.
+		if current.getMeanLatency() <= previous.getMeanLatency()*(riseDivisor+1)/riseDivisor {
+			e.delay = maxPathDelay
 		}
-		next.peakCost = max(p.peakCost, bestCost)
+	case bestCost < e.referenceCost/2:
+		// Limiting a queue costs no goodput. If the capacity has fallen instead, the delay decays again.
+		e.referenceCost = bestCost
+		e.delay = maxPathDelay
+	case isOverloadLasting && current.sampleCount <= previous.sampleCount*(riseDivisor+1)/riseDivisor:
+		e.delay -= e.delay / pathDecayDivisor
 	}
 	// A slow network delays every proposal, and the longest path has up to four times the hops of the shortest.
-	next.delay = min(next.delay, 2*meanExcessLatency, 4*p.minExcessLatency)
-	*p = next
+	e.delay = min(e.delay, 2*current.getMeanLatency(), 4*current.minLatency)
 }

@@ -130,11 +130,15 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 		return freeCost
 	}
 	if w.hasQueue() {
-		t.wasWindowFull, t.path.wasWindowFull = true, true
+		t.wasWindowFull = true
 		// The queue has moved to the clients, whose backlog must not follow as one burst.
 		t.extendQueue(w, i.clock.Now+w.latency+minQueueingDelay)
 	}
-	return min(t.grace.getFreeCost(), totalFreeCost+maxGraceCost)
+	freeCost = min(t.grace.getFreeCost(), totalFreeCost+t.grace.getMaxPendingCost())
+	if freeCost <= 0 {
+		t.path.current.hasClientWaited = true
+	}
+	return freeCost
 }
 
 // computeFreeCosts returns what is left of w, and of the same window over all leaders.
@@ -191,7 +195,7 @@ func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.D
 	t.total.recordLatency(latency)
 	w.recordLatency(latency)
 	w.latency = latency
-	t.path.addSample(latency - w.baseLatency)
+	t.path.current.addSample(latency - w.baseLatency)
 	switch {
 	case latency > t.getTransitTime(&w.flowMeter)+minQueueingDelay:
 		t.extendQueue(w, now+queueMemory)
