@@ -10,6 +10,12 @@ const (
 	minWindowCost = 256
 	windowPeriod  = time.Second
 
+	// While attempts are unanswered, batches are spaced by 1/batchesPerLatency of the latest publish latency. A packet
+	// costs a saturated gateway far more than its bytes. An interval below minBatchInterval is not worth a timer.
+	batchesPerLatency = 8
+	minBatchInterval  = time.Millisecond
+	maxBatchInterval  = 40 * time.Millisecond
+
 	// The retry budget holds maxRetryCredit and refills with the elapsed time. A retry takes retryCredit of it, and
 	// an acknowledgment adds a tenth of that.
 	retryCredit    = 10 * time.Millisecond
@@ -27,13 +33,27 @@ type attemptWindow struct {
 	// answeredCost belongs to the period since periodStartedAt, and previousCost to the last one with an answer.
 	answeredCost, previousCost int64
 	periodStartedAt            time.Duration
+	// latency is that of the latest acknowledgment. nextBatchAt is 0 unless the next batch has to wait.
+	latency, nextBatchAt time.Duration
 }
 
-func (w *attemptWindow) isFull() bool {
-	return w.sentCost-w.readCost >= minWindowCost+max(w.answeredCost, w.previousCost)
+func (w *attemptWindow) canSend() bool {
+	unansweredCost := w.sentCost - w.readCost
+	if w.nextBatchAt != 0 {
+		return unansweredCost == 0
+	}
+	return unansweredCost < minWindowCost+max(w.answeredCost, w.previousCost)
+}
+
+// endBatch follows the last attempt that can be sent now.
+func (w *attemptWindow) endBatch(now time.Duration) {
+	if interval := w.latency / batchesPerLatency; interval >= minBatchInterval {
+		w.nextBatchAt = now + min(interval, maxBatchInterval)
+	}
 }
 
 func (w *attemptWindow) addAttempt(entry *publish) {
+	w.nextBatchAt = 0
 	w.sentCost += entry.getCost()
 	entry.windowOffset = w.sentCost
 }
@@ -50,6 +70,7 @@ func (w *attemptWindow) recordAcknowledgment(now time.Duration, entry *publish) 
 		w.answeredCost = 0
 	}
 	w.answeredCost += entry.getCost()
+	w.latency = now - entry.firstSentAt
 }
 
 // retryBudget limits the retries that overload causes, over all topics. A topic's backoff alone does not: a producer

@@ -141,7 +141,7 @@ func (p *Producer) GetLowestCounter() uint64 {
 
 // HasAttempt reports whether a publish waits for TakeAttempt.
 func (p *Producer) HasAttempt() bool {
-	return p.ready.head != nil && (!p.config.IsRemote || !p.window.isFull())
+	return p.ready.head != nil && (!p.config.IsRemote || p.window.canSend())
 }
 
 // TakeAttempt fills frame, except SentAtMillis, with the next attempt and reports whether there was
@@ -174,6 +174,9 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 		topic.inFlightCount++
 		topic.nextUnsent = entry.inTopic.next.getOwner()
 		p.requeueTopic(topic)
+		if p.config.IsRemote && !p.HasAttempt() {
+			p.window.endBatch(now)
+		}
 		return true
 	}
 	return false
@@ -284,6 +287,9 @@ func (p *Producer) Poll(now time.Duration) {
 	for topic := p.retries.takeTopic(now); topic != nil; topic = p.retries.takeTopic(now) {
 		p.requeueTopic(topic)
 	}
+	if now >= p.window.nextBatchAt {
+		p.window.nextBatchAt = 0
+	}
 	if now >= p.nextExpiryScan {
 		p.expirePublishes(now)
 	}
@@ -321,6 +327,9 @@ func (p *Producer) GetDeadline() time.Duration {
 		return stream.Never
 	}
 	deadline := min(p.nextExpiryScan, p.delayed.GetDeadline())
+	if p.window.nextBatchAt != 0 && p.ready.head != nil {
+		deadline = min(deadline, p.window.nextBatchAt)
+	}
 	if p.retries.waiting.head != nil {
 		return min(deadline, p.retries.getNextRetryTime())
 	}
