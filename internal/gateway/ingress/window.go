@@ -27,8 +27,11 @@ const (
 	// The windows divide floorCost, which no rate has earned. So a gateway with little traffic gains a share of a
 	// saturated leader.
 	floorCost = 32
-	// burstCost may be unanswered in addition while no leader has a queue.
-	burstCost = 4096
+	// A burst may be unanswered in addition while no leader has a queue. The bursts of all gateways can meet at one
+	// host, so they divide clusterBurstCost, with the number of leaders as the size of the cluster.
+	clusterBurstCost = 32 << 10
+	minBurstCost     = 1 << 10
+	maxBurstCost     = 4 << 10
 	// pacedHopCount is the number of links between a proposal and its result.
 	pacedHopCount = 3
 )
@@ -143,15 +146,16 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 
 // computeFreeCosts returns what is left of w, and of the same window over all leaders.
 func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, totalFreeCost int64) {
+	leaderCount := int64(max(len(t.byLeader), 1))
 	queueCost, totalQueueCost := w.computeCostIn(maxLeaderQueue), t.total.computeCostIn(t.meanQueue)
-	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + int64(max(floorCost/max(len(t.byLeader), 1), 1))
+	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + max(floorCost/leaderCount, 1)
 	totalFreeCost = t.computeFreeTransitCost(now, &t.total) + totalQueueCost + floorCost
 	if w.hasQueue() {
 		// Equal parts keep the leaders on short paths from displacing those on long ones.
 		return freeCost + min(queueCost, totalQueueCost/t.queueCount), totalFreeCost
 	}
 	if t.queueCount == 0 {
-		totalFreeCost += burstCost
+		totalFreeCost += min(max(clusterBurstCost/leaderCount, minBurstCost), maxBurstCost)
 	}
 	// The rate of one leader says little about a burst, so a leader without a queue may use what the others leave.
 	return max(freeCost+queueCost, totalFreeCost), totalFreeCost

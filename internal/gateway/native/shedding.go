@@ -21,7 +21,8 @@ func (c *connection) shedPublish(frame *wire.Publish, transitAge time.Duration) 
 	if c.rejected != nil && c.followsRejectedPublish(frame) {
 		// The shard would give the same answer, after it has replicated the publish.
 		refusal = &predecessorMissing
-	} else {
+	} else if frame.RetryAgeMillis == 0 {
+		// A retry is exempt, since only its shard can tell whether the first copy had an effect.
 		// "Busy" shrinks the producer's window for the topic and loses nothing, but no window is below one publish.
 		refusal = c.ShedPublish(transitAge, frame.PreviousCounter != 0)
 	}

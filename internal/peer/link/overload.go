@@ -15,8 +15,8 @@ import (
 // it rises with the demand, and falls after a fault. Brokers sum it, because each has a session with every gateway.
 
 const (
-	// overloadAllowance is twice the queueing that admission permits.
-	overloadAllowance = 500 * time.Millisecond
+	// overloadAllowance covers the queue that forms before admission has measured it.
+	overloadAllowance = failover.MaxPause / 2
 	// throttlingMemory is the time for which one wait for admission counts.
 	throttlingMemory = time.Second
 	// goodputMemory is the time constant of a node's goodput. The usual goodput has one for each direction.
@@ -39,8 +39,10 @@ type overloadMeter struct {
 	measuredAt, throttledUntil time.Duration
 	// The rates are in publishes per second. usualGoodput is the cluster's, at the times when no client waited.
 	ownGoodput, usualGoodput float64
-	hasFallenUntil           time.Duration
-	isClusterOverloaded      bool
+	// usualAt is the last time at which a client waited or the goodput had not fallen.
+	usualAt             time.Duration
+	hasFallenUntil      time.Duration
+	isClusterOverloaded bool
 }
 
 // RecordAdmission passes the current totals of this node's gateway.
@@ -77,7 +79,14 @@ func (m *Manager) detectOverload() {
 }
 
 func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput float64, isThrottled bool) {
-	if goodput < fallenShare*o.usualGoodput {
+	hasFallen := goodput < fallenShare*o.usualGoodput
+	if isThrottled || !hasFallen {
+		o.usualAt = now
+	}
+	if now-o.usualAt > failover.HoldTimeout {
+		// No failover takes this long, so the demand has fallen.
+		o.usualGoodput, o.hasFallenUntil = goodput, 0
+	} else if hasFallen {
 		o.hasFallenUntil = now + failover.HoldTimeout
 	}
 	switch {
