@@ -42,6 +42,8 @@ type serverSelector struct {
 	// servers starts with the next one to dial.
 	servers    []*server
 	hedgeDelay time.Duration
+	// hedgeCount is the number of dials since the last answer that followed a dial without one.
+	hedgeCount int
 	hedgeAt    time.Duration
 	lastErr    error
 }

@@ -26,6 +26,9 @@ const (
 	initialHedgeDelay      = 250 * time.Millisecond
 	minHedgeDelay          = 30 * time.Millisecond
 	maxHedgeDelay          = 400 * time.Millisecond
+	// From minBackoffHedgeCount such dials in a row, the interval of a client with a long keepalive doubles up to maxDialInterval.
+	minBackoffHedgeCount = 2
+	maxDialInterval      = 30 * time.Second
 )
 
 // GetLastFailure returns the latest failure of a connection since the last handshake, or nil.
@@ -59,7 +62,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 			pendingCount++
 		}
 	}
-	if pendingCount > 0 && now < c.selector.hedgeAt {
+	if (pendingCount > 0 || c.isDialingBackedOff()) && now < c.selector.hedgeAt {
 		return c.selector.hedgeAt
 	}
 	selected, retryAt := c.selector.takeServer(now, c.findMissingRoles(), c.connections)
@@ -68,9 +71,27 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	}
 	connection := &Connection{Address: selected.listedAddress, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
-	c.selector.hedgeAt = now + max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))<<min(pendingCount, 8)
+	if pendingCount > 0 || c.isDialingBackedOff() {
+		c.selector.hedgeCount++
+	}
+	c.selector.hedgeAt = now + c.computeDialInterval(now, pendingCount)
 	c.config.Driver.Dial(connection)
 	return c.selector.hedgeAt
+}
+
+// isDialingBackedOff reports whether a client with a long keepalive has found several servers silent. If the dials of
+// such clients are what saturates the servers, they recover only once the dials are about as rare as the pings.
+func (c *Core) isDialingBackedOff() bool {
+	return c.selector.hedgeCount >= minBackoffHedgeCount && c.config.Keepalive > DefaultKeepalive
+}
+
+func (c *Core) computeDialInterval(now time.Duration, pendingCount int) time.Duration {
+	interval := max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))
+	if c.isDialingBackedOff() {
+		limit := min(2*c.config.Keepalive, maxDialInterval)
+		return timer.ComputeBackoff(2*interval, limit, c.selector.hedgeCount, c.producerID+uint64(now))
+	}
+	return interval << min(pendingCount, 8)
 }
 
 // failUnavailableRoles ends the requests for a role that no listed server has.
@@ -119,6 +140,7 @@ func (c *Core) cancelSurplusDials() {
 	if c.findMissingRoles() != 0 {
 		return
 	}
+	c.selector.hedgeCount = 0
 	for _, connection := range slices.Clone(c.connections) {
 		if connection.state != stateEstablished {
 			connection.release()
