@@ -280,8 +280,10 @@ func (f *follower) recordDiscardedSnapshot(now time.Duration) {
 	}
 }
 
-// countMarginTicks returns the number of ticks that congestion can add to a round trip.
-func (s *Set) countMarginTicks() int { return int(s.roundTripMargin / tickInterval) }
+// countMarginTicks returns the number of ticks that congestion and overload can add to a round trip.
+func (s *Set) countMarginTicks() int {
+	return int((s.roundTripMargin + s.overloadAllowance) / tickInterval)
+}
 
 // hasStalled reports whether the leader has waited for a commit for longer than the network explains.
 func (g *Group) hasStalled() bool {

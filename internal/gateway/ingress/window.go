@@ -151,8 +151,10 @@ func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, 
 	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + max(floorCost/leaderCount, 1)
 	totalFreeCost = t.computeFreeTransitCost(now, &t.total) + totalQueueCost + floorCost
 	if w.hasQueue() {
-		// Equal parts keep the leaders on short paths from displacing those on long ones.
-		return freeCost + min(queueCost, totalQueueCost/t.queueCount), totalFreeCost
+		// Equal parts keep the leaders on short paths from displacing those on long ones. A leader with
+		// far more traffic than the others needs more than that.
+		partCost := max(totalQueueCost/t.queueCount, w.computeCostIn(minMeanQueue))
+		return freeCost + min(queueCost, partCost), totalFreeCost
 	}
 	if t.queueCount == 0 {
 		totalFreeCost += min(max(clusterBurstCost/leaderCount, minBurstCost), maxBurstCost)

@@ -16,7 +16,7 @@ import (
 
 const (
 	// overloadAllowance covers the queue that forms before admission has measured it.
-	overloadAllowance = failover.MaxPause / 2
+	overloadAllowance = failover.MaxPause
 	// throttlingMemory is the time for which one wait for admission counts.
 	throttlingMemory = time.Second
 	// goodputMemory is the time constant of a node's goodput. The usual goodput has one for each direction.
@@ -28,6 +28,8 @@ const (
 	risenShare     = 1.05
 	fallenShare    = 0.8
 	collapsedShare = 0.5
+	// The backlog of a failover cannot raise the goodput above maxCatchUpShare.
+	maxCatchUpShare = 20
 )
 
 // AdmissionCounts are a gateway's totals of acknowledged publishes and of waits for admission.
@@ -47,6 +49,15 @@ type overloadMeter struct {
 
 // RecordAdmission passes the current totals of this node's gateway.
 func (m *Manager) RecordAdmission(counts AdmissionCounts) { m.overload.counts = counts }
+
+// GetOverloadAllowance returns the time that the queue of an overload can add to a round trip, or 0 without one.
+// A reaction to that queue would repeat work, or take capacity away.
+func (m *Manager) GetOverloadAllowance() time.Duration {
+	if m.overload.isClusterOverloaded {
+		return overloadAllowance
+	}
+	return 0
+}
 
 // updateAverage returns the exponential average with the time constant memory, after sample has held for elapsed.
 func updateAverage(average, sample float64, elapsed, memory time.Duration) float64 {
@@ -99,7 +110,7 @@ func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput floa
 		o.isClusterOverloaded = false
 	case goodput < collapsedShare*o.usualGoodput:
 		o.isClusterOverloaded = false
-	case goodput > risenShare*o.usualGoodput && now >= o.hasFallenUntil:
+	case goodput > risenShare*o.usualGoodput && now >= o.hasFallenUntil, goodput > maxCatchUpShare*o.usualGoodput:
 		o.isClusterOverloaded = true
 	}
 }
