@@ -25,6 +25,8 @@ type faultGrace struct {
 	excessCost int64
 	// usedTime grows while a window is full, and shrinks otherwise.
 	usedTime time.Duration
+	// isUsedUp is set from the end of a grace until usedTime has halved.
+	isUsedUp bool
 }
 
 func (g *faultGrace) getMaxExcessCost() int64 {
@@ -37,7 +39,7 @@ func (g *faultGrace) getMaxPendingCost() int64 {
 }
 
 func (g *faultGrace) getFreeCost() int64 {
-	if g.usedTime >= maxGraceTime {
+	if g.isUsedUp {
 		return 0
 	}
 	return g.getMaxExcessCost() - g.excessCost
@@ -49,6 +51,9 @@ func (g *faultGrace) advanceTime(elapsed time.Duration, bestCost int64, wasWindo
 		g.usedTime = min(g.usedTime+elapsed, maxGraceTime)
 	} else {
 		g.usedTime = max(g.usedTime-elapsed, 0)
+	}
+	g.isUsedUp = g.usedTime == maxGraceTime || g.isUsedUp && g.usedTime > maxGraceTime/2
+	if !wasWindowFull && !g.isUsedUp {
 		g.usualCost = bestCost
 	}
 	leakedCost := (g.usualCost + g.usualCost/graceSlackDivisor + floorCost) * int64(elapsed) / int64(ratePeriod)
@@ -59,6 +64,9 @@ func (g *faultGrace) advanceTime(elapsed time.Duration, bestCost int64, wasWindo
 		g.excessCost = min(g.excessCost+minGraceCost*int64(elapsed)/int64(maxGraceTime), 0)
 	}
 }
+
+// cancel ends the grace during an overload, in which it would only lengthen the queue.
+func (g *faultGrace) cancel() { g.usedTime, g.isUsedUp = maxGraceTime, true }
 
 // expectRetries makes room for the retries after a failover, which are no rise of the demand.
 func (g *faultGrace) expectRetries() { g.excessCost = -minGraceCost }

@@ -161,6 +161,9 @@ func (s *shardState) getExpectedLatency() time.Duration {
 func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
+	if i.links.GetOverloadAllowance() > 0 {
+		i.windows.grace.cancel()
+	}
 	i.windows.updateEstimates(now, i.links.GetStatistics().FlushInterval)
 	for index := range i.shards {
 		shard, state := wire.ShardID(index), &i.shards[index]

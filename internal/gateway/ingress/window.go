@@ -21,6 +21,8 @@ const (
 	// A leader has a queue from an acknowledgment that has waited minQueueingDelay, until none has for queueMemory.
 	minQueueingDelay = maxLeaderQueue / 2
 	queueMemory      = time.Second
+	// maxPeakDelay limits the effect of Window.peakLatency, so that a pause leaves a quarter of the window.
+	maxPeakDelay = 4 * maxLeaderQueue
 	// The best rate is that of one ratePeriod, among the latest ratePeriodCount that had a result.
 	ratePeriod      = time.Second
 	ratePeriodCount = 2
@@ -96,6 +98,8 @@ type Window struct {
 	shardCount int
 	// latency is that of the latest acknowledgment.
 	latency time.Duration
+	// peakLatency is the highest latency of about the last queueMemory.
+	peakLatency, peakExpiresAt time.Duration
 	// queueExpiresAt is 0 unless the leader has a queue. The first timely acknowledgment after it resets it.
 	queueExpiresAt time.Duration
 }
@@ -147,7 +151,13 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 // computeFreeCosts returns what is left of w, and of the same window over all leaders.
 func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, totalFreeCost int64) {
 	leaderCount := int64(max(len(t.byLeader), 1))
-	queueCost, totalQueueCost := w.computeCostIn(maxLeaderQueue), t.total.computeCostIn(t.meanQueue)
+	queueCost := w.computeCostIn(maxLeaderQueue)
+	if peakDelay := w.peakLatency - t.getTransitTime(&w.flowMeter); peakDelay > maxLeaderQueue {
+		// The rate counts all shards of the leader, and those behind one saturated link can take the whole window.
+		queueCost = queueCost * int64(maxLeaderQueue) / int64(min(peakDelay, maxPeakDelay))
+	}
+	// All proposals of a gateway on the slowest host queue. By its recent rate alone, it would lose its whole share.
+	totalQueueCost := max(t.total.bestCost, t.grace.usualCost) * int64(t.meanQueue) / int64(ratePeriod)
 	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + max(floorCost/leaderCount, 1)
 	totalFreeCost = t.computeFreeTransitCost(now, &t.total) + totalQueueCost + floorCost
 	if w.hasQueue() {
@@ -193,7 +203,7 @@ func (t *windowTable) addPendingCost(now time.Duration, state *shardState, cost 
 func (t *windowTable) recordResult(now time.Duration, w *Window, cost int64) {
 	w.recordResult(now, cost)
 	if t.total.recordResult(now, cost) {
-		t.path.finishPeriod(t.total.bestCost, t.grace.usedTime == maxGraceTime)
+		t.path.finishPeriod(t.total.bestCost, t.grace.isUsedUp)
 	}
 }
 
@@ -201,6 +211,9 @@ func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.D
 	t.total.recordLatency(latency)
 	w.recordLatency(latency)
 	w.latency = latency
+	if latency >= w.peakLatency || now >= w.peakExpiresAt {
+		w.peakLatency, w.peakExpiresAt = latency, now+queueMemory
+	}
 	t.path.current.addSample(latency - w.baseLatency)
 	switch {
 	case latency > t.getTransitTime(&w.flowMeter)+minQueueingDelay:
