@@ -26,15 +26,19 @@ type faultGrace struct {
 	// usedTime grows while a window is full, and shrinks otherwise.
 	usedTime time.Duration
 	// isUsedUp is set from the end of a grace until usedTime has halved.
-	isUsedUp bool
+	isUsedUp            bool
+	isClusterOverloaded bool
 }
 
 func (g *faultGrace) getMaxExcessCost() int64 {
 	return floorCost + g.usualCost*int64(maxLeaderQueue)/int64(ratePeriod)
 }
 
-// getMaxPendingCost returns what the grace may add to the unanswered cost.
+// getMaxPendingCost returns what the grace may add to the window over all leaders.
 func (g *faultGrace) getMaxPendingCost() int64 {
+	if g.isClusterOverloaded {
+		return 0
+	}
 	return max(g.usualCost*int64(maxPathDelay)/int64(ratePeriod), minGraceCost)
 }
 
@@ -65,8 +69,12 @@ func (g *faultGrace) advanceTime(elapsed time.Duration, bestCost int64, wasWindo
 	}
 }
 
-// cancel ends the grace during an overload, in which it would only lengthen the queue.
-func (g *faultGrace) cancel() { g.usedTime, g.isUsedUp = maxGraceTime, true }
+// noteWait ends the grace if this node's demand is part of an overload, whose queue it would only lengthen.
+func (g *faultGrace) noteWait() {
+	if g.isClusterOverloaded && g.excessCost >= g.getMaxExcessCost() {
+		g.usedTime, g.isUsedUp = maxGraceTime, true
+	}
+}
 
 // expectRetries makes room for the retries after a failover, which are no rise of the demand.
 func (g *faultGrace) expectRetries() { g.excessCost = -minGraceCost }

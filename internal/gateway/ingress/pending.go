@@ -161,9 +161,7 @@ func (s *shardState) getExpectedLatency() time.Duration {
 func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
-	if i.links.GetOverloadAllowance() > 0 {
-		i.windows.grace.cancel()
-	}
+	i.windows.grace.isClusterOverloaded = i.links.GetOverloadAllowance() > 0
 	i.windows.updateEstimates(now, i.links.GetStatistics().FlushInterval)
 	for index := range i.shards {
 		shard, state := wire.ShardID(index), &i.shards[index]

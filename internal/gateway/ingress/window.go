@@ -144,6 +144,7 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 	freeCost = min(t.grace.getFreeCost(), totalFreeCost+t.grace.getMaxPendingCost())
 	if freeCost <= 0 {
 		t.path.current.hasClientWaited = true
+		t.grace.noteWait()
 	}
 	return freeCost
 }
