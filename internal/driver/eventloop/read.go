@@ -55,12 +55,14 @@ func (l *Loop) readConnections() {
 			r.clients.Pop().ReadOnce()
 			r.clientDuration = l.readTime() - startedAt
 		}
+		l.flushRings()
 		// A peer that became readable during the slice would otherwise wait for a whole iteration.
 		l.poller.wait(0, l.load.level)
 	}
 	l.pollRings()
 	for remaining := r.peers.Len(); remaining > 0; remaining-- {
 		r.peers.Pop().ReadOnce()
+		l.flushRings()
 	}
 }
 

@@ -3,11 +3,15 @@ package eventloop
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/hivelane/hivelane/internal/driver/ring"
 )
+
+// minRingFlushInterval bounds the cost of flushRings on a host with many rings.
+const minRingFlushInterval = 10 * time.Microsecond
 
 // ringEnd replaces the socket beneath a peer conn by shared memory. It turns the state of the rings into
 // the events, results and errors of a non-blocking socket, so that the conn is scheduled like any other.
@@ -27,6 +31,28 @@ type ringPoller struct {
 	poll func() bool
 	// wakeUp is what a write to a ring's socket sends.
 	wakeUp [1][]byte
+	// nextFlushAt is the earliest time at which flushRings writes again.
+	nextFlushAt time.Duration
+}
+
+// flushRings writes the queued bytes of the polled rings ahead of the scheduler's round. A busy loop reads for
+// hundreds of microseconds, and a write to a ring is too cheap to wait for that (journal/lanes.md).
+func (l *Loop) flushRings() {
+	// Otherwise the other ends probably sleep, and each write would cost a wake-up.
+	if l.load.level != loadBusy || l.pacedIterationInterval > 0 || len(l.rings.polled) == 0 {
+		return
+	}
+	now := l.readTime()
+	if now < l.rings.nextFlushAt {
+		return
+	}
+	l.rings.nextFlushAt = now + minRingFlushInterval
+	for _, r := range l.rings.polled {
+		// The flow stays in the scheduler's queue, whose turn reports the drain.
+		if c := r.conn; c.QueuedBytes() > 0 && !c.flow.IsBlocked && !c.closing {
+			c.write()
+		}
+	}
 }
 
 // pollRings reports whether a ring had an event.
