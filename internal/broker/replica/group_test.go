@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -294,6 +296,12 @@ func FuzzHandleFrame(f *testing.F) {
 		f.Add(byte(frameType), queue[wire.HeaderBytes:])
 	}
 	f.Fuzz(func(t *testing.T, frameType byte, body []byte) {
+		defer func() {
+			// A replica must stop if its leader contradicts a committed entry.
+			if value := recover(); value != nil && !strings.Contains(fmt.Sprint(value), " conflicts with term=") {
+				panic(value)
+			}
+		}()
 		c := newTestCluster(t, 1, 3)
 		for _, n := range c.nodes {
 			n.group.machine = discardingMachine{n}

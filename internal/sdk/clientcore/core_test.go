@@ -92,7 +92,7 @@ func FuzzServerFrames(f *testing.F) {
 	f.Add((&wire.FilterMessage{ID: 2, Span: span, Content: content}).Append((&wire.FilterProgress{ID: 2, Kind: wire.ProgressConfirmation}).Append(nil)))
 	f.Add((&wire.CheckpointResult{Request: 1}).Append((&wire.PublishResult{Counter: 1, Attempt: 1}).Append((&wire.Gap{ID: 1}).Append(nil))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var counts [EventCheckpointSaved + 1]int
+		counts := map[EventKind]int{}
 		core, connection := connectCore(func(event Event) { counts[event.Kind]++ })
 		_, _ = core.Subscribe("a", wire.StartNext, wire.Position{}, nil)
 		filtered, _ := core.SubscribeFilter("#", wire.StartEarliest, "name", subscription.NewFilterCursor(wire.AllShards), nil)
