@@ -13,6 +13,7 @@ func FuzzParseFile(f *testing.F) {
 		}
 		f.Add(string(text))
 	}
+	f.Add("duration_s = -\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		if file, err := ParseFile(text); err == nil && file == nil {
 			t.Error("ParseFile returns neither a file nor an error")
