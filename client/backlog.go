@@ -28,10 +28,40 @@ type backlogTracker struct {
 	handling         atomic.Pointer[Subscription]
 	handledUnixMicro atomic.Int64
 
-	// mutex guards busyQueues. It is acquired after receiveQueue.mutex.
+	// mutex guards the remaining fields. It is acquired after receiveQueue.mutex.
 	mutex sync.Mutex
 	// busyQueues has the queues with an unhandled item, so that a ping costs nothing per idle subscription.
 	busyQueues map[*receiveQueue]struct{}
+	// batches has the unfinished calls of Subscription.ReportBatch.
+	batches []*wire.Backlog
+}
+
+// ReportBatch counts messageCount messages toward the lag that operators see, until finish is called. It is for an
+// application that handles messages after its loop or handler has passed them. oldest is their earliest Timestamp.
+// It does not affect delivery or cursors.
+func (s *Subscription) ReportBatch(oldest time.Time, messageCount int) (finish func()) {
+	t := &s.conn.backlogs
+	batch := &wire.Backlog{Filter: s.topic, MessageCount: uint32(max(messageCount, 0)), OldestUnixMicro: oldest.UnixMicro()}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.batches = append(t.batches, batch)
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.batches = slices.DeleteFunc(t.batches, func(other *wire.Backlog) bool { return other == batch })
+	}
+}
+
+// listBatches returns the batches with a message of maxUnixMicro or earlier.
+func (t *backlogTracker) listBatches(maxUnixMicro int64) (backlogs []wire.Backlog) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, batch := range t.batches {
+		if batch.MessageCount > 0 && batch.OldestUnixMicro <= maxUnixMicro {
+			backlogs = append(backlogs, *batch)
+		}
+	}
+	return backlogs
 }
 
 func (t *backlogTracker) addQueue(q *receiveQueue) {
@@ -78,6 +108,7 @@ func (t *backlogTracker) startHandler(s *Subscription, unixMicro int64) {
 // listBacklogs implements clientcore.Config.ListBacklogs.
 func (t *backlogTracker) listBacklogs() (backlogs []wire.Backlog, needsAnotherReport bool) {
 	maxUnixMicro := time.Now().Add(-minReportedAge).UnixMicro()
+	backlogs = t.listBatches(maxUnixMicro)
 	if s, unixMicro := t.handling.Load(), t.handledUnixMicro.Load(); s != nil && unixMicro <= maxUnixMicro {
 		backlogs = append(backlogs, wire.Backlog{Filter: s.topic, MessageCount: 1, OldestUnixMicro: unixMicro})
 	}

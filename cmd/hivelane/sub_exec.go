@@ -112,8 +112,12 @@ func (e *batchExecutor) runBatches(ctx context.Context, source *execSource) (err
 	var batch []byte
 	for ctx.Err() == nil && !e.isCountTaken() {
 		var messageCount int64
-		batch, messageCount = e.collectBatch(ctx, source, batch[:0])
-		if isAcknowledged, err := e.runCommandWithRetries(ctx, source, batch, messageCount); !isAcknowledged {
+		var oldest time.Time
+		batch, messageCount, oldest = e.collectBatch(ctx, source, batch[:0])
+		finishBatch := source.subscription.ReportBatch(oldest, int(messageCount))
+		isAcknowledged, err := e.runCommandWithRetries(ctx, source, batch, messageCount)
+		finishBatch()
+		if !isAcknowledged {
 			return err
 		}
 		source.acknowledge()
@@ -128,8 +132,11 @@ func (e *batchExecutor) isCountTaken() bool {
 	return e.options.count > 0 && e.takenCount.Load() >= e.options.count
 }
 
-// collectBatch appends lines to batch. Afterwards the subscription's cursor covers exactly those.
-func (e *batchExecutor) collectBatch(ctx context.Context, source *execSource, batch []byte) (_ []byte, messageCount int64) {
+// collectBatch appends lines to batch. Afterwards the subscription's cursor covers exactly those. oldest is
+// the earliest timestamp among them.
+func (e *batchExecutor) collectBatch(
+	ctx context.Context, source *execSource, batch []byte,
+) (_ []byte, messageCount int64, oldest time.Time) {
 	// A full batch ends the loop through its context, because a cursor does not cover the item at a break.
 	ctx, endBatch := context.WithCancelCause(ctx)
 	defer endBatch(nil)
@@ -150,16 +157,19 @@ func (e *batchExecutor) collectBatch(ctx context.Context, source *execSource, ba
 		case err != nil:
 			e.stop(err)
 		case e.options.count > 0 && e.takenCount.Add(1) > e.options.count:
-			return batch, messageCount
+			return batch, messageCount, oldest
 		default:
 			batch = e.options.appendLine(batch, &message)
+			if messageCount == 0 || message.Timestamp.Before(oldest) {
+				oldest = message.Timestamp
+			}
 			messageCount++
 		}
 		if messageCount == e.options.batchSize || len(batch) >= maxExecBatchBytes || e.isCountTaken() {
 			endBatch(errBatchEnded)
 		}
 	}
-	return batch, messageCount
+	return batch, messageCount, oldest
 }
 
 func (e *batchExecutor) runCommandWithRetries(ctx context.Context, source *execSource, batch []byte, messageCount int64) (bool, error) {

@@ -121,6 +121,11 @@ func TestLagOfOneUnhandledMessageIsComparedWithItsRule(t *testing.T) {
 		break
 	}
 	waitForOutput(t, `(?m)^hivelane_subscriber_lag_seconds 0$`, readMetrics)
+
+	finishBatch := subscription.ReportBatch(time.Now().Add(-100*time.Second), 7)
+	waitForOutput(t, `(?m)^hivelane_subscriber_lag_seconds 1\d\d`, readMetrics)
+	finishBatch()
+	waitForOutput(t, `(?m)^hivelane_subscriber_lag_seconds 0$`, readMetrics)
 }
 
 func TestOperatorFindsASlowFilterAndARefusedToken(t *testing.T) {
