@@ -69,10 +69,10 @@ func (s *Settings) listAll(ctx context.Context, request SettingsRequest) (*Setti
 		return nil, err
 	}
 	isSelected := func(node control.NodeStatus) bool {
-		return node.Name == request.Node || request.Node == "" && node.Reachable
+		return node.Name == request.Node || (request.Node == "" || request.Node == node.Machine) && node.Reachable
 	}
 	if !slices.ContainsFunc(status.Nodes, isSelected) {
-		return nil, fmt.Errorf("no node is named %q", request.Node)
+		return nil, fmt.Errorf("no node or running machine is named %q", request.Node)
 	}
 	answers, unansweredNames := collectAnswers[NodeSettings](ctx, s.Topology, status, isSelected, newNodeCall(SettingsPath, nil, clientsTimeout))
 	selectedCount := len(answers) + len(unansweredNames)
