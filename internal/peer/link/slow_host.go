@@ -188,6 +188,9 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 	decayDivisor := peakMemory / tickInterval
 	for _, h := range table.hosts {
 		h.peak = min(h.peak-h.peak/decayDivisor, maxRememberedPeak)
+		if h.isQuarantined {
+			h.peak = 0 // Its delay was its own, and must not raise the baseline for the next slow host.
+		}
 		h.queueingPeak = min(h.queueingPeak-h.queueingPeak/(queueingMemory/tickInterval), maxRememberedPeak)
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
 		if h.measuredAt == now {
