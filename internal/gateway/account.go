@@ -16,8 +16,8 @@ import (
 type account struct {
 	holdings
 	connectionCount int
-	// serviceTag is the principal's position in the fairQueue's virtual time.
-	serviceTag virtualTime
+	// recentCost orders the principals in the fairQueue.
+	recentCost decayingCost
 }
 
 // holdings are the amounts that a connection or a principal has taken from each pool of the memoryBudget.

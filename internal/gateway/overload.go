@@ -29,11 +29,11 @@ const (
 	reportedOverloadDuration = time.Second
 )
 
-// virtualTime is a sum of costs that halves in each costHalfLife, stored as the time at which it reaches 1. So the
+// decayingCost is a sum of costs that halves in each costHalfLife, stored as the time at which it reaches 1. So the
 // order of two sums does not change while they wait in a timer.Queue.
-type virtualTime = time.Duration
+type decayingCost = time.Duration
 
-func addCost(sum virtualTime, now time.Duration, cost int64) virtualTime {
+func addCost(sum decayingCost, now time.Duration, cost int64) decayingCost {
 	total := math.Exp2(float64(sum-now)/float64(costHalfLife)) + float64(cost)
 	return now + time.Duration(math.Log2(total)*float64(costHalfLife))
 }
@@ -54,11 +54,11 @@ type fairQueue struct {
 // windowQueue exists while clients wait for window or use their turns.
 type windowQueue struct {
 	window *ingress.Window
-	// waiting is ordered by the serviceTag at the start of the wait, so the lightest principal is next.
+	// waiting is ordered by the recentCost at the start of the wait, so the lightest principal is next.
 	waiting      timer.Queue[turnRequest]
 	waitingCount int64
 	// Principals below turnEndCost may publish.
-	turnEndCost   virtualTime
+	turnEndCost   decayingCost
 	turnGrantedAt time.Duration
 }
 
@@ -83,11 +83,11 @@ func (c *Client) AdmitPublish(topic []byte, payloadBytes int) bool {
 	if !isFull && queue == nil {
 		return true
 	}
-	if isFull || c.account.serviceTag >= queue.turnEndCost {
+	if isFull || c.account.recentCost >= queue.turnEndCost {
 		c.waitForTurn(q.ensureQueue(window))
 		return false
 	}
-	c.account.serviceTag = addCost(c.account.serviceTag, g.Clock.Now, int64(ingress.ComputeCost(payloadBytes)))
+	c.account.recentCost = addCost(c.account.recentCost, g.Clock.Now, int64(ingress.ComputeCost(payloadBytes)))
 	return true
 }
 
@@ -138,7 +138,7 @@ func (q *fairQueue) ensureQueue(window *ingress.Window) *windowQueue {
 func (c *Client) waitForTurn(queue *windowQueue) {
 	g, q, now := c.gateway, &c.gateway.overload, c.gateway.Clock.Now
 	c.turnRequestedAt = now
-	queue.waiting.Add(c.account.serviceTag, turnRequest{client: c, requestedAt: now})
+	queue.waiting.Add(c.account.recentCost, turnRequest{client: c, requestedAt: now})
 	queue.waitingCount++
 	c.pauseReads(pausedForTurn)
 	c.scheduleCheck()
