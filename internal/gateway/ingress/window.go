@@ -6,6 +6,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -126,7 +127,13 @@ type windowTable struct {
 
 // FindWindow returns the window of the leader of topic's shard, or nil if the shard has no reachable leader.
 func (i *Ingress) FindWindow(topic []byte) *Window {
-	return i.shards[i.routes.FindShard(topic)].window
+	shard := i.routes.FindShard(topic)
+	// Publish reads the whole state and the leader next. Loading them together overlaps three cache misses.
+	prefetch.Value(&i.shards[shard])
+	if i.routes.GetLeader(shard) == nil {
+		return nil
+	}
+	return i.shards[shard].window
 }
 
 // GetFreeCost returns the cost that w still admits, for a client that has a publish for it. It may be negative.
