@@ -144,6 +144,9 @@ func checkFirstFrameType(frameType wire.Type) error {
 }
 
 func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []byte) error {
+	if frameType != wire.TypePong {
+		c.probe.pingBackoff = 0
+	}
 	switch frameType {
 	case wire.TypePublishResult:
 		var result wire.PublishResult

@@ -17,9 +17,10 @@ import (
 //     client link, the pong arrives before that, and cancels the dial.
 const (
 	probePingDelay = failover.ProbePingDelay
-	// repeatedPingDelay applies after a ping that brought only a pong. A gateway that does not read the client sends
-	// heartbeats more often than this, so a client that waits for its turn pings once.
-	repeatedPingDelay   = failover.ClientHeartbeatInterval * 6 / 5
+	// Further pings for the same request back off, or those of an overloaded cluster's phones would be ten times their
+	// publishes. A gateway that does not read a client sends it heartbeats more often than minPingBackoff.
+	minPingBackoff      = failover.ClientHeartbeatInterval * 6 / 5
+	pingBackoffFactor   = 4
 	minProbePingTimeout = failover.ProbePingTimeout
 	maxProbePingTimeout = 6 * time.Second
 )
@@ -31,8 +32,6 @@ type probeState uint8
 const (
 	probeIdle probeState = iota
 	probeAwaitingAnswer
-	// probeAwaitingAnswerAgain follows a pong while the request is still unanswered.
-	probeAwaitingAnswerAgain
 	probeAwaitingPong
 	probeSuspected
 )
@@ -45,15 +44,15 @@ type probe struct {
 	// the welcome. It lengthens the ping's timeout, so that a slow link does not cause a dial per request.
 	// It shrinks by a quarter with each answer.
 	answerDelay time.Duration
+	// pingBackoff is the silence before the next ping, while pings bring nothing but pongs. Otherwise it is 0.
+	pingBackoff time.Duration
 }
 
 // getDeadline returns the time of the next change of state, and whether there is one.
 func (p *probe) getDeadline() (deadline time.Duration, found bool) {
 	switch p.state {
 	case probeAwaitingAnswer:
-		return p.startedAt + probePingDelay, true
-	case probeAwaitingAnswerAgain:
-		return p.startedAt + repeatedPingDelay, true
+		return p.startedAt + max(probePingDelay, p.pingBackoff), true
 	case probeAwaitingPong:
 		return p.startedAt + min(max(minProbePingTimeout, 2*p.answerDelay), maxProbePingTimeout), true
 	default:
@@ -76,8 +75,8 @@ func (c *Connection) pollProbe(now time.Duration) {
 	if p.state == probeIdle && c.hasUnansweredRequest() {
 		p.state, p.startedAt = probeAwaitingAnswer, now
 	}
-	if p.state == probeAwaitingAnswerAgain && !c.hasUnansweredRequest() {
-		p.state = probeIdle
+	if p.state == probeIdle {
+		p.pingBackoff = 0
 	}
 	if deadline, found := p.getDeadline(); !found || now < deadline {
 		return
@@ -85,8 +84,9 @@ func (c *Connection) pollProbe(now time.Duration) {
 	switch {
 	case c.core.config.Driver.IsReadPaused(c):
 		p.state, p.startedAt = probeAwaitingAnswer, now
-	case p.state < probeAwaitingPong:
+	case p.state == probeAwaitingAnswer:
 		p.state, p.startedAt = probeAwaitingPong, now
+		p.pingBackoff = min(max(pingBackoffFactor*p.pingBackoff, minPingBackoff), c.core.config.Keepalive)
 		c.isPingDue = true
 	default:
 		// startedAt stays the time of the ping, for answerDelay.
@@ -104,9 +104,8 @@ func (c *Connection) endProbe(now time.Duration) {
 	}
 	p.state = probeIdle
 	p.answerDelay = min(p.answerDelay, maxProbePingTimeout/2) * 3 / 4
-	if state >= probeAwaitingPong {
+	if state != probeAwaitingAnswer {
 		p.answerDelay = max(p.answerDelay, now-p.startedAt)
-		p.state, p.startedAt = probeAwaitingAnswerAgain, now
 	}
 	if state == probeSuspected {
 		c.core.cancelSurplusDials()

@@ -53,3 +53,42 @@ func TestIdleConnectionPingsOncePerKeepalive(t *testing.T) {
 		t.Errorf("deadline after the answer = %v, expected the keepalive", deadline)
 	}
 }
+
+func startPublishingPhone(t *testing.T, driver Driver) (*Core, *Connection) {
+	core := New(Config{
+		Servers: []string{"a", "b", "c", "d"}, Keepalive: 30 * time.Second, PublishTimeout: wire.MaxRetryAge,
+		Driver: driver, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2)),
+	})
+	connection := completeHandshake(core)
+	if _, err := core.Publish(0, &producer.Request{Topic: []byte("a")}); err != nil {
+		t.Fatal(err)
+	}
+	connection.AppendOutput(0, nil)
+	return core, connection
+}
+
+func TestPingsForOneRequestBackOff(t *testing.T) {
+	core, connection := startPublishingPhone(t, nullDriver{})
+	pingCount := 0
+	for now := time.Duration(0); now < 30*time.Second; now += 10 * time.Millisecond {
+		core.Poll(now)
+		if len(connection.AppendOutput(now, nil)) > 0 {
+			pingCount++
+			connection.HandleData(now, new(wire.Pong).Append(nil))
+		}
+	}
+	if pingCount != 4 {
+		t.Errorf("pingCount = %d in 30 s, expected 4", pingCount)
+	}
+}
+
+func TestDialsBackOffWhileEveryServerIsSilent(t *testing.T) {
+	driver := new(countingDriver)
+	core, _ := startPublishingPhone(t, driver)
+	for now := time.Duration(0); now < 2*time.Minute; now += 10 * time.Millisecond {
+		core.Poll(now)
+	}
+	if driver.dialCount < 6 || driver.dialCount > 12 {
+		t.Errorf("dialCount = %d in 2 minutes, expected 6 to 12", driver.dialCount)
+	}
+}

@@ -1,0 +1,91 @@
+package producer
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (h *harness) addTopics(t *testing.T, topicCount int) {
+	for index := range topicCount {
+		h.addPublishes(t, fmt.Sprint(index))
+	}
+}
+
+func (h *harness) expectAttempts(t *testing.T, expectedCount int) []attempt {
+	t.Helper()
+	attempts := h.takeAttempts()
+	if len(attempts) != expectedCount {
+		t.Fatalf("%d attempts at %s, expected %d", len(attempts), h.now, expectedCount)
+	}
+	return attempts
+}
+
+func TestEveryEndOfAnAttemptFreesTheWindow(t *testing.T) {
+	for name, endAttempt := range map[string]func(h *harness, last attempt){
+		"refused":      func(h *harness, last attempt) { h.answerAttempt(last, wire.StatusTopicQuota) },
+		"busy":         func(h *harness, last attempt) { h.answerAttempt(last, wire.StatusBusy) },
+		"abandoned":    func(h *harness, last attempt) { h.Abandon(h.now, last.Counter, context.Canceled) },
+		"disconnected": func(h *harness, _ attempt) { h.HandleDisconnect() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, Config{IsRemote: true})
+			h.addTopics(t, 3*minWindowCost)
+			endAttempt(h, h.expectAttempts(t, minWindowCost)[minWindowCost-1])
+			h.expectAttempts(t, minWindowCost)
+		})
+	}
+}
+
+func TestUnsentPublishIsRefusedAtHalfOfItsTimeout(t *testing.T) {
+	h := newHarness(t, Config{IsRemote: true})
+	h.addTopics(t, minWindowCost+1)
+	h.expectAttempts(t, minWindowCost)
+	h.now = h.GetDeadline()
+	h.expectAttempts(t, 0)
+	if h.now != DefaultTimeout/2 || len(h.outcomes) != 1 || h.outcomes[minWindowCost+1].Kind != Refused {
+		t.Errorf("outcomes at %s are %v, expected only the last publish refused at %s", h.now, h.outcomes, DefaultTimeout/2)
+	}
+}
+
+func TestRetryBudgetDelaysOnlyRetriesAfterBusy(t *testing.T) {
+	const topicCount, budgetCount = 1000, int(maxRetryCredit / retryCredit)
+	h := newHarness(t, Config{})
+	h.addTopics(t, topicCount)
+	for _, status := range []wire.Status{wire.StatusRetry, wire.StatusBusy} {
+		for _, sent := range h.expectAttempts(t, topicCount) {
+			h.answerAttempt(sent, status)
+		}
+	}
+	h.now += maxBusyDelay
+	retries := h.expectAttempts(t, budgetCount)
+	h.now = h.GetDeadline()
+	h.expectAttempts(t, 1)
+	h.answerAttempt(retries[0], wire.StatusAcknowledged)
+	h.expectAttempts(t, 2)
+}
+
+func TestBatchWaitsOnlyWhileAttemptsAreUnanswered(t *testing.T) {
+	const latency = 80 * time.Millisecond
+	h := newHarness(t, Config{IsRemote: true})
+	for range 2 {
+		h.addPublishes(t, "a")
+		sent := h.expectAttempts(t, 1)[0]
+		h.now += latency
+		h.answerAttempt(sent, wire.StatusAcknowledged)
+	}
+	h.addPublishes(t, "a")
+	h.expectAttempts(t, 1)
+	h.addPublishes(t, "a", "b")
+	h.expectAttempts(t, 0)
+	h.now += latency / batchesPerLatency
+	if deadline := h.GetDeadline(); deadline != h.now {
+		t.Fatalf("GetDeadline() = %s, expected %s", deadline, h.now)
+	}
+	h.answerAttempt(h.expectAttempts(t, 2)[1], wire.StatusAcknowledged)
+	h.addPublishes(t, "c")
+	h.expectAttempts(t, 1)
+}
