@@ -74,6 +74,7 @@ func (f *runFlags) registerCommon(command *cobra.Command) {
 	flags.Float64Var(&options.Workload.DurationSeconds.Value, "duration-s", 0, "replace the file's duration_s")
 	flags.Float64Var(&options.Workload.WarmupSeconds.Value, "warmup-s", 0, "replace the file's warmup_s")
 	flags.Float64Var(&options.Workload.DrainSeconds.Value, "drain-s", 0, "replace the file's drain_s")
+	flags.Float64Var(&options.Workload.ResponseTimeoutSeconds.Value, "response-timeout-s", 0, "replace the file's response_timeout_s")
 	flags.StringVar((*string)(&options.PayloadFormat), "payload", string(generator.PayloadRandom), "`FORMAT` of the payloads: random (incompressible) or json (varied events)")
 	flags.StringToStringVar(&f.p99Limits, "p99-limit", nil, "replace the 5 ms limit of a subscriber group, as `GROUP=MS`")
 	flags.BoolVar(&f.isJSON, "json", false, "print the report as one line of JSON")
@@ -107,6 +108,7 @@ func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text strin
 	parameters.Text, parameters.Scale = text, scale
 	parameters.Seed.IsSet, parameters.DurationSeconds.IsSet = flags.Changed("seed"), flags.Changed("duration-s")
 	parameters.WarmupSeconds.IsSet, parameters.DrainSeconds.IsSet = flags.Changed("warmup-s"), flags.Changed("drain-s")
+	parameters.ResponseTimeoutSeconds.IsSet = flags.Changed("response-timeout-s")
 	plan, err := workload.NewPlan(*parameters)
 	if err != nil {
 		return options, nil, fmt.Errorf("%s: %w", path, err)

@@ -84,9 +84,9 @@ func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFai
 	if d.gate == nil {
 		options.DialPolled = d.dialPolledSocket
 	}
-	deadline := host.ReadClock() + workload.ResponseTimeout
+	deadline := host.ReadClock() + g.plan.ResponseTimeout
 	for {
-		attemptContext, cancel := context.WithTimeout(ctx, workload.ResponseTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, g.plan.ResponseTimeout)
 		client, err := g.client.Connect(attemptContext, options)
 		cancel()
 		if err == nil {

@@ -137,7 +137,7 @@ func (p *publisher) fire(scheduled, now time.Duration) time.Duration {
 
 	g.mutex.Lock()
 	client := p.connection.client
-	if client == nil && len(p.connection.backlog) > 0 && now-p.connection.backlog[0].pending.scheduled > workload.ResponseTimeout {
+	if client == nil && len(p.connection.backlog) > 0 && now-p.connection.backlog[0].pending.scheduled > g.plan.ResponseTimeout {
 		p.connection.backlog = p.connection.backlog[1:]
 		g.progress.PendingCount--
 	}
@@ -191,7 +191,7 @@ func (pending *pendingPublish) Complete(outcome target.Outcome, position target.
 	switch outcome {
 	case target.Acknowledged:
 		latency := now - pending.scheduled
-		p.log.AppendAcknowledgment(pending.counter, position, latency > workload.ResponseTimeout)
+		p.log.AppendAcknowledgment(pending.counter, position, latency > g.plan.ResponseTimeout)
 		if pending.generation > p.headGeneration || pending.generation == p.headGeneration && position.Compare(p.head) > 0 {
 			p.head, p.headGeneration = position, pending.generation
 		}

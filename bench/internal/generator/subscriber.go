@@ -159,7 +159,7 @@ func (s *subscriber) attach(unsubscribe func()) {
 func (a *attachment) subscribe(topic string, after *target.Position) {
 	s := a.subscriber
 	g := s.connection.group.generator
-	ctx, cancel := context.WithTimeout(a.session.ctx, workload.ResponseTimeout)
+	ctx, cancel := context.WithTimeout(a.session.ctx, g.plan.ResponseTimeout)
 	confirmed, err := a.session.client.Subscribe(ctx, topic, after, a)
 	cancel()
 	if err != nil {

@@ -7,21 +7,20 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/generator"
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/target"
-	"github.com/hivelane/hivelane/bench/internal/workload"
 )
 
 const (
 	drainPollInterval = 100 * time.Millisecond
 	// drainQuietTime without a delivery ends the drain of a target whose messages have no numbers and that had no backlog.
 	drainQuietTime = time.Second
-	// drainStallTimeout without a delivery ends a drain that has outlasted drain_s. It allows for a client
-	// that waits for workload.ResponseTimeout and then reconnects.
-	drainStallTimeout = 2 * workload.ResponseTimeout
 )
 
 // drainTimer decides how long a drain waits. Its times are relative to the start of the drain.
 type drainTimer struct {
-	deadline       time.Duration // drain_s
+	deadline time.Duration // drain_s
+	// stallTimeout without a delivery ends a drain that has outlasted drain_s. It allows for a client that waits
+	// for response_timeout_s and then reconnects.
+	stallTimeout   time.Duration
 	deliveredCount int64
 	lastDelivery   time.Duration
 }
@@ -38,20 +37,20 @@ func (d *drainTimer) recordProgress(now time.Duration, deliveredCount int64) boo
 
 // hasStalled reports whether the messages that are still missing count as lost.
 func (d *drainTimer) hasStalled(now time.Duration) bool {
-	return now >= d.deadline && now-d.lastDelivery >= drainStallTimeout
+	return now >= d.deadline && now-d.lastDelivery >= d.stallTimeout
 }
 
 // isQuiet stands in for watermarks where messages have no numbers. A backlog can resume after a pause, so it needs the longer wait.
 func (d *drainTimer) isQuiet(now time.Duration) bool {
 	if hadBacklog := d.lastDelivery > drainQuietTime; hadBacklog {
-		return now-d.lastDelivery >= drainStallTimeout
+		return now-d.lastDelivery >= d.stallTimeout
 	}
 	return now-d.lastDelivery >= drainQuietTime
 }
 
 // waitForDrain returns once nothing more is expected, or once deliveries have stalled.
 func (r *run) waitForDrain(ctx context.Context) error {
-	start, timer := r.origin+r.plan.End, drainTimer{deadline: r.plan.Drain}
+	start, timer := r.origin+r.plan.End, drainTimer{deadline: r.plan.Drain, stallTimeout: 2 * r.plan.ResponseTimeout}
 	nextPrintTime := progressSeconds * time.Second
 	for {
 		progress, err := r.getProgress(ctx)
@@ -60,7 +59,7 @@ func (r *run) waitForDrain(ctx context.Context) error {
 		}
 		now := host.ReadClock() - start
 		hasProgressed := timer.recordProgress(now, progress.DeliveredCount)
-		arePublishesSettled := progress.PacingCount == 0 && (progress.PendingCount == 0 || now > workload.ResponseTimeout)
+		arePublishesSettled := progress.PacingCount == 0 && (progress.PendingCount == 0 || now > r.plan.ResponseTimeout)
 		if !hasProgressed && arePublishesSettled && progress.OfflineCount == 0 {
 			if isComplete, err := r.isDrainComplete(ctx, &timer, now); isComplete || err != nil {
 				return err

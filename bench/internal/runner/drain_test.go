@@ -6,7 +6,7 @@ import (
 )
 
 func TestDrainOutlastsItsDeadlineWhileDeliveriesProgress(t *testing.T) {
-	timer := drainTimer{deadline: 30 * time.Second}
+	timer := drainTimer{deadline: 30 * time.Second, stallTimeout: 20 * time.Second}
 	for _, step := range []struct {
 		seconds                    time.Duration
 		deliveredCount             int64

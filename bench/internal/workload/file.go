@@ -54,11 +54,12 @@ type File struct {
 
 // Timeline holds the top-level keys.
 type Timeline struct {
-	Seed             int64   `toml:"seed"`
-	WarmupSeconds    float64 `toml:"warmup_s"`
-	DurationSeconds  float64 `toml:"duration_s"`
-	DrainSeconds     float64 `toml:"drain_s"`
-	RetentionSeconds float64 `toml:"retention_s"`
+	Seed                   int64   `toml:"seed"`
+	WarmupSeconds          float64 `toml:"warmup_s"`
+	DurationSeconds        float64 `toml:"duration_s"`
+	DrainSeconds           float64 `toml:"drain_s"`
+	ResponseTimeoutSeconds float64 `toml:"response_timeout_s"`
+	RetentionSeconds       float64 `toml:"retention_s"`
 }
 
 // Ramp holds the keys that delay the start of a table's clients.
@@ -124,7 +125,9 @@ func ParseFile(text string) (*File, error) {
 		TopicClasses     []map[string]any `toml:"topic_class"`
 		SubscriberGroups []map[string]any `toml:"subscriber_group"`
 		Faults           []map[string]any `toml:"fault"`
-	}{Timeline: Timeline{Seed: 1, WarmupSeconds: 10, DurationSeconds: 60, DrainSeconds: 30, RetentionSeconds: 600}}
+	}{Timeline: Timeline{
+		Seed: 1, WarmupSeconds: 10, DurationSeconds: 60, DrainSeconds: 30, ResponseTimeoutSeconds: 10, RetentionSeconds: 600,
+	}}
 	if err := decodeStrictly(text, "", &document); err != nil {
 		return nil, err
 	}

@@ -15,8 +15,6 @@ const (
 	Never = time.Duration(math.MaxInt64)
 	// AtSetup is the start time of a client that connects before the warm-up.
 	AtSetup = time.Duration(math.MinInt64)
-	// ResponseTimeout is the time after which a publish is unknown and a subscribe has failed.
-	ResponseTimeout = 10 * time.Second
 
 	maxTopicBytes = 128
 	// maxClientCount bounds the topics and the clients of one table, and with them the size of a plan.
@@ -25,12 +23,13 @@ const (
 
 // Parameters determine a Plan.
 type Parameters struct {
-	Text            string
-	Scale           float64
-	Seed            Override[int64]
-	WarmupSeconds   Override[float64]
-	DurationSeconds Override[float64]
-	DrainSeconds    Override[float64]
+	Text                   string
+	Scale                  float64
+	Seed                   Override[int64]
+	WarmupSeconds          Override[float64]
+	DurationSeconds        Override[float64]
+	DrainSeconds           Override[float64]
+	ResponseTimeoutSeconds Override[float64]
 }
 
 // Override replaces a value of the file if IsSet. It is not a pointer, because gob turns a pointer to 0 into nil.
@@ -47,14 +46,16 @@ func (o Override[T]) applyTo(value *T) {
 
 // Plan is a workload at one scale. Its times are relative to the start of the measurement.
 type Plan struct {
-	Seed      int64
-	Scale     float64
-	Begin     time.Duration // start of the warm-up; not positive
-	End       time.Duration // start of the drain
-	Drain     time.Duration
-	Retention time.Duration
-	Classes   []*Class
-	Groups    []*Group
+	Seed  int64
+	Scale float64
+	Begin time.Duration // start of the warm-up; not positive
+	End   time.Duration // start of the drain
+	Drain time.Duration
+	// ResponseTimeout is the time after which a publish is unknown and a subscribe has failed.
+	ResponseTimeout time.Duration
+	Retention       time.Duration
+	Classes         []*Class
+	Groups          []*Group
 	// Faults are sorted by start time and omit those that start after the measurement.
 	Faults []*PlannedFault
 
@@ -126,6 +127,7 @@ func NewPlan(parameters Parameters) (*Plan, error) {
 	parameters.WarmupSeconds.applyTo(&file.WarmupSeconds)
 	parameters.DurationSeconds.applyTo(&file.DurationSeconds)
 	parameters.DrainSeconds.applyTo(&file.DrainSeconds)
+	parameters.ResponseTimeoutSeconds.applyTo(&file.ResponseTimeoutSeconds)
 	if err := file.validate(); err != nil {
 		return nil, err
 	}
@@ -133,6 +135,7 @@ func NewPlan(parameters Parameters) (*Plan, error) {
 		Seed: file.Seed, Scale: parameters.Scale,
 		Begin: -ConvertSeconds(file.WarmupSeconds), End: ConvertSeconds(file.DurationSeconds),
 		Drain: ConvertSeconds(file.DrainSeconds), Retention: ConvertSeconds(file.RetentionSeconds),
+		ResponseTimeout: ConvertSeconds(file.ResponseTimeoutSeconds),
 	}
 	for _, table := range file.TopicClasses {
 		if err := plan.addClass(table); err != nil {

@@ -69,6 +69,7 @@ func (f *File) validate() error {
 	v.requireRange("warmup_s", f.WarmupSeconds, 0, maxSeconds)
 	v.requireRange("duration_s", f.DurationSeconds, 0.001, maxSeconds)
 	v.requireRange("drain_s", f.DrainSeconds, 0, maxSeconds)
+	v.requireRange("response_timeout_s", f.ResponseTimeoutSeconds, 1, maxSeconds)
 	v.requireRange("retention_s", f.RetentionSeconds, 0.001, maxSeconds)
 	v.require(len(f.TopicClasses) > 0, "the workload has no [[topic_class]]")
 	var classNames, groupNames []string
