@@ -112,7 +112,7 @@ func TestPendingEntriesDelayLargeCommandsButNotALightPrincipal(t *testing.T) {
 	var statuses []wire.Status
 	leader.Call(func() {
 		for _, proposal := range proposals {
-			status, _ := leader.broker.appendProposal(f.gateway.links.Self().ID, proposal, wire.CommandPublish)
+			status, _ := leader.broker.appendProposal(f.gateway.links.GetSelf().ID, proposal, wire.CommandPublish)
 			statuses = append(statuses, status)
 		}
 	})

@@ -155,7 +155,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 			return false
 		}
 		replica := s.group.BuildReport()
-		replica.RetainedBytes, replica.MissingBytes = s.state.RetainedBytes(), s.state.MissingBytes()
+		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.state.CountMissingBytes()
 		report.Replicas = append(report.Replicas, replica)
 		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())
 	}

@@ -226,7 +226,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 	s, heldBytes := b.findShard(request.Shard, request.Generation), int64(0)
 	if s != nil {
 		// An expired range is not lost: the requester has yet to apply the entry that expired it.
-		isApplyPending := request.Offset < s.state.StartOffset() || s.state.EndOffset() < request.Offset+uint64(request.Length)
+		isApplyPending := request.Offset < s.state.GetStartOffset() || s.state.GetEndOffset() < request.Offset+uint64(request.Length)
 		// The requester would serve the erased contents of a purge that it has not applied.
 		isPurgePending := request.PurgeCount < s.state.CountRemovals()
 		reply.IsLagging = (isApplyPending || isPurgePending) && !s.group.GetRecord().Fenced

@@ -20,7 +20,7 @@ func TestBackfillAsksAgainAfterTheMembersChange(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	f.publish("trip", 10)
 	added := f.addMemberWithoutBackfill()
-	task := &backfillTask{shard: added.broker.shards[0], endOffset: added.broker.shards[0].state.EndOffset()}
+	task := &backfillTask{shard: added.broker.shards[0], endOffset: added.broker.shards[0].state.GetEndOffset()}
 	added.Call(func() { added.broker.advanceTask(task, task.findMissingRange()) })
 	f.run(time.Second)
 	// Members 1 and 2 answered before they had copied the range from member 3, which has left since.

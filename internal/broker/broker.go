@@ -110,7 +110,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	}
 	cluster, links := dependencies.Cluster, dependencies.Links
 	b := &Broker{
-		config: config, cluster: cluster, self: links.Self().ID, clock: dependencies.Clock, links: links,
+		config: config, cluster: cluster, self: links.GetSelf().ID, clock: dependencies.Clock, links: links,
 		random: dependencies.Random, logger: dependencies.Logger,
 		pool:   retention.NewPool(!config.OnHeap),
 		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
@@ -212,9 +212,9 @@ func (b *Broker) GetStatistics() Statistics {
 	statistics.MemoryBytes, statistics.MemoryLimitBytes = b.getMemoryBytes(), b.config.MemoryLimitBytes
 	for _, s := range b.shards {
 		if s != nil {
-			statistics.TopicCount += s.state.TopicCount()
-			statistics.RetainedBytes += s.state.RetainedBytes()
-			statistics.MissingBytes += s.state.MissingBytes()
+			statistics.TopicCount += s.state.CountTopics()
+			statistics.RetainedBytes += s.state.CountStreamBytes()
+			statistics.MissingBytes += s.state.CountMissingBytes()
 		}
 	}
 	return statistics

@@ -61,7 +61,7 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		return
 	}
 	// Only the backfill can declare a message lost: it asks members that the egress node cannot reach.
-	result := b.readTopic(&s.state, request.Topic, request.After, maxBytes, request.AcceptLoss && s.state.MissingBytes() == 0)
+	result := b.readTopic(&s.state, request.Topic, request.After, maxBytes, request.AcceptLoss && s.state.CountMissingBytes() == 0)
 	switch {
 	case result.Status == topic.ReadMissing && request.AcceptLoss:
 		sendFetchStatus(peer, request, wire.FetchUnavailable)

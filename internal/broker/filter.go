@@ -89,7 +89,7 @@ func (e *filterShard) takeSpan(endOffset uint64) wire.Span {
 }
 
 func (s *shard) getHeadSpan() wire.Span {
-	return wire.MakeEmptySpan(s.id, wire.ShardCursor{Generation: s.generation, Offset: s.state.EndOffset()})
+	return wire.MakeEmptySpan(s.id, wire.ShardCursor{Generation: s.generation, Offset: s.state.GetEndOffset()})
 }
 
 // sendToFilters is called only for a shard that has filter feeds.
@@ -180,7 +180,7 @@ func (s *shard) addToFilterFeed(f *filterFeed) {
 		b.scheduleWatermark(f)
 	}
 	if index, found := f.findShard(s.id); !found {
-		f.shards = slices.Insert(f.shards, index, filterShard{shard: s, sentOffset: s.state.EndOffset()})
+		f.shards = slices.Insert(f.shards, index, filterShard{shard: s, sentOffset: s.state.GetEndOffset()})
 		s.filterFeedCount++
 		b.chargeFilterFeed(f, filterShardBytes)
 		s.updateReaders()
@@ -242,8 +242,8 @@ func (b *Broker) sendWatermarks() time.Duration {
 		}
 		table.spans = table.spans[:0]
 		for index := range f.shards {
-			if entry := &f.shards[index]; entry.sentOffset < entry.shard.state.EndOffset() {
-				table.spans = table.spans.Add(entry.takeSpan(entry.shard.state.EndOffset()))
+			if entry := &f.shards[index]; entry.sentOffset < entry.shard.state.GetEndOffset() {
+				table.spans = table.spans.Add(entry.takeSpan(entry.shard.state.GetEndOffset()))
 			}
 		}
 		f.sendProgress(wire.ProgressWatermark, table.spans)

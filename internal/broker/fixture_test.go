@@ -124,7 +124,7 @@ func (f *fixture) addBroker() *testNode {
 	f.t.Cleanup(n.broker.Close)
 	f.brokers = append(f.brokers, n)
 	f.table.Directory.Version++
-	f.table.Directory.Brokers = append(f.table.Directory.Brokers, n.links.Self())
+	f.table.Directory.Brokers = append(f.table.Directory.Brokers, n.links.GetSelf())
 	return n
 }
 

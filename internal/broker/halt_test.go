@@ -30,7 +30,7 @@ func TestPanicInApplyHaltsOnlyItsShard(t *testing.T) {
 	// The next message panics on every replica.
 	for _, n := range f.brokers {
 		tag := n.broker.shards[faultyShard].addTopic([]byte(faultyTopic))
-		n.broker.feeds.get(tag).feeds = []feed{{peer: panickingSession{n.links.GetPeer(f.gateway.links.Self().ID)}}}
+		n.broker.feeds.get(tag).feeds = []feed{{peer: panickingSession{n.links.GetPeer(f.gateway.links.GetSelf().ID)}}}
 	}
 	proposal := f.makeProposal(faultyTopic, []byte("x"))
 	f.send(f.gateway, f.routes[faultyShard].Leader, proposal)

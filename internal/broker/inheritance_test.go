@@ -103,7 +103,7 @@ func TestInheritanceSurvivesTheDeathOfItsLeader(t *testing.T) {
 	leader := f.brokers[3]
 	var killMidway func()
 	killMidway = func() {
-		if s := leader.broker.shards[0]; s == nil || s.state.MemoryBytes() < 10*inheritancePartBytes {
+		if s := leader.broker.shards[0]; s == nil || s.state.CountMemoryBytes() < 10*inheritancePartBytes {
 			f.world.Schedule(100*time.Microsecond, killMidway)
 		} else if leader.Kill(); !s.group.IsLeader() || !s.state.IsInheriting() {
 			t.Error("broker 4 was not leading an inheritance when it was killed")

@@ -32,7 +32,7 @@ func (s *shard) getSpareLifetime(info topic.Info) time.Duration {
 // failover need no touch each. A touch without a name changes nothing.
 func (s *shard) calibrateLogTime() {
 	b := s.broker
-	if s.state.TopicCount() > 0 && (s.timeBound.measuredAt == 0 || b.clock.Now-s.timeBound.measuredAt > calibrationIntervalCount*b.sweep.refreshInterval) {
+	if s.state.CountTopics() > 0 && (s.timeBound.measuredAt == 0 || b.clock.Now-s.timeBound.measuredAt > calibrationIntervalCount*b.sweep.refreshInterval) {
 		s.proposeTouch(nil, nil)
 	}
 }

@@ -71,7 +71,7 @@ func (m *memoryAccount) releaseReaderBytes(byteCount int64) {
 // GetOwnMemoryBytes returns the memory of the broker tier alone.
 func (b *Broker) GetOwnMemoryBytes() int64 {
 	m := &b.memory
-	return b.pool.UsedBytes() + m.ledger.TableBytes + m.overheadBytes + m.pendingBytes + m.readerBytes + b.getInFlightBytes()
+	return b.pool.CountUsedBytes() + m.ledger.TableBytes + m.overheadBytes + m.pendingBytes + m.readerBytes + b.getInFlightBytes()
 }
 
 func (b *Broker) getInFlightBytes() int64 {
@@ -83,9 +83,9 @@ func (b *Broker) getInFlightBytes() int64 {
 func (b *Broker) getCompleteBytes() int64 {
 	messageBytes := b.memory.ledger.GetTotal() - b.memory.ledger.TableBytes
 	if len(b.erasure.waiting) == 0 {
-		messageBytes = max(messageBytes, b.pool.UsedBytes())
+		messageBytes = max(messageBytes, b.pool.CountUsedBytes())
 	}
-	return b.getMemoryBytes() - b.getInFlightBytes() - b.pool.UsedBytes() + messageBytes
+	return b.getMemoryBytes() - b.getInFlightBytes() - b.pool.CountUsedBytes() + messageBytes
 }
 
 // getClientBytes returns what counts toward the clients' part of the limit.
@@ -122,7 +122,7 @@ func (b *Broker) hasBackfillMemory(inFlightBytes int64) bool {
 // hasSnapshotMemory does not count the tables that the snapshot replaces.
 func (s *shard) hasSnapshotMemory() bool {
 	b := s.broker
-	return b.getMemoryBytes()-b.getInFlightBytes()-s.state.MemoryBytes() < b.config.MemoryLimitBytes/100*snapshotPercent
+	return b.getMemoryBytes()-b.getInFlightBytes()-s.state.CountMemoryBytes() < b.config.MemoryLimitBytes/100*snapshotPercent
 }
 
 // makeClientPool returns the part of a broker's memory that clients share.
@@ -209,7 +209,7 @@ func (b *Broker) announceCredit() {
 
 // updateHeapLimit leaves the garbage collector what the pool does not occupy of the memory limit.
 func (b *Broker) updateHeapLimit() {
-	residentBytes := b.pool.ResidentBytes()
+	residentBytes := b.pool.CountResidentBytes()
 	if b.config.LimitHeap != nil && residentBytes/heapLimitStepBytes != b.memory.residentBytes/heapLimitStepBytes {
 		b.memory.residentBytes = residentBytes
 		b.config.LimitHeap(b.config.MemoryLimitBytes - residentBytes)
@@ -259,7 +259,7 @@ func (s *shard) updateTopicQuota() {
 	if quotaBytes == 0 {
 		quotaBytes = limitBytes / defaultQuotaDivisor
 	}
-	if quotaBytes != s.state.QuotaBytes() {
+	if quotaBytes != s.state.GetQuotaBytes() {
 		s.proposeControl(0, wire.AppendSetQuotaCommand(nil, quotaBytes))
 	}
 }

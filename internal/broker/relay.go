@@ -29,7 +29,7 @@ func (s *shard) chooseRelay(tag uint32, requester link.Session) link.Session {
 // keepOneFeedPerHost redirects the feeds that were opened before the topic became hot to the first one
 // of their host. They lose nothing, since egress opens a feed from its cursor.
 func (s *shard) keepOneFeedPerHost(tag uint32) {
-	self := s.broker.links.Self()
+	self := s.broker.links.GetSelf()
 	var kept []link.Session
 	s.removeFeeds(tag, func(f feed) bool {
 		info := f.peer.GetInfo()

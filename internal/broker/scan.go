@@ -64,7 +64,7 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 // members, which are in no route.
 func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
 	result := s.broker.scanState(&s.state, cursor, request)
-	if result.Gap == wire.GapLost && s.state.MissingBytes() > 0 {
+	if result.Gap == wire.GapLost && s.state.CountMissingBytes() > 0 {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}
 	return result

@@ -18,7 +18,7 @@ func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 	var offsets []uint64
 	publish := func(names ...string) {
 		for _, name := range names {
-			offsets = append(offsets, state.EndOffset())
+			offsets = append(offsets, state.GetEndOffset())
 			header := wire.PublishHeader{Counter: uint64(len(offsets))}
 			state.Apply(0, (&wire.PublishCommand{PublishHeader: header, Topic: []byte(name), Content: []byte("x")}).Append(nil))
 		}
@@ -34,15 +34,15 @@ func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 		expectedGap       wire.GapReason
 		expectedEndOffset uint64
 	}{
-		{"+/status", offsets[0], wire.GapNone, state.EndOffset()},
-		{"4/+", offsets[0], wire.GapNone, state.EndOffset()},
-		{"1/+", offsets[0], wire.GapPurged, state.EndOffset()},
-		{"1/+", offsets[1], wire.GapNone, state.EndOffset()},
-		{"2/+", offsets[1], wire.GapPurged, state.EndOffset()},
+		{"+/status", offsets[0], wire.GapNone, state.GetEndOffset()},
+		{"4/+", offsets[0], wire.GapNone, state.GetEndOffset()},
+		{"1/+", offsets[0], wire.GapPurged, state.GetEndOffset()},
+		{"1/+", offsets[1], wire.GapNone, state.GetEndOffset()},
+		{"2/+", offsets[1], wire.GapPurged, state.GetEndOffset()},
 		// A gap precedes the messages of its result, so this one ends before the removed match.
 		{"#", offsets[2], wire.GapNone, offsets[3]},
-		{"#", offsets[3], wire.GapPurged, state.EndOffset()},
-		{"#", offsets[4], wire.GapNone, state.EndOffset()},
+		{"#", offsets[3], wire.GapPurged, state.GetEndOffset()},
+		{"#", offsets[4], wire.GapNone, state.GetEndOffset()},
 	} {
 		cursor := wire.ShardCursor{Generation: 1, Offset: test.offset}
 		result := new(Broker).scanState(state, cursor, &wire.Scan{Filter: []byte(test.pattern)})
@@ -56,7 +56,7 @@ func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 // scanAll reads a shard's stream as a gateway does, and returns the number of results and of gaps among them.
 func scanAll(t *testing.T, state *topic.Shard, pattern string, betweenScans func()) (resultCount, gapCount int) {
 	request := wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte(pattern)}
-	for ; request.Cursor.Offset < state.EndOffset(); resultCount++ {
+	for ; request.Cursor.Offset < state.GetEndOffset(); resultCount++ {
 		result := new(Broker).scanState(state, request.Cursor, &request)
 		if result.Status != wire.FetchServed || result.Range.GetEnd() == request.Cursor && result.Check == request.Check {
 			t.Fatalf("the scan %+v gives %+v, expected progress", request, result)
@@ -81,7 +81,7 @@ func newPurgedShard() purgedShard {
 
 func (s purgedShard) publish(name string, contentBytes int) {
 	command := wire.PublishCommand{Topic: []byte(name), Content: bytes.Repeat([]byte("x"), contentBytes)}
-	command.Counter = s.EndOffset() + 1
+	command.Counter = s.GetEndOffset() + 1
 	s.Apply(0, command.Append(nil))
 }
 

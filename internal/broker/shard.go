@@ -60,7 +60,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		s.checkInitialEntry(entry)
 	}
 	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
-	s.endHistory.recordEnd(s.broker.clock.Now, s.state.EndOffset())
+	s.endHistory.recordEnd(s.broker.clock.Now, s.state.GetEndOffset())
 	if s.pendingBytes > 0 {
 		s.addPendingBytes(-int64(len(entry.Command)))
 	}

@@ -52,7 +52,7 @@ func (b *Broker) continueSweep() {
 
 func (s *shard) maintain() {
 	b := s.broker
-	s.accountMemory(s.state.MemoryBytes()-s.state.ChargedTableBytes(), int64(s.group.TrimLog()))
+	s.accountMemory(s.state.CountMemoryBytes()-s.state.CountChargedTableBytes(), int64(s.group.TrimLog()))
 	s.expireLocalProposers()
 	s.requestErasure()
 
@@ -69,7 +69,7 @@ func (s *shard) maintain() {
 	s.proposeRetentionPolicy()
 	s.evictAbandonedLeases()
 	s.cancelBannedWills()
-	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.NextDeadline() {
+	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.GetNextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}
 }

@@ -56,8 +56,8 @@ func (s *Store) HasHoleAfter(offset uint64) bool {
 	return len(s.holes) > 0 && s.holes[len(s.holes)-1].end > offset
 }
 
-// MissingBytes returns the size of the ranges that await backfill.
-func (s *Store) MissingBytes() (missingBytes int64) {
+// CountMissingBytes returns the size of the ranges that await backfill.
+func (s *Store) CountMissingBytes() (missingBytes int64) {
 	for _, next := range s.holes {
 		if !next.isAbandoned {
 			missingBytes += int64(next.end - next.start)

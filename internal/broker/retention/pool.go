@@ -44,16 +44,16 @@ func (p *Pool) SetOffload(offload func(work, done func())) {
 	p.streams.release = func(mapping []byte) { offload(func() { unmapSlab(mapping) }, func() {}) }
 }
 
-// UsedBytes returns the size of the chunks that hold messages and their index, without table pages.
-func (p *Pool) UsedBytes() int64 { return p.streams.chunkCount*ChunkBytes + p.packedBytes }
+// CountUsedBytes returns the size of the chunks that hold messages and their index, without table pages.
+func (p *Pool) CountUsedBytes() int64 { return p.streams.chunkCount*ChunkBytes + p.packedBytes }
 
 // CountMappedBytes returns the size of all slabs, including their free chunks.
 func (p *Pool) CountMappedBytes() int64 {
 	return p.tables.getMappedBytes() + p.streams.getMappedBytes()
 }
 
-// ResidentBytes returns the part of MappedBytes that occupies physical memory.
-func (p *Pool) ResidentBytes() int64 {
+// CountResidentBytes returns the part of MappedBytes that occupies physical memory.
+func (p *Pool) CountResidentBytes() int64 {
 	return (p.tables.residentCount + p.streams.residentCount) * ChunkBytes
 }
 

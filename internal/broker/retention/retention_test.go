@@ -36,9 +36,9 @@ func TestPoolReusesChunksAndReturnsSlabs(t *testing.T) {
 					ids[index], chunks[index] = test.allocate(pool)
 					wire.AppendUint32(chunks[index][:0], uint32(index))
 				}
-				if expected := int64(usedSlabCount * hugePageBytes); pool.CountMappedBytes() != expected || pool.UsedBytes() != test.expectedUsedBytes {
-					t.Errorf("CountMappedBytes() = %d and UsedBytes() = %d with %d slabs in use, expected %d and %d",
-						pool.CountMappedBytes(), pool.UsedBytes(), usedSlabCount, expected, test.expectedUsedBytes)
+				if expected := int64(usedSlabCount * hugePageBytes); pool.CountMappedBytes() != expected || pool.CountUsedBytes() != test.expectedUsedBytes {
+					t.Errorf("CountMappedBytes() = %d and CountUsedBytes() = %d with %d slabs in use, expected %d and %d",
+						pool.CountMappedBytes(), pool.CountUsedBytes(), usedSlabCount, expected, test.expectedUsedBytes)
 				}
 				for _, index := range random.Perm(len(ids)) {
 					if r := wire.NewReader(chunks[index][:]); r.ReadUint32() != uint32(index) {
@@ -68,7 +68,7 @@ func TestHolesMatchAByteModel(t *testing.T) {
 		if _, err := store.ReadSnapshotHeader(&r); err != nil {
 			t.Fatal(err)
 		}
-		states := make([]int, source.EndOffset())
+		states := make([]int, source.GetEndOffset())
 		for range 20 {
 			offset, length, state := random.IntN(110), random.IntN(20), abandoned+random.IntN(2)
 			if state == held {
@@ -94,9 +94,9 @@ func TestHolesMatchAByteModel(t *testing.T) {
 			}
 			heldOffset, heldLength := store.FindHeldRange(uint64(queryOffset), int64(queryLength))
 			_, isHeld := store.AppendRaw(nil, uint64(queryOffset), queryLength)
-			if int(heldOffset) != expectedOffset || int(heldLength) != expectedLength || isHeld != (expectedLength == queryLength) || int(store.MissingBytes()) != missingBytes {
-				t.Fatalf("holes %v: FindHeldRange(%d, %d) = (%d, %d), expected (%d, %d); AppendRaw = %t; MissingBytes() = %d, expected %d",
-					store.holes, queryOffset, queryLength, heldOffset, heldLength, expectedOffset, expectedLength, isHeld, store.MissingBytes(), missingBytes)
+			if int(heldOffset) != expectedOffset || int(heldLength) != expectedLength || isHeld != (expectedLength == queryLength) || int(store.CountMissingBytes()) != missingBytes {
+				t.Fatalf("holes %v: FindHeldRange(%d, %d) = (%d, %d), expected (%d, %d); AppendRaw = %t; CountMissingBytes() = %d, expected %d",
+					store.holes, queryOffset, queryLength, heldOffset, heldLength, expectedOffset, expectedLength, isHeld, store.CountMissingBytes(), missingBytes)
 			}
 		}
 	}

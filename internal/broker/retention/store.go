@@ -96,11 +96,11 @@ func (s *Store) Release() {
 	s.discardBefore(s.messages.end, s.index.end)
 }
 
-// StartOffset returns the offset of the oldest message that has not expired, or EndOffset.
-func (s *Store) StartOffset() uint64 { return s.messages.start }
+// GetStartOffset returns the offset of the oldest message that has not expired, or EndOffset.
+func (s *Store) GetStartOffset() uint64 { return s.messages.start }
 
-// EndOffset returns the offset that the next message will have.
-func (s *Store) EndOffset() uint64 { return s.messages.end }
+// GetEndOffset returns the offset that the next message will have.
+func (s *Store) GetEndOffset() uint64 { return s.messages.end }
 
 // CountIndexBytes returns the size of the unexpired index.
 func (s *Store) CountIndexBytes() int64 { return int64(s.index.end - s.index.start) }
@@ -169,8 +169,8 @@ func (h *header) decode(data []byte) (headerBytes int) {
 	return headerBytes
 }
 
-// NextDeadline returns the log time at which Expire next discards messages.
-func (s *Store) NextDeadline() time.Duration {
+// GetNextDeadline returns the log time at which Expire next discards messages.
+func (s *Store) GetNextDeadline() time.Duration {
 	if len(s.marks) == 0 {
 		return stream.Never
 	}
@@ -195,8 +195,8 @@ func (s *Store) discardBefore(messageOffset, indexOffset uint64) {
 	s.restoredEnds = slices.DeleteFunc(s.restoredEnds, func(offset uint64) bool { return offset <= messageOffset })
 }
 
-// QuotaBytes returns the limit on one topic's stored content, or 0 if there is none.
-func (s *Store) QuotaBytes() uint64 { return s.quotaBytes }
+// GetQuotaBytes returns the limit on one topic's stored content, or 0 if there is none.
+func (s *Store) GetQuotaBytes() uint64 { return s.quotaBytes }
 
 // SetQuota sets the limit that HasQuota checks.
 func (s *Store) SetQuota(quotaBytes uint64) {

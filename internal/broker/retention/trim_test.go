@@ -19,8 +19,8 @@ func TestTrimReturnsFreeChunksBetweenUsedOnes(t *testing.T) {
 	for range 2 {
 		pool.TrimFreeChunks(0)
 	}
-	if pool.ResidentBytes() != pool.UsedBytes() {
-		t.Fatalf("ResidentBytes() = %d, expected UsedBytes() = %d", pool.ResidentBytes(), pool.UsedBytes())
+	if pool.CountResidentBytes() != pool.CountUsedBytes() {
+		t.Fatalf("CountResidentBytes() = %d, expected CountUsedBytes() = %d", pool.CountResidentBytes(), pool.CountUsedBytes())
 	}
 	for index := 0; index < chunkCount; index += keptStride {
 		if pool.streams.getChunk(ids[index])[0] != 1 {
@@ -28,7 +28,7 @@ func TestTrimReturnsFreeChunksBetweenUsedOnes(t *testing.T) {
 		}
 	}
 	pool.streams.allocate()
-	if pool.ResidentBytes() != pool.UsedBytes() {
-		t.Fatalf("ResidentBytes() = %d after an allocation, expected %d", pool.ResidentBytes(), pool.UsedBytes())
+	if pool.CountResidentBytes() != pool.CountUsedBytes() {
+		t.Fatalf("CountResidentBytes() = %d after an allocation, expected %d", pool.CountResidentBytes(), pool.CountUsedBytes())
 	}
 }

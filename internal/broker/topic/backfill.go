@@ -1,7 +1,7 @@
 package topic
 
-// MissingBytes returns the size of the ranges that await backfill.
-func (s *Shard) MissingBytes() int64 { return s.store.MissingBytes() }
+// CountMissingBytes returns the size of the ranges that await backfill.
+func (s *Shard) CountMissingBytes() int64 { return s.store.CountMissingBytes() }
 
 // FindMissingRange returns the newest range before endOffset that awaits backfill, or length 0. Reads follow
 // back links, so filling a range from its end makes messages readable soonest.

@@ -48,7 +48,7 @@ func (s *Shard) addTopicToBacklogs(name []byte, record *topicRecord, queries []*
 	var searchedOffset, sequence, offset uint64
 	var found bool
 	for _, query := range queries {
-		minOffset := max(query.Offset, removedOffset, s.StartOffset())
+		minOffset := max(query.Offset, removedOffset, s.GetStartOffset())
 		if minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID {
 			continue
 		}
@@ -71,7 +71,7 @@ func (s *Shard) addTopicToBacklogs(name []byte, record *topicRecord, queries []*
 // DescribeOldest returns the timestamp of the oldest message that query has counted, and the retention window of
 // its topic. found is false if there is none, or if it has been removed since.
 func (s *Shard) DescribeOldest(query *BacklogQuery) (unixMicro int64, retention time.Duration, found bool) {
-	if query.MessageCount == 0 || query.oldestOffset < s.StartOffset() {
+	if query.MessageCount == 0 || query.oldestOffset < s.GetStartOffset() {
 		return 0, 0, false
 	}
 	var message Message

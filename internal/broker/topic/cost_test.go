@@ -73,7 +73,7 @@ func TestRetainedMessageCostsAtMost32BytesMoreThanItsPayload(t *testing.T) {
 	for _, payloadBytes := range []int{32, 200} {
 		l := newLoad(t, 2, 800, payloadBytes, 0)
 		l.run(messageCount, make([]byte, 1024))
-		totalBytes := l.pool.UsedBytes() + l.shards[0].MemoryBytes() + l.shards[1].MemoryBytes()
+		totalBytes := l.pool.CountUsedBytes() + l.shards[0].CountMemoryBytes() + l.shards[1].CountMemoryBytes()
 		overheadBytes := float64(totalBytes)/messageCount - float64(payloadBytes)
 		t.Logf("payload of %d bytes: overhead of %.1f bytes", payloadBytes, overheadBytes)
 		checkEqual(t, "overhead is at most 32 bytes", overheadBytes <= 32, true)
@@ -96,8 +96,8 @@ func TestMemoryReturnsAfterShortLivedTopicsAndProducers(t *testing.T) {
 			f.publish("steady", nil)
 			f.advance(5 * time.Second)
 		}
-		levels = append(levels, [3]int64{f.MemoryBytes(), f.pool.UsedBytes(), f.pool.CountMappedBytes()})
-		checkEqual(t, "TopicCount()", f.TopicCount(), 1)
+		levels = append(levels, [3]int64{f.CountMemoryBytes(), f.pool.CountUsedBytes(), f.pool.CountMappedBytes()})
+		checkEqual(t, "CountTopics()", f.CountTopics(), 1)
 	}
 	for _, level := range levels {
 		if level[0] > 128<<10 || level[1] > 2*retention.ChunkBytes || level[2] > 2<<20 {
@@ -105,7 +105,7 @@ func TestMemoryReturnsAfterShortLivedTopicsAndProducers(t *testing.T) {
 		}
 	}
 	f.advance(time.Hour)
-	checkEqual(t, "bytes of an idle shard", f.MemoryBytes()+f.pool.UsedBytes(), 0)
+	checkEqual(t, "bytes of an idle shard", f.CountMemoryBytes()+f.pool.CountUsedBytes(), 0)
 }
 
 // BenchmarkApply times publishes that are encoded beforehand, with a full, expiring window. batch is

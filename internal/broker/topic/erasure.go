@@ -34,7 +34,7 @@ func (s *Shard) startCompleteErasure() {
 
 // eraseIndexEntries follows each new index entry of a topic. The index is replicated state, so Apply erases it.
 func (s *Shard) eraseIndexEntries(name []byte, record *topicRecord) {
-	if removedOffset, _ := s.removals.findRemovedOffset(name); removedOffset > s.StartOffset() && s.erasesCompletely() {
+	if removedOffset, _ := s.removals.findRemovedOffset(name); removedOffset > s.GetStartOffset() && s.erasesCompletely() {
 		s.store.EraseIndexEntries(&record.chain, removedOffset)
 	}
 }
@@ -65,7 +65,7 @@ func (s *removalSet) restartErasure() {
 }
 
 // needsSecondPass reports whether a backfill that may have copied removed messages is complete.
-func (s *Shard) needsSecondPass() bool { return s.removals.hasBackfilled && s.MissingBytes() == 0 }
+func (s *Shard) needsSecondPass() bool { return s.removals.hasBackfilled && s.CountMissingBytes() == 0 }
 
 // NeedsErasure reports whether ContinueErasure has work.
 func (s *Shard) NeedsErasure() bool {
@@ -80,7 +80,7 @@ func (s *Shard) ContinueErasure(budgetBytes int) (remainingBytes int) {
 		set.hasBackfilled = false
 		set.restartErasure()
 	}
-	set.markErased(0, s.StartOffset())
+	set.markErased(0, s.GetStartOffset())
 	for rule := set.findUnerasedRule(); rule != nil && budgetBytes > 0; rule = set.findUnerasedRule() {
 		budgetBytes = s.eraseRange(rule.erasedOffset, rule.endOffset, budgetBytes)
 	}

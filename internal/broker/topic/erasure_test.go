@@ -46,9 +46,9 @@ func TestExpiredMessagesLeaveNoMemoryBehindAlsoFromBeforeTheUpgrade(t *testing.T
 	replicaPool := retention.NewPool(false)
 	replica := copyShard(t, f.Shard, topic.Config{Pool: replicaPool})
 	eraseAll(replica)
-	if max(f.pool.UsedBytes(), replicaPool.UsedBytes(), ledger.GetTotal(), int64(len(f.AppendSnapshot(nil)))) > maxRemainingBytes {
+	if max(f.pool.CountUsedBytes(), replicaPool.CountUsedBytes(), ledger.GetTotal(), int64(len(f.AppendSnapshot(nil)))) > maxRemainingBytes {
 		t.Errorf("%d bytes are in use, %d on a copy, %d charged and %d in a snapshot, expected at most %d",
-			f.pool.UsedBytes(), replicaPool.UsedBytes(), ledger.GetTotal(), len(f.AppendSnapshot(nil)), maxRemainingBytes)
+			f.pool.CountUsedBytes(), replicaPool.CountUsedBytes(), ledger.GetTotal(), len(f.AppendSnapshot(nil)), maxRemainingBytes)
 	}
 	checkEqual(t, "messages of another topic", len(replica.Read([]byte("trip"), wire.Position{}, 1, false, nil).Contents), 1)
 }
@@ -94,10 +94,10 @@ func TestBackfillFromSourcesThatEraseAtDifferentPaces(t *testing.T) {
 			checkEqual(t, "Restore error", replica.Restore(f.AppendSnapshot(nil)), nil)
 			shards = append(shards, replica)
 		}
-		for shards[2].MissingBytes()+shards[3].MissingBytes() > 0 {
+		for shards[2].CountMissingBytes()+shards[3].CountMissingBytes() > 0 {
 			drawValue(random, shards[1:]...).ContinueErasure(random.IntN(20_000))
 			source, replica := drawValue(random, shards...), drawValue(random, shards[2:]...)
-			missingOffset, missingLength := replica.FindMissingRange(1 + random.Uint64N(2*f.EndOffset()))
+			missingOffset, missingLength := replica.FindMissingRange(1 + random.Uint64N(2*f.GetEndOffset()))
 			offset := max(int64(missingOffset)+random.Int64N(missingLength+1)-random.Int64N(2000), 0)
 			if heldOffset, heldLength := source.FindHeldRange(uint64(offset), 1+random.Int64N(10_000)); heldLength > 0 {
 				copyRange(source, replica, heldOffset, heldLength)
@@ -144,9 +144,9 @@ func TestBackfillOfARangeThatHasPartlyExpired(t *testing.T) {
 	replica := topic.New(topic.Config{Generation: testGeneration, Retention: testRetention, Pool: f.pool})
 	checkEqual(t, "Restore error", replica.Restore(f.AppendSnapshot(nil)), nil)
 
-	copyRange(f.Shard, replica, f.EndOffset()-1, 1)
+	copyRange(f.Shard, replica, f.GetEndOffset()-1, 1)
 	replica.Apply(f.now+testRetention*3/4, wire.TickCommand)
-	copyRange(f.Shard, replica, 0, int64(f.EndOffset()-1))
-	checkEqual(t, "the first message has expired", replica.StartOffset() > 0, true)
-	checkEqual(t, "MissingBytes()", replica.MissingBytes(), 0)
+	copyRange(f.Shard, replica, 0, int64(f.GetEndOffset()-1))
+	checkEqual(t, "the first message has expired", replica.GetStartOffset() > 0, true)
+	checkEqual(t, "CountMissingBytes()", replica.CountMissingBytes(), 0)
 }

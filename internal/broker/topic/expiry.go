@@ -32,8 +32,8 @@ func (s *sweep) noteEarlierExpiry(expiresAt time.Duration) {
 	s.deadline, s.earliestExpiry = min(s.deadline, expiresAt), min(s.earliestExpiry, expiresAt)
 }
 
-// NextDeadline returns the log time at which the leader should append a tick, or stream.Never.
-func (s *Shard) NextDeadline() time.Duration { return s.deadline }
+// GetNextDeadline returns the log time at which the leader should append a tick, or stream.Never.
+func (s *Shard) GetNextDeadline() time.Duration { return s.deadline }
 
 // scheduleSweep follows the creation of a record. phase keeps shards that were first used at the same
 // time from sweeping at the same time.
@@ -48,7 +48,7 @@ func (s *Shard) scheduleSweep(progress *sweep, lifetime time.Duration, phase uin
 func (s *Shard) expire() {
 	s.store.Expire(s.now)
 	s.expireStreamCharges()
-	s.removals.deleteEndedRules(s.StartOffset())
+	s.removals.deleteEndedRules(s.GetStartOffset())
 	s.advanceRules()
 	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
 		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)
@@ -64,7 +64,7 @@ func (s *Shard) expire() {
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.store.NextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
+	s.deadline = min(s.store.GetNextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
 		s.retained.deadline, s.filterPins.deadline, s.getRuleDeadline())
 }
 

@@ -1,6 +1,9 @@
 package topic
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // AppendSnapshot appends a whole snapshot, written in up to about 50 parts.
 func (s *Shard) AppendSnapshot(buffer []byte) []byte {
@@ -26,4 +29,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 
 // previous_release_test.go also compiles in the previous release, and so uses that release's names.
 
-func (s *Shard) CountPurges() uint32 { return s.CountRemovals() }
+func (s *Shard) CountPurges() uint32         { return s.CountRemovals() }
+func (s *Shard) StartOffset() uint64         { return s.GetStartOffset() }
+func (s *Shard) RetainedBytes() int64        { return s.CountStreamBytes() }
+func (s *Shard) NextDeadline() time.Duration { return s.GetNextDeadline() }

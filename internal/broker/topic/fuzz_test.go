@@ -54,8 +54,8 @@ func FuzzApply(fuzz *testing.F) {
 			checkEqual(t, "snapshots are equal", bytes.Equal(original.AppendSnapshot(nil), restored.AppendSnapshot(nil)), true)
 		}
 		original.advance(200 * 365 * 24 * time.Hour)
-		checkEqual(t, "TopicCount()", original.TopicCount(), 0)
-		checkEqual(t, "UsedBytes()", original.pool.UsedBytes(), 0)
+		checkEqual(t, "CountTopics()", original.CountTopics(), 0)
+		checkEqual(t, "CountUsedBytes()", original.pool.CountUsedBytes(), 0)
 	})
 }
 
@@ -64,7 +64,7 @@ func FuzzApply(fuzz *testing.F) {
 func FuzzRestore(fuzz *testing.F) {
 	sample := newFixture(fuzz, topic.Config{})
 	sample.applySampleCommands()
-	sampleRaw, _ := sample.AppendRaw(nil, 0, int(sample.EndOffset()))
+	sampleRaw, _ := sample.AppendRaw(nil, 0, int(sample.GetEndOffset()))
 	fuzz.Add(sample.AppendSnapshot(nil), sampleRaw)
 	fuzz.Fuzz(func(t *testing.T, snapshot, raw []byte) {
 		f := newFixture(t, topic.Config{})
@@ -73,16 +73,16 @@ func FuzzRestore(fuzz *testing.F) {
 		if f.Restore(snapshot) != nil {
 			checkEqual(t, "state is unchanged", bytes.Equal(f.AppendSnapshot(nil), before), true)
 		}
-		f.WriteRaw(f.StartOffset(), raw, 0, 0)
+		f.WriteRaw(f.GetStartOffset(), raw, 0, 0)
 		for range 3 {
 			f.Read([]byte("a"), wire.Position{}, 1000, true, nil)
-			f.Scan(f.StartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})
+			f.Scan(f.GetStartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})
 			f.FindRemovedMatch([]byte("#"), 0, 0)
 			f.ContinueErasure(topic.ErasureStepBytes)
 			f.applySampleCommands()
 			f.now *= 4
 		}
 		f.Release()
-		checkEqual(t, "UsedBytes()", f.pool.UsedBytes(), 0)
+		checkEqual(t, "CountUsedBytes()", f.pool.CountUsedBytes(), 0)
 	})
 }

@@ -66,7 +66,7 @@ func (s *Shard) releaseStreamBytes(principal fairshare.Key, byteCount uint32) {
 }
 
 // EstimateReplicaBytes returns the memory of a complete replica of the shard, whatever this one is missing.
-func (s *Shard) EstimateReplicaBytes() int64 { return s.MemoryBytes() + s.streamChargeBytes }
+func (s *Shard) EstimateReplicaBytes() int64 { return s.CountMemoryBytes() + s.streamChargeBytes }
 
 // releaseStreamCharges removes the charges that satisfy predicate, and returns their sum.
 func (s *Shard) releaseStreamCharges(predicate func(charge streamCharge) bool) (releasedBytes int64) {
@@ -85,7 +85,7 @@ func (s *Shard) releaseStreamCharges(predicate func(charge streamCharge) bool) (
 }
 
 func (s *Shard) expireStreamCharges() {
-	if startOffset := s.StartOffset(); len(s.streamCharges) > 0 && s.streamCharges[0].offset < startOffset {
+	if startOffset := s.GetStartOffset(); len(s.streamCharges) > 0 && s.streamCharges[0].offset < startOffset {
 		s.releaseStreamCharges(func(charge streamCharge) bool { return charge.offset < startOffset })
 	}
 }
@@ -132,8 +132,8 @@ func (s *Shard) clearRecordsAndRetained() {
 	s.retained.removeMessages(func(*retainedEntry) bool { return true })
 }
 
-// ChargedTableBytes returns the shard's part of Ledger.TableBytes. MemoryBytes includes it.
-func (s *Shard) ChargedTableBytes() int64 {
+// CountChargedTableBytes returns the shard's part of Ledger.TableBytes. MemoryBytes includes it.
+func (s *Shard) CountChargedTableBytes() int64 {
 	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes
 }
 
@@ -163,7 +163,7 @@ var streamChargeSnapshotSection = snapshotSection{
 	},
 	readEntry: func(s *Shard, r *wire.Reader) error {
 		charge := streamCharge{r.ReadUint64(), fairshare.Key(r.ReadUint32()), r.ReadUint32(), r.ReadUint32(), r.ReadUint32()}
-		if isTruncated(r) || charge.offset < s.StartOffset() || charge.offset >= s.EndOffset() {
+		if isTruncated(r) || charge.offset < s.GetStartOffset() || charge.offset >= s.GetEndOffset() {
 			return newSnapshotError("charge %+v is outside the stream", charge)
 		}
 		s.addStreamCharge(fairshare.Principal{Key: charge.principal}, charge)

@@ -49,11 +49,11 @@ func checkCharges(t *testing.T, principal fairshare.Principal, makeCommand func(
 	for index := range uint64(5000) {
 		f.Apply(0, makeCommand(index+1))
 	}
-	heldBytes, usedBytes := ledger.Estimate(principal.Key), f.MemoryBytes()+f.pool.UsedBytes()
+	heldBytes, usedBytes := ledger.Estimate(principal.Key), f.CountMemoryBytes()+f.pool.CountUsedBytes()
 	if heldBytes < usedBytes*2/3 || heldBytes > usedBytes || heldBytes != ledger.GetTotal() {
 		t.Fatalf("the principal holds %d of %d charged bytes, expected all, and about the %d in use", heldBytes, ledger.GetTotal(), usedBytes)
 	}
-	checkEqual(t, "TableBytes", ledger.TableBytes, f.ChargedTableBytes())
+	checkEqual(t, "TableBytes", ledger.TableBytes, f.CountChargedTableBytes())
 	var sampledBytes int64
 	f.VisitUsage(func(sample topic.UsageSample) {
 		checkEqual(t, "sampled principal", sample.Principal.String(), principal.String())

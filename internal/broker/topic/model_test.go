@@ -205,7 +205,7 @@ func (m *model) checkRead(shard *topic.Shard, acceptLoss bool) topic.ReadResult 
 // checkScan reads the whole stream in random pieces and returns the number of messages lost.
 func (m *model) checkScan(shard *topic.Shard, acceptLoss bool) (lostCount int) {
 	next := 0
-	for offset := uint64(0); offset < shard.EndOffset(); {
+	for offset := uint64(0); offset < shard.GetEndOffset(); {
 		var visited []modelMessage
 		result := shard.Scan(offset, m.random.IntN(20_000), acceptLoss, func(message *topic.Message) {
 			visited = append(visited, modelMessage{string(message.Topic), message.Position, 0, message.Offset, bytes.Clone(message.Content)})
@@ -214,7 +214,7 @@ func (m *model) checkScan(shard *topic.Shard, acceptLoss bool) (lostCount int) {
 			m.t.Fatalf("Scan(%d) = %+v", offset, result)
 		}
 		for ; next < len(m.log) && m.log[next].offset < result.Offset; next++ {
-			if m.log[next].offset >= shard.StartOffset() {
+			if m.log[next].offset >= shard.GetStartOffset() {
 				lostCount++
 			}
 		}
@@ -238,8 +238,8 @@ func runSeeds(t *testing.T, test func(t *testing.T, m *model)) {
 			for _, shard := range append(m.replicas, m.shard) {
 				shard.Release()
 			}
-			if m.pool.UsedBytes() != 0 {
-				t.Errorf("UsedBytes() = %d after Release, expected 0", m.pool.UsedBytes())
+			if m.pool.CountUsedBytes() != 0 {
+				t.Errorf("CountUsedBytes() = %d after Release, expected 0", m.pool.CountUsedBytes())
 			}
 		})
 	}
@@ -267,7 +267,7 @@ func (m *model) restoreReplica(replica *topic.Shard) {
 
 // backfillPiece copies or abandons a random part of the newest missing range.
 func (m *model) backfillPiece(replica *topic.Shard, abandons bool) {
-	offset, length := replica.FindMissingRange(replica.EndOffset())
+	offset, length := replica.FindMissingRange(replica.GetEndOffset())
 	if length == 0 {
 		return
 	}
@@ -291,17 +291,17 @@ func TestSnapshotAndBackfillReproduceTheShard(t *testing.T) {
 		for range 3 {
 			m.replicas = nil
 			m.runSteps(m.random.IntN(1500))
-			heldEnd, missingBytes := replica.EndOffset(), replica.MissingBytes()
+			heldEnd, missingBytes := replica.GetEndOffset(), replica.CountMissingBytes()
 			m.restoreReplica(replica)
-			if limit := missingBytes + int64(replica.EndOffset()-heldEnd); replica.MissingBytes() > limit {
-				t.Fatalf("MissingBytes() = %d after Restore, expected at most %d", replica.MissingBytes(), limit)
+			if limit := missingBytes + int64(replica.GetEndOffset()-heldEnd); replica.CountMissingBytes() > limit {
+				t.Fatalf("CountMissingBytes() = %d after Restore, expected at most %d", replica.CountMissingBytes(), limit)
 			}
 			for range m.random.IntN(20) {
 				m.backfillPiece(replica, false)
 				m.checkRead(replica, m.random.IntN(2) == 0)
 			}
 		}
-		for replica.MissingBytes() > 0 {
+		for replica.CountMissingBytes() > 0 {
 			m.backfillPiece(replica, false)
 		}
 		for range 200 {
@@ -310,7 +310,7 @@ func TestSnapshotAndBackfillReproduceTheShard(t *testing.T) {
 			}
 		}
 		m.checkScan(replica, false)
-		if !bytes.Equal(replica.AppendSnapshot(nil), m.shard.AppendSnapshot(nil)) || replica.NextDeadline() != m.shard.NextDeadline() {
+		if !bytes.Equal(replica.AppendSnapshot(nil), m.shard.AppendSnapshot(nil)) || replica.GetNextDeadline() != m.shard.GetNextDeadline() {
 			t.Error("the replicas' snapshots or deadlines differ")
 		}
 	})
@@ -322,7 +322,7 @@ func TestAbandonedRangesAreReportedAsLost(t *testing.T) {
 		replica := topic.New(topic.Config{Generation: testGeneration, Retention: testRetention, Pool: m.pool})
 		m.runSteps(2000)
 		m.restoreReplica(replica)
-		for replica.MissingBytes() > 0 {
+		for replica.CountMissingBytes() > 0 {
 			m.backfillPiece(replica, m.random.IntN(4) == 0)
 		}
 		for range 300 {

@@ -104,7 +104,7 @@ func (s *Shard) applyPin(command wire.PinCommand) wire.Status {
 	switch {
 	case record == nil:
 		return wire.StatusConflict
-	case s.TopicCount() > maxPinnedTopicCount && record.expiresAt <= s.now+s.topicLifetime:
+	case s.CountTopics() > maxPinnedTopicCount && record.expiresAt <= s.now+s.topicLifetime:
 		return wire.StatusMemoryLimit
 	}
 	record.expiresAt = max(record.expiresAt, s.now+lifetime)
@@ -132,10 +132,10 @@ func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.S
 // findOffsetAfterMatches returns an offset from which no message matches pattern. A subscriber's cursor
 // lags behind EndOffset, so a pin that began there would not cover it.
 func (s *Shard) findOffsetAfterMatches(pattern []byte) uint64 {
-	if s.TopicCount() > maxPinVisitCount {
-		return s.EndOffset()
+	if s.CountTopics() > maxPinVisitCount {
+		return s.GetEndOffset()
 	}
-	offset := s.StartOffset()
+	offset := s.GetStartOffset()
 	for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
 		record := s.topics.get(slot)
 		if record.chain.Sequence > 0 && record.chain.GetHeadOffset() >= offset && filter.Match(pattern, s.topics.getName(slot, record)) {
@@ -154,7 +154,7 @@ func (s *Shard) recordPinMatches(name []byte, offset uint64) {
 			pin.matchOffsets[last] = offset
 			continue
 		}
-		expiredCount, _ := slices.BinarySearch(pin.matchOffsets, s.StartOffset())
+		expiredCount, _ := slices.BinarySearch(pin.matchOffsets, s.GetStartOffset())
 		pin.matchOffsets = append(slices.Delete(pin.matchOffsets, 0, max(expiredCount-1, 0)), offset)
 	}
 }
@@ -163,10 +163,10 @@ func (s *Shard) recordPinMatches(name []byte, offset uint64) {
 func (s *Shard) MayHaveExpiredMatch(pattern []byte, offset uint64) bool {
 	index, found := s.filterPins.find(filter.EnsureWildcard(string(pattern)))
 	if !found || offset < s.filterPins.pins[index].firstOffset {
-		return offset < s.StartOffset()
+		return offset < s.GetStartOffset()
 	}
 	return slices.ContainsFunc(s.filterPins.pins[index].matchOffsets, func(matchOffset uint64) bool {
-		return offset <= matchOffset && matchOffset < s.StartOffset()
+		return offset <= matchOffset && matchOffset < s.GetStartOffset()
 	})
 }
 

@@ -89,17 +89,17 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 
 func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {
 	offset := s.store.Append(s.now, &record.chain, slot, publish.Content)
-	if offset == s.store.StartOffset() {
-		s.deadline = min(s.deadline, s.store.NextDeadline())
+	if offset == s.store.GetStartOffset() {
+		s.deadline = min(s.deadline, s.store.GetNextDeadline())
 		s.restartSampling()
 	}
 	if record.chain.IsHeadIndexed() {
 		s.eraseIndexEntries(publish.Topic, record)
 	}
-	if chunkCount := countChunkStarts(offset, s.store.EndOffset()); chunkCount > 0 {
+	if chunkCount := countChunkStarts(offset, s.store.GetEndOffset()); chunkCount > 0 {
 		principal := decodePublishPrincipal(publish)
 		byteCount := chunkCount * retention.ChunkBytes
-		erasedBytes := min(byteCount, byteCount*erasedMessageBytes/(s.store.EndOffset()-offset))
+		erasedBytes := min(byteCount, byteCount*erasedMessageBytes/(s.store.GetEndOffset()-offset))
 		s.addStreamCharge(principal, streamCharge{offset, principal.Key, uint32(slot), uint32(byteCount), uint32(erasedBytes)})
 	}
 	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
@@ -113,7 +113,7 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	}
 	if s.config.Observer != nil {
 		s.config.Observer.HandleMessage(Message{
-			Tag: record.tag, Topic: publish.Topic, Position: position, Offset: offset, EndOffset: s.store.EndOffset(), Content: publish.Content,
+			Tag: record.tag, Topic: publish.Topic, Position: position, Offset: offset, EndOffset: s.store.GetEndOffset(), Content: publish.Content,
 		})
 	}
 	return position

@@ -31,7 +31,7 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 
 // addPurgeRule returns false if the shard has too many.
 func (s *Shard) addPurgeRule(pattern []byte) bool {
-	if s.StartOffset() == s.EndOffset() {
+	if s.GetStartOffset() == s.GetEndOffset() {
 		return true
 	}
 	set := &s.removals
@@ -43,7 +43,7 @@ func (s *Shard) addPurgeRule(pattern []byte) bool {
 	}
 	rule := &removalRule{filter: string(pattern), reason: wire.GapPurged}
 	set.add(rule)
-	set.advance(rule, s.EndOffset())
+	set.advance(rule, s.GetEndOffset())
 	return true
 }
 
@@ -54,7 +54,7 @@ func (s *Shard) shortenIdleTopics(pattern []byte, firstSlot int) (nextSlot uint3
 	slot := s.topics.used.FindNext(firstSlot)
 	for count := 0; slot >= 0 && count < purgeBatchCount; count++ {
 		record := s.topics.get(slot)
-		isIdle := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < s.StartOffset()
+		isIdle := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < s.GetStartOffset()
 		if isIdle && record.expiresAt > expiresAt && filter.Match(pattern, s.topics.getName(slot, record)) {
 			record.expiresAt = expiresAt
 			s.topics.sweep.noteEarlierExpiry(expiresAt)
@@ -80,7 +80,7 @@ var purgeSnapshotSection = snapshotSection{
 	},
 	readEntry: func(s *Shard, r *wire.Reader) error {
 		rule := &removalRule{filter: r.ReadString(), reason: wire.GapPurged, endOffset: r.ReadUint64()}
-		isInOrder := s.removals.endOffset <= rule.endOffset && rule.endOffset <= s.EndOffset()
+		isInOrder := s.removals.endOffset <= rule.endOffset && rule.endOffset <= s.GetEndOffset()
 		if isTruncated(r) || !isInOrder || s.removals.countRules(wire.GapPurged) == maxPurgeRuleCount || filter.Validate(rule.filter) != nil {
 			return newSnapshotError("purge of %q before offset %d is invalid or out of order", rule.filter, rule.endOffset)
 		}

@@ -46,8 +46,8 @@ func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Sh
 	config.Generation, config.Retention = testGeneration, testRetention
 	replica := topic.New(config)
 	checkEqual(t, "Restore error", replica.Restore(source.AppendSnapshot(nil)), nil)
-	for replica.MissingBytes() > 0 {
-		offset, length := replica.FindMissingRange(replica.EndOffset())
+	for replica.CountMissingBytes() > 0 {
+		offset, length := replica.FindMissingRange(replica.GetEndOffset())
 		partBytes := min(length, 20_000)
 		copyRange(source, replica, offset+uint64(length-partBytes), partBytes)
 	}
@@ -57,9 +57,9 @@ func copyShard(t *testing.T, source *topic.Shard, config topic.Config) *topic.Sh
 // checkPurgedShard compares every read with expected, in which the purged messages have their Removal.
 func checkPurgedShard(t *testing.T, shard *topic.Shard, expected []topic.Message) {
 	t.Helper()
-	expected = slices.DeleteFunc(slices.Clone(expected), func(message topic.Message) bool { return message.Offset < shard.StartOffset() })
+	expected = slices.DeleteFunc(slices.Clone(expected), func(message topic.Message) bool { return message.Offset < shard.GetStartOffset() })
 	index := 0
-	shard.Scan(shard.StartOffset(), 1<<30, false, func(message *topic.Message) {
+	shard.Scan(shard.GetStartOffset(), 1<<30, false, func(message *topic.Message) {
 		checkEqual(t, "Offset", message.Offset, expected[index].Offset)
 		if message.IsErasedRange() {
 			for ; index < len(expected) && expected[index].Offset < message.EndOffset; index++ {
@@ -117,7 +117,7 @@ func TestPurgeRemovesExactlyItsMatchesOnEveryReplica(t *testing.T) {
 			}
 		}
 		f.advance(time.Hour)
-		checkEqual(t, "UsedBytes()", f.pool.UsedBytes(), 0)
+		checkEqual(t, "CountUsedBytes()", f.pool.CountUsedBytes(), 0)
 	}
 }
 
@@ -129,12 +129,12 @@ func TestPurgeFreesInterleavedMessagesRetainedMessagesAndTheQuota(t *testing.T) 
 		f.publish("trip", kept)
 	}
 	f.retain("trip", "")
-	previousBytes := f.pool.UsedBytes()
+	previousBytes := f.pool.CountUsedBytes()
 	purgedBytes := f.purge("flood/#")
 	eraseAll(f.Shard)
 	replicaPool := retention.NewPool(false)
 	copyShard(t, f.Shard, topic.Config{Pool: replicaPool})
-	if usedBytes := max(f.pool.UsedBytes(), replicaPool.UsedBytes()); usedBytes > previousBytes/4 || purgedBytes < previousBytes*3/4 {
+	if usedBytes := max(f.pool.CountUsedBytes(), replicaPool.CountUsedBytes()); usedBytes > previousBytes/4 || purgedBytes < previousBytes*3/4 {
 		t.Fatalf("%d of %d bytes are in use after a purge of %d, expected at most a quarter", usedBytes, previousBytes, purgedBytes)
 	}
 	f.checkRetained("[trip]")
@@ -150,7 +150,7 @@ func TestPurgeShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
 	f.publish("reply/0", encodeContent("in the stream"))
 	f.purge("reply/#")
 	f.advance(topic.GetRefreshInterval(testRetention))
-	checkEqual(t, "TopicCount()", f.TopicCount(), 2)
+	checkEqual(t, "CountTopics()", f.CountTopics(), 2)
 }
 
 // purgeAndMark also sets the Removal of the matches in f.messages.

@@ -66,11 +66,11 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 	return ReadResult{ReadServed, gap.Merge(stored.Gap), s.makePosition(record.creation, stored.Cursor), result.Head, stored.Contents}
 }
 
-// StartOffset returns the offset of the oldest stored message, or EndOffset if there is none.
-func (s *Shard) StartOffset() uint64 { return s.store.StartOffset() }
+// GetStartOffset returns the offset of the oldest stored message, or EndOffset if there is none.
+func (s *Shard) GetStartOffset() uint64 { return s.store.GetStartOffset() }
 
-// EndOffset returns the offset that the next message will have.
-func (s *Shard) EndOffset() uint64 { return s.store.EndOffset() }
+// GetEndOffset returns the offset that the next message will have.
+func (s *Shard) GetEndOffset() uint64 { return s.store.GetEndOffset() }
 
 // removedMessageCostBytes is the content that takes as long to scan as a removed message.
 const removedMessageCostBytes = 128
@@ -116,13 +116,13 @@ func (s *Shard) Scan(offset uint64, maxBytes int, acceptLoss bool, visit func(me
 
 func (s *Shard) findScanStart(requested uint64, acceptLoss bool) ScanResult {
 	offset, gap := requested, wire.GapNone
-	if offset > s.EndOffset() {
+	if offset > s.GetEndOffset() {
 		return ScanResult{ReadAhead, gap, requested, requested}
 	}
-	if offset < s.StartOffset() {
-		offset, gap = s.StartOffset(), wire.GapExpired
+	if offset < s.GetStartOffset() {
+		offset, gap = s.GetStartOffset(), wire.GapExpired
 	}
-	for offset < s.EndOffset() {
+	for offset < s.GetEndOffset() {
 		status := s.checkMessageStart(offset)
 		if status == ReadServed {
 			break
@@ -138,9 +138,9 @@ func (s *Shard) findScanStart(requested uint64, acceptLoss bool) ScanResult {
 // checkMessageStart asks the topic's own back links, because a payload can imitate a header and
 // claim the messages of other topics as its content.
 func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
-	isBoundary := offset == s.StartOffset() || s.store.FindNextBoundary(offset-1) == offset
+	isBoundary := offset == s.GetStartOffset() || s.store.FindNextBoundary(offset-1) == offset
 	offset = s.skipErased(offset)
-	if offset == s.EndOffset() {
+	if offset == s.GetEndOffset() {
 		return ReadServed
 	}
 	var message Message
@@ -156,7 +156,7 @@ func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
 	case message.Removal != wire.GapNone && s.NeedsErasure():
 		// The index entry or a later message that links to this one is erased already.
 		return ReadAhead
-	case s.store.HasHoleAfter(offset) || message.Removal != wire.GapNone && s.MissingBytes() > 0:
+	case s.store.HasHoleAfter(offset) || message.Removal != wire.GapNone && s.CountMissingBytes() > 0:
 		return ReadMissing
 	}
 	return ReadInvalid

@@ -152,8 +152,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 }
 
 func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
-	start := wire.ShardCursor{Generation: s.config.Generation, Offset: s.StartOffset()}.ConvertToPosition()
-	if s.config.Recreated || s.StartOffset() > 0 {
+	start := wire.ShardCursor{Generation: s.config.Generation, Offset: s.GetStartOffset()}.ConvertToPosition()
+	if s.config.Recreated || s.GetStartOffset() > 0 {
 		return wire.StatusUnknown, start, nil
 	}
 	return wire.StatusAcknowledged, start, nil

@@ -46,7 +46,7 @@ func TestRecordVersionsFenceWriters(t *testing.T) {
 	checkEqual(t, "value", value, "second")
 
 	f.operate(wire.RecordCommand{Operation: wire.RecordDelete, Expected: second}, wire.StatusAcknowledged)
-	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
+	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
 	third, _ := f.operate(wire.RecordCommand{Operation: wire.RecordPut, TimeToLiveMillis: 1001}, wire.StatusAcknowledged)
 	checkEqual(t, "versions increase after a deletion", second.Before(third), true)
 	f.advance(1001 * time.Millisecond)
@@ -75,7 +75,7 @@ func TestWillIsPublishedOnce(t *testing.T) {
 			f.advance(wire.MaxTransitAge)
 			f.Apply(f.now, will.Append(nil))
 			f.advance(time.Hour)
-			checkEqual(t, "NextDeadline()", f.NextDeadline(), stream.Never)
+			checkEqual(t, "GetNextDeadline()", f.GetNextDeadline(), stream.Never)
 			if test.expectedTime == 0 {
 				checkEqual(t, "message count", len(f.messages), 0)
 				return
@@ -206,7 +206,7 @@ func TestAbsentRecordTellsWhetherMessagesAreGone(t *testing.T) {
 	checkEqual(t, "start offset", start.Sequence, 0)
 	f.advance(time.Hour)
 	start, _ = f.operate(get, wire.StatusUnknown)
-	checkEqual(t, "start offset after the expiry", start.Sequence, f.EndOffset())
+	checkEqual(t, "start offset after the expiry", start.Sequence, f.GetEndOffset())
 	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Value: []byte("cursor")}, wire.StatusAcknowledged)
 	_, value := f.operate(get, wire.StatusAcknowledged)
 	checkEqual(t, "value", value, "cursor")

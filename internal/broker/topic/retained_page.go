@@ -45,7 +45,7 @@ func (s *retainedSet) listMatches(pattern, afterName []byte) *wire.RetainedList 
 }
 
 func (s *Shard) getStreamEnd() wire.ShardCursor {
-	return wire.ShardCursor{Generation: s.config.Generation, Offset: s.EndOffset()}
+	return wire.ShardCursor{Generation: s.config.Generation, Offset: s.GetEndOffset()}
 }
 
 func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Status, wire.Position, []byte) {
@@ -54,7 +54,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 		cursor = s.getStreamEnd()
 	}
 	// A reader of the stream gets the messages from firstOffset on.
-	firstOffset := s.StartOffset()
+	firstOffset := s.GetStartOffset()
 	if cursor.Generation == s.config.Generation {
 		firstOffset = max(firstOffset, cursor.Offset)
 	}
@@ -63,7 +63,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 	for _, message := range list.Messages {
 		offset, gap := s.findRecentOffset(&message, firstOffset)
 		switch end := (wire.ShardCursor{Generation: s.config.Generation, Offset: offset + 1}); {
-		case gap == wire.GapLost && s.MissingBytes() > 0:
+		case gap == wire.GapLost && s.CountMissingBytes() > 0:
 			return wire.StatusBusy, wire.Position{}, nil
 		case gap != wire.GapNone || offset < firstOffset:
 			preceding = append(preceding, message)

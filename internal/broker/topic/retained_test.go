@@ -39,8 +39,8 @@ func TestIdleShardFreesExpiredRetainedMessages(t *testing.T) {
 	f.advance(3599 * time.Second)
 	f.checkRetained("[extended]")
 	f.advance(time.Second)
-	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
-	checkEqual(t, "NextDeadline()", f.NextDeadline(), stream.Never)
+	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
+	checkEqual(t, "GetNextDeadline()", f.GetNextDeadline(), stream.Never)
 }
 
 func TestRetainedMessageWithAnInvalidLifetimeStays(t *testing.T) {
@@ -49,7 +49,7 @@ func TestRetainedMessageWithAnInvalidLifetimeStays(t *testing.T) {
 	f.retain("invalid", "soon")
 	f.retain("permanent", "")
 	f.checkRetained("[expiring invalid permanent]")
-	checkEqual(t, "NextDeadline()", f.NextDeadline(), f.now+5*time.Second)
+	checkEqual(t, "GetNextDeadline()", f.GetNextDeadline(), f.now+5*time.Second)
 	f.advance(5 * time.Second)
 	f.checkRetained("[invalid permanent]")
 }
@@ -59,9 +59,9 @@ func TestRetainedPageOmitsWhatFollowsTheCursor(t *testing.T) {
 	for _, name := range []string{"followed", "replaced", "unchanged"} {
 		f.retain(name, "")
 	}
-	cursor := wire.ShardCursor{Generation: testGeneration, Offset: f.EndOffset()}
+	cursor := wire.ShardCursor{Generation: testGeneration, Offset: f.GetEndOffset()}
 	f.publish("followed", encodeContent("not retained"))
-	replacementOffset := f.EndOffset()
+	replacementOffset := f.GetEndOffset()
 	f.retain("replaced", "")
 	f.publish("replaced", encodeContent("not retained"))
 	checkPage := func(expectedNames string, expectedOffset uint64) {
@@ -89,29 +89,29 @@ func TestPinnedTopicKeepsItsEpoch(t *testing.T) {
 	f.advance(59 * time.Minute)
 	checkEqual(t, "position", f.publish("trip", encodeContent("third")), wire.Position{Epoch: first.Epoch, Sequence: 3})
 	f.advance(time.Hour)
-	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
+	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
 }
 
 func TestPinnedFilterKnowsWhetherAMatchHasExpired(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	f, pattern := newFixture(t, topic.Config{}), []byte("trip/+")
 	f.publish("trip/0", encodeContent("before the pin"))
-	cursors := []uint64{f.EndOffset()}
+	cursors := []uint64{f.GetEndOffset()}
 	f.publish("other", encodeContent("before the pin"))
 	f.operate(wire.RecordCommand{Operation: wire.RecordPin, Key: pattern, TimeToLiveMillis: 3_600_000}, wire.StatusAcknowledged)
 	for range 300 {
 		f.publish([]string{"other", "other", "other", "trip/1"}[random.IntN(4)], encodeContent("value"))
-		cursors = append(cursors, f.EndOffset())
+		cursors = append(cursors, f.GetEndOffset())
 		f.advance(time.Duration(random.ExpFloat64() * float64(testRetention/10)))
 		checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
 		for _, cursor := range cursors {
 			expected := slices.ContainsFunc(f.messages, func(message topic.Message) bool {
-				return message.Offset >= cursor && message.Offset < f.StartOffset() && string(message.Topic) != "other"
+				return message.Offset >= cursor && message.Offset < f.GetStartOffset() && string(message.Topic) != "other"
 			})
 			checkEqual(t, "MayHaveExpiredMatch", f.MayHaveExpiredMatch(pattern, cursor), expected)
 		}
 	}
 	checkEqual(t, "MayHaveExpiredMatch without a pin", f.MayHaveExpiredMatch([]byte("none/+"), 0), true)
 	f.advance(time.Hour)
-	checkEqual(t, "MemoryBytes()", f.MemoryBytes(), 0)
+	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
 }

@@ -85,7 +85,7 @@ func (s *Shard) GetRetentionVersion() uint64 { return s.removals.policyVersion }
 // FindEarliestOffset returns the offset before which every match of pattern has expired. If a rule has
 // moved it past StartOffset, all those matches are older than minAge, which is otherwise 0.
 func (s *Shard) FindEarliestOffset(pattern []byte) (offset uint64, minAge time.Duration) {
-	offset = s.StartOffset()
+	offset = s.GetStartOffset()
 	for _, rule := range s.removals.rules {
 		if rule.reason == wire.GapExpired && rule.endOffset > offset && filter.Match([]byte(rule.filter), pattern) {
 			offset, minAge = rule.endOffset, rule.schedule.expiredAge
@@ -117,7 +117,7 @@ func (s *Shard) applySetRetention(command []byte) wire.Status {
 			rule.schedule = retentionSchedule{expiredAge: rule.schedule.expiredAge}
 		}
 	}
-	set.deleteEndedRules(s.StartOffset())
+	set.deleteEndedRules(s.GetStartOffset())
 	// A rule that finds no room leaves the version unchanged, so the leader proposes the policy again.
 	isComplete := true
 	for _, requested := range policy.Rules {
@@ -143,7 +143,7 @@ func (s *Shard) setRule(requested wire.RetentionRule) bool {
 	}
 	if rule.schedule.retention != requested.Retention {
 		rule.schedule.retention = requested.Retention
-		rule.addSample(s.now, s.EndOffset())
+		rule.addSample(s.now, s.GetEndOffset())
 		rule.schedule.scheduleSample(s.now)
 	}
 	return true
@@ -160,7 +160,7 @@ func (s *Shard) restartSampling() {
 func (s *Shard) getRuleDeadline() time.Duration {
 	deadline := stream.Never
 	for _, rule := range s.removals.rules {
-		deadline = min(deadline, rule.schedule.getSampleDeadline(s.RetainedBytes()), rule.schedule.getExpiryDeadline())
+		deadline = min(deadline, rule.schedule.getSampleDeadline(s.CountStreamBytes()), rule.schedule.getExpiryDeadline())
 	}
 	return deadline
 }
@@ -169,8 +169,8 @@ func (s *Shard) getRuleDeadline() time.Duration {
 func (s *Shard) advanceRules() {
 	for _, rule := range s.removals.rules {
 		schedule := &rule.schedule
-		if schedule.getSampleDeadline(s.RetainedBytes()) <= s.now {
-			rule.addSample(schedule.nextSampleAt, s.EndOffset())
+		if schedule.getSampleDeadline(s.CountStreamBytes()) <= s.now {
+			rule.addSample(schedule.nextSampleAt, s.GetEndOffset())
 			schedule.scheduleSample(s.now)
 		}
 		for schedule.getExpiryDeadline() <= s.now {
@@ -246,7 +246,7 @@ func (s *Shard) readRetentionRule(r *wire.Reader) error {
 	}
 	set := &s.removals
 	isNew := set.countRules(wire.GapExpired) < maxStoredRuleCount && set.findRetentionRule(rule.filter) == nil
-	if isTruncated(r) || !isInOrder || lastOffset > s.EndOffset() || !isNew || filter.Validate(rule.filter) != nil {
+	if isTruncated(r) || !isInOrder || lastOffset > s.GetEndOffset() || !isNew || filter.Validate(rule.filter) != nil {
 		return newSnapshotError("retention rule %q with endOffset=%d is invalid, a duplicate or out of order",
 			rule.filter, rule.endOffset)
 	}

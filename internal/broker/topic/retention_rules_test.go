@@ -43,7 +43,7 @@ func (f *ruleFixture) findRetention(name []byte) time.Duration {
 // checkRemovals follows a tick. It copies each removal to f.messages, once it has checked its time.
 func (f *ruleFixture) checkRemovals() {
 	index := 0
-	f.Scan(f.StartOffset(), 1<<30, false, func(stored *topic.Message) {
+	f.Scan(f.GetStartOffset(), 1<<30, false, func(stored *topic.Message) {
 		for ; index < len(f.messages) && f.messages[index].Offset < stored.EndOffset; index++ {
 			if f.messages[index].Offset >= stored.Offset {
 				f.checkRemoval(index, stored.IsErasedRange() || stored.Removal == wire.GapExpired)
@@ -108,7 +108,7 @@ func TestRetentionRulesExpireExactlyTheirMatchesOnEveryReplica(t *testing.T) {
 		}
 		f.replica.Release()
 		f.advance(time.Hour)
-		checkEqual(t, "UsedBytes()", f.pool.UsedBytes(), 0)
+		checkEqual(t, "CountUsedBytes()", f.pool.CountUsedBytes(), 0)
 	}
 }
 
@@ -120,18 +120,18 @@ func TestRetentionRuleFreesInterleavedMessagesAndTheQuota(t *testing.T) {
 	for status := wire.StatusAcknowledged; status == wire.StatusAcknowledged; status, _ = f.tryPublish("location/1", 0, location) {
 		f.publish("trip", trip)
 	}
-	previousBytes, previousCount := f.pool.UsedBytes(), f.CountRemovals()
+	previousBytes, previousCount := f.pool.CountUsedBytes(), f.CountRemovals()
 	f.advance(5500 * time.Millisecond)
 	eraseAll(f.Shard)
 	replicaPool := retention.NewPool(false)
 	copyShard(t, f.Shard, topic.Config{Pool: replicaPool})
 	var chargedBytes int64
 	f.VisitUsage(func(sample topic.UsageSample) { chargedBytes += sample.ByteCount })
-	if usedBytes := max(f.pool.UsedBytes(), replicaPool.UsedBytes(), chargedBytes); usedBytes > previousBytes/4 {
+	if usedBytes := max(f.pool.CountUsedBytes(), replicaPool.CountUsedBytes(), chargedBytes); usedBytes > previousBytes/4 {
 		t.Fatalf("%d of %d bytes are in use or charged after the expiry, expected at most a quarter", usedBytes, previousBytes)
 	}
 	checkEqual(t, "the expiry holds back a backfill to a lagging replica", f.CountRemovals() > previousCount, true)
-	checkEqual(t, "start of a covered filter", fmt.Sprint(f.FindEarliestOffset([]byte("location/+"))), fmt.Sprint(f.EndOffset(), 5*time.Second))
+	checkEqual(t, "start of a covered filter", fmt.Sprint(f.FindEarliestOffset([]byte("location/+"))), fmt.Sprint(f.GetEndOffset(), 5*time.Second))
 	checkEqual(t, "start of a wider filter", fmt.Sprint(f.FindEarliestOffset([]byte("#"))), "0 0s")
 	f.publish("location/1", location)
 }
@@ -154,7 +154,7 @@ func TestRulesAreInTheMemoryAccount(t *testing.T) {
 	heapBytes, accountedBytes := -measureHeap(), int64(0)
 	for _, f := range fixtures {
 		f.setRules(wire.MinRuleRetention, patterns...)
-		accountedBytes += f.MemoryBytes()
+		accountedBytes += f.CountMemoryBytes()
 	}
 	heapBytes += measureHeap()
 	runtime.KeepAlive(fixtures)

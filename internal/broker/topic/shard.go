@@ -123,21 +123,21 @@ func (s *Shard) Release() {
 	*s = *New(s.config)
 }
 
-// MemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
-func (s *Shard) MemoryBytes() int64 {
+// CountMemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
+func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes
 }
 
-// RetainedBytes returns the size of the unexpired message stream, including its missing ranges.
-func (s *Shard) RetainedBytes() int64 { return int64(s.EndOffset() - s.StartOffset()) }
+// CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.
+func (s *Shard) CountStreamBytes() int64 { return int64(s.GetEndOffset() - s.GetStartOffset()) }
 
-// TopicCount returns the number of topic records.
-func (s *Shard) TopicCount() int { return s.topics.used.Count() }
+// CountTopics returns the number of topic records.
+func (s *Shard) CountTopics() int { return s.topics.used.Count() }
 
-// QuotaBytes returns the limit on one topic's stored content, or 0 if there is none.
-func (s *Shard) QuotaBytes() int64 { return int64(s.store.QuotaBytes()) }
+// GetQuotaBytes returns the limit on one topic's stored content, or 0 if there is none.
+func (s *Shard) GetQuotaBytes() int64 { return int64(s.store.GetQuotaBytes()) }
 
 // Apply executes a committed command. position is that of a publish, the head after a touch, or the
 // version of a record.

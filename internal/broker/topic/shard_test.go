@@ -74,8 +74,8 @@ func (f *fixture) publish(name string, content []byte) wire.Position {
 // advance appends the ticks that an idle leader would, and returns their number.
 func (f *fixture) advance(duration time.Duration) (tickCount int) {
 	end := f.now + duration
-	for ; f.NextDeadline() <= end; tickCount++ {
-		f.now = max(f.now, f.NextDeadline())
+	for ; f.GetNextDeadline() <= end; tickCount++ {
+		f.now = max(f.now, f.GetNextDeadline())
 		f.Apply(f.now, tickCommand)
 	}
 	f.now = end
@@ -134,7 +134,7 @@ func TestDuplicateIsRecognizedAfterItsTopicExpired(t *testing.T) {
 	f := newFixture(t, topic.Config{})
 	original := f.publish("a", nil)
 	f.advance(wire.MaxRetryAge + wire.MaxTransitAge + 2*wire.MaxLinkAge)
-	checkEqual(t, "TopicCount()", f.TopicCount(), 0)
+	checkEqual(t, "CountTopics()", f.CountTopics(), 0)
 	status, position := f.send("a", wire.PublishHeader{Counter: 1}, nil)
 	checkEqual(t, "status", status, wire.StatusAcknowledged)
 	checkEqual(t, "position", position, original)
@@ -157,8 +157,8 @@ func TestMillionUnresolvedPublishesKeepTheirPositions(t *testing.T) {
 	}
 	command.Counter, command.LowestCounter = 3*publishCount, 3*publishCount
 	shard.Apply(0, command.Append(nil))
-	if shard.MemoryBytes() > 64<<10 {
-		t.Errorf("MemoryBytes() = %d after all publishes were resolved", shard.MemoryBytes())
+	if shard.CountMemoryBytes() > 64<<10 {
+		t.Errorf("CountMemoryBytes() = %d after all publishes were resolved", shard.CountMemoryBytes())
 	}
 }
 
@@ -199,11 +199,11 @@ func TestScanRefusesAnOffsetInsideAMessage(t *testing.T) {
 	// The content imitates the header of a message of slot 0 that covers the next message.
 	f.publish("public", append(binary.AppendUvarint(nil, 10), 0, 1, 0))
 	f.publish("secret", []byte("secret"))
-	for offset := range f.EndOffset() + 2 {
+	for offset := range f.GetEndOffset() + 2 {
 		expected := topic.ReadInvalid
-		if offset == 0 || offset == f.messages[1].Offset || offset == f.EndOffset() {
+		if offset == 0 || offset == f.messages[1].Offset || offset == f.GetEndOffset() {
 			expected = topic.ReadServed
-		} else if offset > f.EndOffset() {
+		} else if offset > f.GetEndOffset() {
 			expected = topic.ReadAhead
 		}
 		checkEqual(t, "Scan status", f.Scan(offset, 100, true, func(*topic.Message) {}).Status, expected)
@@ -218,16 +218,16 @@ func TestTagIsLocalAndReportedAtExpiry(t *testing.T) {
 	f.SetTag([]byte("b"), 5)
 	checkEqual(t, "snapshot is unchanged", bytes.Equal(f.AppendSnapshot(nil), snapshot), true)
 	checkEqual(t, "Restore error", f.Restore(snapshot), nil)
-	checkEqual(t, "MissingBytes()", f.MissingBytes(), 0)
+	checkEqual(t, "CountMissingBytes()", f.CountMissingBytes(), 0)
 	f.SetTag([]byte("a"), 9)
 	f.publish("a", nil)
 	checkEqual(t, "message tag", f.messages[2].Tag, 9)
 	f.advance(testTopicLifetime - 1)
-	checkEqual(t, "TopicCount()", f.TopicCount(), 2)
+	checkEqual(t, "CountTopics()", f.CountTopics(), 2)
 	if tickCount := f.advance(time.Hour); tickCount > 4 || !slices.Equal(f.expiredTags, []uint32{9}) {
 		t.Errorf("%d ticks expired the tags %v, expected at most 4 ticks and [9]", tickCount, f.expiredTags)
 	}
-	checkEqual(t, "NextDeadline()", f.NextDeadline(), stream.Never)
+	checkEqual(t, "GetNextDeadline()", f.GetNextDeadline(), stream.Never)
 	checkEqual(t, "new epoch is later", f.publish("a", nil).Epoch > first.Epoch, true)
 }
 
@@ -235,7 +235,7 @@ func TestQuotaRefusesOnlyTheRunawayTopic(t *testing.T) {
 	const quotaBytes, contentBytes = 100_000, 100
 	f := newFixture(t, topic.Config{})
 	f.Apply(0, wire.AppendSetQuotaCommand(nil, quotaBytes))
-	checkEqual(t, "QuotaBytes()", f.QuotaBytes(), quotaBytes)
+	checkEqual(t, "GetQuotaBytes()", f.GetQuotaBytes(), quotaBytes)
 	refusedCount := 0
 	for range 6000 {
 		f.advance(5 * time.Millisecond)

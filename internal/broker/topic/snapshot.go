@@ -37,7 +37,7 @@ var initialSnapshotSections = []snapshotSection{{
 	readHeader:   func(s *Shard, r *wire.Reader) (uint64, error) { return 0, s.store.ReadTimeMarks(r) },
 	findEntry:    func(*Shard, int) int { return -1 },
 }, {
-	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint32(buffer, uint32(s.TopicCount())) },
+	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint32(buffer, uint32(s.CountTopics())) },
 	findEntry:    func(s *Shard, index int) int { return s.topics.used.FindNext(index) },
 	readHeader:   readEntryCount, appendEntry: (*Shard).appendTopic, readEntry: (*Shard).readTopic,
 }, {
@@ -88,7 +88,7 @@ func (s *Shard) NewSnapshotWriter() *SnapshotWriter { return &SnapshotWriter{sha
 func (w *SnapshotWriter) AppendPart(buffer []byte, limitBytes int) (extended []byte, isDone bool) {
 	s := w.shard
 	// The tables are at least as large as their encoding, and the last entry is usually small.
-	buffer = slices.Grow(buffer, min(int(s.MemoryBytes()+s.store.CountIndexBytes()), limitBytes+limitBytes/16))
+	buffer = slices.Grow(buffer, min(int(s.CountMemoryBytes()+s.store.CountIndexBytes()), limitBytes+limitBytes/16))
 	sections := s.getSnapshotSections()
 	for ; w.section < len(sections); w.section, w.entryIndex, w.hasHeader = w.section+1, 0, false {
 		section := &sections[w.section]

@@ -98,7 +98,7 @@ func (e *Egress) noteRelayOutage(t *topic) {
 func (e *Egress) followRedirection(t *topic, parent wire.NodeID, address string) {
 	relay := e.ensureRelayState(t)
 	relay.redirectionCount++
-	if parent == relay.failedParent || parent == e.links.Self().ID {
+	if parent == relay.failedParent || parent == e.links.GetSelf().ID {
 		relay.redirectionCount = maxRedirectionCount + 1
 	}
 	if t.mustOpenDirectly() {

@@ -78,7 +78,7 @@ func (r *Reader) NoteRefusal(shard wire.ShardID, peer link.Session, isLeaderless
 		maxBackoff = maxLeaderlessBackoff
 	}
 	state.refusalCount++
-	jitter := hashSource(shard, r.links.Self().ID^wire.NodeID(r.clock.Now))
+	jitter := hashSource(shard, r.links.GetSelf().ID^wire.NodeID(r.clock.Now))
 	return timer.ComputeBackoff(minFeedBackoff, maxBackoff, state.refusalCount-1, jitter)
 }
 
@@ -145,7 +145,7 @@ func (r *Reader) scoreSource(shard wire.ShardID, peer link.Session) (score uint6
 		// The first commit point acknowledges the publishes, so a new subscription starts after them.
 		// With all feeds there, the other replicas can take their entries in batches.
 		slices.Index(r.routes.GetRoute(shard).CommitPoints, id) == 0,
-		id == r.links.Self().ID,
+		id == r.links.GetSelf().ID,
 	} {
 		score <<= 1
 		if isMet {

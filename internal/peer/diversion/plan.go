@@ -138,7 +138,7 @@ func (t *Trunks) selectTrunkCount(hostCount int, local, remote *host, remoteLink
 
 // planTunnels offers the missing tunnels, and ends those whose route is out of date.
 func (t *Trunks) planTunnels() {
-	self := t.links.Self()
+	self := t.links.GetSelf()
 	if t.clock.Now < t.planner.nextPlanAt || !isBroker(&self) || t.config.TrunkCount == 0 ||
 		t.links.GetFinalizedVersion() >= wire.VersionTrunkConnections {
 		return

@@ -88,7 +88,7 @@ type Trunks struct {
 // New registers the handlers of the trunk frames. It must precede the tiers, which may send when a session ends.
 func New(config Config) *Trunks {
 	t := &Trunks{
-		config: config, links: config.Links, clock: config.Clock, self: config.Links.Self().ID,
+		config: config, links: config.Links, clock: config.Clock, self: config.Links.GetSelf().ID,
 		tunnelsByID: map[wire.TunnelID]*tunnel{}, tunnelsByPeer: map[link.Session]*tunnel{},
 		planner: planner{retries: map[link.Session]retry{}},
 	}

@@ -25,7 +25,7 @@ func (n *testNode) HandlePeerUp(peer Session)   { n.record("up", peer) }
 func (n *testNode) HandlePeerDown(peer Session) { n.record("down", peer) }
 
 func (n *testNode) record(event string, peer Session) {
-	if peer.GetInfo().ID != n.manager.Self().ID {
+	if peer.GetInfo().ID != n.manager.GetSelf().ID {
 		n.events = append(n.events, fmt.Sprintf("%s %d", event, peer.GetInfo().ID))
 	}
 }

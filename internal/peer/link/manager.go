@@ -111,8 +111,8 @@ func New(config Config) *Manager {
 	return m
 }
 
-// Self returns this node's description.
-func (m *Manager) Self() wire.NodeInfo { return m.config.Self }
+// GetSelf returns this node's description.
+func (m *Manager) GetSelf() wire.NodeInfo { return m.config.Self }
 
 // Handle registers the only handler of a frame type. Frames without a handler are skipped, so that a
 // later version can add types.

@@ -43,7 +43,7 @@ func (t *Table) HasUnreachableShard() bool {
 	if t.leaderlessCount == 0 {
 		return false
 	}
-	machine := t.links.Self().Machine
+	machine := t.links.GetSelf().Machine
 	isLinkedRemotely := func(id wire.NodeID) bool {
 		peer := t.links.GetPeer(id)
 		return peer != nil && peer.GetInfo().Machine != machine

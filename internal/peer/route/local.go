@@ -49,7 +49,7 @@ func (t *Table) updateLanes() {
 }
 
 func (t *Table) readLaneState() {
-	self, directory := t.links.Self(), t.links.GetDirectory()
+	self, directory := t.links.GetSelf(), t.links.GetDirectory()
 	t.directoryVersion = directory.Version
 	// An earlier incarnation of this node has another ID and the same name.
 	t.sharesHost = slices.ContainsFunc(directory.Brokers, func(broker wire.NodeInfo) bool {

@@ -71,7 +71,7 @@ type Trunks struct {
 
 // New makes itself the transport of config.Links.
 func New(config Config) *Trunks {
-	t := &Trunks{config: config, links: config.Links, clock: config.Clock, self: config.Links.Self()}
+	t := &Trunks{config: config, links: config.Links, clock: config.Clock, self: config.Links.GetSelf()}
 	t.table = routeTable{routesByID: map[wire.TrunkID]*route{}, nodes: map[wire.NodeID]*remoteNode{}}
 	t.planner = newPlanner(t.clock.Now)
 	t.handleRingFrame(wire.TypeTrunkRoute, t.handleRoute)
