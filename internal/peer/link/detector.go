@@ -119,7 +119,7 @@ func (m *Manager) checkSessions() {
 	decayDivisor := jitterMemory / tickInterval
 	for _, peer := range m.sessions {
 		state := &peer.liveness
-		silence := m.clock.GetRunningTime() - state.lastReceivedAt
+		silence := peer.GetSilence()
 		state.longestSilence -= state.longestSilence / decayDivisor
 		if silence < state.currentSilence {
 			state.longestSilence = max(state.longestSilence, state.currentSilence)

@@ -24,6 +24,8 @@ type Tunnel interface {
 	CommitHeartbeat(buffer []byte)
 	// GetNetworkDelay returns how long the bytes being dispatched have waited in the network, without the pacer's wait.
 	GetNetworkDelay() time.Duration
+	// GetDelayIncrease returns how much longer the trunk's latest bytes have waited than the tunnel's latest bytes.
+	GetDelayIncrease() time.Duration
 }
 
 // TunnelAcceptor creates the session of a new Tunnel. It may write to tunnel.
@@ -64,7 +66,12 @@ func (p *Peer) hasSocket() bool { return !p.isLocal && p.tunnel == nil }
 // HasDialedSocket reports whether this node has dialed a TCP connection for the session.
 func (p *Peer) HasDialedSocket() bool { return p.isDialer && p.hasSocket() }
 
-// GetSilence returns the running time of this node since the session's last bytes arrived.
+// GetSilence returns the running time of this node since the session's last bytes arrived. It leaves out the time in
+// which a trunk has delivered the backlog of other sessions, since no later heartbeat can overtake that.
 func (p *Peer) GetSilence() time.Duration {
-	return p.clock.GetRunningTime() - p.liveness.lastReceivedAt
+	silence := p.clock.GetRunningTime() - p.liveness.lastReceivedAt
+	if p.tunnel != nil {
+		silence -= min(p.tunnel.GetDelayIncrease(), silence, wire.MaxLinkAge)
+	}
+	return silence
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -21,6 +22,9 @@ const (
 	// many per round trip, so its packet rate falls at once when the network queues. On a network that does not, a
 	// chunk waits for at most a fraction of the round trip.
 	maxInFlightBatchCount = 6
+	// maxBlockedTime limits that wait. The acknowledgments are behind the other direction's queue, which must not
+	// silence this direction.
+	maxBlockedTime = failover.TunnelAllowance
 )
 
 // batchWindow counts the batches of a trunk, modulo 2^32.
@@ -37,6 +41,9 @@ func (w *batchWindow) isAcknowledgmentDue() bool {
 func (w *batchWindow) isFull() bool {
 	return w.sentCount-w.acknowledgedCount >= maxInFlightBatchCount && !w.isAcknowledgmentDue()
 }
+
+// appendEmptyChunk appends a chunk that its receiver ignores, because no tunnel has channel 0.
+func appendEmptyChunk(buffer []byte) []byte { return new(wire.Chunk).Append(buffer) }
 
 // commit queues the chunks that the caller appended to the result of c.queue.Buffer.
 func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
@@ -83,8 +90,7 @@ func (c *connection) handleBatch(body []byte) error {
 	c.window.acknowledgedCount = batch.ReceivedCount
 	c.queue.SetBlocked(c.window.isFull())
 	if c.window.isAcknowledgmentDue() {
-		// No tunnel has channel 0, so the empty chunk only causes a batch.
-		c.commit(new(wire.Chunk).Append(c.queue.Buffer(0)), wire.ChunkImmediate)
+		c.commit(appendEmptyChunk(c.queue.Buffer(0)), wire.ChunkImmediate)
 	}
 	c.remoteClock = batch.Clock
 	c.route.networkDelay = c.delay.AddReading(t.clock.Now, batch.Clock, batch.Echo)

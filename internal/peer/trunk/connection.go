@@ -54,8 +54,11 @@ type connection struct {
 	delay  link.OneWayDelay
 	// remoteClock is the latest TrunkBatch.Clock.
 	remoteClock time.Duration
+	// announcedDelay is the route's networkDelay as all siblings have received it.
+	announcedDelay time.Duration
 	// receivedAt and sentAt are running times.
 	receivedAt, sentAt time.Duration
+	hasPartialFrame    bool
 }
 
 func (t *Trunks) addConnection(conn stream.Conn, state connectionState) *connection {
@@ -110,10 +113,16 @@ func (a *acceptedConn) HandleData(data []byte) int {
 }
 
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
-	c.receivedAt = c.trunks.clock.GetRunningTime()
+	now := c.trunks.clock.GetRunningTime()
+	if c.hasPartialFrame && c.state == connectionOpen {
+		// On a slow network, the transfer of one batch can outlast a session's timeout.
+		c.route.networkDelay += now - c.receivedAt
+	}
+	c.receivedAt = now
 	for c.state != connectionClosed {
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], maxBatchBytes)
 		if err == nil && frameBytes == 0 {
+			c.hasPartialFrame = consumedBytes < len(data)
 			return consumedBytes
 		}
 		if err == nil {
@@ -226,6 +235,11 @@ func (t *Trunks) checkConnections() {
 			c.close(link.AddSocketState(c.conn, fmt.Errorf("nothing received for %s", silence)))
 		case c.state == connectionOpen && now-c.sentAt > keepaliveInterval && !t.isReplaced(c.route):
 			c.sendEndpoints()
+		case c.state == connectionOpen:
+			if c.window.isFull() && now-c.sentAt >= maxBlockedTime {
+				c.queue.Flush()
+			}
+			c.announceDelay()
 		}
 	}
 }

@@ -3,6 +3,7 @@ package trunk
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -18,6 +19,8 @@ type tunnelInput struct {
 	channelOffset, receivedOffset uint64
 	// reportedOffset is the latest acknowledgment.
 	reportedOffset uint64
+	// networkDelay is that of the route when the latest bytes arrived.
+	networkDelay time.Duration
 	// partialFrame holds what the session has not consumed.
 	partialFrame []byte
 }
@@ -100,6 +103,7 @@ func (t *tunnel) receiveData(chunk *wire.Chunk) {
 		return
 	}
 	input.receivedOffset = input.channelOffset
+	input.networkDelay = input.path.route.networkDelay
 	if input.countUnreportedBytes() >= promptAcknowledgmentBytes {
 		t.scheduleFlush(wire.ChunkImmediate)
 	}

@@ -27,7 +27,8 @@ type route struct {
 	paths     []*path
 	// inFlightBytes is the sum over this node's tunnels that send through the trunk.
 	inFlightBytes int
-	// networkDelay is that of the latest batch with a chunk for this node.
+	throughput    throughputMeter
+	// networkDelay is the time that the trunk's latest bytes have waited in queues, as far as the owner has told.
 	networkDelay time.Duration
 	// nextTakeoverAt spaces this node's dials to replace the trunk. misplacedCount counts the consecutive plans
 	// in which this node should have been its owner.

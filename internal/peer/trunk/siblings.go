@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -113,6 +114,18 @@ func (t *Trunks) forwardInput(destination wire.EndpointHandle, frame *wire.Trunk
 	if isFound {
 		peer := t.owner.siblings[index].peer
 		peer.Commit(frame.Append(peer.Buffer(len(frame.Chunk))), stream.Immediate)
+	}
+}
+
+// announceDelay passes a change of the trunk's delay to the siblings, whose next chunks may be at the end of its queue.
+func (c *connection) announceDelay() {
+	if (c.route.networkDelay - c.announcedDelay).Abs() < failover.TunnelAllowance {
+		return
+	}
+	c.announcedDelay = c.route.networkDelay
+	frame := wire.TrunkInput{Trunk: c.info.ID, NetworkDelay: c.announcedDelay, Chunk: appendEmptyChunk(nil)}
+	for _, s := range c.trunks.owner.siblings {
+		s.peer.Send(&frame)
 	}
 }
 

@@ -288,7 +288,11 @@ func TestPausedDestinationBlocksNoTrunkAndTimesOut(t *testing.T) {
 	f := startFleet(t, 1, 2, nodesPerHost, 1)
 	tunnel, sender := f.findTunnel(f.Nodes)
 	destination, session := f.FindNode(tunnel.node.id), sender.Links.GetPeer(tunnel.node.id)
-	f.IsFaulty[destination.Info.ID], f.SendInterval = true, 5*time.Millisecond
+	f.IsFaulty[destination.Info.ID] = true
+	// A transfer raises the credit to its limit.
+	sender.Call(func() { sender.SendFrame(session, 3*creditBytes-16) })
+	f.Run(50 * time.Millisecond)
+	f.SendInterval = 5 * time.Millisecond
 	destination.Pause()
 	sender.Call(func() { sender.SendFrame(session, 3*creditBytes-16) })
 	f.Run(100 * time.Millisecond)

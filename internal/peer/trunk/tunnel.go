@@ -11,16 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Credit is what may be sent ahead of the acknowledgments. It bounds the owners' queues, so they drop no chunk, and
-// with them the time that bulk data can delay another session's heartbeat.
 const (
-	// trunkCreditBytes is divided among the nodes of a host. With 8 nodes, one session can carry 50 MB/s at a round
-	// trip of 10 ms, and the trunk 800 MB/s.
-	trunkCreditBytes   = 8 << 20
-	minNodeCreditBytes = 512 << 10
-	// minTunnelCreditBytes is always available, so that a paused destination stops no other tunnel.
-	minTunnelCreditBytes = 2 * promptAcknowledgmentBytes
-
 	// A chunk acknowledges the other direction once minAcknowledgedBytes are unreported. An empty chunk is sent
 	// for promptAcknowledgmentBytes.
 	minAcknowledgedBytes      = 2 << 10
@@ -81,7 +72,14 @@ func (t *tunnel) QueuedBytes() int { return len(t.output) - t.outputStart - t.in
 
 func (t *tunnel) RemoteAddress() string { return fmt.Sprintf("tunnel to node %d", t.node.id) }
 
-func (t *tunnel) GetNetworkDelay() time.Duration { return t.input.path.route.networkDelay }
+func (t *tunnel) GetNetworkDelay() time.Duration { return t.input.networkDelay }
+
+func (t *tunnel) GetDelayIncrease() time.Duration {
+	if t.input.path == nil {
+		return 0
+	}
+	return max(t.input.path.route.networkDelay-t.input.networkDelay, 0)
+}
 
 // DescribeSocket implements stream.SocketDescriber.
 func (t *tunnel) DescribeSocket() string {
@@ -104,13 +102,6 @@ func (t *tunnel) scheduleFlush(urgency wire.ChunkUrgency) {
 		t.isListed = true
 		t.trunks.unflushed = append(t.trunks.unflushed, t)
 	}
-}
-
-// computeCredit returns how many more bytes may be sent. One tunnel may use half of its node's share.
-func (t *tunnel) computeCredit() int {
-	nodeBytes := max(trunkCreditBytes/(len(t.trunks.owner.siblings)+1), minNodeCreditBytes)
-	sharedBytes := min(nodeBytes-t.path.route.inFlightBytes, nodeBytes/2-t.inFlightBytes)
-	return max(sharedBytes, minTunnelCreditBytes-t.inFlightBytes, 0)
 }
 
 // flush sends what the credit allows.
@@ -189,6 +180,9 @@ func (t *tunnel) acknowledge(offset uint64) error {
 	byteCount := int(offset - t.acknowledgedOffset)
 	t.acknowledgedOffset = offset
 	t.addInFlightBytes(-byteCount)
+	if t.path != nil {
+		t.path.route.throughput.addBytes(t.trunks.clock.Now, byteCount)
+	}
 	t.outputStart += byteCount
 	// Each byte is moved at most once on average.
 	if 2*t.outputStart >= len(t.output) {

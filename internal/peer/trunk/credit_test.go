@@ -1,0 +1,56 @@
+package trunk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
+)
+
+// startSlowBurst caps the network of a tunnel's sender, and queues 20 s of data on the tunnel.
+func (f *testFleet) startSlowBurst() (*tunnel, *testNode) {
+	const bytesPerSecond = 100 << 10
+	tunnel, sender := f.findTunnel(f.Nodes)
+	owners := f.listOwners(tunnel)
+	owners[0].Output = simnet.Bottleneck{BytesPerSecond: bytesPerSecond, PeerAddress: owners[1].Address}
+	// A batch arrives in several reads, as it does in packets.
+	f.Conditions.SplitProbability = 1
+	sender.Call(func() { sender.SendFrame(sender.Links.GetPeer(tunnel.node.id), 20*bytesPerSecond) })
+	return tunnel, sender
+}
+
+func TestBurstOnASlowTrunkWaitsInItsTunnelAndEndsNoSession(t *testing.T) {
+	f := startFleet(t, 1, 2, 4, 1)
+	tunnel, _ := f.startSlowBurst()
+	f.Run(8 * time.Second)
+	if f.LostSessionCount > 0 || tunnel.inFlightBytes > 2*minTunnelCreditBytes || tunnel.QueuedBytes() == 0 {
+		t.Errorf("%d lost sessions, inFlightBytes=%d and %d queued bytes, expected no loss and the backlog in the queue",
+			f.LostSessionCount, tunnel.inFlightBytes, tunnel.QueuedBytes())
+	}
+}
+
+func TestHungNodeBehindASlowTrunkIsDetected(t *testing.T) {
+	f := startFleet(t, 1, 2, 4, 1)
+	tunnel, sender := f.startSlowBurst()
+	session := f.FindNode(tunnel.node.id).Links.GetPeer(sender.Info.ID)
+	f.Run(3 * time.Second)
+	wasClosed := session.IsClosed()
+	sender.Pause()
+	f.Run(failover.MaxPause)
+	if wasClosed || !session.IsClosed() {
+		t.Errorf("IsClosed=%t before the pause and %t after it, expected false and true", wasClosed, session.IsClosed())
+	}
+}
+
+func TestCreditReachesItsLimitWithinAFewRoundTrips(t *testing.T) {
+	const nodesPerHost, latency, maxRoundTripCount = 4, 5 * time.Millisecond, 8
+	const creditBytes = trunkCreditBytes / nodesPerHost / 2
+	f := startFleet(t, 1, 2, nodesPerHost, 1)
+	f.Conditions.Latency = latency
+	tunnel, sender := f.findTunnel(f.Nodes)
+	sender.Call(func() { sender.SendFrame(sender.Links.GetPeer(tunnel.node.id), 3*creditBytes-16) })
+	if !f.RunUntil(maxRoundTripCount*2*latency, func() bool { return tunnel.inFlightBytes == creditBytes }) {
+		t.Errorf("inFlightBytes=%d after %d round trips, expected %d", tunnel.inFlightBytes, maxRoundTripCount, creditBytes)
+	}
+}
