@@ -17,6 +17,10 @@ const (
 	MaxLinkAge = 10 * time.Second
 )
 
+// LookupRetryAgeMillis is a PublishHeader.RetryAgeMillis with which no shard stores a publish. The shard acknowledges
+// it if it still has the position of an earlier copy, and otherwise answers StatusUnknown.
+const LookupRetryAgeMillis = 1<<32 - 1
+
 // CommandKind is the first byte of a command, the input of a shard's state machine.
 type CommandKind uint8
 

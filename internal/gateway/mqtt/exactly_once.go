@@ -64,13 +64,21 @@ func (c *connection) answerRepetition(packetID uint16) bool {
 	return known != nil && (known.isPublished || known.isUnresolved)
 }
 
-// reuseEarlierCounter makes message a retry if an earlier connection left its outcome open. After
-// wire.MaxRetryAge nobody can tell any more, and it is published again.
+// reuseEarlierCounter makes message a retry if an earlier connection left its outcome open.
+//
+// After wire.MaxRetryAge the counter must no longer be stored, but its shard may still have it, because log time stands
+// still in an outage. The attempts are then lookups. If one finds nothing, the next repetition gets a new counter.
 func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Request) {
-	if earlier := c.findReceipt(packetID); earlier != nil && earlier.counter != 0 {
-		if age := time.Duration(max(c.server.clock.UnixMicro-earlier.unixMicro, 0))*time.Microsecond + maxClockOffset; age < wire.MaxRetryAge-proposalTimeout {
-			message.Counter, message.RetryAge = earlier.counter, age
-		}
+	earlier := c.findReceipt(packetID)
+	if earlier == nil || earlier.counter == 0 {
+		return
+	}
+	message.Counter = earlier.counter
+	message.RetryAge = time.Duration(max(c.server.clock.UnixMicro-earlier.unixMicro, 0))*time.Microsecond + maxClockOffset
+	if message.RetryAge >= wire.MaxRetryAge-proposalTimeout {
+		c.inbox.lastLookupCounter = max(c.inbox.lastLookupCounter, earlier.counter)
+		// A lookup has no age limit, so its producer only needs to know that there was an earlier attempt.
+		message.RetryAge = time.Millisecond
 	}
 }
 

@@ -48,6 +48,71 @@ func TestPublishesWaitOutAnOutageInOrder(t *testing.T) {
 	rider.expectPayloads(payloads...)
 }
 
+func TestQoS2RepetitionIsRecognizedAfterALongOutage(t *testing.T) {
+	const expirySeconds = 3600
+	for _, test := range []struct{ outage, absence time.Duration }{
+		{outage: 150 * time.Second}, {absence: 170 * time.Second}, {outage: 10 * time.Minute, absence: 170 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("outage=%s,absence=%s", test.outage, test.absence), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			driver := c.connect(0, "driver", withSession(expirySeconds), withPositions)
+			stored := &packets.Publish{Topic: "trip", Payload: []byte("stored"), QoS: 2, PacketID: 100}
+			driver.send(stored)
+			position := getUser(expect[*packets.Pubrec](driver).Properties, "position")
+			c.gateways[0].Kill()
+			c.setBrokerLinks(c.world.Block)
+			c.run(test.outage)
+			c.setBrokerLinks(c.world.Unblock)
+			c.run(test.absence + 2*time.Second)
+
+			rider := c.connect(1, "rider")
+			rider.subscribe("trip")
+			// The client repeats the publish as if the PUBREC had been lost.
+			driver = c.resume(1, "driver", withSession(expirySeconds), withPositions)
+			driver.send(stored)
+			checkEqual(t, "position", getUser(expect[*packets.Pubrec](driver).Properties, "position"), position)
+			driver.publish("trip", "later")
+			rider.expectPayloads("later")
+		})
+	}
+}
+
+func TestLateRepetitionsOfUnstoredQoS2PublishesAreStoredInOrder(t *testing.T) {
+	const expirySeconds = 3600
+	c := newCluster(t, 1, gateway.Config{})
+	driver := c.connect(0, "driver", withSession(expirySeconds))
+	var unanswered []*packets.Publish
+	for index, payload := range []string{"first", "second", "third"} {
+		unanswered = append(unanswered, &packets.Publish{Topic: "trip", Payload: []byte(payload), QoS: 2, PacketID: uint16(index + 1)})
+		driver.send(unanswered[index])
+	}
+	// The save of the receipts has left the gateway, whose publishes wait for its result.
+	for _, broker := range c.brokers {
+		c.world.Block(broker.Address, c.gateways[0].Address)
+	}
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Kill()
+	c.run(150 * time.Second)
+
+	rider := c.connect(1, "rider")
+	rider.subscribe("trip")
+	connectionCount := 0
+	for ; len(unanswered) > 0 && connectionCount < 5; connectionCount++ {
+		driver = c.resume(1, "driver", withSession(expirySeconds))
+		for _, request := range unanswered {
+			driver.send(request)
+		}
+		c.run(time.Second)
+		for len(driver.received) > 0 {
+			checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+			unanswered = unanswered[1:]
+		}
+	}
+	checkEqual(t, "connections, of which the first has the lookups", connectionCount, 2)
+	driver.publish("trip", "later")
+	rider.expectPayloads("first", "second", "third", "later")
+}
+
 func TestSubscribeWaitsOutAnOutage(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	rider := c.connect(0, "rider")

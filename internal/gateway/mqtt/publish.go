@@ -37,6 +37,8 @@ type inbox struct {
 
 	// receipts are the QoS 2 publishes that await their PUBREL, in order of counter.
 	receipts []*receipt
+	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
+	lastLookupCounter uint64
 	// pendingReleaseCount is the number of PUBRELs that wait for a save.
 	pendingReleaseCount int
 	// isAwaitingSave holds back all attempts until the session has the latest receipts. More can join
