@@ -43,6 +43,11 @@ Only the chosen design was built. The others were rejected by reasoning.
 - **"Another message succeeded since the first failure" is unsound for repeated outages.** `verify` fails all handlers for 2.5 s of every 8 s. With bandwidth caps, suspects
   outlasted the recovery, and a run of 200 s had 283 violations. Failures on eight shards without a success now cancel the evidence, and the same seed had none.
   The price is that more than eight bad messages at once need later successes, or two minutes each.
+- **Evidence carried over from one cause to the next.** One run of `verify --hosts 3 --cores 2 --seed 942767730` had a needless dead letter, which a second run did not repeat.
+  A trace of that run showed suspects that had four failures from an outage, and then got evidence from a killed worker. Unit tests gave a dead letter for both orders: an outage and then a kill,
+  and two kills and then an outage. A change between crashes and returned failures now restarts the evidence, and a message no longer inherits it from crashes with its predecessor.
+  In a simulation with outages and about four kills per second among three workers, 25 of 40 seeds gave up a valid message before, and 5 after.
+  In those five, workers were killed at three or more consecutive attempts of the message, the last of them alone. No rule can tell that from a message that crashes them.
 - **Suspects stayed isolated after an outage,** for 5 s with a batch handler, and their successes were evidence in the next outage. The success of a message that had failed in
   isolation shows that the cause was temporary, so it now ends its shard's isolation.
 - **The true failure count in the old field** let a gateway of the previous release turn an outage's messages into dead letters during an upgrade. That field now holds at most 1.

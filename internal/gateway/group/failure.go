@@ -21,6 +21,9 @@ const (
 	// outageShardCount is the number of shards whose failures, without a success between them, indicate an outage.
 	// So do failures on all shards of a member that has fewer, but more than one.
 	outageShardCount = 8
+	// maxKindChangeCount limits the restarts of a message's evidence. One that crashes a worker, while another returns a
+	// failure for it, changes its failureKind with every attempt.
+	maxKindChangeCount = 4
 )
 
 // evidence says whether a message or an outage is the likely cause of the message's failures.
@@ -36,6 +39,17 @@ const (
 	evidenceSuccess
 	// evidencePermit means that the message has the group's permit (dead_letter.go), and needs no success.
 	evidencePermit
+)
+
+// failureKind says how a message has failed.
+type failureKind uint8
+
+const (
+	// kindShared means that the message has only failed together with others, which says nothing about it.
+	kindShared failureKind = iota
+	// kindCrash and kindReported mean that it was isolated or alone, and that its member has ended or returned a failure.
+	kindCrash
+	kindReported
 )
 
 // failure is the history of the first message after a lease's cursor. It is part of the lease record.
@@ -54,6 +68,10 @@ type failure struct {
 	// duration is the time for which the attempts have kept failing.
 	duration time.Duration
 	evidence evidence
+	// kind is that of the last failure. Only the successes after its last change are evidence, since the cause may have
+	// changed too, as when an outage follows the kill of a worker, or a kill follows an outage.
+	kind            failureKind
+	kindChangeCount uint8
 	// wasReportedSingly means that the last failure was a handler's result for this message alone, and no crash.
 	wasReportedSingly bool
 	// countAtOffer is count at the last offer to another member (offer.go), or 0.
@@ -66,14 +84,34 @@ type failure struct {
 
 func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
 
-// updateEvidence reports whether the evidence suffices for a dead letter. After an outage it takes two failures,
-// because the first may be the start of the next outage.
-func (f *failure) updateEvidence(attempt evidence) bool {
-	wasOutage := f.evidence == evidenceOutage
-	if f.evidence != evidencePermit && attempt != evidenceNone {
-		f.evidence = attempt
+// updateEvidence follows the count of a failed attempt.
+func (l *lease) updateEvidence(failed *delivery) {
+	f, report, previousKind := l.failure, failed.report, l.failure.kind
+	switch {
+	case !report.isCrash && (report.isSingle || l.isIsolated()):
+		f.kind = kindReported
+	case l.isIsolated():
+		f.kind = kindCrash
 	}
-	return f.hasEvidence() && !wasOutage
+	hasKindChanged := f.kind != previousKind && f.kindChangeCount < maxKindChangeCount
+	if hasKindChanged {
+		f.kindChangeCount++
+	}
+	// The first failure after a recovery may be the start of the next outage.
+	followsRecovery := f.evidence == evidenceOutage && failed.evidence == evidenceSuccess
+	mayHaveNewCause := f.kind == kindShared || hasKindChanged || followsRecovery
+	if mayHaveNewCause {
+		l.sequenceAtFailure = report.startedSequence
+	}
+	switch {
+	case f.evidence == evidencePermit:
+	case failed.evidence == evidenceOutage:
+		f.evidence = evidenceOutage
+	case mayHaveNewCause && (f.hasEvidence() || followsRecovery):
+		f.evidence = evidenceNone
+	case !mayHaveNewCause && failed.evidence == evidenceSuccess:
+		f.evidence = evidenceSuccess
+	}
 }
 
 // assessAttempt returns the evidence that the failure of a suspect would give, if it were sent now.
@@ -81,7 +119,7 @@ func (l *lease) assessAttempt() evidence {
 	switch m := l.member; {
 	case len(m.failingShards)+m.pendingSuspectCount >= min(max(m.leaseCount, 2), outageShardCount):
 		return evidenceOutage
-	case l.canGainEvidence() && l.hasMemberSucceeded():
+	case l.failure.kind != kindShared && l.hasMemberSucceeded():
 		return evidenceSuccess
 	}
 	return evidenceNone
@@ -123,10 +161,6 @@ func (l *lease) needsExclusiveAttempt() bool {
 	return l.isAtLastAttempt() && l.inFlightCount == 0 && l.failure.hasEvidence() && !l.failure.wasReportedSingly
 }
 
-// canGainEvidence reports whether successes from now on count against the message. They do not after one failure of a
-// whole member, which says nothing about the message: an outage that follows a kill must not give dead letters.
-func (l *lease) canGainEvidence() bool { return l.isIsolated() || l.failure.wasReportedSingly }
-
 // hasMemberSucceeded reports whether the member has handled a message that it started after the first failure.
 func (l *lease) hasMemberSucceeded() bool { return l.member.lastSuccessSequence > l.sequenceAtFailure }
 
@@ -135,19 +169,16 @@ func (l *lease) lacksEvidence() bool { return !l.failure.hasEvidence() && !l.has
 // recordFailure counts a failed attempt of the first message after the cursor.
 func (l *lease) recordFailure(failed *delivery) {
 	m, f, report := l.member, l.ensureFailure(failed.end), failed.report
-	if !l.canGainEvidence() {
-		l.sequenceAtFailure = report.startedSequence
-	}
 	if f.count > 0 && f.lastUnixMicro != 0 {
 		f.duration += min(l.measureTimeSinceFailure(), maxFailureInterval)
 	}
 	f.count = min(f.count+1, math.MaxUint16-1)
 	f.messageUnixMicro = failed.unixMicro
-	hasEnoughEvidence := f.updateEvidence(failed.evidence)
+	l.updateEvidence(failed)
 	f.wasReportedSingly = report.isSingle && !report.isCrash
 	hasTriedEnoughMembers := f.countAtOffer > 0 || len(m.listOtherMembers()) == 0
 	switch {
-	case f.count >= m.request.MaxAttemptCount && report.isSingle && hasEnoughEvidence && hasTriedEnoughMembers:
+	case f.count >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() && hasTriedEnoughMembers:
 		f.deadLetterEnd = failed.end
 		l.setDelay(0)
 	case report.delay > 0:
@@ -195,6 +226,9 @@ func (l *lease) resetFailure() {
 	if f.count > l.member.getIsolationCount() {
 		// The message had failed in isolation too, so the cause was temporary, and the others need no isolation.
 		next.count = 1
+	} else if f.kind == kindReported {
+		// A handler has failed on their batch, so this success is evidence against the others.
+		next.kind = kindReported
 	}
 	if f.evidence == evidenceOutage {
 		// If the outage resumes, a short backoff would use up the attempts before the other shards fail again.

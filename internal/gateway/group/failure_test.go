@@ -211,3 +211,51 @@ func TestDisconnectDelaysTheShardOfTheOldestDeliveryAndCountsNoAttempt(t *testin
 	h.runFor(100 * time.Millisecond)
 	w.expectBatch("oldest#1")
 }
+
+func TestSuccessBeforeAnOutageIsNoEvidenceAgainstTheMessagesOfKilledWorkers(t *testing.T) {
+	for name, succeedingShard := range map[string]int{"predecessor": 0, "other shard": 1} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			reader := h.startDeadLetterReader()
+			h.publish(succeedingShard, "valid")
+			h.publish(0, "needs the database")
+			for range 2 {
+				h.startWorker().closeMember(group.Failed)
+			}
+			w := h.startWorker()
+			for hasSucceeded := false; !hasSucceeded; h.runFor(settleDuration) {
+				for _, message := range w.takeBatch() {
+					if string(message.content.Payload) != "valid" {
+						w.finishBatch(wire.GroupReturned, message)
+						continue
+					}
+					w.isValid = func(string) bool { return false }
+					w.finishBatch(wire.GroupAcknowledged, message)
+					hasSucceeded = true
+				}
+			}
+			h.runFor(time.Minute)
+			if len(w.received) <= wire.DefaultMaxAttemptCount {
+				t.Errorf("the outage has %d attempts, expected more than %d", len(w.received), wire.DefaultMaxAttemptCount)
+			}
+			reader.expectBatch("")
+		})
+	}
+}
+
+func TestKillAfterAnOutageGivesNoDeadLetter(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, w := h.startDeadLetterReader(), h.startFailingWorker()
+	h.publish(0, "needs the database")
+	h.runFor(10 * time.Second)
+	h.publish(1, "valid")
+	w.isValid = nil
+	w.takeBatch()
+	h.runFor(3 * time.Second)
+	h.checkEqual("deliveries in flight at the kill", len(w.received), 1)
+	w.closeMember(group.Failed)
+	successor := h.startWorker()
+	h.runFor(3 * time.Second)
+	reader.expectBatch("")
+	h.checkEqual("deliveries of the successor", len(successor.received), 1)
+}

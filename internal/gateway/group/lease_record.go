@@ -43,7 +43,8 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(f.lastUnixMicro)), uint64(f.delay))
 	buffer = wire.AppendPosition(wire.AppendUint64(buffer, uint64(f.duration)), f.deadLetterEnd.ConvertToPosition())
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.countAtOffer), f.sizeRefusalCount)
-	return wire.AppendBool(wire.AppendBool(append(buffer, byte(f.evidence)), f.wasReportedSingly), r.isOffered)
+	buffer = append(buffer, byte(f.evidence), byte(f.kind), f.kindChangeCount)
+	return wire.AppendBool(wire.AppendBool(buffer, f.wasReportedSingly), r.isOffered)
 }
 
 // decodeLease leaves absent fields zero.
@@ -61,7 +62,8 @@ func decodeLease(value []byte) leaseRecord {
 	f.lastUnixMicro, f.delay = int64(r.ReadUint64()), time.Duration(r.ReadUint64())
 	f.duration, f.deadLetterEnd = time.Duration(r.ReadUint64()), wire.ConvertToShardCursor(r.ReadPosition())
 	f.countAtOffer, f.sizeRefusalCount = r.ReadUint16(), r.ReadUint16()
-	f.evidence, f.wasReportedSingly = evidence(r.ReadUint8()), r.ReadBool()
+	f.evidence, f.kind = evidence(r.ReadUint8()), failureKind(r.ReadUint8())
+	f.kindChangeCount, f.wasReportedSingly = r.ReadUint8(), r.ReadBool()
 	record.isOffered = r.ReadBool()
 	record.failure = new(f)
 	return record

@@ -21,6 +21,7 @@ func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	record.isOffered = true
 	record.failure = &failure{
 		suspectEnd: suspectEnd, count: 6, messageUnixMicro: 7, lastUnixMicro: 8, delay: 9, duration: 10, evidence: evidencePermit,
+		kind: kindReported, kindChangeCount: 2,
 		wasReportedSingly: true, countAtOffer: 11, sizeRefusalCount: 12, deadLetterEnd: wire.ShardCursor{Generation: 1, Offset: 13},
 	}
 	if decoded := decodeLease(record.encode()); !reflect.DeepEqual(decoded, record) {

@@ -71,10 +71,8 @@ func (l *lease) acquireIfFree(stored result) {
 		l.isGapPending = true
 		l.version = wire.Position{}
 	}
-	if l.pollCount > 0 {
-		// The previous holder may have failed just now.
-		l.sequenceAtFailure = m.getLastSequence()
-	}
+	// The previous holder may have failed just now, even if this is the first read.
+	l.sequenceAtFailure = m.getLastSequence()
 	if !l.checkAvailability() {
 		m.tier.schedule(l.computePollDelay(), l.readRecord)
 		return
