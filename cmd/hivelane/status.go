@@ -158,7 +158,14 @@ func describeAbsentNode(status *control.Status, names []string) string {
 func describeUnsettled(status *control.Status) string {
 	switch {
 	case !status.Healthy:
-		return strings.Join(status.Problems, "; ")
+		var blockers []string
+		for _, found := range status.ProblemDetails {
+			if found.Severity != problem.Warning {
+				blockers = append(blockers, found.String())
+			}
+		}
+		// A node of the previous release sends no details.
+		return cmp.Or(strings.Join(blockers, "; "), strings.Join(status.Problems, "; "))
 	case status.Settled:
 		return ""
 	case status.MovingShardCount > 0:
