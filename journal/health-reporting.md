@@ -28,7 +28,16 @@ until an operator intervenes or an hour passes. A loss has its own critical aler
 ## Calls to all nodes
 
 Above 32 nodes a call goes to one node per host, which relays it over loopback and compresses the answers. Connections are kept for 90 s. Timeouts count only the time in which the
-caller runs; a wall-clock timeout is what blamed live nodes after a pause. With 40 real nodes an overview took 1.0 s, and 4.5 s once when a relaying node had just been paused.
+caller runs; a wall-clock timeout is what blamed live nodes after a pause.
+
+With 40 real nodes an overview took 1.0 s, and 4.5 s when a relaying node had just been paused: the direct calls started only after the whole timeout. A relaying node now sends its
+response's header at once, at the cost of one more packet, and is bypassed after 0.5 s without it. With 36 nodes that gave 2.04 and 2.06 s, the timeout of any paused node. When the paused
+node led the catalog, the overview took 5.1 s, because it waits for the status first.
+
+## A gateway that stops during an election
+
+Its last report reaches no leader, so the next one listed it as crashed. Waiting for a session would delay every gateway when a whole cluster stops, and would not cover a leader that dies
+before it has shared its history. The gateway therefore tells three brokers, whose reports carry the notice to any later leader.
 
 ## Where traffic is counted
 
@@ -42,3 +51,13 @@ and covers every protocol once. A publish counts at its first attempt, so one wh
 Counting filters in the gateway would not have shown the slow worker: the SDK buffers megabytes and then closes the subscription until they are handled, so the gateway has nothing
 to measure. The SDK therefore reports its oldest buffered message in its pings, whose body the previous release ignores. The gateway takes its own part from the timestamp of a message that
 a sink refuses, which costs an accepted message nothing.
+
+The first version of that report ignored queues of under eight messages and the message inside a `ReceiveMessages` loop, and `sub` hid up to 512 KiB of output and the batch of `--exec`.
+
+| Case | Reported too low by, before | After |
+|---|---|---|
+| `sub` into a slow pipe | About 19 s | 3.3 s at 21 kB/s, which is the pipe's own 64 KiB |
+| `sub --exec` with a command of 20 s | 20 s | The running batch counts, through `ReportBatch` |
+
+A queue is now registered while it has any unhandled message. In five alternating runs of `BenchmarkCatchUp` on a loaded machine, the median CPU time per message of 200 B was
+281 ns before and 283 ns after, and for 32 B 141 and 161 ns, with ranges of 110 to 168 and 128 to 202 ns.

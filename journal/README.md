@@ -1,0 +1,102 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their measurements, and what failed. An entry describes the code at its time, and
+[the architecture](../docs/architecture.md) describes the present. `experiments/` has scripts that entries refer to.
+
+## Replication and failures
+
+| Entry | Subject | Changed later by |
+|---|---|---|
+| [replication](replication.md) | A follower commits and delivers, which saves a hop | secondary-chains: only one follower gets each entry at once |
+| [secondary-chains](secondary-chains.md) | The second follower gets entries in batches | |
+| [delivery-source](delivery-source.md) | One replica feeds a gateway, not two | secondary-chains and lanes: which replica |
+| [failure-detection](failure-detection.md) | Failure detection per link, and elections | slow-nodes: silence is not the only failure |
+| [slow-nodes](slow-nodes.md) | Nodes that are slow but not silent | |
+| [partial-partitions](partial-partitions.md) | Publishing through a follower when the leader is unreachable | |
+| [replica-reader](replica-reader.md) | One mechanism by which topics and filters read from replicas | |
+| [link-stall](link-stall.md) | A link that stalled for 1 s, and a false queueing delay | |
+| [snapshots](snapshots.md) | Snapshots in parts, so that a large shard blocks no other | |
+| [recovery](recovery.md) | Re-creating a shard or the catalog after the loss of a majority | inheritance: the shard no longer starts empty |
+| [inheritance](inheritance.md) | The state that a re-created shard takes from its survivors | |
+
+## Catalog, placement and repair
+
+| Entry | Subject | Changed later by |
+|---|---|---|
+| [catalog](catalog.md) | Reports, status and discovery at scale | catalog-routes: no direct link to the leader is needed |
+| [catalog-routes](catalog-routes.md) | Reaching the catalog's leader through other brokers | |
+| [catalog-disk](catalog-disk.md) | A failed disk costs a vote, not the replicas | |
+| [placement](placement.md) | Spreading a crash's load over many brokers | lanes: only within a lane |
+| [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync` |
+| [repair-memory](repair-memory.md) | No repair for congestion, or where it would not fit | |
+
+## Stored messages and memory
+
+| Entry | Subject | Changed later by |
+|---|---|---|
+| [state-machine](state-machine.md) | The layout of topics and messages in memory | |
+| [retention-rules](retention-rules.md) | Retention by topic | Its own "Complete erasure": no 12 B per expired message |
+| [retained-messages](retained-messages.md) | Joining retained state to the live stream | |
+| [fair-shares](fair-shares.md) | Shares of the brokers' memory, and `purge` | repair-memory: the use of the reserve |
+| [overload](overload.md) | A gateway's memory, overload and limits per subject | |
+| [gateway-flow-control](gateway-flow-control.md) | Windows and timeouts in a gateway | replica-reader: merged the rules for reads |
+
+## Clients and protocols
+
+| Entry | Subject | Changed later by |
+|---|---|---|
+| [client](client.md) | Retries and reconnects in the SDK | |
+| [client-probe](client-probe.md) | Leaving a paused gateway despite a long keepalive | |
+| [filters](filters.md) | Cursors and checkpoints for wildcards | |
+| [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-delivery: the delivery window; group-operations: the heartbeats |
+| [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
+| [group-operations](group-operations.md) | Membership at scale, gap notices and abandoned groups | |
+| [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers |
+| [mqtt-failure-answers](mqtt-failure-answers.md) | Answers after which stock clients keep reconnecting | |
+| [mqtt-redelivery](mqtt-redelivery.md) | What a session repeats at each QoS | |
+| [http-publish](http-publish.md) | Publishing over HTTP, and idempotency keys | |
+| [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries | |
+| [credentials](credentials.md) | Token keys that are unavailable, and `sub --exec` | |
+
+## Speed
+
+| Entry | Subject | Changed later by |
+|---|---|---|
+| [io-model](io-model.md) | One epoll loop instead of a goroutine per connection | |
+| [flush-policy](flush-policy.md) | When the loop writes, spins and sleeps | write-scheduler: the order of writes |
+| [hot-topics](hot-topics.md) | Fan-out in slices, and a relay tree | write-scheduler: replaced the slices' thresholds |
+| [write-scheduler](write-scheduler.md) | One scheduler for writes and background work | |
+| [socket-write-cost](socket-write-cost.md) | What a write costs, and why io_uring is not used | |
+| [node-time-budget](node-time-budget.md) | Where a saturated node spends its time | |
+| [cost-per-publish](cost-per-publish.md) | The CPU time of one publish | |
+| [broker-cache-misses](broker-cache-misses.md) | Prefetching in the broker | |
+| [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | |
+| [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | serve: removed the process that kept a killed broker's memory |
+| [threads](threads.md) | Two threads per node, which was slower | |
+| [lanes](lanes.md) | Few busy links per node | |
+| [rings](rings.md) | Links in shared memory within a machine | |
+| [trunks](trunks.md) | Few connections between two machines | Its own second design |
+| [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
+| [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
+
+## Operation
+
+| Entry | Subject | Changed later by |
+|---|---|---|
+| [node](node.md) | Garbage collector settings and readiness of one process | serve: one command runs all of a machine's nodes |
+| [serve](serve.md) | One command per machine, and its watchdog | |
+| [safe-rollouts](safe-rollouts.md) | A broker waits after SIGTERM until its stop is safe | |
+| [version-gate](version-gate.md) | Rolling upgrades, rollbacks and finalization | |
+| [health-reporting](health-reporting.md) | One definition of health, lag and events | |
+
+## Measurement and review
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first version that ran end to end |
+| [benchmark-generator](benchmark-generator.md) | A load generator that does not distort the result |
+| [benchmark-peers](benchmark-peers.md) | The best configuration of NATS |
+| [release-figures](release-figures.md) | Each release's measurements, targets and known faults |
+| [verification](verification.md) | The simulator and the history checker, and what they found |
+| [design-review](design-review.md) | Reviews by models that wrote none of the code |
+| [structure](structure.md) | The package layout and assertions |
