@@ -47,9 +47,9 @@ type delivery struct {
 	// precedingCount is the number of deliveries that were pending at sentAt.
 	precedingCount int32
 	state          deliveryState
-	// evidence is what a failure of a suspect gives.
-	evidence   evidence
-	isIsolated bool
+	// evidence is what a failure of a retry gives.
+	evidence      evidence
+	isSerialRetry bool
 }
 
 // failureReport describes one failure of a member.
@@ -69,8 +69,8 @@ type deliveries struct {
 	retiredCount uint64
 	credit       credit
 	// These count the deliveries in deliveryPending.
-	pendingCount, pendingBytes, pendingSuspectCount int
-	acknowledgedCount, expiredCount                 uint64
+	pendingCount, pendingBytes, pendingSerialCount int
+	acknowledgedCount, expiredCount                uint64
 	// lastSuccessSequence is the highest sequence of an acknowledged message.
 	lastSuccessSequence uint64
 	// failingShards has up to outageShardCount of the shards that have failed since the last success.
@@ -139,11 +139,11 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 func (m *Member) countPending(counted *delivery, sign int) {
 	m.pendingCount += sign
 	m.pendingBytes += sign * int(counted.contentBytes)
-	if counted.isIsolated {
-		m.pendingSuspectCount += sign
+	if counted.isSerialRetry {
+		m.pendingSerialCount += sign
 	}
-	if m.pendingSuspectCount < 0 || m.pendingCount < m.pendingSuspectCount {
-		invariant.Panicf("pendingSuspectCount=%d, expected 0 to pendingCount=%d", m.pendingSuspectCount, m.pendingCount)
+	if m.pendingSerialCount < 0 || m.pendingCount < m.pendingSerialCount {
+		invariant.Panicf("pendingSerialCount=%d, expected 0 to pendingCount=%d", m.pendingSerialCount, m.pendingCount)
 	}
 }
 
@@ -155,12 +155,12 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	m, message := l.member, &l.member.tier.message
 	*message = wire.GroupMessage{Shard: l.shard, Token: l.token, Attempt: 1, Position: next.position, Topic: topic, Content: content}
 	record := delivery{lease: l, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
-	record.isIsolated = l.isIsolated()
-	if l.isSuspect(next.end) {
+	record.isSerialRetry = l.isSerialRetry()
+	if l.isRetry(next.end) {
 		record.evidence = l.assessAttempt()
 		message.Attempt += l.failure.count
 		if l.inFlightCount > 0 {
-			message.Attempt = min(message.Attempt, m.getIsolationCount()+1)
+			message.Attempt = min(message.Attempt, m.getSerialRetryThreshold()+1)
 		}
 	}
 	outcome := m.deliver(message, record)
@@ -227,15 +227,15 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
 		m.failingShards = nil
 		m.credit.recordAcknowledgment(now, resolved)
-		if resolved.isIsolated {
-			m.suspectSuccessCount++
+		if resolved.isSerialRetry {
+			m.serialSuccessCount++
 		}
 	case resolved.state == deliveryFailed:
 		m.addFailingShard(l.shard)
 		m.recallShard(l.shard)
-		m.suspectSuccessCount = 0
-		if resolved.isIsolated {
-			m.pauseSuspects(suspectPause)
+		m.serialSuccessCount = 0
+		if resolved.isSerialRetry {
+			m.pauseSerialRetries(serialRetryPause)
 		}
 	}
 	l.applyResults()
@@ -257,9 +257,9 @@ func (l *lease) applyResults() {
 
 func (l *lease) applyResult(oldest *delivery) {
 	if l.isCursorHeld {
-		// All the messages of a first failure are suspects.
-		if oldest.state == deliveryFailed && l.failure != nil && l.failure.count == 1 && !l.isSuspect(oldest.end) {
-			l.failure.suspectEnd = oldest.end
+		// All the messages of a first failure are retries.
+		if oldest.state == deliveryFailed && l.failure != nil && l.failure.count == 1 && !l.isRetry(oldest.end) {
+			l.failure.retryEnd = oldest.end
 		}
 		return
 	}

@@ -10,15 +10,15 @@ import (
 const (
 	// A lease sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
 	turnsPerCredit = 32
-	// A member has one isolated suspect in flight, and one more for each successesPerSuspect that it has acknowledged
-	// since its last failure. At one per call, the 20,000 suspects of an outage would take a batch handler an hour.
-	successesPerSuspect = 8
-	// suspectPause follows each failure of an isolated suspect, so that an outage costs a member at most 100
+	// A member has one serial retry in flight, and one more for each successesPerSerialRetry that it has acknowledged
+	// since its last failure. At one per call, the 20,000 retries of an outage would take a batch handler an hour.
+	successesPerSerialRetry = 8
+	// serialRetryPause follows each failure of a serial retry, so that an outage costs a member at most 100
 	// repeated calls per second, however many shards it has.
-	suspectPause = 10 * time.Millisecond
-	// initialSuspectPause lets a new member receive other shards' messages first. A suspect that crashes each
+	serialRetryPause = 10 * time.Millisecond
+	// initialSerialRetryPause lets a new member receive other shards' messages first. A retry that crashes each
 	// restarted worker at once would otherwise stop the whole group, and leave no evidence against itself.
-	initialSuspectPause = 200 * time.Millisecond
+	initialSerialRetryPause = 200 * time.Millisecond
 )
 
 // headState says what the first entry of a lease's queue waits for.
@@ -27,9 +27,9 @@ type headState uint8
 const (
 	// headUnlisted means that there is no entry, or that it waits for the results of earlier ones.
 	headUnlisted headState = iota
-	// headReady and headSuspect have a ticket in the dispatcher.
+	// headReady and headSerialRetry have a ticket in the dispatcher.
 	headReady
-	headSuspect
+	headSerialRetry
 	// headAwaitsNotice and headInNotice are a gap before and after its notice is sent.
 	headAwaitsNotice
 	headInNotice
@@ -39,10 +39,10 @@ const (
 
 // dispatcher selects a member's next delivery. Leases take turns, so no shard waits for another's backlog.
 type dispatcher struct {
-	ready, suspects fifo.Queue[ticket]
-	// suspectSuccessCount counts the acknowledged isolated suspects since the last failed one.
-	suspectSuccessCount int
-	suspectsPausedUntil time.Duration
+	ready, serialRetries fifo.Queue[ticket]
+	// serialSuccessCount counts the acknowledged serial retries since the last failed one.
+	serialSuccessCount int
+	serialPausedUntil  time.Duration
 	// queuedBytes is the sum over the leases' queues.
 	queuedBytes int
 	spareQueues queuePool
@@ -67,7 +67,7 @@ func (l *lease) listHead() {
 	case head.isOversize:
 		l.handleOversizeHead()
 	case int(l.inFlightCount) >= m.computeShardLimit():
-	case !l.isIsolated():
+	case !l.isSerialRetry():
 		l.head = headReady
 		m.ready.Push(l.issueTicket())
 	default:
@@ -76,8 +76,8 @@ func (l *lease) listHead() {
 			l.offerTo(borrower)
 			return
 		}
-		l.head = headSuspect
-		m.suspects.Push(l.issueTicket())
+		l.head = headSerialRetry
+		m.serialRetries.Push(l.issueTicket())
 	}
 }
 
@@ -108,7 +108,7 @@ func (l *lease) canContinueTurn() bool {
 }
 
 func (m *Member) hasWaitingDeliveries() bool {
-	return m.ready.Len() > 0 || m.suspects.Len() > 0 || m.notice == noticeDue
+	return m.ready.Len() > 0 || m.serialRetries.Len() > 0 || m.notice == noticeDue
 }
 
 // findFirstLease drops the invalid tickets at the front of tickets. It returns nil if none is left.
@@ -123,14 +123,14 @@ func findFirstLease(tickets *fifo.Queue[ticket]) *lease {
 
 // selectTickets returns the queue whose first lease sends next, or nil.
 func (m *Member) selectTickets() *fifo.Queue[ticket] {
-	switch l := findFirstLease(&m.suspects); {
-	case l == nil || m.tier.getTime() < m.suspectsPausedUntil:
-	case l.lacksEvidence() && m.pendingCount > m.pendingSuspectCount:
-		// After a success of those deliveries, a failure of the suspect is evidence.
+	switch l := findFirstLease(&m.serialRetries); {
+	case l == nil || m.tier.getTime() < m.serialPausedUntil:
+	case l.lacksEvidence() && m.pendingCount > m.pendingSerialCount:
+		// After a success of those deliveries, a failure of the retry is evidence.
 	case l.needsExclusiveAttempt() && m.pendingCount > 0:
 		return nil
-	case m.pendingSuspectCount <= m.suspectSuccessCount/successesPerSuspect:
-		return &m.suspects
+	case m.pendingSerialCount <= m.serialSuccessCount/successesPerSerialRetry:
+		return &m.serialRetries
 	}
 	if findFirstLease(&m.ready) == nil {
 		return nil
@@ -211,9 +211,9 @@ func (m *Member) GrantCredit(batchSize, concurrency int) {
 	m.Resume()
 }
 
-func (m *Member) pauseSuspects(duration time.Duration) {
-	if until := m.tier.getTime() + duration; until > m.suspectsPausedUntil {
-		m.suspectsPausedUntil = until
+func (m *Member) pauseSerialRetries(duration time.Duration) {
+	if until := m.tier.getTime() + duration; until > m.serialPausedUntil {
+		m.serialPausedUntil = until
 		m.tier.schedule(duration, m.Resume)
 	}
 }

@@ -12,9 +12,9 @@ const (
 	// A shard's backoff doubles from minBackoff to maxBackoff, which is also its delay after an outage has ended.
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 2 * time.Second
-	// isolationFailureCount is the number of failures from which suspects are isolated. One failure is usually a
+	// serialRetryFailureCount is the number of failures from which retries are serial. One failure is usually a
 	// killed process, after which whole batches are much faster.
-	isolationFailureCount = 2
+	serialRetryFailureCount = 2
 	// maxFailureInterval limits what the time between two failures adds to failure.duration, since the group may
 	// have had no member meanwhile.
 	maxFailureInterval = time.Minute
@@ -54,12 +54,12 @@ const (
 
 // failure is the history of the first message after a lease's cursor. It is part of the lease record.
 //
-// A suspect is a message that a member had when it failed. Isolated suspects are delivered few at a time
+// A retry is a message that a member had when it failed. Serial retries are delivered few at a time
 // (dispatch.go), so that a further failure shows which one is at fault.
 type failure struct {
-	// The messages up to suspectEnd are suspects, and count is the number of failed attempts of the first.
-	suspectEnd wire.ShardCursor
-	count      uint16
+	// The messages up to retryEnd are retries, and count is the number of failed attempts of the first.
+	retryEnd wire.ShardCursor
+	count    uint16
 	// messageUnixMicro is the message's timestamp, which gives the lag while the shard is not read.
 	messageUnixMicro int64
 	// The next attempt waits for delay after lastUnixMicro. A wrong clock can only shorten or restart that wait.
@@ -88,9 +88,9 @@ func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
 func (l *lease) updateEvidence(failed *delivery) {
 	f, report, previousKind := l.failure, failed.report, l.failure.kind
 	switch {
-	case !report.isCrash && (report.isSingle || l.isIsolated()):
+	case !report.isCrash && (report.isSingle || l.isSerialRetry()):
 		f.kind = kindReported
-	case l.isIsolated():
+	case l.isSerialRetry():
 		f.kind = kindCrash
 	}
 	hasKindChanged := f.kind != previousKind && f.kindChangeCount < maxKindChangeCount
@@ -114,10 +114,10 @@ func (l *lease) updateEvidence(failed *delivery) {
 	}
 }
 
-// assessAttempt returns the evidence that the failure of a suspect would give, if it were sent now.
+// assessAttempt returns the evidence that the failure of a retry would give, if it were sent now.
 func (l *lease) assessAttempt() evidence {
 	switch m := l.member; {
-	case len(m.failingShards)+m.pendingSuspectCount >= min(max(m.leaseCount, 2), outageShardCount):
+	case len(m.failingShards)+m.pendingSerialCount >= min(max(m.leaseCount, 2), outageShardCount):
 		return evidenceOutage
 	case l.failure.kind != kindShared && l.hasMemberSucceeded():
 		return evidenceSuccess
@@ -132,22 +132,22 @@ func (m *Member) addFailingShard(shard wire.ShardID) {
 }
 
 func (l *lease) ensureFailure(end wire.ShardCursor) *failure {
-	if !l.isSuspect(end) {
-		l.failure = &failure{suspectEnd: end}
+	if !l.isRetry(end) {
+		l.failure = &failure{retryEnd: end}
 	}
 	return l.failure
 }
 
-func (l *lease) isSuspect(end wire.ShardCursor) bool {
-	return l.failure != nil && end.Compare(l.failure.suspectEnd) <= 0
+func (l *lease) isRetry(end wire.ShardCursor) bool {
+	return l.failure != nil && end.Compare(l.failure.retryEnd) <= 0
 }
 
-func (l *lease) isIsolated() bool {
-	return l.failure != nil && l.failure.count >= l.member.getIsolationCount()
+func (l *lease) isSerialRetry() bool {
+	return l.failure != nil && l.failure.count >= l.member.getSerialRetryThreshold()
 }
 
-func (m *Member) getIsolationCount() uint16 {
-	return min(isolationFailureCount, m.request.MaxAttemptCount-1)
+func (m *Member) getSerialRetryThreshold() uint16 {
+	return min(serialRetryFailureCount, m.request.MaxAttemptCount-1)
 }
 
 // isAtLastAttempt reports whether one more failure reaches the member's attempt limit.
@@ -208,23 +208,23 @@ func (l *lease) computeRemainingDelay() time.Duration {
 		return 0
 	}
 	m, delay := l.member, max(l.failure.delay-l.measureTimeSinceFailure(), 0)
-	if l.failure.count > m.getIsolationCount() {
-		// A message that has failed in isolation takes its turn after a new member's other suspects.
-		return max(delay, m.suspectsPausedUntil-m.tier.getTime())
+	if l.failure.count > m.getSerialRetryThreshold() {
+		// A message that has failed as a serial retry takes its turn after a new member's other retries.
+		return max(delay, m.serialPausedUntil-m.tier.getTime())
 	}
 	return delay
 }
 
-// resetFailure follows the acknowledgment of the first suspect. The others have shared only its failures before the
-// isolation.
+// resetFailure follows the acknowledgment of the first retry. The others have shared only its failures before the
+// serial retries.
 func (l *lease) resetFailure() {
 	f := l.failure
 	if f == nil {
 		return
 	}
-	next := failure{suspectEnd: f.suspectEnd, count: f.count}
-	if f.count > l.member.getIsolationCount() {
-		// The message had failed in isolation too, so the cause was temporary, and the others need no isolation.
+	next := failure{retryEnd: f.retryEnd, count: f.count}
+	if f.count > l.member.getSerialRetryThreshold() {
+		// The message had failed as a serial retry too, so the cause was temporary, and the others need no serial retry.
 		next.count = 1
 	} else if f.kind == kindReported {
 		// A handler has failed on their batch, so this success is evidence against the others.

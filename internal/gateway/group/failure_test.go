@@ -11,7 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func TestSuspectsAreRepeatedWholeOnceAndThenIsolated(t *testing.T) {
+func TestRetriesAreWholeBatchesOnceAndThenSerial(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w := h.startWorker()
 	h.publish(0, "a", "b")
@@ -25,7 +25,7 @@ func TestSuspectsAreRepeatedWholeOnceAndThenIsolated(t *testing.T) {
 	w.expectBatch("b#3")
 }
 
-func TestBatchesOfSuspectsGrowWithTheirSuccesses(t *testing.T) {
+func TestBatchesOfRetriesGrowWithTheirSuccesses(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w := h.startWorker()
 	w.grantCredit(1000, 1)
@@ -39,7 +39,7 @@ func TestBatchesOfSuspectsGrowWithTheirSuccesses(t *testing.T) {
 	}
 }
 
-func TestSuccessOfAMessageThatFailedInIsolationEndsTheIsolation(t *testing.T) {
+func TestSuccessAfterAFailedSerialRetryEndsTheSerialRetries(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w := h.startWorker()
 	h.publish(0, "a", "b", "c")

@@ -198,12 +198,12 @@ func (l *lease) moveCursor(end wire.ShardCursor) {
 		invariant.Panicf("lease of shard %d: the cursor moves from %v to %v past an unacknowledged message", l.shard, l.cursor, end)
 	}
 	l.cursor = end
-	if l.failure == nil || end.Compare(l.failure.suspectEnd) < 0 {
+	if l.failure == nil || end.Compare(l.failure.retryEnd) < 0 {
 		return
 	}
 	l.failure = nil
-	if l.head == headSuspect {
-		// The head is no suspect, so it need not wait behind those of other shards.
+	if l.head == headSerialRetry {
+		// The head is no retry, so it need not wait behind those of other shards.
 		l.head = headUnlisted
 		l.epoch++
 	}

@@ -30,7 +30,7 @@ func (r *leaseRecord) encode() []byte {
 		f = *r.failure
 	}
 	buffer := wire.AppendPosition(wire.AppendUint64(nil, r.holder), r.revision)
-	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.suspectEnd.ConvertToPosition())
+	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.retryEnd.ConvertToPosition())
 	// The previous release makes a dead letter from this count alone, so the true one is in a later field.
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, min(f.count, 1)), r.isGapPending)
 	if r.heldDuration > 0 || r.failure != nil {
@@ -51,7 +51,7 @@ func (r *leaseRecord) encode() []byte {
 func decodeLease(value []byte) leaseRecord {
 	r := wire.NewReader(value)
 	record := leaseRecord{holder: r.ReadUint64(), revision: r.ReadPosition(), cursor: wire.ConvertToShardCursor(r.ReadPosition())}
-	f := failure{suspectEnd: wire.ConvertToShardCursor(r.ReadPosition()), count: r.ReadUint16()}
+	f := failure{retryEnd: wire.ConvertToShardCursor(r.ReadPosition()), count: r.ReadUint16()}
 	record.isGapPending = r.ReadBool()
 	record.heldDuration = time.Duration(r.ReadUint64())
 	if f.count == 0 && !r.HasMore() {

@@ -9,7 +9,7 @@ import (
 
 func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	const previousRecordBytes = 59
-	suspectEnd := wire.ShardCursor{Generation: 1, Offset: 5}
+	retryEnd := wire.ShardCursor{Generation: 1, Offset: 5}
 	record := leaseRecord{holder: 1, revision: wire.Position{Epoch: 2, Sequence: 3}, cursor: wire.ShardCursor{Generation: 1, Offset: 4}}
 	if encoded := record.encode(); len(encoded) != previousRecordBytes || decodeLease(encoded) != record {
 		t.Errorf("a record without a failure has %d bytes and decodes as %+v, expected %d and %+v", len(encoded), decodeLease(encoded), previousRecordBytes, record)
@@ -20,14 +20,14 @@ func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	}
 	record.isOffered = true
 	record.failure = &failure{
-		suspectEnd: suspectEnd, count: 6, messageUnixMicro: 7, lastUnixMicro: 8, delay: 9, duration: 10, evidence: evidencePermit,
+		retryEnd: retryEnd, count: 6, messageUnixMicro: 7, lastUnixMicro: 8, delay: 9, duration: 10, evidence: evidencePermit,
 		kind: kindReported, kindChangeCount: 2,
 		wasReportedSingly: true, countAtOffer: 11, sizeRefusalCount: 12, deadLetterEnd: wire.ShardCursor{Generation: 1, Offset: 13},
 	}
 	if decoded := decodeLease(record.encode()); !reflect.DeepEqual(decoded, record) {
 		t.Errorf("the record decodes as %+v with %+v, expected %+v with %+v", decoded, decoded.failure, record, record.failure)
 	}
-	expected := failure{suspectEnd: suspectEnd, count: 1}
+	expected := failure{retryEnd: retryEnd, count: 1}
 	if decoded := decodeLease(record.encode()[:previousRecordBytes]); *decoded.failure != expected {
 		t.Errorf("the previous format has the failure %+v, expected %+v", decoded.failure, expected)
 	}

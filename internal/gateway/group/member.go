@@ -242,7 +242,7 @@ func (m *Member) applyMembership() {
 		m.createLeaseRecords()
 	case m.state == memberJoining:
 		m.setState(memberActive)
-		m.pauseSuspects(initialSuspectPause)
+		m.pauseSerialRetries(initialSerialRetryPause)
 		m.sink.ConfirmJoin()
 	}
 	m.reconcileLeases()

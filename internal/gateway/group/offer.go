@@ -32,7 +32,7 @@ func (m *Member) listOtherMembers() (ids []uint64) {
 	return ids
 }
 
-// selectBorrower returns the member that gets the next attempt of an isolated suspect, or 0 for the holder. Every
+// selectBorrower returns the member that gets the next attempt of a serial retry, or 0 for the holder. Every
 // second attempt is another member's, so that a broken worker neither stops a shard nor causes a dead letter.
 func (l *lease) selectBorrower() uint64 {
 	f := l.failure
