@@ -55,7 +55,7 @@ const (
 	// GapLost means that more replicas failed than the cluster tolerates.
 	GapLost = wire.GapLost
 	// GapNoCheckpoint means that the position of a checkpoint or a group is new, expired, evicted or lost. It continues
-	// with the oldest retained messages. Only the application knows whether it has handled those, or needed earlier ones.
+	// with the oldest stored messages. Only the application knows whether it has handled those, or needed earlier ones.
 	GapNoCheckpoint = wire.GapNoCheckpoint
 	// GapPurged means that an operator removed the messages.
 	GapPurged = wire.GapPurged
@@ -101,10 +101,10 @@ func (e *GapError) setShards(shards []int) {
 func (e *GapError) Error() string {
 	if e.Reason == GapNoCheckpoint {
 		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, so it may have missed messages; "+
-			"continuing with the oldest retained ones, which may repeat", e.Topic)
+			"continuing with the oldest stored ones, which may repeat", e.Topic)
 	}
 	if shardCount := len(e.ListShards()); shardCount > 1 {
-		return fmt.Sprintf("gap in filter %q: it may have missed messages of %d shards (%v); continuing with the oldest retained ones",
+		return fmt.Sprintf("gap in filter %q: it may have missed messages of %d shards (%v); continuing with the oldest stored ones",
 			e.Topic, shardCount, e.Reason)
 	}
 	if e.Next.IsZero() {

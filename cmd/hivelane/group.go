@@ -41,7 +41,7 @@ func newGroupSeekCommand() *cobra.Command {
 		Use:   "seek NAME [FILTER] --to latest|earliest|DURATION",
 		Short: "Move the position of a group without members",
 		Long: `Move a group's position on every shard. Stop its workers first. With latest the group skips its backlog,
-without a gap notice. With earliest it gets every retained message again, and with a DURATION those of that time.` + groupArgumentsHelp,
+without a gap notice. With earliest it gets every stored message again, and with a DURATION those of that time.` + groupArgumentsHelp,
 		Example: "  hivelane group seek dispatch --to 30s",
 	})
 	target := command.Flags().String("to", "", "the new position: latest, earliest, or a `DURATION` before now")

@@ -25,13 +25,13 @@ import (
 type Config struct {
 	// MemoryLimitBytes bounds messages, tables, logs, feeds, snapshots and send queues. The default is 1 GiB.
 	MemoryLimitBytes int64
-	// TopicQuotaBytes bounds one topic's retained messages. The default is a quarter of the smallest
+	// TopicQuotaBytes bounds one topic's stored messages. The default is a quarter of the smallest
 	// memory limit in the topic's group.
 	TopicQuotaBytes int64
 	// RelayFanOut is the number of egress nodes from which a topic is hot, and the number of other hosts
 	// that the broker then feeds itself. The default is 16.
 	RelayFanOut int
-	// OnHeap keeps retained messages on the Go heap, for simulations that never close their brokers.
+	// OnHeap keeps stored messages on the Go heap, for simulations that never close their brokers.
 	OnHeap bool
 	// LimitHeap, if set, receives the part of MemoryLimitBytes that is left for the Go heap whenever that changes.
 	LimitHeap func(limitBytes int64)
@@ -228,5 +228,5 @@ func (b *Broker) findShard(id wire.ShardID, generation wire.Generation) *shard {
 	return b.shards[id]
 }
 
-// Close returns the retained messages' memory to the operating system. The broker is unusable afterwards.
+// Close returns the stored messages' memory to the operating system. The broker is unusable afterwards.
 func (b *Broker) Close() { b.pool.Close() }

@@ -11,7 +11,7 @@ import (
 )
 
 // A consumer group has a lease record on every shard, which outlives its last member by days. Leaders evict such
-// records under pressure. A group that returns without one gets a gap notice, and starts at the oldest retained message.
+// records under pressure. A group that returns without one gets a gap notice, and starts at the oldest stored message.
 const (
 	// Lease records are under pressure while they take evictionLeasePercent of the memory limit, or while a shard has
 	// more than evictionLeaseCount, which is half of what one principal may own.

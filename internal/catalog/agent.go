@@ -236,7 +236,7 @@ func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
 	return report, err
 }
 
-// Failed delivers the error that has stopped the agent for good, such as a duplicate name, a wrong
+// Failed delivers the error that has stopped the agent permanently, such as a duplicate name, a wrong
 // cluster or a declaration of loss. The process should exit.
 func (a *Agent) Failed() <-chan error { return a.failed }
 

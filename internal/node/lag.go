@@ -22,8 +22,8 @@ const (
 	maxBacklogInterval       = 10 * time.Second
 	backlogIntervalPerBroker = 25 * time.Millisecond
 
-	// A lag is a problem from maxHarmlessLag, or from half of the retention window if that is less.
-	maxHarmlessLag = 10 * time.Second
+	// A lag is a problem from lagProblemThreshold, or from half of the retention window if that is less.
+	lagProblemThreshold = 10 * time.Second
 	// maxLagProblemCount limits the subscribers, and the consumers, that one node reports.
 	maxLagProblemCount = 4
 )
@@ -121,7 +121,7 @@ func newLagProblem(reason problem.Reason, subject string, lag, threshold time.Du
 
 func (n *node) listLagProblems() (problems []problem.Problem) {
 	windows := n.getRetentionWindows()
-	findThreshold := func(pattern string) time.Duration { return min(maxHarmlessLag, windows.FindWindow(pattern)/2) }
+	findThreshold := func(pattern string) time.Duration { return min(lagProblemThreshold, windows.FindWindow(pattern)/2) }
 	for _, client := range n.getSubscriberLag().clients {
 		lag, subscription := time.Duration(client.LagMillis)*time.Millisecond, client.Subscriptions[0]
 		threshold := findThreshold(subscription.Filter)

@@ -51,7 +51,7 @@ type checkpointLoad struct {
 }
 
 type absentShard struct {
-	// start is empty, and precedes the oldest retained message.
+	// start is empty, and precedes the oldest stored message.
 	start wire.Span
 	// isTruncated means that messages may precede start.
 	isTruncated bool
@@ -110,7 +110,7 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, posit
 // ResumeProposals implements ingress.Sink.
 func (l *checkpointLoad) ResumeProposals() {}
 
-// startAbsentShards starts the shards without a stored cursor at their oldest retained messages, after
+// startAbsentShards starts the shards without a stored cursor at their oldest stored messages, after
 // one gap notice for all those that had earlier ones. A shard that is newer than another's cursor has
 // lost its own, so it starts in that earlier generation, whose scan reports the loss.
 func (l *checkpointLoad) startAbsentShards() {

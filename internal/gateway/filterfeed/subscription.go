@@ -273,14 +273,14 @@ func (s *Subscription) chooseNextStart(index int) wire.Span {
 }
 
 // checkCursors ends a subscription with a cursor that stays beyond the head of an open feed, such as
-// one from another cluster. suspect is the cursor that was beyond it at the previous check.
-func (s *Subscription) checkCursors(suspect wire.Span) {
+// one from another cluster. previousExcess is the cursor that was beyond it at the previous check.
+func (s *Subscription) checkCursors(previousExcess wire.Span) {
 	for index := range s.cursors {
 		cursor, shard := s.cursors[index].get(), &s.feed.shards[index]
 		if !shard.isOpen || cursor.Compare(shard.getHead()) <= 0 {
 			continue
 		}
-		if span := wire.MakeEmptySpan(s.feed.partition.GetShard(index), cursor); span != suspect {
+		if span := wire.MakeEmptySpan(s.feed.partition.GetShard(index), cursor); span != previousExcess {
 			s.feed.tier.schedule(cursorCheckInterval, func() { s.checkCursors(span) })
 		} else {
 			s.failCursor(index, "is beyond the shard's last message")
