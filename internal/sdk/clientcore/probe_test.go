@@ -1,7 +1,9 @@
 package clientcore
 
 import (
+	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -90,5 +92,26 @@ func TestDialsBackOffWhileEveryServerIsSilent(t *testing.T) {
 	}
 	if driver.dialCount < 6 || driver.dialCount > 12 {
 		t.Errorf("dialCount = %d in 2 minutes, expected 6 to 12", driver.dialCount)
+	}
+}
+
+func TestRefusedDialDoesNotWaitForTheBackoff(t *testing.T) {
+	driver := new(countingDriver)
+	core := New(Config{
+		Servers: strings.Split("abcdefghij", ""), Keepalive: 30 * time.Second,
+		Driver: driver, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2)),
+	})
+	now := time.Duration(0)
+	for ; !core.isDialingBackedOff(); now += 10 * time.Millisecond {
+		core.Poll(now)
+	}
+	for range 5 {
+		connections, expectedDialCount := core.GetConnections(), driver.dialCount+1
+		now += 10 * time.Millisecond
+		connections[len(connections)-1].HandleClose(now, errors.New("connection refused"))
+		core.Poll(now)
+		if driver.dialCount != expectedDialCount {
+			t.Fatalf("dialCount = %d after a refusal, expected %d", driver.dialCount, expectedDialCount)
+		}
 	}
 }

@@ -85,11 +85,20 @@ func (c *Core) isDialingBackedOff() bool {
 	return c.selector.hedgeCount >= minBackoffHedgeCount && c.config.Keepalive > DefaultKeepalive
 }
 
+// discountRefusedDial lets the next dial follow at once if connection failed promptly. That shows a dead server and
+// no saturation, and after the loss of a zone it is the answer to every third dial.
+func (c *Core) discountRefusedDial(now time.Duration, connection *Connection) {
+	if c.selector.hedgeCount > 0 && now-connection.startedAt < maxHedgeDelay {
+		c.selector.hedgeCount--
+		c.selector.hedgeAt = now
+	}
+}
+
 func (c *Core) computeDialInterval(now time.Duration, pendingCount int) time.Duration {
 	interval := max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))
 	if c.isDialingBackedOff() {
 		limit := min(2*c.config.Keepalive, maxDialInterval)
-		return timer.ComputeBackoff(2*interval, limit, c.selector.hedgeCount, c.producerID+uint64(now))
+		return timer.ComputeBackoff(interval, limit, c.selector.hedgeCount, c.producerID+uint64(now))
 	}
 	return interval << min(pendingCount, 8)
 }
@@ -173,6 +182,7 @@ func (c *Core) recordFailure(now time.Duration, connection *Connection, wasEstab
 		c.config.Logger.Warn("connection lost", "server", failed.String(), "error", cause)
 	} else {
 		c.config.Logger.Debug("connection attempt failed", "server", failed.String(), "error", cause)
+		c.discountRefusedDial(now, connection)
 	}
 	if wasEstablished && now-connection.startedAt >= stableConnectionAge {
 		failed.failureCount, failed.retryAt = 0, now
