@@ -9,8 +9,10 @@ import (
 const (
 	// maxGraceTime outlasts the replacement of a slow leader.
 	maxGraceTime = failover.HoldTimeout
-	// minGraceCost is what the grace may add to the unanswered cost at any rate.
-	minGraceCost = 1024
+	// minGraceCost is what the grace may add to the unanswered cost at any rate, unless congestedQueueCount
+	// leaders have a queue. On a gateway with little traffic, it would then queue seconds of work.
+	congestedQueueCount = 8
+	minGraceCost        = 1024
 	// The grace covers the usual rate plus 1/graceSlackDivisor of it.
 	graceSlackDivisor = 8
 )
@@ -35,11 +37,15 @@ func (g *faultGrace) getMaxExcessCost() int64 {
 }
 
 // getMaxPendingCost returns what the grace may add to the window over all leaders.
-func (g *faultGrace) getMaxPendingCost() int64 {
+func (g *faultGrace) getMaxPendingCost(queueCount int64) int64 {
 	if g.isClusterOverloaded {
 		return 0
 	}
-	return max(g.usualCost*int64(maxPathDelay)/int64(ratePeriod), minGraceCost)
+	cost := g.usualCost * int64(maxPathDelay) / int64(ratePeriod)
+	if queueCount >= congestedQueueCount {
+		return cost
+	}
+	return max(cost, minGraceCost)
 }
 
 func (g *faultGrace) getFreeCost() int64 {

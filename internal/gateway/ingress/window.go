@@ -27,7 +27,7 @@ const (
 	// The best rate is that of one ratePeriod, among the latest ratePeriodCount that had a result.
 	ratePeriod      = time.Second
 	ratePeriodCount = 2
-	// The windows divide floorCost, which no rate has earned. So a gateway with little traffic gains a share of a
+	// The windows with a queue divide floorCost, which no rate has earned. So a gateway with little traffic gains a share of a
 	// saturated leader.
 	floorCost = 32
 	// A burst may be unanswered in addition while no leader has a queue. The bursts of all gateways can meet at one
@@ -76,7 +76,12 @@ func (m *flowMeter) recordResult(now time.Duration, cost int64) (isNewPeriod boo
 		m.bestCost = slices.Max(m.answeredCosts[:])
 	}
 	m.answeredCosts[0] += cost
-	m.bestCost = max(m.bestCost, m.answeredCosts[0])
+	periodCost := m.answeredCosts[0]
+	if periodCost > 2*m.answeredCosts[1] {
+		// The flow has just begun or multiplied, and cannot wait for the end of the period.
+		periodCost = periodCost * int64(ratePeriod) / int64(max(now-m.periodStartedAt, ratePeriod/2))
+	}
+	m.bestCost = max(m.bestCost, periodCost)
 	return isNewPeriod
 }
 
@@ -148,7 +153,7 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 		// The queue has moved to the clients, whose backlog must not follow as one burst.
 		t.extendQueue(w, i.clock.Now+w.latency+minQueueingDelay)
 	}
-	freeCost = min(t.grace.getFreeCost(), totalFreeCost+t.grace.getMaxPendingCost())
+	freeCost = min(t.grace.getFreeCost(), totalFreeCost+t.grace.getMaxPendingCost(t.queueCount))
 	if freeCost <= 0 {
 		t.path.current.hasClientWaited = true
 		t.grace.noteWait()
@@ -160,19 +165,22 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, totalFreeCost int64) {
 	leaderCount := int64(max(len(t.byLeader), 1))
 	queueCost := w.computeCostIn(maxLeaderQueue)
-	if peakDelay := w.peakLatency - t.getTransitTime(&w.flowMeter); peakDelay > maxLeaderQueue {
+	peakDelay := w.peakLatency - t.getTransitTime(&w.flowMeter)
+	if peakDelay > maxLeaderQueue {
 		// The rate counts all shards of the leader, and those behind one saturated link can take the whole window.
 		queueCost = queueCost * int64(maxLeaderQueue) / int64(min(peakDelay, maxPeakDelay))
 	}
 	// All proposals of a gateway on the slowest host queue. By its recent rate alone, it would lose its whole share.
 	totalQueueCost := max(t.total.bestCost, t.grace.usualCost) * int64(t.meanQueue) / int64(ratePeriod)
-	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + max(floorCost/leaderCount, 1)
+	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + max(floorCost/max(t.queueCount, leaderCount/4, 1), 1)
 	totalFreeCost = t.computeFreeTransitCost(now, &t.total) + totalQueueCost + floorCost
 	if w.hasQueue() {
 		// Equal parts keep the leaders on short paths from displacing those on long ones. A leader with
 		// far more traffic than the others needs more than that.
-		partCost := max(totalQueueCost/t.queueCount, w.computeCostIn(minMeanQueue))
-		return freeCost + min(queueCost, partCost), totalFreeCost
+		if peakDelay > minQueueingDelay {
+			queueCost = min(queueCost, max(totalQueueCost/t.queueCount, w.computeCostIn(minMeanQueue)))
+		}
+		return freeCost + queueCost, totalFreeCost
 	}
 	if t.queueCount == 0 {
 		totalFreeCost += min(max(clusterBurstCost/leaderCount, minBurstCost), maxBurstCost)
