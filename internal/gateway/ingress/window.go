@@ -35,6 +35,8 @@ const (
 	clusterBurstCost = 32 << 10
 	minBurstCost     = 1 << 10
 	maxBurstCost     = 4 << 10
+	// maxQueuedBytes limits the large payloads in all queues, which brokers hold in their transient memory.
+	maxQueuedBytes = 16 << 20
 	// pacedHopCount is the number of links between a proposal and its result.
 	pacedHopCount = 3
 )
@@ -144,6 +146,11 @@ func (i *Ingress) FindWindow(topic []byte) *Window {
 // GetFreeCost returns the cost that w still admits, for a client that has a publish for it. It may be negative.
 func (i *Ingress) GetFreeCost(w *Window) int64 {
 	t := &i.windows
+	// What exceeds a cost of 1 per proposal is the payload of large ones.
+	payloadCost := t.total.pendingCost - int64(i.pending.count)
+	if w.pendingCost >= minBurstCost && payloadCost > maxQueuedBytes/bytesPerCost+t.total.computeCostIn(2*w.baseLatency) {
+		return 0
+	}
 	freeCost, totalFreeCost := t.computeFreeCosts(i.clock.Now, w)
 	if freeCost > 0 {
 		return freeCost
