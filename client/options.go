@@ -47,7 +47,7 @@ func WithKeepalive(interval time.Duration) Option {
 }
 
 // WithPublishTimeout bounds the time for which a publish is retried. The default is 30 s and the
-// limit is 2 minutes.
+// limit is 2 minutes. A publish that is still unsent at half of the timeout is refused.
 func WithPublishTimeout(timeout time.Duration) Option {
 	return func(s *connSettings) { s.core.PublishTimeout = timeout }
 }
