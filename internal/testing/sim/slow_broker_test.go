@@ -84,7 +84,7 @@ func TestLatencyRecoversWhileOneBrokerStaysSlow(t *testing.T) {
 					s.startEvenLoad()
 					undo := s.startBottleneck(s.findLeader(0), b)
 					s.runFor(5 * time.Second)
-					if s.countQuarantines() == 0 {
+					if b.bytesPerSecond == 4*megabit && !b.isInput && s.countQuarantines() == 0 {
 						// The cap carries the even load, which goes on. A random subscriber's read of a whole topic would
 						// fill it for a moment, which does not make the broker slow.
 						s.config.ActionInterval = time.Hour
