@@ -71,7 +71,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [cost-per-publish](cost-per-publish.md) | The CPU time of one publish | |
 | [broker-cache-misses](broker-cache-misses.md) | Prefetching in the broker | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | |
-| [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | serve: removed the process that kept a killed broker's memory |
+| [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | The process that held a killed broker's memory was removed |
 | [threads](threads.md) | Two threads per node, which was slower | |
 | [lanes](lanes.md) | Few busy links per node | |
 | [rings](rings.md) | Links in shared memory within a machine | |
