@@ -206,3 +206,66 @@ and missed none, and after a longer time than the retention it showed the gap.
 | `pub`'s standard input | 12 | 11 | The empty file publishes nothing |
 | Configuration file | 26 | 13 | Rejected, with the cause |
 | Workload file | 29 | 12 | Rejected, with the cause |
+
+## Fourth review: the changes since 4feb343
+
+Another model that wrote none of the code read these closely, also for a cluster mixed with 4feb343: trunks and the link's tunnels and pacing,
+complete erasure with backfill and scans, the version gate, consumer groups with their SDK side, HTTP publishing, the safe stop and the watchdog,
+admission and the SDK's limits, and placement's memory rule. It did not read the admin API, the dashboard, the health estimators, `diversion` or the benchmark.
+
+### Faults
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading | A broker panicked if part of a backfill reply's range had expired in flight, and another reply had filled part of the rest with zeros | 237206e. `TestBackfillOfARangeThatHasPartlyExpired` failed before it |
+| The author | One purge gave a filter or a group 30 gap notices on a real cluster, and a shard with more than 65,536 topics gave false ones | c8bbfbb: one notice, and none false with 140,000 topics; see [retention-rules.md](retention-rules.md) |
+| The author | Rules were outside the memory account | Each counts 640 B per shard; one without samples measured 310 B |
+| Fuzzing | `duration_s = -` in a workload file made the TOML parser panic | ff36c8a upgrades it |
+
+These remain:
+
+| Fault | Evidence | Why it stays |
+|---|---|---|
+| A filter's gap notice can precede older surviving messages, and repeats after a reconnect or a further removal | By design | Erasure keeps only each topic's last removed offset. More would bring back a cost per message |
+| The search for a removed match restarts when the rules advance, so it may not end above 10 million topics in one shard | Calculation | No measured shard is near that |
+| A removed redelivery gives a gap notice also to filters and groups that would not have got it | A test of one shard | A scan does not name its group. It needs `group redeliver` and a reader behind the removal |
+| A host whose brokers are all hung does not stop on the first signal | It still waited after 40 s | Only a broker can ask the catalog, and a hung one may hold needed replicas |
+| A token's `bytes_per_second` leaves out up to 32 KiB of headers per message | Reading | It is documented |
+| `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | The simulator | The cause was not traced |
+
+### Changed tests
+
+Each test that lost or changed a line since 4feb343 was compared with its earlier form.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `trunk`: a paused destination | Its timeout rose from 300 ms to 1 s | Restored, with a broker as the destination |
+| `trunk`: hosts share connections | It no longer checked all 20 s for dials and lost sessions | Restored, except for lost sessions in the fleet that crosses the threshold for trunks |
+| `trunk`: an invalid chunk; `httppublish`: 413 before the body | Lost in rewrites | Restored |
+| `diversion`'s `findTunnel`; `trunk`'s owners; `node/trunk_linux_test.go` | Follow the new design | Accepted: the limits are the same or stricter |
+| `TestLatencyRecoversWhileOneBrokerStaysSlow` | Random reads stop before the probe if no host is quarantined, because seed 3 failed | Narrowed to the output cap of 4 Mbit/s. **That case is still marginal:** of 150 seeds it fails 10 at 4feb343, 13 now with its earlier workload, and 10 with the change. CI runs 3 |
+| `catalog_routes_test.go` | A wait rose from 6 s to 34 s | Accepted: the catalog now waits 30 s, on purpose |
+| `fairness_test.go` | The light client's limit rose from 20 ms to 300 ms | Accepted as a consequence of the new admission, but **it is a weaker promise** |
+| Backfill rates, the scan queue, the memory holder, the interval of client moves, peer protocol 2 | Deleted | Accepted: so are their mechanisms. `TestRepeatedFaultOfOneHostMovesEachClientOnce` keeps the one promise that was left without a test |
+
+The digests in `topic/previous_release_test.go` also pass in a checkout of 4feb343.
+
+### Fuzzing
+
+Each of 23 targets ran for 60 s on two workers. Nine are new, and five were extended. Besides the TOML panic, two failed through faults of their own. All pass now.
+
+`FuzzPeerFrames` sends every peer frame type behind a valid handshake into a real engine of the simulator. It is slow, at 15,713 inputs, so a sweep also changed
+each byte of each frame type. The only stop was the intended one, when a leader contradicts a committed entry.
+
+### Checks of the whole tree
+
+| Check | Result |
+|---|---|
+| Size | No Go file above 600 lines |
+| New runs of 6 or more equal lines | 85 pairs. Two are the setup of tests, and the rest imports and declarations |
+| Types | `wire.RecordVersion` and MQTT's `sessionCursor` are no longer a `wire.Position`. `Result.Position` still carries both a version and a purge's counts on the wire, behind accessors |
+| Assertions | `trunk` checks its state changes, the removal of paths and its bytes in flight |
+| One meaning per word | "Retained" is only MQTT's kind of message, and the others are "stored". "Suspected" is only for hosts and connections; a group has "retries". A "window" is a limit, not a period. "Group" and "member" keep two uses, which the [glossary](../docs/architecture.md#glossary) defines |
+| Vocabulary | Renames such as `harmless`, `proven`, `heard` and `home`, and verbs on about 20 getters. Names in gob and JSON stay |
+| Switches that are off | `--broker-cores`, `--spin` and `--io-model` name their gain and their journal entry |
+| Code for releases before 4feb343 | None can go. A `RecordListRetained` without a sender must apply as in 4feb343, and a session can still have format 3 |
