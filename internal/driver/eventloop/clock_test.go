@@ -33,3 +33,16 @@ func TestClockIsNotBehindTheSendingOfLinkBytes(t *testing.T) {
 		t.Errorf("the clock in HandleData was up to %s before the sending of the bytes, expected never", maxStaleness)
 	}
 }
+
+func TestPauseDuringPollCountsAsPausedTime(t *testing.T) {
+	const pause = 200 * time.Millisecond
+	loop, hasPaused := createLoop(t, Config{}), false
+	runLoop(t, loop, machineFunc(func() time.Duration {
+		if !hasPaused {
+			hasPaused = true
+			time.Sleep(pause)
+		}
+		return stream.Never
+	}))
+	waitUntil(t, loop, func() bool { return loop.clock.PausedTime >= pause })
+}

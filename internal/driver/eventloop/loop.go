@@ -218,6 +218,8 @@ func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 }
 
 func (l *Loop) waitUntil(now, deadline time.Duration) {
+	// A pause since the last reading, during Poll or the writes, would otherwise count as a part of the wait.
+	l.clock.Advance(now, 0, l.clock.UnixMicro)
 	timeout := time.Duration(0)
 	if deadline > now {
 		// waiting is set before hasTasks is read, and tryPost does the reverse, so one sees the other.
