@@ -23,6 +23,8 @@ type HealthReport struct {
 	ExcusedSilenceMillis uint16
 	// ResponsiveBrokerCount is the number of brokers that are not silent for the sender, itself included.
 	ResponsiveBrokerCount uint16
+	// MedianRoundTripMillis is the median of the sender's current round trips to other machines.
+	MedianRoundTripMillis uint16
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {
@@ -30,7 +32,8 @@ func (h *HealthReport) append(buffer []byte) []byte {
 	buffer = AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.CommonRoundTripMillis)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, h.Goodput), h.IsThrottled), h.IsClusterOverloaded)
 	buffer = AppendUint16(AppendUint16(buffer, h.PausedMillis), h.PreemptedMillis)
-	return AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.ResponsiveBrokerCount)
+	buffer = AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.ResponsiveBrokerCount)
+	return AppendUint16(buffer, h.MedianRoundTripMillis)
 }
 
 func (h *HealthReport) read(r *Reader) {
@@ -46,4 +49,5 @@ func (h *HealthReport) read(r *Reader) {
 	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
 	h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16()
 	h.ExcusedSilenceMillis, h.ResponsiveBrokerCount = r.ReadUint16(), r.ReadUint16()
+	h.MedianRoundTripMillis = r.ReadUint16()
 }

@@ -146,4 +146,6 @@ func (q *queueingMeter) finishPeriod(now time.Duration) bool {
 // GetRoundTripMargin returns the time that congestion can add to a round trip between nodes.
 // A timeout adds it for each round trip that it covers: one that expired only because of
 // congestion would cause a retry, and so more congestion.
-func (m *Manager) GetRoundTripMargin() time.Duration { return 3*m.queueing.delay + 2*m.pacer.interval }
+func (m *Manager) GetRoundTripMargin() time.Duration {
+	return max(3*m.queueing.delay+2*m.pacer.interval, m.getCongestedRoundTrip())
+}

@@ -173,7 +173,8 @@ func (p *Peer) isSilent() bool {
 // excuse it, and ends the session.
 func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	m, heartbeatTime := p.manager, 2*p.GetHeartbeatPeriod()
-	if silence < min(heartbeatTime+slowFactor*m.hostTable.commonRoundTrip, failover.MaxExcusedSilence) {
+	commonSilence := min(heartbeatTime+slowFactor*m.hostTable.commonRoundTrip, failover.MaxExcusedSilence)
+	if silence < max(commonSilence, m.GetCongestedSilence()) {
 		return true
 	}
 	h := p.liveness.host

@@ -85,6 +85,7 @@ type Manager struct {
 	assessment ownAssessment
 	pauses     pauseMeter
 	overload   overloadMeter
+	congestion congestionMeter
 	queueing   queueingMeter
 	pacer      pacer
 	statistics Statistics

@@ -87,6 +87,7 @@ func (m *Manager) detectOverload() {
 	} else {
 		o.isClusterOverloaded = isReported
 	}
+	o.isClusterOverloaded = o.isClusterOverloaded || m.isCongested()
 }
 
 func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput float64, isThrottled bool) {

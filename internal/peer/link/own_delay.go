@@ -49,6 +49,7 @@ func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 		IsClusterOverloaded:   m.overload.isClusterOverloaded,
 		SlowRoundTripMillis:   convertToMillis(m.hostTable.slowRoundTrip),
 		CommonRoundTripMillis: convertToMillis(m.hostTable.commonRoundTrip),
+		MedianRoundTripMillis: convertToMillis(m.congestion.ownMedian),
 		PausedMillis:          convertToMillis(m.pauses.paused.recentTime),
 		PreemptedMillis:       convertToMillis(m.getReportedPreemptedTime()),
 		ResponsiveBrokerCount: uint16(m.assessment.responsiveBrokerCount),
@@ -75,6 +76,7 @@ func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
 	peer.liveness.report = report
 	if h := peer.liveness.host; h != nil {
 		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
+		h.recordMedianRoundTrip(convertFromMillis(report.MedianRoundTripMillis))
 	}
 	if isNewOutlier {
 		// A cap that is shared fairly can leave this session fast, and still delay what the peer forwards for this node.
@@ -183,5 +185,5 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 		hasOutlierVote = hasOutlierVote || now < h.outlierVoteUntil
 	}
 	findsThisNodeSlow := func(h *host) bool { return now < h.outlierVoteUntil || h.opinion.isReportingSlow }
-	m.assessment.isOutlier = hasOutlierVote && m.isMajority(findsThisNodeSlow)
+	m.assessment.isOutlier = hasOutlierVote && !m.isCongested() && m.isMajority(findsThisNodeSlow)
 }

@@ -39,6 +39,10 @@ type host struct {
 	machine string
 	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
 	roundTrip, peak, measuredAt time.Duration
+	// roundTripBeforeSilence is roundTrip as of each session's last received byte.
+	roundTripBeforeSilence time.Duration
+	// reportedMedianPeak is the decaying maximum of the host's wire.HealthReport.MedianRoundTripMillis.
+	reportedMedianPeak time.Duration
 	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
 	queueingPeak time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. maxFastBytes is its maximum while the host was fast.
@@ -132,13 +136,14 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	table.baseline, table.medianBytes = m.measureHosts(tickInterval)
 	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*table.baseline
+	m.detectCongestion(tickInterval)
 	m.detectOverload()
 	if m.overload.isClusterOverloaded {
 		table.slowRoundTrip += overloadAllowance
 	}
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
-		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
+		if h.measuredAt != now || m.isCongested() || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
 		m.updateQuarantine(h, roundTrip > table.slowRoundTrip, tickInterval)
@@ -165,17 +170,18 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 			continue
 		}
 		if h.measuredAt != now {
-			h.roundTrip, h.measuredAt, h.echoedAt = 0, now, now
+			h.roundTrip, h.roundTripBeforeSilence = 0, 0
+			h.measuredAt, h.echoedAt = now, now
 			h.opinion = hostOpinion{}
 			// A single pause that lasts this long ends the session instead.
 			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
 		}
-		roundTrip := peer.EstimateRoundTrip()
+		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
+		h.roundTripBeforeSilence = max(h.roundTripBeforeSilence, peer.estimateRoundTripBeforeSilence())
 		if m.overload.isClusterOverloaded {
 			// Full queues drop packets, and a wait for a retransmission does not make a host slow.
-			roundTrip = peer.estimateRoundTripBeforeSilence()
+			h.roundTrip = h.roundTripBeforeSilence
 		}
-		h.roundTrip = max(h.roundTrip, roundTrip)
 		h.queueingPeak = max(h.queueingPeak, peer.liveness.delay.estimateQueueing())
 		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
 		h.recentBytes += peer.trafficBytes

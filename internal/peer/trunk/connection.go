@@ -230,8 +230,12 @@ func (t *Trunks) checkConnections() {
 	now := t.clock.GetRunningTime()
 	// close removes only its own connection, so the lower indexes stay valid.
 	for _, c := range slices.Backward(t.owner.connections) {
+		timeout := openingTimeout
+		if c.state == connectionOpen {
+			timeout = silenceTimeout
+		}
 		switch silence := now - c.receivedAt; {
-		case silence > openingTimeout, silence > silenceTimeout && c.state == connectionOpen:
+		case silence > max(timeout, t.links.GetCongestedSilence()):
 			c.close(link.AddSocketState(c.conn, fmt.Errorf("nothing received for %s", silence)))
 		case c.state == connectionOpen && now-c.sentAt > keepaliveInterval && !t.isReplaced(c.route):
 			c.sendEndpoints()
