@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -66,6 +67,19 @@ func (t *Trunks) addConnection(conn stream.Conn, state connectionState) *connect
 	c.queue = t.links.NewPacedQueue(c.sendBatch)
 	t.owner.connections = append(t.owner.connections, c)
 	return c
+}
+
+// setState keeps Statistics.OwnedCount.
+func (c *connection) setState(next connectionState) {
+	if next <= c.state || next == connectionOpen && c.state != connectionIdentified {
+		invariant.Panicf("trunk %016x: state %d cannot follow state %d", c.info.ID, next, c.state)
+	}
+	if next == connectionOpen {
+		c.trunks.statistics.OwnedCount++
+	} else if c.state == connectionOpen {
+		c.trunks.statistics.OwnedCount--
+	}
+	c.state = next
 }
 
 // dialTrunk does nothing while an earlier dial of that address waits for its answer.
@@ -164,7 +178,8 @@ func (c *connection) handleHandshake(body []byte) error {
 		return errNoTrunkSupport
 	}
 	delete(t.planner.isDialing, c.remoteOwner.Address)
-	c.state, c.remoteOwner = connectionIdentified, handshake.Node
+	c.setState(connectionIdentified)
+	c.remoteOwner = handshake.Node
 	c.sendFrame(&wire.TrunkOpen{TrunkInfo: c.info, ClusterID: t.config.Cluster.ID, Sender: t.self})
 	c.sendEndpoints()
 	return nil
@@ -178,7 +193,7 @@ func (c *connection) handleOpen(body []byte) error {
 	if expected := c.trunks.config.Cluster.ID; open.ClusterID != expected {
 		return fmt.Errorf("the trunk belongs to cluster %016x, and this node to cluster %016x", open.ClusterID, expected)
 	}
-	c.state = connectionIdentified
+	c.setState(connectionIdentified)
 	c.info, c.remoteOwner = open.TrunkInfo, open.Sender
 	c.sendEndpoints()
 	return nil
@@ -197,8 +212,7 @@ func (c *connection) handleEndpoints(body []byte) error {
 	case t.table.routesByID[c.info.ID] != nil:
 		return fmt.Errorf("this host has trunk %016x already", c.info.ID)
 	default:
-		c.state = connectionOpen
-		t.statistics.OwnedCount++
+		c.setState(connectionOpen)
 		t.config.Logger.Debug("trunk opened", "peer", c.remoteOwner.Name, "slot", c.info.Slot, "generation", c.info.Generation)
 	}
 	c.remoteEndpoints = frame.Endpoints
@@ -253,7 +267,7 @@ func (c *connection) close(cause error) {
 	if previousState == connectionClosed {
 		return
 	}
-	c.state = connectionClosed
+	c.setState(connectionClosed)
 	c.conn.Close()
 	t.owner.connections = slices.DeleteFunc(t.owner.connections, func(other *connection) bool { return other == c })
 	if previousState == connectionDialed {
@@ -266,7 +280,6 @@ func (c *connection) close(cause error) {
 	if !t.isReplaced(c.route) {
 		t.config.Logger.Info("trunk lost", "peer", c.remoteOwner.Name, "machine", c.remoteOwner.Machine, "cause", cause)
 	}
-	t.statistics.OwnedCount--
 	for _, s := range t.owner.siblings {
 		s.peer.Send(&wire.TrunkClosed{Trunk: c.info.ID})
 	}

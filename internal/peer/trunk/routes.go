@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -143,6 +144,9 @@ func (t *Trunks) removeRoute(r *route, lostOwner wire.NodeID) {
 			t.removePath(p, replacementTime)
 		}
 	}
+	if r.inFlightBytes != 0 {
+		invariant.Panicf("trunk %016x has inFlightBytes=%d without a path", r.ID, r.inFlightBytes)
+	}
 	t.table.routes = slices.DeleteFunc(t.table.routes, func(other *route) bool { return other == r })
 	delete(t.table.routesByID, r.ID)
 }
@@ -163,6 +167,9 @@ func (t *Trunks) addPath(r *route, endpoint wire.Endpoint) {
 // removePath ends no tunnel itself, because it also runs inside the end of another session.
 func (t *Trunks) removePath(removed *path, gracePeriod time.Duration) {
 	r, node := removed.route, removed.node
+	if !slices.Contains(r.paths, removed) || !slices.Contains(node.paths, removed) {
+		invariant.Panicf("trunk %016x: the path to node %d is removed twice", r.ID, node.id)
+	}
 	isRemoved := func(p *path) bool { return p == removed }
 	r.paths = slices.DeleteFunc(r.paths, isRemoved)
 	node.paths = slices.DeleteFunc(node.paths, isRemoved)
