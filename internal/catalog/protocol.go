@@ -318,7 +318,8 @@ type messageStream struct {
 const gatewayHeartbeatInterval = 3 * time.Second
 
 func newMessageStream(conn net.Conn, isBroker bool) *messageStream {
-	s := &messageStream{conn: conn, timeout: control.SilenceTimeout, writer: bufio.NewWriter(conn), limiter: &io.LimitedReader{R: timeSlicedReader{conn}}}
+	s := &messageStream{conn: conn, timeout: control.SilenceTimeout, writer: bufio.NewWriter(conn)}
+	s.limiter = &io.LimitedReader{R: s}
 	if !isBroker {
 		s.timeout += gatewayHeartbeatInterval
 	}
@@ -337,8 +338,14 @@ func (s *messageStream) send(message any) error {
 
 func (s *messageStream) receive(message any) error {
 	s.limiter.N = maxMessageBytes
-	if err := s.conn.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
-		return err
-	}
 	return s.decoder.Decode(message)
+}
+
+// Read feeds the decoder. It times out on a silence and not on a whole message, because a congested network can take
+// longer for the first table or report, which each new session would send again.
+func (s *messageStream) Read(buffer []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
+		return 0, err
+	}
+	return timeSlicedReader{s.conn}.Read(buffer)
 }
