@@ -37,20 +37,23 @@ type congestionMeter struct {
 	samples []time.Duration
 }
 
-func (m *Manager) isCongested() bool { return m.congestion.evidence > 0 }
+// IsCongested reports whether the round trips between most machines are long.
+func (m *Manager) IsCongested() bool { return m.congestion.evidence > 0 }
 
 // GetCongestedSilence returns the silence that a congested network explains on any connection, or 0.
 func (m *Manager) GetCongestedSilence() time.Duration {
-	if !m.isCongested() {
+	if !m.IsCongested() {
 		return 0
 	}
-	return slowFactor * m.congestion.reportedMedian
+	// The reports decay during a silence, and ownLongest does not.
+	roundTrip := max(m.congestion.reportedMedian, m.congestion.ownLongest)
+	return min(slowFactor*roundTrip, failover.MaxCongestedSilence)
 }
 
 // getCongestedRoundTrip returns the round trip of the slowest link in a congested network, or 0. No quarantine
 // routes around that link, and a campaign that timed out before its votes arrived would fail forever.
 func (m *Manager) getCongestedRoundTrip() time.Duration {
-	if !m.isCongested() {
+	if !m.IsCongested() {
 		return 0
 	}
 	return min(m.congestion.ownLongest, wire.MaxLinkAge)
@@ -82,10 +85,10 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	}
 	c.reportedMedian = findMajorityValue(c.samples)
 
-	wasCongested := m.isCongested()
+	wasCongested := m.IsCongested()
 	isSlow := c.reportedMedian >= minCongestedRoundTrip || wasCongested && c.reportedMedian >= minCongestedRoundTrip/2
 	c.evidence = accumulateEvidence(c.evidence, isSlow, tickInterval, maxCongestionEvidence)
-	if m.isCongested() != wasCongested {
+	if m.IsCongested() != wasCongested {
 		m.config.Logger.Info("network congestion changed", "is_congested", !wasCongested, "round_trip", c.reportedMedian)
 	}
 }

@@ -132,8 +132,8 @@ func (m *Manager) checkSessions() {
 	for _, peer := range m.sessions {
 		switch peer.state {
 		case sessionHandshaking:
-			if now-peer.liveness.echoedAt > handshakeTimeout {
-				peer.close(fmt.Errorf("no handshake within %s", handshakeTimeout))
+			if timeout := handshakeTimeout + m.GetCongestedSilence(); now-peer.liveness.echoedAt > timeout {
+				peer.close(fmt.Errorf("no handshake within %s", timeout))
 			}
 		case sessionEstablished:
 			m.checkEstablishedSession(peer)

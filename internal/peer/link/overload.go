@@ -87,7 +87,7 @@ func (m *Manager) detectOverload() {
 	} else {
 		o.isClusterOverloaded = isReported
 	}
-	o.isClusterOverloaded = o.isClusterOverloaded || m.isCongested()
+	o.isClusterOverloaded = o.isClusterOverloaded || m.IsCongested()
 }
 
 func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput float64, isThrottled bool) {

@@ -49,7 +49,7 @@ func (m *Manager) ObserveQuarantine(observer func()) {
 func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	h.slowTime = accumulateEvidence(h.slowTime, isSlow, tickInterval, h.confirmationDelay)
-	isConfirmed := h.isConfirmedByOthers && !m.isCongested() || isSlow && h.slowTime == h.confirmationDelay
+	isConfirmed := h.isConfirmedByOthers && !m.IsCongested() || isSlow && h.slowTime == h.confirmationDelay
 	h.isConfirmedByOthers = false
 	if isSlow || isConfirmed {
 		h.suspectedUntil = now + failover.SuspicionDuration
@@ -103,7 +103,7 @@ func (t *hostTable) notifyObservers() {
 //
 // A gateway keeps its sessions: it would return to a new one, which looks fast until it has a backlog again.
 func (m *Manager) endBackloggedSessions() {
-	if !m.config.Self.Roles.Has(wire.RoleBroker) || m.isCongested() {
+	if !m.config.Self.Roles.Has(wire.RoleBroker) || m.IsCongested() {
 		return
 	}
 	for peer := range m.ListPeers() {

@@ -143,7 +143,7 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	}
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
-		if h.measuredAt != now || m.isCongested() || h.isSaturated(now, table.medianBytes) {
+		if h.measuredAt != now || m.IsCongested() || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
 		m.updateQuarantine(h, roundTrip > table.slowRoundTrip, tickInterval)
