@@ -76,6 +76,8 @@ type Report struct {
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
+	// IsNetworkCongested is set while the round trips between most machines are long.
+	IsNetworkCongested bool `json:"network_congested,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.

@@ -65,13 +65,20 @@ func (c *Controller) findSilentBrokers(now time.Duration, state *State) (failed 
 }
 
 // mayBeCongested reports whether a broker that has lacked reports or links for faultDuration stays up because most
-// machines had a session to it recently. A repair would add traffic to the congestion that can cause such a fault.
+// machines had a session to it recently, or because the network is known to be congested. A repair would add traffic
+// to the congestion that can cause such a fault.
 func (c *Controller) mayBeCongested(now time.Duration, state *State, broker *Broker, faultDuration time.Duration) bool {
 	if c.isLinkedToMostMachines(now, state, broker) {
 		c.linkedUptimes[broker.Info.ID] = c.uptime
 	}
 	_, wasLinked := c.linkedUptimes[broker.Info.ID]
-	return wasLinked && faultDuration < c.options.MassFailureDelay
+	return faultDuration < c.options.MassFailureDelay && (wasLinked || c.isCongestionReported(now, state))
+}
+
+func (c *Controller) isCongestionReported(now time.Duration, state *State) bool {
+	return slices.ContainsFunc(state.Brokers, func(broker Broker) bool {
+		return c.isLive(now, broker.Info.ID) && c.observations[broker.Info.ID].report.IsNetworkCongested
+	})
 }
 
 // isLinkedToMostMachines reports whether most of the other machines with a live broker have a session to broker.

@@ -125,6 +125,8 @@ type windowTable struct {
 	pacingDelay time.Duration
 	path        pathEstimate
 	grace       faultGrace
+	// isNetworkCongested means that a long queue can explain a leader's silence.
+	isNetworkCongested bool
 	// meanQueue is the mean queue at which the slowest leader has maxLeaderQueue.
 	meanQueue time.Duration
 	// wasWindowFull is set if a queue has filled a window since updatedAt.
@@ -151,6 +153,7 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 	if w.pendingCost >= minBurstCost && payloadCost > maxQueuedBytes/bytesPerCost+t.total.computeCostIn(2*w.baseLatency) {
 		return 0
 	}
+	t.isNetworkCongested = i.links.IsCongested()
 	freeCost, totalFreeCost := t.computeFreeCosts(i.clock.Now, w)
 	if freeCost > 0 {
 		return freeCost
@@ -199,7 +202,7 @@ func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, 
 // computeFreeTransitCost returns the cost that is unanswered at m's best rate without any queue, less m.pendingCost.
 func (t *windowTable) computeFreeTransitCost(now time.Duration, m *flowMeter) int64 {
 	duration := t.getTransitTime(m)
-	if m.pendingCost > 0 {
+	if m.pendingCost > 0 && !t.isNetworkCongested {
 		// A silent leader is paused or hung, not saturated. It is credited with its usual rate, because a client
 		// that waited for it could not publish to the other leaders either.
 		duration += min(max(now-m.silentSince-minQueueingDelay, 0), failover.MaxPause)
