@@ -8,15 +8,16 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 )
 
+const slowBytesPerSecond = 100 << 10
+
 // startSlowBurst caps the network of a tunnel's sender, and queues 20 s of data on the tunnel.
 func (f *testFleet) startSlowBurst() (*tunnel, *testNode) {
-	const bytesPerSecond = 100 << 10
 	tunnel, sender := f.findTunnel(f.Nodes)
 	owners := f.listOwners(tunnel)
-	owners[0].Output = simnet.Bottleneck{BytesPerSecond: bytesPerSecond, PeerAddress: owners[1].Address}
+	owners[0].Output = simnet.Bottleneck{BytesPerSecond: slowBytesPerSecond, PeerAddress: owners[1].Address}
 	// A batch arrives in several reads, as it does in packets.
 	f.Conditions.SplitProbability = 1
-	sender.Call(func() { sender.SendFrame(sender.Links.GetPeer(tunnel.node.id), 20*bytesPerSecond) })
+	sender.Call(func() { sender.SendFrame(sender.Links.GetPeer(tunnel.node.id), 20*slowBytesPerSecond) })
 	return tunnel, sender
 }
 
@@ -24,7 +25,9 @@ func TestBurstOnASlowTrunkWaitsInItsTunnelAndEndsNoSession(t *testing.T) {
 	f := startFleet(t, 1, 2, 4, 1)
 	tunnel, _ := f.startSlowBurst()
 	f.Run(8 * time.Second)
-	if f.LostSessionCount > 0 || tunnel.inFlightBytes > 2*minTunnelCreditBytes || tunnel.QueuedBytes() == 0 {
+	// The throughput meter is highest just after an acknowledgment.
+	maxInFlightBytes := minTunnelCreditBytes + int(slowBytesPerSecond*creditDuration.Seconds()) + promptAcknowledgmentBytes
+	if f.LostSessionCount > 0 || tunnel.inFlightBytes > maxInFlightBytes || tunnel.QueuedBytes() == 0 {
 		t.Errorf("%d lost sessions, inFlightBytes=%d and %d queued bytes, expected no loss and the backlog in the queue",
 			f.LostSessionCount, tunnel.inFlightBytes, tunnel.QueuedBytes())
 	}
