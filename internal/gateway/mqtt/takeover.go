@@ -13,6 +13,9 @@ const (
 	// its latest cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
 	releaseTimeout      = 250 * time.Millisecond
 	releasePollInterval = 5 * time.Millisecond
+	// unlinkedReleaseTimeout applies instead if this gateway has lost its link with the previous one. That one is probably
+	// hung, and its clients have used up most of failover.MaxPause. If only the link is broken, this still suffices to save.
+	unlinkedReleaseTimeout = disconnectReadDelay + 10*time.Millisecond
 	// disconnectReadDelay lets a replaced connection with a will read a DISCONNECT that the next CONNECT overtook.
 	disconnectReadDelay = 20 * time.Millisecond
 	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
@@ -82,16 +85,19 @@ func (h *handshake) needsRelease(stored *sessionRecord) bool {
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.
 func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
-	s := h.server
+	s, timeout := h.server, releaseTimeout
+	if s.gateway.Routes.IsBrokerUnlinked(stored.ownerNode) {
+		timeout = unlinkedReleaseTimeout
+	}
 	if stored.owner != h.noticedOwner {
-		h.noticedOwner, h.releaseDeadline = stored.owner, s.clock.Now+releaseTimeout
+		h.noticedOwner, h.releaseDeadline = stored.owner, s.clock.Now+timeout
 		s.sendTakeoverNotice(stored)
 	}
 	remaining := h.releaseDeadline - s.clock.Now
 	if remaining <= 0 {
 		return false
 	}
-	s.schedule(min(remaining, releasePollInterval+releaseTimeout-remaining), func() {
+	s.schedule(min(remaining, releasePollInterval+max(timeout-remaining, 0)), func() {
 		s.proposeRecord(h.session.shard, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}, func(answer result) {
 			if answer.isAcknowledged() {
 				h.prepareTakeover(answer)

@@ -58,3 +58,10 @@ func (t *Table) HasUnreachableShard() bool {
 
 // HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
 func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }
+
+// IsBrokerUnlinked reports whether id is a broker with which this node has no session. It says nothing about other
+// nodes, since those need none.
+func (t *Table) IsBrokerUnlinked(id wire.NodeID) bool {
+	isListed := func(broker wire.NodeInfo) bool { return broker.ID == id }
+	return t.links.GetPeer(id) == nil && slices.ContainsFunc(t.links.GetDirectory().Brokers, isListed)
+}
