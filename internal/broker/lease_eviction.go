@@ -168,9 +168,9 @@ func (s *shard) deleteEvictedGroup() {
 	tombstones := wire.GroupTombstones(s.state.GetRecordValue(wire.GroupTombstonesKey)).Add(oldestID, limitBytes)
 	s.proposeControl(0, tombstones.BuildWrite().Append(nil))
 	s.proposeDeletion(oldest.Key, oldest.Version)
-	s.proposeDeletion(wire.GroupNamePrefix+oldestID, wire.Position{})
+	s.proposeDeletion(wire.GroupNamePrefix+oldestID, wire.RecordVersion{})
 }
 
-func (s *shard) proposeDeletion(key string, expected wire.Position) {
+func (s *shard) proposeDeletion(key string, expected wire.RecordVersion) {
 	s.proposeControl(0, (&wire.RecordCommand{Operation: wire.RecordDelete, Expected: expected, Key: []byte(key)}).Append(nil))
 }

@@ -155,7 +155,7 @@ func (f *SubscribeFilter) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeSubscribeFilter)
 	buffer = AppendUint32(AppendUint32(append(AppendUint32(buffer, f.ID), byte(f.Start)), f.Partition.Index), f.Partition.Count)
 	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Checkpoint)
-	// A first request omits the field, so that a gateway of the previous release refuses it by its Start.
+	// A first request omits the field.
 	if f.Start == StartRetained && len(f.Retained)+len(f.Cursors) > 0 {
 		buffer = AppendBytes32(buffer, []byte(f.Retained))
 	}

@@ -82,8 +82,10 @@ func (f *Propose) Decode(body []byte) error {
 // Result answers a Propose. The leader sends a refusal, and a commit point the outcome of the
 // committed command. A Result can be lost, and it can arrive twice.
 type Result struct {
-	Cookie   uint64
-	Status   Status
+	Cookie uint64
+	Status Status
+	// Position is that of a publish, or the head after a touch. For other commands, its two words encode a
+	// RecordVersion, a ShardCursor or a PurgeResult, to which the receiver converts it.
 	Position Position
 	// Value is the answer to a CommandRecord.
 	Value []byte

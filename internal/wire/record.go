@@ -9,11 +9,28 @@ const (
 	MaxRecordOwnerBytes = 2 * MaxPublisherBytes
 )
 
+// RecordVersion names one write of a keyed record. Versions are never reused, even across generations. The zero
+// value means that there is no record.
+type RecordVersion struct {
+	// Epoch holds the generation, as that of a Position does.
+	Epoch uint64
+	// Sequence increases with each write within a generation, apart from InheritedVersionFlag.
+	Sequence uint64
+}
+
+// IsZero reports whether v stands for no record.
+func (v RecordVersion) IsZero() bool { return v == RecordVersion{} }
+
+// IsInherited reports whether the record is a copy from an earlier generation, which may lack its last writes.
+func (v RecordVersion) IsInherited() bool { return v.Sequence&InheritedVersionFlag != 0 }
+
+// GetGeneration returns the generation of the record's shard.
+func (v RecordVersion) GetGeneration() Generation { return GetGeneration(Position(v)) }
+
 // RecordOperation selects what a RecordCommand does.
 //
-// The Result of an operation on a record has the record's version afterwards in Position, which is
-// zero if there is no record. Versions increase and are never reused, even across generations. A
-// failed precondition gives StatusConflict. RecordGet and a conflict return the record's Value.
+// The Result of an operation on a record has the RecordVersion afterwards in Position.
+// A failed precondition gives StatusConflict. RecordGet and a conflict return the record's Value.
 type RecordOperation uint8
 
 // The record operations.
@@ -54,7 +71,7 @@ type RecordCommand struct {
 	// Request makes a write idempotent: if it is not zero and equals that of the record's latest write,
 	// the command is acknowledged with no effect. The writer draws it at random for each write.
 	Request  uint64
-	Expected Position
+	Expected RecordVersion
 	// TimeToLiveMillis counts from the write, in log time. 0 keeps a written record until it is deleted.
 	TimeToLiveMillis uint64
 	Key              []byte
@@ -73,7 +90,7 @@ type RecordCommand struct {
 
 // Append appends the command with its kind.
 func (c *RecordCommand) Append(buffer []byte) []byte {
-	buffer = AppendPosition(AppendUint64(append(buffer, byte(CommandRecord), byte(c.Operation)), c.Request), c.Expected)
+	buffer = AppendPosition(AppendUint64(append(buffer, byte(CommandRecord), byte(c.Operation)), c.Request), Position(c.Expected))
 	buffer = AppendBytes16(AppendBytes16(AppendUint64(buffer, c.TimeToLiveMillis), c.Key), c.WillTopic)
 	buffer = AppendUint32(AppendBytes16(buffer, c.Owner), c.MaxOwnedCount)
 	return append(append(buffer, byte(c.WillFlags)), c.Value...)
@@ -83,7 +100,7 @@ func (c *RecordCommand) Append(buffer []byte) []byte {
 func (c *RecordCommand) Decode(command []byte) error {
 	r := NewReader(command)
 	r.ReadUint8()
-	c.Operation, c.Request, c.Expected = RecordOperation(r.ReadUint8()), r.ReadUint64(), r.ReadPosition()
+	c.Operation, c.Request, c.Expected = RecordOperation(r.ReadUint8()), r.ReadUint64(), RecordVersion(r.ReadPosition())
 	c.TimeToLiveMillis, c.Key, c.WillTopic = r.ReadUint64(), r.ReadBytes16(), r.ReadBytes16()
 	c.Owner, c.MaxOwnedCount = r.ReadBytes16(), r.ReadUint32()
 	c.WillFlags, c.Value = PublishFlags(r.ReadUint8()), r.ReadRest()

@@ -67,14 +67,15 @@ type ListRetainedCommand struct {
 // Append implements Command.
 func (c ListRetainedCommand) Append(buffer []byte) []byte {
 	encoded := RecordCommand{
-		Operation: RecordListRetainedBefore, Key: c.Filter, Value: c.AfterTopic, Expected: c.Before.ConvertToPosition(),
+		Operation: RecordListRetainedBefore, Key: c.Filter, Value: c.AfterTopic,
+		Expected: RecordVersion(c.Before.ConvertToPosition()),
 	}
 	return encoded.Append(buffer)
 }
 
 // ConvertToListRetained returns the command of a RecordListRetainedBefore.
 func (c *RecordCommand) ConvertToListRetained() ListRetainedCommand {
-	return ListRetainedCommand{Filter: c.Key, AfterTopic: c.Value, Before: ConvertToShardCursor(c.Expected)}
+	return ListRetainedCommand{Filter: c.Key, AfterTopic: c.Value, Before: ConvertToShardCursor(Position(c.Expected))}
 }
 
 // FindPastEndCommand returns, in the Result's Position, a ShardCursor that the end of the stream had reached Age ago,

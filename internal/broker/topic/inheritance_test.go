@@ -55,7 +55,7 @@ func TestInheritedEntriesKeepTheirRemainingLifetimes(t *testing.T) {
 	f.checkRetained("[expiring permanent]")
 	version, value := f.operate(wire.RecordCommand{}, wire.StatusAcknowledged)
 	checkEqual(t, "value", value, "session")
-	checkEqual(t, "InheritedVersionFlag", version.Sequence&wire.InheritedVersionFlag, wire.InheritedVersionFlag)
+	checkEqual(t, "IsInherited()", version.IsInherited(), true)
 
 	f.advance(10 * time.Second)
 	f.checkRetained("[permanent]")

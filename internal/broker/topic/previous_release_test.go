@@ -57,7 +57,7 @@ type transcript struct {
 	results, snapshots hash.Hash
 	counter            uint64
 	// versions holds recent results of record commands, so that conditional writes can succeed.
-	versions [12]wire.Position
+	versions [12]recordVersion
 }
 
 func (tr *transcript) HandleMessage(message topic.Message) {
@@ -67,6 +67,9 @@ func (tr *transcript) HandleMessage(message topic.Message) {
 }
 
 func (tr *transcript) HandleTopicExpiry(uint32) {}
+
+// recordVersion is assignable to wire.RecordCommand.Expected in both releases.
+type recordVersion = struct{ Epoch, Sequence uint64 }
 
 func (tr *transcript) apply(command []byte) (wire.Status, wire.Position) {
 	status, position, value := tr.shard.Apply(tr.now, command)
@@ -122,7 +125,7 @@ func (tr *transcript) applyRandomRecord() {
 	command := wire.RecordCommand{
 		// The previous release has 11 operations, and must stay the only meaning of the others.
 		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(11), tr.random.IntN(32))),
-		Request:   tr.random.Uint64N(20), Expected: drawValue(tr.random, wire.Position{}, tr.versions[keyIndex], tr.versions[keyIndex]),
+		Request:   tr.random.Uint64N(20), Expected: drawValue(tr.random, recordVersion{}, tr.versions[keyIndex], tr.versions[keyIndex]),
 		TimeToLiveMillis: drawValue[uint64](tr.random, 0, 50, 3000, 600_000, 1<<50),
 		Key:              fmt.Appendf(nil, "%s/%d", []string{"mqtt/session", "mqtt/will", "checkpoint"}[keyIndex%3], keyIndex),
 		Owner:            []byte([]string{"", "mqtt/alice"}[keyIndex%2]), MaxOwnedCount: drawValue[uint32](tr.random, 0, 0, 3),

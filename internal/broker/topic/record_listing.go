@@ -12,7 +12,7 @@ import (
 type RecordInfo struct {
 	Key     string
 	Value   []byte
-	Version wire.Position
+	Version wire.RecordVersion
 	// WrittenAt is a log time.
 	WrittenAt time.Duration
 }
@@ -24,7 +24,7 @@ func (s *Shard) ListRecords(prefix string) iter.Seq[RecordInfo] {
 			if !strings.HasPrefix(record.key, prefix) {
 				continue
 			}
-			if !yield(RecordInfo{Key: record.key, Value: record.value, Version: s.getVersion(record), WrittenAt: record.writtenAt}) {
+			if !yield(RecordInfo{Key: record.key, Value: record.value, Version: s.getRecordVersion(record), WrittenAt: record.writtenAt}) {
 				return
 			}
 		}

@@ -146,9 +146,9 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	record := s.findRecord(command.Key)
 	s.updateDeadline()
 	if record != nil && (status == wire.StatusConflict || command.Operation == wire.RecordGet) {
-		return status, s.getVersion(record), record.value
+		return status, wire.Position(s.getRecordVersion(record)), record.value
 	}
-	return status, s.getVersion(record), nil
+	return status, wire.Position(s.getRecordVersion(record)), nil
 }
 
 func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
@@ -178,18 +178,18 @@ func (s *Shard) findRecord(key []byte) *keyedRecord {
 	return s.records.byKey[string(key)]
 }
 
-func (s *Shard) getVersion(record *keyedRecord) wire.Position {
+func (s *Shard) getRecordVersion(record *keyedRecord) wire.RecordVersion {
 	if record == nil {
-		return wire.Position{}
+		return wire.RecordVersion{}
 	}
-	return s.makePosition(0, record.version)
+	return wire.RecordVersion{Epoch: wire.MakeEpoch(s.config.Generation, 0), Sequence: record.version}
 }
 
 func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) wire.Status {
 	if command.Operation == wire.RecordGet || record != nil && command.Request != 0 && command.Request == record.request {
 		return wire.StatusAcknowledged
 	}
-	isExpected := command.Expected == s.getVersion(record)
+	isExpected := command.Expected == s.getRecordVersion(record)
 	expiresAt := s.now + time.Duration(command.TimeToLiveMillis)*time.Millisecond
 	switch operation := command.Operation; {
 	case operation == wire.RecordDelete && (isExpected || record == nil || command.Expected.IsZero()):

@@ -16,14 +16,14 @@ func encodeContent(payload string) []byte {
 }
 
 // operate applies a command, by default to the key "key", and checks its status.
-func (f *fixture) operate(command wire.RecordCommand, expected wire.Status) (version wire.Position, value string) {
+func (f *fixture) operate(command wire.RecordCommand, expected wire.Status) (version wire.RecordVersion, value string) {
 	f.t.Helper()
 	if command.Key == nil {
 		command.Key = []byte("key")
 	}
-	status, version, encoded := f.Apply(f.now, command.Append(nil))
+	status, position, encoded := f.Apply(f.now, command.Append(nil))
 	checkEqual(f.t, fmt.Sprintf("status of operation %d", command.Operation), status, expected)
-	return version, string(encoded)
+	return wire.RecordVersion(position), string(encoded)
 }
 
 func TestRecordVersionsFenceWriters(t *testing.T) {
@@ -48,10 +48,10 @@ func TestRecordVersionsFenceWriters(t *testing.T) {
 	f.operate(wire.RecordCommand{Operation: wire.RecordDelete, Expected: second}, wire.StatusAcknowledged)
 	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
 	third, _ := f.operate(wire.RecordCommand{Operation: wire.RecordPut, TimeToLiveMillis: 1001}, wire.StatusAcknowledged)
-	checkEqual(t, "versions increase after a deletion", second.Before(third), true)
+	checkEqual(t, "versions increase after a deletion", second.Sequence < third.Sequence, true)
 	f.advance(1001 * time.Millisecond)
 	expired, _ := f.operate(wire.RecordCommand{}, wire.StatusAcknowledged)
-	checkEqual(t, "version after the time to live", expired, wire.Position{})
+	checkEqual(t, "version after the time to live", expired, wire.RecordVersion{})
 }
 
 func TestWillIsPublishedOnce(t *testing.T) {

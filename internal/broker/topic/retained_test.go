@@ -66,15 +66,16 @@ func TestRetainedPageOmitsWhatFollowsTheCursor(t *testing.T) {
 	f.publish("replaced", encodeContent("not retained"))
 	checkPage := func(expectedNames string, expectedOffset uint64) {
 		t.Helper()
-		end, value := f.operate(wire.RecordCommand{Operation: wire.RecordListRetainedBefore, Key: []byte("#"), Expected: cursor.ConvertToPosition()}, wire.StatusAcknowledged)
+		status, end, value := f.Apply(f.now, wire.ListRetainedCommand{Filter: []byte("#"), Before: cursor}.Append(nil))
+		checkEqual(t, "status", status, wire.StatusAcknowledged)
 		var list wire.RetainedList
-		checkEqual(t, "Decode error", list.Decode([]byte(value)), nil)
+		checkEqual(t, "Decode error", list.Decode(value), nil)
 		names := ""
 		for _, message := range list.Messages {
 			names += string(message.Topic) + " "
 		}
 		checkEqual(t, "topics", names, expectedNames)
-		checkEqual(t, "offset", end.Sequence, expectedOffset)
+		checkEqual(t, "offset", wire.ConvertToShardCursor(end).Offset, expectedOffset)
 	}
 	checkPage("followed unchanged ", replacementOffset+1)
 	f.advance(2 * testRetention)

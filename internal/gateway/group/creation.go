@@ -73,7 +73,7 @@ func (c *creation) writeRecords() {
 		record := leaseRecord{cursor: wire.ConvertToShardCursor(start.position), isGapPending: start.status == wire.StatusUnknown && !hasNotice}
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
-		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.Position{}, record.encode())
+		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.RecordVersion{}, record.encode())
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
 		m.tier.propose(shard, write, &m.isRemoved, func(answer result) {
 			m.tier.pacer.releaseSlots(slots)

@@ -129,6 +129,9 @@ type result struct {
 	value    []byte
 }
 
+// getVersion applies to a command on a keyed record.
+func (r result) getVersion() wire.RecordVersion { return wire.RecordVersion(r.position) }
+
 // isRefused reports whether a limit prevented the command.
 func (r result) isRefused() bool { return r.status.IsRefusal() && r.status != wire.StatusConflict }
 

@@ -38,9 +38,9 @@ type heartbeat struct {
 	shard       wire.ShardID
 	memberships []*membership
 	tickCount   int
-	version     wire.Position
+	version     wire.RecordVersion
 	// firstVersion names the record's current lifetime. It is zero while the record may be absent.
-	firstVersion wire.Position
+	firstVersion wire.RecordVersion
 	// renewedAt is when the last acknowledged renewal was sent, and answeredAt when the last answer arrived.
 	renewedAt, answeredAt time.Duration
 	// No probe counts before probeAt.
@@ -119,7 +119,7 @@ func (h *heartbeat) renewRecord() {
 func (h *heartbeat) handleRenewal(sentAt time.Duration, answer result) {
 	now := h.tier.getTime()
 	h.isRenewing = false
-	h.version = answer.position
+	h.version = answer.getVersion()
 	if silence := now - h.answeredAt; silence > 2*heartbeatInterval {
 		// The shard may not have answered the other gateways either.
 		h.probeAt = now + min(silence-heartbeatInterval, heartbeatTimeout)
@@ -129,16 +129,16 @@ func (h *heartbeat) handleRenewal(sentAt time.Duration, answer result) {
 	case wire.StatusAcknowledged:
 		h.renewedAt = sentAt
 		if h.firstVersion.IsZero() {
-			h.firstVersion = answer.position
+			h.firstVersion = answer.getVersion()
 		}
 		for _, g := range h.memberships {
 			g.extendValidity()
 		}
 	case wire.StatusConflict:
-		h.firstVersion = wire.Position{}
+		h.firstVersion = wire.RecordVersion{}
 		h.renewRecord()
 	default:
-		h.firstVersion = wire.Position{}
+		h.firstVersion = wire.RecordVersion{}
 		for _, g := range h.memberships {
 			for _, m := range slices.Clone(g.members) {
 				m.failForRefusal(answer)

@@ -23,7 +23,7 @@ const (
 
 // leaseStorage is the state of a lease's reads and writes. At most one is in flight.
 type leaseStorage struct {
-	version wire.Position
+	version wire.RecordVersion
 	// takeoverAt is the time from which the stored holder is ignored, or 0.
 	takeoverAt time.Duration
 	// heldSince is the start of the time that heldDuration does not include yet.
@@ -64,12 +64,12 @@ func (l *lease) acquireIfFree(stored result) {
 	if record.holder != l.holder || record.isOffered != l.isOffered {
 		l.takeoverAt = 0
 	}
-	l.leaseRecord, l.version = record, stored.position
+	l.leaseRecord, l.version = record, stored.getVersion()
 	if len(stored.value) == 0 {
 		l.cursor = wire.ConvertToShardCursor(stored.position)
 		// The group's creation wrote the record, so it was evicted or lost, and acknowledged messages may repeat.
 		l.isGapPending = true
-		l.version = wire.Position{}
+		l.version = wire.RecordVersion{}
 	}
 	// The previous holder may have failed just now, even if this is the first read.
 	l.sequenceAtFailure = m.getLastSequence()
@@ -94,7 +94,7 @@ func (l *lease) checkAvailability() bool {
 		g.requestRead()
 		return false
 	case !g.record.hasMember(l.holder):
-	case l.version.Sequence&wire.InheritedVersionFlag != 0:
+	case l.version.IsInherited():
 		// An inherited record may have missed its release.
 	case l.isOffered:
 		delay = offerTimeout
@@ -124,7 +124,7 @@ func (l *lease) computePollDelay() time.Duration {
 func (l *lease) finishAcquisition(answer result) {
 	switch answer.status {
 	case wire.StatusAcknowledged:
-		l.version, l.token = answer.position, convertToRevision(answer.position)
+		l.version, l.token = answer.getVersion(), convertToRevision(answer.getVersion())
 		if l.shouldHold() {
 			l.startAfterDelay()
 		} else {
@@ -229,7 +229,7 @@ func (l *lease) commit(done func()) {
 	l.heldDuration += m.tier.getTime() - l.heldSince
 	l.heldSince = m.tier.getTime()
 	l.writeRecord(func(answer result) {
-		l.isWriting, l.version = false, answer.position
+		l.isWriting, l.version = false, answer.getVersion()
 		switch {
 		case answer.isRefused():
 			l.setState(leaseLost)

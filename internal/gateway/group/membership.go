@@ -23,14 +23,14 @@ type membership struct {
 	principal string
 
 	record  membershipRecord
-	version wire.Position
+	version wire.RecordVersion
 	// assignment has the member ID for each shard, or is nil.
 	assignment []uint64
 	// observations has each entry of record, by member ID.
 	observations map[uint64]observation
 	heartbeat    *heartbeat
 	// confirmedHeartbeat is the heartbeat's firstVersion when the last acknowledged write was sent.
-	confirmedHeartbeat wire.Position
+	confirmedHeartbeat wire.RecordVersion
 	// validUntil is the time up to which no other gateway can have removed the members for a missing heartbeat.
 	validUntil time.Duration
 	// readAt is when the last read was sent, and writtenAt the last acknowledged write.
@@ -109,8 +109,8 @@ func (g *membership) readRecord() {
 	g.needsRead = false
 	g.readAt = g.tier.getTime()
 	g.tier.propose(g.shard, buildRead(wire.RecordGet, g.key), &g.isClosed, func(answer result) {
-		if answer.status == wire.StatusAcknowledged && answer.position != g.version {
-			g.adoptRecord(decodeMembership(answer.value), answer.position)
+		if answer.status == wire.StatusAcknowledged && answer.getVersion() != g.version {
+			g.adoptRecord(decodeMembership(answer.value), answer.getVersion())
 		}
 		g.finishRequest()
 	})
@@ -128,9 +128,9 @@ func (g *membership) writeRecord() {
 		case wire.StatusAcknowledged:
 			g.writtenAt = sentAt
 			g.confirmedHeartbeat = heartbeatVersion
-			g.completeWrite(next, answer.position)
+			g.completeWrite(next, answer.getVersion())
 		case wire.StatusConflict:
-			g.adoptRecord(decodeMembership(answer.value), answer.position)
+			g.adoptRecord(decodeMembership(answer.value), answer.getVersion())
 			g.needsWrite = true
 			g.conflictCount++
 			// The first conflict is with an earlier write. Later ones are with gateways that write now, so the
@@ -154,7 +154,7 @@ func (g *membership) getMaxBackoff() time.Duration {
 	return maxRetryDelay / 4
 }
 
-func (g *membership) completeWrite(written membershipRecord, version wire.Position) {
+func (g *membership) completeWrite(written membershipRecord, version wire.RecordVersion) {
 	g.conflictCount = 0
 	g.adoptRecord(written, version)
 	if len(g.members) > 0 {
@@ -251,7 +251,7 @@ func (g *membership) buildNextRecord() membershipRecord {
 	return next
 }
 
-func (g *membership) adoptRecord(record membershipRecord, version wire.Position) {
+func (g *membership) adoptRecord(record membershipRecord, version wire.RecordVersion) {
 	g.observeEntries(record.entries)
 	hasChanged := !record.hasSameMembers(&g.record)
 	g.record, g.version = record, version

@@ -29,7 +29,7 @@ type operation struct {
 	groupKeys
 	startedAt, answeredAt time.Duration
 	// vacantVersion is a version of the membership record that has no members, or zero if there is no record.
-	vacantVersion wire.Position
+	vacantVersion wire.RecordVersion
 	isFinished    bool
 	done          func(err error)
 }
@@ -87,17 +87,17 @@ func (o *operation) waitUntilVacant(done func()) {
 	o.propose(o.shard, buildRead(wire.RecordGet, o.key), func(stored result) {
 		record := decodeMembership(stored.value)
 		if len(record.entries) == 0 {
-			o.vacantVersion = stored.position
+			o.vacantVersion = stored.getVersion()
 			done()
 			return
 		}
-		o.removeDeadGateway(record, stored.position, func() { o.waitUntilVacant(done) })
+		o.removeDeadGateway(record, stored.getVersion(), func() { o.waitUntilVacant(done) })
 	})
 }
 
 // removeDeadGateway removes the members of record's first gateway if its heartbeat has expired. No other gateway
 // does so once all the group's gateways are dead.
-func (o *operation) removeDeadGateway(record membershipRecord, version wire.Position, retry func()) {
+func (o *operation) removeDeadGateway(record membershipRecord, version wire.RecordVersion, retry func()) {
 	t, node := o.tier, record.entries[0].node
 	o.propose(o.getHeartbeatShard(), buildRead(wire.RecordGet, makeHeartbeatKey(node)), func(answer result) {
 		switch {
@@ -113,13 +113,13 @@ func (o *operation) removeDeadGateway(record membershipRecord, version wire.Posi
 }
 
 // replaceLease reads a lease record, and proposes the command that buildCommand returns for its version, unless that is nil.
-func (o *operation) replaceLease(shard wire.ShardID, buildCommand func(version wire.Position) []byte, done func()) {
+func (o *operation) replaceLease(shard wire.ShardID, buildCommand func(version wire.RecordVersion) []byte, done func()) {
 	o.propose(shard, buildRead(wire.RecordGet, o.leaseKey), func(stored result) {
 		if record := decodeLease(stored.value); record.holder != 0 && convertToRevision(o.vacantVersion).Before(record.revision) {
-			o.checkForJoin(func() { o.writeLease(shard, stored.position, buildCommand, done) })
+			o.checkForJoin(func() { o.writeLease(shard, stored.getVersion(), buildCommand, done) })
 			return
 		}
-		o.writeLease(shard, stored.position, buildCommand, done)
+		o.writeLease(shard, stored.getVersion(), buildCommand, done)
 	})
 }
 
@@ -134,7 +134,7 @@ func (o *operation) checkForJoin(done func()) {
 	})
 }
 
-func (o *operation) writeLease(shard wire.ShardID, version wire.Position, buildCommand func(wire.Position) []byte, done func()) {
+func (o *operation) writeLease(shard wire.ShardID, version wire.RecordVersion, buildCommand func(wire.RecordVersion) []byte, done func()) {
 	command := buildCommand(version)
 	if command == nil {
 		done()
@@ -149,14 +149,14 @@ func (o *operation) writeLease(shard wire.ShardID, version wire.Position, buildC
 	})
 }
 
-func buildDeletion(key []byte, expected wire.Position) []byte {
+func buildDeletion(key []byte, expected wire.RecordVersion) []byte {
 	return (&wire.RecordCommand{Operation: wire.RecordDelete, Expected: expected, Key: key}).Append(nil)
 }
 
 // Delete removes the records of the group with the ID id, which must have no members, and calls done once.
 func (t *Groups) Delete(id string, done func(err error)) {
 	o, outcome := t.startOperation(id, done), errNoGroup
-	buildLeaseDeletion := func(version wire.Position) []byte {
+	buildLeaseDeletion := func(version wire.RecordVersion) []byte {
 		if version.IsZero() {
 			return nil
 		}
@@ -168,7 +168,7 @@ func (t *Groups) Delete(id string, done func(err error)) {
 		if !stored.isAbsent() || !o.vacantVersion.IsZero() {
 			outcome = nil
 		}
-		o.propose(o.shard, buildDeletion(o.nameKey, stored.position), func(result) { o.finish(outcome) })
+		o.propose(o.shard, buildDeletion(o.nameKey, stored.getVersion()), func(result) { o.finish(outcome) })
 	}
 	o.waitUntilVacant(func() {
 		o.changeShards(func(shard wire.ShardID, shardDone func()) { o.replaceLease(shard, buildLeaseDeletion, shardDone) }, func() {
@@ -188,7 +188,7 @@ func (o *operation) deleteTombstone(done func()) {
 			return
 		}
 		write := tombstones.Remove(o.id).BuildWrite()
-		write.Operation, write.Expected = wire.RecordSwap, stored.position
+		write.Operation, write.Expected = wire.RecordSwap, stored.getVersion()
 		o.propose(o.shard, write.Append(nil), func(result) { o.deleteTombstone(done) })
 	})
 }
@@ -214,7 +214,7 @@ func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 	seekShard := func(shard wire.ShardID, shardDone func()) {
 		o.findPastCursor(shard, age, func(cursor wire.ShardCursor) {
 			record := leaseRecord{cursor: cursor}
-			o.replaceLease(shard, func(version wire.Position) []byte {
+			o.replaceLease(shard, func(version wire.RecordVersion) []byte {
 				return t.buildSwap(o.leaseKey, operatorPrincipal, version, record.encode())
 			}, shardDone)
 		})

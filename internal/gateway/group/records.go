@@ -50,7 +50,7 @@ func setOwner(command *wire.RecordCommand, principal string) {
 }
 
 // buildSwap returns the command that replaces the record at key if its version is expected.
-func (t *Groups) buildSwap(key []byte, principal string, expected wire.Position, value []byte) []byte {
+func (t *Groups) buildSwap(key []byte, principal string, expected wire.RecordVersion, value []byte) []byte {
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Request: t.drawID(), Expected: expected, TimeToLiveMillis: uint64(wire.GroupRecordLifetime.Milliseconds()),
 		Key: key, Value: value,
@@ -64,8 +64,8 @@ func buildRead(operation wire.RecordOperation, key []byte) []byte {
 }
 
 // convertToRevision returns a form of a record's version that increases with each write, in any generation.
-func convertToRevision(version wire.Position) wire.Position {
-	return wire.Position{Epoch: uint64(wire.GetGeneration(version)), Sequence: version.Sequence &^ wire.InheritedVersionFlag}
+func convertToRevision(version wire.RecordVersion) wire.Position {
+	return wire.Position{Epoch: uint64(version.GetGeneration()), Sequence: version.Sequence &^ wire.InheritedVersionFlag}
 }
 
 // memberEntry is one member in a membershipRecord.

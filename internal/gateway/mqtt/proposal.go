@@ -28,6 +28,9 @@ type result struct {
 	value    []byte
 }
 
+// getVersion applies to a command on a keyed record.
+func (r result) getVersion() wire.RecordVersion { return wire.RecordVersion(r.position) }
+
 func (r result) isAcknowledged() bool { return r.status == wire.StatusAcknowledged }
 
 // describe returns the status, with the broker's explanation of a refusal for memory.

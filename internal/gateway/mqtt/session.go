@@ -38,7 +38,7 @@ type session struct {
 	// token names the connection, as the record's owner and in the key of its will.
 	token    uint64
 	producer uint64
-	version  wire.Position
+	version  wire.RecordVersion
 	// writtenAt is the start of the last successful write.
 	writtenAt time.Duration
 	// waiters are called after the next write, which starts once no other is in flight.
@@ -177,7 +177,7 @@ func (c *connection) writeSession() {
 		if answer.status == wire.StatusConflict {
 			if stored := decodeSessionRecord(answer.value); stored != nil && stored.owner == state.token {
 				// An earlier write that timed out took effect after all.
-				state.version, state.waiters = answer.position, append(waiters, state.waiters...)
+				state.version, state.waiters = answer.getVersion(), append(waiters, state.waiters...)
 				c.writeSession()
 				return
 			}
@@ -212,7 +212,7 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	startedAt := s.clock.Now
 	s.proposeRecord(state.shard, command, func(answer result) {
 		if answer.isAcknowledged() {
-			state.version, state.writtenAt = answer.position, startedAt
+			state.version, state.writtenAt = answer.getVersion(), startedAt
 		}
 		done(answer)
 	})

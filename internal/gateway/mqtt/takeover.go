@@ -26,8 +26,8 @@ const (
 
 // claimSession takes the session from stored, its record at version, or creates it if stored is nil.
 // The first attempt assumes that there is no record; a conflict returns the current one.
-func (h *handshake) claimSession(version wire.Position, stored *sessionRecord) {
-	if stored != nil && version.Sequence&wire.InheritedVersionFlag != 0 {
+func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionRecord) {
+	if stored != nil && version.IsInherited() {
 		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
 		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
 		// A receipt may have been released, and would hide the next publish with its packet identifier.
@@ -60,16 +60,16 @@ func (h *handshake) prepareTakeover(current result) {
 	case h.IsClosed():
 		h.abort("claim the session", wire.StatusRetry)
 	case stored == nil:
-		h.claimSession(current.position, nil)
+		h.claimSession(current.getVersion(), nil)
 	case h.needsRelease(stored) && h.awaitRelease(stored):
 	case stored.willToken == 0:
-		h.claimSession(current.position, stored)
+		h.claimSession(current.getVersion(), stored)
 	default:
 		// A delayed will is due when its session ends (MQTT-3.1.2-8).
 		isDue := stored.isWillImmediate || stored.isWillDelayed && h.cleanStart
 		h.endWill(stored.willShard, stored.willToken, isDue, func(status wire.Status) {
 			if status == wire.StatusAcknowledged {
-				h.claimSession(current.position, stored)
+				h.claimSession(current.getVersion(), stored)
 			} else {
 				h.abort("settle the previous will", status)
 			}

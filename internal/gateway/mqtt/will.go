@@ -29,7 +29,7 @@ type will struct {
 	isDiscarded, isCancelling bool
 	// isDelayed is set once the will only waits for its delay.
 	isDelayed       bool
-	version         wire.Position
+	version         wire.RecordVersion
 	delay           time.Duration
 	renewalInterval time.Duration
 }
@@ -95,7 +95,7 @@ func (h *handshake) storeWill() {
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}, func(answer result) {
-		h.will.version = answer.position
+		h.will.version = answer.getVersion()
 		if answer.isAcknowledged() {
 			h.accept()
 		} else {
@@ -118,7 +118,7 @@ func (c *connection) renewWill() {
 	renewal.send(c.will.version, func(answer result) {
 		switch {
 		case answer.isAcknowledged():
-			c.will.version = answer.position
+			c.will.version = answer.getVersion()
 			c.scheduleWillRenewal()
 		case answer.status == wire.StatusConflict && !c.will.isDiscarded:
 			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
@@ -139,11 +139,11 @@ type willRenewal struct {
 }
 
 // send follows changes of the version. It ends with a conflict if the will is no longer pending.
-func (r willRenewal) send(version wire.Position, done func(answer result)) {
+func (r willRenewal) send(version wire.RecordVersion, done func(answer result)) {
 	command := wire.RecordCommand{Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version, TimeToLiveMillis: uint64(r.timeToLive.Milliseconds())}
 	r.server.proposeRecord(r.shard, command, func(answer result) {
 		if answer.status == wire.StatusConflict && len(answer.value) > 0 && (r.isObsolete == nil || !r.isObsolete()) {
-			r.send(answer.position, done)
+			r.send(answer.getVersion(), done)
 		} else {
 			done(answer)
 		}
@@ -160,7 +160,7 @@ func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done 
 		done(answer.status)
 	}
 	if isDue {
-		willRenewal{server: s, shard: shard, token: token}.send(wire.Position{}, func(answer result) {
+		willRenewal{server: s, shard: shard, token: token}.send(wire.RecordVersion{}, func(answer result) {
 			if answer.status == wire.StatusConflict && answer.position.IsZero() {
 				c.endWill(shard, token, false, done) // The will has not been created yet.
 			} else {
