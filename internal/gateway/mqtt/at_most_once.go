@@ -12,7 +12,7 @@ func (c *connection) mayRepeatAtMostOnce(next *delivery, content *wire.Content) 
 	if !isResumed || next.kind != kindLive || c.sendsPositions {
 		return false
 	}
-	return content.UnixMicro <= c.outbox.atMostOnceUntilUnixMicro || !source.arrivedUntil[next.cursorIndex].Before(next.cursorAfter)
+	return content.UnixMicro <= c.outbox.atMostOnceUntilUnixMicro || !source.arrivedUntil[next.cursorIndex].precedes(next.cursorAfter)
 }
 
 // recordArrivals sets arrivedUntil in copies, the subscriptions to save, which are indexed by ID and may be nil.
@@ -21,7 +21,7 @@ func (c *connection) recordArrivals(copies []*subscription) {
 		source *subscription
 		index  wire.ShardID
 	}
-	firstUndelivered := map[cursorKey]wire.Position{}
+	firstUndelivered := map[cursorKey]sessionCursor{}
 	for undelivered := range c.outbox.listUndelivered {
 		// The deliveries of one cursor are listed in order.
 		key := cursorKey{undelivered.subscription, undelivered.cursorIndex}
@@ -39,19 +39,19 @@ func (c *connection) recordArrivals(copies []*subscription) {
 			if first, found := firstUndelivered[cursorKey{source, shard}]; found {
 				arrivedUntil = first
 			}
-			if inherited := source.arrivedUntil[shard]; arrivedUntil.Before(inherited) {
+			if inherited := source.arrivedUntil[shard]; arrivedUntil.precedes(inherited) {
 				arrivedUntil = inherited
 			}
-			if saved.cursors[index].Before(arrivedUntil) {
+			if saved.cursors[index].precedes(arrivedUntil) {
 				saved.setArrivedUntil(shard, arrivedUntil)
 			}
 		}
 	}
 }
 
-func (s *subscription) setArrivedUntil(cursorIndex wire.ShardID, position wire.Position) {
+func (s *subscription) setArrivedUntil(cursorIndex wire.ShardID, cursor sessionCursor) {
 	if s.arrivedUntil == nil {
-		s.arrivedUntil = make(map[wire.ShardID]wire.Position)
+		s.arrivedUntil = make(map[wire.ShardID]sessionCursor)
 	}
-	s.arrivedUntil[cursorIndex] = position
+	s.arrivedUntil[cursorIndex] = cursor
 }

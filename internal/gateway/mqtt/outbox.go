@@ -38,7 +38,7 @@ const (
 type origin struct {
 	subscription *subscription
 	// cursorBefore is the value of cursors[cursorIndex] that repeats a live message.
-	cursorBefore wire.Position
+	cursorBefore sessionCursor
 	cursorIndex  wire.ShardID
 	kind         deliveryKind
 }
@@ -46,7 +46,7 @@ type origin struct {
 type delivery struct {
 	origin
 	// cursorAfter is the value of the cursor that follows a live message.
-	cursorAfter wire.Position
+	cursorAfter sessionCursor
 	topic       []byte
 	position    wire.Position
 	// content is an encoded wire.Content.

@@ -17,7 +17,7 @@ type retainedScan struct {
 // queueRetained omits a message after the cursor, which arrives as a live one and so in order.
 func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
-		if !target.cursors[0].Before(message.Position) {
+		if !target.cursors[0].precedes(sessionCursor(message.Position)) {
 			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
 		}
 	}

@@ -87,11 +87,11 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
 		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained), uint32(len(saved.cursors)))
 		for _, cursor := range saved.cursors {
-			buffer = wire.AppendPosition(buffer, cursor)
+			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
 		}
 		buffer = wire.AppendUint32(buffer, uint32(len(saved.arrivedUntil)))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
-			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
+			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), wire.Position(saved.arrivedUntil[cursorIndex]))
 		}
 	}
 	for _, saved := range r.receipts {
@@ -128,11 +128,11 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
 		}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
-			saved.cursors = append(saved.cursors, r.ReadPosition())
+			saved.cursors = append(saved.cursors, sessionCursor(r.ReadPosition()))
 		}
 		if format == sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
-				saved.setArrivedUntil(wire.ShardID(r.ReadUint16()), r.ReadPosition())
+				saved.setArrivedUntil(wire.ShardID(r.ReadUint16()), sessionCursor(r.ReadPosition()))
 			}
 		} else {
 			saved.options = saved.options.LimitQoS(1) // This format has the requested QoS, and not the granted one.

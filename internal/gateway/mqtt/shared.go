@@ -90,7 +90,7 @@ func (m *sharedMember) ConfirmJoin() {
 // DeliverGroupMessage implements group.Sink.
 func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Outcome {
 	c, s := m.connection, m.subscription
-	source := origin{subscription: s, kind: kindShared, cursorBefore: wire.Position{Sequence: message.Sequence}}
+	source := origin{subscription: s, kind: kindShared, cursorBefore: sessionCursor{Sequence: message.Sequence}}
 	next := delivery{origin: source, topic: message.Topic, position: message.Position, content: message.Content}
 	switch {
 	case s.holdCount > 0 || s.handleConfirmation != nil || c.outbox.hasBacklog() || c.IsClosed():

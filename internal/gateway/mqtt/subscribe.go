@@ -267,7 +267,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
 	granted.target = existing
 	if !readsAllShards(granted.Text) {
-		granted.start = existing.cursors[0]
+		granted.start = wire.Position(existing.cursors[0])
 	}
 	return nil
 }
@@ -278,10 +278,10 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	switch {
 	case isShared(granted.Text):
 	case isFilter:
-		created.cursors = make([]wire.Position, q.server.gateway.Cluster.ShardCount)
+		created.cursors = make([]sessionCursor, q.server.gateway.Cluster.ShardCount)
 		created.hasRetainedScan = granted.needsRetained()
 	default:
-		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(granted.after, granted.head)), q.drawIDBase()
+		created.cursors, created.idBase = append(created.topicCursor[:0], sessionCursor(cmp.Or(granted.after, granted.head))), q.drawIDBase()
 	}
 	refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions()))
 	if refusal == nil {

@@ -33,9 +33,9 @@ type subscription struct {
 	identifier uint32
 	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
 	// shard, with the generation as its epoch and the offset as its sequence.
-	cursors []wire.Position
+	cursors []sessionCursor
 	// topicCursor holds the cursors of a topic, which saves each delivery a cache miss.
-	topicCursor [1]wire.Position
+	topicCursor [1]sessionCursor
 	// sentUntilUnixMicro is the outbox's value at the resume, or 0. Messages up to it get the DUP flag.
 	sentUntilUnixMicro int64
 
@@ -49,10 +49,10 @@ type subscription struct {
 	// member is set for a shared subscription, which has no cursors.
 	member *sharedMember
 	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
-	cursorsBeforeGap []wire.Position
+	cursorsBeforeGap []sessionCursor
 	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
 	// QoS 0 messages up to those positions have arrived.
-	arrivedUntil map[wire.ShardID]wire.Position
+	arrivedUntil map[wire.ShardID]sessionCursor
 	// handleConfirmation is set while the SUBACK waits for a filter's first cursors.
 	handleConfirmation func()
 }
@@ -195,7 +195,7 @@ func (c *connection) startSubscription(started *subscription) {
 		}
 		return
 	}
-	request := wire.Subscribe{ID: started.id, Start: wire.StartAfter, After: started.cursors[0], Topic: []byte(started.filter)}
+	request := wire.Subscribe{ID: started.id, Start: wire.StartAfter, After: wire.Position(started.cursors[0]), Topic: []byte(started.filter)}
 	if err := c.server.gateway.Egress.Subscribe(&c.subscriber, &request); err != nil {
 		c.loseSession(&packet.Error{Reason: packet.ReasonUnspecified, Detail: err.Error()})
 	}
@@ -211,7 +211,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter)}
 	for shard, cursor := range opened.cursors {
-		if !cursor.IsZero() {
+		if cursor != (sessionCursor{}) {
 			request.Cursors = request.Cursors.Add(c.server.convertToSpan(wire.ShardID(shard), cursor))
 		}
 	}
@@ -258,7 +258,7 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		case unacknowledged.kind == kindRetained:
 			copies[source.id].lacksRetained = true
 		case unacknowledged.kind == kindLive:
-			if cursor := &copies[source.id].cursors[unacknowledged.cursorIndex]; unacknowledged.cursorBefore.Before(*cursor) {
+			if cursor := &copies[source.id].cursors[unacknowledged.cursorIndex]; unacknowledged.cursorBefore.precedes(*cursor) {
 				*cursor = unacknowledged.cursorBefore
 			}
 		}
@@ -275,15 +275,15 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 	target, s := c.subscriptions.byID[source.GetID()], c.server
 	s.name = append(s.name[:0], source.GetTopic()...)
 	next := delivery{
-		origin: origin{subscription: target, cursorBefore: source.GetCursor()},
+		origin: origin{subscription: target, cursorBefore: sessionCursor(source.GetCursor())},
 		topic:  s.name, position: wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, content: content,
 	}
-	next.cursorAfter = next.position
+	next.cursorAfter = sessionCursor(next.position)
 	if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.outbox.isBlocked = true
 		return false
 	}
-	target.cursors[0] = next.position
+	target.cursors[0] = next.cursorAfter
 	c.session.loss.recordDelivery(content)
 	c.countCursorChange()
 	return true
@@ -292,7 +292,7 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 // ReportGap implements egress.Sink.
 func (c *connection) ReportGap(source *egress.Subscription, reason wire.GapReason) {
 	if target := c.subscriptions.byID[source.GetID()]; c.reportGap(target, reason, source.GetCursor()) {
-		target.cursors[0] = source.GetCursor()
+		target.cursors[0] = sessionCursor(source.GetCursor())
 	}
 }
 
@@ -330,9 +330,9 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		return false
 	}
 	c, span := s.connection, message.Span
-	before := span.GetStart().ConvertToPosition()
+	before := convertShardCursor(span.GetStart())
 	next := delivery{
-		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: span.GetEnd().ConvertToPosition(),
+		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: convertShardCursor(span.GetEnd()),
 		topic: message.Topic, position: message.Position, content: message.Content,
 	}
 	if message.IsRetained() {

@@ -1,0 +1,46 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// sessionCursor is the one form in which a session keeps a topic's wire.Position and a filter's wire.ShardCursor.
+// For a filter, Epoch is the generation and Sequence the offset.
+type sessionCursor struct{ Epoch, Sequence uint64 }
+
+func (c sessionCursor) precedes(other sessionCursor) bool {
+	return wire.Position(c).Before(wire.Position(other))
+}
+
+func convertShardCursor(cursor wire.ShardCursor) sessionCursor {
+	return sessionCursor(cursor.ConvertToPosition())
+}
+
+// The upper half of a filter's Epoch is 0, except in a provisional cursor (wire.MakeProvisionalSpan), where it is the
+// Unix time in seconds of the SUBSCRIBE. That has to be the wall clock, since any gateway may resume the session.
+const provisionalTimeShift = 32
+
+// provisionalTimeMargin covers the wait for a confirmation and maxClockOffset.
+const provisionalTimeMargin = 2*time.Second + maxClockOffset
+
+// convertToCursor returns the cursor at the end of span.
+func (s *Server) convertToCursor(span wire.Span) sessionCursor {
+	cursor := convertShardCursor(span.GetEnd())
+	if _, isProvisional := span.GetProvisionalClock(); isProvisional {
+		cursor.Epoch |= uint64(time.UnixMicro(s.clock.UnixMicro).Add(-provisionalTimeMargin).Unix()) << provisionalTimeShift
+	}
+	return cursor
+}
+
+// convertToSpan is the inverse of convertToCursor.
+func (s *Server) convertToSpan(shard wire.ShardID, saved sessionCursor) wire.Span {
+	cursor := wire.ConvertToShardCursor(wire.Position(saved))
+	if unixSeconds := int64(saved.Epoch >> provisionalTimeShift); unixSeconds != 0 {
+		if age := time.UnixMicro(s.clock.UnixMicro).Sub(time.Unix(unixSeconds, 0)); age >= provisionalTimeMargin && age <= wire.MaxProvisionalAge {
+			return wire.MakeProvisionalSpan(shard, cursor.Generation, wire.ConvertToClockMillis(s.clock.Now-age))
+		}
+	}
+	return wire.MakeEmptySpan(shard, cursor)
+}
