@@ -28,7 +28,7 @@ Only the chosen design was built. The others were rejected by reasoning.
 | Whose success is evidence? | That of the member that then fails, ordered by its sequence numbers | The group's: across gateways it needs a clock or another replicated record, and a broken worker would gain evidence from the healthy ones |
 | How does a second worker get a message? | The holder names it in the lease record, and it borrows the shard | Counting distinct workers, since a restarted process has a new identity. Suspending the whole member, since each bad message would then move all its shards |
 | How is "one per two minutes" enforced? | A record that can be created only while absent, and expires by log time | Timestamps, which depend on wall clocks |
-| How many suspects are in flight? | One, plus one for each eight successes | Always one: 20,000 suspects at 200 ms take over an hour after an outage. Bisection: 11 more crashes for 2,048 messages |
+| How many serial retries are in flight? | One, plus one for each eight successes | Always one: 20,000 retries at 200 ms take over an hour after an outage. Bisection: 11 more crashes for 2,048 messages |
 | How does an MQTT member ask for a retry? | A publish to `$hivelane/retry` | A PUBACK's reason code: MQTT 5 then requires the message to be discarded, and 3.1.1 has none |
 | What does a handover wait for? | The running calls; the SDK returns the rest on a recall | All deliveries in flight: eight calls of 3 s exceed the shutdown timeout. |
 | And for an MQTT member, which cannot return any? | Its credit is 8 s of its measured calls, and starts at 4. Under a 3 s Paho handler a drain took 11.6 s, with no repeat or overlap in 40 messages | A longer shutdown timeout, since Kubernetes kills a pod after 30 s by default. A start at 1, since one slow call would stop a concurrent worker |
@@ -36,19 +36,19 @@ Only the chosen design was built. The others were rejected by reasoning.
 
 ## What failed
 
-- **A crashing worker never had evidence** if it restarted more slowly than the backoff, because the suspect was its first delivery. A new member now gets no suspect for 200 ms,
+- **A crashing worker never had evidence** if it restarted more slowly than the backoff, because the retry was its first delivery. A new member now gets no serial retry for 200 ms,
   and a message that has failed in isolation takes the last turn.
 - **Offering every second attempt to a random member** sent messages from healthy workers to the broken one. In the simulator, delays reached 7.2 s. A member whose last call
   succeeded now keeps the attempt, and the longest delay in 60 runs was below 0.4 s.
-- **"Another message succeeded since the first failure" is unsound for repeated outages.** `verify` fails all handlers for 2.5 s of every 8 s. With bandwidth caps, suspects
+- **"Another message succeeded since the first failure" is unsound for repeated outages.** `verify` fails all handlers for 2.5 s of every 8 s. With bandwidth caps, retries
   outlasted the recovery, and a run of 200 s had 283 violations. Failures on eight shards without a success now cancel the evidence, and the same seed had none.
   The price is that more than eight bad messages at once need later successes, or two minutes each.
 - **Evidence carried over from one cause to the next.** One run of `verify --hosts 3 --cores 2 --seed 942767730` had a needless dead letter, which a second run did not repeat.
-  A trace of that run showed suspects that had four failures from an outage, and then got evidence from a killed worker. Unit tests gave a dead letter for both orders: an outage and then a kill,
+  A trace of that run showed messages that had four failures from an outage, and then got evidence from a killed worker. Unit tests gave a dead letter for both orders: an outage and then a kill,
   and two kills and then an outage. A change between crashes and returned failures now restarts the evidence, and a message no longer inherits it from crashes with its predecessor.
   In a simulation with outages and about four kills per second among three workers, 25 of 40 seeds gave up a valid message before, and 5 after.
   In those five, workers were killed at three or more consecutive attempts of the message, the last of them alone. No rule can tell that from a message that crashes them.
-- **Suspects stayed isolated after an outage,** for 5 s with a batch handler, and their successes were evidence in the next outage. The success of a message that had failed in
+- **Retries stayed serial after an outage,** for 5 s with a batch handler, and their successes were evidence in the next outage. The success of a message that had failed in
   isolation shows that the cause was temporary, so it now ends its shard's isolation.
 - **The true failure count in the old field** let a gateway of the previous release turn an outage's messages into dead letters during an upgrade. That field now holds at most 1.
 - **A queue per shard halved the rate of an empty handler:** 500,000 messages took 1.03 to 1.24 s instead of 0.54 to 0.63 s. The profile showed allocation and garbage collection.

@@ -69,6 +69,8 @@ One node of 3 hosts with 2 each was stopped for 6 s, on a busy machine. The MQTT
 | With four goroutines, on a busier machine (three runs; chosen) | 0.68 to 1.00 | 1.99 to 2.24 |
 
 Resetting 9,000 connections took 230 and 260 ms on one goroutine, and 70 to 210 ms on four. Another 250 ms are the takeover's wait for the hung owner of the session.
+That wait is now 30 ms if the owner is a broker whose link is lost. In three hangs of each build, run side by side with 9,000 connections on the node, MQTT clients resumed after
+1.73 to 1.77 s instead of 1.94 to 2.04 s. An owner that is only a gateway has no link by which to judge it, and still gets 250 ms.
 With 0.6 s for every stall, an emulated host that was starved of CPU had 18 resets in a minute, each followed by TLS handshakes. A node that uses CPU time now gets 1.4 s.
 
 ## Memory with `--broker-cores`

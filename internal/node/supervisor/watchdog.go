@@ -14,7 +14,7 @@ import (
 const (
 	tickInterval = failover.MaxPause / 20
 	// resetTickCount leaves time within failover.MaxPause for the second that stock MQTT clients wait before they
-	// reconnect, and for the 250 ms that their new gateway waits for the hung one to release the session.
+	// reconnect, and for up to 250 ms that their new gateway waits for the hung one to release the session.
 	resetTickCount = 6
 	// gatewayKillTickCount makes the kill follow the longest timeout of a gateway's link, and precede failover.MaxPause.
 	gatewayKillTickCount = int(failover.MaxGatewayLinkTimeout/tickInterval) + 1
