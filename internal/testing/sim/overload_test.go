@@ -9,7 +9,7 @@ import (
 )
 
 // budgetCapacity is the publishes per second that the cluster of configureBudgetedHosts sustains with hostBudget and
-// without admission, for either profile. journal/overload.md describes the measurement.
+// without admission, for either profile. Larger batches add up to 5% at a far longer latency (journal/overload.md).
 const (
 	budgetCapacity = 4200
 	moderateRate   = budgetCapacity * 7 / 10
