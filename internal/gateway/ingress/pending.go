@@ -17,8 +17,9 @@ const (
 	// maxPendingCount limits the forwarded proposals to 16 MiB of entries. On overflow, proposers wait.
 	maxPendingCount = slotMask
 
+	// maxTimeoutExtension limits getExpectedLatency.
+	maxTimeoutExtension = 4 * time.Second
 	// failover.ResultTimeout doubles with each consecutive timeout, up to maxTimeoutDoublings times.
-	maxTimeoutExtension  = 4 * time.Second
 	maxTimeoutDoublings  = 5
 	timeoutCheckInterval = 100 * time.Millisecond
 
@@ -163,9 +164,15 @@ func (i *Ingress) checkTimeouts() {
 	i.timeoutCheckAt = now + timeoutCheckInterval
 	i.windows.grace.isClusterOverloaded = i.links.GetOverloadAllowance() > 0
 	i.windows.updateEstimates(now, i.links.GetStatistics().FlushInterval)
+	var congestionDelay time.Duration
+	if i.links.IsCongested() {
+		// A result takes one round trip to the leader, and one from there to a follower.
+		congestionDelay = 2 * i.links.GetRoundTripMargin()
+	}
 	for index := range i.shards {
 		shard, state := wire.ShardID(index), &i.shards[index]
-		oldest, timeout := i.pending.getOldest(state.pending), failover.ResultTimeout<<state.timeoutCount
+		oldest := i.pending.getOldest(state.pending)
+		timeout := failover.ResultTimeout<<state.timeoutCount + congestionDelay
 		switch {
 		case oldest == nil || now-oldest.forwardedAt < timeout || state.isAbandoning:
 		case oldest.cookie < state.acknowledgedCookie:
