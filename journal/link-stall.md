@@ -30,6 +30,15 @@ CUBIC was not tested, because the kernel refused it as the network namespace's d
 | A frame stranded in the pacer, the write queues or the poller | None found by reading, for the third time. |
 | A waiting frame suppresses the heartbeats | Possible, but no queue held a frame for long. Heartbeats no longer depend on other traffic, and a test holds frames back. |
 
+## A longer run
+
+Two runs of `hivelane verify --duration 45m --faults kill,pause,partition,drop-inbound,drop-outbound` (seeds 701 and 702) used 2f6ce55, through the proxy.
+They had 1,444 faults, 288 of them kills, and 11,212 link timeouts. Three timeouts had no fault at either end. All three were with one broker, which logged
+358 ms without a CPU at that time. **No gateway's link stalled.** At the earlier rate there would have been 4.2 stalls, and none with a probability of 1.5%.
+So the stall is gone or far rarer. Its cause is still not known, and these runs had no trunks.
+
+Nothing was lost. Seed 702 had one pause of 2,043 ms between two faults, at a load average of 200, while two brokers logged 263 and 457 ms without a CPU.
+
 ## The false queueing delay
 
 A pause between the loop's clock reading and a socket read made heartbeats seem to arrive before they were sent. The link kept that offset

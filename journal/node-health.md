@@ -1,0 +1,84 @@
+# One health state per node
+
+## Problem
+
+At 4feb343, client moves had two detectors and a backoff, accepting and `/readyz` followed neither, and none could tell a slow host from a congested cluster.
+
+| Case | 4feb343 |
+|---|---|
+| 24 hosts near their limit | 64,000 lost links and 6,400 quarantines; every host was quarantined by some other |
+| The largest of three hosts is cut off, or one host's peer ports are blocked | Its clients waited for the whole fault |
+| One host is capped, or starved of CPU | Pauses of up to 3.7 s, and of up to 9.6 s |
+| One core is preempted for 10 ms of every 100 | p99 of 9 to 11 ms |
+
+## Design
+
+`docs/architecture.md` has the rules. The reasons:
+
+| Choice | Reason |
+|---|---|
+| A heartbeat carries its sender's threshold for a slow round trip | A verdict would cross the slow link seconds late. A round trip is the same at both ends, so the receiver can apply the threshold itself. |
+| The baseline is the third slowest host | Among 23 congested hosts, some are always far above the median. |
+| No backoff between moves | It spanned separate faults. A moved client stays where it is, and congestion degrades no node. |
+| A reset follows the request to move | Under a cap, 16 of 23 clients learned of their move from the reset, at most 250 ms after the verdict. |
+| Only services leave a preempted node | A reconnect costs a phone more than 10 ms. |
+
+The code did not shrink: about 440 lines were removed and 1,130 added.
+
+## Results
+
+Longest pause in ms, on real processes, at a load average of 40 to 200 on 32 cores. The runs are from several commits of this work.
+
+| Fault | 4feb343 | Now |
+|---|---|---|
+| Hosts of 5, 2 and 2 cores; the first is cut off | 20,900 | 1,082; 1,087 |
+| The peer ports of one host of four are blocked | 25,300 | 1,075; 555 |
+| All output of one host of three is capped at 4 Mbit/s, with a queue of 16 KiB | 2,200 to 3,700 | 694 to 1,992 in 13 runs |
+| One host runs for 20 ms after each stop of 500 ms | 2,100 to 9,600 | 1,053 to 1,604 in 8 runs after the last fix |
+| `verify --hosts 3 --cores 3 --faults cap-inbound,cap-outbound --duration 200s --seed 380765804` | 2,482 | 1,279 to 1,879 in 7 runs |
+| `verify --hosts 3 --cores 2 --rate 500 --seed 811060423` | Not run | 1,211 to 1,621 in 5 runs, and **3,394** in one during which all hosts had stalls of 270 to 400 ms |
+
+On 24 hosts in an overload, the queues of the slowest ones dropped packets, and 2,500 to 4,600 sessions per run timed out while TCP waited to retransmit.
+With the excused silences, the next run had none. [overload.md](overload.md) has those runs.
+
+**A preempted core.** Three hosts of two pinned nodes carried 60,000 publishes/s for 8 s, at a load average of 50 to 73. The builds alternated, and differed only in this verdict.
+
+| Preempted for 10 ms of every 100 | Delivery p99 of each run, ms | Degraded nodes |
+|---|---|---|
+| No core | 6.4; 6.9; 2.1 | 0 |
+| One core, without the verdict | 13.5; 10.9; 11.7 | 0 |
+| One core | **4.3; 4.3; 9.1** | 1 |
+| All cores | 26.0 | 0 |
+
+The simulator has the same hosts. This is the p99 of an acknowledgment in ms, for seeds 1 to 3 in ascending order:
+
+| Preempted for 10 ms of every 101 | p99 | Elections |
+|---|---|---|
+| No node | 3.1; 3.1; 3.5 | 0 |
+| One node, which does not yield | 7.9; 9.0; 10.7 | 0 |
+| One node, which yields | 3.6; 5.7; 8.9 | 2 |
+| All nodes | 11.4; 11.8; 11.9 | 0 |
+
+Two of the seeds have trunks. A preempted node keeps those that it owns, which probably explains the two higher results.
+
+## What went wrong
+
+- **A fault passed for an overload, twice.** A node's traffic includes retries, and one gateway's goodput rises when clients move to it or catch up. The `verify` seed
+  above paused for 2,963 and 2,374 ms with those two signals. The goodput of the whole cluster has neither flaw.
+- **An excused silence hid a one-way partition** for up to 620 ms, where 500 are allowed. The other end now decides.
+- **Excusing a silence by a path's whole queueing delay** slowed the detection of a lost zone on a congested network: 19 of 80 seeds failed. With only the excess over the other hosts, 1 did, and none at 4feb343.
+- **A starved node called itself healthy.** It had to be paused three times as much as the others, which is impossible beside busy machines: 3.3 to 5.3 s.
+  A difference replaced the ratio, and 2.1 and 2.6 s remained. The event loop had never counted a pause that began during `Poll` or the writes.
+- **Adopting a peer's own verdict** fixed a capped broker at the head of a chain (3.4 s). It also caused 13 elections under 1 MB messages, until a node excused its own
+  saturation, and left stale reports that blocked the next challenge in 8 of 30 seeds, until only the latest reports counted.
+
+`TestFairlySharedCapOnOneBroker` starts a cap while the simulator still delays the previous one's backlog. With three brokers and an input of 1 Mbit/s:
+
+| Variant | Seeds that pause for over 2 s |
+|---|---|
+| 4feb343 | 9 of 40 |
+| Backlogged sessions stay open | 13 of 150 |
+| Every node ends them | 2 of 150, but a gateway returned to each new session of one slow link |
+| They end only once a second host is slow | 3 of 80, and 9 of 40 with the longer timeouts |
+| Only brokers end them (kept) | 1 of 30; 3 of 40 on a later commit |
+| Also, a session starts only with the peer's first heartbeat | 2 of 30 |
