@@ -13,8 +13,8 @@ import (
 // The goodput falls, as after a fault, so overload.go does not recognize that.
 //
 // The network is congested while most other machines report a long round trip to most of theirs, which no single
-// host can cause. That counts as an overload, no host counts as slow, and a session outlasts TCP's retransmissions
-// (journal/congestion.md).
+// host can cause. That counts as an overload, a host is slow only if it finds most others slow itself, and a session
+// outlasts TCP's retransmissions (journal/congestion.md).
 
 const (
 	// Congestion starts at minCongestedRoundTrip, where a slow host could no longer be replaced within
@@ -69,6 +69,7 @@ func findMajorityValue(values []time.Duration) time.Duration {
 }
 
 func (h *host) recordMedianRoundTrip(reported time.Duration) {
+	h.reportedMedian = reported
 	h.reportedMedianPeak = min(max(h.reportedMedianPeak, reported), failover.MaxCongestedSilence/slowFactor)
 }
 

@@ -185,5 +185,5 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 		hasOutlierVote = hasOutlierVote || now < h.outlierVoteUntil
 	}
 	findsThisNodeSlow := func(h *host) bool { return now < h.outlierVoteUntil || h.opinion.isReportingSlow }
-	m.assessment.isOutlier = hasOutlierVote && !m.IsCongested() && m.isMajority(findsThisNodeSlow)
+	m.assessment.isOutlier = hasOutlierVote && m.isMajority(findsThisNodeSlow)
 }

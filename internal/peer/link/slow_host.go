@@ -41,8 +41,8 @@ type host struct {
 	roundTrip, peak, measuredAt time.Duration
 	// roundTripBeforeSilence is roundTrip as of each session's last received byte.
 	roundTripBeforeSilence time.Duration
-	// reportedMedianPeak is the decaying maximum of the host's wire.HealthReport.MedianRoundTripMillis.
-	reportedMedianPeak time.Duration
+	// reportedMedian is the host's wire.HealthReport.MedianRoundTripMillis, and reportedMedianPeak its decaying maximum.
+	reportedMedian, reportedMedianPeak time.Duration
 	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
 	queueingPeak time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. maxFastBytes is its maximum while the host was fast.
@@ -143,7 +143,11 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	}
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
-		if h.measuredAt != now || m.IsCongested() || h.isSaturated(now, table.medianBytes) {
+		if m.IsCongested() {
+			// The host's own median is the same for all nodes, so they do not each find another host slow.
+			roundTrip = min(roundTrip, h.reportedMedian)
+		}
+		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
 		m.updateQuarantine(h, roundTrip > table.slowRoundTrip, tickInterval)
