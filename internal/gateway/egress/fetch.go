@@ -210,7 +210,6 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	}
 	f := e.fetches.takeOutstanding(index)
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
-	f.round.NoteAnswer()
 	if e.recordAnswer(f, result.Status, answer) {
 		e.finishFetch(f, answer)
 	} else {

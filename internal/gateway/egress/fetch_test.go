@@ -21,3 +21,13 @@ func TestFetchLeavesASilentReplicaBeforeItsLinkTimesOut(t *testing.T) {
 	}
 	sink.expectEvents("confirmed 5")
 }
+
+func TestLossIsReportedAlthoughEachPageMakesItsReplicaLookSlow(t *testing.T) {
+	f := newFixture(t, 1)
+	f.heads["a"] = 12
+	for _, broker := range f.brokers {
+		broker.missingCount, broker.pageDelay = 10, 690*time.Millisecond
+	}
+	f.RunFor(2 * time.Second)
+	f.waitUntilCaughtUp(6*time.Second, f.subscribe(f.nodes[0], wire.StartAfter, 5))
+}

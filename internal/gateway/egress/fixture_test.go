@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route/routetest"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -37,6 +38,8 @@ type mockBroker struct {
 	missingCount, lagCount uint64
 	refusesFeeds           bool
 	fetchCount, openCount  int
+	// pageDelay is the time for which a fetch result with messages occupies its link.
+	pageDelay time.Duration
 }
 
 type fixture struct {
@@ -135,6 +138,10 @@ func (b *mockBroker) handleFetch(peer link.Session, body []byte) error {
 	}
 	for sequence := result.Cursor.Sequence + 1; result.Status == wire.FetchServed && sequence <= b.getHead(topic) && len(result.Messages) < 1000; sequence++ {
 		result.Messages = wire.AppendBytes32(result.Messages, makeContent(topic, sequence))
+	}
+	if b.pageDelay > 0 && len(result.Messages) > 0 {
+		b.Output = simnet.Bottleneck{Delay: b.pageDelay, PeerAddress: peer.GetInfo().Address}
+		b.fixture.Schedule(time.Millisecond, func() { b.Output.Delay = 0 })
 	}
 	peer.Send(&result)
 	return err

@@ -36,7 +36,7 @@ type Round struct {
 	IsInconclusive bool
 	// wasPeerSlow is IsSlow(Peer) at the time of the request.
 	wasPeerSlow bool
-	// hasStalled is set from a stall to the next answer, across rounds.
+	// hasStalled is set by the first stall, and outlasts Reset.
 	hasStalled bool
 }
 
@@ -124,7 +124,7 @@ func (r *Reader) IsStallCheckDue() bool {
 }
 
 // CheckStall reports whether round.Peer has become slow or silent since its request. The tier then starts the round
-// again, which asks that replica last. The repeated request never stalls: on a slow network, a large answer makes
+// again, which asks that replica last. No later request of it stalls: on a slow network, a large answer makes
 // each replica in turn look slow, and none would be waited for.
 func (round *Round) CheckStall() bool {
 	if round.hasStalled || round.wasPeerSlow || !IsSlow(round.Peer) {
@@ -133,9 +133,6 @@ func (round *Round) CheckStall() bool {
 	round.hasStalled = true
 	return true
 }
-
-// NoteAnswer lets the next request stall again.
-func (round *Round) NoteAnswer() { round.hasStalled = false }
 
 // noteUnreachable returns how long the node has been unreachable.
 func (r *Reader) noteUnreachable(id wire.NodeID) time.Duration {
