@@ -28,6 +28,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [catalog-disk](catalog-disk.md) | A failed disk costs a vote, not the replicas | |
 | [placement](placement.md) | Spreading a crash's load over many brokers | lanes: only within a lane |
 | [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync` |
+| [congestion](congestion.md) | A network that loses capacity as a whole | |
+| [node-health](node-health.md) | One health state per node, and silences that congestion excuses | |
 | [repair-memory](repair-memory.md) | No repair for congestion, or where it would not fit | |
 
 ## Stored messages and memory

@@ -76,3 +76,11 @@ assertions, and found that both tests fail when a single replica is allowed to c
 - A new subscription was saved before its retained message was queued, so a gateway's death in the next 10 s lost that message.
 
 [mqtt-redelivery.md](mqtt-redelivery.md) covers packet identifiers and QoS 0 in transit, and [mqtt-speed.md](mqtt-speed.md) the capacity.
+
+## A QoS 2 repetition after a long outage
+
+A publish was stored twice after its shard had been unavailable for 150 s. The gateway gave a repetition a new counter after 114 s of
+wall time, although the shard keeps a producer for 180 s of log time, which stands still without a leader. It now first sends the old counter with
+a retry age at which no shard stores it, so the answer is the earlier position or "unknown". That needs no change of replicated state. After "unknown" the
+connection closes, as for any other unknown outcome, which keeps the order of the publishes behind it. Removing the bound altogether
+would need producer records that last as long as their sessions.
