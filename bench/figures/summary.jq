@@ -15,7 +15,8 @@ def summarize:
     (.subscriber_groups.large_services | values | "large \(.steady_latency_ms.p99 | shorten)"),
     "pause \(get_worst(.max_pause_ms))",
     "host \(.host_pauses.max_ms | shorten)",
-    "steal \(.servers.steal_percent | round)%"
+    "steal \(.servers.steal_percent | round)%",
+    "calibration \(.calibration.before.median_ms | round)/\(.calibration.after.median_ms | round)"
   ] | join(" ");
 
 def get_scale: "scale \(.scale)";
