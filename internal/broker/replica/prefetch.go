@@ -84,6 +84,8 @@ func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
 func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStage bool) {
 	g, l := u.group, u.group.leadership
 	switch {
+	case u.Type == wire.TypePropose && l == nil:
+		// A follower only forwards the proposal.
 	case stage == 1:
 		prefetch.Value(g.configurations.getLatest())
 		prefetch.Slice(g.log.bounds[max(len(g.log.bounds)-1-int(min(g.log.lastIndex-g.commitIndex, maxPrefetchEntryCount)), 0):])

@@ -3,7 +3,7 @@ package link
 import "github.com/hivelane/hivelane/internal/wire"
 
 // prefetchBatchBytes keeps what a Prefetcher loads within the processor's cache until it is used.
-const prefetchBatchBytes = 16 << 10
+const prefetchBatchBytes = 4 << 10
 
 // minTunnelPrefetchBytes is the smallest chunk that its own session prefetches.
 const minTunnelPrefetchBytes = 4 << 10
