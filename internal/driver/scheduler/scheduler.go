@@ -21,6 +21,9 @@ const (
 	// minQuantum and maxQuantum limit the turns of deliveries and acknowledgments. A class of jobs gets half of that.
 	minQuantum = 100 * time.Microsecond
 	maxQuantum = 250 * time.Microsecond
+	// minUncontendedQuantum replaces minQuantum while only stream.Delivery has a backlog. A shorter round then
+	// takes no share from any class.
+	minUncontendedQuantum = 50 * time.Microsecond
 	// maxBatchFlowCount is the number of flows that jobs fill before the first is written, so that the
 	// steps for one connection share a write.
 	maxBatchFlowCount = 8
@@ -96,7 +99,7 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 		s.writeNextFlow(stream.Peer)
 	}
 	now := s.readTime()
-	quantum := computeQuantum(now-startedAt, load.ClientReadDuration)
+	quantum := s.computeQuantum(now-startedAt, load.ClientReadDuration)
 	now = s.runTurn(stream.SparseDelivery, now, quantum)
 	isHeld := s.clock.Now < s.heldUntil
 	if !isHeld {
@@ -117,8 +120,14 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 // computeQuantum weighs the wait of each peer hop, which a short round reduces, against the peer writes,
 // which it repeats more often (journal/node-time-budget.md). It is at least clientReadDuration, so that
 // publishers get no more of an overloaded loop than subscribers.
-func computeQuantum(peerWriteDuration, clientReadDuration time.Duration) time.Duration {
-	return min(max(minQuantum+peerWriteDuration, clientReadDuration), maxQuantum)
+func (s *Scheduler) computeQuantum(peerWriteDuration, clientReadDuration time.Duration) time.Duration {
+	baseQuantum := minUncontendedQuantum
+	for class := stream.SparseDelivery; class <= stream.CatchUp; class++ {
+		if class != stream.Delivery && s.queues[class].hasWork() {
+			baseQuantum = minQuantum
+		}
+	}
+	return min(max(baseQuantum+peerWriteDuration, clientReadDuration), maxQuantum)
 }
 
 // runTurn alternates between draining the class's flows and filling a batch of them from its jobs. It

@@ -123,6 +123,14 @@ func TestSaturatedClassesGetTheirSharesAndQueuesStayBounded(t *testing.T) {
 	}
 }
 
+func TestUncontendedDeliveriesHaveAShorterTurn(t *testing.T) {
+	f := newFixture()
+	f.commit("delivery", stream.Normal).partialWriteCount = 1 << 30
+	if f.runRound(Load{}); f.now != minUncontendedQuantum {
+		t.Errorf("the round took %s, expected %s", f.now, minUncontendedQuantum)
+	}
+}
+
 func TestDeliveryPromotesAFlowThatAJobFilled(t *testing.T) {
 	f := newFixture()
 	var sockets []*mockSocket
