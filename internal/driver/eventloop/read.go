@@ -15,6 +15,10 @@ const (
 	// readSlice limits the client reads of one iteration, and notifySlice its other handler calls.
 	readSlice   = 250 * time.Microsecond
 	notifySlice = 250 * time.Microsecond
+	// A busy loop also reads its peers after each extraPeerReadInterval of client I/O, for up to
+	// extraPeerReadSlice per iteration (journal/lanes.md).
+	extraPeerReadInterval = 30 * time.Microsecond
+	extraPeerReadSlice    = 500 * time.Microsecond
 )
 
 // reader holds the connections that have bytes to read, and the buffers that they share.
@@ -22,7 +26,9 @@ type reader struct {
 	peers, clients fifo.Queue[*conn]
 	// clientDuration is how long this iteration's client reads took.
 	clientDuration time.Duration
-	buffer         [maxPeerReadBytes]byte
+	// extraPeerDuration is how long its calls of readPeersIfDue took. The next one is due at nextPeerReadAt.
+	extraPeerDuration, nextPeerReadAt time.Duration
+	buffer                            [maxPeerReadBytes]byte
 	// plaintext receives what TLS decrypts from buffer.
 	plaintext [maxPeerReadBytes]byte
 }
@@ -48,22 +54,54 @@ func (c *conn) scheduleRead() {
 // come last so that what they send is forwarded and delivered without waiting for the slice.
 func (l *Loop) readConnections() {
 	r := &l.reader
-	r.clientDuration = 0
+	r.clientDuration, r.extraPeerDuration = 0, 0
 	if r.clients.Len() > 0 {
 		startedAt := l.readTime()
 		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
 			r.clients.Pop().ReadOnce()
-			r.clientDuration = l.readTime() - startedAt
+			now := l.readTime()
+			r.clientDuration = now - startedAt
+			startedAt += l.readPeersIfDue(now)
 		}
 		l.flushRings()
 		// A peer that became readable during the slice would otherwise wait for a whole iteration.
 		l.poller.wait(0, l.load.level)
 	}
 	l.pollRings()
+	l.readPeers()
+}
+
+func (l *Loop) readPeers() {
+	r := &l.reader
 	for remaining := r.peers.Len(); remaining > 0; remaining-- {
 		r.peers.Pop().ReadOnce()
 		l.flushRings()
 	}
+	r.nextPeerReadAt = l.readTime() + extraPeerReadInterval
+}
+
+// readPeersIfDue reads the rings and the peer sockets that are known to be ready, so that a delivery catches its
+// client's next write. It returns the time that it took, or 0 if it read nothing.
+func (l *Loop) readPeersIfDue(now time.Duration) time.Duration {
+	r := &l.reader
+	if now < r.nextPeerReadAt || r.extraPeerDuration >= extraPeerReadSlice || !l.isBusyAndUnpaced() {
+		return 0
+	}
+	r.nextPeerReadAt = now + extraPeerReadInterval
+	l.pollRings()
+	if r.peers.Len() == 0 {
+		return 0
+	}
+	l.readPeers()
+	duration := max(l.readTime()-now, 1)
+	r.extraPeerDuration += duration
+	return duration
+}
+
+// isBusyAndUnpaced reports whether the loop's own iterations set the latency. Otherwise they are short or the
+// network queues, and smaller batches would only add wake-ups.
+func (l *Loop) isBusyAndUnpaced() bool {
+	return l.load.level == loadBusy && l.pacedIterationInterval == 0
 }
 
 // ReadOnce implements scheduler.Socket.

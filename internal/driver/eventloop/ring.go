@@ -38,8 +38,7 @@ type ringPoller struct {
 // flushRings writes the queued bytes of the polled rings ahead of the scheduler's round. A busy loop reads for
 // hundreds of microseconds, and a write to a ring is too cheap to wait for that (journal/lanes.md).
 func (l *Loop) flushRings() {
-	// Otherwise the other ends probably sleep, and each write would cost a wake-up.
-	if l.load.level != loadBusy || l.pacedIterationInterval > 0 || len(l.rings.polled) == 0 {
+	if !l.isBusyAndUnpaced() || len(l.rings.polled) == 0 {
 		return
 	}
 	now := l.readTime()

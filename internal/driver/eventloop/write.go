@@ -39,7 +39,9 @@ func (l *Loop) SetDeliveryInterval(interval time.Duration) {
 
 // runSchedulerRound returns the time by which it must run again.
 func (l *Loop) runSchedulerRound() time.Duration {
-	return l.scheduler.RunRound(scheduler.Load{IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration})
+	return l.scheduler.RunRound(scheduler.Load{
+		IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration, RunBetweenWrites: l.readPeersIfDue,
+	})
 }
 
 // WriteOnce implements scheduler.Socket.

@@ -41,6 +41,9 @@ type Load struct {
 	IsBusy bool
 	// ClientReadDuration is the time that the iteration has spent reading from clients.
 	ClientReadDuration time.Duration
+	// RunBetweenWrites, if set, follows each write of a turn and may call handlers. It returns their
+	// duration, which extends the turn, or 0 if it called none.
+	RunBetweenWrites func(now time.Duration) time.Duration
 }
 
 // classQueue holds the work of one class.
@@ -60,7 +63,7 @@ type Scheduler struct {
 	dueTimes fifo.Queue[time.Duration]
 	// runningJob is nil outside of a step.
 	runningJob *stream.Job
-	// mustPoll means that a job ran in this round, so that the machine's deadline is outdated.
+	// mustPoll means that a job or a handler ran in this round, so that the machine's deadline is outdated.
 	mustPoll bool
 	// Once stream.Delivery and stream.Acknowledgment have drained, they wait for deliveryInterval, until heldUntil.
 	deliveryInterval, heldUntil time.Duration
@@ -70,8 +73,8 @@ type Scheduler struct {
 	readJob stream.Job
 }
 
-// New returns a Scheduler. readTime returns the current time on the scale of clock.Now, which stands
-// still during a round.
+// New returns a Scheduler. readTime returns the current time on the scale of clock.Now, which may
+// stand still during a round.
 func New(clock *stream.Clock, readTime func() time.Duration) *Scheduler {
 	s := &Scheduler{clock: clock, readTime: readTime}
 	s.readJob = stream.Job{Class: stream.Handshake, RunStep: s.readNextFlow}
@@ -100,13 +103,13 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	}
 	now := s.readTime()
 	quantum := s.computeQuantum(now-startedAt, load.ClientReadDuration)
-	now = s.runTurn(stream.SparseDelivery, now, quantum)
+	now = s.runTurn(stream.SparseDelivery, now, quantum, load)
 	isHeld := s.clock.Now < s.heldUntil
 	if !isHeld {
-		now = s.runTurn(stream.Delivery, now, quantum)
+		now = s.runTurn(stream.Delivery, now, quantum, load)
 	}
 	for class := stream.Handshake; class <= stream.CatchUp; class++ {
-		now = s.runTurn(class, now, quantum/2)
+		now = s.runTurn(class, now, quantum/2, load)
 	}
 	if !isHeld {
 		s.writeAcknowledgments(now, quantum, load.IsBusy)
@@ -132,12 +135,17 @@ func (s *Scheduler) computeQuantum(peerWriteDuration, clientReadDuration time.Du
 
 // runTurn alternates between draining the class's flows and filling a batch of them from its jobs. It
 // returns the time at its end.
-func (s *Scheduler) runTurn(class stream.Class, now, quantum time.Duration) time.Duration {
+func (s *Scheduler) runTurn(class stream.Class, now, quantum time.Duration, load Load) time.Duration {
 	queue, turnEnd := &s.queues[class], now+quantum
 	for queue.hasWork() && now < turnEnd {
 		for queue.flows.Len() > 0 && now < turnEnd {
 			s.writeNextFlow(class)
 			now = s.readTime()
+			if load.RunBetweenWrites != nil {
+				duration := load.RunBetweenWrites(now)
+				now, turnEnd = now+duration, turnEnd+duration
+				s.mustPoll = s.mustPoll || duration > 0
+			}
 		}
 		for queue.jobs.Len() > 0 && queue.flows.Len() < maxBatchFlowCount && now < turnEnd {
 			s.runStep(queue.jobs.Pop())

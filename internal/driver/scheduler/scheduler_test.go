@@ -131,6 +131,20 @@ func TestUncontendedDeliveriesHaveAShorterTurn(t *testing.T) {
 	}
 }
 
+func TestHandlersBetweenWritesExtendTheTurnAndRequestAPoll(t *testing.T) {
+	f := newFixture()
+	f.commit("first", stream.Normal)
+	f.commit("second", stream.Normal)
+	deadline := f.runRound(Load{RunBetweenWrites: func(time.Duration) time.Duration {
+		f.now += maxQuantum
+		return maxQuantum
+	}})
+	f.expectWrites(t, "first", "second")
+	if deadline != 0 {
+		t.Errorf("deadline = %s after a handler's call, expected another Poll at once", deadline)
+	}
+}
+
 func TestDeliveryPromotesAFlowThatAJobFilled(t *testing.T) {
 	f := newFixture()
 	var sockets []*mockSocket
