@@ -16,6 +16,8 @@ const (
 	// doubles each time, until the host has been out of quarantine for maxQuarantineDuration.
 	minQuarantineDuration = 30 * time.Second
 	maxQuarantineDuration = 2 * time.Minute
+	// The backlog that is tolerated reaches wire.MaxLinkAge after a minute of quarantine.
+	backlogLimitDivisor = time.Minute / wire.MaxLinkAge
 )
 
 // IsSuspected reports whether the peer is a broker whose host was slow within failover.SuspicionDuration, or that is down.
@@ -76,7 +78,7 @@ func (m *Manager) quarantineHost(h *host) {
 	default:
 		// Another host had replaced h in the quarantine. Its leaderships never returned, so this is no relapse.
 	}
-	h.isQuarantined = true
+	h.isQuarantined, h.quarantinedAt = true, m.clock.Now
 	m.statistics.QuarantineCount++
 	m.hostTable.notifyObservers()
 	m.config.Logger.Warn("slow host quarantined", "machine", h.machine,
@@ -98,7 +100,13 @@ func (t *hostTable) notifyObservers() {
 	}
 }
 
-// endBackloggedSessions discards the queues of more than failover.MaxPause to a quarantined host. The tiers have
+// getBacklogLimit grows during a long quarantine. The host may have the only complete log of a shard, and each end of
+// a session restarts its snapshot.
+func (h *host) getBacklogLimit(now time.Duration) time.Duration {
+	return max(failover.MaxPause, (now-h.quarantinedAt)/backlogLimitDivisor)
+}
+
+// endBackloggedSessions discards the queues of more than getBacklogLimit to a quarantined host. The tiers have
 // repeated those frames elsewhere, and the host could serve nothing new until the last of them had arrived.
 //
 // A gateway keeps its sessions: it would return to a new one, which looks fast until it has a backlog again.
@@ -108,7 +116,7 @@ func (m *Manager) endBackloggedSessions() {
 	}
 	for peer := range m.ListPeers() {
 		h, roundTrip := peer.liveness.host, peer.EstimateRoundTrip()
-		if h != nil && h.isQuarantined && roundTrip > failover.MaxPause+m.hostTable.slowRoundTrip {
+		if h != nil && h.isQuarantined && roundTrip > h.getBacklogLimit(m.clock.Now)+m.hostTable.slowRoundTrip {
 			peer.close(fmt.Errorf("frames wait for %s in queues", roundTrip))
 		}
 	}

@@ -89,3 +89,21 @@ func TestSlowHostAddsNoRoundTripMargin(t *testing.T) {
 		t.Errorf("GetRoundTripMargin() = %s, expected at most 5ms", margin)
 	}
 }
+
+func TestBacklogEndsNoSessionLateInAQuarantine(t *testing.T) {
+	for quarantineTime, expected := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		f := newFixture()
+		nodes := f.startBrokersOn("a", "b", "c")
+		session, output := nodes[0].manager.GetPeer(3), &nodes[2].Output
+		*output = slowOutput
+		f.run(quarantineTime)
+		for output.Delay < 3*time.Second {
+			output.Delay += 100 * time.Millisecond
+			f.run(100 * time.Millisecond)
+		}
+		f.run(3 * time.Second)
+		if session.IsClosed() != expected {
+			t.Errorf("after a quarantine of %s, IsClosed() = %t, expected %t", quarantineTime, !expected, expected)
+		}
+	}
+}
