@@ -51,6 +51,11 @@ with sockets, and a live broker was marked down with trunks. These are the goodp
 | Rejected: a window's transit time is at most 500 ms | 12 and 6 | 20 to 41 | 43 to 74 |
 | Instead, a proposal's timeout grows by two round trips | 20 | 33 to 46 | 47 to 73 |
 
+Two random seeds with slow links and large messages had livelocks of the same kind, in which a reaction restarted the transfer that caused it:
+
+- Seed 1001239: each replica's page made it look slow, and the fetch restarted forever. A fetch now restarts once.
+- Seed 1003974: followers ended their backlogged sessions to the only possible leader, which restarted its snapshots. That limit now grows with the quarantine.
+
 ## What remains
 
 - Admission limits neither subscriptions nor catch-up, so one link can still queue for 10 s, which ends its session.
