@@ -73,7 +73,7 @@ func (c *Client) describePrincipal() string {
 	if c.identity != nil {
 		return c.getPrincipal().String()
 	}
-	return fmt.Sprintf("%s (%q)", c.getPrincipal(), strings.TrimSpace(c.name+" "+c.Conn.RemoteAddress()))
+	return fmt.Sprintf("%s (%q)", c.getPrincipal(), strings.TrimSpace(c.name+" "+c.Conn.GetRemoteAddress()))
 }
 
 // reportRefusal makes a refusal a problem of this node. action continues a sentence about the principal,

@@ -164,7 +164,7 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 		c.gateway.statistics.RejectedCount++
 	}
 	// Any client can cause this entry, so it is not at a level that is on by default.
-	c.gateway.Logger.Debug("client disconnected", "name", c.name, "address", c.Conn.RemoteAddress(), "cause", detail)
+	c.gateway.Logger.Debug("client disconnected", "name", c.name, "address", c.Conn.GetRemoteAddress(), "cause", detail)
 	c.recordDisconnection(&c.gateway.disconnections.byGateway, detail)
 	c.protocol.SendFailure(status, detail)
 	c.Conn.Close()
@@ -229,7 +229,7 @@ func (c *Client) chargePublish(topic []byte, payloadBytes int, maxDebt time.Dura
 }
 
 func (c *Client) formatLabel() string {
-	return strings.Join(strings.Fields(c.name+" "+string(c.publisher)+" "+c.Conn.RemoteAddress()), " ")
+	return strings.Join(strings.Fields(c.name+" "+string(c.publisher)+" "+c.Conn.GetRemoteAddress()), " ")
 }
 
 // CheckSubscribe returns nil if a client that has subscriptionCount subscriptions may add one to topic.

@@ -47,7 +47,7 @@ func (c *Client) recordDisconnection(list *fifo.Queue[Disconnection], cause stri
 	}
 	list.Push(Disconnection{
 		Time: time.UnixMicro(c.gateway.Clock.UnixMicro).UTC(), Gateway: c.gateway.Self.Name, Subject: c.claimedSubject,
-		Name: c.name, Address: c.Conn.RemoteAddress(), Protocol: c.protocol.GetProtocolName(), Cause: cause,
+		Name: c.name, Address: c.Conn.GetRemoteAddress(), Protocol: c.protocol.GetProtocolName(), Cause: cause,
 	})
 }
 
@@ -76,7 +76,7 @@ func (c *Client) reportRefusedToken(err error) {
 	}
 	key := fairshare.NewPrincipal([]byte(c.claimedSubject), 0).Key
 	g.disconnections.refusedTokens.Record(g.Clock.Now, key, "", func() string {
-		g.Logger.Warn("token refused", "claimed_subject", c.claimedSubject, "name", c.name, "address", c.Conn.RemoteAddress(),
+		g.Logger.Warn("token refused", "claimed_subject", c.claimedSubject, "name", c.name, "address", c.Conn.GetRemoteAddress(),
 			"error", fmt.Sprintf("%.*s", maxCauseBytes, err))
 		return ""
 	})

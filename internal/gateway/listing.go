@@ -198,7 +198,7 @@ func (c *Client) measureLoad() ClientInfo {
 func (c *Client) addIdentity(info *ClientInfo) {
 	g := c.gateway
 	info.Gateway, info.Subject, info.Name, info.Principal = g.Self.Name, string(c.publisher), c.name, c.getPrincipal().String()
-	info.Address, info.Protocol = c.Conn.RemoteAddress(), c.protocol.GetProtocolName()
+	info.Address, info.Protocol = c.Conn.GetRemoteAddress(), c.protocol.GetProtocolName()
 	info.ConnectedSeconds = int64((g.Clock.Now - c.connectedAt) / time.Second)
 	info.SubscriptionCount, info.QueuedBytes = c.protocol.MeasureUsage().SubscriptionCount, c.Conn.QueuedBytes()
 }

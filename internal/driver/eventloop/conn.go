@@ -108,7 +108,7 @@ func (c *conn) SetReadPaused(paused bool) {
 
 func (c *conn) Close() { c.closeWithError(nil) }
 
-func (c *conn) RemoteAddress() string {
+func (c *conn) GetRemoteAddress() string {
 	if c.ring != nil {
 		return "ring"
 	}

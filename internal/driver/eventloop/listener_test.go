@@ -90,7 +90,7 @@ func TestClosedListenerKeepsItsConnections(t *testing.T) {
 func TestProxyHeaderSetsRemoteAddress(t *testing.T) {
 	loop := startLoop(t, Config{})
 	address := serveClients(t, loop, ListenerConfig{ProxyProtocol: true}, func(conn stream.Conn) stream.Handler {
-		queueBytes(conn, []byte(conn.RemoteAddress()+" "), stream.Normal)
+		queueBytes(conn, []byte(conn.GetRemoteAddress()+" "), stream.Normal)
 		return acceptEcho(conn)
 	})
 	source := &net.TCPAddr{IP: net.ParseIP("2001:db8::1"), Port: 7}

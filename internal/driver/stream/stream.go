@@ -46,8 +46,8 @@ type Conn interface {
 	SetReadPaused(paused bool)
 	// Close writes what the kernel accepts at once and closes. HandleClose follows with a nil error.
 	Close()
-	// RemoteAddress returns the other end's host and port, for logs.
-	RemoteAddress() string
+	// GetRemoteAddress returns the other end's host and port, for logs.
+	GetRemoteAddress() string
 }
 
 // SocketDescriber is a Conn that has an operating system's socket.

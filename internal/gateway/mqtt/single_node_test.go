@@ -83,7 +83,7 @@ func (c *memoryConn) CountUnacknowledgedBytes() int          { return 0 }
 func (c *memoryConn) NotifyWhenDrained()                     {}
 func (c *memoryConn) SetReadPaused(isPaused bool)            { c.isPaused = isPaused }
 func (c *memoryConn) Close()                                 { c.isClosed = true }
-func (c *memoryConn) RemoteAddress() string                  { return "memory" }
+func (c *memoryConn) GetRemoteAddress() string               { return "memory" }
 
 func (n *singleNode) open() *memoryConn {
 	conn := &memoryConn{node: n}

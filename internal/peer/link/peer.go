@@ -247,7 +247,7 @@ func (p *Peer) supersedes(existing *Peer) bool {
 
 func (p *Peer) reject(err error) {
 	p.manager.statistics.RejectionCount++
-	p.manager.config.Logger.Error("peer rejected", "peer", p.Info.Name, "address", p.conn.RemoteAddress(), "error", err)
+	p.manager.config.Logger.Error("peer rejected", "peer", p.Info.Name, "address", p.conn.GetRemoteAddress(), "error", err)
 	p.close(err)
 }
 

@@ -14,7 +14,7 @@ import (
 type sessionConn interface {
 	SendQueue
 	Close()
-	RemoteAddress() string
+	GetRemoteAddress() string
 }
 
 // Tunnel is the byte stream of a session inside a trunk. No HandleClose follows its Close.

@@ -274,7 +274,7 @@ func (c *connection) close(cause error) {
 		delete(t.planner.isDialing, c.remoteOwner.Address)
 	}
 	if previousState != connectionOpen {
-		t.config.Logger.Debug("trunk not opened", "address", c.conn.RemoteAddress(), "cause", cause)
+		t.config.Logger.Debug("trunk not opened", "address", c.conn.GetRemoteAddress(), "cause", cause)
 		return
 	}
 	if !t.isReplaced(c.route) {

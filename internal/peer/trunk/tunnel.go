@@ -70,7 +70,7 @@ func (t *tunnel) CommitHeartbeat(buffer []byte) { t.queueOutput(buffer, wire.Chu
 // QueuedBytes leaves out the bytes in flight, like those in a socket.
 func (t *tunnel) QueuedBytes() int { return len(t.output) - t.outputStart - t.inFlightBytes }
 
-func (t *tunnel) RemoteAddress() string { return fmt.Sprintf("tunnel to node %d", t.node.id) }
+func (t *tunnel) GetRemoteAddress() string { return fmt.Sprintf("tunnel to node %d", t.node.id) }
 
 func (t *tunnel) GetNetworkDelay() time.Duration { return t.input.networkDelay }
 

@@ -114,7 +114,7 @@ func (c *conn) Close() {
 	}
 }
 
-func (c *conn) RemoteAddress() string { return c.peer.process.Address }
+func (c *conn) GetRemoteAddress() string { return c.peer.process.Address }
 
 func (c *conn) hasInput() bool {
 	hasBytesToOffer := c.arrivedBytes > c.offeredBytes || c.mustOfferAgain && c.arrivedBytes > 0
