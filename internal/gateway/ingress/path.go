@@ -8,13 +8,17 @@ const (
 	riseDivisor = 16
 	// Each period of overload removes 1/pathDecayDivisor of pathEstimate.delay.
 	pathDecayDivisor = 4
+	// Each period with less than half of pathEstimate.referenceCost adds pathDelayStep. With a larger step, a gateway
+	// that has only lost share takes that of the others, which then lengthen their queues too.
+	pathDelayStep         = maxPathDelay / 4
+	referenceDecayDivisor = 64
 )
 
 // pathEstimate is how much slower the network has become since the base latencies were measured. Windows that took
 // such a delay for a queue would shrink with the rate that they permit, down to their floor.
 type pathEstimate struct {
 	delay time.Duration
-	// referenceCost is the goodput before clients began to wait, or when it had last halved.
+	// referenceCost is the goodput before clients began to wait.
 	referenceCost     int64
 	current, previous pathPeriod
 }
@@ -50,9 +54,9 @@ func (e *pathEstimate) finishPeriod(bestCost int64, isOverloadLasting bool) {
 			e.delay = maxPathDelay
 		}
 	case bestCost < e.referenceCost/2:
-		// Limiting a queue costs no goodput. If the capacity has fallen instead, the delay decays again.
-		e.referenceCost = bestCost
-		e.delay = maxPathDelay
+		// Limiting a queue costs no goodput. If the capacity has fallen instead, the reference and then the delay decay.
+		e.referenceCost -= 1 + e.referenceCost/referenceDecayDivisor
+		e.delay = min(e.delay+pathDelayStep, maxPathDelay)
 	case isOverloadLasting && current.sampleCount <= previous.sampleCount*(riseDivisor+1)/riseDivisor:
 		e.delay -= e.delay / pathDecayDivisor
 	}
