@@ -151,7 +151,16 @@ func TestOverloadSlowsSubjectsEquallyAndNotALightClient(t *testing.T) {
 	}
 	runUntil(f.node.Clock.Now + 4*time.Second)
 	startedAt, bobCount, eveCount := f.node.Clock.Now, countResults(heavy[0]), countResults(heavy[1:]...)
+	var maxAdmissionDelay time.Duration
+	f.onQueue = func(topic []byte) {
+		if string(topic) == "trip" {
+			maxAdmissionDelay = max(maxAdmissionDelay, f.node.Clock.Now-sentAt)
+		}
+	}
 	maxLatency := runUntil(startedAt + time.Second)
+	if maxAdmissionDelay == 0 || maxAdmissionDelay > 20*time.Millisecond {
+		t.Errorf("the light client's publishes reached the broker after up to %s, expected 20 ms at most", maxAdmissionDelay)
+	}
 	bobCount, eveCount = countResults(heavy[0])-bobCount, countResults(heavy[1:]...)-eveCount
 	capacity := int((f.node.Clock.Now - startedAt) / serviceTime)
 	summary := fmt.Sprintf("bob has %d and eve %d of a capacity of %d; the light client waited %s", bobCount, eveCount, capacity, maxLatency)
@@ -161,6 +170,28 @@ func TestOverloadSlowsSubjectsEquallyAndNotALightClient(t *testing.T) {
 	}
 	t.Log(summary)
 	f.expectProblem(`subject "eve"`, "overloaded")
+}
+
+func TestOverloadByLightClientsIsLimited(t *testing.T) {
+	const clientCount, publishInterval = 250, time.Millisecond
+	f := newFixture(t, gateway.Config{})
+	f.serviceTime = 2 * publishInterval
+	hello := newHello("")
+	hello.KeepaliveMillis = 600_000
+	var clients []*testClient
+	for range clientCount {
+		clients = append(clients, f.connect(hello))
+	}
+	// Each client publishes four times per second, for 10 s.
+	for counter := range uint64(40) {
+		for _, c := range clients {
+			c.send(f.newPublish(counter+1, "load", 10))
+			f.RunFor(publishInterval)
+		}
+	}
+	if queued := f.busyUntil - f.Brokers[0].Clock.Now; queued <= 0 || queued > 500*time.Millisecond {
+		t.Errorf("the broker has %s of work queued, expected more than 0 and at most 500 ms", queued)
+	}
 }
 
 func TestTokenLimitsHoldPerSubject(t *testing.T) {

@@ -37,6 +37,8 @@ type fixture struct {
 	limits auth.Limits
 	// While serviceTime is set, the broker needs that long for each publish, and is busy until busyUntil.
 	serviceTime, busyUntil time.Duration
+	// onQueue, if set, is called with the topic of each publish that enters that queue.
+	onQueue func(topic []byte)
 }
 
 type idleMachine struct{}
@@ -80,11 +82,14 @@ func (f *fixture) handlePropose(peer link.Session, body []byte) error {
 	if err := propose.Decode(bytes.Clone(body)); err != nil || wire.CommandKind(propose.Command[0]) != wire.CommandPublish {
 		return err
 	}
-	if f.serviceTime > 0 {
-		f.answerAfterQueueing(peer, propose.Cookie)
-		return nil
-	}
 	err := command.Decode(propose.Command)
+	if f.serviceTime > 0 {
+		if f.onQueue != nil {
+			f.onQueue(command.Topic)
+		}
+		f.answerAfterQueueing(peer, propose.Cookie)
+		return err
+	}
 	f.log = append(f.log, command)
 	peer.Send(&wire.Result{Cookie: propose.Cookie, Position: f.getHead()})
 	for _, feed := range f.feeds {

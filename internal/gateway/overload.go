@@ -12,8 +12,17 @@ import (
 )
 
 const (
-	// maxTurnCost is what a waiting client may publish in one turn. Its acknowledgments then share a write.
+	// A waiting client may publish minTurnCost to maxTurnCost in one turn, so that its acknowledgments share a packet.
+	// A turn that has begun may therefore exceed the window by up to minTurnCost.
+	minTurnCost = 3
 	maxTurnCost = 64
+	// A principal is light while its recent cost is below 2^lightCostExponent, which is about 5 publishes per second.
+	// A share of a small window can be less than that, so a light principal needs no turn.
+	lightCostExponent = 3
+	// Light principals get maxLightBurstCost, and one more for each lightShareDivisor that is published in turns.
+	// So an overload that consists of light principals is limited too.
+	maxLightBurstCost = 32
+	lightShareDivisor = 4
 	// costHalfLife is the time after which a publish counts half against its principal.
 	costHalfLife = time.Second
 	// maxOverloadWait is the longest wait for a turn. Publishes that have waited this long are rejected, because one
@@ -47,6 +56,8 @@ type fairQueue struct {
 	byWindow  map[*ingress.Window]*windowQueue
 	// waitingCount is the sum over contended, as of the last Poll.
 	waitingCount int64
+	// lightDebt is the cost that turns must publish until the whole maxLightBurstCost is available again.
+	lightDebt int64
 	// Clients have waited from overloadStartedAt to lastWaitAt, with no break of reportedOverloadDuration.
 	overloadStartedAt, lastWaitAt time.Duration
 }
@@ -79,15 +90,23 @@ func (c *Client) AdmitPublish(topic []byte, payloadBytes int) bool {
 	if window == nil {
 		return true
 	}
-	isFull, queue := g.Ingress.GetFreeCost(window) <= 0, q.byWindow[window]
-	if !isFull && queue == nil {
+	freeCost, queue := g.Ingress.GetFreeCost(window), q.byWindow[window]
+	if freeCost > 0 && queue == nil {
 		return true
 	}
-	if isFull || c.account.recentCost >= queue.turnEndCost {
+	cost := int64(ingress.ComputeCost(payloadBytes))
+	recentCost := addCost(c.account.recentCost, g.Clock.Now, cost)
+	isLight := recentCost < g.Clock.Now+lightCostExponent*costHalfLife
+	switch {
+	case queue != nil && c.account.recentCost < queue.turnEndCost && freeCost > -minTurnCost:
+		q.lightDebt = max(q.lightDebt-cost, 0)
+	case isLight && q.lightDebt <= (maxLightBurstCost-cost)*lightShareDivisor:
+		q.lightDebt += cost * lightShareDivisor
+	default:
 		c.waitForTurn(q.ensureQueue(window))
 		return false
 	}
-	c.account.recentCost = addCost(c.account.recentCost, g.Clock.Now, int64(ingress.ComputeCost(payloadBytes)))
+	c.account.recentCost = recentCost
 	return true
 }
 
@@ -194,7 +213,7 @@ func (g *Gateway) controlOverload() time.Duration {
 
 // grantTurns divides freeCost among the lightest waiting clients.
 func (q *windowQueue) grantTurns(now time.Duration, freeCost int64) {
-	turnCost := min(1+freeCost/q.waitingCount, maxTurnCost)
+	turnCost := min(max(1+freeCost/q.waitingCount, minTurnCost), maxTurnCost)
 	q.turnGrantedAt = now
 	q.turnEndCost = addCost(q.waiting.GetDeadline(), now, turnCost)
 	for budget := clientsPerPoll; budget > 0 && freeCost > 0; budget-- {

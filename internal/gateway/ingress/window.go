@@ -150,8 +150,9 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 	t := &i.windows
 	// What exceeds a cost of 1 per proposal is the payload of large ones.
 	payloadCost := t.total.pendingCost - int64(i.pending.count)
-	if w.pendingCost >= minBurstCost && payloadCost > maxQueuedBytes/bytesPerCost+t.total.computeCostIn(2*w.baseLatency) {
-		return 0
+	freePayloadCost := maxQueuedBytes/bytesPerCost + t.total.computeCostIn(2*w.baseLatency) - payloadCost
+	if w.pendingCost >= minBurstCost && freePayloadCost < 0 {
+		return freePayloadCost
 	}
 	t.isNetworkCongested = i.links.IsCongested()
 	freeCost, totalFreeCost := t.computeFreeCosts(i.clock.Now, w)

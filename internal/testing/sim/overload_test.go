@@ -9,9 +9,9 @@ import (
 )
 
 // budgetCapacity is the publishes per second that the cluster of configureBudgetedHosts sustains with hostBudget and
-// without admission, for either profile. Larger batches add up to 5% at a far longer latency (journal/overload.md).
+// without admission, for either profile (journal/overload.md).
 const (
-	budgetCapacity = 4200
+	budgetCapacity = 4400
 	moderateRate   = budgetCapacity * 7 / 10
 )
 
@@ -164,9 +164,13 @@ func TestOverloadKeepsTheGoodput(t *testing.T) {
 		if onset.unknownCount+rest.unknownCount > 0 {
 			g.sim.abortf("expected no unknown outcome")
 		}
-		// Phones exceed this limit at the capacity even without an overload (journal/overload.md).
-		if len(g.clients) == serviceProfile.clientCount && computeP99(rest.lightLatencies) >= 500*time.Millisecond {
-			g.sim.abortf("expected the light clients' p99 below 500 ms")
+		maxLightP99 := 500 * time.Millisecond
+		if len(g.clients) == phoneProfile.clientCount {
+			// Phones miss that target. This is their p99 at budgetCapacity without admission (journal/overload.md).
+			maxLightP99 = 870 * time.Millisecond
+		}
+		if computeP99(rest.lightLatencies) >= maxLightP99 {
+			g.sim.abortf("expected the light clients' p99 below %s", maxLightP99)
 		}
 		expected.throttles = g.countReactions().throttles
 		g.expectReactions(expected)
