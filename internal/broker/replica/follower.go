@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -29,10 +30,7 @@ func (g *Group) acceptLeader(leader wire.Member, term uint64, isDirect bool) (bo
 	case term == g.term && (g.leader == leader || g.role == roleFollower && !isDirect):
 		return true, nil
 	case term < g.term:
-		if link := g.set.links[leader.Node]; link != nil && isDirect {
-			header, progress := g.makeHeader(leader.ID), wire.Progress{Flags: wire.ProgressRejected}
-			link.Commit(progress.Append(link.Buffer(0), header), stream.Immediate)
-		}
+		g.rejectEarlierTerm(leader, isDirect)
 		return false, nil
 	case term == g.term && g.role == roleLeader:
 		return false, fmt.Errorf("shard %d: member %d claims to lead term %d, which member %d leads", g.shard, leader.ID, term, g.self.ID)
@@ -42,6 +40,24 @@ func (g *Group) acceptLeader(leader wire.Member, term uint64, isDirect bool) (bo
 		g.setLeader(leader, link)
 	}
 	return true, nil
+}
+
+// rejectEarlierTerm answers a forwarded append too. A leader whose only quorum needs this member at the end of a
+// chain would otherwise never commit, and never step down.
+func (g *Group) rejectEarlierTerm(leader wire.Member, isDirect bool) {
+	if !isDirect {
+		// leader.Node is the node that has forwarded the append.
+		members := g.ListMembers()
+		index := slices.IndexFunc(members, func(member wire.Member) bool { return member.ID == leader.ID })
+		if index < 0 {
+			return
+		}
+		leader = members[index]
+	}
+	if link := g.set.links[leader.Node]; link != nil {
+		header, progress := g.makeHeader(leader.ID), wire.Progress{Flags: wire.ProgressRejected}
+		link.Commit(progress.Append(link.Buffer(0), header), stream.Immediate)
+	}
 }
 
 func (g *Group) handleAppend(leader wire.Member, term uint64, r *wire.Reader) error {

@@ -61,3 +61,18 @@ func TestSnapshotKeepsTheEntriesAfterIt(t *testing.T) {
 	}
 	c.expectApplied("a", 2)
 }
+
+func TestLeaderLearnsOfALaterTermAtTheEndOfItsOnlyChain(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.crash(4)
+	c.crash(5)
+	c.run(time.Second)
+	// The vote requests of member 3's campaign were lost.
+	g := c.getNode(3).group
+	g.becomeFollower(g.term + 1)
+	c.propose(1, "a")
+	c.settle()
+	if actual := c.getNode(1).group.term; actual < g.term {
+		t.Fatalf("member 1 has term=%d, expected term=%d", actual, g.term)
+	}
+}
