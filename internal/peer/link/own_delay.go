@@ -184,6 +184,10 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 		}
 		hasOutlierVote = hasOutlierVote || now < h.outlierVoteUntil
 	}
-	findsThisNodeSlow := func(h *host) bool { return now < h.outlierVoteUntil || h.opinion.isReportingSlow }
+	findsThisNodeSlow := func(h *host) bool {
+		// A link's saturation excuses it from the outlier vote only: the traffic may have left another slow link.
+		isSaturatedAndSlow := h.measuredAt == now && h.opinion.isLimitExceeded && h.isSaturated(now, m.hostTable.medianBytes)
+		return now < h.outlierVoteUntil || h.opinion.isReportingSlow || isSaturatedAndSlow
+	}
 	m.assessment.isOutlier = hasOutlierVote && m.isMajority(findsThisNodeSlow)
 }
