@@ -58,6 +58,9 @@ Two random seeds with slow links and large messages had livelocks of the same ki
 
 ## What remains
 
+- A restarted host may not catch up while the cap lasts. In a longer run with trunks at 40 Mbit/s and two restarts, no sample had an unavailable shard and no broker
+  was marked down, but 124 to 403 shards stayed under-replicated for three minutes. Pauses reached 7.6 s, and 21 s at 8 Mbit/s.
+- Seed 1008824 has links of about 100 KB/s and messages of 40 KB. It takes over 100 terms, and is not settled after 3 minutes.
 - Admission limits neither subscriptions nor catch-up, so one link can still queue for 10 s, which ends its session.
 - A sudden cap can stall TCP for over 1 s before any report arrives, so some sessions end at its start.
 - During congestion, a silent failure takes up to 4 s to detect.
