@@ -140,7 +140,7 @@ func TestHotTopicAndSaturatingSmallTopicBothProgress(t *testing.T) {
 	f.subscribe(t, "hot", hotSinks...)
 	f.subscribe(t, "small", smallSinks...)
 	f.publish(0)
-	for range hotSinks {
+	for deadline := f.Clock.Now + 500*writeCost; f.Clock.Now < deadline; {
 		f.publish(1)
 		if f.runIteration() {
 			t.Fatal("the driver is idle, expected a backlog of writes")
