@@ -13,6 +13,8 @@ import (
 type proxyTable struct {
 	// offers has, by shard, the followers of the route's leader while that leader is unlinked or slow.
 	offers [][]link.Session
+	// brokers has the sessions that receive the announcements. A restarted broker links before the directory lists it.
+	brokers []link.Session
 	// unlinked is the result of the last check, and announced the list that the brokers have.
 	unlinked, announced []wire.NodeID
 	// slow is the list of slow brokers that the brokers have.
@@ -51,14 +53,16 @@ func (t *Table) announceUnlinkedBrokers() {
 		return
 	}
 	p.announced, p.isAnnouncementStale = confirmed, false
-	for index := range brokers {
-		if peer := t.links.GetPeer(brokers[index].ID); peer != nil {
-			peer.Send(&wire.UnlinkedBrokers{Nodes: confirmed})
-		}
+	for _, peer := range p.brokers {
+		peer.Send(&wire.UnlinkedBrokers{Nodes: confirmed})
 	}
 }
 
 func (p *proxyTable) handlePeerUp(peer link.Session) {
+	if !peer.GetInfo().Roles.Has(wire.RoleBroker) {
+		return
+	}
+	p.brokers = append(p.brokers, peer)
 	if len(p.slow) > 0 {
 		p.sendSlowBrokers(peer)
 	}
@@ -66,9 +70,13 @@ func (p *proxyTable) handlePeerUp(peer link.Session) {
 	case slices.Contains(p.announced, peer.GetInfo().ID):
 		// The link discards the offers, so they must be requested again even if it ends before the next check.
 		p.isAnnouncementStale = true
-	case len(p.announced) > 0 && peer.GetInfo().Roles.Has(wire.RoleBroker):
+	case len(p.announced) > 0:
 		peer.Send(&wire.UnlinkedBrokers{Nodes: p.announced})
 	}
+}
+
+func (p *proxyTable) handlePeerDown(peer link.Session) {
+	p.brokers = slices.DeleteFunc(p.brokers, func(other link.Session) bool { return other == peer })
 }
 
 func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {

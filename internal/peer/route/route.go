@@ -189,6 +189,7 @@ func (t *Table) HandlePeerUp(peer link.Session) {
 
 // HandlePeerDown implements link.Observer.
 func (t *Table) HandlePeerDown(peer link.Session) {
+	t.proxies.handlePeerDown(peer)
 	timeoutCount := t.links.GetStatistics().TimeoutCount
 	t.hasTimedOut, t.timeoutCount = timeoutCount != t.timeoutCount, timeoutCount
 	t.refreshShardsOf(peer)

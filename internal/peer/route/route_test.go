@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/peer/route/routetest"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -94,5 +96,37 @@ func TestLeaderThatStopsBeingTheCommitPointInterruptsNothing(t *testing.T) {
 	cluster.SendFrames(cluster.Brokers[0], &wire.Route{Generation: 5, Term: 5, Version: 6, Leader: 1, CommitPoints: []wire.NodeID{2}})
 	if expected := (changeLog{{}}); !slices.Equal(changes, expected) {
 		t.Fatalf("changes = %v, expected %v", changes, expected)
+	}
+}
+
+// routePoller is a tier that polls its node's route table, as the engine does.
+type routePoller struct{ node *routetest.Node }
+
+func (p routePoller) Poll() time.Duration {
+	p.node.Routes.Poll(p.node.Clock.Now)
+	return stream.Never
+}
+
+// A restarted broker links before the directory lists it. With an outdated list, it would report a dead broker as
+// linked to this gateway, and `hivelane recover` would refuse to declare that broker lost.
+func TestBrokerOutsideTheDirectoryReceivesUnlinkedBrokers(t *testing.T) {
+	cluster := routetest.NewCluster(t, 3, 1)
+	lists := make([]wire.UnlinkedBrokers, len(cluster.Brokers))
+	for index, broker := range cluster.Brokers {
+		broker.Links.Handle(wire.TypeUnlinkedBrokers, func(_ link.Session, body []byte) error { return lists[index].Decode(body) })
+	}
+	gateway := cluster.AddGateway()
+	gateway.Tiers = append(gateway.Tiers, routePoller{gateway})
+	cluster.RunFor(time.Second)
+
+	const predecessorID = 9
+	directory := wire.Directory{Version: 2, Brokers: slices.Clone(gateway.Links.GetDirectory().Brokers)}
+	directory.Brokers[2].ID = predecessorID
+	cluster.RunOn(gateway.Process, func() { gateway.Links.SetDirectory(directory) })
+	cluster.Brokers[0].Kill()
+	cluster.RunFor(3 * time.Second)
+
+	if expected := []wire.NodeID{1, predecessorID}; !slices.Equal(lists[2].Nodes, expected) {
+		t.Errorf("broker 3 has the list %v, expected %v", lists[2].Nodes, expected)
 	}
 }

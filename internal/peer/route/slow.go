@@ -23,8 +23,8 @@ func (t *Table) announceSlowBrokers() {
 		return
 	}
 	p.slow = slow
-	for _, id := range t.selectBrokers(func(link.Session) bool { return true }) {
-		p.sendSlowBrokers(t.links.GetPeer(id))
+	for _, peer := range p.brokers {
+		p.sendSlowBrokers(peer)
 	}
 	for shard, offers := range p.offers {
 		if len(offers) > 0 {
@@ -45,9 +45,7 @@ func (t *Table) selectBrokers(predicate func(link.Session) bool) (ids []wire.Nod
 }
 
 func (p *proxyTable) sendSlowBrokers(peer link.Session) {
-	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
-		peer.Send(&wire.SlowBrokers{UnlinkedBrokers: wire.UnlinkedBrokers{Nodes: p.slow}})
-	}
+	peer.Send(&wire.SlowBrokers{UnlinkedBrokers: wire.UnlinkedBrokers{Nodes: p.slow}})
 }
 
 func (p *proxyTable) isSlow(broker link.Session) bool {
