@@ -29,6 +29,7 @@ type election struct {
 	// deferred is a pre-vote that arrived while this member still had a leader. It is answered when
 	// the leader is lost, since the candidate often notices the same failure a moment earlier.
 	deferred ballot
+	grace    leaderGrace
 }
 
 // ballot is a received request for a vote.
@@ -69,6 +70,7 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	}
 	if leader.ID != 0 {
 		g.election.timeout = 0
+		g.startLeaderGrace()
 	}
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
 	g.leader = leader

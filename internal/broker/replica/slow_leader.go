@@ -20,6 +20,46 @@ import (
 // next term compares them.
 var challenge = wire.VoteRequest{IsPreVote: true}
 
+// A new leader commits nothing until a quorum has its log, and sending a long log makes any leader look slow. Each
+// successor starts that transfer again. So once maxFailedLeaderCount consecutive leaders have committed nothing, the
+// next one has a grace period for its first commit, which doubles with each further leader.
+const (
+	maxFailedLeaderCount = 2
+	minLeaderGrace       = 2 * time.Second
+	maxLeaderGrace       = 2 * time.Minute
+)
+
+// leaderGrace is the period in which a member does not support the replacement of the leader of term.
+type leaderGrace struct {
+	term uint64
+	// failedLeaderCount counts the consecutive earlier leaders that committed nothing, as far as this member knows.
+	failedLeaderCount int
+	duration, endsAt  time.Duration
+}
+
+// startLeaderGrace must be called when this member learns of a leader.
+func (g *Group) startLeaderGrace() {
+	grace := &g.election.grace
+	switch {
+	case grace.term == g.term:
+	case g.log.getTerm(g.commitIndex) >= grace.term:
+		*grace = leaderGrace{term: g.term}
+	default:
+		grace.term = g.term
+		grace.failedLeaderCount++
+		if grace.failedLeaderCount >= maxFailedLeaderCount {
+			grace.duration = min(max(2*grace.duration, minLeaderGrace), maxLeaderGrace)
+			grace.endsAt = g.set.clock.Now + grace.duration
+		}
+	}
+}
+
+func (g *Group) hasLeaderCommitted() bool { return g.log.getTerm(g.commitIndex) == g.term }
+
+func (g *Group) isLeaderInGrace() bool {
+	return g.set.clock.Now < g.election.grace.endsAt && !g.hasLeaderCommitted()
+}
+
 // HandleQuarantineChange must be called after the result of a Link's IsQuarantined has changed.
 func (s *Set) HandleQuarantineChange() {
 	for _, g := range s.groups {
@@ -71,7 +111,7 @@ func (g *Group) isChallengeConfirmed(request *ballot) bool {
 // supportsReplacement reports whether this follower grants a pre-vote although it has a leader.
 func (g *Group) supportsReplacement(request *ballot) bool {
 	leader, candidate := g.following.leaderLink, g.set.links[request.candidate.Node]
-	if request.term != g.term || candidate == nil || candidate.IsSuspected() {
+	if request.term != g.term || candidate == nil || candidate.IsSuspected() || g.isLeaderInGrace() {
 		return false
 	}
 	if g.isChallengeConfirmed(request) {
@@ -83,8 +123,7 @@ func (g *Group) supportsReplacement(request *ballot) bool {
 	}
 	// A candidate that is no challenger has lost the leader altogether, and a suspicion confirms that. The exception is a
 	// leader that has committed nothing yet, which is still sending its log to every follower at once.
-	hasCommitted := g.log.getTerm(g.commitIndex) == g.term
-	return leader.IsQuarantined() || request.VoteRequest != challenge && hasCommitted
+	return leader.IsQuarantined() || request.VoteRequest != challenge && g.hasLeaderCommitted()
 }
 
 // prefersHealthyCandidate keeps a quarantined member, often the leader that was just replaced, from winning at once.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,5 +92,60 @@ func TestQuarantinedSurvivorDoesNotDelayTheElection(t *testing.T) {
 		if c.findLeader() == 0 {
 			t.Errorf("member %d is quarantined: no leader %s after the crash", quarantined, failover.RankDelay)
 		}
+	}
+}
+
+// runWithSlowLogTransfer stalls each new leader's links for transferDuration after the frame that establishes contact,
+// and makes the others find it slow meanwhile. It reports whether a leader kept its term for a whole transfer.
+func (c *testCluster) runWithSlowLogTransfer(transferDuration, timeout time.Duration) bool {
+	leader, electedAt := 0, c.clock.Now
+	setTransferring := func(isTransferring bool) {
+		for other := 1; other <= len(c.nodes); other++ {
+			if link := c.links[[2]int{leader, other}]; link != nil {
+				for isTransferring && c.getNode(other).group.leader != c.getNode(leader).member && c.deliverFrame(leader, other) {
+					continue
+				}
+				link.isStalled = isTransferring
+				c.setSlow(isTransferring, leader, other)
+			}
+		}
+	}
+	defer setTransferring(false)
+	for deadline := c.clock.Now + timeout; c.clock.Now < deadline; c.clock.Now += time.Millisecond {
+		for from, n := range c.nodes {
+			n.set.Poll()
+			for to := range c.nodes {
+				c.deliverFrame(from+1, to+1)
+				if next := c.findLeader(); next != leader && next != 0 {
+					setTransferring(false)
+					leader, electedAt = next, c.clock.Now
+					setTransferring(true)
+				}
+			}
+		}
+		if leader != 0 && c.findLeader() == leader && c.clock.Now-electedAt >= transferDuration {
+			return true
+		}
+	}
+	return false
+}
+
+func TestLeaderIsKeptForALogTransferAfterItsPredecessorsCommittedNothing(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	c.crash(1)
+	if !c.runWithSlowLogTransfer(10*time.Second, time.Minute) {
+		t.Fatalf("every leader through term %d was replaced before its first commit", c.getNode(2).group.GetTerm())
+	}
+	c.run(time.Second)
+	leader := c.findLeader()
+	c.propose(leader, "a")
+	c.run(time.Second)
+	c.expectApplied("a", 2, 3, 4, 5)
+
+	// The first commit ends the grace period.
+	c.setSlow(true, leader, slices.DeleteFunc([]int{2, 3, 4, 5}, func(id int) bool { return id == leader })...)
+	c.run(time.Second)
+	if actual := c.findLeader(); actual == leader || actual == 0 {
+		t.Errorf("leader = member %d, expected a successor of the slow member %d", actual, leader)
 	}
 }
