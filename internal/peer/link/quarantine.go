@@ -72,13 +72,14 @@ func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Durat
 func (m *Manager) quarantineHost(h *host) {
 	switch sinceEnd := m.clock.Now - h.quarantinedUntil; {
 	case h.quarantineDuration == 0 || sinceEnd > maxQuarantineDuration:
-		h.quarantineDuration = minQuarantineDuration
+		h.quarantineDuration, h.quarantinedAt = minQuarantineDuration, m.clock.Now
 	case sinceEnd >= 0:
-		h.quarantineDuration = min(2*h.quarantineDuration, maxQuarantineDuration)
+		h.quarantineDuration, h.quarantinedAt = min(2*h.quarantineDuration, maxQuarantineDuration), m.clock.Now
 	default:
 		// Another host had replaced h in the quarantine. Its leaderships never returned, so this is no relapse.
+		// The backlog limit keeps growing, or two hosts that alternate in sending a long log would never finish.
 	}
-	h.isQuarantined, h.quarantinedAt = true, m.clock.Now
+	h.isQuarantined = true
 	m.statistics.QuarantineCount++
 	m.hostTable.notifyObservers()
 	m.config.Logger.Warn("slow host quarantined", "machine", h.machine,

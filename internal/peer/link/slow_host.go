@@ -58,7 +58,7 @@ type host struct {
 	isConfirmedByOthers, isQuarantined bool
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
-	// quarantinedAt is the start of the latest quarantine.
+	// quarantinedAt is the start of the latest quarantine. One that resumes before quarantinedUntil keeps its start.
 	quarantinedAt time.Duration
 	// Once outlierTime reaches failover.DegradationDelay, the host is told that it is an outlier, until outlierUntil.
 	outlierTime, outlierUntil time.Duration

@@ -97,13 +97,37 @@ func TestBacklogEndsNoSessionLateInAQuarantine(t *testing.T) {
 		session, output := nodes[0].manager.GetPeer(3), &nodes[2].Output
 		*output = slowOutput
 		f.run(quarantineTime)
-		for output.Delay < 3*time.Second {
-			output.Delay += 100 * time.Millisecond
-			f.run(100 * time.Millisecond)
-		}
-		f.run(3 * time.Second)
+		f.buildBacklog(output)
 		if session.IsClosed() != expected {
 			t.Errorf("after a quarantine of %s, IsClosed() = %t, expected %t", quarantineTime, !expected, expected)
 		}
 	}
+}
+
+// Two members that alternate as the leader, and each send a long log, replace each other in the quarantine.
+func TestBacklogLimitGrowsWhileTwoHostsAlternateInTheQuarantine(t *testing.T) {
+	const alternationCount = 21
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f")
+	for index := range alternationCount {
+		nodes[4+index%2].Output, nodes[5-index%2].Output = slowOutput, simnet.Bottleneck{}
+		f.run(3 * time.Second)
+	}
+	if count := nodes[0].manager.GetStatistics().QuarantineCount; count != alternationCount {
+		t.Fatalf("QuarantineCount = %d, expected %d", count, alternationCount)
+	}
+	session := nodes[0].manager.GetPeer(5)
+	f.buildBacklog(&nodes[4].Output)
+	if session.IsClosed() {
+		t.Error("IsClosed() = true after a minute of alternating quarantines, expected false")
+	}
+}
+
+// buildBacklog raises the delay of output to 3 s, in steps that cause no timeout.
+func (f fixture) buildBacklog(output *simnet.Bottleneck) {
+	for output.Delay < 3*time.Second {
+		output.Delay += 100 * time.Millisecond
+		f.run(100 * time.Millisecond)
+	}
+	f.run(3 * time.Second)
 }
