@@ -47,6 +47,32 @@ dangerous moments last a millisecond. The first plan was to trigger on log recor
 
 The counts of 100,000 are by symptom; only some seeds of each were traced to the cause.
 
+### Shards that stayed unavailable after the faults
+
+At 79a7e56, 9 of 100,028 new seeds left a shard unavailable for 3 minutes after the last fault. The checker was right in all nine.
+
+**An election livelock** (2001382, 2014277, 2038168, 2048993, 2071931, 2081047, 2093019). All have f = 2, and six have a network window of 2 KiB. A majority
+lacked a long part of the log. Sending it made each new leader look slow, so its followers challenged it before its first commit,
+and the successor started the transfer again, for 160 to 500 terms. With each change applied to 79a7e56:
+
+| Change | Seeds that pass | Virtual time of the seven runs, in the order above |
+|---|---|---|
+| None | 0 | |
+| After two leaders without a commit, a grace period for the first commit, from 2 s and doubling | 7 | 164, 138, 161, 9, 107, 80, 136 s |
+| Also, a quarantine that another host interrupted keeps its start, so the backlog that ends a session keeps growing | 7 | 64, 163, 96, 9, 107, 80, 137 s |
+
+The first two leaders get no grace period, so that a slow successor of a slow leader is still replaced at once. Resuming the transfer
+at the end of the follower's matching log would avoid the repeated work, but needs a new probe reply; it was not tried.
+The tests are `TestLeaderIsKeptForALogTransferAfterItsPredecessorsCommittedNothing` and `TestBacklogLimitGrowsWhileTwoHostsAlternateInTheQuarantine`.
+
+One limit remains: a commit resets the grace period. While pending publishes saturated the links, two of these seeds still changed leaders about every 2 s,
+for 50 and 100 s, although their logs advanced.
+
+**`hivelane recover` refused a dead broker indefinitely** (2008108, 2023220), after more than f crashes. A gateway sent the changes of its unlinked brokers
+only to the brokers in its directory. A restarted broker links before the directory lists it, so it missed one. It then reported the dead broker
+as linked to that gateway, and the catalog took that for a running process. The lists of unlinked and of slow brokers now go to every linked broker.
+The fix changes the seeds' schedules, so the evidence is the stale list in both replays, and `TestBrokerOutsideTheDirectoryReceivesUnlinkedBrokers`.
+
 ## The release check
 
 The code under test is 539938e, and then [dae4ebb](#repeated-on-the-final-code). The checks were run by a model that had written none
