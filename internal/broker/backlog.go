@@ -32,12 +32,12 @@ func (b *Broker) updateBacklog() {
 	account := &b.backlog
 	account.queuedBytes, account.sizes = 0, account.sizes[:0]
 	for _, peer := range b.brokers {
-		account.queuedBytes += int64(peer.QueuedBytes())
+		account.queuedBytes += int64(peer.CountQueuedBytes())
 	}
 	for _, peer := range b.gateways {
-		account.sizes = append(account.sizes, peer.QueuedBytes())
+		account.sizes = append(account.sizes, peer.CountQueuedBytes())
 		if !peer.GetInfo().Roles.Has(wire.RoleBroker) {
-			account.queuedBytes += int64(peer.QueuedBytes())
+			account.queuedBytes += int64(peer.CountQueuedBytes())
 		}
 	}
 	slices.Sort(account.sizes)

@@ -27,10 +27,10 @@ func (s *shard) HandleMessage(message topic.Message) {
 	feeds, hasSlowFeed := b.feeds.get(message.Tag).feeds, false
 	for _, f := range feeds {
 		f.send(message.Position.Sequence, message.Content)
-		hasSlowFeed = hasSlowFeed || f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes
+		hasSlowFeed = hasSlowFeed || f.peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes
 	}
 	if hasSlowFeed {
-		s.closeFeeds(message.Tag, func(f feed) bool { return f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes })
+		s.closeFeeds(message.Tag, func(f feed) bool { return f.peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes })
 	}
 }
 
@@ -74,7 +74,7 @@ func (b *Broker) handleOpenFeed(peer link.Session, body []byte) error {
 		return err
 	}
 	s := b.dropFeed(peer, request.Topic)
-	if s == nil || !s.isLive() || peer.QueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor {
+	if s == nil || !s.isLive() || peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor {
 		feed{peer: peer, id: request.Feed}.sendClosed()
 		return nil
 	}

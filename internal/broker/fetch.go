@@ -43,7 +43,7 @@ func (b *Broker) handleFetch(peer link.Session, body []byte) error {
 
 // answerFetch serves a read. isConfirmed means that a quorum confirmed the head after the request.
 func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed bool) {
-	if peer.QueuedBytes() > b.backlog.gatewayLimitBytes/readBacklogDivisor {
+	if peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes/readBacklogDivisor {
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}

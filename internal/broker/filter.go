@@ -102,7 +102,7 @@ func (s *shard) sendToFilters(message *topic.Message) {
 			continue
 		}
 		// Each matching feed gets a copy, so the limit is checked before it and not after.
-		if f.peer.QueuedBytes() > b.backlog.gatewayLimitBytes {
+		if f.peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes {
 			s.closeFilterFeed(f)
 			continue
 		}
@@ -159,7 +159,7 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 		switch s := b.shards[span.Shard]; {
 		case s == nil || !s.group.HasState():
 			refused = refused.Add(wire.Span{Shard: span.Shard})
-		case !s.isLive() || b.isReserveExhausted() || peer.QueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor:
+		case !s.isLive() || b.isReserveExhausted() || peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor:
 			refused = refused.Add(s.getHeadSpan())
 		default:
 			s.addToFilterFeed(f)

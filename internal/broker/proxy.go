@@ -64,7 +64,7 @@ func (b *Broker) forwardProposal(gateway link.Session, propose *wire.Propose) wi
 	switch {
 	case leader == nil:
 		return wire.StatusNotLeader
-	case leader.QueuedBytes() > maxProxyBacklogBytes:
+	case leader.CountQueuedBytes() > maxProxyBacklogBytes:
 		return wire.StatusBusy
 	}
 	proxied := wire.ProxiedPropose{Origin: gateway.GetInfo().ID, Age: gateway.GetMaxFrameAge(), Propose: *propose}

@@ -27,7 +27,7 @@ func (b *Broker) handleScan(peer link.Session, body []byte) error {
 	}
 	b.statistics.FetchCount++
 	result := wire.ScanResult{Status: wire.FetchUnavailable}
-	if peer.QueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
+	if peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
 		result = b.scanShard(&request)
 	}
 	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)

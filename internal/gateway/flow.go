@@ -28,7 +28,7 @@ func computeDeliveryLimit(subscriptionCount int) int {
 
 // CanDeliver reports whether the send queue has room for a message. If not, HandleDrain follows.
 func (c *Client) CanDeliver(subscriptionCount int) bool {
-	queuedBytes := c.Conn.QueuedBytes()
+	queuedBytes := c.Conn.CountQueuedBytes()
 	if queuedBytes == 0 || queuedBytes < computeDeliveryLimit(subscriptionCount) && !c.isAboveBufferShare() {
 		return true
 	}
@@ -40,7 +40,7 @@ func (c *Client) CanDeliver(subscriptionCount int) bool {
 // client that does not read its answers.
 func (c *Client) NoteData(subscriptionCount int) {
 	c.lastReceivedAt = c.gateway.Clock.GetRunningTime()
-	if c.Conn.QueuedBytes() >= computeDeliveryLimit(subscriptionCount)+maxAnswerQueueBytes {
+	if c.Conn.CountQueuedBytes() >= computeDeliveryLimit(subscriptionCount)+maxAnswerQueueBytes {
 		c.pauseReads(pausedForSendQueue)
 		c.Conn.NotifyWhenDrained()
 	}

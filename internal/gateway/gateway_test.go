@@ -136,7 +136,7 @@ func TestStoppedSubscriberHoldsBoundedMemoryAndLosesNothing(t *testing.T) {
 		publisher.send(f.newPublish(index+1, "a", payloadBytes))
 		publisher.expectResult(wire.StatusAcknowledged, "")
 	}
-	if queuedBytes := conn.QueuedBytes(); queuedBytes == 0 || queuedBytes > gateway.ComputeDeliveryLimit(1)+payloadBytes {
+	if queuedBytes := conn.CountQueuedBytes(); queuedBytes == 0 || queuedBytes > gateway.ComputeDeliveryLimit(1)+payloadBytes {
 		t.Fatalf("%d bytes are queued, expected up to one message above %d", queuedBytes, gateway.ComputeDeliveryLimit(1))
 	}
 	subscriber.setReadPaused(false)
@@ -155,7 +155,7 @@ func TestClientThatReadsNoAnswersIsNotRead(t *testing.T) {
 	c.setReadPaused(true)
 	c.send(slices.Repeat([]link.Frame{&wire.Subscribe{Topic: []byte("#")}}, requestCount)...)
 	f.RunFor(time.Second)
-	if queuedBytes := f.gateway.GetFirstClient().Conn.QueuedBytes(); queuedBytes > gateway.MinDeliveryQueueBytes+gateway.MaxAnswerQueueBytes+64<<10 {
+	if queuedBytes := f.gateway.GetFirstClient().Conn.CountQueuedBytes(); queuedBytes > gateway.MinDeliveryQueueBytes+gateway.MaxAnswerQueueBytes+64<<10 {
 		t.Fatalf("%d bytes are queued, expected about %d", queuedBytes, gateway.MinDeliveryQueueBytes+gateway.MaxAnswerQueueBytes)
 	}
 	c.setReadPaused(false)

@@ -200,7 +200,7 @@ func (c *Client) addIdentity(info *ClientInfo) {
 	info.Gateway, info.Subject, info.Name, info.Principal = g.Self.Name, string(c.publisher), c.name, c.getPrincipal().String()
 	info.Address, info.Protocol = c.Conn.GetRemoteAddress(), c.protocol.GetProtocolName()
 	info.ConnectedSeconds = int64((g.Clock.Now - c.connectedAt) / time.Second)
-	info.SubscriptionCount, info.QueuedBytes = c.protocol.MeasureUsage().SubscriptionCount, c.Conn.QueuedBytes()
+	info.SubscriptionCount, info.QueuedBytes = c.protocol.MeasureUsage().SubscriptionCount, c.Conn.CountQueuedBytes()
 }
 
 // DisconnectSubject closes the connections of subject and returns their number. The clients may reconnect.

@@ -61,7 +61,7 @@ func (s *Set) continueCatchUps() time.Duration {
 		if item.group.isHalted {
 			continue // Its state must not reach a snapshot.
 		}
-		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.QueuedBytes() < catchUpBacklogBytes {
+		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.CountQueuedBytes() < catchUpBacklogBytes {
 			budgetBytes -= item.group.continueCatchUp(f)
 		}
 		f.isQueued = f.state == followerCatchingUp

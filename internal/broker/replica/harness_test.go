@@ -25,7 +25,7 @@ type testLink struct {
 
 func (l *testLink) Buffer(int) []byte                      { return l.queue }
 func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
-func (l *testLink) QueuedBytes() int                       { return len(l.queue) }
+func (l *testLink) CountQueuedBytes() int                  { return len(l.queue) }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }

@@ -89,7 +89,7 @@ func (g *Group) isCongested() bool {
 		return true
 	}
 	for index := range l.commitChainCount {
-		if l.chains[index].link.QueuedBytes() <= maxLinkBacklogBytes {
+		if l.chains[index].link.CountQueuedBytes() <= maxLinkBacklogBytes {
 			return false
 		}
 	}

@@ -354,7 +354,7 @@ func (g *Group) checkFollower(f *follower) bool {
 	case f.state == followerProbing:
 		// A backlog on the link means that the last probe may still be in it.
 		f.lagCount++
-		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && f.link.QueuedBytes() < catchUpBacklogBytes {
+		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && f.link.CountQueuedBytes() < catchUpBacklogBytes {
 			g.sendProbe(f)
 		}
 		return false

@@ -18,7 +18,7 @@ const timerResolution = 2 * time.Millisecond
 type Link interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
-	QueuedBytes() int
+	CountQueuedBytes() int
 	// IsSuspected reports whether the broker has just been far slower than the others.
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.

@@ -74,7 +74,7 @@ func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	c.loop.scheduler.ScheduleWrite(&c.flow, urgency)
 }
 
-func (c *conn) QueuedBytes() int {
+func (c *conn) CountQueuedBytes() int {
 	if c.codec != nil {
 		return c.queue.byteCount + c.codec.encoded.byteCount
 	}
@@ -86,14 +86,14 @@ func (c *conn) CountUnacknowledgedBytes() int {
 		return c.abandonedBytes
 	}
 	if c.ring != nil {
-		return c.QueuedBytes() + c.ring.CountUnreadBytes()
+		return c.CountQueuedBytes() + c.ring.CountUnreadBytes()
 	}
-	return c.abandonedBytes + c.QueuedBytes() + countKernelSendBytes(c.descriptor)
+	return c.abandonedBytes + c.CountQueuedBytes() + countKernelSendBytes(c.descriptor)
 }
 
 func (c *conn) NotifyWhenDrained() {
 	c.isDrainRequested = true
-	if c.QueuedBytes() == 0 {
+	if c.CountQueuedBytes() == 0 {
 		c.scheduleNotification()
 	}
 }
@@ -170,7 +170,7 @@ func (c *conn) notifyHandler() {
 		c.closeIfInputEnded()
 		c.scheduleRead()
 	}
-	if c.isDrainRequested && !c.closing && c.QueuedBytes() == 0 {
+	if c.isDrainRequested && !c.closing && c.CountQueuedBytes() == 0 {
 		c.isDrainRequested = false
 		c.handler.HandleDrain()
 	}
@@ -182,7 +182,7 @@ func (c *conn) release() {
 	c.closed = true
 	c.writeUntilBlocked()
 	if c.codec != nil {
-		if c.QueuedBytes() == 0 {
+		if c.CountQueuedBytes() == 0 {
 			c.codec.encodeClose()
 			c.writeUntilBlocked()
 		}

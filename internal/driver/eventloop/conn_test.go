@@ -83,7 +83,7 @@ func TestDrainFollowsBlockedWrite(t *testing.T) {
 				queueBytes(server, []byte(data[offset:offset+4096]), stream.Normal)
 			}
 			server.NotifyWhenDrained()
-			return &testHandler{onDrain: func() { drained <- server.QueuedBytes() }}
+			return &testHandler{onDrain: func() { drained <- server.CountQueuedBytes() }}
 		})
 		waitUntil(t, loop, func() bool { return server != nil && server.flow.IsBlocked && !server.flow.IsQueued() })
 		if len(drained) > 0 {
@@ -91,7 +91,7 @@ func TestDrainFollowsBlockedWrite(t *testing.T) {
 		}
 		expectBytes(t, client, data)
 		if queuedBytes := receiveValue(t, drained); queuedBytes != 0 {
-			t.Errorf("QueuedBytes() = %d in HandleDrain, expected 0", queuedBytes)
+			t.Errorf("CountQueuedBytes() = %d in HandleDrain, expected 0", queuedBytes)
 		}
 		callOnLoop(t, loop, func() {
 			if server.queue.head != nil || len(drained) > 0 {
@@ -262,7 +262,7 @@ func TestUnacknowledgedBytesOutliveAReset(t *testing.T) {
 
 		// The client's receive buffer fills, and the server's kernel keeps the rest.
 		waitUntil(t, loop, func() bool {
-			if server.QueuedBytes() == 0 {
+			if server.CountQueuedBytes() == 0 {
 				queueBytes(server, []byte(data), stream.Normal)
 			}
 			return server.flow.IsBlocked

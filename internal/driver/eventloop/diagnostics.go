@@ -15,10 +15,10 @@ func (c *conn) DescribeSocket() string {
 	if c.ring != nil {
 		state = c.ring.Describe()
 	} else {
-		state = tcpstate.Describe(c.descriptor, c.QueuedBytes())
+		state = tcpstate.Describe(c.descriptor, c.CountQueuedBytes())
 	}
 	return fmt.Sprintf("queued_bytes=%d blocked=%t readable=%t in_read_queue=%t in_write_queue=%t since_write=%s %s",
-		c.QueuedBytes(), c.flow.IsBlocked, c.readable, c.inReadQueue, c.flow.IsQueued(), c.loop.clock.Now-c.flow.WrittenAt, state)
+		c.CountQueuedBytes(), c.flow.IsBlocked, c.readable, c.inReadQueue, c.flow.IsQueued(), c.loop.clock.Now-c.flow.WrittenAt, state)
 }
 
 // closeAfterReadError adds a link's state to err, because the other end closes a link that times out and

@@ -160,8 +160,8 @@ func TestBusyLoopDelaysOnlyDeferredBytes(t *testing.T) {
 		// The clock stands still within a task.
 		expectQueuedBytes := func(data string, urgency stream.Urgency, expected int) {
 			queueBytes(server, []byte(data), urgency)
-			if loop.runSchedulerRound(); server.QueuedBytes() != expected {
-				t.Errorf("after %q with load level %d: QueuedBytes() = %d, expected %d", data, loop.load.level, server.QueuedBytes(), expected)
+			if loop.runSchedulerRound(); server.CountQueuedBytes() != expected {
+				t.Errorf("after %q with load level %d: CountQueuedBytes() = %d, expected %d", data, loop.load.level, server.CountQueuedBytes(), expected)
 			}
 		}
 		loop.load.level = loadActive

@@ -29,7 +29,7 @@ func (c *conn) handleReset() {
 }
 
 func (c *conn) discardOutput() {
-	c.abandonedBytes += c.QueuedBytes()
+	c.abandonedBytes += c.CountQueuedBytes()
 	c.queue.clear()
 	if c.codec != nil {
 		c.codec.encoded.clear()

@@ -48,7 +48,7 @@ func (l *Loop) flushRings() {
 	l.rings.nextFlushAt = now + minRingFlushInterval
 	for _, r := range l.rings.polled {
 		// The flow stays in the scheduler's queue, whose turn reports the drain.
-		if c := r.conn; c.QueuedBytes() > 0 && !c.flow.IsBlocked && !c.closing {
+		if c := r.conn; c.CountQueuedBytes() > 0 && !c.flow.IsBlocked && !c.closing {
 			c.write()
 		}
 	}
@@ -148,7 +148,7 @@ func (r *ringEnd) write(vectors [][]byte) (int, error) {
 	if mustWake {
 		r.wakeOtherEnd()
 	}
-	if byteCount < r.conn.QueuedBytes() {
+	if byteCount < r.conn.CountQueuedBytes() {
 		r.startPolling()
 	}
 	r.conn.loop.statistics.RingWrittenBytes += uint64(byteCount)

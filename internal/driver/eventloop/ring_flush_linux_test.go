@@ -23,7 +23,7 @@ func TestOnlyABusyUnpacedLoopWritesRingsBeforePoll(t *testing.T) {
 			var answered stream.Conn
 			runLoop(t, loop, machineFunc(func() time.Duration {
 				if answered != nil {
-					queuedBytesAtPoll <- answered.QueuedBytes()
+					queuedBytesAtPoll <- answered.CountQueuedBytes()
 					answered.Close()
 					answered = nil
 				}
@@ -40,7 +40,7 @@ func TestOnlyABusyUnpacedLoopWritesRingsBeforePoll(t *testing.T) {
 			})
 			client := dialEcho(t, startLoop(t, config), address, 1)
 			if queuedBytes := receiveValue(t, queuedBytesAtPoll); queuedBytes != test.expectedQueuedBytes {
-				t.Errorf("QueuedBytes() = %d in Poll, expected %d", queuedBytes, test.expectedQueuedBytes)
+				t.Errorf("CountQueuedBytes() = %d in Poll, expected %d", queuedBytes, test.expectedQueuedBytes)
 			}
 			if err := receiveValue(t, client.closed); client.receivedBytes != 1 {
 				t.Errorf("receivedBytes=%d at the close with error %v, expected 1", client.receivedBytes, err)

@@ -50,7 +50,7 @@ func (c *conn) WriteOnce() (hasQueuedBytes bool) {
 		return false
 	}
 	c.write()
-	if c.QueuedBytes() > 0 {
+	if c.CountQueuedBytes() > 0 {
 		return true
 	}
 	c.queue.clear() // Returns a chunk that Buffer reserved and nothing filled.
@@ -62,7 +62,7 @@ func (c *conn) WriteOnce() (hasQueuedBytes bool) {
 
 func (c *conn) writeUntilBlocked() {
 	c.flow.IsBlocked = false
-	for !c.flow.IsBlocked && c.QueuedBytes() > 0 {
+	for !c.flow.IsBlocked && c.CountQueuedBytes() > 0 {
 		c.write()
 	}
 }

@@ -35,8 +35,8 @@ type Conn interface {
 	Buffer(sizeHint int) []byte
 	// Commit queues the bytes that the caller appended to the slice returned by Buffer.
 	Commit(buffer []byte, urgency Urgency)
-	// QueuedBytes returns the number of committed bytes that the kernel has not accepted yet.
-	QueuedBytes() int
+	// CountQueuedBytes returns the number of committed bytes that the kernel has not accepted yet.
+	CountQueuedBytes() int
 	// CountUnacknowledgedBytes returns the number of committed bytes that the other end's TCP has not
 	// acknowledged, plus their TLS and WebSocket framing. It costs a system call, and keeps its value after a close.
 	CountUnacknowledgedBytes() int

@@ -190,7 +190,7 @@ func (e *Egress) resumeRelay(t *topic, hasJumped bool) {
 // relayMessage forwards the message at the head.
 func (e *Egress) relayMessage(t *topic, content []byte) {
 	t.closeChildren(func(child relayChild) bool {
-		if child.peer.QueuedBytes() > maxChildQueuedBytes {
+		if child.peer.CountQueuedBytes() > maxChildQueuedBytes {
 			e.relays.checkAt = e.clock.Now
 			return true
 		}

@@ -35,7 +35,7 @@ func (i *Ingress) admitProposal(sink Sink, shard wire.ShardID) (leader link.Sess
 	switch {
 	case leader == nil:
 		return nil, false
-	case leader.QueuedBytes() > maxLinkQueuedBytes:
+	case leader.CountQueuedBytes() > maxLinkQueuedBytes:
 		congested := i.ensureCongestedLink(leader)
 		if i.clock.Now-congested.fullSince >= stallTimeout {
 			return nil, false
@@ -64,7 +64,7 @@ func (i *Ingress) ensureCongestedLink(peer link.Session) congestedLink {
 }
 
 func hasCapacity(peer link.Session) bool {
-	return peer.IsClosed() || peer.QueuedBytes() <= maxLinkQueuedBytes
+	return peer.IsClosed() || peer.CountQueuedBytes() <= maxLinkQueuedBytes
 }
 
 func (i *Ingress) canResumePendingWaiter() bool {

@@ -78,7 +78,7 @@ type memoryConn struct {
 
 func (c *memoryConn) Buffer(int) []byte                      { return c.written }
 func (c *memoryConn) Commit(buffer []byte, _ stream.Urgency) { c.written = buffer }
-func (c *memoryConn) QueuedBytes() int                       { return 0 }
+func (c *memoryConn) CountQueuedBytes() int                  { return 0 }
 func (c *memoryConn) CountUnacknowledgedBytes() int          { return 0 }
 func (c *memoryConn) NotifyWhenDrained()                     {}
 func (c *memoryConn) SetReadPaused(isPaused bool)            { c.isPaused = isPaused }

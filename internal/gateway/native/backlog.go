@@ -28,7 +28,7 @@ func (c *connection) handlePing(body []byte) error {
 		})
 	}
 	// Queued bytes show the client as much as a pong, and one that never reads gets no more of them.
-	if c.Conn.QueuedBytes() < gateway.MinDeliveryQueueBytes {
+	if c.Conn.CountQueuedBytes() < gateway.MinDeliveryQueueBytes {
 		c.SendHeartbeat()
 	}
 	return nil

@@ -183,7 +183,7 @@ func TestPausedDestinationBlocksNoTrunkAndTimesOut(t *testing.T) {
 	destination.Pause()
 	sender.Call(func() { sender.SendFrame(tunnel.peer, 3*windowBytes) })
 	f.Run(100 * time.Millisecond)
-	if queuedBytes := f.FindNode(tunnel.route.remoteOwner).Links.GetPeer(destination.Info.ID).QueuedBytes(); queuedBytes < windowBytes/2 || queuedBytes > windowBytes {
+	if queuedBytes := f.FindNode(tunnel.route.remoteOwner).Links.GetPeer(destination.Info.ID).CountQueuedBytes(); queuedBytes < windowBytes/2 || queuedBytes > windowBytes {
 		t.Errorf("the owner holds %d bytes for the destination, expected nearly %d", queuedBytes, windowBytes)
 	}
 	f.Run(300 * time.Millisecond)

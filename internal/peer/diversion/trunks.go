@@ -233,7 +233,7 @@ func (t *Trunks) forwardChunk(sender *link.Peer, chunk *wire.DivertedChunk) {
 		nextHop = chunk.Destination
 	}
 	peer := t.links.FindPeer(nextHop)
-	if peer == nil || peer.IsLocal() == sender.IsLocal() || peer.GetConnQueue().QueuedBytes() > maxForwardedBytes {
+	if peer == nil || peer.IsLocal() == sender.IsLocal() || peer.GetConnQueue().CountQueuedBytes() > maxForwardedBytes {
 		return
 	}
 	t.statistics.ForwardedBytes += uint64(len(chunk.Data))

@@ -90,8 +90,8 @@ func (t *tunnel) Commit(buffer []byte, urgency stream.Urgency) {
 	t.scheduleFlush()
 }
 
-// QueuedBytes implements link.SendQueue. Bytes in flight do not count, like those in a socket.
-func (t *tunnel) QueuedBytes() int { return len(t.output) - t.outputStart - t.inFlightBytes }
+// CountQueuedBytes implements link.SendQueue. Bytes in flight do not count, like those in a socket.
+func (t *tunnel) CountQueuedBytes() int { return len(t.output) - t.outputStart - t.inFlightBytes }
 
 func (t *tunnel) scheduleFlush() {
 	if !t.isListed {
@@ -112,13 +112,13 @@ func (t *tunnel) flush() {
 		return
 	}
 	for {
-		byteCount := min(t.QueuedBytes(), windowBytes-t.inFlightBytes, maxChunkBytes)
+		byteCount := min(t.CountQueuedBytes(), windowBytes-t.inFlightBytes, maxChunkBytes)
 		if byteCount == 0 && !t.mustSend {
 			break
 		}
 		t.sendBytes(t.firstHop, byteCount)
 	}
-	t.isUrgent = t.isUrgent && t.QueuedBytes() > 0
+	t.isUrgent = t.isUrgent && t.CountQueuedBytes() > 0
 	t.deadline = min(t.deadline, t.computeDeadline())
 }
 
@@ -132,7 +132,7 @@ func (t *tunnel) sendBytes(hop *link.Peer, byteCount int) {
 		Data: t.output[t.outputStart+t.inFlightBytes:][:byteCount],
 	})
 	t.inFlightBytes += byteCount
-	if t.QueuedBytes() == 0 {
+	if t.CountQueuedBytes() == 0 {
 		t.sentHeartbeatAt = heartbeatAt
 	}
 	t.reportedOffset, t.mustSend = t.getDispatchableOffset(), false
@@ -172,7 +172,7 @@ func (t *tunnel) acknowledge(offset uint32) {
 		t.output, t.outputStart = discardPrefix(t.output, t.outputStart), 0
 	}
 	t.deadline = t.computeDeadline()
-	if t.QueuedBytes() > 0 {
+	if t.CountQueuedBytes() > 0 {
 		t.scheduleFlush()
 	}
 }
@@ -301,8 +301,8 @@ func (t *tunnel) end() {
 		return
 	}
 	t.state, t.inFlightBytes, t.deadline = tunnelEnded, 0, stream.Never
-	for t.QueuedBytes() > 0 {
-		t.sendBytes(t.peer, min(t.QueuedBytes(), maxChunkBytes))
+	for t.CountQueuedBytes() > 0 {
+		t.sendBytes(t.peer, min(t.CountQueuedBytes(), maxChunkBytes))
 	}
 	sendControlFrame(t.peer, (&wire.TunnelEnd{Offset: t.acknowledgedOffset + uint32(t.inFlightBytes)}).Append)
 	t.output, t.outputStart, t.inFlightBytes = nil, 0, 0

@@ -193,8 +193,8 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 	case peer.isSilent() && !peer.isSilenceExcused(state.currentSilence):
 		m.statistics.TimeoutCount++
 		peer.close(fmt.Errorf("nothing received for %s", state.currentSilence))
-	case peer.QueuedBytes() > maxQueuedBytes:
-		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.QueuedBytes(), maxQueuedBytes))
+	case peer.CountQueuedBytes() > maxQueuedBytes:
+		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.CountQueuedBytes(), maxQueuedBytes))
 	case state.lastHeartbeatAt < m.findPeriodStart(budget.heartbeatPeriod)-tickTolerance,
 		now-state.lastHeartbeatAt >= budget.heartbeatPeriod:
 		m.sendHeartbeat(peer)

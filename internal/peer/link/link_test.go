@@ -230,7 +230,7 @@ func (c *recordingConn) Buffer(sizeHint int) []byte { return c.loopback.Buffer(s
 func (c *recordingConn) Commit(buffer []byte, urgency stream.Urgency) {
 	c.loopback.Commit(buffer, urgency)
 }
-func (c *recordingConn) QueuedBytes() int         { return 0 }
+func (c *recordingConn) CountQueuedBytes() int    { return 0 }
 func (c *recordingConn) Close()                   { c.isClosed = true }
 func (c *recordingConn) GetRemoteAddress() string { return "fuzzer" }
 

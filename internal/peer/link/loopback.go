@@ -23,7 +23,7 @@ func growBuffer(buffer []byte, sizeHint int) []byte { return slices.Grow(buffer,
 
 func (l *loopback) Commit(buffer []byte, _ stream.Urgency) { l.queued = buffer }
 
-func (l *loopback) QueuedBytes() int { return len(l.queued) }
+func (l *loopback) CountQueuedBytes() int { return len(l.queued) }
 
 func (m *Manager) openLoopback() {
 	m.loopback.peer = &Peer{queue: &m.loopback, clock: m.clock, manager: m, Info: m.config.Self, version: wire.PeerProtocolVersion, isLocal: true}

@@ -121,7 +121,7 @@ type pacedSocket struct {
 	conn SendQueue
 }
 
-func (s *pacedSocket) QueuedBytes() int { return len(s.held) + s.conn.QueuedBytes() }
+func (s *pacedSocket) CountQueuedBytes() int { return len(s.held) + s.conn.CountQueuedBytes() }
 
 func (s *pacedSocket) writeToConn(held []byte, urgency stream.Urgency) {
 	s.conn.Commit(append(s.conn.Buffer(len(held)), held...), urgency)

@@ -26,7 +26,7 @@ func (s *sender) Poll() time.Duration {
 		s.frameCount++
 		deadline = min(deadline, s.Clock.Now+500*time.Microsecond)
 	}
-	if deadline = min(deadline, s.manager.FlushDueFrames()); peer.conn.QueuedBytes() > 0 {
+	if deadline = min(deadline, s.manager.FlushDueFrames()); peer.conn.CountQueuedBytes() > 0 {
 		s.writeCount++
 	}
 	return deadline

@@ -31,7 +31,7 @@ const (
 type SendQueue interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
-	QueuedBytes() int
+	CountQueuedBytes() int
 }
 
 // Peer implements Session over a stream.Conn or a Tunnel, or in memory for the session of a node with itself.
@@ -86,8 +86,8 @@ func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
 // Send implements Session.
 func (p *Peer) Send(frame Frame) { p.Commit(frame.Append(p.Buffer(0)), stream.Immediate) }
 
-// QueuedBytes implements Session.
-func (p *Peer) QueuedBytes() int { return p.queue.QueuedBytes() }
+// CountQueuedBytes implements Session.
+func (p *Peer) CountQueuedBytes() int { return p.queue.CountQueuedBytes() }
 
 // GetMaxFrameAge implements Session.
 func (p *Peer) GetMaxFrameAge() time.Duration {

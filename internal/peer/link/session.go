@@ -24,8 +24,8 @@ type Session interface {
 	// Send queues a small frame for an immediate write. frame escapes to the heap, so the message path
 	// uses Buffer and Commit.
 	Send(frame Frame)
-	// QueuedBytes returns the size of the send queue. The queue has no limit, so each sender checks it.
-	QueuedBytes() int
+	// CountQueuedBytes returns the size of the send queue. The queue has no limit, so each sender checks it.
+	CountQueuedBytes() int
 
 	// GetMaxFrameAge bounds the time that the frame being dispatched has spent in transit.
 	GetMaxFrameAge() time.Duration

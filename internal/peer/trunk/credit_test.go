@@ -27,9 +27,9 @@ func TestBurstOnASlowTrunkWaitsInItsTunnelAndEndsNoSession(t *testing.T) {
 	f.Run(8 * time.Second)
 	// The throughput meter is highest just after an acknowledgment.
 	maxInFlightBytes := minTunnelCreditBytes + int(slowBytesPerSecond*creditDuration.Seconds()) + promptAcknowledgmentBytes
-	if f.LostSessionCount > 0 || tunnel.inFlightBytes > maxInFlightBytes || tunnel.QueuedBytes() == 0 {
+	if f.LostSessionCount > 0 || tunnel.inFlightBytes > maxInFlightBytes || tunnel.CountQueuedBytes() == 0 {
 		t.Errorf("%d lost sessions, inFlightBytes=%d and %d queued bytes, expected no loss and the backlog in the queue",
-			f.LostSessionCount, tunnel.inFlightBytes, tunnel.QueuedBytes())
+			f.LostSessionCount, tunnel.inFlightBytes, tunnel.CountQueuedBytes())
 	}
 }
 

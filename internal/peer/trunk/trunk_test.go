@@ -296,7 +296,7 @@ func TestPausedDestinationBlocksNoTrunkAndTimesOut(t *testing.T) {
 	destination.Pause()
 	sender.Call(func() { sender.SendFrame(session, 3*creditBytes-16) })
 	f.Run(100 * time.Millisecond)
-	if queuedBytes := f.listOwners(tunnel)[1].Links.GetPeer(destination.Info.ID).QueuedBytes(); queuedBytes < creditBytes/2 || queuedBytes > creditBytes {
+	if queuedBytes := f.listOwners(tunnel)[1].Links.GetPeer(destination.Info.ID).CountQueuedBytes(); queuedBytes < creditBytes/2 || queuedBytes > creditBytes {
 		t.Errorf("the owner holds %d bytes for the destination, expected nearly %d", queuedBytes, creditBytes)
 	}
 	f.Run(300 * time.Millisecond)

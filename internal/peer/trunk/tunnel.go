@@ -67,8 +67,8 @@ func (t *tunnel) Commit(buffer []byte, urgency stream.Urgency) {
 
 func (t *tunnel) CommitHeartbeat(buffer []byte) { t.queueOutput(buffer, wire.ChunkHeartbeat) }
 
-// QueuedBytes leaves out the bytes in flight, like those in a socket.
-func (t *tunnel) QueuedBytes() int { return len(t.output) - t.outputStart - t.inFlightBytes }
+// CountQueuedBytes leaves out the bytes in flight, like those in a socket.
+func (t *tunnel) CountQueuedBytes() int { return len(t.output) - t.outputStart - t.inFlightBytes }
 
 func (t *tunnel) GetRemoteAddress() string { return fmt.Sprintf("tunnel to node %d", t.node.id) }
 
@@ -86,7 +86,7 @@ func (t *tunnel) DescribeSocket() string {
 	if t.path == nil {
 		return ""
 	}
-	return fmt.Sprintf("remote_owner=%s in_flight_bytes=%d queued_bytes=%d", t.path.route.remoteOwner.Name, t.inFlightBytes, t.QueuedBytes())
+	return fmt.Sprintf("remote_owner=%s in_flight_bytes=%d queued_bytes=%d", t.path.route.remoteOwner.Name, t.inFlightBytes, t.CountQueuedBytes())
 }
 
 func (t *tunnel) queueOutput(buffer []byte, urgency wire.ChunkUrgency) {
@@ -109,7 +109,7 @@ func (t *tunnel) flush() {
 	if t.path == nil {
 		return
 	}
-	byteCount := t.QueuedBytes()
+	byteCount := t.CountQueuedBytes()
 	if t.inFlightBytes+byteCount > minTunnelCreditBytes {
 		byteCount = min(byteCount, t.computeCredit())
 	}
@@ -117,7 +117,7 @@ func (t *tunnel) flush() {
 		t.sendData(t.output[t.outputStart+t.inFlightBytes:][:byteCount], t.urgency)
 		t.addInFlightBytes(byteCount)
 	}
-	if t.QueuedBytes() == 0 {
+	if t.CountQueuedBytes() == 0 {
 		t.urgency = wire.ChunkDeferred
 	}
 }
@@ -188,7 +188,7 @@ func (t *tunnel) acknowledge(offset uint64) error {
 	if 2*t.outputStart >= len(t.output) {
 		t.output, t.outputStart = discardPrefix(t.output, t.outputStart), 0
 	}
-	if t.QueuedBytes() > 0 {
+	if t.CountQueuedBytes() > 0 {
 		t.scheduleFlush(t.urgency)
 	}
 	return nil

@@ -73,7 +73,7 @@ func (d *clientDriver) writeOutput(core *clientcore.Core) {
 		if conn == nil || !connection.HasOutput() {
 			continue
 		}
-		if conn.QueuedBytes() == 0 {
+		if conn.CountQueuedBytes() == 0 {
 			conn.Commit(connection.AppendOutput(d.process.Clock.Now, conn.Buffer(0)), stream.Immediate)
 		}
 		if connection.HasOutput() {

@@ -87,7 +87,7 @@ func (c *conn) chargeBuffers() {
 	}
 }
 
-func (c *conn) QueuedBytes() int { return len(c.queue) }
+func (c *conn) CountQueuedBytes() int { return len(c.queue) }
 
 func (c *conn) CountUnacknowledgedBytes() int { return c.unacknowledgedBytes }
 

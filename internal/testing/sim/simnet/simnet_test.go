@@ -70,8 +70,8 @@ func TestStalledBytesArriveInOrderAfterTheFault(t *testing.T) {
 		undo := startFault(w, server)
 		client.send(data)
 		runOneSecond(w)
-		if expected := len(data) - w.Conditions.WindowBytes; len(server.received) > 0 || client.conn.QueuedBytes() != expected {
-			t.Errorf("%s: %d bytes received and %d queued, expected 0 and %d", name, len(server.received), client.conn.QueuedBytes(), expected)
+		if expected := len(data) - w.Conditions.WindowBytes; len(server.received) > 0 || client.conn.CountQueuedBytes() != expected {
+			t.Errorf("%s: %d bytes received and %d queued, expected 0 and %d", name, len(server.received), client.conn.CountQueuedBytes(), expected)
 		}
 		undo()
 		if runOneSecond(w); !bytes.Equal(server.received, data) {
