@@ -129,7 +129,7 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 			state.timeoutCount = 0
 		}
 		if state.window != nil {
-			i.windows.recordLatency(i.clock.Now, state.window, i.clock.Now-entry.forwardedAt)
+			i.windows.recordLatency(i.clock.Now, state.window, i.clock.Now-entry.forwardedAt, int64(entry.cost))
 		}
 		if result.Cookie>>slotBits%latencySampleInterval == 0 {
 			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)

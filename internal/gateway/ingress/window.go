@@ -22,6 +22,8 @@ const (
 	// A leader has a queue from an acknowledgment that has waited minQueueingDelay, until none has for queueMemory.
 	minQueueingDelay = maxLeaderQueue / 2
 	queueMemory      = time.Second
+	// An acknowledgment that has waited less than maxSlowStartDelay shows that the leader has capacity left.
+	maxSlowStartDelay = minQueueingDelay / 2
 	// maxPeakDelay limits the effect of Window.peakLatency, so that a pause leaves a quarter of the window.
 	maxPeakDelay = 4 * maxLeaderQueue
 	// The best rate is that of one ratePeriod, among the latest ratePeriodCount that had a result.
@@ -110,6 +112,10 @@ type Window struct {
 	peakLatency, peakExpiresAt time.Duration
 	// queueExpiresAt is 0 unless the leader has a queue. The first timely acknowledgment after it resets it.
 	queueExpiresAt time.Duration
+	// slowStartCost is what was acknowledged since a proposal last waited maxSlowStartDelay, while hasQueue. It is
+	// added to the window, which therefore doubles per round trip once the queue has moved to the clients. The rate
+	// alone would not grow: a client that waits for one leader publishes to no other.
+	slowStartCost int64
 }
 
 func (w *Window) hasQueue() bool { return w.queueExpiresAt != 0 }
@@ -191,7 +197,8 @@ func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, 
 		if peakDelay > minQueueingDelay {
 			queueCost = min(queueCost, max(totalQueueCost/t.queueCount, w.computeCostIn(minMeanQueue)))
 		}
-		return freeCost + queueCost, totalFreeCost
+		freeCost += queueCost
+		return max(freeCost, min(freeCost+w.slowStartCost, totalFreeCost)), totalFreeCost
 	}
 	if t.queueCount == 0 {
 		totalFreeCost += min(max(clusterBurstCost/leaderCount, minBurstCost), maxBurstCost)
@@ -234,7 +241,7 @@ func (t *windowTable) recordResult(now time.Duration, w *Window, cost int64) {
 	}
 }
 
-func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.Duration) {
+func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.Duration, cost int64) {
 	t.total.recordLatency(latency)
 	w.recordLatency(latency)
 	w.latency = latency
@@ -242,8 +249,14 @@ func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.D
 		w.peakLatency, w.peakExpiresAt = latency, now+queueMemory
 	}
 	t.path.current.addSample(latency - w.baseLatency)
+	queueingDelay := latency - t.getTransitTime(&w.flowMeter)
+	if w.hasQueue() && queueingDelay < maxSlowStartDelay {
+		w.slowStartCost += cost
+	} else {
+		w.slowStartCost = 0
+	}
 	switch {
-	case latency > t.getTransitTime(&w.flowMeter)+minQueueingDelay:
+	case queueingDelay > minQueueingDelay:
 		t.extendQueue(w, now+queueMemory)
 	case now >= w.queueExpiresAt:
 		t.endQueue(w)
