@@ -258,3 +258,20 @@ func TestHungLeaderDelaysNoOtherShard(t *testing.T) {
 		leader.process.Resume()
 	})
 }
+
+func TestWindowsGrowQuicklyAfterADelayAtALoadStep(t *testing.T) {
+	configure := func(config *Config) { config.BrokerCount, config.ShardCount, config.GatewayCount = 16, 64, 1 }
+	testLoad(t, configure, loadProfile{clientCount: 3, topicsPerClient: 10, payloadBytes: 16}, func(g *loadGenerator) {
+		s := g.sim
+		g.publishesPerSecond = 100
+		s.runFor(3 * time.Second)
+		g.publishesPerSecond = 14_000
+		s.world.Conditions.Latency = 70 * time.Millisecond
+		s.runFor(time.Second)
+		s.world.Conditions.Latency = 7 * time.Millisecond
+		s.runFor(time.Second)
+		if sample := g.measureFor(time.Second); computeP99(sample.latencies) > 250*time.Millisecond {
+			s.abortf("1 s after the delay: %v, expected a p99 of at most 250 ms", sample)
+		}
+	})
+}
