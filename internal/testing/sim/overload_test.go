@@ -260,12 +260,16 @@ func TestHungLeaderDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestWindowsGrowQuicklyAfterADelayAtALoadStep(t *testing.T) {
-	configure := func(config *Config) { config.BrokerCount, config.ShardCount, config.GatewayCount = 16, 64, 1 }
-	testLoad(t, configure, loadProfile{clientCount: 3, topicsPerClient: 10, payloadBytes: 16}, func(g *loadGenerator) {
+	configure := func(config *Config) { config.BrokerCount, config.ShardCount, config.GatewayCount = 48, 192, 1 }
+	testLoad(t, configure, loadProfile{clientCount: 3, topicsPerClient: 200, payloadBytes: 16}, func(g *loadGenerator) {
 		s := g.sim
 		g.publishesPerSecond = 100
 		s.runFor(3 * time.Second)
 		g.publishesPerSecond = 14_000
+		for _, c := range g.clients {
+			// One topic gets half of the client's publishes.
+			c.topics = append(c.topics, slices.Repeat(c.topics[:1], len(c.topics))...)
+		}
 		s.world.Conditions.Latency = 70 * time.Millisecond
 		s.runFor(time.Second)
 		s.world.Conditions.Latency = 7 * time.Millisecond
