@@ -18,7 +18,7 @@ type sessionLoss struct {
 	deadline time.Duration
 	// gapUnixMicro separates the messages that waited for the client from new ones.
 	gapUnixMicro int64
-	// isCatchingUp is set by each delivery of a message from before gapUnixMicro.
+	// isCatchingUp is set by each offer of a message from before gapUnixMicro, and by a check at which messages wait.
 	isCatchingUp bool
 }
 
@@ -42,8 +42,8 @@ func (c *connection) reportGap(target *subscription, reason wire.GapReason, posi
 	return true
 }
 
-// recordDelivery accepts a nil receiver.
-func (l *sessionLoss) recordDelivery(encodedContent []byte) {
+// recordOffer takes each message for the client, even one for which it has no room. It accepts a nil receiver.
+func (l *sessionLoss) recordOffer(encodedContent []byte) {
 	var content wire.Content
 	if l != nil && content.Decode(encodedContent) == nil && content.UnixMicro < l.gapUnixMicro {
 		l.isCatchingUp = true
@@ -53,8 +53,10 @@ func (l *sessionLoss) recordDelivery(encodedContent []byte) {
 // checkFinalDeliveries closes the connection after an interval without old messages that outlasts a failover.
 func (c *connection) checkFinalDeliveries() {
 	loss := c.session.loss
-	isCatchingUp := loss.isCatchingUp || c.outbox.isBlocked || c.outbox.hasBacklog()
-	loss.isCatchingUp = false
+	areMessagesWaiting := c.outbox.isBlocked || c.outbox.hasBacklog()
+	isCatchingUp := loss.isCatchingUp || areMessagesWaiting
+	// The next check can come after the client has made room, and before a waiting message has been fetched again.
+	loss.isCatchingUp = areMessagesWaiting
 	switch {
 	case c.IsClosed():
 	case isCatchingUp && c.server.clock.Now < loss.deadline:

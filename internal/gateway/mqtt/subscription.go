@@ -279,12 +279,12 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 		topic:  s.name, position: wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, content: content,
 	}
 	next.cursorAfter = sessionCursor(next.position)
+	c.session.loss.recordOffer(content)
 	if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.outbox.isBlocked = true
 		return false
 	}
 	target.cursors[0] = next.cursorAfter
-	c.session.loss.recordDelivery(content)
 	c.countCursorChange()
 	return true
 }
@@ -326,6 +326,7 @@ func (s *subscription) checkCapacity() bool {
 
 // HandleFilterMessage implements filterfeed.Sink.
 func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
+	s.connection.session.loss.recordOffer(message.Content)
 	if !s.checkCapacity() {
 		return false
 	}
@@ -342,7 +343,6 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		c.queueDelivery(next)
 	}
 	s.advanceCursor(span)
-	c.session.loss.recordDelivery(message.Content)
 	c.countCursorChange()
 	return true
 }
