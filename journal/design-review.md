@@ -211,7 +211,7 @@ and missed none, and after a longer time than the retention it showed the gap.
 
 Another model that wrote none of the code read these closely, also for a cluster mixed with 4feb343: trunks and the link's tunnels and pacing,
 complete erasure with backfill and scans, the version gate, consumer groups with their SDK side, HTTP publishing, the safe stop and the watchdog,
-admission and the SDK's limits, and placement's memory rule. It did not read the admin API, the dashboard, the health estimators, `diversion` or the benchmark.
+admission and the SDK's limits, placement's memory rule, and the detection of congestion. It did not read the admin API, the dashboard, the other health estimators, `diversion` or the benchmark.
 
 ### Faults
 
@@ -230,12 +230,13 @@ These remain:
 | The search for a removed match restarts when the rules advance, so it may not end above 10 million topics in one shard | Calculation | No measured shard is near that |
 | A removed redelivery gives a gap notice also to filters and groups that would not have got it | A test of one shard | A scan does not name its group. It needs `group redeliver` and a reader behind the removal |
 | A host whose brokers are all hung does not stop on the first signal | It still waited after 40 s | Only a broker can ask the catalog, and a hung one may hold needed replicas |
+| Congestion has absolute thresholds, so a cluster whose idle round trip exceeds 150 ms would never leave it | Reading | No measured cluster is near that |
 | A token's `bytes_per_second` leaves out up to 32 KiB of headers per message | Reading | It is documented |
 | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | The simulator | The cause was not traced |
 
 ### Changed tests
 
-Each test that lost or changed a line since 4feb343 was compared with its earlier form.
+Each test that lost or changed a line from 4feb343 to fa33ece was compared with its earlier form.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -245,7 +246,9 @@ Each test that lost or changed a line since 4feb343 was compared with its earlie
 | `diversion`'s `findTunnel`; `trunk`'s owners; `node/trunk_linux_test.go` | Follow the new design | Accepted: the limits are the same or stricter |
 | `TestLatencyRecoversWhileOneBrokerStaysSlow` | Random reads stop before the probe if no host is quarantined, because seed 3 failed | Narrowed to the output cap of 4 Mbit/s. **That case is still marginal:** of 150 seeds it fails 10 at 4feb343, 13 now with its earlier workload, and 10 with the change. CI runs 3 |
 | `catalog_routes_test.go` | A wait rose from 6 s to 34 s | Accepted: the catalog now waits 30 s, on purpose |
-| `fairness_test.go` | The light client's limit rose from 20 ms to 300 ms | Accepted as a consequence of the new admission, but **it is a weaker promise** |
+| `fairness_test.go` | The light client's limit rose from 20 ms to 300 ms | Accepted as a consequence of the new admission, but **it is a weaker promise.** The 20 ms now bound only the wait at the gateway |
+| `TestHotTopicAndSaturatingSmallTopicBothProgress` | Runs for the time of 500 writes instead of 100 iterations | Accepted: at 4feb343 those iterations take exactly that time |
+| `trunk` and `diversion` | Run with full invariant checks instead of the race detector | Accepted: they start no goroutine |
 | Backfill rates, the scan queue, the memory holder, the interval of client moves, peer protocol 2 | Deleted | Accepted: so are their mechanisms. `TestRepeatedFaultOfOneHostMovesEachClientOnce` keeps the one promise that was left without a test |
 
 The digests in `topic/previous_release_test.go` also pass in a checkout of 4feb343.
@@ -266,6 +269,6 @@ each byte of each frame type. The only stop was the intended one, when a leader 
 | Types | `wire.RecordVersion` and MQTT's `sessionCursor` are no longer a `wire.Position`. `Result.Position` still carries both a version and a purge's counts on the wire, behind accessors |
 | Assertions | `trunk` checks its state changes, the removal of paths and its bytes in flight |
 | One meaning per word | "Retained" is only MQTT's kind of message, and the others are "stored". "Suspected" is only for hosts and connections; a group has "retries". A "window" is a limit, not a period. "Group" and "member" keep two uses, which the [glossary](../docs/architecture.md#glossary) defines |
-| Vocabulary | Renames such as `harmless`, `proven`, `heard` and `home`, and verbs on about 20 getters. Names in gob and JSON stay |
+| Vocabulary | Renames such as `harmless`, `proven`, `heard` and `home`, and verbs on about 30 getters. Names in gob and JSON stay |
 | Switches that are off | `--broker-cores`, `--spin` and `--io-model` name their gain and their journal entry |
 | Code for releases before 4feb343 | None can go. A `RecordListRetained` without a sender must apply as in 4feb343, and a session can still have format 3 |
