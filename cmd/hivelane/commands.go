@@ -2,8 +2,10 @@ package main
 
 import "github.com/spf13/cobra"
 
+// The help lists the commands in the order in which they are added.
+func init() { cobra.EnableCommandSorting = false }
+
 func newRootCommand() *cobra.Command {
-	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "hivelane",
 		Short: "A replicated in-memory publish/subscribe network",
