@@ -216,6 +216,32 @@ for 800 terms. The seed passed on later commits only because their schedule diff
 A review of 42dc0eb and 8c44dda found no bug, but two mutants that the link tests and the scenarios missed: a limit that does not
 rise with queueing, and a higher limit for gateways. Tests for both were added.
 
+### Not fixed: a crash beside a replica without room
+
+Seed 5075055, one of 100,000 at befb40b, fails: a light client's publish gets no acknowledgment after all faults have ended.
+
+1. Broker 2 is alone on its host, and holds twice the replicas of the others. It is paused while a runaway client fills them with retained messages.
+2. It resumes, catches up to 95% of its limit, and [discards the remaining snapshots](repair-memory.md). It stays a voter of those 7 shards.
+3. Broker 0, another of their voters, has restarted during the pause. Its new members catch up, but their promotion needs a majority of the old voters,
+   of which one is dead and one cannot append. So those shards commit nothing, although every process runs.
+
+A scenario reproduces it with the restart 10 s *after* the pause, so the faults need not overlap. It has 5 brokers on 3 hosts, and 3 seeds for each of 3 kinds of runaway client.
+4 of the 9 runs fail: all with subscribes, one with retained messages, and none with plain messages. The table has those 4, 60 s after each action.
+
+| Action | Topics of 32 whose publish fails | Broker 2's memory |
+|---|---|---|
+| None | 4 or 5 | 87 to 95% |
+| Add 5 brokers | 0 | 48 to 52% |
+| Purge the runaway's topics | 0 after retained messages, 4 after subscribes | 3%; 87 to 95% |
+| Restart broker 2 | 0, but 2 or 3 shards lose their majority and are re-created | 61 to 75% |
+| Rejected change: accept the snapshot while the record has a replacement member | 8 | 103 to 122% |
+
+Accepting every snapshot passes seed 5075055, at 111%. That is no fix: a leader above its limit delays every publish, and an
+out-of-memory kill would turn the outage into the loss of a majority.
+
+Not tried: the broker could drop stored messages to make room, which removes copies from a degraded group and frees no topic records.
+A voter could acknowledge entries without the state until its group has replaced the dead one, which changes the group protocol.
+
 ## Results with peer protocol 2
 
 The code under test is 2b7df86. The checks were run by a model that had written none of it, apart from the fix 5163b82. The
