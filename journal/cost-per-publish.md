@@ -80,3 +80,53 @@ A gateway keeps up to 256 scans outstanding per broker, and the broker served al
 the catch-up class, and was deleted when a measurement showed no gain. On three hosts with 300 MB each and 3,000 publishes/s, 400 filters without a match started from
 the earliest message on one gateway. The p99 of live messages in the following seconds was 3 to 11 ms with the queue and 4 to 12 ms without it, in three alternating
 runs of each. The busy machine's own p99 was 1 to 8 ms before the first of them.
+
+## Against 4feb343
+
+**A regression.** With both builds on the same cores, 3b22a7b took 6% more time in Go than 4feb343, and 4% more in all; on a quiet machine its median was 9 to 30% higher.
+Half of the increase was in ingress and the native protocol, where admission, the age check and the route each missed the cache in turn. `FindWindow` now loads the three
+together; that gain was not measured by itself. In the handlers of peer frames, with variants that alternated every 53 ms on six nodes:
+
+| Change | Time per byte | Kept |
+|---|---|---|
+| Prefetch batches of 4, 8 and 32 KiB instead of 16 | −3%, −2%, +5% | 4 KiB |
+| No prefetch of the log for a proposal that a follower forwards | −3% | Yes |
+| No prefetch of the log's tail; of the store's tail beyond the header | 0%; +2% | No |
+
+[lanes.md](lanes.md#shorter-waits-at-each-hop) has the changes to the loop. Each search of `bench/figures/measure`, in thousand publishes/s:
+
+| Series | This release | 4feb343 | c4897ce | Core NATS |
+|---|---|---|---|---|
+| 6 cores, 5487a39 | 354, 429, 390 | 390, 390, 429 | 354, 354, 354 | As three servers, no load from 124 up |
+| 6 cores, befb40b | 354, 354, 390 | 390, 354, 354 | | As one server: 265, 265, 265 |
+| 18 cores, 5487a39 | 742, 817, 899 | 817, 817, 742 | 676, 676, 559 | 330, 273, 300 |
+
+On 18 cores, six NATS servers had the best p99 of 3, 6, 9 and 18, in single runs with up to 7% of steal time. From about 750,000/s on, a process that only sleeps on the
+servers' cores paused for 14 ms or more with every Hivelane build. That is not explained, and may set the limit there.
+
+| Target | Result |
+|---|---|
+| 1.3 times the capacity on 6 cores, and 1.2 times on 18 | **Missed:** 0.95 and 1.0 times |
+| 3 times core NATS on 18 cores | **Missed:** 2.7 times |
+| Under 5 ms with a preempted core | Met: 1.7, 2.1 and 1.8 ms. The time until the node steps aside is not in these runs |
+| MQTT with TLS at 0.055 passes three of three runs | **Missed:** the surge had 38, 54 and 33 ms, against 32, 28 and 32 for 4feb343, and 34 against 36 in an earlier pair. So 4feb343 had not regressed; this release may have |
+
+**The distance to the roofline.** At 420,000/s on 6 cores a publish takes 14.2 µs. The roofline is 5.0 µs: 4.4 for the socket calls that 5 ms require, 0.4 for a
+prototype without failure handling, and 0.2 for the loop.
+
+| Part | Share | µs |
+|---|---|---|
+| Socket writes | 32% | 4.6 |
+| Socket reads | 16% | 2.3 |
+| Page faults of the growing window, and the kernel's other work | 6% | 0.9 |
+| Prefetching | 11% | 1.6 |
+| Applying, on three replicas | 10% | 1.4 |
+| The other Go code, in which only the copies (3%) exceed 1.5% | 24% | 3.4 |
+
+An overloaded cluster, whose socket calls carry large batches, still took 9.4 µs, of which 6.2 in Go. So batching the socket calls cannot give more than 1.5 times. Not built:
+
+- **Batched submission** was [measured before](socket-write-cost.md), and entering the kernel is 1.3% of this profile.
+- **Shorter headers, and one frame for many shards.** Decoding the group header is 0.4%, and the per-shard cost is cache misses, which a shared frame keeps. On a compressed
+  trunk, everything but the payloads is [260 of 1,720 B](trunks.md).
+- **No payload back to its host, and one copy per host.** All copies together are 7% here. In a large fleet, a message's publisher, replicas and subscribers rarely share a host.
+- **Cheaper duplicate detection and fewer clock reads.** The producer's lookup is 1%, and the clock 0.4%.

@@ -90,3 +90,33 @@ because 14 generator cores are near their limit too.
 | 900,000/s, defaults | 4.9; 5.4; 121 with 5% steal |
 | 1,100,000/s, 144 shards | 166 with 5% steal. A run of 20 s on a quiet VM had 4.7 |
 | The same as 2 + 4 | Three runs failed, with two thirds of the publishes refused or unknown. The brokers' memory limit is the likely cause, and was not checked |
+
+## Shorter waits at each hop
+
+At 900,000/s on 18 cores an iteration takes about 0.4 ms, and the median latency is five of them. About three are the two to five hops of a lane: a frame waits
+for the next read of its peer, and its successor for the end of all reads. The two hops through rings paid that although they need no system call.
+
+Switching variants each second left 10% of noise, since a core's speed changes within seconds. A throwaway build instead switched every 97 ms of the wall clock, and the
+generator kept a histogram per variant, without the first 15 ms of each period. Medians then mostly agree within 3%; a p99 still belongs to the variant that a stall hit.
+Each figure is the change of the median in one run of 14 to 19 s, at 375,000 to 390,000/s on 6 cores and 825,000/s on 18. Two runs with 15% or more of steal time are left out.
+
+| Change | 6 cores as 3 hosts | 18 cores as 3 hosts | Kept |
+|---|---|---|---|
+| Write the rings after the client reads and after each peer read | −8%, −7% | −9%, −9% | Yes |
+| Prefetch 4 KiB of frames instead of 16, and no log for a proposal that a follower forwards | −4%, −6% | +2%, +1% | Yes |
+| A quantum from 50 µs instead of 100 | +1%, −1%, −10%, −1% | −11%, −12%, −7% | Yes, while only deliveries wait, so that no class loses its share |
+| From 25 µs instead of 50 | +5%, −2% | −1% | No |
+| Read the rings and the ready peers after each 30 µs of client I/O | −3%, −4% (−14% as 6 hosts) | −9% | Yes |
+| That after each 40 µs, with a poll of the sockets | −4%, −5%, +3%, −8% | −6%, −5%, −8% | No: no better, for a system call |
+| Read the clients in every other iteration | +15%, +12% | +8%, +7% | No |
+| Acknowledgments wait 8 ms for any client that keeps publishing | 0%, +1% | +1%, −2% | No |
+| Three of four client reads use `MSG_PEEK`, to save TCP ACKs | +2%, −1% | 0%, −3% | No |
+| No immediate report from the secondary follower | +4%, +1% | −1%, −3% | No |
+| Prefetch the frames' own bytes | −1%, 0% | +3%, 0% | No |
+
+The rejected variants were a few lines each, and were not committed. Hosts of two cores were also run without lanes, at 510,000/s: the p99 was 7.7, 7.6 and 6.7 ms
+against 6.9, 7.9 and 7.5, so they keep the path that sends fewer bytes.
+
+**The median fell by 15 to 25% against 4feb343, and the capacity did not rise** ([cost-per-publish.md](cost-per-publish.md#against-4feb343)). I chose by the median because
+only it could be measured, and assumed that the p99 would follow. It did at 900,000/s on 18 cores, and not on 6. A trace of the iterations above 1.3 ms there showed
+no periodic task, but episodes of 5 to 100 ms in which one node's reads take twice as long, probably because its virtual CPU is slower then. Shorter waits do not help a saturated node.
