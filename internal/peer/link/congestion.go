@@ -79,6 +79,10 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	c := &m.congestion
 	for _, h := range m.hostTable.hosts {
 		h.reportedMedianPeak -= h.reportedMedianPeak / (congestionMemory / tickInterval)
+		if h.isQuarantined && !m.IsCongested() {
+			// The host's past delay was its own, and must not form a majority with that of the next slow host.
+			h.reportedMedianPeak = min(h.reportedMedianPeak, h.reportedMedian)
+		}
 	}
 	c.samples = c.samples[:0]
 	for h := range m.listVotingHosts() {

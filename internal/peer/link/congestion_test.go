@@ -32,3 +32,24 @@ func TestOnlyADelayOfMostMachinesIsCongestion(t *testing.T) {
 		expectCongestion(false)
 	}
 }
+
+// The third machine still remembers the first one's median round trip when the second reports its own.
+func TestConsecutiveDelaysOfTwoMachinesAreNoCongestion(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	// The delays rise slowly, so that no session times out.
+	for delay := time.Duration(0); delay <= 1500*time.Millisecond; delay += 20 * time.Millisecond {
+		nodes[0].Output.Delay = delay
+		f.run(100 * time.Millisecond)
+	}
+	nodes[0].Output.Delay = 0
+	f.run(2 * time.Second)
+	for delay := time.Duration(0); delay <= time.Second; delay += 50 * time.Millisecond {
+		nodes[1].Output.Delay = delay
+		f.run(100 * time.Millisecond)
+	}
+	if nodes[2].manager.IsCongested() {
+		t.Error("IsCongested() = true, expected false")
+	}
+	expectQuarantined(t, nodes[2:], "b")
+}
