@@ -82,3 +82,25 @@ Two of the seeds have trunks. A preempted node keeps those that it owns, which p
 | They end only once a second host is slow | 3 of 80, and 9 of 40 with the longer timeouts |
 | Only brokers end them (kept) | 1 of 30; 3 of 40 on a later commit |
 | Also, a session starts only with the peer's first heartbeat | 2 of 30 |
+
+## Two slow hosts in a row
+
+`verify --hosts 3 --cores 2 --duration 2m --seed 942767730` caps one host less than 1 s after another. Deliveries paused for the whole second cap.
+A node of the third host still remembered the first host's median round trip, which takes 3 s to decay below 300 ms. The second host's report completed
+a majority, so the node found the network [congested](congestion.md), tolerated 2 s more, and never quarantined that host.
+
+Outside a congestion, only the latest report of a quarantined host now counts.
+
+| Measurement | befb40b | With the change |
+|---|---|---|
+| The pause during that cap, in two runs | 5,315 and 5,392 ms | 710 and 736 ms |
+| `TestThreeRandomBottlenecksInARow`, 150 seeds: some node finds congestion | 12 | 4 |
+| The same: a pause of over 2 s | 5 | 3 |
+| `TestFairlySharedCapOnOneBroker`, failures in 40 seeds | 0 | 0 |
+| `TestHostRestartsWhileTheWholeNetworkHasLostCapacity`, goodput in 10 seeds | 37 to 76/s | The same in each seed |
+
+- The first guess was that the capped host kept its clients, since it quarantined a healthy host. Its log shows that it was degraded in time.
+- Applying the rule also after another host has replaced the first in the quarantine gave the same counts in those 150 seeds.
+- Seeds 104 (4.3 s) and 148 (2.2 s) still find congestion. The first host's backlog probably still drains, so that two of three hosts are slow at once.
+  Seed 88 (2.2 s) has no congestion, and its cause is unknown.
+- Denying a quarantined host its vote was not tried: its two peers could then not recognize a real congestion during the quarantine.
