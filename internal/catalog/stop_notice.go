@@ -21,14 +21,12 @@ const (
 	maxStoppedGatewayCount = 256
 )
 
-// SendStopNotices announces a gateway's shutdown, and waits for the answers until ctx ends. On a broker it does nothing.
-func (a *Agent) SendStopNotices(ctx context.Context) {
+// SendStopNotices announces a gateway's shutdown to some of brokers, and waits for the answers until ctx ends. On a
+// broker it does nothing.
+func (a *Agent) SendStopNotices(ctx context.Context, brokers []wire.NodeInfo) {
 	if a.isBroker {
 		return
 	}
-	a.mutex.Lock()
-	brokers := a.directory.Brokers
-	a.mutex.Unlock()
 	var calls sync.WaitGroup
 	for _, index := range rand.Perm(len(brokers))[:min(len(brokers), stopNoticeBrokerCount)] {
 		calls.Go(func() {

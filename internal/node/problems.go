@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/peer/health"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -58,7 +59,11 @@ func (n *node) sendReport(ctx context.Context) error {
 func (n *node) sendStopNotices(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	n.agent.SendStopNotices(ctx)
+	// A gateway's agent has only the brokers from its last search for the catalog's leader. The links have all.
+	directory := make(chan wire.Directory, 1)
+	if err := n.callEngine(ctx, func(e *engine.Engine) { directory <- e.Links.GetDirectory() }); err == nil {
+		n.agent.SendStopNotices(ctx, (<-directory).Brokers)
+	}
 }
 
 // sleepFor returns false if ctx ends first.
