@@ -55,6 +55,8 @@ type leader struct {
 	controller *control.Controller
 	sessions   map[wire.NodeID]*leaderSession
 	history    *control.History
+	// hasEarlierHistory is set once history includes that of the previous leader.
+	hasEarlierHistory bool
 	// projectedMemoryBytes is indexed by name.
 	projectedMemoryBytes map[string]int64
 	pollNumber           uint64
@@ -87,6 +89,7 @@ func (a *Agent) runLeader(node *raftNode) {
 		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()),
 		sessions:   map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
 	}
+	l.hasEarlierHistory = l.history.Version > 0
 	l.history.AddEvent(l.startedAt, "", "%s leads the catalog", a.config.Self.Name)
 	l.ctx, l.cancel = context.WithCancel(node.streams.ctx)
 	defer l.cancel()

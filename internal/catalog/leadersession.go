@@ -66,6 +66,9 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 			current.nodeReport = received.NodeReport
 			l.mutex.Unlock()
 		}
+		if received.History != nil {
+			l.inheritHistory(received.History)
+		}
 		report = mergeReport(report, &received)
 		report.Node = current.info.ID
 		if current.isBroker && !l.handleReport(current, report, &received) {

@@ -78,6 +78,15 @@ func (a *Agent) copyHistory() *control.History {
 	return new(control.History)
 }
 
+// inheritHistory takes an observer's copy, if this leader began without one.
+func (l *leader) inheritHistory(earlier *control.History) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasEarlierHistory {
+		l.hasEarlierHistory = l.history.Prepend(earlier)
+	}
+}
+
 // buildStatus completes the view's status with what only the sessions and the history know.
 func (l *leader) buildStatus(view *control.View) *control.Status {
 	status := view.BuildStatus()

@@ -302,6 +302,8 @@ type nodeMessage struct {
 	HasSameHeardBrokers bool
 	// NodeReport is set if it differs from the session's previous one.
 	NodeReport *control.NodeReport
+	// History is an observer's copy, in the first message of a session. A leader that has just restarted has none.
+	History *control.History
 }
 
 // messageStream carries a session's messages. One goroutine may send while another receives.

@@ -159,9 +159,13 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 
 	stream := newMessageStream(conn, a.isBroker)
 	context.AfterFunc(current.ctx, func() { conn.Close() })
+	var history *control.History
+	if a.isBroker && a.IsObserver() {
+		history = a.history.Load()
+	}
 	sendResult := make(chan error, 1)
 	go func() {
-		sendResult <- a.sendReports(current, stream)
+		sendResult <- a.sendReports(current, stream, history)
 		current.cancel()
 	}()
 	err = a.receiveUpdates(current, stream, state)
@@ -221,7 +225,7 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 }
 
 // sendReports sends heartbeats. A broker's are built on its event loop, so they stop if the loop does.
-func (a *Agent) sendReports(current *session, stream *messageStream) error {
+func (a *Agent) sendReports(current *session, stream *messageStream, history *control.History) error {
 	var previous assignment.Report
 	for interval := minReportInterval; ; {
 		pollNumber := current.pollNumber.Load()
@@ -232,6 +236,7 @@ func (a *Agent) sendReports(current *session, stream *messageStream) error {
 		a.handleUnlinkedBrokers(current, report.UnlinkedBrokers)
 		message := diffReports(previous, report)
 		message.PollNumber = pollNumber
+		message.History, history = history, nil
 		if node := a.getRaftNode(); node != nil {
 			message.VoterDigest = control.DigestVoters(node.listVoters())
 		}

@@ -81,6 +81,26 @@ func (h *History) Clone() *History {
 	return &clone
 }
 
+// Prepend makes h the continuation of earlier, which it takes over. It reports false and changes nothing unless
+// earlier began before h, which a copy of h itself did not.
+func (h *History) Prepend(earlier *History) bool {
+	if len(earlier.Events) == 0 || len(h.Events) > 0 && !earlier.Events[0].Time.Before(h.Events[0].Time) {
+		return false
+	}
+	for _, event := range h.Events {
+		earlier.appendEvent(event)
+	}
+	for _, record := range h.Gateways {
+		earlier.SetGateway(record)
+	}
+	if h.LostShardCount > 0 {
+		earlier.RecordLoss(h.LostAt, h.LostShardCount)
+	}
+	earlier.Version += h.Version
+	*h = *earlier
+	return true
+}
+
 // AddEvent appends an event with a formatted text.
 func (h *History) AddEvent(now time.Time, severity problem.Severity, format string, arguments ...any) {
 	h.appendEvent(Event{Time: now, Severity: severity, Text: fmt.Sprintf(format, arguments...)})
