@@ -2,8 +2,8 @@
 
 ## Problem
 
-Everything had run on one host. The question was what breaks at 30, 100, 300 and 1,000 separate VMs. `docs/capacity.md` has the
-resulting figures. This file has the bottlenecks in the order in which they appeared. Every figure is a single run. Bottlenecks
+Everything had run on one host. The question was what breaks at 30, 100, 300 and 1,000 separate VMs. [The figures](#figures-of-the-first-three-versions) follow
+the bottlenecks. This file has the bottlenecks in the order in which they appeared. Every figure is a single run. Bottlenecks
 1 to 7 are from 47bb1e2 (30 and 100), 7c73df9 (300) and 7ca05be (1,000), which cost about 600 core-hours. The later ones are from a
 second series, on up to 300 machines and 154 core-hours: d23e432 (300), c13eaad (30, 100 and the six faults), 5163b82 (100 at
 0.07 and 0.08, and the zone at 0.02), e0318a6 (one zone at 0.03).
@@ -169,3 +169,126 @@ during its drain, so it has no result.
   caused no failed publish in either version, and pauses of 1.4 s (first version) and 1.2 s.
 - A phone with a keepalive of 30 s does not leave a silent gateway sooner, even with an unanswered publish.
 - Gateways connect to each other for relays and close the link a minute later, each time logged as a lost peer.
+
+## Figures of the first three versions
+
+### The test fleet
+
+Each machine has one core and 4 GiB, and the counts include those that generate the load. Nodes run with the defaults in three
+zones, with `--spin off` and without TLS. [benchmark.md](../docs/benchmark.md#several-machines) has the commands.
+
+The machines' network is a tunnel that runs on their own cores. A machine saturates at about 5,000 socket writes per second,
+while Hivelane uses about a tenth of its core. **The latencies below are mostly queueing in that tunnel**, and the rates are its
+limits. Processors differ by up to a factor of two between machines, and each row is a single run.
+
+### Scaling
+
+`peak.toml` for 8 s. In every row, all publishes were acknowledged and every answer was correct. Latency is that of the dispatch
+subscribers, and the pause is the longest of any subscriber. The floor is five do-nothing hops on otherwise idle machines of the
+same fleet, at 3,000 messages/s on 60 links.
+
+| Machines | Brokers + gateways | Scale | Publishes/s | Per machine | p50 / p99, ms | Floor, ms | Clock error, ms | Pause | Writes per publish: brokers + gateways |
+|---|---|---|---|---|---|---|---|---|---|
+| 30 | 6 + 12 | 0.02 | 29,900 | 1,000 | 53 / 194 | 7.2 / 36 | 2.4 | 0.7 s | 0.7 + 2.1 |
+| 100 | 18 + 42 | 0.01 | 15,000 | 150 | 16 / 70 | 7.0 / 32 | 3.2 | 0.3 s | 3.8 + 3.4 |
+| | | 0.06 | 90,200 | 900 | 109 / 333 | | 3.7 | 3.0 s | 0.9 + 2.0 |
+| | | 0.07 | 104,900 | 1,050 | 127 / 430 | | 3.8 | 7.0 s | 0.6 + 2.0 |
+| | | 0.08 | 119,600 | 1,200 | 154 / 633 | | 4.2 | 14 s | 0.5 + 1.9 |
+| 300 | 54 + 126 | 0.1 | 149,700 | 500 | 119 / 279 | 5.9 / 31 | 3.6 | 2.1 s | 1.1 + 2.7 |
+| | | 0.15 | 223,700 | 750 | 169 / 359 | | 4.4 | 5.9 s | 0.8 + 2.3 |
+
+At a p99 below 500 ms, the load per machine at 300 machines is 71% of that at 100. The limit is the packets between gateways and
+clients: a phone's messages share none. In the rows with pauses of seconds, the gateways have under 15% of idle
+time. Hivelane uses 21 to 25 µs of CPU time per write at scales from 0.06, and a do-nothing relay 23 µs per message.
+
+| Brokers + gateways | From a simultaneous start until all nodes are ready |
+|---|---|
+| 6 + 12 | 1.3 s |
+| 18 + 42 | 2.3 s |
+| 54 + 126 | 5.6 s; an idle broker then uses 4.5% of a core, and a gateway 1.4% |
+
+### Machines with several cores
+
+`backend.toml` for 5 s on six machines of 8 cores, with four more for the load. Their network is the same tunnel, and saturates near 200 MB/s per machine. Cells have the
+worst group's p99 in ms for three alternating runs, all correct; the clock error is up to 4 ms.
+
+| Publishes/s | bc64e2f, one node | One node | `serve --spin off`, 8 nodes | `serve` |
+|---|---|---|---|---|
+| 150,000 | | 36, 35, 33 | 75, 45, 43 | |
+| 300,000 | 152, 79, 117 | 59, 583, 97 | 77, 76, 78 | 113, 128, 172 |
+| 450,000 | | 2,986, 818, 1,418 | 144, 145, 285 | |
+
+Eight nodes are slower than one at low load, where the hops through [trunks](../docs/architecture.md#trunks) cost more than they save. Spinning takes the cores that this network needs.
+With `--trunks=0` the p99 at 300,000/s is several seconds, and at 600,000/s the network is saturated ([journal](trunks.md)).
+
+### Congestion
+
+[Link pacing](../docs/architecture.md#writes-and-congestion) was active in the loaded runs. On 300 machines at scale 0.15, the first version
+needed 1.1 + 2.5 writes per publish and left its brokers' machines 2% idle; with pacing they were 12% idle.
+
+### Faults
+
+`failover.toml` at scale 0.03 on 18 brokers and 42 gateways for 355 s: 45,000 publishes/s and 101,000 connections, with a fault
+every minute. The generators had four cores each. `hivelane verify` ran beside it on nine gateways and passed. None of 16 million
+publishes was lost, refused or of unknown outcome.
+
+| Fault | Longest pause that `verify` saw |
+|---|---|
+| None; a broker killed | 0.5 s; 0.4 s |
+| A broker paused for 15 s | 0.7 s |
+| A broker's machine cut off, and the broker restarted | 0.6 s |
+| A gateway killed | 0.5 s |
+| A zone lost: 6 brokers silent, 14 gateways killed; that zone restarted | 1.0 s; 0.5 s |
+
+The loss of a zone also makes a third of the phones reconnect at once, and their pause depends on the remaining gateways' headroom:
+
+| Brokers + gateways | Scale | Idle time of the remaining gateways afterwards | `verify` | The benchmark's services | Its phones |
+|---|---|---|---|---|---|
+| 18 + 42 | 0.02, two runs | 29% | 0.6 s; 0.7 s | 0.7 s; 0.8 s | 0.9 s; 1.2 s |
+| 18 + 42 | 0.03, two runs | 15% | 1.0 s; 1.4 s | 1.4 s; 2.0 s | **2.4 s**; 1.9 s |
+| 54 + 126 | 0.06 | 18% | 1.3 s | 1.3 s | **2.1 s** |
+
+So the 2 s bound holds for every client only if the gateways keep about 30% of idle time without one zone. When the zone's gateways
+were silent too, clients with the default keepalive paused for 1.9 s, and phones that only receive, with a keepalive of 30 s, until the gateways restarted.
+
+### The first version on 1,000 machines
+
+That fleet had 60 brokers with four cores each, 480 gateways and 460 generators. It has not been repeated.
+
+| Load | Result |
+|---|---|
+| 3 million connections, 50,000 subscribes/s and 200,000 subscribers on one topic, at 18,650 publishes/s | p99 77 ms, beside a floor of 49 ms. A gateway with 6,250 connections used 41 MiB. |
+| `peak.toml` at scale 0.25: 375,000 publishes/s, 843,000 connections | p50 134 ms, p99 367 ms, clock error 4.8 ms. 375 publishes/s per machine, at 3.7 + 2.9 writes each. |
+| 1.5 million publishes/s offered | 850,000/s acknowledged, with latencies of seconds. |
+| `failover.toml` at scale 0.2, with the loss of a zone | Nothing lost, but pauses of up to 15 s, and 1,047 of 111 million publishes refused or unknown. |
+| None | An idle broker used 7.7% of a core, and a gateway 1.4%. All nodes were ready 6 s after the last one started. |
+
+## The whole peak
+
+`docs/capacity.md` has the results. These are the decisions and the runs that it leaves out.
+
+**Small VMs instead of the planned 8-core ones.** A VM's tunnel is one thread, so it carries about 20,000 packets/s whatever the VM's size. On 24 VMs of
+8 cores, `peak.toml` at 0.2 saturated the two slowest, and the planned 112 gateways would have had more than that each. The limit of 2,048 cores therefore went
+to 511 VMs of 4 cores with 2 nodes each. Their links cost what the trunks' design predicted: a broker's VM had 287 trunks and sent 12,000 packets/s.
+
+| Rehearsal: 16 brokers and 56 gateways, b8e8bff, 10 to 12 s | Dispatch p50; p99, ms | Longest pause |
+|---|---|---|
+| 0.15 | 21; 46 | 0.12 s |
+| 0.2 | 27; 58 | 0.14 s |
+| 0.25 | 34; 72 | 0.19 s |
+
+**The first loss of a zone paused a few phones for 15 to 53 s,** with 84 failed publishes, and 4 deliveries had not arrived when the drain ended. The SDK's new
+dial backoff charged a whole interval for each refused dial, and every third dial was refused, which gives a geometric tail among 180,000 phones. With d701480,
+the same fault paused them for at most 1.9 s, and nothing failed.
+
+**Pauses without a fault** were 3 to 14 s on the earlier fleets. They are gone up to a quarter of the peak. At the whole peak, 3.4 and 4.3 s remain. In the second run
+the longest delays began when the hypervisor stalled one broker's VM for about 0.5 s, which was then quarantined. In the first run they had no such event. The
+VMs also retransmitted 13 to 47 segments/s each. Five simulations of such a stall had waits of at most 0.6 s, so the cause is not proven.
+
+**The generator's share.** With 15 load VMs, 4feb343 collapsed at 1,500,000 publishes/s on 24 hosts. With 36 load VMs, and clients that space their writes, the
+same server build carried that load for 8 s at a p99 of 156 ms, with 102 quarantines. So a part of this release's gain on services is the SDK's, and a part is
+only a larger generator. The two were not separated.
+
+**Above 1,500,000/s on 24 hosts,** the fleet decides. 6a5d33c carried 2,250,000/s at a p99 of 325 ms on one fleet. On the next, where two VMs had over a core of
+steal time, 79a7e56 had a p99 of 2.4 s at 1,875,000/s and 3.3 s at 2,250,000/s. A slow start of the admission window did not help there (5.1 and 7.3 s). The backlog lasted
+as long as the load, and most refusals were on the VM with the most steal time, so that VM was probably the limit. A run without admission was not made.
