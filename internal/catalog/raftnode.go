@@ -123,7 +123,11 @@ func (n *raftNode) start(output *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{Stream: n.streams, Logger: logger, MaxPool: 2, Timeout: raftCallTimeout})
+	// MaxRPCsInFlight turns pipelining off. After a failed response, the library's pipeline can block a follower's
+	// replication, and with it a transfer of leadership, forever.
+	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: n.streams, Logger: logger, MaxPool: 2, MaxRPCsInFlight: 1, Timeout: raftCallTimeout,
+	})
 	transport := newSerialTransport(n.streams.ctx, network)
 	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, n.store, transport); err != nil {
 		return errors.Join(err, transport.Close())
