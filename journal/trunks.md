@@ -106,6 +106,9 @@ closing and opening them takes about 4,000 packets. A host that is limited to tw
 stormed 15 s later: the routes and elections of 324 new sessions left as small packets, and the pacer needs a second to react. A limit of 6 batches in
 flight per trunk ended that storm after 8 s. One run each, on a loaded machine.
 
+It returned in one of two later runs, with about 20 new connections per second. That is the rate of the catalog's route searches: each broker without a link to
+the leader tried four routes every second, although its session still worked. With such a search every 5 s, six of six runs recovered, within 3 to 6 s.
+
 ### What each part gains
 
 `backend.toml` on 24 VMs of 8 cores with 16 for the load, one run of 4 to 8 s per cell. The VMs' tunnel is one thread, which was 75 to 80% busy at 1,500,000/s on

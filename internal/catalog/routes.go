@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -74,9 +75,15 @@ func (a *Agent) handleUnlinkedBrokers(current *session, unlinkedBrokers []wire.N
 	if firstHop == directRoute {
 		firstHop = current.leaderAddress
 	}
-	if a.isUnlinked(firstHop) {
-		a.startRouteSearch(current.leaderAddress, routeSearchInterval, 0)
+	if !a.isUnlinked(firstHop) {
+		return
 	}
+	interval := routeSearchInterval
+	if a.getNow()-time.Duration(current.receivedAt.Load()) < 3*control.ReportInterval/2 {
+		// The session works, so its route may only be slow. A search opens four connections, which make it slower.
+		interval = relayRecheckInterval
+	}
+	a.startRouteSearch(current.leaderAddress, interval, 0)
 }
 
 // isUnlinked reports whether the latest report lacks the link to address. The caller holds mutex.

@@ -43,6 +43,8 @@ type session struct {
 	pollNumber    atomic.Uint64
 	// isReady records that the leader has found this broker ready during the session.
 	isReady atomic.Bool
+	// receivedAt is Agent.getNow at the leader's latest message.
+	receivedAt atomic.Int64
 	// sentReport is the latest Agent.nodeReport that the session has carried.
 	sentReport atomic.Pointer[control.NodeReport]
 }
@@ -199,6 +201,7 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 		a.mutex.Lock()
 		a.adoptBans(message.Bans)
 		a.mutex.Unlock()
+		current.receivedAt.Store(int64(a.getNow()))
 		if message.ProjectedMemoryBytes > 0 {
 			a.projectedMemoryBytes.Store(message.ProjectedMemoryBytes)
 		}
