@@ -1,6 +1,69 @@
 # Measuring the release
 
-`bench/figures/measure` made every run. Latencies are in ms, and every Hivelane run was correct.
+## The fourth version
+
+Product code: 7773169. `docs/performance.md` and `docs/capacity.md` have the methods and each figure's commit, and `promise-check.md` the independent check.
+
+### Known faults
+
+No run lost or reordered an acknowledged message within f.
+
+| Area | Fault |
+|---|---|
+| Overload | When phones' own packets saturate a gateway's machine, goodput falls below 1% and needs about a minute to return |
+| | `overload_recovery` still has refusals 10 to 25 s after the peak, since the SDK holds its backlog for 15 s |
+| | A network that slows during an overload leaves 38 to 75% of the capacity. Stalls of 300 ms make admission act below the capacity |
+| | Under a lasting cap below the load, topics pause for up to 27 s, and a restarted host may not catch up until it ends |
+| Pauses above 2 s | 3.4 and 4.3 s at the whole peak without a fault, and single messages took 21 s; the cause is not proven (`fleet.md`) |
+| | 5.5 s after the loss of a zone at 55% of the peak; 2.6 s with 600 ms of delay on a whole VM |
+| | 2.05 s once in an upgrade under systemd on emulated machines; 8.8 s after a kill on an overloaded, shared CPU |
+| Availability | A replica without the memory to catch up stays a voter, so one more failure stops its shard until brokers are added (seed 5075055, `verification.md`) |
+| | A broken link counts as a failure for 30 s instead of 2. A kill within that time stops some shards until the broker returns |
+| | A host whose brokers all hang stops only on a second signal |
+| Simulator | Of about 100 seeds per scenario at befb40b, 17 runs of 5 scenarios failed: pauses of 2.0 to 4.2 s, latencies of 102 to 160 ms, and one leader that was not replaced in time |
+| Groups | A valid message becomes a dead letter if its workers are killed at three attempts in a row. It can be redelivered |
+| | A dead letter whose topic is too long goes to `dead-letter/NAME`, which another team with that name and permission can read |
+| | An MQTT member can receive a topic out of order at its first retry, and its drain can exceed 20 s if its handler suddenly slows |
+| | A group outlives its last MQTT session, unlike MQTT 5. An evicted group can repeat messages. A consumer that is away for over 24 hours can get a needless gap notice |
+| Filters | A gap notice for purged messages can precede older messages, and repeat after a reconnect |
+| Clients | Paho Go and Paho Python can store a QoS 2 publish twice, and libmosquitto can lose a QoS 2 delivery |
+| Monitoring | Lag omits what a program queues itself. A paused catalog leader delays the overview by 5 s. Events do not survive a restart of all voters |
+
+### Targets
+
+| Target | Result |
+|---|---|
+| Version numbers; upgrade and rollback from 4feb343 | Met, in CI and in the independent check |
+| The known losses, wrong answers and leaks of 4feb343; its seven failing seeds | Met |
+| Groups: outages, drains, packet sizes, isolation, abandoned groups | Met, with the faults above |
+| Groups: 80% of a checkpoint's rate; 500 ms after a kill; 200 ms after a join | Met: 0.90 to 1.14 times; 0.13 s; 0.46 s with 0.4 s in flight |
+| Groups: 512 members on 400 gateways; idle cost; 900 joins | Met: in the simulator only; 1.8 to 2.0 times the filters; 32 ms |
+| 1,500,000/s on 24 hosts, p99 at most 150 ms in three runs | Met: 81, 81 and 92 ms |
+| Twice the capacity for 30 s: 90% goodput, nothing unknown | Services: the goodput on two of three fleets, with 0, 1 and 131 unknown outcomes. **Phones missed** |
+| An idle host of 24: 1,500 segments/s and 0.15 cores | **Missed:** 2,600 and 0.32, from 5,700 and 0.44. It sends 590 packets/s; the other segments are the tunnel's |
+| An idle broker's host in the peak's fleet: 5,000 and 0.5 | **Segments missed:** 8,000 (2,100 packets) and 0.18, among 288 hosts of 2 nodes |
+| The storm and collapse scripts, short and long triggers | Met (`trunks.md` has one failure before the last fix) |
+| The four properties in the simulator | Met, **except** a light phone's p99: 738 ms, not 500 |
+| Admission costs under 3% with CPU steal | Met in goodput: 248,000 to 264,000/s, against 203,000 to 231,000 without it. Its script **fails** its idle limit in most runs |
+| No refusal during a repair; a cut-off, capped or starved host within 2 s; a hung node within 2 s | Met: none; 0.6 to 2.0 s; 1.8 s |
+| Repair at 70% of the free network | Met: about 190 MB/s. A full window was not timed, only 8.5 GB |
+| The 1 s link stall | Not seen in 1,444 faults; its cause is unknown |
+| Clearly fewer than 25 reactions and six estimators | **Missed:** 37 and six |
+| On the fleet, twice 4feb343 and 3 times NATS at a p99 of 100 ms | **Missed:** 1.3 and 2 times. The tunnel of the slowest VM is the limit; Hivelane uses 2.4 of 8 cores |
+| p50 at most 1.5 times NATS | **Missed:** 1.7 and 2.2 times, over five hops against three |
+| 1,500 B per publish, and 1,000 with JSON; 25 µs; 6 segments for phones | **Missed:** 1,730 and 1,230 B; 38 µs, or 27 at 2,250,000/s; 9.7 segments, which are 2.4 packets |
+| One machine: 1.3 times on 6 cores, 1.2 times on 18, 3 times NATS | **Missed:** 0.95, 1.0 and 2.7 times. Shorter headers, batching across shards and fewer copies were estimated, not built |
+| A preempted core under 5 ms | Met: 1.8 ms, from 13 |
+| MQTT phones with TLS pass three of three | **Missed:** two of three |
+| `backend.toml` on 32 hosts: p99 at most 50 ms and 1.5 times the floor | **Missed:** 101 ms. The floor has 11 ms at a host's rate, and 181 ms at its bytes |
+| 85% of linear from 8 to 32 hosts | Met at a fixed load: each carried 62,500/s per host under 100 ms. Their limits were not searched |
+| The whole peak, dispatch p99 at most 250 ms | Met twice: 208 and 178 ms, on VMs of 4 cores |
+| `failover.toml`: nothing fails, and no pause above 2 s | Nothing failed at 55%. The pause was met for single hosts there, and for a zone only at 16% |
+| Half of 7.6 packets and 91 µs per publish | Packets met: 3.2. **CPU time missed:** 81 µs |
+| 100,000 new seeds, and 100 per scenario, without a failure | **Missed:** see the faults above |
+| Deployments that have been run | The unit on emulated machines, and the image's entry point. Neither Docker nor Kubernetes |
+
+The remaining sections are of earlier versions. `bench/figures/measure` made their runs. Latencies are in ms, and every Hivelane run was correct.
 
 ## The rounds of a6e4b8c
 
