@@ -103,7 +103,7 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 			return nil, err
 		}
 	}
-	gateway, err := c.findGateway(ctx)
+	gateway, err := c.waitForGateway(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +116,17 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 		return nil, fmt.Errorf("%s group %q: %s", command.Action, command.Name, result.Error)
 	}
 	return result, nil
+}
+
+// waitForGateway repeats findGateway, whose cached status may not list a gateway that has just restarted.
+func (c *Consumers) waitForGateway(ctx context.Context) (*control.NodeStatus, error) {
+	const timeout, retryInterval = 3 * time.Second, 200 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
+		gateway, err := c.findGateway(ctx)
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return gateway, err
+		}
+	}
 }
 
 // findGateway returns an egress node that answers an empty BacklogRequest, as the previous release does not.
