@@ -2,7 +2,7 @@
 
 ## The fourth version
 
-Product code: 7773169. `docs/performance.md` and `docs/capacity.md` have the methods and each figure's commit, and `promise-check.md` the independent check.
+Product code: 7773169, and one later retry in the `group` commands. `docs/performance.md` and `docs/capacity.md` have the methods and each figure's commit, and `promise-check.md` the independent check.
 
 ### Known faults
 
@@ -15,12 +15,13 @@ No run lost or reordered an acknowledged message within f.
 | | A network that slows during an overload leaves 38 to 75% of the capacity. Stalls of 300 ms make admission act below the capacity |
 | | Under a lasting cap below the load, topics pause for up to 27 s, and a restarted host may not catch up until it ends |
 | Pauses above 2 s | 3.4 and 4.3 s at the whole peak without a fault, and single messages took 21 s; the cause is not proven (`fleet.md`) |
-| | 5.5 s after the loss of a zone at 55% of the peak; 2.6 s with 600 ms of delay on a whole VM |
+| | 2.7 s without a fault in one of the six runs on 24 hosts; 5.5 s after the loss of a zone at 55% of the peak; 2.6 s with 600 ms of delay on a whole VM |
 | | 2.05 s once in an upgrade under systemd on emulated machines; 8.8 s after a kill on an overloaded, shared CPU |
 | Availability | A replica without the memory to catch up stays a voter, so one more failure stops its shard until brokers are added (seed 5075055, `verification.md`) |
 | | A broken link counts as a failure for 30 s instead of 2. A kill within that time stops some shards until the broker returns |
 | | A host whose brokers all hang stops only on a second signal |
-| Simulator | Of about 100 seeds per scenario at befb40b, 17 runs of 5 scenarios failed: pauses of 2.0 to 4.2 s, latencies of 102 to 160 ms, and one leader that was not replaced in time |
+| Simulator | Of 100,008 new seeds at 7773169, three pause for 2.1 to 2.8 s (7005438, 7012040, 7042345). Three are fully replicated but do not settle within 3 minutes (7001934, 7003843, 7019101). None is traced |
+| | Of about 100 seeds per scenario at befb40b, 17 runs of 5 scenarios failed: pauses of 2.0 to 4.2 s, latencies of 102 to 160 ms, and one leader that was not replaced in time |
 | Groups | A valid message becomes a dead letter if its workers are killed at three attempts in a row. It can be redelivered |
 | | A dead letter whose topic is too long goes to `dead-letter/NAME`, which another team with that name and permission can read |
 | | An MQTT member can receive a topic out of order at its first retry, and its drain can exceed 20 s if its handler suddenly slows |
@@ -38,7 +39,7 @@ No run lost or reordered an acknowledged message within f.
 | Groups: outages, drains, packet sizes, isolation, abandoned groups | Met, with the faults above |
 | Groups: 80% of a checkpoint's rate; 500 ms after a kill; 200 ms after a join | Met: 0.90 to 1.14 times; 0.13 s; 0.46 s with 0.4 s in flight |
 | Groups: 512 members on 400 gateways; idle cost; 900 joins | Met: in the simulator only; 1.8 to 2.0 times the filters; 32 ms |
-| 1,500,000/s on 24 hosts, p99 at most 150 ms in three runs | Met: 81, 81 and 92 ms |
+| 1,500,000/s on 24 hosts, p99 at most 150 ms in three runs | Met on two fleets: 81, 81 and 92 ms; 76, 80 and 56 ms. Both had more load machines than the collapsing runs of 4feb343 (`fleet.md`) |
 | Twice the capacity for 30 s: 90% goodput, nothing unknown | Services: the goodput on two of three fleets, with 0, 1 and 131 unknown outcomes. **Phones missed** |
 | An idle host of 24: 1,500 segments/s and 0.15 cores | **Missed:** 2,600 and 0.32, from 5,700 and 0.44. It sends 590 packets/s; the other segments are the tunnel's |
 | An idle broker's host in the peak's fleet: 5,000 and 0.5 | **Segments missed:** 8,000 (2,100 packets) and 0.18, among 288 hosts of 2 nodes |
