@@ -12,10 +12,12 @@ No run lost or reordered an acknowledged message within f.
 |---|---|
 | Overload | When phones' own packets saturate a gateway's machine, goodput falls below 1% and needs about a minute to return |
 | | `overload_recovery` still has refusals 10 to 25 s after the peak, since the SDK holds its backlog for 15 s |
+| | A saturated network with faults still moved up to 14 shards |
 | | A network that slows during an overload leaves 38 to 75% of the capacity. Stalls of 300 ms make admission act below the capacity |
 | | Under a lasting cap below the load, topics pause for up to 27 s, and a restarted host may not catch up until it ends |
 | Pauses above 2 s | 3.4 and 4.3 s at the whole peak without a fault, and single messages took 21 s; the cause is not proven (`fleet.md`) |
 | | 2.7 s without a fault in one of the six runs on 24 hosts; 5.5 s after the loss of a zone at 55% of the peak; 2.6 s with 600 ms of delay on a whole VM |
+| | 4.0 s with two capped brokers in a row, at a load average of 106 (`verify --duration 2m --seed 1969952071`); not traced |
 | | 2.05 s once in an upgrade under systemd on emulated machines; 8.8 s after a kill on an overloaded, shared CPU |
 | Availability | A replica without the memory to catch up stays a voter, so one more failure stops its shard until brokers are added (seed 5075055, `verification.md`) |
 | | A broken link counts as a failure for 30 s instead of 2. A kill within that time stops some shards until the broker returns |
