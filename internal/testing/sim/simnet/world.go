@@ -17,8 +17,12 @@ import (
 	"github.com/hivelane/hivelane/internal/base/timer"
 )
 
-// startUnixMicro is the wall clock at time 0.
-const startUnixMicro = 1_800_000_000_000_000
+const (
+	// startUnixMicro is the wall clock at time 0.
+	startUnixMicro = 1_800_000_000_000_000
+	// minRetransmissionTimeout is what Linux adds to the round trip at least.
+	minRetransmissionTimeout = 200 * time.Millisecond
+)
 
 // Conditions describe the network. The caller may change them at any time.
 type Conditions struct {
@@ -27,6 +31,9 @@ type Conditions struct {
 	// With StallProbability, a segment is delayed by up to MaxStall, as after a retransmission.
 	StallProbability float64
 	MaxStall         time.Duration
+	// LossProbability is the chance that a segment or its retransmission is lost. Each loss costs a retransmission
+	// timeout, as for the last segment of a burst.
+	LossProbability float64
 	// SplitProbability is the chance that a segment ends at a random byte.
 	SplitProbability float64
 	// DialTimeout is the time after which a dial across a partition fails.
@@ -156,6 +163,17 @@ func (w *World) drawDelay() time.Duration {
 	delay := w.Conditions.Latency + w.DrawDuration(w.Conditions.Jitter)
 	if w.random.Float64() < w.Conditions.StallProbability {
 		delay += w.DrawDuration(w.Conditions.MaxStall)
+	}
+	return delay + w.drawRetransmissionDelay()
+}
+
+// drawRetransmissionDelay doubles the timeout with each loss in a row, as TCP does.
+func (w *World) drawRetransmissionDelay() (delay time.Duration) {
+	c := &w.Conditions
+	timeout := minRetransmissionTimeout + 2*c.Latency + c.Jitter
+	// Without loss it draws nothing, so that the other seeds keep their runs.
+	for ; c.LossProbability > 0 && w.random.Float64() < c.LossProbability; timeout *= 2 {
+		delay += timeout
 	}
 	return delay
 }
