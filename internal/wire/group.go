@@ -50,6 +50,9 @@ const (
 	AppendProbe
 	// AppendBatched marks entries that the leader has accumulated for a secondary chain. Nothing waits for them.
 	AppendBatched
+	// AppendVoteFloor asks for a Progress with ProgressVoteFloor at PreviousIndex, an entry of the header's term.
+	// The previous release ignores the flag, and rejects the frame as any other that does not match its log.
+	AppendVoteFloor
 )
 
 // Append replicates entries. Its header's From is the leader, also when a follower forwards it.
@@ -113,6 +116,8 @@ const (
 	ProgressChainBroken
 	// ProgressHasReaders is set while deliveries wait for the follower, whose entries must then not be batched.
 	ProgressHasReaders
+	// ProgressVoteFloor means that the follower lacks the entry at MatchIndex, but votes for no log that ends before it.
+	ProgressVoteFloor
 )
 
 // Progress tells the leader up to which index the follower's log matches its own.

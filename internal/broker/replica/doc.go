@@ -4,6 +4,7 @@
 // already hold it. A follower that completes a majority with an entry of the current term knows that
 // the entry is committed, so it applies it without a return trip to the leader. Chains only affect
 // speed: every commit, at a follower or at the leader, counts members that stored the entry in its term.
+// (At the leader, a learner's copy can stand in for that of a voter without memory: see vote_floor.go.)
 // Deliveries wait for the first chain only, so the others get their entries in batches.
 //
 // Safety rests on three obligations of the caller:

@@ -166,7 +166,9 @@ func (g *Group) requestVotes(request wire.VoteRequest) {
 		}
 	}
 	g.election.grants = g.election.grants[:0]
-	g.countGrant(g.self.ID)
+	if g.mayVoteFor(g.log.getLastPosition()) {
+		g.countGrant(g.self.ID)
+	}
 }
 
 // awaitElection gives a campaign, this member's or another's, time to finish.
@@ -216,7 +218,7 @@ func (g *Group) answerBallot(request *ballot) {
 	if request.term > g.term {
 		g.becomeFollower(request.term)
 	}
-	isLogCurrent := request.LastTerm > g.log.lastTerm || request.LastTerm == g.log.lastTerm && request.LastIndex >= g.log.lastIndex
+	isLogCurrent := g.mayVoteFor(logPosition{term: request.LastTerm, index: request.LastIndex})
 	isFree := g.election.votedFor == request.candidate.ID || g.election.votedFor == 0 && g.leader.ID == 0
 	if request.IsPreVote {
 		isFree = !g.hasPriorityOver(request) && !g.prefersHealthyCandidate(request)

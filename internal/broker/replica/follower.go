@@ -69,7 +69,7 @@ func (g *Group) handleAppend(leader wire.Member, term uint64, r *wire.Reader) er
 		return err
 	}
 	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
-		g.rejectAppend(frame.Flags)
+		g.rejectAppend(frame.Flags, frame.PreviousIndex)
 		return nil
 	}
 	endIndex, err := g.storeEntries(frame.PreviousIndex, frame.Entries)
@@ -100,8 +100,10 @@ func (g *Group) handleAppend(leader wire.Member, term uint64, r *wire.Reader) er
 	return nil
 }
 
-func (g *Group) rejectAppend(flags wire.AppendFlags) {
+func (g *Group) rejectAppend(flags wire.AppendFlags, previousIndex uint64) {
 	switch {
+	case flags&wire.AppendVoteFloor != 0:
+		g.raiseVoteFloor(previousIndex)
 	case flags&wire.AppendProbe != 0:
 		g.sendProgress(wire.ProgressProbeReply, stream.Immediate)
 		g.following.hasRejected = false

@@ -71,6 +71,7 @@ type Group struct {
 	following  following
 	leadership *leadership
 	election   election
+	voteFloor  logPosition
 	record     *assignment.Shard
 	// countedLogBytes is the group's part of Set.totalLogBytes.
 	countedLogBytes int
@@ -160,6 +161,7 @@ func (g *Group) BuildReport() assignment.ReplicaReport {
 	}
 	if g.leader.ID == 0 {
 		report.LastTerm, report.LastIndex = g.log.lastTerm, g.log.lastIndex
+		report.FloorTerm, report.FloorIndex = g.voteFloor.term, g.voteFloor.index
 	}
 	if g.role == roleLeader {
 		report.Converged = g.isConfigurationCommitted() && !latest.isJoint()

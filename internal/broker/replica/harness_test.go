@@ -42,6 +42,8 @@ type testNode struct {
 	// appliedBeforeRestore is the state that the latest snapshot replaced.
 	appliedBeforeRestore []string
 	isCrashed            bool
+	// lacksRoom makes a member with state discard its snapshots.
+	lacksRoom bool
 }
 
 func (n *testNode) Apply(entry *wire.Entry, acknowledge bool) {
@@ -83,6 +85,9 @@ func (s *testSnapshot) AppendPart(buffer []byte, limitBytes int) ([]byte, bool) 
 }
 
 func (s *testSnapshot) ReadPart(part []byte) error {
+	if s.node.lacksRoom && s.node.group.HasState() {
+		return ErrNoRoom
+	}
 	s.data = append(s.data, part...)
 	return nil
 }

@@ -182,8 +182,8 @@ func (g *Group) advanceCommit() {
 		commitIndex = l.sentIndex
 	}
 	for _, f := range l.followers {
-		if f.matchIndex > commitIndex && g.isHeldByQuorum(f.matchIndex) {
-			commitIndex = f.matchIndex
+		if index := f.getAcceptedIndex(); index > commitIndex && g.isHeldByQuorum(index) {
+			commitIndex = index
 		}
 	}
 	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() {
@@ -205,7 +205,7 @@ func (g *Group) isHeldByQuorum(index uint64) bool {
 	}
 	holders := append(g.set.memberIDs[:0], g.self.ID)
 	for _, f := range g.leadership.followers {
-		if f.matchIndex >= index {
+		if f.getAcceptedIndex() >= index {
 			holders = append(holders, f.ID)
 		}
 	}

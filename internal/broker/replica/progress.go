@@ -53,6 +53,8 @@ type follower struct {
 	isMissing  bool
 	hasReaders bool
 	matchIndex uint64
+	// floorIndex is the follower's vote floor, if that is of this term.
+	floorIndex uint64
 	// sentIndex is the last entry sent while catching up. A streaming follower that has not reported
 	// it yet is still behind.
 	sentIndex uint64
@@ -82,6 +84,9 @@ func (f *follower) isResponsive() bool { return f.state != followerUnreachable &
 func (f *follower) isCaughtUp() bool {
 	return f.state == followerStreaming && f.matchIndex >= f.sentIndex && f.matchIndex > 0
 }
+
+// getAcceptedIndex returns the index up to which the follower counts toward a commit.
+func (f *follower) getAcceptedIndex() uint64 { return max(f.matchIndex, f.floorIndex) }
 
 func (l *leadership) findFollower(id wire.MemberID) *follower {
 	for _, f := range l.followers {
@@ -224,6 +229,11 @@ func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) er
 	if progress.MatchIndex > l.sentIndex {
 		return fmt.Errorf("shard %d: member %d reports matchIndex=%d beyond sentIndex=%d", g.shard, f.ID, progress.MatchIndex, l.sentIndex)
 	}
+	if progress.Flags&wire.ProgressVoteFloor != 0 {
+		f.floorIndex = progress.MatchIndex
+		g.advanceCommit()
+		return nil
+	}
 	wasCaughtUp := f.isCaughtUp()
 	f.matchIndex = max(f.matchIndex, progress.MatchIndex)
 	if hasReaders := progress.Flags&wire.ProgressHasReaders != 0; hasReaders != f.hasReaders {
@@ -322,6 +332,7 @@ func (g *Group) tickLeader() {
 		}
 		if l.stallCount > 0 {
 			g.flushSecondaries(l.sentIndex)
+			g.requestVoteFloors()
 		}
 		g.compactLog()
 		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {

@@ -12,12 +12,24 @@ var seedCount = flag.Uint64("seed-count", 200, "number of random schedules")
 
 // TestRandomSchedules interleaves single frames with link failures, crashes and reconfigurations.
 // The harness checks safety at each step, and the test checks liveness once the faults stop.
-func TestRandomSchedules(t *testing.T) {
+func TestRandomSchedules(t *testing.T) { runRandomSchedules(t, false) }
+
+func TestRandomSchedulesWithVotersWithoutRoom(t *testing.T) { runRandomSchedules(t, true) }
+
+func runRandomSchedules(t *testing.T, isMemoryShort bool) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			c := newTestCluster(t, seed, 3+2*int(seed%2))
 			for step := range 3000 {
+				if isMemoryShort && step%300 == 0 {
+					c.nodes[c.random.IntN(len(c.nodes))].lacksRoom = true
+					// A vote floor takes several ticks without a fault.
+					c.run(time.Duration(c.random.IntN(5)) * tickInterval)
+				}
 				c.takeRandomStep(step)
+			}
+			for _, n := range c.nodes {
+				n.lacksRoom = false
 			}
 			c.heal()
 			c.replaceCrashedMembers()

@@ -97,6 +97,9 @@ type ReplicaReport struct {
 	// LastTerm and LastIndex name the last log entry. They are set only while Leader is 0.
 	LastTerm  uint64 `json:"last_term,omitempty"`
 	LastIndex uint64 `json:"last_index,omitempty"`
+	// FloorTerm and FloorIndex are set likewise. The replica votes for no log that ends before that entry, its own included.
+	FloorTerm  uint64 `json:"floor_term,omitempty"`
+	FloorIndex uint64 `json:"floor_index,omitempty"`
 	// Voters and OldVoters are the replica's latest configuration. Voters is empty on a learner that
 	// has no state yet, and OldVoters is empty unless the configuration is joint.
 	Voters    []wire.MemberID `json:"voters,omitempty"`

@@ -81,9 +81,12 @@ func (v *View) isQuorumImpossible(id wire.ShardID) bool {
 	return true
 }
 
-// isElectable reports whether the members that are not gone, and whose logs are not more recent than
-// the candidate's, form a quorum of the candidate's configuration.
+// isElectable reports whether the members that are not gone, and whose logs and vote floors are not more recent than
+// the candidate's log, form a quorum of the candidate's configuration.
 func (v *View) isElectable(id wire.ShardID, candidate *assignment.ReplicaReport) bool {
+	hasReached := func(term, index uint64) bool {
+		return term < candidate.LastTerm || term == candidate.LastTerm && index <= candidate.LastIndex
+	}
 	return hasQuorum(&v.state.Shards[id], candidate, func(member wire.Member) bool {
 		if v.nodes[member.Node].isGone {
 			return false
@@ -94,7 +97,7 @@ func (v *View) isElectable(id wire.ShardID, candidate *assignment.ReplicaReport)
 		case voter.Fenced: // The replica has halted, and never votes again.
 			return false
 		default:
-			return voter.LastTerm < candidate.LastTerm || voter.LastTerm == candidate.LastTerm && voter.LastIndex <= candidate.LastIndex
+			return hasReached(voter.LastTerm, voter.LastIndex) && hasReached(voter.FloorTerm, voter.FloorIndex)
 		}
 	})
 }

@@ -45,6 +45,30 @@ func TestRunawayClientOverfillsNoBrokerOfASmallHost(t *testing.T) {
 	}
 }
 
+func TestBrokerRestartsBesideReplicasWithoutTheMemoryToCatchUp(t *testing.T) {
+	testScenario(t, func(config *Config) {
+		configureRunaway(config, RunawaySubscribes)
+		config.HostCount, config.BrokerCount, config.TopicCount = 3, 5, 32
+	}, func(s *Simulation) {
+		small, restarted := s.nodes[2], s.nodes[0]
+		s.subscribeOnEveryGateway()
+		small.process.Pause()
+		s.fillWithRunaway()
+		small.process.Resume()
+		s.runFor(10 * time.Second)
+		if s.getStatus().NoRoomShardCount == 0 {
+			s.abortf("%s has room for all of its replicas, expected some to stay behind", small.info.Name)
+		}
+		restarted.crash(false)
+		s.runFor(time.Second)
+		restarted.start()
+		s.runFor(3 * time.Second)
+		s.publishOnEveryTopic()
+		s.waitUntilComplete()
+		s.addMemoryForRepair()
+	})
+}
+
 func (s *Simulation) fillWithRunaway() {
 	stop := s.startRunaway()
 	s.waitUntilRunawayIsRefused()
