@@ -43,7 +43,7 @@ type backfillTask struct {
 	source  link.Session
 	request wire.BackfillRequest
 	sentAt  time.Duration
-	sample  backfillSample
+	isProbe bool
 	members []wire.Member
 	// The members that were asked for request: those that lack all of it, and those that cannot tell yet.
 	lacking, deferred []wire.NodeID
@@ -147,7 +147,7 @@ func (b *Broker) continueBackfill() time.Duration {
 			return f.nextRequestAt
 		}
 		inFlightBytes := f.countInFlightBytes()
-		requestBytes := f.window.selectRequestBytes(inFlightBytes, isBackfillProbing(b.clock))
+		requestBytes := f.window.selectRequestBytes(now, inFlightBytes, isBackfillProbing(b.clock))
 		if requestBytes == 0 {
 			break
 		}
@@ -210,9 +210,7 @@ func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
 	f := &b.backfill
 	task.source, task.sentAt = source, b.clock.Now
 	task.request.PurgeCount = task.shard.state.CountRemovals()
-	task.sample = backfillSample{
-		source: source.GetInfo().ID, inFlightBytes: f.countInFlightBytes(), isProbe: isBackfillProbing(b.clock),
-	}
+	task.isProbe = isBackfillProbing(b.clock)
 	f.window.recordRequest(int64(task.request.Length))
 	source.Send(&task.request)
 }
@@ -260,8 +258,7 @@ func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 		case len(reply.Data) > 0:
 			task.shard.state.WriteRaw(reply.DataOffset, reply.Data, reply.ZeroBytesBefore, reply.ZeroBytesAfter)
 			b.statistics.BackfilledBytes += uint64(len(reply.Data))
-			task.sample.roundTrip, task.sample.replyBytes = b.clock.Now-task.sentAt, int64(len(reply.Data))
-			b.backfill.window.recordReply(task.sample)
+			b.backfill.window.recordReply(b.clock.Now, b.clock.Now-task.sentAt, int64(len(reply.Data)), task.isProbe)
 		case reply.IsLagging:
 			task.deferred = append(task.deferred, peer.GetInfo().ID)
 		default:

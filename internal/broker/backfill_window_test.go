@@ -5,11 +5,14 @@ import (
 	"time"
 )
 
-// recordReplies records replyCount replies from one source to requests that filled the window.
-func (w *backfillWindow) recordReplies(replyCount int, roundTrip time.Duration, isProbe bool) {
+// recordReplies records replyCount replies to requests that filled the window, and returns the time of the last.
+func (w *backfillWindow) recordReplies(now time.Duration, replyCount int, roundTrip time.Duration, isProbe bool) time.Duration {
 	for range replyCount {
-		w.recordReply(backfillSample{roundTrip: roundTrip, replyBytes: maxBackfillRequestBytes, inFlightBytes: w.sizeBytes, isProbe: isProbe})
+		requestBytes := w.selectRequestBytes(now, 0, isProbe)
+		now += roundTrip / time.Duration(w.size.ComputeSize(now)/requestBytes)
+		w.recordReply(now, roundTrip, requestBytes, isProbe)
 	}
+	return now
 }
 
 func TestBackfillWindowYieldsOnlyToDelayThatItCauses(t *testing.T) {
@@ -26,11 +29,13 @@ func TestBackfillWindowYieldsOnlyToDelayThatItCauses(t *testing.T) {
 		{"a queue that no probe drains", 2, 80, 80, minBackfillWindowBytes},
 	} {
 		window := newBackfillWindow()
-		window.recordReplies(1, test.shortest*time.Millisecond, false)
-		window.recordReplies(5, test.duringProbes*time.Millisecond, true)
-		window.recordReplies(1000, test.usual*time.Millisecond, false)
-		if window.sizeBytes != test.expectedBytes {
-			t.Errorf("%s: sizeBytes = %d, expected %d", test.name, window.sizeBytes, test.expectedBytes)
+		now := window.recordReplies(0, 1, test.shortest*time.Millisecond, false)
+		for range 2 {
+			now = window.recordReplies(now, 5, test.duringProbes*time.Millisecond, true)
+			now = window.recordReplies(now, 1000, test.usual*time.Millisecond, false)
+		}
+		if sizeBytes := window.size.ComputeSize(now); sizeBytes != test.expectedBytes {
+			t.Errorf("%s: sizeBytes = %d, expected %d", test.name, sizeBytes, test.expectedBytes)
 		}
 	}
 }
@@ -40,7 +45,7 @@ func TestBackfillWithAFullWindowKeepsItsShareOfLiveReplication(t *testing.T) {
 	window, requestedBytes := newBackfillWindow(), int64(0)
 	for range liveBytes / messageBytes {
 		window.liveBytes += messageBytes
-		if requestBytes := window.selectRequestBytes(window.sizeBytes, false); requestBytes > 0 {
+		if requestBytes := window.selectRequestBytes(0, window.size.ComputeSize(0), false); requestBytes > 0 {
 			window.recordRequest(requestBytes)
 			requestedBytes += requestBytes
 		}

@@ -20,7 +20,7 @@ const (
 	maxFetchBackoff = time.Second
 
 	// fetchWindowBytes limits the cost of the outstanding results. On overflow, fetches wait in order.
-	fetchWindowBytes      = 512 << 10
+	fetchWindowBytes      = reader.WindowBytes
 	estimatedMessageBytes = 512
 	minFetchCostBytes     = 4 << 10
 )

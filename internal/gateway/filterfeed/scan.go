@@ -23,7 +23,7 @@ const (
 	minScanCostBytes = 1 << 10
 	maxScanCostBytes = 64 << 10
 	// maxSubscriptionResultBytes bounds the expected results that are discarded when a sink becomes full.
-	maxSubscriptionResultBytes = 8 * maxScanCostBytes
+	maxSubscriptionResultBytes = reader.WindowBytes
 	// minResultBytes is charged for a scan that is expected to match nothing.
 	minResultBytes = 256
 	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.

@@ -3,8 +3,7 @@ package group
 import (
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/base/flow"
 )
 
 const (
@@ -21,30 +20,21 @@ const (
 	serialAcknowledgmentCount = 100
 	maxMeasuredCredit         = 2048
 	maxGrantedCredit          = 64 << 10
-	// sampleDuration is the resolution at which acknowledgments are counted.
-	sampleDuration = creditPeriod / 10
 	// maxRoundTrip limits the latency that is attributed to the network instead of the handler.
 	maxRoundTrip = 500 * time.Millisecond
 )
+
+var creditPolicy = flow.Policy{MaxSize: maxMeasuredCredit, QueueDelay: creditPeriod, RoundTripGain: 1, MaxRoundTrip: maxRoundTrip}
 
 // credit limits a member's deliveries in flight. It is the largest of three values: the base credit, the granted
 // credit of two batches for each concurrent call, and the acknowledgments of creditPeriod plus one round trip.
 type credit struct {
 	base, granted, concurrency int
-	// samples has the recent acknowledgments, and sampledCount is their sum.
-	samples      fifo.Queue[acknowledgmentSample]
-	sampledCount int
-	// minLatency is the shortest time from a delivery to its acknowledgment.
-	minLatency time.Duration
-}
-
-type acknowledgmentSample struct {
-	startedAt time.Duration
-	count     int
+	measured                   flow.Window
 }
 
 func newCredit(lacksRecall bool) credit {
-	c := credit{base: maxBaseCredit, concurrency: 1, minLatency: stream.Never}
+	c := credit{base: maxBaseCredit, concurrency: 1, measured: flow.NewWindow(&creditPolicy)}
 	if lacksRecall {
 		c.base = initialCreditWithoutRecall
 	}
@@ -60,20 +50,13 @@ func (c *credit) recordAcknowledgment(now time.Duration, acknowledged *delivery)
 	latency := now - acknowledged.sentAt
 	timePerDelivery := max(latency/time.Duration(acknowledged.precedingCount+1), 1)
 	c.base = int(min(max(baseCreditPeriod/timePerDelivery, 1), maxBaseCredit))
-	c.minLatency = min(c.minLatency, latency)
-	if c.samples.Len() == 0 || now-c.samples.Get(c.samples.Len()-1).startedAt >= sampleDuration {
-		c.samples.Push(acknowledgmentSample{startedAt: now})
-	}
-	c.samples.GetPointer(c.samples.Len()-1).count++
-	c.sampledCount++
+	c.measured.RecordRoundTrip(now, latency)
+	c.measured.RecordDelivery(now, 1)
 }
 
 // computeLimit returns the most deliveries that may be in flight.
 func (c *credit) computeLimit(now time.Duration) int {
-	for c.samples.Len() > 0 && now-c.samples.Get(0).startedAt > creditPeriod+min(c.minLatency, maxRoundTrip) {
-		c.sampledCount -= c.samples.Pop().count
-	}
-	return max(min(c.sampledCount, maxMeasuredCredit), c.base, c.granted)
+	return max(int(c.measured.ComputeSize(now)), c.base, c.granted)
 }
 
 // computeShardLimit returns one shard's part of the credit. A shard has one call at a time, so with more it would

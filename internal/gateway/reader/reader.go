@@ -12,6 +12,7 @@ package reader
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/flow"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
@@ -24,9 +25,9 @@ type Reader struct {
 	links  *link.Manager
 	routes *route.Table
 	shards []shardState
-	// unreachableSince has the brokers without a session, and roundTrips only those with one.
+	// unreachableSince has the brokers without a session, and windows only those with one.
 	unreachableSince map[wire.NodeID]time.Duration
-	roundTrips       map[wire.NodeID]roundTrip
+	windows          map[wire.NodeID]*flow.Window
 	nextStallCheckAt time.Duration
 }
 
@@ -34,7 +35,7 @@ type Reader struct {
 func New(clock *stream.Clock, links *link.Manager, routes *route.Table) *Reader {
 	r := &Reader{
 		clock: clock, links: links, routes: routes, shards: make([]shardState, routes.GetCluster().ShardCount),
-		unreachableSince: make(map[wire.NodeID]time.Duration), roundTrips: make(map[wire.NodeID]roundTrip),
+		unreachableSince: make(map[wire.NodeID]time.Duration), windows: make(map[wire.NodeID]*flow.Window),
 	}
 	links.Observe(r)
 	routes.Observe(r)
@@ -46,6 +47,6 @@ func (r *Reader) HandlePeerUp(peer link.Session) { delete(r.unreachableSince, pe
 
 // HandlePeerDown implements link.Observer.
 func (r *Reader) HandlePeerDown(peer link.Session) {
-	delete(r.roundTrips, peer.GetInfo().ID)
+	delete(r.windows, peer.GetInfo().ID)
 	r.noteUnreachable(peer.GetInfo().ID)
 }

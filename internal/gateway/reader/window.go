@@ -3,34 +3,41 @@ package reader
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/flow"
 	"github.com/hivelane/hivelane/internal/peer/link"
 )
 
-// A tier's window limits the estimated size of its outstanding results, and so the time that live messages
-// wait behind them. The window is used once per round trip. So that a reader still catches up with a shard
-// that keeps growing, a request's cost is divided by the round trip in units of distanceUnit. So no delay
-// raises the rate above one window per distanceUnit.
+// WindowBytes limits the cost of a tier's outstanding results, and so the time that live messages wait behind them.
+// A result costs its estimated size, or less from a distant broker, so that a reader still catches up with a shard
+// that keeps growing.
+const WindowBytes = 512 << 10
+
 const (
-	// distanceUnit applies to the shortest recent round trip, during which results are in transit and not queued.
-	distanceUnit = 2 * time.Millisecond
-	maxDivisor   = 16
-	// roundTripMemory is the time for which the shortest round trip counts as the network's delay.
-	roundTripMemory = 10 * time.Second
+	// Up to a round trip of nearRoundTrip, a result costs its whole size.
+	nearRoundTrip = 2 * time.Millisecond
+	maxRoundTrip  = 16 * nearRoundTrip
 )
 
-// roundTrip is a broker's shortest recent one, so that queueing at an overloaded broker does not count.
-type roundTrip struct{ duration, expiresAt time.Duration }
+// windowPolicy assumes a rate instead of measuring one, since most catch-ups last only a few round trips.
+var windowPolicy = flow.Policy{
+	MinRate: WindowBytes / nearRoundTrip.Seconds(), MaxSize: WindowBytes * int64(maxRoundTrip/nearRoundTrip),
+	RoundTripGain: 1, MaxRoundTrip: maxRoundTrip, RoundTripMemory: 5 * time.Second, MaxRoundTripIncrease: maxRoundTrip,
+}
 
-// ScaleCost returns the bytes of a window that a result of estimatedBytes from peer uses, which are at least a sixteenth.
+// ScaleCost returns the part of WindowBytes that a result of estimatedBytes from peer uses.
 func (r *Reader) ScaleCost(peer link.Session, estimatedBytes int) int {
-	divisor := min(r.roundTrips[peer.GetInfo().ID].duration/distanceUnit, maxDivisor)
-	return estimatedBytes / int(max(divisor, 1))
+	return int(int64(estimatedBytes) * WindowBytes / max(r.ensureWindow(peer).ComputeSize(r.clock.Now), WindowBytes))
 }
 
 // RecordRoundTrip notes the answer to a request that was sent to peer at sentAt.
 func (r *Reader) RecordRoundTrip(peer link.Session, sentAt time.Duration) {
-	now, shortest := r.clock.Now, r.roundTrips[peer.GetInfo().ID]
-	if now-sentAt <= shortest.duration || now >= shortest.expiresAt {
-		r.roundTrips[peer.GetInfo().ID] = roundTrip{duration: now - sentAt, expiresAt: now + roundTripMemory}
+	r.ensureWindow(peer).RecordRoundTrip(r.clock.Now, r.clock.Now-sentAt)
+}
+
+func (r *Reader) ensureWindow(peer link.Session) *flow.Window {
+	id := peer.GetInfo().ID
+	if r.windows[id] == nil {
+		r.windows[id] = new(flow.NewWindow(&windowPolicy))
 	}
+	return r.windows[id]
 }

@@ -1,9 +1,8 @@
 package trunk
 
 import (
-	"time"
-
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/flow"
 )
 
 // Credit is what may be sent ahead of the acknowledgments. It bounds the owners' queues, so they drop no chunk, and
@@ -21,26 +20,14 @@ const (
 	minTunnelCreditBytes = 2 * promptAcknowledgmentBytes
 )
 
-// throughputMeter sums acknowledged bytes, which decay with the time constant creditDuration.
-type throughputMeter struct {
-	recentBytes float64
-	updatedAt   time.Duration
-}
-
-func (m *throughputMeter) countRecentBytes(now time.Duration) float64 {
-	return m.recentBytes * float64(creditDuration) / float64(creditDuration+now-m.updatedAt)
-}
-
-func (m *throughputMeter) addBytes(now time.Duration, byteCount int) {
-	m.recentBytes = m.countRecentBytes(now) + float64(byteCount)
-	m.updatedAt = now
-}
+// creditPolicy needs no round trip, since creditDuration is far longer than one.
+var creditPolicy = flow.Policy{BaseSize: minTunnelCreditBytes, MaxSize: trunkCreditBytes, QueueDelay: creditDuration}
 
 // computeCredit returns how many more bytes may be sent. One tunnel may use half of its node's share.
 func (t *tunnel) computeCredit() int {
 	r := t.path.route
 	shareBytes := max(trunkCreditBytes/(len(t.trunks.owner.siblings)+1), minNodeCreditBytes)
-	nodeBytes := min(minTunnelCreditBytes+int(r.throughput.countRecentBytes(t.trunks.clock.Now)), shareBytes)
+	nodeBytes := min(int(r.credit.ComputeSize(t.trunks.clock.Now)), shareBytes)
 	sharedBytes := min(nodeBytes-r.inFlightBytes, shareBytes/2-t.inFlightBytes)
 	return max(sharedBytes, minTunnelCreditBytes-t.inFlightBytes, 0)
 }

@@ -14,9 +14,7 @@ const slowBytesPerSecond = 100 << 10
 func (f *testFleet) startSlowBurst() (*tunnel, *testNode) {
 	tunnel, sender := f.findTunnel(f.Nodes)
 	owners := f.listOwners(tunnel)
-	owners[0].Output = simnet.Bottleneck{BytesPerSecond: slowBytesPerSecond, PeerAddress: owners[1].Address}
-	// A batch arrives in several reads, as it does in packets.
-	f.Conditions.SplitProbability = 1
+	owners[0].Output = simnet.Bottleneck{BytesPerSecond: slowBytesPerSecond, PeerAddress: owners[1].Address, PacketBytes: 1500}
 	sender.Call(func() { sender.SendFrame(sender.Links.GetPeer(tunnel.node.id), 20*slowBytesPerSecond) })
 	return tunnel, sender
 }
@@ -25,7 +23,7 @@ func TestBurstOnASlowTrunkWaitsInItsTunnelAndEndsNoSession(t *testing.T) {
 	f := startFleet(t, 1, 2, 4, 1)
 	tunnel, _ := f.startSlowBurst()
 	f.Run(8 * time.Second)
-	// The throughput meter is highest just after an acknowledgment.
+	// The credit is highest just after an acknowledgment.
 	maxInFlightBytes := minTunnelCreditBytes + int(slowBytesPerSecond*creditDuration.Seconds()) + promptAcknowledgmentBytes
 	if f.LostSessionCount > 0 || tunnel.inFlightBytes > maxInFlightBytes || tunnel.CountQueuedBytes() == 0 {
 		t.Errorf("%d lost sessions, inFlightBytes=%d and %d queued bytes, expected no loss and the backlog in the queue",

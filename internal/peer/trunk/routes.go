@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/flow"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -28,7 +29,7 @@ type route struct {
 	paths     []*path
 	// inFlightBytes is the sum over this node's tunnels that send through the trunk.
 	inFlightBytes int
-	throughput    throughputMeter
+	credit        flow.Window
 	// networkDelay is the time that the trunk's latest bytes have waited in queues, as far as the owner has told.
 	networkDelay time.Duration
 	// nextTakeoverAt spaces this node's dials to replace the trunk. misplacedCount counts the consecutive plans
@@ -115,6 +116,7 @@ func (t *Trunks) updateRoute(frame *wire.TrunkRoute, owner *link.Peer, own *conn
 	r := t.table.routesByID[frame.ID]
 	if r == nil {
 		r = &route{TrunkInfo: frame.TrunkInfo, remoteOwner: frame.RemoteOwner, owner: owner, connection: own, ownHandle: frame.ReceiverHandle}
+		r.credit = flow.NewWindow(&creditPolicy)
 		t.table.routes = append(t.table.routes, r)
 		t.table.routesByID[r.ID] = r
 	}

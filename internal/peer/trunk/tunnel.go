@@ -181,7 +181,7 @@ func (t *tunnel) acknowledge(offset uint64) error {
 	t.acknowledgedOffset = offset
 	t.addInFlightBytes(-byteCount)
 	if t.path != nil {
-		t.path.route.throughput.addBytes(t.trunks.clock.Now, byteCount)
+		t.path.route.credit.RecordDelivery(t.trunks.clock.Now, int64(byteCount))
 	}
 	t.outputStart += byteCount
 	// Each byte is moved at most once on average.

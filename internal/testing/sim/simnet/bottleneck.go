@@ -4,6 +4,8 @@ import "time"
 
 // Bottleneck slows one direction of a process's traffic with other servers. The zero value has no effect.
 type Bottleneck struct {
+	// PacketBytes limits the bytes of an output that arrive at once, unless it is 0.
+	PacketBytes int
 	// Delay is added to each segment.
 	Delay time.Duration
 	// BytesPerSecond is shared by all connections; 0 is no limit.

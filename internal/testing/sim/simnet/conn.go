@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -241,7 +242,7 @@ func (c *conn) flush() {
 	}
 	w.recordHostTraffic(p.Address, c.peer.process.Address, writtenBytes)
 	for remainingBytes := writtenBytes; remainingBytes > 0; {
-		byteCount := min(remainingBytes, maxSegmentBytes)
+		byteCount := min(remainingBytes, cmp.Or(p.Output.PacketBytes, maxSegmentBytes))
 		if w.random.Float64() < w.Conditions.SplitProbability {
 			byteCount = 1 + w.random.IntN(byteCount)
 		}
