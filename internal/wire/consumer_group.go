@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"strings"
@@ -45,6 +46,8 @@ const (
 
 	// startGroup takes the place of SubscribeFilter.Start.
 	startGroup = 128
+
+	deadLetterPrefix = "dead-letter/"
 )
 
 // ValidateGroupName checks that name can be one level of a topic.
@@ -66,8 +69,19 @@ func ValidateGroupLimits(timeout time.Duration, maxAttemptCount int) error {
 	return nil
 }
 
-// FormatDeadLetterTopic returns the first two levels of the topics of a group's dead letters.
-func FormatDeadLetterTopic(group string) string { return "dead-letter/" + group }
+// FormatDeadLetterTopic returns the first two levels of the topics of a group's dead letters. They do not count
+// toward MaxTopicBytes, because a shortened topic would match other permissions than its message did.
+func FormatDeadLetterTopic(group string) string { return deadLetterPrefix + group }
+
+// CutDeadLetterPrefix returns TOPIC for a name of the form dead-letter/NAME/TOPIC, and otherwise name and false.
+func CutDeadLetterPrefix(name []byte) (topic []byte, found bool) {
+	rest, hasPrefix := bytes.CutPrefix(name, []byte(deadLetterPrefix))
+	group, topic, hasTopic := bytes.Cut(rest, []byte("/"))
+	if !hasPrefix || !hasTopic || len(group) > MaxGroupNameBytes {
+		return name, false
+	}
+	return topic, true
+}
 
 // JoinGroup makes a subscription a member of the consumer group of Filter and Name. It has the layout of a
 // SubscribeFilter with an unknown Start, so a gateway without groups refuses it and keeps the connection.

@@ -43,10 +43,11 @@ type topicTable struct {
 }
 
 // isValidName checks only the length. Gateways apply wire.ValidateTopic to what clients send, and use
-// reserved names themselves. The prefix of a redelivery does not count, so that every topic can have one.
+// reserved names themselves. The prefix of a redelivery or a dead letter does not count, so that every topic can have both.
 func isValidName(name []byte) bool {
 	if len(name) > wire.MaxTopicBytes {
 		_, name = wire.SplitRedeliveryTopic(name)
+		name, _ = wire.CutDeadLetterPrefix(name)
 	}
 	return len(name) > 0 && len(name) <= wire.MaxTopicBytes
 }

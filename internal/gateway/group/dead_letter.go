@@ -18,6 +18,9 @@ const (
 	permitInterval = 2 * time.Minute
 
 	deadLetterHeaderPrefix = "dead-letter-"
+	// attemptsHeader is the last header that a gateway adds. In a dead letter of the previous release, the
+	// publisher's own headers with deadLetterHeaderPrefix can follow it.
+	attemptsHeader = deadLetterHeaderPrefix + "attempts"
 	// These are the values of the header dead-letter-reason.
 	reasonFailed   = "failed"
 	reasonTooLarge = "too_large"
@@ -108,9 +111,9 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 	headers := wire.Headers(nil).
 		Add(deadLetterHeaderPrefix+"topic", string(topic)).
 		Add(wire.OriginalPositionHeader, position.String()).
-		Add(deadLetterHeaderPrefix+"attempts", strconv.Itoa(int(l.failure.count))).
 		Add(deadLetterHeaderPrefix+"reason", reason).
-		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher))
+		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher)).
+		Add(attemptsHeader, strconv.Itoa(int(l.failure.count)))
 	for name, value := range content.Headers.All() {
 		// A reader would take a publisher's own header with the prefix for the gateway's.
 		if !bytes.HasPrefix(name, []byte(deadLetterHeaderPrefix)) {
@@ -132,11 +135,11 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 	}
 }
 
-// selectDeadLetterTopic includes the message's topic, so that permissions and topic quotas can follow it.
+// selectDeadLetterTopic includes the message's topic, so that permissions and topic quotas can follow it. Until the
+// cluster is finalized, readers may subscribe only to the previous release's topic.
 func (m *Member) selectDeadLetterTopic(topic []byte) []byte {
-	selected := slices.Concat(m.deadLetterTopic, []byte("/"), topic)
-	if len(selected) > wire.MaxTopicBytes || !m.tier.isDeliveryVersionFinalized() {
+	if !m.tier.isDeliveryVersionFinalized() {
 		return m.deadLetterTopic
 	}
-	return selected
+	return slices.Concat(m.deadLetterTopic, []byte("/"), topic)
 }

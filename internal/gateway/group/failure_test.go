@@ -70,7 +70,7 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 	}{
 		{"finalized", "job/1", wire.VersionGroupDelivery, "dead-letter/work/job/1"},
 		{"not finalized", "job/1", wire.VersionGroupDelivery - 1, "dead-letter/work"},
-		{"long topic", longTopic, wire.VersionGroupDelivery, "dead-letter/work"},
+		{"long topic", longTopic, wire.VersionGroupDelivery, "dead-letter/work/" + longTopic},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHarness(t, 0, test.finalizedVersion)
@@ -90,7 +90,7 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 				}
 			}
 			h.checkEqual("headers", headers, []string{
-				"dead-letter-topic=" + test.topic, "dead-letter-attempts=5", "dead-letter-reason=failed", "dead-letter-publisher=phone", "trace=7",
+				"dead-letter-topic=" + test.topic, "dead-letter-reason=failed", "dead-letter-publisher=phone", "dead-letter-attempts=5", "trace=7",
 			})
 		})
 	}

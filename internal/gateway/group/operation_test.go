@@ -139,3 +139,17 @@ func TestDeadLetterOfTheLongestTopicIsRedelivered(t *testing.T) {
 	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[1 <nil>]")
 	h.checkEqual("topic", string(h.startWorker().expectBatch("poison#1")[0].Topic), topic)
 }
+
+func TestRedeliveryIgnoresThePublishersHeadersInADeadLetterOfThePreviousRelease(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.startWorker()
+	for _, topic := range []string{"other/1", "job/1"} {
+		headers := wire.Headers(nil).Add("dead-letter-topic", topic).Add("dead-letter-position", "1:1").Add("dead-letter-attempts", "5").
+			Add("dead-letter-topic", "job/forged").Add("dead-letter-publisher", "forged")
+		h.publishContents("dead-letter/work", wire.Content{Publisher: []byte("phone"), Headers: headers, Payload: []byte(topic)})
+	}
+	_, err := h.redeliverDeadLetters()
+	h.checkEqual("error", err, nil)
+	copied := w.expectBatch("job/1#1")[0]
+	h.checkEqual("topic and publisher", []string{string(copied.Topic), string(copied.content.Publisher)}, "[job/1 phone]")
+}

@@ -146,11 +146,14 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 	_ = content.Decode(deadLetter.Content) // A gateway has encoded it.
 	added := make(map[string][]byte)
 	var headers wire.Headers
+	isFromGateway := true
 	for name, value := range content.Headers.All() {
-		if suffix, isAdded := bytes.CutPrefix(name, []byte(deadLetterHeaderPrefix)); isAdded {
-			added[string(suffix)] = value
-		} else {
+		switch suffix, hasPrefix := bytes.CutPrefix(name, []byte(deadLetterHeaderPrefix)); {
+		case !hasPrefix:
 			headers = headers.Add(string(name), string(value))
+		case isFromGateway:
+			added[string(suffix)] = value
+			isFromGateway = string(name) != attemptsHeader
 		}
 	}
 	content.UnixMicro = r.tier.config.Clock.UnixMicro
@@ -158,7 +161,7 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 	if publisher, found := added["publisher"]; found {
 		content.Publisher = publisher
 	}
-	if topic, found := bytes.CutPrefix(deadLetter.Topic, []byte(wire.FormatDeadLetterTopic(r.name)+"/")); found {
+	if topic, found := wire.CutDeadLetterPrefix(deadLetter.Topic); found {
 		return topic, content
 	}
 	return added["topic"], content

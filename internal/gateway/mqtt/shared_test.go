@@ -338,3 +338,17 @@ func TestGroupKeepsItsPositionAfterTheLastUnsubscribe(t *testing.T) {
 	successor.subscribe(sharedFilter)
 	successor.expectPayloads("during the deploy")
 }
+
+func TestDeadLetterOfTheLongestTopicMatchesOnlyTheFiltersOfItsMessage(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	name := strings.Repeat("n", wire.MaxGroupNameBytes)
+	topic := strings.Repeat("x", wire.MaxTopicBytes-len("/team-1")) + "/team-1"
+	owner, other := c.connect(0, "owner"), c.connect(1, "other")
+	owner.subscribe("dead-letter/" + name + "/+/team-1")
+	other.subscribe("dead-letter/" + name + "/+/team-2")
+	other.subscribe("dead-letter/" + name)
+	c.connect(0, "worker", withMaximumPacketSize(500)).subscribe("$share/" + name + "/+/team-1")
+	owner.publish(topic, "secret")
+	checkEqual(t, "topic", owner.expectPayloads("secret")[0].Topic, "dead-letter/"+name+"/"+topic)
+	other.expectPayloads()
+}
