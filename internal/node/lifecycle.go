@@ -22,6 +22,8 @@ const (
 	routeTimeout = 5 * time.Second
 	// drainGracePeriod is how long the last client may take to leave after it was asked to.
 	drainGracePeriod = 2 * time.Second
+	// groupReleasePeriod is the end of the shutdown timeout, in which unfinished group members release their shards.
+	groupReleasePeriod = time.Second
 	// transferTimeout limits the wait for groups that have no member in sync to take over.
 	transferTimeout = 2 * time.Second
 	// transferLinger lets the new leaders' routes reach the gateways while this broker still answers.
@@ -151,8 +153,8 @@ func (n *node) drainClients(ctx context.Context) error {
 	}
 	countClients := func() int { return n.loop.GetStatistics().ClientConnectionCount }
 	var period time.Duration
+	timeout := n.config.ShutdownTimeout
 	err := n.callEngine(ctx, func(e *engine.Engine) {
-		timeout := n.config.ShutdownTimeout
 		period = min(time.Duration(countClients())*time.Second/time.Duration(n.config.DrainRate), max(timeout-drainGracePeriod, timeout/2))
 		e.Gateway.Drain(period)
 	})
@@ -166,7 +168,11 @@ func (n *node) drainClients(ctx context.Context) error {
 	}
 	// The members of consumer groups are asked to move only once their handlers have finished.
 	periodEnd := time.Now().Add(period)
+	interruptAt := time.Now().Add(max(timeout-groupReleasePeriod, timeout/2))
 	err = n.waitForEngine(ctx, func(e *engine.Engine) bool {
+		if e.Groups != nil && time.Now().After(interruptAt) {
+			e.Groups.InterruptMembers()
+		}
 		hasRunningHandlers := e.Groups != nil && e.Groups.HasPendingDeliveries()
 		return haveClientsLeft(e) || time.Now().After(periodEnd) && !hasRunningHandlers
 	})

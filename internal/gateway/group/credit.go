@@ -16,10 +16,8 @@ const (
 	maxBaseCredit    = 8
 	// initialCreditWithoutRecall is the base credit of such a worker before its first acknowledgment.
 	initialCreditWithoutRecall = 4
-	// serialAcknowledgmentCount is the number of acknowledgments after which such a worker is assumed to use no retries.
-	serialAcknowledgmentCount = 100
-	maxMeasuredCredit         = 2048
-	maxGrantedCredit          = 64 << 10
+	maxMeasuredCredit          = 2048
+	maxGrantedCredit           = 64 << 10
 	// maxRoundTrip limits the latency that is attributed to the network instead of the handler.
 	maxRoundTrip = 500 * time.Millisecond
 )
@@ -62,13 +60,13 @@ func (c *credit) computeLimit(now time.Duration) int {
 // computeShardLimit returns one shard's part of the credit. A shard has one call at a time, so with more it would
 // leave the other calls without messages.
 func (m *Member) computeShardLimit() int {
-	// A worker without recall would run a shard's later deliveries before a retry. A limit of 1 prevents that, but
-	// allows a shard only one message per round trip, so it does not apply to a worker that uses no retries.
-	if m.request.LacksRecall && (m.usesRetries || m.acknowledgedCount < serialAcknowledgmentCount) {
+	// A worker without recall would run a shard's later deliveries before a retry.
+	if m.request.LacksRecall && !m.areRetriesDisabled {
 		return 1
 	}
 	return max(m.credit.computeLimit(m.tier.getTime())/m.credit.concurrency, 1)
 }
 
-// ExpectRetries records that the worker may report a failure without leaving.
-func (m *Member) ExpectRetries() { m.usesRetries = true }
+// DisableRetries records that the worker reports no failure without leaving, so a shard can have several
+// deliveries in flight.
+func (m *Member) DisableRetries() { m.areRetriesDisabled = true }

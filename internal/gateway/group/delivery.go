@@ -16,6 +16,9 @@ const (
 	// maxSentCount bounds the records behind one slow call of a concurrent handler. Further deliveries wait for it.
 	maxSentCount  = 2 * maxGrantedCredit
 	deliveryBytes = int(unsafe.Sizeof(delivery{}))
+	// maxInterruptionDelay limits the wait for a call whose result can no longer arrive. A member's timeout can
+	// exceed the retention window.
+	maxInterruptionDelay = wire.DefaultGroupTimeout
 )
 
 type deliveryState uint8
@@ -26,7 +29,7 @@ const (
 	deliveryAcknowledged
 	// deliveryReturned is repeated at once, and counts no attempt.
 	deliveryReturned
-	// deliveryInterrupted is repeated after a backoff, and counts no attempt.
+	// deliveryInterrupted is repeated after the delay of its report or else a backoff, and counts no attempt.
 	deliveryInterrupted
 	deliveryFailed
 )
@@ -35,7 +38,7 @@ const (
 type delivery struct {
 	// lease is nil for a gap notice.
 	lease *lease
-	// report is set in deliveryFailed.
+	// report is set in deliveryFailed, and may be in deliveryInterrupted.
 	report *failureReport
 	// end is the cursor after the message, and unixMicro its timestamp.
 	end       wire.ShardCursor
@@ -77,11 +80,13 @@ type deliveries struct {
 	failingShards []wire.ShardID
 	// progressedAt is the time at which the first of sent became the first.
 	progressedAt time.Duration
+	// longestDrainWait is the longest time for which a delivery has been the first of sent in memberDraining.
+	longestDrainWait time.Duration
 	// recalledShards wait for the next sendRecalls.
 	recalledShards wire.ShardList
 	// isSinkFull is set while an entry waits for the sink. A client at QoS 0 shows only by this that it is hung.
-	isSinkFull  bool
-	usesRetries bool
+	isSinkFull         bool
+	areRetriesDisabled bool
 }
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
@@ -271,7 +276,11 @@ func (l *lease) applyResult(oldest *delivery) {
 		l.recordFailure(oldest)
 	case deliveryInterrupted:
 		l.ensureFailure(oldest.end)
-		l.increaseBackoff()
+		if oldest.report == nil {
+			l.increaseBackoff()
+		} else {
+			l.setDelay(oldest.report.delay)
+		}
 	case deliveryReturned, deliveryPending:
 	}
 	l.rewind()
@@ -281,6 +290,9 @@ func (m *Member) retireDeliveries() {
 	for m.sent.Len() > 0 && m.sent.GetPointer(0).state != deliveryPending {
 		m.sent.Pop()
 		m.retiredCount++
+		if m.state == memberDraining {
+			m.longestDrainWait = max(m.longestDrainWait, m.tier.getTime()-m.progressedAt)
+		}
 		m.progressedAt = m.tier.getTime()
 	}
 }
@@ -294,10 +306,23 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 		m.resolveDeliveries(1, lastSequence, deliveryFailed, report)
 	case Disconnected:
 		m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, nil)
+	case interrupted:
+		m.delayRunningCalls()
 	case Left:
 	}
 	m.resolveDeliveries(1, lastSequence, deliveryReturned, nil)
 	m.isSinkFull = false
+}
+
+// delayRunningCalls keeps other members from overlapping the calls that the worker has not finished. The oldest
+// delivery is certainly in one, and gets the rest of its timeout. A serial worker has only queued the others,
+// so they wait for twice its longest call.
+func (m *Member) delayRunningCalls() {
+	now := m.tier.getTime()
+	oldestDelay := min(max(m.getAcknowledgmentDeadline()-now, 0), maxInterruptionDelay)
+	otherDelay := min(2*max(m.longestDrainWait, now-m.progressedAt), oldestDelay)
+	m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, &failureReport{delay: oldestDelay})
+	m.resolveDeliveries(1, m.getLastSequence(), deliveryInterrupted, &failureReport{delay: otherDelay})
 }
 
 // recallDeliveries asks the worker for the lease's deliveries that it has not started.

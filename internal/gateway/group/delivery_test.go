@@ -103,3 +103,27 @@ func TestGapsShareOneNoticeThatIsRepeatedUntilItIsAcknowledged(t *testing.T) {
 	w.closeMember(group.Left)
 	h.startWorker().expectBatch("new#1")
 }
+
+func TestInterruptedDrainDelaysTheShardsOfRunningCalls(t *testing.T) {
+	const callDuration = 3 * time.Second
+	h := newHarness(t, 0, 0)
+	drained, isRemoved := h.startWorker(), false
+	drained.mayFail = true
+	for shard, payload := range []string{"finished", "running", "queued"} {
+		h.publish(shard, payload)
+	}
+	h.runOnGateway(func() { drained.member.Drain(func() { isRemoved = true }) })
+	successor := h.startWorker()
+	h.runFor(callDuration)
+	drained.finishBatch(wire.GroupAcknowledged, drained.received[0])
+	h.runOnGateway(h.gateway.Groups.InterruptMembers)
+	h.checkEqual("removed after the interruption", isRemoved, true)
+	h.runFor(2 * callDuration)
+	successor.expectBatch("")
+	h.runFor(time.Second)
+	successor.expectBatch("queued#1")
+	h.runFor(wire.DefaultGroupTimeout - 3*callDuration)
+	successor.expectBatch("")
+	h.runFor(callDuration)
+	successor.expectBatch("running#1")
+}

@@ -142,6 +142,8 @@ type worker struct {
 	recalledShards []wire.ShardID
 	// isValid, if set, answers each delivery at once: with an acknowledgment if it is true, and otherwise with a failure.
 	isValid func(payload string) bool
+	// mayFail permits HandleGroupFailure.
+	mayFail bool
 }
 
 func (h *harness) joinGroup(pattern, name string) *worker {
@@ -173,7 +175,9 @@ func (*worker) UpdateUsage()                                {}
 func (*worker) ReportOversizeMessage(string, wire.Position) {}
 
 func (w *worker) HandleGroupFailure(status wire.Status, detail string) {
-	w.Errorf("a member ended with %v: %s", status, detail)
+	if !w.mayFail {
+		w.Errorf("a member ended with %v: %s", status, detail)
+	}
 }
 
 func (w *worker) RecallShards(shards wire.ShardList) {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ const (
 	Disconnected
 	// Failed counts a failed attempt for each.
 	Failed
+	// interrupted counts no attempt, and delays the shards whose calls may still be running.
+	interrupted
 )
 
 // memberState only increases.
@@ -179,6 +182,21 @@ func (m *Member) Close(reason CloseReason, done func()) {
 	m.announceLeave()
 	// The timeout starts after the pass that releases the leases, which may wait for those of other members.
 	m.tier.visitShards(m.request.Principal, func(wire.ShardID) {}, func() { m.tier.schedule(releaseTimeout, m.remove) })
+}
+
+// InterruptMembers ends the members that still have deliveries when a drain runs out of time. A plain exit would
+// leave their shards to the heartbeat's expiry, after which other members would overlap the running calls.
+func (t *Groups) InterruptMembers() {
+	for _, id := range slices.Sorted(maps.Keys(t.memberships)) {
+		for _, m := range slices.Clone(t.memberships[id].members) {
+			if m.pendingCount == 0 {
+				continue
+			}
+			t.config.Logger.Warn("a group member did not finish its deliveries within --shutdown-timeout",
+				"group", m.request.Name, "member", m.request.Label, "in_flight_count", m.pendingCount)
+			m.fail(interrupted, wire.StatusRetry, "the gateway is shutting down")
+		}
+	}
 }
 
 func (m *Member) addRemovalHandler(handler func()) {

@@ -70,6 +70,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		consumedBytes += packetBytes
 	}
 	c.inbox.isSaveBatchOpen = false
+	c.expediteAcknowledgments()
 	c.releaseDeliveries()
 	c.resumeDeliveries()
 	if c.IsClosed() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -69,8 +70,9 @@ func (c *connection) joinGroup(joined *subscription) *packet.Error {
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
-		if c.memberLimits.usesRetries {
-			member.ExpectRetries()
+		c.memberLimits.hasJoined = true
+		if c.memberLimits.areRetriesDisabled {
+			member.DisableRetries()
 		}
 	} else if refusal.Status.IsTransient() {
 		// No client repeats a refused SUBSCRIBE.
@@ -159,6 +161,14 @@ func (m *sharedMember) acknowledge(acknowledged *origin) {
 	m.Resume()
 }
 
+// expediteAcknowledgments follows a read. Paho leaves Nagle's algorithm on, so it holds a PUBACK until TCP has
+// acknowledged its previous packet. A delayed acknowledgment would limit a shard to one message per 40 ms.
+func (c *connection) expediteAcknowledgments() {
+	if c.memberLimits.hasJoined && !c.memberLimits.areRetriesDisabled && len(c.outbox.inFlight) > 0 {
+		stream.AcknowledgeInput(c.Conn)
+	}
+}
+
 // requestRetry counts a failed attempt for a kindShared delivery. Its PUBACK then has no effect.
 func (m *sharedMember) requestRetry(failed *origin, delay time.Duration) {
 	sequence := failed.cursorBefore.Sequence
@@ -187,6 +197,9 @@ func (m *sharedMember) HandleGroupFailure(status wire.Status, detail string) {
 	reason := packet.ReasonServerUnavailable
 	if status == wire.StatusSubjectQuota {
 		reason = packet.ReasonQuotaExceeded
+	} else {
+		// The client's next PUBACK then fails, so it does not run the deliveries that wait in its socket.
+		stream.ResetOnClose(m.connection.Conn)
 	}
 	m.connection.disconnect(&packet.Error{Reason: reason, Detail: detail})
 }

@@ -18,14 +18,16 @@ const (
 	// A publish to retryTopic asks for a shared subscription's delivery again. A PUBACK's reason code cannot do that:
 	// MQTT 5 requires a server to discard the message after a failure code, and 3.1.1 has no codes.
 	retryTopic = "$hivelane/retry"
+	// disableRetriesPayload gives up the connection's retries for several deliveries in flight per shard.
+	disableRetriesPayload = "off"
 )
 
 // memberLimits is packed because every connection has one.
 type memberLimits struct {
 	timeoutMillis   uint32
 	maxAttemptCount uint16
-	// usesRetries is set by the first publish to retryTopic.
-	usesRetries bool
+	// areRetriesDisabled is set by disableRetriesPayload, and hasJoined by the first shared subscription.
+	areRetriesDisabled, hasJoined bool
 }
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
@@ -45,27 +47,15 @@ func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_
 	return limits, wire.ValidateGroupLimits(timeout, maxAttemptCount)
 }
 
-// handleRetryRequest handles a publish to retryTopic. A request that is invalid closes the connection, since the
-// PUBACK that follows it would acknowledge the failed message.
+// handleRetryRequest handles a publish to retryTopic.
 func (c *connection) handleRetryRequest(request *packet.Publish) *packet.Error {
-	packetID, delay, isValid := parseRetryRequest(string(request.Payload))
-	if !isValid {
-		return packet.NewError(packet.ReasonImplementationError,
-			"the payload of %s is %.64q, expected a packet identifier and an optional delay of up to %s, such as \"17 5s\"",
-			retryTopic, request.Payload, wire.MaxGroupRetryDelay)
-	}
-	if !c.memberLimits.usesRetries {
-		c.memberLimits.usesRetries = true
+	if string(request.Payload) == disableRetriesPayload {
+		c.memberLimits.areRetriesDisabled = true
 		for _, member := range c.listMembers() {
-			member.ExpectRetries()
+			member.DisableRetries()
 		}
-	}
-	// An identifier that is not in flight is from the previous connection, whose deliveries are repeated anyway.
-	if sent := c.outbox.inFlight[packetID]; sent.subscription != nil {
-		if sent.kind != kindShared {
-			return packet.NewError(packet.ReasonImplementationError, "delivery %d cannot be repeated, because its subscription is not shared", packetID)
-		}
-		sent.subscription.member.requestRetry(&sent.origin, delay)
+	} else if err := c.retryDelivery(string(request.Payload)); err != nil {
+		return err
 	}
 	if ack := c.server.takeAck(request); ack != nil {
 		ack.isDue = true
@@ -75,11 +65,29 @@ func (c *connection) handleRetryRequest(request *packet.Publish) *packet.Error {
 	return nil
 }
 
-// parseRetryRequest returns the packetID 0, which no delivery has, for the empty request that announces later ones.
-func parseRetryRequest(text string) (packetID uint16, delay time.Duration, isValid bool) {
-	if text == "" {
-		return 0, 0, true
+// retryDelivery closes the connection for an invalid request, since the PUBACK that follows it would acknowledge
+// the failed message.
+func (c *connection) retryDelivery(text string) *packet.Error {
+	packetID, delay, isValid := parseRetryRequest(text)
+	switch sent := c.outbox.inFlight[packetID]; {
+	case !isValid:
+		return packet.NewError(packet.ReasonImplementationError,
+			"the payload of %s is %.64q, expected %q, or a packet identifier and an optional delay of up to %s, such as \"17 5s\"",
+			retryTopic, text, disableRetriesPayload, wire.MaxGroupRetryDelay)
+	case sent.subscription == nil:
+		// The identifier is from the previous connection, whose deliveries are repeated anyway.
+	case sent.kind != kindShared:
+		return packet.NewError(packet.ReasonImplementationError, "delivery %d cannot be repeated, because its subscription is not shared", packetID)
+	case c.memberLimits.areRetriesDisabled:
+		return packet.NewError(packet.ReasonImplementationError,
+			"delivery %d cannot be repeated, because the connection has published %q to %s", packetID, disableRetriesPayload, retryTopic)
+	default:
+		sent.subscription.member.requestRetry(&sent.origin, delay)
 	}
+	return nil
+}
+
+func parseRetryRequest(text string) (packetID uint16, delay time.Duration, isValid bool) {
 	idText, delayText, hasDelay := strings.Cut(strings.TrimSpace(text), " ")
 	id, err := strconv.ParseUint(idText, 10, 16)
 	if err == nil && hasDelay {

@@ -282,16 +282,12 @@ func TestExpiredSharedMessageIsCountedForAMemberWithoutPositions(t *testing.T) {
 
 func TestRetryPrecedesTheLaterMessagesOfItsTopic(t *testing.T) {
 	for _, test := range []struct {
-		name           string
-		failingIndex   int
-		announcesRetry bool
-	}{{"early", 3, false}, {"late and announced", 150, true}} {
+		name         string
+		failingIndex int
+	}{{"early", 3}, {"late", 150}} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
 			worker, publisher := c.connect(0, "worker"), c.connect(1, "publisher")
-			if test.announcesRetry {
-				worker.send(&packets.Publish{Topic: "$hivelane/retry"})
-			}
 			worker.subscribe(sharedFilter)
 			for index := range test.failingIndex + 10 {
 				publisher.publish("quote/1", fmt.Sprint(index))
@@ -351,4 +347,20 @@ func TestDeadLetterOfTheLongestTopicMatchesOnlyTheFiltersOfItsMessage(t *testing
 	owner.publish(topic, "secret")
 	checkEqual(t, "topic", owner.expectPayloads("secret")[0].Topic, "dead-letter/"+name+"/"+topic)
 	other.expectPayloads()
+}
+
+func TestMemberWithoutRetriesHasSeveralMessagesOfATopicInFlight(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, publisher := c.connect(0, "worker"), c.connect(1, "publisher")
+	worker.send(&packets.Publish{Topic: "$hivelane/retry", Payload: []byte("off")})
+	worker.subscribe(sharedFilter)
+	for range 3 {
+		publisher.publish("quote/1", "x")
+	}
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "deliveries in flight", len(worker.received), 3)
+	first := expect[*packets.Publish](worker)
+	worker.received = nil
+	worker.requestRetry(first, "")
+	worker.expectDisconnect(packets.DisconnectImplementationSpecificError)
 }
