@@ -262,9 +262,8 @@ func (l *lease) applyResults() {
 
 func (l *lease) applyResult(oldest *delivery) {
 	if l.isCursorHeld {
-		// All the messages of a first failure are retries.
-		if oldest.state == deliveryFailed && l.failure != nil && l.failure.count == 1 && !l.isRetry(oldest.end) {
-			l.failure.retryEnd = oldest.end
+		if oldest.state == deliveryFailed && l.failure != nil {
+			l.extendFailure(oldest.end)
 		}
 		return
 	}

@@ -60,6 +60,11 @@ type failure struct {
 	// The messages up to retryEnd are retries, and count is the number of failed attempts of the first.
 	retryEnd wire.ShardCursor
 	count    uint16
+	// crashCount and reportedCount are the parts of count that ended the member, and that a handler returned.
+	// One of them must reach the attempt limit, since kills and a handler's failures have different causes.
+	crashCount, reportedCount uint16
+	// failedEnd follows the last message of the latest failure. Later retries have not shared all the failures.
+	failedEnd wire.ShardCursor
 	// messageUnixMicro is the message's timestamp, which gives the lag while the shard is not read.
 	messageUnixMicro int64
 	// The next attempt waits for delay after lastUnixMicro. A wrong clock can only shorten or restart that wait.
@@ -76,6 +81,8 @@ type failure struct {
 	wasReportedSingly bool
 	// countAtOffer is count at the last offer to another member (offer.go), or 0.
 	countAtOffer uint16
+	// hasBorrowerFailed means that a member has failed on the message after such an offer.
+	hasBorrowerFailed bool
 	// sizeRefusalCount is the number of members for which the message was too large.
 	sizeRefusalCount uint16
 	// deadLetterEnd is the cursor after the message once it is to become a dead letter.
@@ -102,6 +109,10 @@ func (l *lease) updateEvidence(failed *delivery) {
 	mayHaveNewCause := f.kind == kindShared || hasKindChanged || followsRecovery
 	if mayHaveNewCause {
 		l.sequenceAtFailure = report.startedSequence
+	}
+	if followsRecovery {
+		// Many bad messages look like repeated outages, so a restart of reportedCount would keep them below the limit.
+		f.crashCount = 0
 	}
 	switch {
 	case f.evidence == evidencePermit:
@@ -152,7 +163,7 @@ func (m *Member) getSerialRetryThreshold() uint16 {
 
 // isAtLastAttempt reports whether one more failure reaches the member's attempt limit.
 func (l *lease) isAtLastAttempt() bool {
-	return l.failure != nil && l.failure.count >= l.member.request.MaxAttemptCount-1
+	return l.failure != nil && max(l.failure.crashCount, l.failure.reportedCount) >= l.member.request.MaxAttemptCount-1
 }
 
 // needsExclusiveAttempt reports whether the next message must be the member's only delivery, because a crash
@@ -176,9 +187,11 @@ func (l *lease) recordFailure(failed *delivery) {
 	f.messageUnixMicro = failed.unixMicro
 	l.updateEvidence(failed)
 	f.wasReportedSingly = report.isSingle && !report.isCrash
-	hasTriedEnoughMembers := f.countAtOffer > 0 || len(m.listOtherMembers()) == 0
+	f.hasBorrowerFailed = f.hasBorrowerFailed || l.isBorrowed
+	similarCount := f.addSimilarFailure(failed)
+	hasTriedEnoughMembers := f.hasBorrowerFailed || len(m.listOtherMembers()) == 0
 	switch {
-	case f.count >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() && hasTriedEnoughMembers:
+	case similarCount >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() && hasTriedEnoughMembers:
 		f.deadLetterEnd = failed.end
 		l.setDelay(0)
 	case report.delay > 0:
@@ -188,6 +201,29 @@ func (l *lease) recordFailure(failed *delivery) {
 	default:
 		l.increaseBackoff()
 	}
+}
+
+// extendFailure adds the message before end, which has failed together with the first.
+func (l *lease) extendFailure(end wire.ShardCursor) {
+	l.failure.failedEnd = end
+	// All the messages of a first failure are retries.
+	if l.failure.count == 1 && !l.isRetry(end) {
+		l.failure.retryEnd = end
+	}
+}
+
+// addSimilarFailure increments and returns crashCount or reportedCount.
+func (f *failure) addSimilarFailure(failed *delivery) uint16 {
+	if failed.end.Compare(f.failedEnd) > 0 {
+		f.crashCount, f.reportedCount = 0, 0
+	}
+	f.failedEnd = failed.end
+	count := &f.reportedCount
+	if failed.report.isCrash {
+		count = &f.crashCount
+	}
+	*count = min(*count+1, f.count)
+	return *count
 }
 
 func (l *lease) increaseBackoff() { l.setDelay(min(max(2*l.failure.delay, minBackoff), maxBackoff)) }
@@ -230,6 +266,8 @@ func (l *lease) resetFailure() {
 		// A handler has failed on their batch, so this success is evidence against the others.
 		next.kind = kindReported
 	}
+	next.failedEnd = f.failedEnd
+	next.crashCount, next.reportedCount = min(f.crashCount, next.count), min(f.reportedCount, next.count)
 	if f.evidence == evidenceOutage {
 		// If the outage resumes, a short backoff would use up the attempts before the other shards fail again.
 		next.evidence, next.delay = f.evidence, min(f.delay, maxBackoff)

@@ -259,3 +259,72 @@ func TestKillAfterAnOutageGivesNoDeadLetter(t *testing.T) {
 	reader.expectBatch("")
 	h.checkEqual("deliveries of the successor", len(successor.received), 1)
 }
+
+// killAtNextAttempt acknowledges the other shards' messages, and kills the worker once it has one of shard 0.
+func (w *worker) killAtNextAttempt() {
+	for range 500 {
+		w.publish(1, "valid")
+		batch := w.takeBatch()
+		others := slices.DeleteFunc(slices.Clone(batch), func(message receivedMessage) bool { return message.Shard == 0 })
+		w.finishBatch(wire.GroupAcknowledged, others...)
+		if len(others) < len(batch) {
+			break
+		}
+	}
+	w.closeMember(group.Failed)
+}
+
+func TestKillsDoNotAddToTheFailuresOfAnOutage(t *testing.T) {
+	for name, failInOutage := range map[string]func(h *harness){
+		"retries": func(h *harness) {
+			w := h.startFailingWorker()
+			h.publish(0, "needs the database")
+			h.runFor(10 * time.Second)
+			w.closeMember(group.Left)
+		},
+		"failed batches": func(h *harness) {
+			h.publish(0, "valid", "needs the database")
+			w := h.startWorker()
+			for range 2 {
+				w.finishBatch(wire.GroupFailed, w.takeBatch()...)
+				h.runFor(time.Second)
+			}
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("valid#3")...)
+			w.closeMember(group.Left)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			reader := h.startDeadLetterReader()
+			failInOutage(h)
+			for range wire.DefaultMaxAttemptCount {
+				reader.expectBatch("")
+				h.startWorker().killAtNextAttempt()
+				// The next holder publishes a dead letter.
+				h.startWorker().closeMember(group.Left)
+			}
+			reader.expectBatch("needs the database#1")
+		})
+	}
+}
+
+func TestDeadLetterNeedsAFailureOfASecondMember(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, failing, other := h.startDeadLetterReader(), h.startFailingWorker(), h.startWorker()
+	for shard := range shardCount {
+		h.publish(shard, "valid")
+	}
+	other.acknowledgeBatches(0)
+	own := failing.takeBatch()
+	h.publish(int(own[0].Shard), "needs a newer worker")
+	h.publish(int(own[1].Shard), "valid")
+	// A borrower returns the message if its gateway drains.
+	for _, outcome := range []wire.GroupOutcome{wire.GroupReturned, wire.GroupFailed} {
+		reader.expectBatch("")
+		for range 20 {
+			h.runFor(time.Second)
+			other.finishBatch(outcome, other.takeBatch()...)
+		}
+	}
+	reader.expectBatch("needs a newer worker#1")
+}

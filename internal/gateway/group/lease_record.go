@@ -44,7 +44,9 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendPosition(wire.AppendUint64(buffer, uint64(f.duration)), f.deadLetterEnd.ConvertToPosition())
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.countAtOffer), f.sizeRefusalCount)
 	buffer = append(buffer, byte(f.evidence), byte(f.kind), f.kindChangeCount)
-	return wire.AppendBool(wire.AppendBool(buffer, f.wasReportedSingly), r.isOffered)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, f.wasReportedSingly), r.isOffered)
+	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.crashCount), f.reportedCount)
+	return wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
 }
 
 // decodeLease leaves absent fields zero.
@@ -65,6 +67,8 @@ func decodeLease(value []byte) leaseRecord {
 	f.evidence, f.kind = evidence(r.ReadUint8()), failureKind(r.ReadUint8())
 	f.kindChangeCount, f.wasReportedSingly = r.ReadUint8(), r.ReadBool()
 	record.isOffered = r.ReadBool()
+	f.crashCount, f.reportedCount = r.ReadUint16(), r.ReadUint16()
+	f.failedEnd, f.hasBorrowerFailed = wire.ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
 	record.failure = new(f)
 	return record
 }

@@ -21,7 +21,7 @@ func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	record.isOffered = true
 	record.failure = &failure{
 		retryEnd: retryEnd, count: 6, messageUnixMicro: 7, lastUnixMicro: 8, delay: 9, duration: 10, evidence: evidencePermit,
-		kind: kindReported, kindChangeCount: 2,
+		kind: kindReported, kindChangeCount: 2, crashCount: 3, reportedCount: 2, failedEnd: retryEnd, hasBorrowerFailed: true,
 		wasReportedSingly: true, countAtOffer: 11, sizeRefusalCount: 12, deadLetterEnd: wire.ShardCursor{Generation: 1, Offset: 13},
 	}
 	if decoded := decodeLease(record.encode()); !reflect.DeepEqual(decoded, record) {
