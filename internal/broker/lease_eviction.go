@@ -11,7 +11,8 @@ import (
 )
 
 // A consumer group has a lease record on every shard, which outlives its last member by days. Leaders evict such
-// records under pressure. A group that returns without one gets a gap notice, and starts at the oldest stored message.
+// records under pressure. A group that returns without one gets a gap notice, and continues at the cursor that the
+// shard has kept (wire.RecordEvictLease), or else at the oldest stored message.
 const (
 	// Lease records are under pressure while they take evictionLeasePercent of the memory limit, or while a shard has
 	// more than evictionLeaseCount, which is half of what one principal may own.
@@ -19,8 +20,8 @@ const (
 	evictionLeaseCount   = 512
 	// maxEvictionsPerVisit spreads the evictions over the sweeps.
 	maxEvictionsPerVisit = 16
-	// A visit takes 1/repeatingEvictionDivisor of the records whose eviction can repeat messages, and at least one.
-	repeatingEvictionDivisor = 4
+	// A visit takes 1/earlyEvictionDivisor of the records that evictExpired does not select, and at least one.
+	earlyEvictionDivisor = 4
 	// minVacancy outlasts a handover, during which a record has no holder.
 	minVacancy = 2 * time.Second
 	// The membership and name records of evicted groups are deleted while all such records take maxMembershipPercent.
@@ -38,7 +39,7 @@ type evictionLevel uint8
 const (
 	evictNone evictionLevel = iota
 	// evictExpired selects those that have not been written for longer than the retention window. Every message before
-	// their cursors has expired, so the eviction repeats none.
+	// their cursors has expired, so the eviction keeps no cursor.
 	evictExpired
 	// evictMostlyVacant selects those that have been without a holder for longer than they had one.
 	evictMostlyVacant
@@ -52,11 +53,14 @@ type evictionRequest struct {
 	endsAt time.Duration
 }
 
+// getCursorLifetime returns the time after which all messages before a cursor have expired. The margin covers those
+// that outlive the window by a step of the expiry.
+func (s *shard) getCursorLifetime() time.Duration { return s.broker.cluster.Retention * 5 / 4 }
+
 // computeEvictionTime returns the log time from which level selects record, unless it is written again.
 func (s *shard) computeEvictionTime(record topic.RecordInfo, level evictionLevel) time.Duration {
 	retention := s.broker.cluster.Retention
-	// The margin covers the messages that outlive the window by a step of the expiry.
-	minAge := retention * 5 / 4
+	minAge := s.getCursorLifetime()
 	switch usage := wire.DecodeLeaseUsage(record.Value); {
 	case level == evictExpired:
 	case usage.HasHolder:
@@ -121,11 +125,15 @@ func (s *shard) evictAbandonedLeases() {
 		return
 	}
 	for _, record := range s.selectEvictedLeases(level, now) {
-		s.proposeDeletion(record.Key, record.Version)
+		eviction := wire.RecordCommand{
+			Operation: wire.RecordEvictLease, Key: []byte(record.Key), Expected: record.Version,
+			TimeToLiveMillis: uint64(max(record.WrittenAt+s.getCursorLifetime()-now, 0).Milliseconds()),
+		}
+		s.proposeControl(0, eviction.Append(nil))
 	}
 }
 
-// selectEvictedLeases also updates nextEvictionAt. It returns records that can repeat messages only if there are no others.
+// selectEvictedLeases also updates nextEvictionAt. It returns records within the window only if there are no others.
 func (s *shard) selectEvictedLeases(level evictionLevel, now time.Duration) []topic.RecordInfo {
 	var expired, vacant []topic.RecordInfo
 	s.nextEvictionAt = now + s.broker.cluster.Retention
@@ -145,7 +153,7 @@ func (s *shard) selectEvictedLeases(level evictionLevel, now time.Duration) []to
 	slices.SortFunc(vacant, func(a, b topic.RecordInfo) int {
 		return cmp.Compare(computeVacancyRatio(b, now), computeVacancyRatio(a, now))
 	})
-	return vacant[:min(max(len(vacant)/repeatingEvictionDivisor, 1), maxEvictionsPerVisit)]
+	return vacant[:min(max(len(vacant)/earlyEvictionDivisor, 1), maxEvictionsPerVisit)]
 }
 
 // deleteEvictedGroup leaves only a tombstone of the oldest group that has no lease record on its membership's shard.

@@ -50,16 +50,22 @@ func (n *ConsumerName) Decode(value []byte) error {
 	return r.Finish("consumer name")
 }
 
-// LeaseUsage is the part of a lease record by which brokers select records for eviction.
+// LeaseUsage is the part of a lease record that brokers need for its eviction.
 type LeaseUsage struct {
 	HasHolder bool
 	// HeldDuration is the time for which the record has had a holder, up to its last write.
 	HeldDuration time.Duration
+	Cursor       ShardCursor
+	// IsUnused means that the group has acknowledged nothing on the shard, so any cursor repeats nothing.
+	IsUnused bool
 }
 
 // DecodeLeaseUsage parses the value of a lease record, which package group encodes. An absent field is zero.
 func DecodeLeaseUsage(value []byte) LeaseUsage {
-	const heldDurationOffset = 59
-	holder, heldDuration := NewReader(value), NewReader(value[min(len(value), heldDurationOffset):])
-	return LeaseUsage{HasHolder: holder.ReadUint64() != 0, HeldDuration: time.Duration(heldDuration.ReadUint64())}
+	const cursorOffset, heldDurationOffset = 24, 59
+	holder, cursor, rest := NewReader(value), NewReader(value[min(len(value), cursorOffset):]), NewReader(value[min(len(value), heldDurationOffset):])
+	return LeaseUsage{
+		HasHolder: holder.ReadUint64() != 0, Cursor: ConvertToShardCursor(cursor.ReadPosition()),
+		HeldDuration: time.Duration(rest.ReadUint64()), IsUnused: rest.ReadBool(),
+	}
 }

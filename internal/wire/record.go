@@ -62,6 +62,10 @@ const (
 	RecordFindPastEnd
 	// RecordPin encodes a PinCommand.
 	RecordPin
+	// RecordEvictLease removes a group's lease record, or none if Expected is zero, on the condition of RecordSwap.
+	// For TimeToLiveMillis, RecordGetOrStart then returns its cursor instead of the stream's start, and never that of
+	// an earlier eviction. It needs VersionLeaseEviction.
+	RecordEvictLease
 )
 
 // RecordCommand operates on a keyed record of the shard to which it is proposed. Keys are independent

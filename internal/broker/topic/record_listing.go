@@ -48,6 +48,8 @@ func (s *recordSet) countGroupRecord(record *keyedRecord, sign int) {
 	case strings.HasPrefix(record.key, wire.GroupLeasePrefix):
 		s.leaseCount += sign
 		s.ledger.LeaseBytes += int64(sign) * record.getUsage().bytes
+	case strings.HasPrefix(record.key, evictedCursorsPrefix):
+		s.ledger.LeaseBytes += int64(sign) * record.getUsage().bytes
 	case strings.HasPrefix(record.key, wire.GroupMembersPrefix), strings.HasPrefix(record.key, wire.GroupNamePrefix):
 		s.ledger.MembershipBytes += int64(sign) * record.getUsage().bytes
 	}

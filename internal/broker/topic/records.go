@@ -136,10 +136,12 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
 	case wire.RecordPin:
 		return s.applyPin(command.ConvertToPin()), wire.Position{}, nil
+	case wire.RecordEvictLease:
+		return s.evictLease(&command), wire.Position{}, nil
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
-			return s.getStreamStart()
+			return s.findStart(command.Key)
 		}
 	}
 	status := s.updateRecord(s.findRecord(command.Key), &command)
@@ -151,7 +153,11 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	return status, wire.Position(s.getRecordVersion(record)), nil
 }
 
-func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
+// findStart answers a wire.RecordGetOrStart for a key that has no record.
+func (s *Shard) findStart(key []byte) (wire.Status, wire.Position, []byte) {
+	if offset, found := s.findEvictedOffset(key); found {
+		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation, Offset: offset}.ConvertToPosition(), nil
+	}
 	start := wire.ShardCursor{Generation: s.config.Generation, Offset: s.GetStartOffset()}.ConvertToPosition()
 	if s.config.Recreated || s.GetStartOffset() > 0 {
 		return wire.StatusUnknown, start, nil
@@ -160,7 +166,11 @@ func (s *Shard) getStreamStart() (wire.Status, wire.Position, []byte) {
 }
 
 func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
-	return command.Operation <= wire.RecordPin && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
+	lastOperation := wire.RecordPin
+	if s.GetVersion() >= wire.VersionLeaseEviction {
+		lastOperation = wire.RecordEvictLease
+	}
+	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
 }
 

@@ -132,7 +132,7 @@ func TestAbandonedGroupsMakeRoomForNewOnes(t *testing.T) {
 	notices := brief.takeBatch()
 	h.checkEqual("notices and the first reason", []any{len(notices), notices[0].Gap}, "[1 no_checkpoint]")
 	brief.finishBatch(wire.GroupAcknowledged, notices...)
-	brief.expectBatch("handled#1")
+	brief.expectBatch("")
 
 	// HandleGroupFailure fails the test if a join is refused.
 	for range roundCount {
@@ -143,6 +143,7 @@ func TestAbandonedGroupsMakeRoomForNewOnes(t *testing.T) {
 	}
 	h.publish(0, "next")
 	h.startWorker().expectBatch("next#1")
+	brief.expectBatch("next#1")
 	// Only a tombstone is left of this group, and the deletion removes it.
 	err := h.runOperation(func(groups *group.Groups, done func(error)) { groups.Delete(group.ComputeID("job/+", "deleted"), done) })
 	h.checkEqual("error of the deletion", err, "there is no such group")

@@ -71,6 +71,8 @@ func (c *creation) writeRecords() {
 			return
 		}
 		record := leaseRecord{cursor: wire.ConvertToShardCursor(start.position), isGapPending: start.status == wire.StatusUnknown && !hasNotice}
+		// Any other start is the cursor of an evicted lease.
+		record.isUnused = m.group.record.startsAtEnd || start.status == wire.StatusUnknown || record.cursor.Offset == 0
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
 		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.RecordVersion{}, record.encode())

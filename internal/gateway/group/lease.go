@@ -188,7 +188,7 @@ func (l *lease) passEntry(end wire.ShardCursor) {
 	if end != l.cursor {
 		l.resetFailure()
 	}
-	l.isGapPending = false
+	l.isGapPending, l.isUnused = false, false
 	l.moveCursor(end)
 	l.scheduleCommit()
 }

@@ -17,6 +17,8 @@ type leaseRecord struct {
 	heldDuration time.Duration
 	// failure is nil unless the first message after cursor was delivered without success.
 	failure *failure
+	// isUnused is wire.LeaseUsage.IsUnused.
+	isUnused bool
 	// isGapPending means that an earlier record was lost, and that no member has acknowledged the notice.
 	isGapPending bool
 	// isOffered means that another member has named holder, which has not acquired the lease yet. It needs a failure.
@@ -33,8 +35,8 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.retryEnd.ConvertToPosition())
 	// The previous release makes a dead letter from this count alone, so the true one is in a later field.
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, min(f.count, 1)), r.isGapPending)
-	if r.heldDuration > 0 || r.failure != nil {
-		buffer = wire.AppendUint64(buffer, uint64(r.heldDuration))
+	if r.heldDuration > 0 || r.isUnused || r.failure != nil {
+		buffer = wire.AppendBool(wire.AppendUint64(buffer, uint64(r.heldDuration)), r.isUnused)
 	}
 	if r.failure == nil {
 		return buffer
@@ -55,7 +57,7 @@ func decodeLease(value []byte) leaseRecord {
 	record := leaseRecord{holder: r.ReadUint64(), revision: r.ReadPosition(), cursor: wire.ConvertToShardCursor(r.ReadPosition())}
 	f := failure{retryEnd: wire.ConvertToShardCursor(r.ReadPosition()), count: r.ReadUint16()}
 	record.isGapPending = r.ReadBool()
-	record.heldDuration = time.Duration(r.ReadUint64())
+	record.heldDuration, record.isUnused = time.Duration(r.ReadUint64()), r.ReadBool()
 	if f.count == 0 && !r.HasMore() {
 		return record
 	}

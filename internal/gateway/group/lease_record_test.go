@@ -14,8 +14,9 @@ func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	if encoded := record.encode(); len(encoded) != previousRecordBytes || decodeLease(encoded) != record {
 		t.Errorf("a record without a failure has %d bytes and decodes as %+v, expected %d and %+v", len(encoded), decodeLease(encoded), previousRecordBytes, record)
 	}
-	record.heldDuration = 14
-	if usage := wire.DecodeLeaseUsage(record.encode()); !usage.HasHolder || usage.HeldDuration != 14 || decodeLease(record.encode()) != record {
+	record.heldDuration, record.isUnused = 14, true
+	expectedUsage := wire.LeaseUsage{HasHolder: true, HeldDuration: 14, Cursor: record.cursor, IsUnused: true}
+	if usage := wire.DecodeLeaseUsage(record.encode()); usage != expectedUsage || decodeLease(record.encode()) != record {
 		t.Errorf("the record has the usage %+v and decodes as %+v, expected %+v", usage, decodeLease(record.encode()), record)
 	}
 	record.isOffered = true

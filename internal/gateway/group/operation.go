@@ -157,10 +157,16 @@ func buildDeletion(key []byte, expected wire.RecordVersion) []byte {
 func (t *Groups) Delete(id string, done func(err error)) {
 	o, outcome := t.startOperation(id, done), errNoGroup
 	buildLeaseDeletion := func(version wire.RecordVersion) []byte {
-		if version.IsZero() {
+		if !version.IsZero() {
+			outcome = nil
+		}
+		switch {
+		case t.config.Routes.GetFinalizedVersion() >= wire.VersionLeaseEviction:
+			// This also drops the cursor of an evicted lease.
+			return (&wire.RecordCommand{Operation: wire.RecordEvictLease, Expected: version, Key: o.leaseKey}).Append(nil)
+		case version.IsZero():
 			return nil
 		}
-		outcome = nil
 		return buildDeletion(o.leaseKey, version)
 	}
 	// The name goes last, so that an operator can find the remains of an interrupted deletion.
