@@ -48,6 +48,8 @@ type connection struct {
 	closeReason packet.Reason
 	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
+	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts.
+	isCompletingDeliveries bool
 	// isClosing is set from HandleClose until the release of the session begins.
 	isClosing bool
 	// hasDisconnectedNormally is set by a DISCONNECT without a failure code.
@@ -73,6 +75,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	c.expediteAcknowledgments()
 	c.releaseDeliveries()
 	c.resumeDeliveries()
+	c.closeIfDeliveriesAreComplete()
 	if c.IsClosed() {
 		return len(data)
 	}
@@ -175,8 +178,10 @@ func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency st
 }
 
 // SendGoAway implements gateway.Protocol. MQTT has no such packet, so the connection closes as soon as
-// no publish awaits its answer.
-func (c *connection) SendGoAway() { c.HandOverMembers(c.listMembers(), c.closeAfterAnswers) }
+// no PUBLISH or PUBREL awaits its answer.
+func (c *connection) SendGoAway() {
+	c.HandOverMembers(c.listMembers(), c.closeAfterExactlyOnceDeliveries)
+}
 
 func (c *connection) closeAfterAnswers() {
 	c.isMoving = true

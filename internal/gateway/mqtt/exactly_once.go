@@ -141,6 +141,7 @@ func (c *connection) handlePubrel(body []byte) (isHandled bool, err *packet.Erro
 			invariant.Panicf("the PUBREL with packetID=%d is answered twice", answer.PacketID)
 		}
 		c.sendAnswer(&answer, "", stream.Deferred)
+		c.sendDueAcks()
 		c.ResumeProposals()
 	})
 	return true, nil

@@ -197,6 +197,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
 		return false
 	}
+	if message.QoS == 2 && c.isCompletingDeliveries {
+		return false
+	}
 	verdict := c.addProperties(&message, next, &content)
 	var ownOrigin [16]byte
 	packetBytes := message.CountBytes(c.version)

@@ -283,7 +283,8 @@ func (c *connection) sendDueAcks() {
 			s.spareAcks = append(s.spareAcks, ack)
 		}
 	}
-	if c.isMoving && acks.Len() == 0 {
+	// Paho repeats the PUBLISH of a PUBREL that has no answer, and that would be a new message.
+	if c.isMoving && acks.Len() == 0 && c.inbox.pendingReleaseCount == 0 {
 		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the gateway is shutting down or cannot reach the brokers"))
 	}
 }

@@ -2,10 +2,12 @@ package mqtt
 
 import (
 	"math"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/peer/health"
 )
 
 // A client recognizes a repeated QoS 2 delivery by its packet identifier, from the PUBLISH until the PUBREL.
@@ -19,6 +21,9 @@ const maxHeldBytes = 256 << 10
 // exactlyOnceWindowDivisor limits the unreleased deliveries to a quarter of the client's Receive Maximum.
 // libmosquitto counts each repetition against that maximum too, and exits when it is exceeded.
 const exactlyOnceWindowDivisor = 4
+
+// completionTimeout limits a drain's wait for QoS 2 deliveries. It is half of the time that a moving client has.
+const completionTimeout = time.Second
 
 // exactlyOnceQueue is the state of a connection's QoS 2 deliveries.
 type exactlyOnceQueue struct {
@@ -153,4 +158,30 @@ func (c *connection) repeatReleases() {
 
 func (c *connection) sendPubrel(packetID uint16) {
 	c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: packetID}, "", stream.Normal)
+}
+
+// closeAfterExactlyOnceDeliveries lets a drain complete the QoS 2 deliveries first. libmosquitto 2.0 discards a
+// message whose PUBCOMP it cannot write. Any other move is due to a fault of this gateway, and does not wait.
+func (c *connection) closeAfterExactlyOnceDeliveries() {
+	c.isCompletingDeliveries = true
+	if c.server.gateway.Health.GetStatus().State != health.Draining || !c.outbox.hasExactlyOnceDeliveries() {
+		c.closeAfterAnswers()
+		return
+	}
+	c.server.schedule(completionTimeout, c.closeAfterAnswers)
+}
+
+func (c *connection) closeIfDeliveriesAreComplete() {
+	if c.isCompletingDeliveries && !c.outbox.hasExactlyOnceDeliveries() {
+		c.closeAfterAnswers()
+	}
+}
+
+func (o *outbox) hasExactlyOnceDeliveries() bool {
+	for _, sent := range o.inFlight {
+		if sent.stage != stageAwaitsPuback {
+			return true
+		}
+	}
+	return false
 }

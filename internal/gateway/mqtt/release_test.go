@@ -99,3 +99,37 @@ func TestRefusedQoS2DeliveryFreesTheWindow(t *testing.T) {
 	rider.send(&packets.Pubrec{PacketID: expect[*packets.Publish](rider).PacketID, ReasonCode: packets.PubrecQuotaExceeded})
 	checkEqual(t, "payload", string(expect[*packets.Publish](rider).Payload), "next")
 }
+
+func TestDrainWaitsForThePubcompOfADelivery(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip/42", QoS: 2})
+	driver.publishAtQoS2("trip/42", "started")
+	packetID := expect[*packets.Publish](rider).PacketID
+	c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+	driver.publishAtQoS2("trip/42", "later")
+	rider.send(&packets.Pubrec{PacketID: packetID})
+	expect[*packets.Pubrel](rider)
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "closed before the PUBCOMP", rider.isClosed, false)
+	rider.send(&packets.Pubcomp{PacketID: packetID})
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "closed after the PUBCOMP", rider.isClosed, true)
+	checkEqual(t, "packets after the PUBREL", len(rider.received), 0)
+	checkEqual(t, "next payload", string(expect[*packets.Publish](c.resume(1, "rider", withSession(300))).Payload), "later")
+}
+
+func TestDrainAnswersAPubrelThatItHasRead(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver := c.connect(0, "driver", withSession(300))
+	driver.send(&packets.Publish{Topic: "trip/42", QoS: 2, PacketID: 1})
+	expect[*packets.Pubrec](driver)
+	c.setBrokerLinks(c.world.Block)
+	driver.send(&packets.Pubrel{PacketID: 1})
+	c.run(10 * time.Millisecond)
+	c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+	c.run(10 * time.Millisecond)
+	c.setBrokerLinks(c.world.Unblock)
+	expect[*packets.Pubcomp](driver)
+	driver.expectPlainClose()
+}
