@@ -74,3 +74,9 @@ func (w *batchWriter) Flush() error {
 	}
 	return w.err
 }
+
+func (w *batchWriter) getTotals() (queuedBytes, writtenBytes int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.queuedBytes, w.writtenBytes
+}

@@ -51,6 +51,7 @@ type messagePrinter struct {
 	options     *subOptions
 	stop        context.CancelCauseFunc
 	output      *batchWriter
+	pipe        *pipeBacklog
 	diagnostics io.Writer
 
 	// mutex guards the remaining fields.
@@ -63,7 +64,8 @@ type messagePrinter struct {
 }
 
 func newMessagePrinter(command *cobra.Command, options *subOptions, stop context.CancelCauseFunc) *messagePrinter {
-	return &messagePrinter{options: options, stop: stop, output: newBatchWriter(command.OutOrStdout()), diagnostics: command.ErrOrStderr()}
+	output := newBatchWriter(command.OutOrStdout())
+	return &messagePrinter{options: options, stop: stop, output: output, pipe: newPipeBacklog(output), diagnostics: command.ErrOrStderr()}
 }
 
 // run prints until ctx ends, and then prints how far each filter got.
@@ -139,6 +141,7 @@ func (p *messagePrinter) handleMessage(source *messageSource, message *client.Me
 	}
 	if err == nil {
 		err = p.printMessage(message)
+		p.pipe.addMessage(source.subscription, message)
 		p.messageCount++
 		if err == nil && p.messageCount == p.options.count {
 			err = errCountReached

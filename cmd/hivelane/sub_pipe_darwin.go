@@ -1,0 +1,6 @@
+package main
+
+import "os"
+
+// countUnreadBytes is implemented only for Linux.
+func countUnreadBytes(*os.File) int64 { return 0 }
