@@ -175,7 +175,7 @@ func (b *Broker) beginReport() assignment.Report {
 			report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.ID)
 		}
 	}
-	report.IsNetworkCongested = b.links.IsCongested()
+	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
 	return report
 }

@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -21,4 +22,19 @@ func (b *Broker) listHeardBrokers(unlinkedBrokers []wire.NodeID) []wire.NodeID {
 	}
 	slices.Sort(heard)
 	return heard
+}
+
+// hasFastLinks returns assignment.Report.HasFastLinks. A quarter of the sessions to other machines' brokers may be slow,
+// since a large fleet always has some that are.
+func (b *Broker) hasFastLinks() bool {
+	machine, sessionCount, slowCount := b.links.GetSelf().Machine, 0, 0
+	for peer := range b.links.ListPeers() {
+		if peer.Info.Roles.Has(wire.RoleBroker) && peer.Info.Machine != machine {
+			sessionCount++
+			if peer.EstimateRoundTrip() > failover.SlowRoundTrip {
+				slowCount++
+			}
+		}
+	}
+	return 4*slowCount <= sessionCount && b.links.GetOverloadAllowance() == 0 && b.links.GetRoundTripMargin() < failover.SlowRoundTrip
 }

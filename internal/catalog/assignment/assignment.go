@@ -78,6 +78,8 @@ type Report struct {
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// IsNetworkCongested is set while the round trips between most machines are long.
 	IsNetworkCongested bool `json:"network_congested,omitempty"`
+	// HasFastLinks is set while no queue explains the end of a session. The previous release never sets it.
+	HasFastLinks bool `json:"fast_links,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.

@@ -25,10 +25,10 @@ const (
 // Options are the controller's delays.
 type Options struct {
 	// RepairDelay is how long a broker must be unreachable before its replicas are rebuilt elsewhere.
-	// Half of it is how long a reporting broker may lack sessions to most machines.
+	// Half of it is how long a reporting broker may lack a session that no congestion explains.
 	RepairDelay time.Duration
 	// MassFailureDelay replaces a shorter RepairDelay when congestion or a network fault is more likely than
-	// a crash: half of the brokers or more are unreachable, or the broker still has sessions to most machines.
+	// a crash: half of the brokers or more are unreachable, or the broker still has slow sessions to most machines.
 	MassFailureDelay time.Duration
 	// RebalanceDelay is how long no broker must have joined before a rebalance, so that a batch of new
 	// brokers causes only one. MaxRebalanceDelay bounds the total wait.
@@ -95,6 +95,8 @@ type observation struct {
 	contactAt     time.Duration
 	contactUptime time.Duration
 	report        assignment.Report
+	// slowLinksUptime is the uptime of the last report without HasFastLinks.
+	slowLinksUptime time.Duration
 	// voterDigest identifies the catalog configuration in the broker's own Raft log.
 	voterDigest uint64
 }
@@ -137,6 +139,9 @@ func (c *Controller) HandleReport(now time.Duration, report assignment.Report) b
 	o := c.recordContact(now, report.Node)
 	if report.TableVersion != o.report.TableVersion || !slices.EqualFunc(report.Replicas, o.report.Replicas, AreReplicasEquivalent) {
 		c.hasNewEvidence = true
+	}
+	if !report.HasFastLinks {
+		o.slowLinksUptime = c.uptime
 	}
 	o.report = report
 	return c.hasNewEvidence

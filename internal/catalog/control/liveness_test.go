@@ -49,6 +49,49 @@ func TestBrokerWithSessionsToMostMachinesStaysUpLonger(t *testing.T) {
 	}
 }
 
+func TestOneBrokenLinkIsRepairedEarlyOnlyWhileTheOthersAreFast(t *testing.T) {
+	longDelay := NewDefaultOptions().MassFailureDelay
+	for _, test := range []struct {
+		name string
+		// The broker at slowIndex has slow links in every other second, and that at congestedIndex reports congestion.
+		slowIndex, congestedIndex int
+		expectedDelay             time.Duration
+	}{
+		{"fast links", -1, -1, DefaultRepairDelay / 2},
+		{"slow links at another broker", 2, -1, DefaultRepairDelay / 2},
+		{"slow links at the first end", 0, -1, longDelay},
+		{"slow links at the second end", 1, -1, longDelay},
+		{"congestion", -1, 2, longDelay},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newTestCluster(t, 5, 3)
+			c.editReport = func(reporter *testBroker, report *assignment.Report) {
+				index := slices.Index(c.brokers, reporter)
+				report.HasFastLinks = index != test.slowIndex || c.now/time.Second%2 == 0
+				report.IsNetworkCongested = index == test.congestedIndex
+			}
+			c.run(DefaultRepairDelay)
+			describeNetwork := c.editReport
+			c.editReport = func(reporter *testBroker, report *assignment.Report) {
+				describeNetwork(reporter, report)
+				for _, peer := range c.brokers {
+					switch {
+					case peer == reporter:
+					case slices.Contains(c.brokers[:2], peer) && slices.Contains(c.brokers[:2], reporter):
+						report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.Info.ID)
+					default:
+						report.HeardBrokers = append(report.HeardBrokers, peer.Info.ID)
+					}
+				}
+			}
+			c.run(test.expectedDelay - 2*testStep)
+			checkEqual(t, "down before the delay", c.state.Brokers[0].Down || c.state.Brokers[1].Down, false)
+			c.run(4 * testStep)
+			checkEqual(t, "down after the delay", c.state.Brokers[0].Down != c.state.Brokers[1].Down, true)
+		})
+	}
+}
+
 func TestLinkThatOnlyOneEndReopensStaysBroken(t *testing.T) {
 	for _, doBothEndsReopen := range []bool{false, true} {
 		c := newTestCluster(t, 5, 3)

@@ -8,7 +8,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// getPartitionDelay returns how long a reporting broker may lack sessions to most machines. Its groups stop at
+// getPartitionDelay returns how long a reporting broker may lack a session that no congestion explains. Its groups stop at
 // the next crash, so the delay is short; unlike RepairDelay, it need not outlast a restart.
 func (c *Controller) getPartitionDelay(state *State) time.Duration {
 	if len(state.Shards) == 0 {
@@ -33,12 +33,27 @@ func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (pa
 		c.partitionedSince[broker.Info.ID] = since
 		faultDuration := faultDurations[broker.Info.ID]
 		isDue := c.uptime-since >= c.getPartitionDelay(state) || faultDuration >= max(c.options.MassFailureDelay, c.options.RepairDelay)
-		if !c.mayBeCongested(now, state, &broker, faultDuration) && isDue {
+		if !c.mayBeCongested(now, state, &broker, faultDuration) && isDue || c.hasFailedLink(now, state, broker.Info.ID) {
 			broker.Down = true
 			partitioned = append(partitioned, broker)
 		}
 	}
 	return partitioned
+}
+
+// hasFailedLink reports whether a link of node has been broken for getPartitionDelay while the other links of both
+// its ends were fast. A queue that ends one session for so long delays the others too.
+func (c *Controller) hasFailedLink(now time.Duration, state *State, node wire.NodeID) bool {
+	latestStart := c.uptime - c.getPartitionDelay(state)
+	hadFastLinks := func(end wire.NodeID) bool {
+		return c.isLive(now, end) && c.observations[end].report.HasFastLinks && c.observations[end].slowLinksUptime <= latestStart
+	}
+	for ends, since := range c.brokenSince {
+		if slices.Contains(ends[:], node) && since <= latestStart && hadFastLinks(ends[0]) && hadFastLinks(ends[1]) {
+			return !c.isCongestionReported(now, state)
+		}
+	}
+	return false
 }
 
 // measureBrokenLinks returns, by broker, for how long its oldest broken link has been broken.

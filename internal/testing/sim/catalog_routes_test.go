@@ -31,16 +31,14 @@ func (s *Simulation) expectRecoveryRefusal(n *node) {
 }
 
 func TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken(t *testing.T) {
-	options := control.NewDefaultOptions()
 	for _, test := range []struct {
 		name            string
 		brokenLinkCount int
 		isOneWay        bool
-		repairDelay     time.Duration
 	}{
-		{"one link", 1, false, options.MassFailureDelay},
-		{"one direction", 1, true, options.MassFailureDelay},
-		{"most links", 4, false, options.RepairDelay / 2},
+		{"one link", 1, false},
+		{"one direction", 1, true},
+		{"most links", 4, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			testScenario(t, useSevenBrokers, func(s *Simulation) {
@@ -49,7 +47,7 @@ func TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken(t *testing.T) {
 				for _, n := range brokers[1 : 1+test.brokenLinkCount] {
 					defer s.cutCatalogLink(n, brokers[0], test.isOneWay)()
 				}
-				s.runFor(test.repairDelay + 4*time.Second)
+				s.runFor(6 * time.Second)
 				s.expectPartitionedCount(1)
 				s.expectRecoveryRefusal(brokers[1])
 				for _, n := range []*node{brokers[6], brokers[2]} {
