@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
@@ -66,9 +67,9 @@ type Agent struct {
 	markDiscovered func()
 	// connectSignal ends the backoff between sessions, reportSignal requests a report, and saveSignal
 	// requests a write of the state summary.
-	connectSignal, reportSignal, saveSignal signal
+	connectSignal, reportSignal, saveSignal wakeup.Signal
 	// diskSignal reports a new diskError to superviseDisk.
-	diskSignal signal
+	diskSignal wakeup.Signal
 
 	// nodeReport and history are immutable, and may be nil.
 	nodeReport atomic.Pointer[control.NodeReport]
@@ -146,10 +147,10 @@ func Start(config Config) (*Agent, error) {
 		startedAt:     time.Now(),
 		failed:        make(chan error, 1),
 		discovered:    make(chan struct{}),
-		connectSignal: newSignal(),
-		reportSignal:  newSignal(),
-		saveSignal:    newSignal(),
-		diskSignal:    newSignal(),
+		connectSignal: wakeup.NewSignal(),
+		reportSignal:  wakeup.NewSignal(),
+		saveSignal:    wakeup.NewSignal(),
+		diskSignal:    wakeup.NewSignal(),
 		peerAddresses: map[uint64]string{},
 		routes:        routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
 		arrivals:      map[string]time.Time{},
@@ -215,7 +216,7 @@ func (a *Agent) AttachBroker(buildReport func(context.Context) (assignment.Repor
 	a.brokerMutex.Lock()
 	a.buildReport, a.applyTable = buildReport, applyTable
 	a.brokerMutex.Unlock()
-	a.reportSignal.notify()
+	a.reportSignal.Notify()
 }
 
 // syncBroker gives the broker the latest table, if it is new, and returns the broker's report.
@@ -320,11 +321,11 @@ func (a *Agent) acceptState(state *control.State) error {
 	if previous == nil || previous.DirectoryVersion != state.DirectoryVersion || len(previous.Shards) != len(state.Shards) {
 		a.directory = state.BuildDirectory()
 		clear(a.peerAddresses)
-		a.saveSignal.notify()
+		a.saveSignal.Notify()
 	}
 	// A host reads the saved state to decide whether it may start without this broker.
 	if previous != nil && a.isDraining(previous) != a.isDraining(state) {
-		a.saveSignal.notify()
+		a.saveSignal.Notify()
 	}
 	a.markDiscovered()
 	return nil
@@ -355,30 +356,6 @@ func (a *Agent) saveStates() {
 				a.recordDiskFailure(err)
 			}
 		}
-		waitForSignal(a.ctx, saveInterval, nil)
+		wakeup.Wait(a.ctx, saveInterval, nil)
 	}
-}
-
-// signal wakes one goroutine. Notifications that it has not yet received collapse into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// waitForSignal waits for duration or for wake, which may be nil. It returns false if ctx has ended.
-func waitForSignal(ctx context.Context, duration time.Duration, wake signal) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

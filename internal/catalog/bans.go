@@ -38,7 +38,7 @@ func (a *Agent) adoptBans(bans *control.BanList) {
 		return
 	}
 	a.bans = *bans
-	a.saveSignal.notify()
+	a.saveSignal.Notify()
 	if a.applyBans != nil {
 		a.applyBans(bans.Subjects)
 	}
@@ -84,7 +84,7 @@ func (l *leader) changeBan(q query) (*BanResponse, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, current := range l.sessions {
-		current.sendSignal.notify()
+		current.sendSignal.Notify()
 	}
 	return response, nil
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/internal/fakegroups"
@@ -156,7 +157,7 @@ func waitUntil(t *testing.T, condition func() error) {
 		if err == nil {
 			return
 		}
-		if time.Now().After(deadline) || !waitForSignal(t.Context(), 20*time.Millisecond, nil) {
+		if time.Now().After(deadline) || !wakeup.Wait(t.Context(), 20*time.Millisecond, nil) {
 			t.Fatalf("condition not met within %s: %v", testTimeout, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -33,10 +34,10 @@ type leader struct {
 	startedAt   time.Time
 	ctx         context.Context
 	cancel      context.CancelFunc
-	planSignal  signal
+	planSignal  wakeup.Signal
 	// pollRequests carries the channel on which runPolls returns its result.
 	pollRequests chan chan pollResult
-	pollSignal   signal
+	pollSignal   wakeup.Signal
 	// unusableVoters, which only runController uses, expires at unusableUntil.
 	unusableVoters []uint64
 	unusableUntil  time.Time
@@ -70,7 +71,7 @@ func (a *Agent) runLeaders(node *raftNode) {
 	for ctx := node.streams.ctx; ctx.Err() == nil; {
 		if node.raft.State() == raft.Leader {
 			a.runLeader(node)
-			waitForSignal(ctx, minRetryDelay, nil)
+			wakeup.Wait(ctx, minRetryDelay, nil)
 			continue
 		}
 		select {
@@ -85,7 +86,7 @@ func (a *Agent) runLeader(node *raftNode) {
 	options.RepairDelay = cmp.Or(a.config.RepairDelay, options.RepairDelay)
 	l := &leader{
 		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),
-		planSignal: newSignal(), pollRequests: make(chan chan pollResult), pollSignal: newSignal(),
+		planSignal: wakeup.NewSignal(), pollRequests: make(chan chan pollResult), pollSignal: wakeup.NewSignal(),
 		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()),
 		sessions:   map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
 	}
@@ -138,7 +139,7 @@ func (l *leader) runAnnouncements() {
 		}
 		l.mutex.Unlock()
 		callAll[any](l.ctx, l.agent, addresses, request{Kind: kindAnnounce, Term: l.term}, nil)
-		if !waitForSignal(l.ctx, announceInterval, nil) {
+		if !wakeup.Wait(l.ctx, announceInterval, nil) {
 			return
 		}
 	}
@@ -154,13 +155,13 @@ func (l *leader) runController() {
 			l.controller.SetHasArrivingBroker(hasArrivingBroker)
 			return l.controller.Plan(now, time.Now().Unix(), state), nil
 		})
-		if err != nil || !waitForSignal(l.ctx, minPlanInterval, nil) {
+		if err != nil || !wakeup.Wait(l.ctx, minPlanInterval, nil) {
 			return
 		}
 		if !hasCommitted {
 			// A new generation can be waiting for the next wall-clock second.
 			untilNextSecond := time.Second - time.Duration(time.Now().Nanosecond())
-			waitForSignal(l.ctx, min(control.PlanInterval-minPlanInterval, untilNextSecond), l.planSignal)
+			wakeup.Wait(l.ctx, min(control.PlanInterval-minPlanInterval, untilNextSecond), l.planSignal)
 		}
 	}
 }
@@ -189,7 +190,7 @@ func (l *leader) commit(plan func(now time.Duration, state *control.State) (*con
 	}
 	l.reportChange(state, change)
 	l.notifySessions()
-	l.planSignal.notify()
+	l.planSignal.Notify()
 	return true, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -16,7 +17,7 @@ import (
 type leaderSession struct {
 	info       wire.NodeInfo
 	isBroker   bool
-	sendSignal signal
+	sendSignal wakeup.Signal
 	cancel     context.CancelFunc
 	// answeredPoll is the highest poll number in the broker's reports.
 	answeredPoll uint64
@@ -32,7 +33,7 @@ type leaderSession struct {
 func (l *leader) serveSession(conn net.Conn, message *request) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
-	current := &leaderSession{info: message.Sender.Node, isBroker: message.Sender.Node.Roles.Has(wire.RoleBroker), sendSignal: newSignal(), cancel: cancel}
+	current := &leaderSession{info: message.Sender.Node, isBroker: message.Sender.Node.Roles.Has(wire.RoleBroker), sendSignal: wakeup.NewSignal(), cancel: cancel}
 	current.settingsError = CheckSettings(message.ExplicitSettings, l.node.identity.Cluster)
 	var err error
 	if current.isBroker {
@@ -74,7 +75,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		if current.isBroker && !l.handleReport(current, report, &received) {
 			return
 		}
-		current.sendSignal.notify()
+		current.sendSignal.Notify()
 	}
 }
 
@@ -128,7 +129,7 @@ func (l *leader) addSession(current *leaderSession) {
 	} else {
 		l.history.SetGateway(control.GatewayRecord{Info: current.info})
 	}
-	current.sendSignal.notify()
+	current.sendSignal.Notify()
 }
 
 func (l *leader) removeSession(current *leaderSession) {
@@ -140,7 +141,7 @@ func (l *leader) removeSession(current *leaderSession) {
 			l.recordGatewayExit(current)
 		}
 		l.controller.HandleDisconnect(current.info.ID)
-		l.pollSignal.notify()
+		l.pollSignal.Notify()
 	}
 }
 
@@ -153,12 +154,12 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 		return false
 	}
 	if l.controller.HandleReport(l.agent.getNow(), report) {
-		l.planSignal.notify()
+		l.planSignal.Notify()
 	}
 	l.controller.HandleVoterDigest(current.info.ID, message.VoterDigest)
 	if message.PollNumber > current.answeredPoll {
 		current.answeredPoll = message.PollNumber
-		l.pollSignal.notify()
+		l.pollSignal.Notify()
 	}
 	return true
 }
@@ -199,7 +200,7 @@ func (l *leader) notifySessions() {
 	defer l.mutex.Unlock()
 	for _, current := range l.sessions {
 		if current.isBroker {
-			current.sendSignal.notify()
+			current.sendSignal.Notify()
 		}
 	}
 }

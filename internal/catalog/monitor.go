@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -26,14 +27,14 @@ const (
 func (a *Agent) SetNodeReport(report *control.NodeReport) {
 	if !reflect.DeepEqual(a.nodeReport.Load(), report) {
 		a.nodeReport.Store(report)
-		a.reportSignal.notify()
+		a.reportSignal.Notify()
 	}
 }
 
 // FlushNodeReport waits until the report has been sent, the node has no session or ctx ends.
 func (a *Agent) FlushNodeReport(ctx context.Context) {
 	for current := a.getSession(); current != nil && current.sentReport.Load() != a.nodeReport.Load(); current = a.getSession() {
-		if !waitForSignal(ctx, time.Millisecond, nil) {
+		if !wakeup.Wait(ctx, time.Millisecond, nil) {
 			return
 		}
 	}
@@ -153,7 +154,7 @@ func (l *leader) runMonitor() {
 	gatewayGracePeriod := gatewayHeartbeatInterval + 2*control.SilenceTimeout + 2*time.Duration(brokerCount)*retryDelayPerBroker
 	var previous *control.Status
 	runningSince, conclusiveAt, tickedAt := l.startedAt, l.startedAt, time.Now()
-	for interval := monitorInterval; waitForSignal(l.ctx, interval, nil); {
+	for interval := monitorInterval; wakeup.Wait(l.ctx, interval, nil); {
 		// After a pause of this process, as after an election, the nodes' silence says nothing about them.
 		if time.Since(tickedAt) > interval+control.SilenceTimeout/2 {
 			runningSince = time.Now()

@@ -3,6 +3,7 @@ package catalog
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -72,7 +73,7 @@ func (l *leader) runPolls() {
 		for _, results := range requests {
 			results <- result
 		}
-		waitForSignal(l.ctx, pollInterval, nil)
+		wakeup.Wait(l.ctx, pollInterval, nil)
 	}
 }
 
@@ -87,7 +88,7 @@ func (l *leader) pollUntilConclusive() (result pollResult) {
 		if earlier != nil {
 			result.view.Include(earlier)
 		}
-		if pollCount == maxPollCount || time.Since(startedAt) > pollTimeout || !result.view.IsInconclusive() || !waitForSignal(l.ctx, pollInterval, nil) {
+		if pollCount == maxPollCount || time.Since(startedAt) > pollTimeout || !result.view.IsInconclusive() || !wakeup.Wait(l.ctx, pollInterval, nil) {
 			return result
 		}
 	}
@@ -113,7 +114,7 @@ func (l *leader) pollBrokers() []wire.NodeID {
 			}
 		}
 		l.mutex.Unlock()
-		if !isWaiting || time.Now().After(deadline) || !waitForSignal(l.ctx, min(pollInterval, time.Until(deadline)), l.pollSignal) {
+		if !isWaiting || time.Now().After(deadline) || !wakeup.Wait(l.ctx, min(pollInterval, time.Until(deadline)), l.pollSignal) {
 			return unresponsive
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -160,7 +161,7 @@ func retryQuery(ctx context.Context, send func() error, transientErrors ...error
 	for deadline := time.Now().Add(electionWait); ; {
 		err := send()
 		isTransient := slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) })
-		if !isTransient || time.Now().After(deadline) || !waitForSignal(ctx, 2*pollInterval, nil) {
+		if !isTransient || time.Now().After(deadline) || !wakeup.Wait(ctx, 2*pollInterval, nil) {
 			return err
 		}
 	}

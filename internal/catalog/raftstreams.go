@@ -10,6 +10,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
 
@@ -104,7 +105,7 @@ func (s *raftStreams) Dial(address raft.ServerAddress, timeout time.Duration) (n
 				return s.trackConn(conn), nil
 			}
 		}
-		if !waitForSignal(ctx, redialDelay, nil) {
+		if !wakeup.Wait(ctx, redialDelay, nil) {
 			return nil, err
 		}
 	}

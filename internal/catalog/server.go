@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
 
@@ -23,7 +24,7 @@ const (
 func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *request)) {
 	for {
 		conn, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) || err != nil && !waitForSignal(a.ctx, acceptRetryDelay, nil) {
+		if errors.Is(err, net.ErrClosed) || err != nil && !wakeup.Wait(a.ctx, acceptRetryDelay, nil) {
 			return
 		} else if err != nil {
 			continue

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
@@ -88,7 +89,7 @@ func (a *Agent) runSessions() {
 			warnedAt = time.Now()
 		}
 		delay := timer.ComputeBackoff(max(minRetryDelay, fleetDelay), max(maxRetryDelay, fleetDelay), failureCount, rand.Uint64())
-		waitForSignal(a.ctx, delay, a.connectSignal)
+		wakeup.Wait(a.ctx, delay, a.connectSignal)
 		failureCount++
 	}
 }
@@ -119,7 +120,7 @@ func (a *Agent) handleAnnouncement(address string, term uint64) {
 		a.pendingSession.cancel()
 	}
 	a.leaderHint = address
-	a.connectSignal.notify()
+	a.connectSignal.Notify()
 }
 
 // runSession opens a session and runs it until it fails. retryingSince is the time of the first of the
@@ -222,7 +223,7 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 			}
 		}
 		if current.pollNumber.Swap(message.PollNumber) != message.PollNumber || len(message.Updates) > 0 {
-			a.reportSignal.notify()
+			a.reportSignal.Notify()
 		}
 	}
 }
@@ -262,7 +263,7 @@ func (a *Agent) sendReports(current *session, stream *messageStream, history *co
 			interval = min(2*interval, control.ReportInterval)
 		}
 		previous = report
-		if !waitForSignal(current.ctx, interval, a.reportSignal) {
+		if !wakeup.Wait(current.ctx, interval, a.reportSignal) {
 			return nil
 		}
 	}

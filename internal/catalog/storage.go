@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 )
@@ -47,14 +48,14 @@ func (a *Agent) recordDiskFailure(err error) {
 	}
 	a.mutex.Unlock()
 	if isNew {
-		a.diskSignal.notify()
-		a.reportSignal.notify()
+		a.diskSignal.Notify()
+		a.reportSignal.Notify()
 		a.logger.Error("the catalog disk has failed; this broker keeps its replicas but cannot vote", "data_directory", a.dataDirectory.path, "error", err)
 	}
 }
 
 func (a *Agent) superviseDisk() {
-	for interval := diskProbeInterval; waitForSignal(a.ctx, interval, a.diskSignal); {
+	for interval := diskProbeInterval; wakeup.Wait(a.ctx, interval, a.diskSignal); {
 		interval = diskProbeInterval
 		a.checkDisk()
 		if a.GetDiskError() != nil {
@@ -107,8 +108,8 @@ func (a *Agent) clearDiskFailure() {
 	a.mutex.Unlock()
 	if previous != nil {
 		a.logger.Info("the catalog disk works again", "data_directory", a.dataDirectory.path)
-		a.reportSignal.notify()
-		a.saveSignal.notify()
+		a.reportSignal.Notify()
+		a.saveSignal.Notify()
 	}
 }
 

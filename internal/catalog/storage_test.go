@@ -25,10 +25,10 @@ func (n *testNode) breakDisk() (repairDisk func()) {
 	checkNoError(t, os.Rename(path, path+".broken"))
 	checkNoError(t, os.WriteFile(path, nil, 0o600))
 	n.raftMutex.Unlock()
-	n.diskSignal.notify()
+	n.diskSignal.Notify()
 	return func() {
 		checkNoError(t, os.Remove(path))
-		n.diskSignal.notify()
+		n.diskSignal.Notify()
 	}
 }
 
@@ -97,7 +97,7 @@ func TestHungDiskStopsOnlyTheVote(t *testing.T) {
 	broker := c.brokers[1]
 	path := filepath.Join(broker.config.DataDirectory, probeFileName)
 	waitUntil(t, func() error { return syscall.Mkfifo(path, 0o600) })
-	broker.diskSignal.notify()
+	broker.diskSignal.Notify()
 	broker.waitForStatus(func(status *control.Status) bool {
 		return status.Settled && strings.Contains(status.Nodes[1].DiskError, "does not respond")
 	})

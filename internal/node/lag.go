@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
@@ -69,7 +70,7 @@ func (n *node) getRetentionWindows() *gateway.RetentionWindows {
 
 // measureSubscriberLag updates n.subscriberLag, and with it the connections' rates, until ctx ends.
 func (n *node) measureSubscriberLag(ctx context.Context) {
-	for interval := reportInterval; sleepFor(ctx, interval); {
+	for interval := reportInterval; wakeup.Wait(ctx, interval, nil); {
 		query := gateway.ClientQuery{Order: gateway.ByLag, Limit: admin.LaggingClientCount, Retention: n.getRetentionWindows()}
 		scan, err := n.scanClients(ctx, query)
 		if err != nil {
@@ -87,7 +88,7 @@ func (n *node) measureSubscriberLag(ctx context.Context) {
 // measureConsumerLag updates n.consumerList until ctx ends. Only the leader of shard 0 measures, so the cost
 // depends on neither the scrapes nor the viewers.
 func (n *node) measureConsumerLag(ctx context.Context) {
-	for interval := reportInterval; sleepFor(ctx, interval); {
+	for interval := reportInterval; wakeup.Wait(ctx, interval, nil); {
 		leadsFirstShard := false
 		err := n.callEngine(ctx, func(e *engine.Engine) {
 			state, _ := e.Broker.FindLedState(0)

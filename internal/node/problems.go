@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/peer/health"
@@ -26,7 +27,7 @@ const (
 // reportProblems keeps the catalog informed of what only this node knows, until ctx ends.
 func (n *node) reportProblems(ctx context.Context) {
 	n.updateReport(ctx)
-	for sleepFor(ctx, reportInterval) {
+	for wakeup.Wait(ctx, reportInterval, nil) {
 		n.updateReport(ctx)
 	}
 }
@@ -63,16 +64,6 @@ func (n *node) sendStopNotices(ctx context.Context) {
 	directory := make(chan wire.Directory, 1)
 	if err := n.callEngine(ctx, func(e *engine.Engine) { directory <- e.Links.GetDirectory() }); err == nil {
 		n.agent.SendStopNotices(ctx, (<-directory).Brokers)
-	}
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 

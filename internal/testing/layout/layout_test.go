@@ -33,7 +33,7 @@ var layers = []struct {
 	{"tier", true, []string{"broker", "gateway/egress", "gateway/filterfeed", "gateway/group", "gateway/ingress", "gateway/reader"}},
 	{"client protocol", true, []string{"gateway"}},
 	{"engine", true, []string{"node/engine"}},
-	{"I/O", false, []string{"catalog", "driver", "gateway/httppublish", "node/admin", "node/host"}},
+	{"I/O", false, []string{"base/wakeup", "catalog", "driver", "gateway/httppublish", "node/admin", "node/host"}},
 	{"node", false, []string{"node"}},
 	{"tool", false, []string{"catalog/fakegroups", "peer/route/routetest", "testing"}},
 	{"program", false, []string{"cmd", "examples"}},
