@@ -68,12 +68,16 @@ type Agent struct {
 	// connectSignal ends the backoff between sessions, reportSignal requests a report, and saveSignal
 	// requests a write of the state summary.
 	connectSignal, reportSignal, saveSignal wakeup.Signal
+	// historySignal requests a write of history.
+	historySignal wakeup.Signal
 	// diskSignal reports a new diskError to superviseDisk.
 	diskSignal wakeup.Signal
 
 	// nodeReport and history are immutable, and may be nil.
 	nodeReport atomic.Pointer[control.NodeReport]
 	history    atomic.Pointer[control.History]
+	// savedHistory is what an earlier process left on disk, and is immutable too.
+	savedHistory savedHistory
 
 	projectedMemoryBytes atomic.Int64
 	retentionPolicy      atomic.Pointer[wire.RetentionPolicy]
@@ -150,6 +154,7 @@ func Start(config Config) (*Agent, error) {
 		connectSignal: wakeup.NewSignal(),
 		reportSignal:  wakeup.NewSignal(),
 		saveSignal:    wakeup.NewSignal(),
+		historySignal: wakeup.NewSignal(),
 		diskSignal:    wakeup.NewSignal(),
 		peerAddresses: map[uint64]string{},
 		routes:        routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
@@ -165,7 +170,8 @@ func Start(config Config) (*Agent, error) {
 	if a.isBroker {
 		a.goroutines.Go(func() { a.acceptConnections(config.RPCListener, a.serveRequest) })
 		a.goroutines.Go(func() { a.acceptConnections(config.RaftListener, a.serveRaft) })
-		a.goroutines.Go(a.saveStates)
+		a.goroutines.Go(func() { a.saveOnSignal(a.saveSignal, a.saveState) })
+		a.goroutines.Go(func() { a.saveOnSignal(a.historySignal, a.saveHistory) })
 		a.goroutines.Go(a.superviseDisk)
 	}
 	a.goroutines.Go(a.runSessions)
@@ -183,6 +189,7 @@ func (a *Agent) open() (err error) {
 		return err
 	}
 	a.finalizedVersion.Store(int64(a.identity.FormatVersion + directoryFormatOffset))
+	a.savedHistory = a.loadHistory()
 	if a.savedState, err = a.dataDirectory.loadState(); err != nil {
 		// The summary only helps to find peers and to rebuild the catalog.
 		a.logger.Warn("ignoring the saved cluster state", "error", err)
@@ -336,25 +343,30 @@ func (a *Agent) isDraining(state *control.State) bool {
 	return broker.Draining
 }
 
-// saveInterval spaces the writes of the state summary while many brokers join.
+// saveInterval spaces the writes of one file, as while many brokers join.
 const saveInterval = time.Second
 
-func (a *Agent) saveStates() {
+func (a *Agent) saveState() error {
+	if state := a.getState(); state != nil {
+		return a.dataDirectory.saveState(state)
+	}
+	return nil
+}
+
+func (a *Agent) saveOnSignal(signal wakeup.Signal, save func() error) {
 	for {
 		select {
-		case <-a.saveSignal:
+		case <-signal:
 		case <-a.ctx.Done():
 			// A change of the last saveInterval is still saved.
 			select {
-			case <-a.saveSignal:
+			case <-signal:
 			default:
 				return
 			}
 		}
-		if state := a.getState(); state != nil {
-			if err := a.dataDirectory.saveState(state); err != nil {
-				a.recordDiskFailure(err)
-			}
+		if err := save(); err != nil {
+			a.recordDiskFailure(err)
 		}
 		wakeup.Wait(a.ctx, saveInterval, nil)
 	}

@@ -41,6 +41,7 @@ const (
 	lockFileName        = "lock"
 	identityFileName    = "identity.json"
 	stateFileName       = "cluster.json"
+	historyFileName     = "events.json"
 	probeFileName       = ".hivelane-probe"
 	raftDirectoryPrefix = "raft-"
 )

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
@@ -153,6 +154,7 @@ func (l *leader) runMonitor() {
 	brokerCount := len(l.node.fsm.getState().Brokers)
 	gatewayGracePeriod := gatewayHeartbeatInterval + 2*control.SilenceTimeout + 2*time.Duration(brokerCount)*retryDelayPerBroker
 	var previous *control.Status
+	restoreHistory := sync.OnceFunc(l.restoreHistory)
 	runningSince, conclusiveAt, tickedAt := l.startedAt, l.startedAt, time.Now()
 	for interval := monitorInterval; wakeup.Wait(l.ctx, interval, nil); {
 		// After a pause of this process, as after an election, the nodes' silence says nothing about them.
@@ -175,7 +177,11 @@ func (l *leader) runMonitor() {
 		}
 		// Reports disagree during a transfer of leadership, but only a real fault lasts.
 		isCredible := !view.IsInconclusive() || time.Since(conclusiveAt) > interval+control.SilenceTimeout
-		if isCredible && time.Since(runningSince) > control.SilenceTimeout {
+		if time.Since(runningSince) <= control.SilenceTimeout {
+			continue
+		}
+		restoreHistory()
+		if isCredible {
 			status := l.buildStatus(view)
 			l.recordStatus(previous, status)
 			previous, interval = status, max(monitorInterval, computeStatusLifetime(len(status.Nodes))/2)

@@ -211,6 +211,7 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 		}
 		if message.History != nil {
 			a.history.Store(message.History)
+			a.historySignal.Notify()
 		}
 		for _, encoded := range message.Updates {
 			if state, err = applyUpdate(state, encoded); err != nil {

@@ -1,0 +1,36 @@
+package catalog
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+)
+
+func TestEventsSurviveARestartOfAllVoters(t *testing.T) {
+	c := startTestCluster(t, 3)
+	first := c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(status.Events) > 0 }).Events[0]
+	for _, broker := range c.brokers {
+		waitUntil(t, func() error {
+			if saved := broker.loadHistory(); !slices.Contains(saved.Events, first) {
+				return fmt.Errorf("the saved events are %v, expected %v among them", saved.Events, first)
+			}
+			return nil
+		})
+	}
+	for _, broker := range c.brokers {
+		broker.kill()
+	}
+	c.startAll(c.brokers)
+	c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(status.Events) > 1 && status.Events[0] == first })
+}
+
+func TestBrokerStartsWithDamagedEvents(t *testing.T) {
+	c := newTestCluster(t, 3)
+	checkNoError(t, os.WriteFile(filepath.Join(c.brokers[0].config.DataDirectory, historyFileName), []byte(`{"events":[{`), 0o600))
+	c.startAll(c.brokers)
+	c.brokers[0].waitUntilReady()
+}
