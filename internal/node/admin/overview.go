@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -25,6 +26,10 @@ const (
 
 	// sampleTimeout is how long a paused node delays an Overview.
 	sampleTimeout = SampleWindow + time.Second
+	// After statusWait, an Overview uses the previous status if that is at most maxStatusAge old. This covers the
+	// replacement of a hung catalog leader, whose own node the Overview shows without an answer meanwhile.
+	statusWait   = 200 * time.Millisecond
+	maxStatusAge = 2 * control.SilenceTimeout
 )
 
 // Traffic is what can be summed over nodes.
@@ -134,10 +139,38 @@ func shareCalls[T any](compute func(context.Context) (T, error)) func(context.Co
 	}
 }
 
+// withRecentFallback returns a getStatus that falls back to its previous result. A slow call continues in the background.
+func withRecentFallback(getStatus func(context.Context) (*control.Status, error)) func(context.Context) (*control.Status, error) {
+	type result struct {
+		status     *control.Status
+		err        error
+		receivedAt time.Time
+	}
+	var latest atomic.Pointer[result]
+	var group singleflight.Group
+	return func(ctx context.Context) (*control.Status, error) {
+		refreshed := group.DoChan("", func() (any, error) {
+			status, err := getStatus(ctx)
+			latest.Store(&result{status: status, err: err, receivedAt: time.Now()})
+			return nil, err
+		})
+		select {
+		case <-refreshed:
+		case <-time.After(statusWait):
+			if previous := latest.Load(); previous == nil || previous.err != nil || time.Since(previous.receivedAt) > maxStatusAge {
+				<-refreshed
+			}
+		}
+		current := latest.Load()
+		return current.status, current.err
+	}
+}
+
 // NewOverviewSource returns a Config.GetOverview. Any number of viewers cost one call per node and window.
 func NewOverviewSource(topology *Topology) func(context.Context) (*Overview, error) {
+	getStatus := withRecentFallback(topology.getStatus)
 	return shareCalls(func(ctx context.Context) (*Overview, error) {
-		status, err := topology.getStatus(ctx)
+		status, err := getStatus(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -62,6 +62,34 @@ func TestOverviewSumsTheNodesThatAnswer(t *testing.T) {
 	}
 }
 
+func TestOverviewWaitsForAHungCatalogLeaderOnlyWithoutARecentStatus(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const electionDuration = 3 * time.Second
+		callCount := 0
+		getOverview := NewOverviewSource(NewTopology(func(context.Context) (*control.Status, error) {
+			callCount++
+			time.Sleep(electionDuration)
+			return &control.Status{ShardCount: callCount}, nil
+		}, nil))
+		for _, step := range []struct {
+			idleTime, expectedDuration time.Duration
+			expectedShardCount         int
+		}{
+			{0, electionDuration, 1},
+			{time.Second, statusWait, 1},
+			{electionDuration, statusWait, 2},
+			{electionDuration + maxStatusAge, electionDuration, 4},
+		} {
+			time.Sleep(step.idleTime)
+			startedAt := time.Now()
+			overview, err := getOverview(t.Context())
+			if duration := time.Since(startedAt); err != nil || duration != step.expectedDuration || overview.ShardCount != step.expectedShardCount {
+				t.Errorf("getOverview() = %+v, %v after %s, expected %+v", overview, err, duration, step)
+			}
+		}
+	})
+}
+
 func TestConcurrentViewersShareOneSample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		callCount := 0
