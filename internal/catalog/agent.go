@@ -141,8 +141,7 @@ type Agent struct {
 	diskError error
 }
 
-// Start opens the data directory of a broker and starts to look for the cluster.
-func Start(config Config) (*Agent, error) {
+func newAgent(config Config) *Agent {
 	a := &Agent{
 		config:        config,
 		logger:        config.Logger,
@@ -163,6 +162,12 @@ func Start(config Config) (*Agent, error) {
 	}
 	a.markDiscovered = sync.OnceFunc(func() { close(a.discovered) })
 	a.ctx, a.cancel = context.WithCancel(context.Background())
+	return a
+}
+
+// Start opens the data directory of a broker and starts to look for the cluster.
+func Start(config Config) (*Agent, error) {
+	a := newAgent(config)
 	if err := a.open(); err != nil {
 		a.Close()
 		return nil, err

@@ -25,12 +25,12 @@ type stopReservation struct {
 // ReserveStop returns nil if this broker may stop now: that is safe, no other broker's replicas are
 // incomplete, and no other broker is about to stop. Otherwise the error gives the reasons.
 func (a *Agent) ReserveStop(ctx context.Context) error {
-	return a.reserveStop(ctx, []string{a.config.Self.Name})
+	return a.reserveStop(ctx, a.queryLeader, a.config.Self.Name)
 }
 
 // ReserveBrokerStop is ReserveStop on behalf of another broker, which cannot ask by itself.
 func (a *Agent) ReserveBrokerStop(ctx context.Context, name string) error {
-	return a.reserveStop(ctx, []string{name})
+	return a.reserveStop(ctx, a.queryLeader, name)
 }
 
 // ReserveMachineStop is ReserveStop for all brokers of this broker's machine together.
@@ -43,13 +43,41 @@ func (a *Agent) ReserveMachineStop(ctx context.Context) error {
 		}
 	}
 	a.mutex.Unlock()
-	return a.reserveStop(ctx, names)
+	return a.reserveStop(ctx, a.queryLeader, names...)
 }
 
-func (a *Agent) reserveStop(ctx context.Context, names []string) error {
+// ReserveStopWithoutAgent is ReserveStop for the named brokers, from a process that is no node. It finds the catalog
+// through config.DataDirectory, which is that of one of them. It only reads there, and joins nothing.
+func ReserveStopWithoutAgent(ctx context.Context, config Config, names []string) error {
+	const sampleCount = 8
+	a, directory := newAgent(config), &dataDirectory{path: config.DataDirectory}
+	defer a.Close()
+	if err := directory.readFile(identityFileName, &a.identity); err != nil {
+		return err
+	}
+	// With the directory's ID, the other brokers would take this process for its voter.
+	a.identity.DirectoryID = 0
+	addresses := sampleValues(a.seeds, sampleCount)
+	// The seeds suffice unless they have been replaced.
+	if state, _ := directory.loadState(); state != nil {
+		a.directory = state.BuildDirectory()
+		addresses = removeDuplicates(append(addresses, sampleValues(a.listPeerAddresses(), sampleCount)...))
+	}
+	knowsLeader := func(result *reply[description]) bool { return result.body.LeaderAddress != "" }
+	replies := a.describePeers(ctx, addresses, knowsLeader)
+	if len(replies) == 0 || !knowsLeader(&replies[len(replies)-1]) {
+		return errNoLeader
+	}
+	return a.reserveStop(ctx, func(ctx context.Context, q query, body any) error {
+		_, err := a.call(ctx, queryTimeout, replies[len(replies)-1].body.LeaderAddress, request{Kind: kindQuery, Query: q}, body)
+		return err
+	}, names...)
+}
+
+func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string) error {
 	q := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
 	var verdict control.StopVerdict
-	if err := a.queryLeader(ctx, q, &verdict); err != nil {
+	if err := queryLeader(ctx, q, &verdict); err != nil {
 		return err
 	}
 	if !verdict.Safe {

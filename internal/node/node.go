@@ -156,10 +156,12 @@ func (n *node) newServiceDialer(service eventloop.Service) func(context.Context,
 	}
 }
 
+func newNodeID() wire.NodeID { return wire.NodeID(1 + rand.Uint64N(math.MaxUint64)) }
+
 func (n *node) startAgent() (err error) {
 	config := &n.config
 	n.self = wire.NodeInfo{
-		ID: wire.NodeID(1 + rand.Uint64N(math.MaxUint64)), Name: config.Name, Roles: config.Roles, Machine: config.Machine, Zone: config.Zone,
+		ID: newNodeID(), Name: config.Name, Roles: config.Roles, Machine: config.Machine, Zone: config.Zone,
 		Address: fillBoundAddress(config.Advertise, n.peerPort.GetAddress()),
 	}
 	n.listenForRings()

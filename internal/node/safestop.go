@@ -2,9 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // safeStopPollInterval is moderate because each query makes every broker send a report.
@@ -35,6 +40,31 @@ func (n *node) waitForSafeStop(ctx context.Context) error {
 	}
 }
 
+// WaitForHungHostStop reports whether a host may stop although none of its brokers runs to ask. It returns false once ctx ends.
+// config is the host's, and dataDirectory belongs to one of brokerNames.
+func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory string, brokerNames []string) bool {
+	n := &node{config: config, logger: config.Logger}
+	reserve := func(ctx context.Context) error {
+		n.dialer = eventloop.PeerDialer{SourceIP: config.PeerSource}
+		if config.Auth.Directory != "" {
+			credentials, err := auth.LoadForAdminPort(auth.Config{Directory: config.Auth.Directory, Logger: n.logger})
+			if err != nil {
+				return fmt.Errorf("--credentials: %w", err)
+			}
+			n.dialer.TLS = credentials.PeerTLS
+		}
+		return catalog.ReserveStopWithoutAgent(ctx, catalog.Config{
+			Self: wire.NodeInfo{ID: newNodeID(), Name: config.Name}, DataDirectory: dataDirectory, Bootstrap: config.Bootstrap, Join: config.Join,
+			DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), Logger: n.logger,
+		}, brokerNames)
+	}
+	canSkipWait := func() bool {
+		owner, err := catalog.InspectDataDirectory(dataDirectory)
+		return err == nil && config.stopsWithoutAdmission(owner.ReplicaCount)
+	}
+	return n.waitForStopAdmission(ctx, reserve, canSkipWait) == ""
+}
+
 // waitForStopAdmission calls reserve until it succeeds or canSkipWait holds, and then returns "". If ctx
 // ends first, it returns the reason of the last refusal.
 func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Context) error, canSkipWait func() bool) (reason string) {
@@ -56,15 +86,20 @@ func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Co
 }
 
 // canSkipSafeStop reports whether waiting would save no message: the broker has no replica, as before the first
-// placement, or the cluster keeps no second one. In the latter case only a drain ends the wait, so a broker waits
-// only if its operator has asked for that.
+// placement, or the cluster keeps no second one.
 func (n *node) canSkipSafeStop(ctx context.Context) bool {
 	// The node has joined, so this call does not wait.
 	cluster, _, err := n.agent.WaitForCluster(ctx)
-	if err == nil && cluster.ReplicaCount == 1 && !n.config.IsSafeStopExplicit {
+	if err == nil && n.config.stopsWithoutAdmission(cluster.ReplicaCount) {
 		return true
 	}
 	replicaCount := 0
 	err = n.callEngine(ctx, func(e *engine.Engine) { replicaCount = e.Broker.GetStatistics().ReplicaCount })
 	return err == nil && replicaCount == 0
+}
+
+// stopsWithoutAdmission holds for a cluster with one replica. Only a drain ends the wait there, so a broker waits
+// only if its operator has asked for that.
+func (c *Config) stopsWithoutAdmission(replicaCount int) bool {
+	return replicaCount == 1 && !c.IsSafeStopExplicit
 }

@@ -90,6 +90,33 @@ func TestUnsafeStopNeedsASecondSignal(t *testing.T) {
 	}
 }
 
+func pauseNodes(t *testing.T, h *devcluster.Node) {
+	t.Helper()
+	for _, process := range listProcesses(t, h) {
+		requireSuccess(t, h.SignalProcess(process.PID, syscall.SIGSTOP))
+	}
+}
+
+func TestHostWhoseBrokersAllHangStopsOnOneSignalIfThatIsSafe(t *testing.T) {
+	t.Parallel()
+	hosts := startHosts(t, devcluster.Options{Hosts: 3, Cores: 1, WaitsForSafeStop: true})
+	pauseNodes(t, hosts[0])
+	requireSuccess(t, hosts[0].Terminate(newTestContext(t)))
+	pauseNodes(t, hosts[1])
+	requireSuccess(t, hosts[1].SignalSupervisor(syscall.SIGTERM))
+	waitUntil(t, "the second host is refused", func() bool { return countLogRecords(t, hosts[1], "waiting until it is safe to stop") > 0 })
+	if !hosts[1].IsRunning() {
+		t.Error("the second host has stopped, expected it to keep its replicas")
+	}
+}
+
+func TestHungHostWithOneReplicaStopsOnOneSignal(t *testing.T) {
+	t.Parallel()
+	h := startHosts(t, devcluster.Options{Hosts: 1, Cores: 1, Replicas: 1, WaitsForSafeStop: true})[0]
+	pauseNodes(t, h)
+	requireSuccess(t, h.Terminate(newTestContext(t)))
+}
+
 func TestHostWithOneReplicaStopsWithoutWaiting(t *testing.T) {
 	t.Parallel()
 	h := startHosts(t, devcluster.Options{Hosts: 1, Cores: 1, Replicas: 1, WaitsForSafeStop: true})[0]

@@ -220,39 +220,6 @@ func (s *supervisor) announceReadiness() {
 	}
 }
 
-// waitForSafeStop keeps the whole host serving until the catalog admits its stop, for at most --safe-stop-timeout.
-func (s *supervisor) waitForSafeStop() {
-	timeout := s.config.Node.SafeStopTimeout
-	if timeout == 0 {
-		return
-	}
-	s.logger.Info("stop requested; a second signal stops the host without waiting until that is safe", "safe_stop_timeout", timeout)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	if s.superviseUntil(ctx, nil, s.checkStopAdmission) != nil {
-		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
-	}
-}
-
-// checkStopAdmission asks each broker that has not been asked, and reports whether their answers let the host stop.
-func (s *supervisor) checkStopAdmission() bool {
-	canSkipWait := true
-	for _, n := range s.nodes {
-		// A broker whose loop does not run has not joined, and has no replica.
-		if !n.isBroker() || n.entry.Loop.GetIterationCount() == 0 {
-			continue
-		}
-		n.requestStopVerdict()
-		switch n.entry.StopVerdict.Load() {
-		case hoststate.StopAdmitted:
-			return true
-		case hoststate.StopRefused:
-			canSkipWait = false
-		}
-	}
-	return canSkipWait
-}
-
 // drainNodes lets the nodes move their clients and leaderships away, and waits for their exits.
 func (s *supervisor) drainNodes() {
 	s.logger.Info("host stopping")
@@ -261,6 +228,10 @@ func (s *supervisor) drainNodes() {
 	s.ports.closeClientPorts()
 	for _, n := range s.nodes {
 		n.sendSignal(syscall.SIGTERM)
+		// A hung node has already lost its clients and leaderships, and would only use up --shutdown-timeout.
+		if n.progress.stalledTickCount >= gatewayKillTickCount {
+			n.sendSignal(syscall.SIGKILL)
+		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Node.ShutdownTimeout+exitAllowance)
 	defer cancel()

@@ -98,6 +98,10 @@ func (s *supervisor) checkHungNodes() {
 	}
 }
 
+func (n *supervisedNode) isRunningBroker() bool {
+	return n.isBroker() && n.progress.iterationCount != 0 && n.progress.stalledTickCount < resetTickCount
+}
+
 func (n *supervisedNode) isKillDue() bool {
 	holdsClients := n.hasResetFailed.Load() && n.entry.Loop.GetConnectionCount() > 0
 	if n.isBroker() && !holdsClients {
@@ -131,9 +135,7 @@ func (s *supervisor) checkKillAdmission(hung *supervisedNode, tick uint64) bool 
 	if requestTick := hung.entry.KillRequestTick.Load(); requestTick != 0 && tick < requestTick+killRequestTickCount {
 		return hung.entry.AdmittedKillTick.Load() == requestTick
 	}
-	index := slices.IndexFunc(s.nodes, func(n *supervisedNode) bool {
-		return n.isBroker() && n.progress.iterationCount != 0 && n.progress.stalledTickCount < resetTickCount
-	})
+	index := slices.IndexFunc(s.nodes, (*supervisedNode).isRunningBroker)
 	if index >= 0 {
 		hung.entry.KillRequestTick.Store(tick)
 		s.nodes[index].sendRequest(hoststate.RequestKillVerdict)

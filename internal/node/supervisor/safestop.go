@@ -1,0 +1,71 @@
+package supervisor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hivelane/hivelane/internal/node"
+	"github.com/hivelane/hivelane/internal/node/hoststate"
+)
+
+// waitForSafeStop keeps the whole host serving until the catalog admits its stop, for at most --safe-stop-timeout.
+func (s *supervisor) waitForSafeStop() {
+	timeout := s.config.Node.SafeStopTimeout
+	if timeout == 0 {
+		return
+	}
+	s.logger.Info("stop requested; a second signal stops the host without waiting until that is safe", "safe_stop_timeout", timeout)
+	var ownRequest sync.WaitGroup
+	defer ownRequest.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	var isAdmitted atomic.Bool
+	startOwnRequest := sync.OnceFunc(func() {
+		s.logger.Warn("every broker is hung, so the supervisor asks the catalog whether the host may stop")
+		ownRequest.Go(func() { isAdmitted.Store(s.waitForCatalogAdmission(ctx)) })
+	})
+	mayStop := func() bool {
+		if s.checkStopAdmission() {
+			return true
+		}
+		if !slices.ContainsFunc(s.nodes, (*supervisedNode).isRunningBroker) {
+			startOwnRequest()
+		}
+		return isAdmitted.Load()
+	}
+	if s.superviseUntil(ctx, nil, mayStop) != nil {
+		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
+	}
+}
+
+// checkStopAdmission asks each broker that has not been asked, and reports whether their answers let the host stop.
+func (s *supervisor) checkStopAdmission() bool {
+	canSkipWait := true
+	for _, n := range s.nodes {
+		// A broker whose loop does not run has not joined, and has no replica.
+		if !n.isBroker() || n.entry.Loop.GetIterationCount() == 0 {
+			continue
+		}
+		n.requestStopVerdict()
+		switch n.entry.StopVerdict.Load() {
+		case hoststate.StopAdmitted:
+			return true
+		case hoststate.StopRefused:
+			canSkipWait = false
+		}
+	}
+	return canSkipWait
+}
+
+// waitForCatalogAdmission asks the catalog from this process. It reads only the immutable config.
+func (s *supervisor) waitForCatalogAdmission(ctx context.Context) bool {
+	var brokerNames []string
+	for _, plan := range s.config.Nodes {
+		if plan.DataDirectory != "" {
+			brokerNames = append(brokerNames, plan.Name)
+		}
+	}
+	return node.WaitForHungHostStop(ctx, s.config.Node, s.config.Nodes[0].DataDirectory, brokerNames)
+}
