@@ -115,6 +115,14 @@ func (a *Agent) openRaft() error {
 	return nil
 }
 
+func newNetworkTransport(streams raft.StreamLayer, logger hclog.Logger) *raft.NetworkTransport {
+	// MaxRPCsInFlight turns pipelining off. After a failed response, the library's pipeline can block a follower's
+	// replication, and with it a transfer of leadership, forever.
+	return raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: streams, Logger: logger, MaxPool: 2, MaxRPCsInFlight: 1, Timeout: raftCallTimeout,
+	})
+}
+
 func (n *raftNode) start(output *slog.Logger) error {
 	logger, logSink := newRaftLogger(n.streams.ctx, output)
 	n.logSink = logSink
@@ -123,12 +131,7 @@ func (n *raftNode) start(output *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	// MaxRPCsInFlight turns pipelining off. After a failed response, the library's pipeline can block a follower's
-	// replication, and with it a transfer of leadership, forever.
-	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream: n.streams, Logger: logger, MaxPool: 2, MaxRPCsInFlight: 1, Timeout: raftCallTimeout,
-	})
-	transport := newSerialTransport(n.streams.ctx, network)
+	transport := newSerialTransport(n.streams.ctx, newNetworkTransport(n.streams, logger))
 	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, n.store, transport); err != nil {
 		return errors.Join(err, transport.Close())
 	}

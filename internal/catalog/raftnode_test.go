@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 )
 
@@ -110,5 +111,49 @@ func TestConcurrentHeartbeatsKeepTheTermAndEndBeforeTheStoreCloses(t *testing.T)
 	senders.Wait()
 	if lastTerm.Load() <= heartbeatCountBeforeClose {
 		t.Errorf("the node failed after %d heartbeats, expected it to answer until it was closed", lastTerm.Load())
+	}
+}
+
+// The library's pipeline stops reading responses after a rejection. If it then sends two more requests, it blocks forever.
+func TestReplicationContinuesAfterRejections(t *testing.T) {
+	const expectedRejectionCount = 100
+	followerStreams, logger := newTestStreams(t), hclog.NewNullLogger()
+	follower := raft.NewNetworkTransportWithLogger(followerStreams, 1, testTimeout, logger)
+	defer follower.Close()
+	network := newNetworkTransport(pipeStreams{newTestStreams(t), followerStreams}, logger)
+	defer network.Close()
+	store, snapshots, config := raft.NewInmemStore(), raft.NewInmemSnapshotStore(), newRaftConfig(1, logger)
+	servers := []raft.Server{{ID: config.LocalID, Address: "leader"}, {Suffrage: raft.Nonvoter, ID: "follower", Address: "follower"}}
+	checkNoError(t, raft.BootstrapCluster(config, store, store, snapshots, network, raft.Configuration{Servers: servers}))
+	leader, err := raft.NewRaft(config, new(raft.MockFSM), store, store, snapshots, network)
+	checkNoError(t, err)
+	// The result of Shutdown would wait for a blocked pipeline.
+	defer leader.Shutdown()
+	var proposer sync.WaitGroup
+	defer proposer.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	proposer.Go(func() {
+		for <-leader.LeaderCh(); wakeup.Wait(ctx, 10*time.Microsecond, nil); {
+			leader.Apply(nil, time.Second)
+		}
+	})
+
+	for appendCount, rejectionCount := 0, 0; rejectionCount < expectedRejectionCount; {
+		select {
+		case rpc := <-follower.Consumer():
+			request := rpc.Command.(*raft.AppendEntriesRequest)
+			response := &raft.AppendEntriesResponse{Term: request.Term, LastLog: request.PrevLogEntry, Success: true, NoRetryBackoff: true}
+			if len(request.Entries) > 0 {
+				appendCount++
+			}
+			if len(request.Entries) > 0 && appendCount%4 == 0 {
+				response.Success = false
+				rejectionCount++
+			}
+			rpc.Respond(response, nil)
+		case <-ctx.Done():
+			t.Fatalf("replication has stopped after %d rejections, expected %d", rejectionCount, expectedRejectionCount)
+		}
 	}
 }

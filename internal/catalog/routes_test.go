@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -153,5 +157,33 @@ func TestSearchForADeadBrokerSpreadsOnlyToItsMaximumDepth(t *testing.T) {
 		if expected := depth < maxSearchDepth; err == nil || hasSearched != expected {
 			t.Errorf("depth %d: error = %v and hasSearched = %t, expected an error and %t", depth, err, hasSearched, expected)
 		}
+	}
+}
+
+func TestRouteSearchesAreRarerWhileTheSessionWorks(t *testing.T) {
+	const duration = 2 * relayRecheckInterval
+	for isSessionWorking, interval := range map[bool]time.Duration{true: relayRecheckInterval, false: routeSearchInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			var dialCount atomic.Int64
+			a := newAgent(Config{Logger: slog.New(slog.DiscardHandler), DialRPC: func(context.Context, string) (net.Conn, error) {
+				dialCount.Add(1)
+				return nil, net.ErrClosed
+			}})
+			defer a.Close()
+			leader := wire.NodeInfo{ID: 1, Address: "leader:1"}
+			a.identity.Cluster.ID, a.directory.Brokers = 1, []wire.NodeInfo{leader}
+			current := &session{leaderAddress: leader.Address}
+			time.Sleep(2 * control.ReportInterval)
+			for range duration / busyReportInterval {
+				if isSessionWorking {
+					current.receivedAt.Store(int64(a.getNow()))
+				}
+				a.handleUnlinkedBrokers(current, []wire.NodeID{leader.ID})
+				time.Sleep(busyReportInterval)
+			}
+			if expected := int64(duration / interval); dialCount.Load() != expected {
+				t.Errorf("isSessionWorking=%t: %d searches in %s, expected %d", isSessionWorking, dialCount.Load(), duration, expected)
+			}
+		})
 	}
 }
