@@ -201,6 +201,10 @@ func (pending *pendingPublish) Complete(outcome target.Outcome, position target.
 		}
 		if pending.scheduled >= 0 {
 			g.statistics.AckLatencies[p.class.Index].Record(latency)
+			if latency >= minLongDelay {
+				topic := p.class.FormatTopic(p.getTopic(), pending.generation)
+				keepLongestDelay(&g.statistics.LongAckDelays[p.class.Index], topic, pending.scheduled, latency, p.connection.client)
+			}
 		}
 	case target.Refused:
 		p.log.AppendRefusal(pending.counter)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/bench/internal/histogram"
+	"github.com/hivelane/hivelane/bench/internal/report"
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
 )
@@ -18,6 +19,7 @@ type Statistics struct {
 	CollectionCount int64 // garbage collections since the start
 	SendLag         histogram.Histogram
 	AckLatencies    []histogram.Histogram // per class
+	LongAckDelays   []report.LongDelays   // per class
 	Groups          []GroupStatistics
 	// FirstError describes the first failed connect or subscribe.
 	FirstError string
@@ -31,6 +33,7 @@ type GroupStatistics struct {
 	ResumeLatency         histogram.Histogram
 	ReceiveLag            histogram.Histogram
 	ArrivalLatency        histogram.Histogram
+	LongDelays            report.LongDelays
 	SubscribeFailureCount int64
 	// CorruptCount counts deliveries with a bad checksum or of another topic.
 	CorruptCount int64
@@ -39,6 +42,7 @@ type GroupStatistics struct {
 // NewStatistics returns empty statistics.
 func NewStatistics(plan *workload.Plan) *Statistics {
 	statistics := &Statistics{AckLatencies: make([]histogram.Histogram, len(plan.Classes)), Groups: make([]GroupStatistics, len(plan.Groups))}
+	statistics.LongAckDelays = make([]report.LongDelays, len(plan.Classes))
 	for i := range statistics.Groups {
 		statistics.Groups[i].SecondLatencies = make([]histogram.Histogram, plan.CountSeconds())
 	}
@@ -56,6 +60,7 @@ func (s *Statistics) Merge(other *Statistics) {
 	s.SendLag.Merge(&other.SendLag)
 	for i := range other.AckLatencies {
 		s.AckLatencies[i].Merge(&other.AckLatencies[i])
+		s.LongAckDelays[i].Merge(other.LongAckDelays[i])
 	}
 	for i := range other.Groups {
 		total, group := &s.Groups[i], &other.Groups[i]
@@ -67,6 +72,7 @@ func (s *Statistics) Merge(other *Statistics) {
 		total.ReceiveLag.Merge(&group.ReceiveLag)
 		total.ArrivalLatency.Merge(&group.ArrivalLatency)
 		total.ResumeLatency.Merge(&group.ResumeLatency)
+		total.LongDelays.Merge(group.LongDelays)
 		total.SubscribeFailureCount += group.SubscribeFailureCount
 		total.CorruptCount += group.CorruptCount
 	}

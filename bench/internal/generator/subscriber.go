@@ -307,6 +307,9 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 	case g.plan.IsMeasured(message.scheduled):
 		latency := now - message.scheduled
 		gr.statistics.SecondLatencies[message.scheduled/time.Second].Record(latency)
+		if latency >= minLongDelay && gr.ReadLimit == 0 {
+			keepLongestDelay(&gr.statistics.LongDelays, gr.Class.FormatTopic(s.topic, s.generation), message.scheduled, latency, a.session.client)
+		}
 		if g.plan.IsSteady(message.scheduled) {
 			gr.statistics.SteadyLatency.Record(latency)
 			if arrival := a.connection.lastArrival; arrival >= message.scheduled && arrival <= now {

@@ -134,7 +134,8 @@ type Deliveries struct {
 
 // Class describes a topic class.
 type Class struct {
-	AckLatency histogram.Summary `json:"ack_latency_ms"`
+	AckLatency    histogram.Summary `json:"ack_latency_ms"`
+	LongAckDelays LongDelays        `json:"long_ack_delays,omitempty"`
 	audit.ClassResult
 	Deliveries
 }
@@ -147,7 +148,8 @@ type Group struct {
 	// ArrivalLatency is the steady latency without that share, for the same sample. No verdict depends on it.
 	ArrivalLatency histogram.Summary `json:"arrival_latency_ms"`
 	// P99LimitMilliseconds is 0 for a group with a read limit, whose latency and pause have no limit.
-	P99LimitMilliseconds float64 `json:"p99_limit_ms"`
+	P99LimitMilliseconds float64    `json:"p99_limit_ms"`
+	LongDelays           LongDelays `json:"long_delays,omitempty"`
 }
 
 // SetVerdicts sets Valid, Correct, Passed and Failures. invalidReasons are the reasons why the run is not valid.

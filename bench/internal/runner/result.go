@@ -136,6 +136,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 		classTotals[group.Class.Index].add(&statistics.Groups[i], audited.Groups[i])
 		entry := report.Group{
 			Deliveries: totals.summarize(), ReceiveLag: statistics.Groups[i].ReceiveLag.Summarize(), ArrivalLatency: statistics.Groups[i].ArrivalLatency.Summarize(),
+			LongDelays: statistics.Groups[i].LongDelays,
 		}
 		if group.ReadLimit == 0 {
 			entry.P99LimitMilliseconds = cmp.Or(r.options.P99Limits[group.Name], report.DefaultP99LimitMilliseconds)
@@ -146,6 +147,7 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 		classTotals[i].result.MismatchCount += audited.Classes[i].ConflictCount
 		result.TopicClasses[class.Name] = report.Class{
 			AckLatency: statistics.AckLatencies[i].Summarize(), ClassResult: audited.Classes[i], Deliveries: classTotals[i].summarize(),
+			LongAckDelays: statistics.LongAckDelays[i],
 		}
 	}
 	addHostPauses(result, r.hostPauses, r.options.Servers.Cores, r.origin)

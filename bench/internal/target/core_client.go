@@ -4,14 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/driver/tcpstate"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -126,6 +129,18 @@ func (c *coreClient) Close() {
 	c.callClient(func(now time.Duration) { c.core.Close(now, client.ErrClosed) })
 }
 
+// DescribeSocket implements SocketDescriber.
+func (c *coreClient) DescribeSocket() string {
+	var descriptions []string
+	for _, connection := range c.core.GetConnections() {
+		if s := connection.DriverState.(*coreSocket); !s.isClosed {
+			age := (host.ReadClock() - s.dialedAt).Round(time.Millisecond)
+			descriptions = append(descriptions, fmt.Sprintf("server=%s age=%s %s", s.address, age, tcpstate.Describe(s.socket.Descriptor, len(s.unsent))))
+		}
+	}
+	return strings.Join(descriptions, "; ")
+}
+
 func (c *coreClient) handleEvent(event clientcore.Event) {
 	switch receiver := event.Context.(type) {
 	case *coreSubscription:
@@ -174,6 +189,8 @@ type coreSocket struct {
 	client     *coreClient
 	connection *clientcore.Connection
 	isOpened   bool
+	address    string
+	dialedAt   time.Duration
 }
 
 // writeOutput reports whether it called the core.
@@ -201,7 +218,8 @@ type coreDriver coreClient
 func (d *coreDriver) Dial(connection *clientcore.Connection) {
 	s := &coreSocket{client: (*coreClient)(d), connection: connection}
 	s.owner, s.handler, connection.DriverState = &d.loopEntry, s, s
-	s.open(d.dial, d.preference.replaceAddress(connection.Address), d.tlsConfig)
+	s.address, s.dialedAt = d.preference.replaceAddress(connection.Address), host.ReadClock()
+	s.open(d.dial, s.address, d.tlsConfig)
 }
 
 func (*coreDriver) Close(connection *clientcore.Connection) {

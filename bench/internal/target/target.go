@@ -96,6 +96,12 @@ type Connection interface {
 	Close()
 }
 
+// SocketDescriber is a Connection that can report the state of its sockets.
+type SocketDescriber interface {
+	// DescribeSocket may be called only from a Handler or a Completion of the connection.
+	DescribeSocket() string
+}
+
 // Addresses are those of a cluster's servers.
 type Addresses struct {
 	Publish, Subscribe []string
