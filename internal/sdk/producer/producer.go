@@ -28,7 +28,7 @@ const (
 	// overheadBytes is charged per publish, so that the byte limit also bounds their number.
 	overheadBytes = 128
 
-	// failoverWindow is a topic's window after an interruption; it halves with each repetition.
+	// failoverWindow is a topic's smallest window after an interruption; it halves with each repetition.
 	failoverWindow    int32 = 128
 	initialRetryDelay       = time.Millisecond
 	// maxRetryDelay is short because it adds to the pause of a failover.
@@ -211,8 +211,8 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 		}
 		p.resolve(now, entry, result.Position, result.Detail, nil)
 	case entry.isInFlight && result.Attempt == entry.attempt:
+		topic.window = selectRestartWindow(result.Status, topic)
 		topic.rewind(entry)
-		topic.window = selectRestartWindow(result.Status, topic.failureCount)
 		p.delayTopic(now, topic, result)
 		p.updateTopic(topic)
 	}
@@ -220,11 +220,15 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 
 // selectRestartWindow lets a topic's backlog follow a failover in few round trips. It starts at 1 if
 // the attempts behind the first would probably fail again.
-func selectRestartWindow(status wire.Status, failureCount int32) int32 {
+func selectRestartWindow(status wire.Status, topic *topicQueue) int32 {
 	if status != wire.StatusRetry && status != wire.StatusNotLeader {
 		return 1
 	}
-	return max(failoverWindow>>failureCount, 1)
+	if topic.failureCount == 0 {
+		// A busy topic on a slow path needs what it had in flight just to keep up.
+		return max(failoverWindow, 2*topic.inFlightCount)
+	}
+	return max(failoverWindow>>topic.failureCount, topic.inFlightCount/2, 1)
 }
 
 // delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.
