@@ -4,7 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"syscall"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/tcpack"
 )
 
 // A lookup for a server that has an address already is limited, so that an outage of the name service does
@@ -17,7 +20,10 @@ const (
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	// The protocol's own keepalive makes TCP's redundant.
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(descriptor uintptr) { tcpack.DelayAcknowledgments(int(descriptor)) })
+	}}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // dial returns a stream to the socket's server, once there is a token to send on it.

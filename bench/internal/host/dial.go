@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/tcpack"
 )
 
 // DialOptions configure a socket. A zero value leaves the choice to the kernel.
@@ -71,6 +73,7 @@ func startConnect(server netip.AddrPort, options DialOptions) (descriptor int, e
 }
 
 func configureSocket(descriptor int, options DialOptions) error {
+	tcpack.DelayAcknowledgments(descriptor) // As the SDK does.
 	err := setOption(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 	if options.ReceiveBufferBytes > 0 {
 		err = errors.Join(err, setOption(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, options.ReceiveBufferBytes))

@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/tcpack"
 )
 
 // bindListener returns a non-blocking listener for clients, which the runtime does not poll.
@@ -25,6 +27,7 @@ func bindListener(ctx context.Context, address string, reusePort bool) (descript
 	if descriptor, err = detachDescriptor(socket); err != nil {
 		return -1, "", fmt.Errorf("listen on %s: %w", boundAddress, err)
 	}
+	tcpack.DelayAcknowledgments(descriptor)
 	return descriptor, boundAddress, nil
 }
 

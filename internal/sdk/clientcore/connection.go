@@ -52,6 +52,8 @@ type Connection struct {
 	startedAt time.Duration
 	// control holds the encoded frames that precede subscribes and publishes.
 	control []byte
+	// earlyIDs has the subscriptions of an early resume, until the welcome.
+	earlyIDs []uint32
 
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
@@ -77,6 +79,7 @@ func (c *Connection) HandleOpen() {
 		Producer: c.core.producerID, Name: config.Name, Token: config.Token, AcceptsMergedGaps: true,
 	}
 	c.control = hello.Append(c.control)
+	c.resumeEarly()
 }
 
 // HandleClose reports that the dial failed or the stream ended.
@@ -179,7 +182,10 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 	case wire.TypeGoAway:
 		return errGoAway
 	default:
-		return c.core.handleSubscriptionFrame(now, frameType, body)
+		// A server without the egress role refuses an early resume.
+		if c.core.egress == c {
+			return c.core.handleSubscriptionFrame(now, frameType, body)
+		}
 	}
 	return nil
 }

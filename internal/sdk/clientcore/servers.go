@@ -138,6 +138,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
 	connection.state, connection.startedAt = stateEstablished, now
 	c.assignRoles()
+	connection.finishEarlyResume()
 	c.cancelSurplusDials()
 	c.config.Logger.Info("connected", "server", selected.String(), "node", welcome.NodeName)
 	c.config.HandleEvent(Event{Kind: EventConnected})

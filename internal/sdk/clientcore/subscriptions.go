@@ -99,6 +99,11 @@ func (c *Core) resetSubscriptions() {
 	c.failCheckpointSaves()
 }
 
+func (c *Core) markSent(s *Subscription) {
+	s.isSent, s.isUnanswered = true, true
+	c.unansweredSubscribeCount++
+}
+
 func (c *Core) markAnswered(s *Subscription) {
 	if s.isUnanswered {
 		s.isUnanswered = false
@@ -112,8 +117,7 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 		if s == nil || s.isSent || s.isPaused {
 			continue
 		}
-		s.isSent, s.isUnanswered = true, true
-		c.unansweredSubscribeCount++
+		c.markSent(s)
 		if s.group != nil {
 			buffer = s.group.appendJoin(buffer, s.id)
 			continue
@@ -122,14 +126,18 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 			buffer = s.filter.appendSubscribe(buffer, s, c.egress)
 			continue
 		}
-		frame := wire.Subscribe{ID: s.id, Topic: []byte(s.topic)}
-		frame.Start, frame.After = s.cursor.GetStart()
-		buffer = frame.Append(buffer)
+		buffer = s.appendTopicSubscribe(buffer)
 	}
 	if len(c.unsentIDs) == 0 {
 		c.unsentIDs = nil
 	}
 	return buffer
+}
+
+func (s *Subscription) appendTopicSubscribe(buffer []byte) []byte {
+	frame := wire.Subscribe{ID: s.id, Topic: []byte(s.topic)}
+	frame.Start, frame.After = s.cursor.GetStart()
+	return frame.Append(buffer)
 }
 
 // resubscribe opens a subscription again from its cursor, after a backoff.
