@@ -16,7 +16,8 @@ import (
 func IsFilter(name string) bool { return filter.HasWildcard(name) }
 
 // Cursor is an opaque token that records how far a filter's messages were processed. It is URL-safe
-// text of 4 to 12 bytes per shard, valid on any connection to the same cluster.
+// text of 4 to 12 bytes per shard, and 15 more while a shard catches up after a gap. It is
+// valid on any connection to the same cluster.
 type Cursor string
 
 const cursorVersion = 1
@@ -27,18 +28,28 @@ func computeCursorChecksum(pattern string, body []byte) uint32 {
 }
 
 // encodeCursor writes the version, then per shard three varints (the differences in shard and in
-// generation from the previous one, and the offset), then the checksum.
+// generation from the previous one, and the offset), then the checksum. The gap receipts follow the shards
+// as entries of generation 0, which the previous release ignores.
 func encodeCursor(pattern string, cursors wire.Spans) Cursor {
 	encoded := []byte{cursorVersion}
 	var previous wire.Span
-	for span := range cursors.All() {
+	appendEntry := func(span wire.Span) {
 		encoded = binary.AppendUvarint(encoded, uint64(span.Shard-previous.Shard))
 		encoded = binary.AppendUvarint(encoded, uint64(span.Generation-previous.Generation))
 		encoded, previous = binary.AppendUvarint(encoded, span.EndOffset), span
 	}
+	for span := range cursors.All() {
+		appendEntry(span)
+	}
+	for span := range cursors.All() {
+		if receipt, _ := span.GetGapReceipt(); receipt != 0 {
+			appendEntry(wire.Span{Shard: span.Shard, EndOffset: uint64(receipt)})
+		}
+	}
 	return Cursor(base64.RawURLEncoding.EncodeToString(wire.AppendUint32(encoded, computeCursorChecksum(pattern, encoded))))
 }
 
+// decodeCursor returns spans for FilterCursor.AdvanceAll. A shard with a receipt has a second one.
 func decodeCursor(pattern string, cursor Cursor) (cursors wire.Spans, err error) {
 	errInvalid := fmt.Errorf("cursor %.40q is damaged or was not issued for the filter %q", cursor, pattern)
 	encoded, err := base64.RawURLEncoding.DecodeString(string(cursor))
@@ -49,6 +60,7 @@ func decodeCursor(pattern string, cursor Cursor) (cursors wire.Spans, err error)
 	}
 	var shard wire.ShardID
 	var position wire.ShardCursor
+	positions := make(map[wire.ShardID]wire.ShardCursor)
 	for rest := encoded[1:bodyBytes]; len(rest) > 0; {
 		var fields [3]uint64
 		for index := range fields {
@@ -60,7 +72,13 @@ func decodeCursor(pattern string, cursor Cursor) (cursors wire.Spans, err error)
 		}
 		shard += wire.ShardID(fields[0])
 		position = wire.ShardCursor{Generation: position.Generation + wire.Generation(fields[1]), Offset: fields[2]}
-		cursors = cursors.Add(wire.MakeEmptySpan(shard, position))
+		var receipt wire.GapReceipt
+		if position.Generation == 0 {
+			receipt = wire.GapReceipt(position.Offset)
+		} else {
+			positions[shard] = position
+		}
+		cursors = cursors.Add(wire.MakeCursorSpan(shard, positions[shard], receipt))
 	}
 	return cursors, nil
 }

@@ -65,6 +65,8 @@ func TestPreviousSDKGetsAGapNoticeForEachShard(t *testing.T) {
 	// The build must not count toward the timeout of ctx.
 	devclustertest.BuildPreviousRelease(t)
 	ctx, f := startAdministeredCluster(t)
+	f.publish(ctx, t, "trip/0", "creates the group")
+	runPreviousMember(ctx, t, f.servers[0], 1)
 	var shards []wire.ShardID
 	for index := range 10 {
 		topic := fmt.Sprint("trip/", index)

@@ -162,6 +162,11 @@ func TestGroupRedelivery(t *testing.T) {
 
 func TestSubPrintsOneLineForTheGapsOfAllShards(t *testing.T) {
 	ctx, f := startAdministeredCluster(t)
+	modes := []string{"--checkpoint", "--group"}
+	f.publish(ctx, t, "trip/0", "creates the consumers")
+	for _, mode := range modes {
+		f.runSub(ctx, t, 0, "trip/+", mode, "service", "--exec", "cat", "--count", "1")
+	}
 	var expected []int
 	for index := range 40 {
 		topic := fmt.Sprint("trip/", index)
@@ -175,7 +180,7 @@ func TestSubPrintsOneLineForTheGapsOfAllShards(t *testing.T) {
 	for index := range 40 {
 		f.publish(ctx, t, fmt.Sprint("trip/", index), "new")
 	}
-	for _, mode := range []string{"--checkpoint", "--group"} {
+	for _, mode := range modes {
 		var shards []int
 		output := f.runSub(ctx, t, 0, "trip/+", mode, "service", "--json", "--exec", "cat", "--count", "40")
 		for line := range strings.Lines(output) {

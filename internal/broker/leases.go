@@ -13,8 +13,6 @@ const (
 	maxLeasePercent        = 40
 	heavyOwnerLeasePercent = 32
 	heavyOwnerDivisor      = 8
-	// New pins of groups and checkpoints are refused while they take maxGroupPinPercent.
-	maxGroupPinPercent = 5
 )
 
 // FindLedState returns the state of a shard that this broker leads, or nil. The caller only reads it.
@@ -33,11 +31,6 @@ func (b *Broker) exceedsLeasePercent(percent int64) bool {
 // lease record waits instead if an eviction can make room for it.
 func (s *shard) admitGroupState(command []byte) refusal {
 	b, demand := s.broker, s.state.EstimateDemand(command)
-	hasPinMemory := b.memory.ledger.GroupPinBytes < b.config.MemoryLimitBytes/100*maxGroupPinPercent
-	if demand.IsNewGroupPin && (!hasPinMemory || !s.state.HasSparePins()) {
-		// A group works without its pin, so the status is not one that alerts an operator.
-		return refusal{status: wire.StatusConflict}
-	}
 	status, limitPercent, level := wire.StatusMemoryLimit, int64(maxLeasePercent), evictVacant
 	if demand.OwnedLeaseCount > s.state.CountLeases()/heavyOwnerDivisor {
 		// This owner must not displace a group that is between two deploys.

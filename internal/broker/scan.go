@@ -79,9 +79,9 @@ var scanStatuses = [...]wire.FetchStatus{
 // messages, so it ends at a removed match that follows one of them, unless that gap has the same reason. Otherwise a
 // filter whose topics have different retentions would need a round trip and a notice for each surviving message.
 type scanMatches struct {
-	state   *topic.Shard
-	pattern []byte
-	frames  []byte
+	state    *topic.Shard
+	selector topic.Selector
+	frames   []byte
 	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
 	span wire.Span
 	// removedOffset is the end of the last removed match before the messages, or 0, and removal their reason.
@@ -98,7 +98,7 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 	case m.isComplete:
 	case message.IsErasedRange():
 		m.addErasedRange(message)
-	case !filter.Match(m.pattern, message.Topic):
+	case !m.selector.Matches(message.Topic):
 	case message.Removal == wire.GapNone:
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
@@ -114,7 +114,7 @@ func (m *scanMatches) addErasedRange(erased *topic.Message) {
 		return
 	}
 	m.hasErasedRange = true
-	reason, check := m.state.FindRemovedMatch(m.pattern, erased.Offset, int(m.check.NextSlot))
+	reason, check := m.state.FindRemovedMatch(m.selector, erased.Offset, int(m.check.NextSlot))
 	if reason != wire.GapNone {
 		m.addRemoval(erased.EndOffset, reason)
 	}
@@ -137,14 +137,23 @@ func (m *scanMatches) addRemoval(endOffset uint64, reason wire.GapReason) {
 	}
 }
 
-func (b *Broker) mayHaveExpiredMatch(state *topic.Shard, request *wire.Scan, offset uint64) bool {
-	return filter.CanMatchShard(string(request.Filter), request.Shard, b.cluster.ShardCount) &&
-		state.MayHaveExpiredMatch(request.Filter, offset)
+// completeCheck lets a result's notice stand for all matches that are removed so far, unless some have another reason.
+func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
+	if receipt, possible := m.state.BuildGapReceipt(m.selector.Filter, offset); receipt != 0 && possible == reason {
+		m.check = receipt.ConvertToCheck()
+	}
 }
 
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+	selector, expiry := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}, wire.GapNone
+	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, b.cluster.ShardCount) {
+		var check wire.RemovalCheck
+		if expiry, check = state.FindExpiredMatch(selector, cursor.Offset, request.Check); check.IsPending() {
+			return wire.ScanResult{Status: wire.FetchServed, Check: check, Range: wire.MakeEmptySpan(request.Shard, cursor)}
+		}
+	}
 	matches := scanMatches{
-		state: state, pattern: request.Filter, frames: b.filters.frames[:0],
+		state: state, selector: selector, frames: b.filters.frames[:0],
 		span:  wire.Span{Shard: request.Shard, Generation: cursor.Generation},
 		check: state.ResumeRemovalCheck(request.Filter, request.Check),
 	}
@@ -159,17 +168,23 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 		span.EndOffset = next.EndOffset
 	}
 	b.filters.frames = matches.frames
-	if matches.removal == wire.GapLost && !request.AcceptLoss {
+	if (matches.removal == wire.GapLost || expiry == wire.GapLost) && !request.AcceptLoss {
 		return wire.ScanResult{Status: wire.FetchNotHere}
 	}
 	if matches.isComplete {
 		span.EndOffset = matches.span.EndOffset
 	}
-	if first.Gap == wire.GapExpired && !b.mayHaveExpiredMatch(state, request, cursor.Offset) {
-		span.StartOffset, first.Gap = cursor.Offset, wire.GapNone
+	if first.Gap == wire.GapExpired {
+		first.Gap = expiry
+	}
+	if first.Gap == wire.GapNone {
+		span.StartOffset = cursor.Offset
 	}
 	if matches.removedOffset != 0 {
 		span.StartOffset, first.Gap = matches.removedOffset, first.Gap.Merge(matches.removal)
+	}
+	if first.Gap != wire.GapNone {
+		matches.completeCheck(span.StartOffset, first.Gap)
 	}
 	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
 }

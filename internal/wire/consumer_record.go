@@ -8,8 +8,8 @@ const VersionGroupHeartbeats = 4
 // VersionLeaseEviction is the version from which every gateway writes its leases several times per retention window.
 const VersionLeaseEviction = 4
 
-// VersionConsumerPins is the version from which every broker limits the pins of groups and checkpoints.
-const VersionConsumerPins = 4
+// VersionConsumerFilters is the version with RecordCommand.Filter and Scan.GroupID.
+const VersionConsumerFilters = 4
 
 // A consumer is a consumer group or a checkpoint. The key of each of its records is one of these prefixes and
 // the consumer's ID, which is a hash of its name and filter.
@@ -28,7 +28,7 @@ const (
 	CheckpointNamePrefix = "checkpoint-name/"
 )
 
-// GroupOwnerPrefix starts the RecordCommand.Owner of a group's lease records and of a consumer's pin.
+// GroupOwnerPrefix starts the RecordCommand.Owner of a group's lease records.
 const GroupOwnerPrefix = "group/"
 
 // ConsumerName is what a consumer's ID is the hash of. It is stored only for operators.

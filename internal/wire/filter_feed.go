@@ -125,6 +125,8 @@ type Scan struct {
 	Filter     []byte
 	// Check is that of the ScanResult that led to Cursor.
 	Check RemovalCheck
+	// GroupID, from VersionConsumerFilters on, is the consumer group whose redeliveries match too, or empty.
+	GroupID []byte
 }
 
 // Append appends the frame.
@@ -132,8 +134,8 @@ func (f *Scan) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScan)
 	buffer = AppendBool(Spans(buffer).Add(MakeEmptySpan(f.Shard, f.Cursor)), f.AcceptLoss)
 	buffer = AppendBytes16(buffer, f.Filter)
-	if !f.Check.IsZero() {
-		buffer = f.Check.append(buffer)
+	if !f.Check.IsZero() || len(f.GroupID) > 0 {
+		buffer = append(f.Check.append(buffer), f.GroupID...)
 	}
 	return EndFrame(buffer, start)
 }
@@ -143,9 +145,9 @@ func (f *Scan) Decode(body []byte) error {
 	r := NewReader(body)
 	span := r.readSpan()
 	f.Shard, f.Cursor, f.AcceptLoss, f.Filter = span.Shard, span.GetEnd(), r.ReadBool(), r.ReadBytes16()
-	f.Check = RemovalCheck{}
+	f.Check, f.GroupID = RemovalCheck{}, nil
 	if r.HasMore() {
-		f.Check = r.readRemovalCheck()
+		f.Check, f.GroupID = r.readRemovalCheck(), r.ReadRest()
 	}
 	return r.Finish("scan frame")
 }

@@ -89,12 +89,23 @@ type RecordCommand struct {
 	// age. An empty record stays for some minutes, so that a delayed RecordSwap cannot create it again.
 	WillTopic []byte
 	WillFlags PublishFlags
-	Value     []byte
+	// Filter, from VersionConsumerFilters on, says that the record holds a cursor of that filter. A written record
+	// keeps its first filter, whose gaps are exact for as long as the record exists. With RecordGetOrStart, the start
+	// follows what rules have expired of the filter, and the value with StatusUnknown is its GapReceipt.
+	Filter []byte
+	Value  []byte
 }
+
+// filteredOperation is an escape in the encoded Operation, which Filter and the Operation follow.
+const filteredOperation RecordOperation = 0xff
 
 // Append appends the command with its kind.
 func (c *RecordCommand) Append(buffer []byte) []byte {
-	buffer = AppendPosition(AppendUint64(append(buffer, byte(CommandRecord), byte(c.Operation)), c.Request), Position(c.Expected))
+	buffer = append(buffer, byte(CommandRecord))
+	if len(c.Filter) > 0 || c.Operation == filteredOperation {
+		buffer = AppendBytes16(append(buffer, byte(filteredOperation)), c.Filter)
+	}
+	buffer = AppendPosition(AppendUint64(append(buffer, byte(c.Operation)), c.Request), Position(c.Expected))
 	buffer = AppendBytes16(AppendBytes16(AppendUint64(buffer, c.TimeToLiveMillis), c.Key), c.WillTopic)
 	buffer = AppendUint32(AppendBytes16(buffer, c.Owner), c.MaxOwnedCount)
 	return append(append(buffer, byte(c.WillFlags)), c.Value...)
@@ -104,7 +115,11 @@ func (c *RecordCommand) Append(buffer []byte) []byte {
 func (c *RecordCommand) Decode(command []byte) error {
 	r := NewReader(command)
 	r.ReadUint8()
-	c.Operation, c.Request, c.Expected = RecordOperation(r.ReadUint8()), r.ReadUint64(), RecordVersion(r.ReadPosition())
+	c.Operation, c.Filter = RecordOperation(r.ReadUint8()), nil
+	if c.Operation == filteredOperation {
+		c.Filter, c.Operation = r.ReadBytes16(), RecordOperation(r.ReadUint8())
+	}
+	c.Request, c.Expected = r.ReadUint64(), RecordVersion(r.ReadPosition())
 	c.TimeToLiveMillis, c.Key, c.WillTopic = r.ReadUint64(), r.ReadBytes16(), r.ReadBytes16()
 	c.Owner, c.MaxOwnedCount = r.ReadBytes16(), r.ReadUint32()
 	c.WillFlags, c.Value = PublishFlags(r.ReadUint8()), r.ReadRest()

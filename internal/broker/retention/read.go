@@ -129,10 +129,10 @@ func (s *Store) FindOffset(chain *Chain, sequence uint64) (offset uint64, gap wi
 }
 
 // FindLastOffsetBefore returns the offset of a topic's last message before end. It reads no message before end, so
-// those may be erased. gap is wire.GapExpired if there is none, and wire.GapLost if its link is in a missing range.
+// those may be erased or expired. gap is wire.GapExpired if there is none, and wire.GapLost if its link is in a missing range.
 func (s *Store) FindLastOffsetBefore(chain *Chain, end uint64) (offset uint64, gap wire.GapReason) {
 	switch messages, _, gap := s.findMessages(chain, 1, end); {
-	case gap != wire.GapPurged:
+	case gap == wire.GapNone || gap == wire.GapLost:
 		return 0, gap.Merge(wire.GapExpired)
 	case len(messages) == 0:
 		return chain.headOffset, wire.GapNone

@@ -20,8 +20,8 @@ type Demand struct {
 	ByteCount int64
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
-	// IsNewLease and IsNewGroupPin mean that the command would create a consumer group's lease record or pin.
-	IsNewLease, IsNewGroupPin bool
+	// IsNewLease means that the command would create a consumer group's lease record.
+	IsNewLease bool
 	// OwnedLeaseCount is set with IsNewLease. It counts the lease records that the command's owner has on the shard.
 	OwnedLeaseCount int
 }
@@ -75,8 +75,6 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if demand.IsNewLease {
 		demand.OwnedLeaseCount = int(s.records.byOwner[string(command.Owner)].count)
 	}
-	isGroupPin := command.Operation == wire.RecordPin && bytes.HasPrefix(command.Owner, []byte(wire.GroupOwnerPrefix))
-	demand.IsNewGroupPin = isGroupPin && demand.ByteCount > 0
 	return demand
 }
 

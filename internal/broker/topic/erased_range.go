@@ -1,6 +1,8 @@
 package topic
 
 import (
+	"bytes"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hivelane/hivelane/internal/broker/retention"
@@ -10,9 +12,23 @@ import (
 
 // An erased range is a series of messages of which nothing is left in the stream, not even their topics. The back
 // link of each topic's oldest remaining message tells instead whether a reader has missed one of that topic.
+// The same holds for the messages before the retention window.
 
-// maxRemovalVisitCount bounds the topics that one call of FindRemovedMatch visits, to about 2 ms.
+// maxRemovalVisitCount bounds the topics that one step of a search visits, to about 2 ms.
 const maxRemovalVisitCount = 65_536
+
+// Selector describes the messages that a reader receives.
+type Selector struct {
+	Filter []byte
+	// GroupID is the consumer group whose redeliveries the reader receives, or empty.
+	GroupID []byte
+}
+
+// Matches reports whether the reader receives the messages of the topic name.
+func (s Selector) Matches(name []byte) bool {
+	groupID, _ := wire.SplitRedeliveryTopic(name)
+	return filter.Match(s.Filter, name) && (groupID == nil || bytes.Equal(groupID, s.GroupID))
+}
 
 // skipErased returns the end of the erased range that has the byte at offset, or offset if there is none.
 func (s *Shard) skipErased(offset uint64) uint64 {
@@ -42,7 +58,7 @@ func (s *Shard) summarizeRules(pattern []byte, offset uint64) (digest uint64, re
 			reason = reason.Merge(rule.reason)
 		}
 	}
-	return digest, reason
+	return uint64(wire.MakeGapReceipt(digest)), reason
 }
 
 // ResumeRemovalCheck returns check if this replica has removed the same matches of pattern as the one that
@@ -57,17 +73,58 @@ func (s *Shard) ResumeRemovalCheck(pattern []byte, check wire.RemovalCheck) wire
 	return check
 }
 
-// FindRemovedMatch returns why messages that match pattern, from offset on, are removed, and wire.GapLost if only
+// BuildGapReceipt returns the receipt of a notice for all removed matches of pattern from offset on, and the reason
+// that covers them. Both are zero if no rule can have removed one.
+func (s *Shard) BuildGapReceipt(pattern []byte, offset uint64) (wire.GapReceipt, wire.GapReason) {
+	digest, reason := s.summarizeRules(pattern, offset)
+	if reason == wire.GapNone || !s.erasesCompletely() {
+		return 0, wire.GapNone
+	}
+	return wire.GapReceipt(digest), reason
+}
+
+// FindRemovedMatch returns why messages for selector, from offset on, are removed, and wire.GapLost if only
 // a match in a missing range could tell. It visits the topics from firstSlot on. wire.GapNone is final unless check
 // is pending.
-func (s *Shard) FindRemovedMatch(pattern []byte, offset uint64, firstSlot int) (reason wire.GapReason, check wire.RemovalCheck) {
-	digest, possible := s.summarizeRules(pattern, offset)
+func (s *Shard) FindRemovedMatch(selector Selector, offset uint64, firstSlot int) (reason wire.GapReason, check wire.RemovalCheck) {
+	digest, possible := s.summarizeRules(selector.Filter, offset)
 	if possible == wire.GapNone {
 		return wire.GapNone, check
 	}
+	reason, nextSlot := s.searchTopics(selector, offset, firstSlot, possible)
+	if reason == wire.GapLost {
+		return reason, check
+	}
+	return reason, wire.RemovalCheck{RuleDigest: digest, NextSlot: nextSlot}
+}
+
+// FindExpiredMatch is FindRemovedMatch for an offset before the retention window. It continues previous if that is
+// a result of its own, and check is zero unless it is pending.
+func (s *Shard) FindExpiredMatch(selector Selector, offset uint64, previous wire.RemovalCheck) (reason wire.GapReason, check wire.RemovalCheck) {
+	canHaveRedeliveries := len(selector.GroupID) > 0 && s.tracksForgottenTopics()
+	switch {
+	case !canHaveRedeliveries && !s.MayHaveExpiredMatch(selector.Filter, offset):
+		return wire.GapNone, check
+	case !s.tracksForgottenTopics() || s.mayHaveForgottenMatch(selector, offset):
+		return wire.GapExpired, check
+	}
+	// The visited topics are obsolete once further messages have expired.
+	firstSlot := 0
+	if previous.RuleDigest == s.GetStartOffset() {
+		firstSlot = int(previous.NextSlot)
+	}
+	reason, nextSlot := s.searchTopics(selector, offset, firstSlot, wire.GapExpired)
+	if nextSlot != wire.NoRemainingSlot {
+		check = wire.RemovalCheck{RuleDigest: s.GetStartOffset(), NextSlot: nextSlot}
+	}
+	return reason, check
+}
+
+// searchTopics is one step of FindRemovedMatch. It ends early once the reason is finalReason.
+func (s *Shard) searchTopics(selector Selector, offset uint64, firstSlot int, finalReason wire.GapReason) (reason wire.GapReason, nextSlot uint32) {
 	slot, isUndecided := s.topics.used.FindNext(firstSlot), false
-	for visitCount := 0; slot >= 0 && reason != possible && visitCount < maxRemovalVisitCount; visitCount++ {
-		if removal := s.findRemovalInTopic(slot, pattern, offset); removal == wire.GapLost {
+	for visitCount := 0; slot >= 0 && reason != finalReason && visitCount < maxRemovalVisitCount; visitCount++ {
+		if removal := s.findRemovalInTopic(slot, selector, offset); removal == wire.GapLost {
 			isUndecided = true
 		} else {
 			reason = reason.Merge(removal)
@@ -76,24 +133,27 @@ func (s *Shard) FindRemovedMatch(pattern []byte, offset uint64, firstSlot int) (
 	}
 	switch {
 	case reason == wire.GapNone && isUndecided:
-		return wire.GapLost, check
+		return wire.GapLost, wire.NoRemainingSlot
 	case reason == wire.GapNone && slot >= 0:
-		return reason, wire.RemovalCheck{RuleDigest: digest, NextSlot: uint32(slot)}
+		return reason, uint32(slot)
 	}
-	return reason, wire.RemovalCheck{RuleDigest: digest, NextSlot: wire.NoRemainingSlot}
+	return reason, wire.NoRemainingSlot
 }
 
 // findRemovalInTopic is FindRemovedMatch for the topic in slot.
-func (s *Shard) findRemovalInTopic(slot int, pattern []byte, offset uint64) wire.GapReason {
+func (s *Shard) findRemovalInTopic(slot int, selector Selector, offset uint64) wire.GapReason {
 	record := s.topics.get(slot)
 	if record.chain.Sequence == 0 || record.chain.GetHeadOffset() < offset {
 		return wire.GapNone
 	}
 	name := s.topics.getName(slot, record)
-	if !filter.Match(pattern, name) {
+	if !selector.Matches(name) {
 		return wire.GapNone
 	}
 	removedOffset, reason := s.removals.findRemovedOffset(name)
+	if removedOffset <= s.GetStartOffset() {
+		removedOffset, reason = s.GetStartOffset(), wire.GapExpired
+	}
 	if removedOffset <= offset {
 		return wire.GapNone
 	}

@@ -124,7 +124,7 @@ func TestEveryCursorIsServedAndKnowsItsRemovedMatchesAfterTheErasure(t *testing.
 				if filter.Match([]byte(pattern), message.Topic) {
 					expected = expected.Merge(message.Removal)
 				}
-				reason, _ := f.FindRemovedMatch([]byte(pattern), message.Offset, 0)
+				reason, _ := f.FindRemovedMatch(topic.Selector{Filter: []byte(pattern)}, message.Offset, 0)
 				checkEqual(t, "FindRemovedMatch("+pattern+")", reason, expected)
 				checkEqual(t, "Scan status", f.Scan(message.Offset, 1, false, func(*topic.Message) {}).Status, topic.ReadServed)
 			}

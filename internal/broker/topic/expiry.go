@@ -105,6 +105,9 @@ func (s *Shard) expireProducer(slot int) {
 func (s *Shard) expireTopic(slot int) {
 	record := s.topics.get(slot)
 	tag := record.tag
+	if record.chain.Sequence > 0 && s.tracksForgottenTopics() {
+		s.recordForgottenTopic(s.topics.getName(slot, record), record.chain.GetHeadOffset())
+	}
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)
 	if tag != 0 && s.config.Observer != nil {

@@ -77,7 +77,7 @@ func FuzzRestore(fuzz *testing.F) {
 		for range 3 {
 			f.Read([]byte("a"), wire.Position{}, 1000, true, nil)
 			f.Scan(f.GetStartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})
-			f.FindRemovedMatch([]byte("#"), 0, 0)
+			f.FindRemovedMatch(topic.Selector{Filter: []byte("#")}, 0, 0)
 			f.ContinueErasure(topic.ErasureStepBytes)
 			f.applySampleCommands()
 			f.now *= 4

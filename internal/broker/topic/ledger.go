@@ -23,8 +23,8 @@ const (
 type Ledger struct {
 	// TableBytes is the part of the charges that is not for messages.
 	TableBytes int64
-	// LeaseBytes and GroupPinBytes are the parts of TableBytes for the lease records and the pins of consumer groups.
-	LeaseBytes, GroupPinBytes int64
+	// LeaseBytes is the part of TableBytes for the lease records of consumer groups.
+	LeaseBytes int64
 	// MembershipBytes is the part for their membership and name records.
 	MembershipBytes int64
 	fairshare.Sketch

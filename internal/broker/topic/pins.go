@@ -55,9 +55,6 @@ type filterPinSet struct {
 // chargePin charges for a pin if sign is 1, and releases it if sign is -1.
 func (s *filterPinSet) chargePin(pin *filterPin, sign int64) {
 	s.charge(pin.owner, decodeOwner([]byte(pin.owner)), usage{sign, sign * countPinBytes(pin.filter)})
-	if strings.HasPrefix(pin.owner, wire.GroupOwnerPrefix) {
-		s.ledger.GroupPinBytes += sign * countPinBytes(pin.filter)
-	}
 }
 
 func (s *filterPinSet) find(pattern string) (index int, found bool) {
@@ -90,9 +87,6 @@ func (s *filterPinSet) expire(now time.Duration) {
 		return true
 	})
 }
-
-// HasSparePins reports whether three quarters of the shard's limit for filter pins are free.
-func (s *Shard) HasSparePins() bool { return s.filterPins.total.bytes < maxFilterPinBytes/4 }
 
 func (s *Shard) applyPin(command wire.PinCommand) wire.Status {
 	name, lifetime := command.Filter, command.Lifetime
@@ -147,6 +141,9 @@ func (s *Shard) findOffsetAfterMatches(pattern []byte) uint64 {
 
 // recordPinMatches follows the append of a message of the topic name at offset.
 func (s *Shard) recordPinMatches(name []byte, offset uint64) {
+	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
+		return
+	}
 	set := &s.filterPins
 	set.matches = set.trie.AppendMatches(set.matches[:0], name)
 	for _, pin := range set.matches {
@@ -159,9 +156,10 @@ func (s *Shard) recordPinMatches(name []byte, offset uint64) {
 	}
 }
 
-// MayHaveExpiredMatch reports whether a message that matches pattern, from offset on, may have expired.
+// MayHaveExpiredMatch reports whether a message that matches pattern, from offset on, may have expired, as far as
+// the pins tell. It ignores redeliveries.
 func (s *Shard) MayHaveExpiredMatch(pattern []byte, offset uint64) bool {
-	index, found := s.filterPins.find(filter.EnsureWildcard(string(pattern)))
+	index, found := s.filterPins.find(string(pattern))
 	if !found || offset < s.filterPins.pins[index].firstOffset {
 		return offset < s.GetStartOffset()
 	}

@@ -31,13 +31,21 @@ type keyedRecord struct {
 	// writtenAt is the log time at which value was written.
 	writtenAt, expiresAt time.Duration
 	queueIndex           int
+	// filter is nil unless the record holds a cursor (consumer_filters.go). forgottenRedeliveryOffset is then the
+	// offset from which no forgotten topic had a redelivery for the record's group.
+	filter                    *consumerFilter
+	forgottenRedeliveryOffset uint64
 }
 
 func (r *keyedRecord) getUsage() usage {
 	if r == nil {
 		return usage{}
 	}
-	return usage{1, int64(len(r.key)+len(r.owner)+len(r.value)+len(r.willTopic)) + entryOverheadBytes}
+	used := usage{1, int64(len(r.key)+len(r.owner)+len(r.value)+len(r.willTopic)) + entryOverheadBytes}
+	if r.filter != nil {
+		used.bytes += consumerFilterBytes
+	}
+	return used
 }
 
 // expiryQueue is a heap with a total order, so its minimum does not depend on its history.
@@ -71,6 +79,7 @@ type recordSet struct {
 	queue       expiryQueue
 	lastVersion uint64
 	leaseCount  int
+	filters     consumerFilterSet
 	usageAccount
 }
 
@@ -81,6 +90,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
 	s.countGroupRecord(record, 1)
+	s.filters.countRecord(record.filter, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
 
@@ -91,6 +101,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
 	s.countGroupRecord(record, -1)
+	s.filters.countRecord(record.filter, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
 		s.byKey, s.queue = nil, nil
@@ -141,7 +152,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
-			return s.findStart(command.Key)
+			return s.findStart(command.Key, command.Filter)
 		}
 	}
 	status := s.updateRecord(s.findRecord(command.Key), &command)
@@ -153,19 +164,10 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	return status, wire.Position(s.getRecordVersion(record)), nil
 }
 
-// findStart answers a wire.RecordGetOrStart for a key that has no record.
-func (s *Shard) findStart(key []byte) (wire.Status, wire.Position, []byte) {
-	if offset, found := s.findEvictedOffset(key); found {
-		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation, Offset: offset}.ConvertToPosition(), nil
-	}
-	start := wire.ShardCursor{Generation: s.config.Generation, Offset: s.GetStartOffset()}.ConvertToPosition()
-	if s.config.Recreated || s.GetStartOffset() > 0 {
-		return wire.StatusUnknown, start, nil
-	}
-	return wire.StatusAcknowledged, start, nil
-}
-
 func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
+	if len(command.Filter) > 0 && !s.tracksForgottenTopics() {
+		return false
+	}
 	lastOperation := wire.RecordPin
 	if s.GetVersion() >= wire.VersionLeaseEviction {
 		lastOperation = wire.RecordEvictLease
@@ -216,6 +218,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			key: string(command.Key), owner: string(command.Owner), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
 			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
 		}
+		written.filter, written.forgottenRedeliveryOffset = s.selectRecordFilter(record, command)
 		// A key names its subject, so a replacement changes the owner only between connections without tokens.
 		growth := written.getUsage().add(record.getUsage().negate())
 		if !s.records.isWithinLimit(growth, recordLimit) {

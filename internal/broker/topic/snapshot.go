@@ -22,8 +22,11 @@ type snapshotSection struct {
 	readEntry   func(s *Shard, r *wire.Reader) error
 }
 
-// snapshotSections is the format from wire.MinPeerProtocolVersion on.
-var snapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
+// snapshotSections is the format from wire.VersionConsumerFilters on.
+var snapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{consumerFilterSnapshotSection})
+
+// previousSnapshotSections is the format of wire.MinPeerProtocolVersion.
+var previousSnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
 	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection, retentionRuleSnapshotSection,
 })
 
@@ -61,8 +64,11 @@ var initialSnapshotSections = []snapshotSection{{
 }}
 
 func (s *Shard) getSnapshotSections() []snapshotSection {
-	if s.version > wire.InitialShardVersion {
+	switch {
+	case s.tracksForgottenTopics():
 		return snapshotSections
+	case s.version > wire.InitialShardVersion:
+		return previousSnapshotSections
 	}
 	return initialSnapshotSections
 }

@@ -21,6 +21,9 @@ func (s *Shard) applyVersion(command []byte) wire.Status {
 	if !s.erasesCompletely() && version >= wire.VersionCompleteErasure {
 		s.startCompleteErasure()
 	}
+	if !s.tracksForgottenTopics() && version >= wire.VersionConsumerFilters {
+		s.records.filters.forgottenOffset = s.GetStartOffset()
+	}
 	s.raiseVersion(version)
 	return wire.StatusAcknowledged
 }

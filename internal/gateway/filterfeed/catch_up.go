@@ -10,6 +10,9 @@ import (
 type catchUpState struct {
 	// The uncheckedCount shards from nextIndex on, cyclically, may need a scan.
 	nextIndex, uncheckedCount int
+	// remainingScanCount scans complete the pass over the shards for which a gap notice waits. A reader that stays
+	// behind always has further ones.
+	remainingScanCount int
 	// retries have failed at a replica, and are ready for the next.
 	retries fifo.Queue[*scan]
 	// unsent waits for room at its broker. The subscription starts no other meanwhile, so the

@@ -38,6 +38,14 @@ func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command
 	}
 }
 
+// GetRecordFilter returns the wire.RecordCommand.Filter for a cursor of pattern.
+func (feeds *Feeds) GetRecordFilter(pattern string) []byte {
+	if feeds.routes.GetFinalizedVersion() < wire.VersionConsumerFilters {
+		return nil
+	}
+	return []byte(pattern)
+}
+
 // checkpointLoad reads the stored cursors of a subscription. Each shard starts when its own is read.
 type checkpointLoad struct {
 	subscription *Subscription
@@ -51,7 +59,7 @@ type checkpointLoad struct {
 }
 
 type absentShard struct {
-	// start is empty, and precedes the oldest stored message.
+	// start states the cursor before the oldest stored message.
 	start wire.Span
 	// isTruncated means that messages may precede start.
 	isTruncated bool
@@ -77,7 +85,8 @@ func (l *checkpointLoad) start() {
 
 func (l *checkpointLoad) readCursor(shard wire.ShardID) {
 	if s := l.subscription; !s.isClosed {
-		s.feed.tier.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: l.key})
+		t := s.feed.tier
+		t.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: l.key, Filter: t.GetRecordFilter(s.feed.filter)})
 	}
 }
 
@@ -92,11 +101,9 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, posit
 		return
 	}
 	l.pendingCount--
-	if len(value) == 0 {
-		l.absentShards = append(l.absentShards, absentShard{
-			start:       wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: wire.Generation(position.Epoch), Offset: position.Sequence}),
-			isTruncated: status == wire.StatusUnknown,
-		})
+	if start, isAbsent := wire.DecodeStart(shard, status, position, value); isAbsent {
+		l.absentShards = append(l.absentShards, absentShard{start: start, isTruncated: status == wire.StatusUnknown})
+		value = nil
 	}
 	for stored := range wire.Spans(value).All() {
 		if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
@@ -124,7 +131,7 @@ func (l *checkpointLoad) startAbsentShards() {
 		case l.oldestGeneration != 0 && absent.start.Generation > l.oldestGeneration:
 			*absent = absentShard{start: wire.Span{Shard: absent.start.Shard, Generation: l.oldestGeneration}}
 		default:
-			notice.Spans = notice.Spans.Add(absent.start)
+			notice.Spans = notice.Spans.Add(s.prepareCursorSpan(absent.start))
 		}
 	}
 	// Resume repeats a notice that the sink refuses.
@@ -144,9 +151,9 @@ func (l *checkpointLoad) startShard(start wire.Span) {
 		return
 	}
 	index := s.feed.partition.GetShardIndex(start.Shard)
-	s.cursors[index].set(start.GetEnd())
+	s.resumeCursor(start)
 	// The client saves the cursor again, which keeps that of an idle shard from expiring.
-	s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(wire.MakeEmptySpan(start.Shard, start.GetEnd()))})
+	s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(s.prepareCursorSpan(start))})
 	s.catchUp(index)
 }
 
@@ -177,7 +184,7 @@ func (feeds *Feeds) SaveCheckpoint(principal []byte, request *wire.SaveCheckpoin
 	command := wire.RecordCommand{
 		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
 		Key:   makeCheckpointKey(principal, request.Filter, request.Checkpoint),
-		Owner: append([]byte("checkpoint/"), principal...), MaxOwnedCount: maxCheckpointCount,
+		Owner: append([]byte("checkpoint/"), principal...), MaxOwnedCount: maxCheckpointCount, Filter: feeds.GetRecordFilter(string(request.Filter)),
 	}
 	for shard := 0; isDeletion && shard < feeds.shardCount; shard++ {
 		save.pendingCount++
@@ -197,6 +204,15 @@ func (feeds *Feeds) SaveCheckpoint(principal []byte, request *wire.SaveCheckpoin
 	save.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
 	return nil
 }
+
+// ignoredResult is the ingress.Sink of a command whose failure needs no action.
+type ignoredResult struct{}
+
+// HandleResult implements ingress.Sink.
+func (ignoredResult) HandleResult(ingress.Tag, wire.Status, wire.Position, []byte) {}
+
+// ResumeProposals implements ingress.Sink.
+func (ignoredResult) ResumeProposals() {}
 
 // saveName stores the record by which operators find a checkpoint. A save does not wait for it, since the
 // record's shard may be outside the subscriber's partition. The next save repeats it.

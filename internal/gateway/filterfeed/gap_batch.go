@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// A batch of gaps ends gapLinger after its last gap, or maxGapDelay after its first.
+	// A batch of gaps ends gapLinger after its last gap, once no scan is unanswered, or maxGapDelay after its first.
 	gapLinger   = 25 * time.Millisecond
-	maxGapDelay = 250 * time.Millisecond
+	maxGapDelay = failover.MaxPause / 2
 	// A batch keeps up to maxGapBatchBytes of the messages after its gaps, and all batches of a node
 	// maxNodeGapBatchBytes. On overflow, the messages are scanned again after the notice. Under a short retention
 	// rule that scan can find a new gap, so a batch that kept no messages might never deliver any.
@@ -44,6 +45,7 @@ func (s *Subscription) holdGap(index int, result *wire.ScanResult) {
 	t := s.feed.tier
 	if s.gapBatch == nil {
 		s.gapBatch = &gapBatch{startedAt: t.clock.Now}
+		s.remainingScanCount = len(s.cursors)
 		t.schedule(gapLinger, s.deliverGapBatch)
 	}
 	b, gap := s.gapBatch, heldGap{shardIndex: index, cursor: s.cursors[index].get(), result: *result}
@@ -59,6 +61,24 @@ func (s *Subscription) holdGap(index int, result *wire.ScanResult) {
 	s.changeState(index, cursorScanning, cursorAwaitingNotice)
 }
 
+// mayFindGap reports whether a shard has yet to get its stored cursor, its feed or its scan in the current pass.
+func (s *Subscription) mayFindGap() bool {
+	if s.remainingScanCount == 0 {
+		return false
+	}
+	for index, cursor := range s.cursors {
+		if !cursor.isHeld && (cursor.state == cursorUnset || cursor.state == cursorScanning || !s.feed.shards[index].isOpen || s.needsScan(index)) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsCollectingGaps reports whether a notice may follow without any action of the sink.
+func (s *Subscription) IsCollectingGaps() bool {
+	return s.canDeliver() && (s.gapBatch != nil || s.mayFindGap())
+}
+
 // chargeGapBatch takes a negative byteCount for a release.
 func (s *Subscription) chargeGapBatch(byteCount int) {
 	s.gapBatch.messageBytes += byteCount
@@ -71,7 +91,11 @@ func (s *Subscription) deliverGapBatch() {
 	if b == nil {
 		return
 	}
-	if t := s.feed.tier; t.clock.Now < b.noticeAt {
+	t := s.feed.tier
+	if s.mayFindGap() {
+		b.noticeAt = min(t.clock.Now+gapLinger, b.startedAt+maxGapDelay)
+	}
+	if t.clock.Now < b.noticeAt {
 		t.schedule(b.noticeAt-t.clock.Now, s.deliverGapBatch)
 		return
 	}
@@ -105,7 +129,8 @@ func (s *Subscription) deliverNotice(gaps []heldGap) bool {
 		cursor := &s.cursors[gap.shardIndex]
 		gap.isReported = !cursor.isHeld && cursor.get() == gap.cursor
 		if gap.isReported {
-			notice.Spans = notice.Spans.Add(wire.MakeEmptySpan(gap.result.Range.Shard, gap.result.Range.GetStart()))
+			end := wire.MakeCursorSpan(gap.result.Range.Shard, gap.result.Range.GetStart(), gap.result.Check.GetReceipt())
+			notice.Spans = notice.Spans.Add(s.prepareCursorSpan(end))
 		}
 	}
 	if len(notice.Spans) == 0 {

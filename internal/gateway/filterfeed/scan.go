@@ -172,6 +172,9 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
 			Filter: []byte(s.feed.filter), Check: sc.check,
 		}
+		if queue.peer.GetVersion() >= wire.VersionConsumerFilters {
+			request.GroupID = []byte(s.groupID)
+		}
 		queue.peer.Commit(request.Append(queue.peer.Buffer(len(request.Filter))), stream.Immediate)
 		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
 		queue.sentBytes += sc.costBytes
@@ -254,6 +257,7 @@ func (sc *scan) finish(outcome scanOutcome) {
 	case scanFailed:
 		s.retries.Push(sc)
 	case scanCompleted:
+		s.remainingScanCount = max(s.remainingScanCount-1, 0)
 		s.changeState(sc.shardIndex, cursorScanning, cursorLive)
 		s.catchUp(sc.shardIndex)
 	case scanFoundGap:
@@ -362,7 +366,7 @@ func (s *Subscription) findGapReason(index int, result *wire.ScanResult) wire.Ga
 
 // deliverRange delivers as much of a result as the sink takes. The sink has had the notice of any gap.
 func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
-	defer s.setRemovalCheck(index, result.Check)
+	defer s.updateRemovalCheck(index, result.Check)
 	t, rest := s.feed.tier, result.Range
 	if rest.GetStart() != s.cursors[index].get() {
 		t.spans = t.spans[:0].Add(wire.MakeEmptySpan(rest.Shard, rest.GetStart()))

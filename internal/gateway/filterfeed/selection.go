@@ -17,27 +17,25 @@ func (feeds *Feeds) SubscribeSelected(sink Sink, principal, pattern string) (*Su
 // AcceptRedeliveries passes the redeliveries of a consumer group to the sink, under their original topics.
 func (s *Subscription) AcceptRedeliveries(groupID string) { s.groupID = groupID }
 
-// OpenShard starts a shard's messages after cursor. No Sink method may call it.
-func (s *Subscription) OpenShard(shard wire.ShardID, cursor wire.ShardCursor) {
+// OpenShard starts a shard's messages after cursor, for which receipt is valid. No Sink method may call it.
+func (s *Subscription) OpenShard(shard wire.ShardID, cursor wire.ShardCursor, receipt wire.GapReceipt) {
+	s.remainingScanCount = len(s.cursors)
+	s.startShard(shard, cursor, receipt)
+}
+
+func (s *Subscription) startShard(shard wire.ShardID, cursor wire.ShardCursor, receipt wire.GapReceipt) {
 	if s.isClosed {
 		return
 	}
 	s.cursors[shard].isHeld = false
-	s.cursors[shard].set(cursor)
-	// The sink may have discarded the notice that completed the check.
-	delete(s.removalChecks, int(shard))
+	s.resumeCursor(wire.MakeCursorSpan(shard, cursor, receipt))
 	s.feed.markChanged()
 	s.catchUp(int(shard))
 }
 
 // ContinueShard is OpenShard for a sink that has kept everything up to its CloseShard, which cursor follows.
 func (s *Subscription) ContinueShard(shard wire.ShardID, cursor wire.ShardCursor) {
-	if s.isClosed {
-		return
-	}
-	check := s.getRemovalCheck(int(shard))
-	s.OpenShard(shard, cursor)
-	s.setRemovalCheck(int(shard), check)
+	s.startShard(shard, cursor, s.removalChecks[int(shard)].GetReceipt())
 }
 
 // CloseShard stops a shard's messages. The progress of a scan's result that is being delivered may still follow.

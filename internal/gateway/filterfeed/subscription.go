@@ -59,6 +59,8 @@ type shardCursor struct {
 	state      cursorState
 	// isHeld stops the cursor while the shard's startup lasts, or while it is not selected.
 	isHeld bool
+	// hasReceipt means that the sink holds a wire.GapReceipt for the shard.
+	hasReceipt bool
 }
 
 func (c *shardCursor) get() wire.ShardCursor {
@@ -96,7 +98,7 @@ type Subscription struct {
 	catchUpState
 	lag lagEstimate
 
-	isConfirmed, isBlocked, isClosed bool
+	isConfirmed, isBlocked, isClosed, sendsReceipts bool
 }
 
 // Subscribe opens a subscription for an encoded principal, whose permission the caller has checked.
@@ -122,12 +124,11 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 	f.markChanged()
 	for span := range request.Cursors.All() {
 		if f.partition.Contains(span.Shard) {
-			s.cursors[f.partition.GetShardIndex(span.Shard)].set(span.GetEnd())
+			s.resumeCursor(span)
 		}
 	}
 	if len(request.Checkpoint) > 0 {
 		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey([]byte(principal), request.Filter, request.Checkpoint)}
-		s.scheduleCheckpointPin(feeds.routes.GetCluster().Retention / 4)
 	}
 	if request.Start == wire.StartRetained {
 		s.start = wire.StartNext
@@ -178,9 +179,6 @@ func (s *Subscription) Close() {
 	}
 	t := s.feed.tier
 	t.cursorCount -= len(s.cursors)
-	if s.checkpoint != nil {
-		s.pinCheckpoint()
-	}
 	if s.startup != nil {
 		s.startup.chargePage(-s.startup.answeredBytes)
 	}
@@ -348,6 +346,9 @@ func (s *Subscription) advanceCursor(span wire.Span) {
 		invariant.Panicf("filter %q: span %+v moves cursor %+v back", s.feed.filter, span, cursor.get())
 	}
 	cursor.set(span.GetEnd())
+	if receipt, isCursor := span.GetGapReceipt(); isCursor {
+		cursor.hasReceipt = receipt != 0
+	}
 }
 
 // receiveMessage takes a live message that the feed has recorded.

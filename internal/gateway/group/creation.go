@@ -37,7 +37,8 @@ func (m *Member) finishCreation() {
 
 func (m *Member) readStarts() {
 	c := &creation{member: m, starts: make([]result, m.tier.shardCount), pendingCount: m.tier.shardCount}
-	read := buildRead(wire.RecordGetOrStart, m.group.leaseKey)
+	pattern := m.tier.config.Filters.GetRecordFilter(m.request.Filter)
+	read := (&wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: m.group.leaseKey, Filter: pattern}).Append(nil)
 	if m.group.record.startsAtEnd {
 		read = wire.FindPastEndCommand{}.Append(nil)
 	}
@@ -66,16 +67,18 @@ func (c *creation) writeRecords() {
 	m, hasNotice := c.member, false
 	c.pendingCount = 1
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
-		start := c.starts[shard]
-		if len(start.value) > 0 || m.isRemoved {
+		read := c.starts[shard]
+		start, isAbsent := wire.DecodeStart(shard, read.status, read.position, read.value)
+		if !isAbsent || m.isRemoved {
 			return
 		}
-		record := leaseRecord{cursor: wire.ConvertToShardCursor(start.position), isGapPending: start.status == wire.StatusUnknown && !hasNotice}
+		record := leaseRecord{cursor: start.GetEnd(), isGapPending: read.status == wire.StatusUnknown && !hasNotice}
+		record.gapReceipt, _ = start.GetGapReceipt()
 		// Any other start is the cursor of an evicted lease.
-		record.isUnused = m.group.record.startsAtEnd || start.status == wire.StatusUnknown || record.cursor.Offset == 0
+		record.isUnused = m.group.record.startsAtEnd || read.status == wire.StatusUnknown || record.cursor.Offset == 0
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
-		write := m.tier.buildSwap(m.group.leaseKey, m.request.Principal, wire.RecordVersion{}, record.encode())
+		write := m.buildLeaseSwap(wire.RecordVersion{}, &record)
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
 		m.tier.propose(shard, write, &m.isRemoved, func(answer result) {
 			m.tier.pacer.releaseSlots(slots)

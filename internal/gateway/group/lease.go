@@ -123,7 +123,7 @@ func (l *lease) activate() {
 	l.member.sendRecalls()
 	l.openFeed()
 	if l.isGapPending {
-		l.addGap(wire.GapNoCheckpoint, l.cursor)
+		l.addGap(wire.GapNoCheckpoint, l.cursor, l.gapReceipt)
 	}
 }
 

@@ -13,6 +13,8 @@ type leaseRecord struct {
 	revision wire.Position
 	// cursor follows the last acknowledged message.
 	cursor wire.ShardCursor
+	// gapReceipt is that of the last notice that cursor has passed.
+	gapReceipt wire.GapReceipt
 	// heldDuration is wire.LeaseUsage.HeldDuration.
 	heldDuration time.Duration
 	// failure is nil unless the first message after cursor was delivered without success.
@@ -35,8 +37,11 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.retryEnd.ConvertToPosition())
 	// The previous release makes a dead letter from this count alone, so the true one is in a later field.
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, min(f.count, 1)), r.isGapPending)
-	if r.heldDuration > 0 || r.isUnused || r.failure != nil {
+	if r.heldDuration > 0 || r.isUnused || r.gapReceipt != 0 || r.failure != nil {
 		buffer = wire.AppendBool(wire.AppendUint64(buffer, uint64(r.heldDuration)), r.isUnused)
+	}
+	if r.gapReceipt != 0 || r.failure != nil {
+		buffer = wire.AppendUint64(buffer, uint64(r.gapReceipt))
 	}
 	if r.failure == nil {
 		return buffer
@@ -58,6 +63,7 @@ func decodeLease(value []byte) leaseRecord {
 	f := failure{retryEnd: wire.ConvertToShardCursor(r.ReadPosition()), count: r.ReadUint16()}
 	record.isGapPending = r.ReadBool()
 	record.heldDuration, record.isUnused = time.Duration(r.ReadUint64()), r.ReadBool()
+	record.gapReceipt = wire.GapReceipt(r.ReadUint64())
 	if f.count == 0 && !r.HasMore() {
 		return record
 	}

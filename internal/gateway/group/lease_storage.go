@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
-	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -38,8 +37,13 @@ func (l *lease) propose(command []byte, done func(answer result)) {
 }
 
 func (l *lease) writeRecord(done func(answer result)) {
-	m := l.member
-	l.propose(m.tier.buildSwap(m.group.leaseKey, m.request.Principal, l.version, l.encode()), done)
+	l.propose(l.member.buildLeaseSwap(l.version, &l.leaseRecord), done)
+}
+
+func (m *Member) buildLeaseSwap(expected wire.RecordVersion, record *leaseRecord) []byte {
+	command := m.tier.makeSwapCommand(m.group.leaseKey, m.request.Principal, expected, record.encode())
+	command.Filter = m.tier.config.Filters.GetRecordFilter(m.request.Filter)
+	return command.Append(nil)
 }
 
 // readRecord starts an attempt to acquire the lease.
@@ -180,20 +184,10 @@ func (m *Member) scheduleRenewal() {
 	t.schedule(min(t.config.Routes.GetCluster().Retention/4, maxRenewalInterval), func() { (*renew)() })
 }
 
-// renewLeases also renews the pins of their shards when those are due.
 func (m *Member) renewLeases() {
-	t, arePinsDue := m.tier, m.tier.getTime() >= m.nextPinAt
-	if arePinsDue {
-		m.nextPinAt = t.getTime() + filterfeed.PinRenewalInterval
-	}
-	t.visitShards(m.request.Principal, func(shard wire.ShardID) {
-		l := m.leases[shard]
-		if l == nil {
-			return
-		}
-		l.commitIfHeld()
-		if arePinsDue {
-			m.group.pinFilter(shard, &m.isRemoved, func(result) {})
+	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
+		if l := m.leases[shard]; l != nil {
+			l.commitIfHeld()
 		}
 	}, nil)
 }

@@ -114,7 +114,6 @@ type Member struct {
 	// changedLeases wait for their commit.
 	changedLeases []*lease
 	cancelRenewal func()
-	nextPinAt     time.Duration
 	dispatcher
 	deliveries
 	notices
@@ -155,6 +154,7 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 	}
 	m.subscription, m.group = subscription, t.findOrCreateMembership(request.Filter, request.Name)
 	subscription.AcceptRedeliveries(m.group.id)
+	subscription.SendGapReceipts()
 	m.group.members, m.group.principal = append(m.group.members, m), request.Principal
 	m.group.requestWrite()
 	m.scheduleRenewal()

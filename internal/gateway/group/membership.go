@@ -164,24 +164,6 @@ func (g *membership) completeWrite(written membershipRecord, version wire.Record
 	g.renewName()
 	if len(g.members) == 0 && !g.needsWrite {
 		g.close()
-		g.pinFilterIfVacant()
-	}
-}
-
-func (g *membership) pinFilterIfVacant() {
-	if len(g.record.entries) > 0 || !g.record.isInitialized {
-		return
-	}
-	t, isAbandoned := g.tier, false
-	t.visitShards(g.principal, func(shard wire.ShardID) {
-		g.pinFilter(shard, &isAbandoned, func(answer result) { isAbandoned = answer.status != wire.StatusAcknowledged })
-	}, func() { t.schedule(releaseTimeout, func() { isAbandoned = true }) })
-}
-
-// pinFilter does not call done for a shard that takes no pin.
-func (g *membership) pinFilter(shard wire.ShardID, isAbandoned *bool, done func(answer result)) {
-	if pin := g.tier.config.Filters.BuildConsumerPin(g.principal, g.filter, shard); pin != nil {
-		g.tier.propose(shard, pin.Append(nil), isAbandoned, done)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 const (
 	// noticeDelay lets the other shards find their gaps, which usually have the same cause.
 	noticeDelay = 50 * time.Millisecond
-	// maxNoticeDelay limits the further wait for the evicted records of other shards, whose writes are paced.
+	// maxNoticeDelay limits the further wait for shards whose leases or scans are slow.
 	maxNoticeDelay = 3 * time.Second
 	// noticeRetryDelay follows a handler's failure on a notice, unless it requests another delay.
 	noticeRetryDelay = time.Second
@@ -39,7 +39,8 @@ type notices struct {
 type notifiedLease struct {
 	*lease
 	// gapEnd is the cursor after the gap.
-	gapEnd wire.ShardCursor
+	gapEnd  wire.ShardCursor
+	receipt wire.GapReceipt
 }
 
 func (m *Member) addWaitingGap(l *lease) {
@@ -55,10 +56,19 @@ func (m *Member) delayNotice(delay time.Duration) {
 	m.scheduleNotice(delay, m.tier.getTime()+maxNoticeDelay)
 }
 
+// mayFindGap reports whether a shard that waits for no other member has yet to be read.
+func (m *Member) mayFindGap() bool {
+	for shard, l := range m.leases {
+		if l == nil && m.isAssigned(wire.ShardID(shard)) || l != nil && l.state == leaseAcquiring && (l.pollCount == 0 || l.holder == m.id) {
+			return true
+		}
+	}
+	return m.subscription.IsCollectingGaps()
+}
+
 func (m *Member) scheduleNotice(delay, deadline time.Duration) {
-	isAcquiringWithGap := func(l *lease) bool { return l != nil && l.state == leaseAcquiring && l.isGapPending }
 	m.tier.schedule(delay, func() {
-		if m.tier.getTime() < deadline && slices.ContainsFunc(m.leases, isAcquiringWithGap) {
+		if m.tier.getTime() < deadline && len(m.waitingGaps) > 0 && m.mayFindGap() {
 			m.scheduleNotice(noticeDelay, deadline)
 			return
 		}
@@ -85,7 +95,7 @@ func (m *Member) sendNotice() bool {
 	for _, waiting := range m.waitingGaps {
 		if isCovered(waiting) {
 			shards = shards.Add(waiting.shard)
-			covered = append(covered, notifiedLease{waiting.lease, waiting.queue.getHead().end})
+			covered = append(covered, notifiedLease{waiting.lease, waiting.queue.getHead().end, waiting.queue.getHead().gapReceipt})
 		}
 	}
 	outcome := m.deliver(&wire.GroupMessage{Shard: first.shard, Token: first.token, Attempt: 1, Gap: reason, Content: shards}, delivery{})
@@ -122,6 +132,7 @@ func (m *Member) finishNotice(resolved delivery) {
 			if l.state == leaseActive {
 				l.popEntry()
 			}
+			l.gapReceipt = l.receipt
 			l.passEntry(l.gapEnd)
 		}
 		l.applyResults()

@@ -23,6 +23,7 @@ type entry struct {
 	// end is the cursor after the entry.
 	end                      wire.ShardCursor
 	position                 wire.Position
+	gapReceipt               wire.GapReceipt
 	topicBytes, contentBytes int32
 	gap                      wire.GapReason
 	// isOversize means that the sink has answered TooLarge.
@@ -81,7 +82,7 @@ const (
 
 func (l *lease) openFeed() {
 	l.feed = feedOpen
-	l.member.subscription.OpenShard(l.shard, l.receivedEnd)
+	l.member.subscription.OpenShard(l.shard, l.receivedEnd, l.gapReceipt)
 }
 
 func (l *lease) closeFeed() {
@@ -159,15 +160,15 @@ func (l *lease) addMessage(message *wire.FilterMessage) {
 }
 
 // addGap merges consecutive gaps of one reason, unless the notice of the first has been sent.
-func (l *lease) addGap(reason wire.GapReason, end wire.ShardCursor) {
+func (l *lease) addGap(reason wire.GapReason, end wire.ShardCursor, receipt wire.GapReceipt) {
 	l.receivedEnd = end
 	if q := l.queue; q != nil && (q.entries.Len() > 1 || l.head != headInNotice) {
 		if last := q.entries.GetPointer(q.entries.Len() - 1); last.gap == reason {
-			last.end = end
+			last.end, last.gapReceipt = end, receipt
 			return
 		}
 	}
-	l.pushEntry(entry{end: end, gap: reason}, nil, nil)
+	l.pushEntry(entry{end: end, gap: reason, gapReceipt: receipt}, nil, nil)
 	l.queue.gapCount++
 	l.listHead()
 }
@@ -217,7 +218,8 @@ func (k *feedSink) HandleFilterProgress(progress wire.FilterProgress) bool {
 		switch l := k.findReadingLease(span.Shard); {
 		case l == nil:
 		case progress.Kind == wire.ProgressGap:
-			l.addGap(progress.Gap, span.GetEnd())
+			receipt, _ := span.GetGapReceipt()
+			l.addGap(progress.Gap, span.GetEnd(), receipt)
 		default:
 			l.skipTo(span.GetEnd())
 		}

@@ -51,12 +51,16 @@ func setOwner(command *wire.RecordCommand, principal string) {
 
 // buildSwap returns the command that replaces the record at key if its version is expected.
 func (t *Groups) buildSwap(key []byte, principal string, expected wire.RecordVersion, value []byte) []byte {
-	command := wire.RecordCommand{
+	return t.makeSwapCommand(key, principal, expected, value).Append(nil)
+}
+
+func (t *Groups) makeSwapCommand(key []byte, principal string, expected wire.RecordVersion, value []byte) *wire.RecordCommand {
+	command := &wire.RecordCommand{
 		Operation: wire.RecordSwap, Request: t.drawID(), Expected: expected, TimeToLiveMillis: uint64(wire.GroupRecordLifetime.Milliseconds()),
 		Key: key, Value: value,
 	}
-	setOwner(&command, principal)
-	return command.Append(nil)
+	setOwner(command, principal)
+	return command
 }
 
 func buildRead(operation wire.RecordOperation, key []byte) []byte {

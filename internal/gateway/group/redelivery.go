@@ -82,7 +82,7 @@ func (r *redelivery) startRead(shard wire.ShardID, done func()) {
 				return
 			}
 			r.reads[shard] = deadLetterRead{end: wire.ConvertToShardCursor(end.position), done: done}
-			r.subscription.OpenShard(shard, wire.ConvertToShardCursor(start))
+			r.subscription.OpenShard(shard, wire.ConvertToShardCursor(start), 0)
 		})
 	})
 }

@@ -89,7 +89,7 @@ func (r *sessionRecord) encode() []byte {
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
 		}
-		buffer = wire.AppendUint32(buffer, uint32(len(saved.arrivedUntil)))
+		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
 			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), wire.Position(saved.arrivedUntil[cursorIndex]))
 		}
@@ -132,7 +132,9 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		}
 		if format == sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
-				saved.setArrivedUntil(wire.ShardID(r.ReadUint16()), sessionCursor(r.ReadPosition()))
+				if index, value := wire.ShardID(r.ReadUint16()), r.ReadPosition(); !saved.gapReceipts.decodeArrival(index, value) {
+					saved.setArrivedUntil(index, sessionCursor(value))
+				}
 			}
 		} else {
 			saved.options = saved.options.LimitQoS(1) // This format has the requested QoS, and not the granted one.

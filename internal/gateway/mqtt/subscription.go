@@ -50,6 +50,7 @@ type subscription struct {
 	member *sharedMember
 	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
 	cursorsBeforeGap []sessionCursor
+	gapReceipts      gapReceipts
 	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
 	// QoS 0 messages up to those positions have arrived.
 	arrivedUntil map[wire.ShardID]sessionCursor
@@ -212,7 +213,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter)}
 	for shard, cursor := range opened.cursors {
 		if cursor != (sessionCursor{}) {
-			request.Cursors = request.Cursors.Add(c.server.convertToSpan(wire.ShardID(shard), cursor))
+			request.Cursors = request.Cursors.Add(opened.gapReceipts.attachTo(c.server.convertToSpan(wire.ShardID(shard), cursor)))
 		}
 	}
 	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.AppendPrincipal(nil)), &request)
@@ -220,6 +221,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	if failure != nil {
 		return &packet.Error{Reason: translateStatus(failure.Status), Detail: failure.Detail}
 	}
+	feed.SendGapReceipts()
 	return nil
 }
 
@@ -264,6 +266,13 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		}
 	}
 	c.recordArrivals(copies)
+	receiptCount := 0
+	for id, saved := range copies {
+		if saved != nil && receiptCount+len(saved.cursors) <= maxSavedReceiptCount {
+			saved.gapReceipts = c.subscriptions.byID[id].gapReceipts.selectValid(saved.cursors)
+			receiptCount += len(saved.gapReceipts)
+		}
+	}
 	return slices.DeleteFunc(copies, func(saved *subscription) bool { return saved == nil })
 }
 
@@ -311,6 +320,7 @@ func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status
 
 func (s *subscription) advanceCursor(span wire.Span) {
 	s.cursors[span.Shard] = s.connection.server.convertToCursor(span)
+	s.gapReceipts.recordSpan(span)
 }
 
 // checkCapacity reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at

@@ -68,6 +68,9 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 	} else {
 		sink.subscription, filters.byID[request.ID] = subscription, sink
 		sink.addUsage(1)
+		if c.acceptsMergedGaps {
+			subscription.SendGapReceipts()
+		}
 	}
 	return nil
 }

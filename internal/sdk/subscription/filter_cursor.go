@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -12,11 +13,13 @@ type FilterCursor struct {
 	partition wire.Partition
 	// shards is indexed by wire.Partition.GetShardIndex, and grows on demand.
 	shards []wire.ShardCursor
+	// receipts has no zero value.
+	receipts map[wire.ShardID]wire.GapReceipt
 }
 
 // NewFilterCursor returns a FilterCursor without any shard's cursor.
 func NewFilterCursor(partition wire.Partition) *FilterCursor {
-	return &FilterCursor{partition: partition}
+	return &FilterCursor{partition: partition, receipts: make(map[wire.ShardID]wire.GapReceipt)}
 }
 
 // GetPartition returns the partition whose shards the cursor tracks.
@@ -24,7 +27,7 @@ func (c *FilterCursor) GetPartition() wire.Partition { return c.partition }
 
 // Clone returns an independent copy.
 func (c *FilterCursor) Clone() *FilterCursor {
-	return &FilterCursor{partition: c.partition, shards: slices.Clone(c.shards)}
+	return &FilterCursor{partition: c.partition, shards: slices.Clone(c.shards), receipts: maps.Clone(c.receipts)}
 }
 
 func (c *FilterCursor) get(shard wire.ShardID) wire.ShardCursor {
@@ -49,8 +52,13 @@ func (c *FilterCursor) Check(span wire.Span, isGap bool) Verdict {
 
 // Advance moves a shard's cursor to the end of span, unless it is further or in another partition.
 func (c *FilterCursor) Advance(span wire.Span) {
-	if c.Check(span, true) != Accepted {
+	if verdict := c.Check(span, true); verdict == Jump || verdict == Duplicate && span.GetEnd() != c.get(span.Shard) {
 		return
+	}
+	if receipt, isCursor := span.GetGapReceipt(); receipt != 0 {
+		c.receipts[span.Shard] = receipt
+	} else if isCursor {
+		delete(c.receipts, span.Shard)
 	}
 	index := c.partition.GetShardIndex(span.Shard)
 	if index >= len(c.shards) {
@@ -70,7 +78,7 @@ func (c *FilterCursor) AdvanceAll(spans wire.Spans) {
 func (c *FilterCursor) ListCursors(baseline *FilterCursor) (cursors wire.Spans) {
 	for index, cursor := range c.shards {
 		if shard := c.partition.GetShard(index); cursor.Generation != 0 && (baseline == nil || baseline.get(shard) != cursor) {
-			cursors = cursors.Add(wire.MakeEmptySpan(shard, cursor))
+			cursors = cursors.Add(wire.MakeCursorSpan(shard, cursor, c.receipts[shard]))
 		}
 	}
 	return cursors

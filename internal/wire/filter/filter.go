@@ -62,14 +62,6 @@ func Match(filter, topic []byte) bool {
 	}
 }
 
-// EnsureWildcard returns pattern if it has a wildcard, and otherwise the filter of that topic and those below it.
-func EnsureWildcard(pattern string) string {
-	if HasWildcard(pattern) {
-		return pattern
-	}
-	return pattern + "/#"
-}
-
 // CanMatchShard reports whether a topic that matches pattern can belong to shard.
 func CanMatchShard(pattern string, shard wire.ShardID, shardCount int) bool {
 	return HasWildcard(pattern) || wire.FindShard([]byte(pattern), shardCount) == shard

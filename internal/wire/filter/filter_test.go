@@ -94,6 +94,13 @@ func TestTrieAgreesWithMatch(t *testing.T) {
 		if slices.Sort(matches); !slices.Equal(matches, expected) {
 			t.Fatalf("matches of %q = %v, expected %v", topic, matches, expected)
 		}
+		sorted := slices.Compact(slices.Sorted(slices.Values(append([]string{"#", "a!/b", "ab/#"}, filters[removedCount:]...))))
+		var visited []string
+		VisitSortedMatches(sorted, strings.Clone, topic, func(filter string) { visited = append(visited, filter) })
+		sorted = slices.DeleteFunc(sorted, func(filter string) bool { return !Match([]byte(filter), topic) })
+		if slices.Sort(visited); !slices.Equal(visited, sorted) {
+			t.Fatalf("sorted matches of %q = %q, expected %q", topic, visited, sorted)
+		}
 		if count := testing.AllocsPerRun(1, func() { trie.AppendMatches(matches[:0], topic) }); count != 0 {
 			t.Fatalf("AppendMatches allocates %v times, expected 0", count)
 		}

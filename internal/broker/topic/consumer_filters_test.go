@@ -1,0 +1,42 @@
+package topic_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestConsumerFilterLastsAsLongAsItsRecords(t *testing.T) {
+	f, selector := newFixtureOfVersion(t, topic.Config{}, wire.VersionConsumerFilters-1), topic.Selector{Filter: []byte("job/+")}
+	expectGap := func(name string, offset uint64, expected wire.GapReason) {
+		t.Helper()
+		reason, _ := f.FindExpiredMatch(selector, offset, wire.RemovalCheck{})
+		checkEqual(t, name, reason, expected)
+	}
+	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("first"), Filter: selector.Filter}, wire.StatusInvalid)
+	f.publish("job/1", encodeContent("x"))
+	f.advance(time.Hour)
+	f.Apply(f.now, wire.AppendVersionCommand(nil, wire.VersionConsumerFilters))
+	offset := f.GetEndOffset()
+	for _, key := range []string{"first", "second"} {
+		f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte(key), Filter: selector.Filter}, wire.StatusAcknowledged)
+	}
+	f.publish("other", encodeContent("x"))
+	f.advance(72 * time.Hour)
+
+	snapshot, chargedBytes := f.AppendSnapshot(nil), f.CountChargedTableBytes()
+	checkEqual(t, "Restore error", f.Restore(snapshot), nil)
+	checkEqual(t, "the restored snapshot is equal", bytes.Equal(f.AppendSnapshot(nil), snapshot), true)
+	checkEqual(t, "restored charges", f.CountChargedTableBytes(), chargedBytes)
+	expectGap("gap for a match that was forgotten before the upgrade", 0, wire.GapExpired)
+
+	f.operate(wire.RecordCommand{Operation: wire.RecordDelete, Key: []byte("first")}, wire.StatusAcknowledged)
+	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("second")}, wire.StatusAcknowledged)
+	expectGap("gap with one record left", offset, wire.GapNone)
+	f.operate(wire.RecordCommand{Operation: wire.RecordDelete, Key: []byte("second")}, wire.StatusAcknowledged)
+	expectGap("gap without a record", offset, wire.GapExpired)
+	checkEqual(t, "charges without a record", f.CountChargedTableBytes(), 0)
+}
