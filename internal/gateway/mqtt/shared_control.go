@@ -14,19 +14,21 @@ const (
 	// These user properties of a CONNECT apply to all of the connection's shared subscriptions.
 	propertyGroupTimeout = "group_timeout"
 	propertyMaxAttempts  = "max_attempts"
+	// propertyGroupRetries takes disableRetriesText. Unlike a publish to retryTopic, the previous release ignores it.
+	propertyGroupRetries = "group_retries"
 
 	// A publish to retryTopic asks for a shared subscription's delivery again. A PUBACK's reason code cannot do that:
 	// MQTT 5 requires a server to discard the message after a failure code, and 3.1.1 has no codes.
 	retryTopic = "$hivelane/retry"
-	// disableRetriesPayload gives up the connection's retries for several deliveries in flight per shard.
-	disableRetriesPayload = "off"
+	// disableRetriesText gives up the connection's retries for several deliveries in flight per shard.
+	disableRetriesText = "off"
 )
 
 // memberLimits is packed because every connection has one.
 type memberLimits struct {
 	timeoutMillis   uint32
 	maxAttemptCount uint16
-	// areRetriesDisabled is set by disableRetriesPayload, and hasJoined by the first shared subscription.
+	// areRetriesDisabled is set by disableRetriesText, and hasJoined by the first shared subscription.
 	areRetriesDisabled, hasJoined bool
 }
 
@@ -43,13 +45,17 @@ func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_
 			return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected an integer", propertyMaxAttempts, text)
 		}
 	}
-	limits := memberLimits{timeoutMillis: uint32(timeout.Milliseconds()), maxAttemptCount: uint16(maxAttemptCount)}
+	retriesText, areRetriesDisabled := properties.FindUser(propertyGroupRetries)
+	if areRetriesDisabled && string(retriesText) != disableRetriesText {
+		return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected %q", propertyGroupRetries, retriesText, disableRetriesText)
+	}
+	limits := memberLimits{timeoutMillis: uint32(timeout.Milliseconds()), maxAttemptCount: uint16(maxAttemptCount), areRetriesDisabled: areRetriesDisabled}
 	return limits, wire.ValidateGroupLimits(timeout, maxAttemptCount)
 }
 
 // handleRetryRequest handles a publish to retryTopic.
 func (c *connection) handleRetryRequest(request *packet.Publish) *packet.Error {
-	if string(request.Payload) == disableRetriesPayload {
+	if string(request.Payload) == disableRetriesText {
 		c.memberLimits.areRetriesDisabled = true
 		for _, member := range c.listMembers() {
 			member.DisableRetries()
@@ -73,14 +79,14 @@ func (c *connection) retryDelivery(text string) *packet.Error {
 	case !isValid:
 		return packet.NewError(packet.ReasonImplementationError,
 			"the payload of %s is %.64q, expected %q, or a packet identifier and an optional delay of up to %s, such as \"17 5s\"",
-			retryTopic, text, disableRetriesPayload, wire.MaxGroupRetryDelay)
+			retryTopic, text, disableRetriesText, wire.MaxGroupRetryDelay)
 	case sent.subscription == nil:
 		// The identifier is from the previous connection, whose deliveries are repeated anyway.
 	case sent.kind != kindShared:
 		return packet.NewError(packet.ReasonImplementationError, "delivery %d cannot be repeated, because its subscription is not shared", packetID)
 	case c.memberLimits.areRetriesDisabled:
 		return packet.NewError(packet.ReasonImplementationError,
-			"delivery %d cannot be repeated, because the connection has published %q to %s", packetID, disableRetriesPayload, retryTopic)
+			"delivery %d cannot be repeated, because the connection has published %q to %s", packetID, disableRetriesText, retryTopic)
 	default:
 		sent.subscription.member.requestRetry(&sent.origin, delay)
 	}

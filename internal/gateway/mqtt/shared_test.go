@@ -140,7 +140,7 @@ func TestRetryRequestRepeatsASharedMessageAfterItsDelay(t *testing.T) {
 
 func TestMemberLimitsAreValidatedAndApplied(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
-	for _, property := range [][]string{{"group_timeout", "90"}, {"group_timeout", "2h"}, {"max_attempts", "1"}, {"max_attempts", "many"}} {
+	for _, property := range [][]string{{"group_timeout", "90"}, {"group_timeout", "2h"}, {"max_attempts", "1"}, {"max_attempts", "many"}, {"group_retries", "0"}} {
 		_, answer := c.tryConnect(0, "refused", withUserProperties(property...))
 		checkEqual(t, fmt.Sprint("CONNACK reason for ", property), answer.ReasonCode, packets.ConnackImplementationSpecificError)
 	}
@@ -350,17 +350,27 @@ func TestDeadLetterOfTheLongestTopicMatchesOnlyTheFiltersOfItsMessage(t *testing
 }
 
 func TestMemberWithoutRetriesHasSeveralMessagesOfATopicInFlight(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	worker, publisher := c.connect(0, "worker"), c.connect(1, "publisher")
-	worker.send(&packets.Publish{Topic: "$hivelane/retry", Payload: []byte("off")})
-	worker.subscribe(sharedFilter)
-	for range 3 {
-		publisher.publish("quote/1", "x")
+	for name, connect := range map[string]func(c *cluster) *client{
+		"property": func(c *cluster) *client { return c.connect(0, "worker", withUserProperties("group_retries", "off")) },
+		"publish": func(c *cluster) *client {
+			worker := c.connect(0, "worker")
+			worker.send(&packets.Publish{Topic: "$hivelane/retry", Payload: []byte("off")})
+			return worker
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			worker, publisher := connect(c), c.connect(1, "publisher")
+			worker.subscribe(sharedFilter)
+			for range 3 {
+				publisher.publish("quote/1", "x")
+			}
+			c.run(100 * time.Millisecond)
+			checkEqual(t, "deliveries in flight", len(worker.received), 3)
+			first := expect[*packets.Publish](worker)
+			worker.received = nil
+			worker.requestRetry(first, "")
+			worker.expectDisconnect(packets.DisconnectImplementationSpecificError)
+		})
 	}
-	c.run(100 * time.Millisecond)
-	checkEqual(t, "deliveries in flight", len(worker.received), 3)
-	first := expect[*packets.Publish](worker)
-	worker.received = nil
-	worker.requestRetry(first, "")
-	worker.expectDisconnect(packets.DisconnectImplementationSpecificError)
 }
