@@ -126,8 +126,6 @@ func TestRunawaySubjectIsRefusedNamedAndPurged(t *testing.T) {
 func TestCheckpointIsDeletedByTheSDKAndTheCommandLine(t *testing.T) {
 	c, ctx := startSecuredCluster(t), newTestContext(t)
 	conn := c.connect("dispatch")
-	// The filter's pin on each of the 16 shards outlives the checkpoint, since other consumers may share it.
-	const pinBytes = int64(16 * (768 + 2*len("trip/#")))
 	for _, deleteCheckpoint := range []func(){
 		func() { requireSuccess(t, conn.DeleteCheckpoint(ctx, "trip/#", "workers")) },
 		func() {
@@ -144,8 +142,8 @@ func TestCheckpointIsDeletedByTheSDKAndTheCommandLine(t *testing.T) {
 			break
 		}
 		requireSuccess(t, subscription.SaveCheckpoint(ctx))
-		waitUntil(t, "the checkpoint is stored", func() bool { return c.readUsage().Total.RecordBytes > pinBytes })
+		waitUntil(t, "the checkpoint is stored", func() bool { return c.readUsage().Total.RecordBytes > 0 })
 		deleteCheckpoint()
-		waitUntil(t, "no checkpoint remains", func() bool { return c.readUsage().Total.RecordBytes == pinBytes })
+		waitUntil(t, "no checkpoint remains", func() bool { return c.readUsage().Total.RecordBytes == 0 })
 	}
 }
