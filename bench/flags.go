@@ -20,6 +20,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/target"
 	"github.com/hivelane/hivelane/bench/internal/workload"
 	"github.com/hivelane/hivelane/internal/base/textfile"
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
 
 const (
@@ -182,7 +183,7 @@ func (f *runFlags) resolveHost(options *runner.Options) error {
 		if len(options.Addresses.Subscribe) == 0 {
 			options.Addresses.Subscribe = options.Addresses.Publish
 		}
-		options.GeneratorCores, err = host.ListCores()
+		options.GeneratorCores, err = affinity.ListCPUs()
 		if f.serverCoreCount != 0 {
 			options.GeneratorCores, _, err = divideCores(f.serverCoreCount)
 		}
@@ -202,7 +203,7 @@ func (f *runFlags) resolveHost(options *runner.Options) error {
 
 // divideCores gives the servers the last cores on which this process may run. Both sets are the same on a one-core host.
 func divideCores(serverCoreCount int) (generatorCores, serverCores []int, err error) {
-	cores, err := host.ListCores()
+	cores, err := affinity.ListCPUs()
 	if err != nil {
 		return nil, nil, err
 	}

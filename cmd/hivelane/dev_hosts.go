@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 	"github.com/hivelane/hivelane/internal/node/supervisor"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
@@ -42,7 +43,7 @@ func resolveHostFlags(flags *pflag.FlagSet, options *devcluster.Options) error {
 		options.NodeArguments = append([]string{"--spin", "off"}, options.NodeArguments...)
 		return nil
 	}
-	cpus, err := supervisor.ListCPUs()
+	cpus, err := affinity.ListCPUs()
 	cpuSets := supervisor.DivideCPUs(cpus, options.Hosts)
 	options.ConfigureNode = func(host *devcluster.Node) { host.CPUs, cpuSets = cpuSets[0], cpuSets[1:] }
 	return err

@@ -68,7 +68,7 @@ type leader struct {
 
 // runLeaders runs a leader whenever the Raft node leads, until the node is closed.
 func (a *Agent) runLeaders(node *raftNode) {
-	for ctx := node.streams.ctx; ctx.Err() == nil; {
+	for ctx := node.streams.GetLifetime(); ctx.Err() == nil; {
 		if node.raft.State() == raft.Leader {
 			a.runLeader(node)
 			wakeup.Wait(ctx, minRetryDelay, nil)
@@ -92,7 +92,7 @@ func (a *Agent) runLeader(node *raftNode) {
 	}
 	l.hasEarlierHistory = l.history.Version > 0
 	l.history.AddEvent(l.startedAt, "", "%s leads the catalog", a.config.Self.Name)
-	l.ctx, l.cancel = context.WithCancel(node.streams.ctx)
+	l.ctx, l.cancel = context.WithCancel(node.streams.GetLifetime())
 	defer l.cancel()
 	// After the barrier, the state machine has applied every entry of the earlier terms.
 	if err := waitForFuture(l.ctx, node.raft.Barrier(raftCallTimeout)); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
+	"github.com/hivelane/hivelane/internal/driver/handoff"
 )
 
 const (
@@ -102,8 +102,7 @@ func newRaftConfig(directoryID uint64, logger hclog.Logger) *raft.Config {
 // openRaft starts the Raft node of the current identity on a.store. The caller holds raftMutex.
 func (a *Agent) openRaft() error {
 	node := &raftNode{identity: a.getIdentity(), store: a.store, fsm: &stateMachine{}}
-	node.streams = &raftStreams{agent: a, fsm: node.fsm, address: voterAddress(formatVoter(node.identity.DirectoryID)), accepted: make(chan net.Conn)}
-	node.streams.ctx, node.streams.cancel = context.WithCancel(a.ctx)
+	node.streams = &raftStreams{Listener: handoff.NewListener(a.ctx, voterAddress(formatVoter(node.identity.DirectoryID))), agent: a, fsm: node.fsm}
 	if err := node.start(a.logger); err != nil {
 		node.close()
 		return fmt.Errorf("start the catalog's Raft node: %w", err)
@@ -124,14 +123,14 @@ func newNetworkTransport(streams raft.StreamLayer, logger hclog.Logger) *raft.Ne
 }
 
 func (n *raftNode) start(output *slog.Logger) error {
-	logger, logSink := newRaftLogger(n.streams.ctx, output)
+	logger, logSink := newRaftLogger(n.streams.GetLifetime(), output)
 	n.logSink = logSink
 	// Each heartbeat round reads the last entry, which can be a whole placement.
 	logs, err := raft.NewLogCache(maxHistoryLength, n.store)
 	if err != nil {
 		return err
 	}
-	transport := newSerialTransport(n.streams.ctx, newNetworkTransport(n.streams, logger))
+	transport := newSerialTransport(n.streams.GetLifetime(), newNetworkTransport(n.streams, logger))
 	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, n.store, transport); err != nil {
 		return errors.Join(err, transport.Close())
 	}
@@ -158,7 +157,7 @@ func (a *Agent) closeRaft() {
 
 func (n *raftNode) close() {
 	n.logSink.close()
-	n.streams.cancel()
+	n.streams.Close()
 	if n.raft != nil {
 		_ = n.raft.Shutdown().Error() // The future only waits; it has no error.
 	}

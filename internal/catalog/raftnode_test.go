@@ -14,6 +14,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
+	"github.com/hivelane/hivelane/internal/driver/handoff"
 )
 
 // pipeStreams is the raft.StreamLayer of a leader that dials only one node.
@@ -29,9 +30,7 @@ func (s pipeStreams) Dial(raft.ServerAddress, time.Duration) (net.Conn, error) {
 }
 
 func newTestStreams(t *testing.T) *raftStreams {
-	streams := &raftStreams{accepted: make(chan net.Conn)}
-	streams.ctx, streams.cancel = context.WithCancel(t.Context())
-	return streams
+	return &raftStreams{Listener: handoff.NewListener(t.Context(), voterAddress(""))}
 }
 
 func newHeartbeat(term uint64) *raft.AppendEntriesRequest {
@@ -42,7 +41,7 @@ func newHeartbeat(term uint64) *raft.AppendEntriesRequest {
 func TestOnlyHeartbeatsOfTheCurrentTermBypassTheMainGoroutine(t *testing.T) {
 	const currentTerm = 5
 	streams, logger := newTestStreams(t), hclog.NewNullLogger()
-	follower := newSerialTransport(streams.ctx, raft.NewNetworkTransportWithLogger(streams, 1, testTimeout, logger))
+	follower := newSerialTransport(streams.GetLifetime(), raft.NewNetworkTransportWithLogger(streams, 1, testTimeout, logger))
 	defer follower.Close()
 	follower.answerHeartbeats(func() uint64 { return currentTerm })
 	leader := raft.NewNetworkTransportWithLogger(pipeStreams{newTestStreams(t), streams}, 1, testTimeout, logger)

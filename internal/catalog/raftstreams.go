@@ -12,6 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/handoff"
 )
 
 // redialDelay spaces the connection attempts within one Dial.
@@ -25,12 +26,9 @@ func parseVoter(text string) (uint64, error) { return strconv.ParseUint(text, 16
 
 // raftStreams is the raft.StreamLayer of one Raft node. Closing it closes all its connections.
 type raftStreams struct {
-	agent    *Agent
-	fsm      *stateMachine
-	address  voterAddress
-	accepted chan net.Conn
-	ctx      context.Context
-	cancel   context.CancelFunc
+	*handoff.Listener
+	agent *Agent
+	fsm   *stateMachine
 }
 
 type voterAddress string
@@ -41,8 +39,8 @@ func (v voterAddress) String() string { return string(v) }
 // ownedConn is a connection that also closes with its raftStreams.
 type ownedConn struct {
 	net.Conn
-	closed <-chan struct{}
-	cancel context.CancelFunc
+	lifetime context.Context
+	cancel   context.CancelFunc
 }
 
 func (c *ownedConn) Close() error {
@@ -51,39 +49,17 @@ func (c *ownedConn) Close() error {
 }
 
 func (s *raftStreams) trackConn(conn net.Conn) *ownedConn {
-	ctx, cancel := context.WithCancel(s.ctx)
+	ctx, cancel := context.WithCancel(s.GetLifetime())
 	context.AfterFunc(ctx, func() { conn.Close() })
-	return &ownedConn{Conn: conn, closed: ctx.Done(), cancel: cancel}
+	return &ownedConn{Conn: conn, lifetime: ctx, cancel: cancel}
 }
 
 // serve passes an admitted connection to Raft and returns when it is closed.
 func (s *raftStreams) serve(conn net.Conn) {
 	owned := s.trackConn(conn)
-	select {
-	case s.accepted <- owned:
-	case <-owned.closed:
-	}
-	<-owned.closed
+	s.OfferConnection(owned.lifetime, owned)
+	<-owned.lifetime.Done()
 }
-
-// Accept implements net.Listener.
-func (s *raftStreams) Accept() (net.Conn, error) {
-	select {
-	case conn := <-s.accepted:
-		return conn, nil
-	case <-s.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-// Close implements net.Listener.
-func (s *raftStreams) Close() error {
-	s.cancel()
-	return nil
-}
-
-// Addr implements net.Listener.
-func (s *raftStreams) Addr() net.Addr { return s.address }
 
 // Dial implements raft.StreamLayer. It retries until the timeout, because Raft answers each failure
 // with a longer backoff, of up to 10 s, during which a restarted voter would stay behind.
@@ -92,7 +68,7 @@ func (s *raftStreams) Dial(address raft.ServerAddress, timeout time.Duration) (n
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	ctx, cancel := context.WithTimeout(s.GetLifetime(), timeout)
 	defer cancel()
 	err = fmt.Errorf("the address of catalog voter %s is unknown", address)
 	for {

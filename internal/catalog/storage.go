@@ -44,7 +44,7 @@ func (a *Agent) recordDiskFailure(err error) {
 		a.diskError = fmt.Errorf("data directory %s: %w", a.dataDirectory.path, err)
 	}
 	if a.raftNode != nil {
-		a.raftNode.streams.cancel()
+		a.raftNode.streams.Close()
 	}
 	a.mutex.Unlock()
 	if isNew {

@@ -18,6 +18,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
 
 const (
@@ -38,7 +40,7 @@ type Pause struct {
 // RecordPauses is the body of a PauseProbe's process. It runs a sleeping thread on each of its cores until
 // input ends, and then writes their pauses to output.
 func RecordPauses(input io.Reader, output io.Writer) error {
-	cores, err := ListCores()
+	cores, err := affinity.ListCPUs()
 	if err != nil {
 		return err
 	}

@@ -11,25 +11,9 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
-
-// maxCoreCount is the capacity of a unix.CPUSet.
-const maxCoreCount = 1024
-
-// ListCores returns the cores on which this process may run.
-func ListCores() ([]int, error) {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
-		return nil, fmt.Errorf("get CPU affinity: %w", err)
-	}
-	var cores []int
-	for core := range maxCoreCount {
-		if set.IsSet(core) {
-			cores = append(cores, core)
-		}
-	}
-	return cores, nil
-}
 
 // FormatCores returns a core list in the syntax of taskset, such as "0-3,8".
 func FormatCores(cores []int) string {
@@ -89,14 +73,8 @@ func StartProcess(command *exec.Cmd, scheduling Scheduling) (*Process, error) {
 }
 
 func (s Scheduling) applyToThread() error {
-	if len(s.Cores) > 0 {
-		var set unix.CPUSet
-		for _, core := range s.Cores {
-			set.Set(core)
-		}
-		if err := unix.SchedSetaffinity(0, &set); err != nil {
-			return fmt.Errorf("set CPU affinity to %v: %w", s.Cores, err)
-		}
+	if err := affinity.PinThread(s.Cores); err != nil {
+		return err
 	}
 	// The default slack of 50 µs would be added to each sleep of a Timer.
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hivelane/hivelane/internal/driver/handoff"
 	"github.com/hivelane/hivelane/internal/driver/ring"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
@@ -73,10 +74,13 @@ func (p *PeerPort) ServeLinks(loop *Loop, accept stream.Acceptor) {
 
 // GetListener returns a listener for the connections of service. It replaces any earlier one.
 func (p *PeerPort) GetListener(service Service) net.Listener {
-	s := &serviceListener{address: p.listener.Addr(), connections: make(chan net.Conn)}
-	s.lifetime, s.cancel = context.WithCancel(p.lifetime)
-	p.setHandler(service, s.offerConnection)
-	return s
+	serviceListener := handoff.NewListener(p.lifetime, p.listener.Addr())
+	p.setHandler(service, func(conn *peerConn) {
+		ctx, cancel := context.WithTimeout(p.lifetime, peerHandshakeTimeout)
+		defer cancel()
+		serviceListener.OfferConnection(ctx, conn)
+	})
+	return serviceListener
 }
 
 // Close releases the port and closes its listeners. Accepted connections stay open.
@@ -150,38 +154,3 @@ func (p *PeerPort) logFailure(remote net.Addr, err error) {
 		p.logger.Warn("peer connection refused", "remote_address", remote, "tls", p.peerTLS != nil, "error", err)
 	})
 }
-
-// serviceListener is the net.Listener of one service.
-type serviceListener struct {
-	address     net.Addr
-	connections chan net.Conn
-	lifetime    context.Context
-	cancel      context.CancelFunc
-}
-
-// offerConnection closes conn unless Accept takes it in time.
-func (s *serviceListener) offerConnection(conn *peerConn) {
-	ctx, cancel := context.WithTimeout(s.lifetime, peerHandshakeTimeout)
-	defer cancel()
-	select {
-	case s.connections <- conn:
-	case <-ctx.Done():
-		_ = conn.Close()
-	}
-}
-
-func (s *serviceListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-s.connections:
-		return conn, nil
-	case <-s.lifetime.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (s *serviceListener) Close() error {
-	s.cancel()
-	return nil
-}
-
-func (s *serviceListener) Addr() net.Addr { return s.address }

@@ -1,15 +1,15 @@
 package supervisor
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
 
 // newSelfCommand runs this very executable, also after an upgrade has replaced its file.
@@ -22,31 +22,11 @@ func restoreProcessName() {
 	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // The name is only for display.
 }
 
-// ListCPUs returns the CPUs that the calling thread may use, or nothing if processes cannot be pinned.
-func ListCPUs() (cpus []int, err error) {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
-		return nil, os.NewSyscallError("sched_getaffinity", err)
-	}
-	for cpu := range 8 * int(unsafe.Sizeof(set)) {
-		if set.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus, nil
-}
-
 // startPinned pins the calling thread to cpus and starts command, which is killed when that thread ends.
 // The signal also reaches a paused child, which would not notice the end of its control pipe.
 func startPinned(command *exec.Cmd, cpus []int) error {
-	if len(cpus) > 0 {
-		var set unix.CPUSet
-		for _, cpu := range cpus {
-			set.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &set); err != nil {
-			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
-		}
+	if err := affinity.PinThread(cpus); err != nil {
+		return err
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command.Start()

@@ -16,9 +16,6 @@ func newSelfCommand(arguments []string) (*exec.Cmd, error) {
 
 func restoreProcessName() {}
 
-// ListCPUs returns nothing, because only Linux pins processes.
-func ListCPUs() ([]int, error) { return nil, nil }
-
 func resetConnections(*os.Process, []int, func() bool) (int, error) { return 0, errors.ErrUnsupported }
 
 func (*child) readCPUTime() time.Duration { return 0 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 	"github.com/hivelane/hivelane/internal/node/host"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
@@ -243,7 +244,7 @@ func TestHostWithCredentialsGuardsItsAdminPort(t *testing.T) {
 
 func TestEachNodeIsPinnedToItsCore(t *testing.T) {
 	t.Parallel()
-	cpus, err := ListCPUs()
+	cpus, err := affinity.ListCPUs()
 	requireSuccess(t, err)
 	if len(cpus) < 2 {
 		t.Skip("pinning needs Linux and two CPUs")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 	"github.com/hivelane/hivelane/internal/node/hoststate"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -261,7 +262,7 @@ func (s *supervisor) killChildren() {
 }
 
 func (s *supervisor) prepareChildren() error {
-	cpus, err := ListCPUs()
+	cpus, err := affinity.ListCPUs()
 	if err != nil {
 		return fmt.Errorf("read the CPUs that this process may use: %w", err)
 	}

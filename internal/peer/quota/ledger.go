@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -30,10 +29,9 @@ type entry struct {
 type Ledger struct {
 	clock     *stream.Clock
 	bySubject map[string]*entry
-	// rotation has every entry once, and may have removed ones. The first uncheckedCount may have a closed member.
-	rotation       fifo.Queue[*entry]
-	uncheckedCount int
-	changed        timer.Queue[*entry]
+	// rotation has a pass while a subject may have a closed member.
+	rotation rotation[*entry]
+	changed  timer.Queue[*entry]
 }
 
 // NewLedger returns a Ledger and registers its frame handler.
@@ -48,7 +46,7 @@ func NewLedger(clock *stream.Clock, links *link.Manager) *Ledger {
 func (l *Ledger) HandlePeerUp(link.Session) {}
 
 // HandlePeerDown implements link.Observer.
-func (l *Ledger) HandlePeerDown(link.Session) { l.uncheckedCount = l.rotation.Len() }
+func (l *Ledger) HandlePeerDown(link.Session) { l.rotation.startPass() }
 
 func (l *Ledger) handleReport(peer link.Session, body []byte) error {
 	var report wire.QuotaUsage
@@ -123,9 +121,7 @@ func (e *entry) sendUpdate(receiver *member, connectionCount uint32, request uin
 
 // Poll sends the updates that are due, forgets lost gateways, and returns the next deadline.
 func (l *Ledger) Poll() time.Duration {
-	if l.uncheckedCount == 0 && l.rotation.Len() > 2*len(l.bySubject) {
-		l.uncheckedCount = l.rotation.Len()
-	}
+	l.rotation.startPassIfSparse(len(l.bySubject))
 	for range subjectsPerPoll {
 		e, isDue := l.changed.TakeExpired(l.clock.Now)
 		switch {
@@ -135,9 +131,8 @@ func (l *Ledger) Poll() time.Duration {
 			for index := range e.members {
 				e.sendUpdate(&e.members[index], connectionCount, 0)
 			}
-		case l.uncheckedCount > 0:
-			l.uncheckedCount--
-			e = l.rotation.Pop()
+		case l.rotation.hasUnchecked():
+			e = l.rotation.takeUnchecked()
 			l.removeMembers(e, func(m member) bool { return m.gateway.IsClosed() })
 			if len(e.members) > 0 {
 				l.rotation.Push(e)

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -87,11 +86,10 @@ type Table struct {
 	bySubject map[string]*Quota
 	// brokers can coordinate.
 	brokers []link.Session
-	// rotation has every Quota once, and may have removed ones. The first uncheckedCount may need another coordinator.
-	rotation       fifo.Queue[*Quota]
-	uncheckedCount int
-	timers         timer.Queue[func()]
-	lastRequest    uint64
+	// rotation has a pass while a subject may need another coordinator.
+	rotation    rotation[*Quota]
+	timers      timer.Queue[func()]
+	lastRequest uint64
 }
 
 // NewTable returns a Table and registers its frame handler.
@@ -105,14 +103,16 @@ func NewTable(clock *stream.Clock, links *link.Manager) *Table {
 // HandlePeerUp implements link.Observer.
 func (t *Table) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
-		t.brokers, t.uncheckedCount = append(t.brokers, peer), t.rotation.Len()
+		t.brokers = append(t.brokers, peer)
+		t.rotation.startPass()
 	}
 }
 
 // HandlePeerDown implements link.Observer.
 func (t *Table) HandlePeerDown(peer link.Session) {
 	if index := slices.Index(t.brokers, peer); index >= 0 {
-		t.brokers, t.uncheckedCount = slices.Delete(t.brokers, index, index+1), t.rotation.Len()
+		t.brokers = slices.Delete(t.brokers, index, index+1)
+		t.rotation.startPass()
 	}
 }
 
@@ -140,17 +140,14 @@ func (t *Table) Open(subject string) *Quota {
 
 // Poll moves subjects to their coordinators, runs the timers and returns the next deadline.
 func (t *Table) Poll() time.Duration {
-	if t.uncheckedCount == 0 && t.rotation.Len() > 2*len(t.bySubject) {
-		t.uncheckedCount = t.rotation.Len()
-	}
+	t.rotation.startPassIfSparse(len(t.bySubject))
 	for range subjectsPerPoll {
 		task, isDue := t.timers.TakeExpired(t.clock.Now)
 		switch {
 		case isDue:
 			task()
-		case t.uncheckedCount > 0:
-			t.uncheckedCount--
-			t.checkCoordinator(t.rotation.Pop())
+		case t.rotation.hasUnchecked():
+			t.checkCoordinator(t.rotation.takeUnchecked())
 		default:
 			return t.timers.GetDeadline()
 		}

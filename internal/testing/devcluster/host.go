@@ -56,12 +56,8 @@ func (n *Node) SignalProcess(processID int, signal syscall.Signal) error {
 
 // KillSupervisor sends SIGKILL to a host's supervisor alone, and waits until all of its children have ended too.
 func (n *Node) KillSupervisor(ctx context.Context) error {
-	p := n.process.Load()
-	if p == nil {
-		return fmt.Errorf("kill the supervisor of host %s: %w", n.Name, errNotStarted)
-	}
-	p.isExitExpected.Store(true)
-	if err := n.SignalSupervisor(syscall.SIGKILL); err != nil {
+	p, err := n.signalExit(syscall.SIGKILL)
+	if err != nil {
 		return err
 	}
 	select {

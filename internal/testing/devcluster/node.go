@@ -202,15 +202,21 @@ func (n *Node) Kill() error {
 	return nil
 }
 
+// signalExit sends a signal after which the exit of the node's process is expected, and returns that process.
+func (n *Node) signalExit(signal syscall.Signal) (*process, error) {
+	p := n.process.Load()
+	if p == nil {
+		return nil, fmt.Errorf("stop node %s: %w", n.Name, errNotStarted)
+	}
+	p.isExitExpected.Store(true)
+	return p, n.SignalSupervisor(signal)
+}
+
 // Terminate sends SIGTERM and waits for the exit. It fails if the exit code is not 0, or if ctx ends
 // first, in which case it kills the node.
 func (n *Node) Terminate(ctx context.Context) error {
-	p := n.process.Load()
-	if p == nil {
-		return fmt.Errorf("terminate node %s: %w", n.Name, errNotStarted)
-	}
-	p.isExitExpected.Store(true)
-	if err := n.SignalSupervisor(syscall.SIGTERM); err != nil {
+	p, err := n.signalExit(syscall.SIGTERM)
+	if err != nil {
 		return err
 	}
 	select {

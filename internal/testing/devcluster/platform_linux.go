@@ -8,19 +8,15 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
 
 // startChild starts command on cpus, so that it is killed when the calling thread ends. The child has
 // its own process group, so a terminal's Ctrl-C reaches only the supervisor.
 func startChild(command *exec.Cmd, cpus []int) error {
-	if len(cpus) > 0 {
-		var set unix.CPUSet
-		for _, cpu := range cpus {
-			set.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &set); err != nil {
-			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
-		}
+	if err := affinity.PinThread(cpus); err != nil {
+		return err
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return command.Start()

@@ -3,19 +3,19 @@
 package devcluster
 
 import (
-	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os/exec"
 	"syscall"
+
+	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
 
 // startChild starts command so that it ends with this process. Only Linux has a parent death signal,
 // so here the node watches a pipe that the kernel closes.
 func startChild(command *exec.Cmd, cpus []int) error {
-	if len(cpus) > 0 {
-		return fmt.Errorf("pin to CPUs %v: %w", cpus, errors.ErrUnsupported)
+	if err := affinity.PinThread(cpus); err != nil {
+		return err
 	}
 	// command keeps the pipe open until Wait returns.
 	if _, err := command.StdinPipe(); err != nil {
