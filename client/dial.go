@@ -40,6 +40,10 @@ func (s *socket) dial(ctx context.Context) (net.Conn, error) {
 	if err != nil || transport.tlsConfig == nil {
 		return stream, err
 	}
+	s.conn.mutex.Lock()
+	s.connection.HandleConnect()
+	s.conn.pollAndUnlock()
+
 	config := transport.tlsConfig
 	if config.ServerName == "" {
 		config = config.Clone()

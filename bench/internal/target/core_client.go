@@ -199,9 +199,10 @@ func (s *coreSocket) writeOutput(now time.Duration) (needsPoll bool) {
 		s.connection.HandleClose(now, s.err)
 		return true
 	}
-	if !s.isOpened {
+	if s.hasEvent && !s.isOpened {
 		s.isOpened = true
 		s.connection.HandleOpen()
+		return true
 	}
 	if !s.isWritable() || !s.connection.HasOutput() {
 		return false

@@ -31,6 +31,8 @@ type loopSocket struct {
 	err                error
 	// isClosed is also true if the dial failed at once.
 	isClosed bool
+	// hasEvent is set once TCP's handshake has succeeded or failed.
+	hasEvent bool
 }
 
 // open starts to connect. Until the handshake of TCP has ended, the first write stays in unsent.
@@ -87,6 +89,7 @@ func (s *loopSocket) read(buffer []byte) []byte {
 // handleEvent takes the result of the first read. A short read proves that the socket is empty, unless the
 // end of the stream may follow.
 func (s *loopSocket) handleEvent(now time.Duration, input []byte, isHungUp bool) {
+	s.hasEvent = true
 	if len(s.unsent) > 0 {
 		s.unsent = append(s.unsent[:0], s.writeToKernel(s.unsent)...)
 	}

@@ -33,6 +33,8 @@ type connectionState uint8
 
 const (
 	stateDialing connectionState = iota
+	// stateConnected lasts from TCP's handshake to the end of the dial.
+	stateConnected
 	stateHandshaking
 	stateEstablished
 	stateClosed
@@ -69,7 +71,7 @@ type Connection struct {
 
 // HandleOpen reports that the dial succeeded.
 func (c *Connection) HandleOpen() {
-	if c.state != stateDialing {
+	if c.HandleConnect(); c.state != stateConnected {
 		return
 	}
 	c.state = stateHandshaking

@@ -233,7 +233,7 @@ func (c *Core) SetToken(token string) {
 	}
 	c.config.Token = token
 	for _, connection := range c.connections {
-		if connection.state != stateDialing {
+		if connection.state >= stateHandshaking {
 			connection.control = (&wire.RefreshToken{Token: token}).Append(connection.control)
 		}
 	}

@@ -114,6 +114,8 @@ func TestSecondDialWaitsLongerWithALongKeepalive(t *testing.T) {
 		DefaultKeepalive: initialHedgeDelay, 10 * time.Second: 500 * time.Millisecond, time.Hour: maxKeepaliveHedgeDelay,
 	} {
 		core := New(Config{Servers: []string{"a", "b"}, Driver: nullDriver{}, Keepalive: keepalive, Random: rand.New(rand.NewPCG(1, 2))})
+		core.Poll(0)
+		core.GetConnections()[0].HandleOpen()
 		deadline := core.Poll(0)
 		if core.Poll(deadline); deadline != expected || len(core.GetConnections()) != 2 {
 			t.Errorf("keepalive %v: %d dials at %v, expected 2 at %v", keepalive, len(core.GetConnections()), deadline, expected)

@@ -45,7 +45,9 @@ type serverSelector struct {
 	// hedgeCount is the number of dials since the last answer that followed a dial without one.
 	hedgeCount int
 	hedgeAt    time.Duration
-	lastErr    error
+	// raceCount is the number of racing dials since the last answer. hedgeCount leaves them out.
+	raceCount int
+	lastErr   error
 }
 
 func newServerSelector(addresses []string, random *rand.Rand) serverSelector {

@@ -62,8 +62,9 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 			pendingCount++
 		}
 	}
-	if (pendingCount > 0 || c.isDialingBackedOff()) && now < c.selector.hedgeAt {
-		return c.selector.hedgeAt
+	isHedge, raceAt := pendingCount > 0 || c.isDialingBackedOff(), c.getRaceTime()
+	if dialAt := min(c.selector.hedgeAt, raceAt); isHedge && now < dialAt {
+		return dialAt
 	}
 	selected, retryAt := c.selector.takeServer(now, c.findMissingRoles(), c.connections)
 	if selected == nil {
@@ -71,12 +72,15 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	}
 	connection := &Connection{Address: selected.listedAddress, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
-	if pendingCount > 0 || c.isDialingBackedOff() {
+	if now >= raceAt {
+		c.selector.raceCount++
+		pendingCount = 0
+	} else if isHedge {
 		c.selector.hedgeCount++
 	}
 	c.selector.hedgeAt = now + c.computeDialInterval(now, pendingCount)
 	c.config.Driver.Dial(connection)
-	return c.selector.hedgeAt
+	return min(c.selector.hedgeAt, c.getRaceTime())
 }
 
 // isDialingBackedOff reports whether a client with a long keepalive has found several servers silent. If the dials of
@@ -150,7 +154,7 @@ func (c *Core) cancelSurplusDials() {
 	if c.findMissingRoles() != 0 {
 		return
 	}
-	c.selector.hedgeCount = 0
+	c.selector.hedgeCount, c.selector.raceCount = 0, 0
 	for _, connection := range slices.Clone(c.connections) {
 		if connection.state != stateEstablished {
 			connection.release()
