@@ -95,6 +95,9 @@ func (c *Connection) HandleClose(now time.Duration, cause error) {
 		cause = errors.New("the server closed the connection")
 	}
 	wasEstablished := c.state == stateEstablished
+	if !wasEstablished && c.state != stateDialing {
+		c.core.recordRejection(now)
+	}
 	c.core.now = now
 	c.release()
 	c.core.assignRoles()

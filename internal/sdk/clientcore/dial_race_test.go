@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func newPhoneWithManyServers() *Core {
@@ -40,5 +41,20 @@ func TestFirstAcceptedDialEndsTheRace(t *testing.T) {
 	pollUntil(core, 2*time.Second)
 	if len(core.connections) != 1 || core.connections[0] != winner {
 		t.Errorf("%d connections during the handshake, expected only the accepted one", len(core.connections))
+	}
+}
+
+func TestPhoneDialsRarelyWhileEveryServerRejectsIt(t *testing.T) {
+	core, dialCount := newPhoneWithManyServers(), 0
+	for now := time.Duration(0); now < time.Minute; now += 10 * time.Millisecond {
+		if core.Poll(now); len(core.connections) > 0 {
+			connection := core.connections[0]
+			connection.HandleOpen()
+			connection.HandleData(now, (&wire.Failure{Status: wire.StatusBusy}).Append(nil))
+			dialCount++
+		}
+	}
+	if dialCount < 30 || dialCount > 60 {
+		t.Errorf("dialCount = %d in a minute, expected 30 to 60", dialCount)
 	}
 }

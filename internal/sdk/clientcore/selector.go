@@ -47,7 +47,10 @@ type serverSelector struct {
 	hedgeAt    time.Duration
 	// raceCount is the number of racing dials since the last answer. hedgeCount leaves them out.
 	raceCount int
-	lastErr   error
+	// rejectionCount is the number of accepted connections that have failed since the last answer. No dial precedes retryAt.
+	rejectionCount int
+	retryAt        time.Duration
+	lastErr        error
 }
 
 func newServerSelector(addresses []string, random *rand.Rand) serverSelector {
@@ -66,7 +69,7 @@ func (s *serverSelector) takeServer(now time.Duration, missingRoles wire.Roles, 
 		if slices.ContainsFunc(connections, func(connection *Connection) bool { return connection.server == candidate && connection.isUsable() }) {
 			continue
 		}
-		dueAt := candidate.retryAt
+		dueAt := max(candidate.retryAt, s.retryAt)
 		if candidate.roles != 0 && !candidate.roles.Has(missingRoles) {
 			// It helps only if it was restarted with other roles.
 			dueAt += maxRedialDelay

@@ -29,6 +29,9 @@ const (
 	// From minBackoffHedgeCount such dials in a row, the interval of a client with a long keepalive doubles up to maxDialInterval.
 	minBackoffHedgeCount = 2
 	maxDialInterval      = 30 * time.Second
+	// After minBackoffRejectionCount rejections in a row, its redial delay applies to all servers, and grows to maxRejectionDelay.
+	minBackoffRejectionCount = 16
+	maxRejectionDelay        = 4 * time.Second
 )
 
 // GetLastFailure returns the latest failure of a connection since the last handshake, or nil.
@@ -98,6 +101,14 @@ func (c *Core) discountRefusedDial(now time.Duration, connection *Connection) {
 	}
 }
 
+// recordRejection keeps the phones above a cluster's connection limit from saturating the network of the connected ones.
+func (c *Core) recordRejection(now time.Duration) {
+	c.selector.rejectionCount++
+	if excessCount := c.selector.rejectionCount - minBackoffRejectionCount; excessCount >= 0 && c.config.Keepalive > DefaultKeepalive {
+		c.selector.retryAt = now + timer.ComputeBackoff(initialRedialDelay, maxRejectionDelay, excessCount, c.producerID+uint64(now))
+	}
+}
+
 func (c *Core) computeDialInterval(now time.Duration, pendingCount int) time.Duration {
 	interval := max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))
 	if c.isDialingBackedOff() {
@@ -154,7 +165,7 @@ func (c *Core) cancelSurplusDials() {
 	if c.findMissingRoles() != 0 {
 		return
 	}
-	c.selector.hedgeCount, c.selector.raceCount = 0, 0
+	c.selector.hedgeCount, c.selector.raceCount, c.selector.rejectionCount = 0, 0, 0
 	for _, connection := range slices.Clone(c.connections) {
 		if connection.state != stateEstablished {
 			connection.release()
