@@ -113,7 +113,9 @@ func (c *Core) computeDialInterval(now time.Duration, pendingCount int) time.Dur
 	interval := max(c.selector.hedgeDelay, min(c.config.Keepalive/hedgesPerKeepalive, maxKeepaliveHedgeDelay))
 	if c.isDialingBackedOff() {
 		limit := min(2*c.config.Keepalive, maxDialInterval)
-		return timer.ComputeBackoff(interval, limit, c.selector.hedgeCount, c.producerID+uint64(now))
+		// An unanswered race counts as one more dial.
+		silentCount := c.selector.hedgeCount + min(c.selector.raceCount, 1)
+		return timer.ComputeBackoff(interval, limit, silentCount, c.producerID+uint64(now))
 	}
 	return interval << min(pendingCount, 8)
 }
