@@ -10,7 +10,7 @@ import (
 func TestOnlyABusyUnpacedLoopWritesRingsBeforePoll(t *testing.T) {
 	for name, test := range map[string]struct {
 		load                loadLevel
-		deliveryInterval    time.Duration
+		iterationInterval   time.Duration
 		expectedQueuedBytes int
 	}{
 		"busy":           {loadBusy, 0, 0},
@@ -32,7 +32,7 @@ func TestOnlyABusyUnpacedLoopWritesRingsBeforePoll(t *testing.T) {
 			address := serveRingLinks(t, loop, config.Rings, func(conn stream.Conn) stream.Handler {
 				return &testHandler{onData: func(data []byte) int {
 					loop.load.level = test.load
-					loop.SetDeliveryInterval(test.deliveryInterval)
+					loop.SetPacing(stream.Pacing{IterationInterval: test.iterationInterval})
 					queueBytes(conn, data, stream.Immediate)
 					answered = conn
 					return len(data)

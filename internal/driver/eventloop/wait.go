@@ -2,19 +2,8 @@ package eventloop
 
 import "time"
 
-const (
-	// While writes are paced, a loop starts at most iterationsPerDeliveryInterval iterations per delivery interval, and
-	// at least one per maxPacedIterationInterval. Its input then arrives without wake-ups, which take a third of the
-	// CPU time of a half-idle host (journal/trunks.md).
-	iterationsPerDeliveryInterval = 32
-	maxPacedIterationInterval     = 1250 * time.Microsecond
-	// minSleep is about the kernel's timer slack.
-	minSleep = 50 * time.Microsecond
-)
-
-func computePacedIterationInterval(deliveryInterval time.Duration) time.Duration {
-	return min(deliveryInterval/iterationsPerDeliveryInterval, maxPacedIterationInterval)
-}
+// minSleep is about the kernel's timer slack.
+const minSleep = 50 * time.Microsecond
 
 // waitForEvents dispatches the events of the sockets and rings, and waits up to timeout for the first one.
 func (l *Loop) waitForEvents(timeout time.Duration) {

@@ -31,10 +31,10 @@ func (w *writer) getScratch(size int) []byte {
 // Schedule implements stream.Network.
 func (l *Loop) Schedule(job *stream.Job) { l.scheduler.Schedule(job) }
 
-// SetDeliveryInterval implements stream.Network.
-func (l *Loop) SetDeliveryInterval(interval time.Duration) {
-	l.scheduler.SetDeliveryInterval(interval)
-	l.pacedIterationInterval = computePacedIterationInterval(interval)
+// SetPacing implements stream.Network.
+func (l *Loop) SetPacing(pacing stream.Pacing) {
+	l.scheduler.SetDeliveryInterval(pacing.DeliveryInterval)
+	l.pacedIterationInterval = pacing.IterationInterval
 }
 
 // runSchedulerRound returns the time by which it must run again.

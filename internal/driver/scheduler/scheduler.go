@@ -81,7 +81,7 @@ func New(clock *stream.Clock, readTime func() time.Duration) *Scheduler {
 	return s
 }
 
-// Schedule implements that method of stream.Network.
+// Schedule takes that field of stream.Pacing.
 func (s *Scheduler) Schedule(job *stream.Job) {
 	if !job.IsScheduled {
 		job.IsScheduled = true

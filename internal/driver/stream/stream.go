@@ -84,13 +84,20 @@ type Handler interface {
 // Acceptor creates the Handler of a new connection. It may write to conn.
 type Acceptor func(conn Conn) Handler
 
+// Pacing lets more frames share a packet and a wake-up while the network queues. The zero value ends it.
+type Pacing struct {
+	// DeliveryInterval spaces the writes to busy clients. The driver may shorten it.
+	DeliveryInterval time.Duration
+	// IterationInterval spaces the iterations of an event loop.
+	IterationInterval time.Duration
+}
+
 // Network is what a tier can ask of its driver.
 type Network interface {
 	// DialPeer opens a link connection to a node. Later, exactly one of accept and fail is called.
 	DialPeer(address string, accept Acceptor, fail func(err error))
-	// SetDeliveryInterval spaces the writes to busy clients, so that a congested network carries fewer packets.
-	// The driver may shorten interval; 0 ends the pacing.
-	SetDeliveryInterval(interval time.Duration)
+	// SetPacing passes the driver's part of the links' pacer.
+	SetPacing(pacing Pacing)
 	// Offload runs work on another goroutine and then done on the driver's.
 	Offload(work, done func())
 	// Schedule runs the steps of job until one reports no more work. It does nothing if job is scheduled.

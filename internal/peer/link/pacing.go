@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -16,6 +17,9 @@ const (
 	deferredIntervalCount = 2
 	// A message waits for a client's write once, and for a link's up to three times. So clients are written half as often.
 	deliveryIntervalCount = 2
+	// A loop's input then arrives without wake-ups, which take a third of a half-idle host's CPU time (journal/trunks.md).
+	iterationsPerInterval = 16
+	maxIterationInterval  = 1250 * time.Microsecond
 	// flushSlotCount wake-ups per interval serve all links.
 	flushSlotCount = 4
 	// maxFlushIntervalPerLink scales the limit to the gain: a node with few links sends few packets.
@@ -24,15 +28,25 @@ const (
 	minFlushInterval = time.Millisecond
 	// maxHeldBytes is written at once, since a longer write saves no packet.
 	maxHeldBytes = 32 << 10
+	// minCompressedBytes is the smallest write that has enough repetition to be worth compressing.
+	minCompressedBytes = 2 << 10
+
+	// MaxInFlightWriteCount bounds a connection's packets in the network, apart from writes of maxHeldBytes. Its packet
+	// rate therefore falls at once when the network queues, a second before the interval follows.
+	MaxInFlightWriteCount = 6
+	// maxInFlightWait limits that wait. The acknowledgments are behind the other direction's queue, which must not
+	// silence this direction.
+	maxInFlightWait = failover.TunnelAllowance
 )
 
 // pacer spaces the writes of each link while the network is congested, so that more frames share a
 // packet. A node's packet rate is then bounded by its number of links instead of growing with the load.
+// The clients' writes, the loop's iterations and compression follow the same interval.
 type pacer struct {
 	// interval is the shortest time between two writes of a link, or 0.
 	interval time.Duration
 	holding  []*PacedQueue
-	// deadline is no later than any flushAt in holding.
+	// deadline is no later than the getFlushTime of any queue in holding.
 	deadline time.Duration
 }
 
@@ -45,7 +59,8 @@ type PacedQueue struct {
 	urgency            stream.Urgency
 	flushedAt, flushAt time.Duration
 	// isListed is set while the queue is in pacer.holding.
-	isListed, isBlocked bool
+	isListed      bool
+	inFlightCount int
 }
 
 // NewPacedQueue returns a queue that passes its bytes to write, which must not retain them.
@@ -79,20 +94,30 @@ func (q *PacedQueue) CommitAfter(buffer []byte, urgency stream.Urgency, minDelay
 	q.scheduleFlush()
 }
 
-// SetBlocked makes the queue hold anything less than maxHeldBytes beyond its time, or ends that.
-func (q *PacedQueue) SetBlocked(isBlocked bool) {
-	q.isBlocked = isBlocked
+// SetInFlightCount takes the number of unacknowledged writes, if the connection knows it.
+func (q *PacedQueue) SetInFlightCount(count int) {
+	q.inFlightCount = count
 	q.scheduleFlush()
 }
 
-func (q *PacedQueue) isWaitingForTime() bool { return len(q.held) > 0 && !q.isBlocked }
+// ShouldCompress reports whether the network is the limit for a write of byteCount bytes, and not the CPU.
+func (q *PacedQueue) ShouldCompress(byteCount int) bool {
+	return byteCount >= minCompressedBytes && q.manager.IsPacing()
+}
+
+func (q *PacedQueue) getFlushTime() time.Duration {
+	if q.inFlightCount >= MaxInFlightWriteCount {
+		return max(q.flushAt, q.flushedAt+maxInFlightWait)
+	}
+	return q.flushAt
+}
 
 func (q *PacedQueue) scheduleFlush() {
-	if !q.isWaitingForTime() {
+	if len(q.held) == 0 {
 		return
 	}
 	p := &q.manager.pacer
-	p.deadline = min(p.deadline, q.flushAt)
+	p.deadline = min(p.deadline, q.getFlushTime())
 	if !q.isListed {
 		q.isListed = true
 		p.holding = append(p.holding, q)
@@ -147,7 +172,10 @@ func (m *Manager) adaptFlushInterval() {
 	if p.interval < minFlushInterval {
 		p.interval = 0
 	}
-	m.config.Network.SetDeliveryInterval(deliveryIntervalCount * p.interval)
+	m.config.Network.SetPacing(stream.Pacing{
+		DeliveryInterval:  deliveryIntervalCount * p.interval,
+		IterationInterval: min(p.interval/iterationsPerInterval, maxIterationInterval),
+	})
 	for _, peer := range m.sessions {
 		peer.selectQueue()
 	}
@@ -163,12 +191,12 @@ func (m *Manager) FlushDueFrames() time.Duration {
 	remaining := p.holding[:0]
 	p.deadline = stream.Never
 	for _, q := range p.holding {
-		if q.isWaitingForTime() && q.flushAt <= m.clock.Now {
+		if q.getFlushTime() <= m.clock.Now {
 			q.Flush()
 		}
-		q.isListed = q.isWaitingForTime()
+		q.isListed = len(q.held) > 0
 		if q.isListed {
-			remaining, p.deadline = append(remaining, q), min(p.deadline, q.flushAt)
+			remaining, p.deadline = append(remaining, q), min(p.deadline, q.getFlushTime())
 		}
 	}
 	clear(p.holding[len(remaining):])

@@ -6,8 +6,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -16,15 +16,6 @@ const (
 	maxBatchBytes = 256 << 10
 	// heartbeatDelay lets the heartbeats of a host's nodes, which tick together, share a packet.
 	heartbeatDelay = 2 * time.Millisecond
-	// minCompressedBytes is the smallest batch that has enough repetition to be worth compressing.
-	minCompressedBytes = 2 << 10
-	// maxInFlightBatchCount bounds a trunk's packets in the network, apart from full batches. A trunk then sends that
-	// many per round trip, so its packet rate falls at once when the network queues. On a network that does not, a
-	// chunk waits for at most a fraction of the round trip.
-	maxInFlightBatchCount = 6
-	// maxBlockedTime limits that wait. The acknowledgments are behind the other direction's queue, which must not
-	// silence this direction.
-	maxBlockedTime = failover.TunnelAllowance
 )
 
 // batchWindow counts the batches of a trunk, modulo 2^32.
@@ -34,12 +25,15 @@ type batchWindow struct {
 }
 
 func (w *batchWindow) isAcknowledgmentDue() bool {
-	return w.receivedCount-w.reportedCount >= maxInFlightBatchCount/2
+	return w.receivedCount-w.reportedCount >= link.MaxInFlightWriteCount/2
 }
 
-// isFull is false while an acknowledgment is due, or both owners could wait for each other.
-func (w *batchWindow) isFull() bool {
-	return w.sentCount-w.acknowledgedCount >= maxInFlightBatchCount && !w.isAcknowledgmentDue()
+// countInFlight is 0 while an acknowledgment is due, or both owners could wait for each other.
+func (w *batchWindow) countInFlight() int {
+	if w.isAcknowledgmentDue() {
+		return 0
+	}
+	return int(w.sentCount - w.acknowledgedCount)
 }
 
 // appendEmptyChunk appends a chunk that its receiver ignores, because no tunnel has channel 0.
@@ -57,14 +51,13 @@ func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
 	}
 }
 
-// sendBatch compresses only while the node paces its links, which shows that the network is the limit and not the CPU.
 func (c *connection) sendBatch(chunks []byte, urgency stream.Urgency) {
 	t := c.trunks
 	batch := wire.TrunkBatch{Clock: t.clock.Now, Echo: c.remoteClock, ReceivedCount: c.window.receivedCount, Chunks: chunks}
 	c.window.sentCount++
 	c.window.reportedCount = c.window.receivedCount
-	c.queue.SetBlocked(c.window.isFull())
-	if len(chunks) >= minCompressedBytes && t.links.IsPacing() {
+	c.queue.SetInFlightCount(c.window.countInFlight())
+	if c.queue.ShouldCompress(len(chunks)) {
 		t.owner.compressed = s2.Encode(t.owner.compressed, chunks)
 		if len(t.owner.compressed) < len(chunks) {
 			batch.IsCompressed, batch.Chunks = true, t.owner.compressed
@@ -88,7 +81,7 @@ func (c *connection) handleBatch(body []byte) error {
 	}
 	c.window.receivedCount++
 	c.window.acknowledgedCount = batch.ReceivedCount
-	c.queue.SetBlocked(c.window.isFull())
+	c.queue.SetInFlightCount(c.window.countInFlight())
 	if c.window.isAcknowledgmentDue() {
 		c.commit(appendEmptyChunk(c.queue.Buffer(0)), wire.ChunkImmediate)
 	}

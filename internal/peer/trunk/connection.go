@@ -254,9 +254,6 @@ func (t *Trunks) checkConnections() {
 		case c.state == connectionOpen && now-c.sentAt > keepaliveInterval && !t.isReplaced(c.route):
 			c.sendEndpoints()
 		case c.state == connectionOpen:
-			if c.window.isFull() && now-c.sentAt >= maxBlockedTime {
-				c.queue.Flush()
-			}
 			c.announceDelay()
 		}
 	}

@@ -171,9 +171,9 @@ func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fa
 	})
 }
 
-// SetDeliveryInterval implements stream.Network.
-func (p *Process) SetDeliveryInterval(interval time.Duration) {
-	p.scheduler.SetDeliveryInterval(interval)
+// SetPacing implements stream.Network.
+func (p *Process) SetPacing(pacing stream.Pacing) {
+	p.scheduler.SetDeliveryInterval(pacing.DeliveryInterval)
 }
 
 // Offload implements stream.Network.
