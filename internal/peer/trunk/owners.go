@@ -19,22 +19,15 @@ import (
 // rebalanceDelay is how long a node must have run without a pause before it takes a trunk from a healthy sibling.
 const rebalanceDelay = 3 * time.Second
 
-// rankOwners sorts some nodes of one host by their rank for the trunks with remoteMachine. Brokers come first, since
-// every sibling has a ring with them. Each remote machine starts at another node, so that all share the forwarding.
-func (t *Trunks) rankOwners(nodes []*wire.NodeInfo, remoteMachine string) {
+// sortOwners puts the brokers of one host first, since every sibling has a ring with them.
+func sortOwners(nodes []*wire.NodeInfo) {
 	slices.SortFunc(nodes, func(a, b *wire.NodeInfo) int {
 		return cmp.Or(cmp.Compare(b.Roles&wire.RoleBroker, a.Roles&wire.RoleBroker), cmp.Compare(a.Name, b.Name))
 	})
-	preferred := nodes
-	if brokerCount := slices.IndexFunc(nodes, func(node *wire.NodeInfo) bool { return !isBroker(node) }); brokerCount > 0 {
-		preferred = nodes[:brokerCount]
-	}
-	first := t.getFleet().selectFirstOwner(nodes[0].Machine, remoteMachine, len(preferred))
-	copy(preferred, slices.Concat(preferred[first:], preferred[:first]))
 }
 
-// selectFirstOwner returns an index below ownerCount. It depends only on the directory, so the failure of a host
-// moves no other trunk.
+// selectFirstOwner returns an index below ownerCount. Each remote machine starts at another node, so that all share the
+// forwarding. The result depends only on the directory, so the failure of a host moves no other trunk.
 func (f *fleet) selectFirstOwner(ownMachine, remoteMachine string, ownerCount int) int {
 	index, hasBrokers := slices.BinarySearch(f.brokerMachines, remoteMachine)
 	if !hasBrokers {
@@ -53,24 +46,42 @@ func isStalled(sibling *link.Peer) bool {
 	return sibling.GetSilence() > sibling.GetHeartbeatPeriod()+failover.TunnelAllowance
 }
 
-// computeRank returns this node's rank among the candidateCount responsive nodes of its host.
-func (t *Trunks) computeRank(remoteMachine string) (rank, candidateCount int) {
+// ownerRanking is this node's index in the sorted responsive nodes of its host.
+type ownerRanking struct {
+	ownIndex, candidateCount int
+	// preferredCount is the number of brokers, or candidateCount if there is none.
+	preferredCount int
+}
+
+func (t *Trunks) rankSiblings() ownerRanking {
 	candidates := []*wire.NodeInfo{&t.self}
 	for _, s := range t.owner.siblings {
 		if !isStalled(s.peer) {
 			candidates = append(candidates, &s.peer.Info)
 		}
 	}
-	t.rankOwners(candidates, remoteMachine)
-	return slices.Index(candidates, &t.self), len(candidates)
+	sortOwners(candidates)
+	ranking := ownerRanking{ownIndex: slices.Index(candidates, &t.self), candidateCount: len(candidates), preferredCount: len(candidates)}
+	if brokerCount := slices.IndexFunc(candidates, func(node *wire.NodeInfo) bool { return !isBroker(node) }); brokerCount > 0 {
+		ranking.preferredCount = brokerCount
+	}
+	return ranking
 }
 
-func (t *Trunks) shouldTakeOver(r *route) bool {
+// computeRank returns this node's rank for the trunks with remoteMachine.
+func (t *Trunks) computeRank(ranking ownerRanking, remoteMachine string) int {
+	if ranking.ownIndex >= ranking.preferredCount {
+		return ranking.ownIndex
+	}
+	first := t.getFleet().selectFirstOwner(t.self.Machine, remoteMachine, ranking.preferredCount)
+	return (ranking.ownIndex - first + ranking.preferredCount) % ranking.preferredCount
+}
+
+func (t *Trunks) shouldTakeOver(ranking ownerRanking, r *route) bool {
 	if r.owner == nil || t.isReplaced(r) {
 		return false
 	}
-	rank, candidateCount := t.computeRank(r.remoteOwner.Machine)
-	return rank == int(r.Slot)%candidateCount
+	return t.computeRank(ranking, r.remoteOwner.Machine) == int(r.Slot)%ranking.candidateCount
 }
 
 func (t *Trunks) takeOver(r *route) {
@@ -79,8 +90,9 @@ func (t *Trunks) takeOver(r *route) {
 }
 
 func (t *Trunks) replaceOwner(owner *link.Peer) {
+	ranking := t.rankSiblings()
 	for _, r := range t.table.routes {
-		if r.owner == owner && t.clock.Now >= r.nextTakeoverAt && t.shouldTakeOver(r) {
+		if r.owner == owner && t.clock.Now >= r.nextTakeoverAt && t.shouldTakeOver(ranking, r) {
 			t.statistics.TakeoverCount++
 			t.config.Logger.Debug("trunk taken over", "owner", owner.Info.Name, "machine", r.remoteOwner.Machine)
 			t.takeOver(r)
@@ -104,10 +116,10 @@ func (t *Trunks) replaceLostOwner(owner *link.Peer) {
 }
 
 // rebalanceOwners returns trunks to their preferred owners, so that takeovers do not pile them on a few nodes.
-func (t *Trunks) rebalanceOwners() {
+func (t *Trunks) rebalanceOwners(ranking ownerRanking) {
 	for _, r := range t.table.routes {
 		r.misplacedCount++
-		if t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(r) {
+		if t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(ranking, r) {
 			r.misplacedCount = 0
 		}
 		// One plan may see a sibling's short stall, which shifts the ranks.

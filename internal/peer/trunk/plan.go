@@ -93,11 +93,11 @@ func (t *Trunks) dialMissingTrunks() {
 	if len(p.requested) == 0 {
 		return
 	}
-	mayDial := !t.isWaitingForRings()
+	mayDial, ranking := !t.isWaitingForRings(), t.rankSiblings()
 	// A fixed order would let unreachable machines use up maxDialsPerTick.
 	t.config.Random.Shuffle(len(p.requested), func(i, j int) { p.requested[i], p.requested[j] = p.requested[j], p.requested[i] })
 	for _, dials := range p.requested {
-		if mayDial && dialCount < maxDialsPerTick && t.dialMachine(dials) {
+		if mayDial && dialCount < maxDialsPerTick && t.dialMachine(ranking, dials) {
 			dialCount++
 		}
 		dials.missing = nil
@@ -115,9 +115,9 @@ func (t *Trunks) isWaitingForRings() bool {
 }
 
 // dialMachine reports whether it was this node's turn.
-func (t *Trunks) dialMachine(dials *machineDials) bool {
+func (t *Trunks) dialMachine(ranking ownerRanking, dials *machineDials) bool {
 	now, label := t.clock.GetRunningTime(), dials.missing[0].Machine
-	rank, _ := t.computeRank(label)
+	rank := t.computeRank(ranking, label)
 	intervalCount := min(rank, maxDialRank)
 	if dials.hasDialed {
 		intervalCount = max(intervalCount, 1)
@@ -129,6 +129,7 @@ func (t *Trunks) dialMachine(dials *machineDials) bool {
 	target, generation := dials.missing[t.config.Random.IntN(len(dials.missing))], uint32(0)
 	if rank == 0 && !t.hasTrunk(label, 0) {
 		generation = 1
+		// Connect can request a broker during the reads, before a later frame removes it from the directory.
 		if !dials.hasDialed && t.getFleet().brokers[target.ID] != nil {
 			target = t.selectRemoteOwner(label, 0)
 		}
@@ -152,8 +153,8 @@ func (t *Trunks) hasTrunk(machine string, slot int) bool {
 // selectRemoteOwner returns the broker of machine that owns slot while all are healthy.
 func (t *Trunks) selectRemoteOwner(machine string, slot int) *wire.NodeInfo {
 	brokers := slices.Clone(t.getFleet().machines[machine].brokers)
-	t.rankOwners(brokers, t.self.Machine)
-	return brokers[slot]
+	sortOwners(brokers)
+	return brokers[(t.getFleet().selectFirstOwner(machine, t.self.Machine, len(brokers))+slot)%len(brokers)]
 }
 
 // checkAnswer reports whether the node that answered a dial can own a trunk. If not, the links get to dial sockets,
@@ -190,19 +191,20 @@ func (t *Trunks) runPlan() {
 	} else {
 		t.keepSiblingRings()
 	}
-	t.rebalanceOwners()
-	t.fillSlots()
+	ranking := t.rankSiblings()
+	t.rebalanceOwners(ranking)
+	t.fillSlots(ranking)
 	t.moveSessionsIntoTrunks()
 }
 
 // fillSlots dials the further trunks to the machines that have their first.
-func (t *Trunks) fillSlots() {
+func (t *Trunks) fillSlots(ranking ownerRanking) {
 	for _, r := range t.table.routes {
 		machine, trunkCount := r.remoteOwner.Machine, t.countTrunksTo(r.remoteOwner.ID)
 		if trunkCount < 2 {
 			continue
 		}
-		if slot, _ := t.computeRank(machine); slot < trunkCount && !t.hasTrunk(machine, slot) {
+		if slot := t.computeRank(ranking, machine); slot < trunkCount && !t.hasTrunk(machine, slot) {
 			t.dialTrunk(*t.selectRemoteOwner(machine, slot), uint16(slot), 1)
 		}
 	}
