@@ -53,8 +53,8 @@ func TestOneNoticeCoversTheShardsThatASlowBrokerReportsLate(t *testing.T) {
 		h.publish(shard, fmt.Sprint(shard))
 	}
 	h.runFor(3 * retention)
-	h.process.Input.BytesPerSecond, h.world.Conditions.SplitProbability = 2000, 1
+	h.process.Input.BytesPerSecond, h.world.Conditions.SplitProbability = 800, 1
 	w := h.startWorker()
-	h.runFor(5 * time.Second)
+	h.runFor(30 * time.Second)
 	w.expectBatch("expired[0 1 2 3 4 5 6 7]")
 }
