@@ -48,6 +48,10 @@ One outage is a gap on nearly every shard. With a handler of 100 ms, a pass over
 The batch keeps 1 MiB of the messages after the gaps. Scanning them again could find the rule's next step each time, and never deliver. Merging in the SDK's queue was
 rejected: it would not help handlers, MQTT or `sub`, which have no queue.
 
+Those fixed times still divided a notice when a broker was slow. Both stages now wait until every shard has had its lease, its feed and one scan, for at most 1 s and 3 s.
+They count the scans of one pass, since a reader that stays behind always has one in flight. A new consumer starts after what a rule has expired,
+and with a [receipt](retention-rules.md#one-notice-across-reconnects) for the other removals. `group_new_gap_flood.py` then gets one `no_checkpoint` in three of three runs.
+
 ## Abandoned groups
 
 408 groups filled brokers of 128 MiB for seven days. Lease records now have a limit, and are evicted under pressure once their cursors are behind the window, where they only decide a gap notice.
@@ -76,6 +80,20 @@ A tombstone of 8 bytes now replaces them.
 Only a vacant group with a wildcard had a pin. Checkpoints and groups of one topic now have one too, and running consumers renew theirs, since a dead gateway sets none.
 With a window of 8 s and 500 expired messages of other topics, five such consumers got no notice, two of them after their gateway was killed. A pin costs 768 bytes per shard
 and a trie lookup per publish, which was not measured. Exactness for every filter would need the topics of all expired messages, so the notice says "may have missed".
+
+That left six cases of a needless notice, since a pin had its own lifetime, limit and renewal, and knew only the matches after its creation. ebc5379 deleted the consumers' pins:
+
+- While a topic has a record, the back link of its oldest stored message is the offset of its last expired one. The search for purged matches already used that.
+- When the record expires, its last offset is added to each matching filter of a lease or a checkpoint. That is one number per filter and shard, and no work per publish.
+- The filter is part of the cursor's record, so it is created, evicted and deleted with it.
+
+| Option | Cost per filter and shard | Verdict |
+|---|---|---|
+| Pins of seven days | 768 B | Abandoned consumers would keep their 5% of the memory full, and four other cases remain |
+| A pin owned by each record | 768 B | A group with a filter of its own would take 3.4 times the memory |
+| An offset in a sorted list, searched by level (chosen) | 32 B | A lease grows by a tenth |
+
+A seeded test compares every cursor's answer with the history, for absences of days, single topics, backlogs and two groups' redeliveries. MQTT sessions keep their pins, since they have no record on each shard.
 
 ## A shared subscription outlives its sessions
 

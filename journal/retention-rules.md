@@ -94,3 +94,18 @@ Without rules, `BenchmarkApply` with 20,000 topics and batches of 4 took 328 to 
 A cluster of 4feb343 with 2 shards got 40,000 locations of 200 B per second under a 5 s rule, and one lasting message per 100. Under that load it was upgraded and finalized, and
 each broker was then killed twice. After 2.2 million locations a broker held 1 to 2 MiB. All 21,558 lasting messages were read in order, without a notice by their own filter and
 with 18 by one that spans the rule. `TestBackfillFromSourcesThatEraseAtDifferentPaces` fails without the zeros before a range, after it, or within it.
+
+## One notice across reconnects
+
+The `RemovalCheck` ended with its subscription, so a reader that resumed among the surviving messages got the notice again. Its digest now travels with the cursor as a **gap receipt** (ebc5379):
+in the SDK, a `Cursor`, a checkpoint, a lease and an MQTT session. A lost receipt only repeats a notice, and any further removal invalidates it. The first MQTT version dropped
+the receipt when the gateway had caught up, although the session's saved cursors were still behind.
+
+The notice is still at the first erased range after the cursor, which can precede the first missed match. Neither other position is acceptable:
+
+| Position | Why not |
+|---|---|
+| At the first missed match | Let surviving messages alternate with n removed ones, each of topic A or B, and let a filter match A and the survivors. The positions of the notices for the n cursors then spell out the n topics. So a replica must keep at least a bit per removed message for the whole window, and log2 of the number of topics in general. That is the memory that complete erasure freed. |
+| At the last missed match, which is known | The reader passes an erased match without a notice. If it then resumes at a replica that has yet to apply the removal, that one serves the last match, and the loss is silent. Only a mark in the cursor could prevent that, and a client that dropped it would lose a true notice. |
+
+A removal takes a prefix of each topic, so the notice is exact within every topic. Only its order relative to other topics is early, for which P2 promises none.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -69,6 +70,31 @@ func TestFilterThatResumesAmongPurgedMessagesGetsOneNotice(t *testing.T) {
 				})
 				s.runFor(time.Second)
 			}
+		}
+	})
+}
+
+func TestCheckpointBehindTheWindowHasAGapOnlyWhereItsMessageExpired(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount, config.Retention = 8, 4*time.Second }, func(s *Simulation) {
+		service := &filterService{
+			sim: s, filter: "ride/+", checkpoint: "dispatch", cursor: cursors.NewFilterCursor(wire.AllShards), gapCounts: make(map[wire.ShardID]int),
+		}
+		service.deployInstances(1, wire.StartEarliest)
+		s.runFor(time.Second)
+		instance := service.instances[0]
+		instance.process.Call(func() { _ = instance.core.SaveCheckpoint(instance.state, instance.cursor.ListCursors(nil), nil) })
+		s.runFor(time.Second)
+		instance.process.Kill()
+		clear(service.gapCounts)
+		for index := range 40 {
+			s.mustPublish(s.clients[0], fmt.Sprint("other/", index))
+		}
+		s.mustPublish(s.clients[0], "ride/1")
+		s.runFor(4 * s.config.Retention)
+		service.deployInstances(1, wire.StartEarliest)
+		s.runFor(time.Second)
+		if shard := wire.FindShard([]byte("ride/1"), s.config.ShardCount); len(service.gapCounts) != 1 || service.gapCounts[shard] != 1 {
+			s.abortf("gapCounts = %v, expected one for shard %d", service.gapCounts, shard)
 		}
 	})
 }
