@@ -186,7 +186,6 @@ func (b *Broker) TransferLeaderships() { b.groups.Leave() }
 // Poll runs the timers, sends what has accumulated, and returns the next deadline.
 func (b *Broker) Poll() time.Duration {
 	b.groups.SetRoundTripMargin(b.links.GetRoundTripMargin())
-	b.groups.SetOverloadAllowance(b.links.GetOverloadAllowance())
 	b.updateCredit()
 	b.updateHeapLimit()
 	b.continueSweep()

@@ -61,7 +61,7 @@ func (s *shard) maintain() {
 		s.HandleGroupChange()
 		return
 	}
-	s.failConfirmations(b.clock.Now - confirmationTimeout - 2*b.links.GetRoundTripMargin() - b.links.GetOverloadAllowance())
+	s.failConfirmations(b.clock.Now - confirmationTimeout - 2*b.links.GetRoundTripMargin())
 	s.proposeUpgrade()
 	s.calibrateLogTime()
 	s.maintainFeeds()

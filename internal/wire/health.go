@@ -9,8 +9,12 @@ const assumedSlowRoundTripMillis = 300
 // field at the latest, and ignores the others.
 type HealthReport struct {
 	// IsReceiverSlow is set if the sender's round trip to the receiver's machine stays above SlowRoundTripMillis,
-	// and IsReceiverOutlier if it stays far above. IsSenderOutlier is the verdict of most machines on the sender.
-	IsReceiverSlow, IsReceiverOutlier, IsSenderOutlier bool
+	// and IsReceiverOutlier if it stays far above.
+	IsReceiverSlow, IsReceiverOutlier bool
+	// SlowMachineHash is 0, or the hash of the slowest machine that the sender finds slow. IsSlowMachineConfirmed is
+	// set if no single pause explains that.
+	SlowMachineHash        uint32
+	IsSlowMachineConfirmed bool
 	// CommonRoundTripMillis is the round trip that most of the sender's other machines reach.
 	SlowRoundTripMillis, CommonRoundTripMillis uint16
 	// Goodput is the sender's rate of acknowledged publishes per second. IsThrottled is set if its clients wait for
@@ -28,12 +32,12 @@ type HealthReport struct {
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {
-	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsSenderOutlier)
+	buffer = AppendBool(AppendBool(AppendBool(buffer, h.IsReceiverSlow), h.IsReceiverOutlier), h.IsSlowMachineConfirmed)
 	buffer = AppendUint16(AppendUint16(buffer, h.SlowRoundTripMillis), h.CommonRoundTripMillis)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, h.Goodput), h.IsThrottled), h.IsClusterOverloaded)
 	buffer = AppendUint16(AppendUint16(buffer, h.PausedMillis), h.PreemptedMillis)
 	buffer = AppendUint16(AppendUint16(buffer, h.ExcusedSilenceMillis), h.ResponsiveBrokerCount)
-	return AppendUint16(buffer, h.MedianRoundTripMillis)
+	return AppendUint32(AppendUint16(buffer, h.MedianRoundTripMillis), h.SlowMachineHash)
 }
 
 func (h *HealthReport) read(r *Reader) {
@@ -44,10 +48,10 @@ func (h *HealthReport) read(r *Reader) {
 		h.PreemptedMillis = math.MaxUint16
 		return
 	}
-	h.IsReceiverOutlier, h.IsSenderOutlier = r.ReadBool(), r.ReadBool()
+	h.IsReceiverOutlier, h.IsSlowMachineConfirmed = r.ReadBool(), r.ReadBool()
 	h.SlowRoundTripMillis, h.CommonRoundTripMillis = r.ReadUint16(), r.ReadUint16()
 	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
 	h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16()
 	h.ExcusedSilenceMillis, h.ResponsiveBrokerCount = r.ReadUint16(), r.ReadUint16()
-	h.MedianRoundTripMillis = r.ReadUint16()
+	h.MedianRoundTripMillis, h.SlowMachineHash = r.ReadUint16(), r.ReadUint32()
 }

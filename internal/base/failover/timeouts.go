@@ -20,8 +20,6 @@ const (
 	MaxBrokerLinkTimeout = MaxPause * 3 / 5
 	// MaxExcusedSilence is how long a link may be silent while nearly all others are silent or slow too.
 	MaxExcusedSilence = MaxPause / 2
-	// MaxCongestedSilence replaces it while round trips are so long that no failover could end within MaxPause.
-	MaxCongestedSilence = MaxPause * 2
 	// GatewayLinkTimeout is longer than BrokerLinkTimeout because a broker has hundreds of these links, and
 	// because gateways learn of a silent broker earlier, from the routes that its peers announce.
 	GatewayLinkTimeout = MaxPause / 2

@@ -29,7 +29,6 @@ func (l *testLink) CountQueuedBytes() int                  { return len(l.queue)
 func (l *testLink) IsSuspected() bool                      { return l.isSlow }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
-func (l *testLink) Quarantine()                            { l.isSlow = true }
 
 // testNode is a broker with one replica, whose state is the list of applied commands.
 type testNode struct {

@@ -290,9 +290,9 @@ func (f *follower) recordDiscardedSnapshot(now time.Duration) {
 	}
 }
 
-// countMarginTicks returns the number of ticks that congestion and overload can add to a round trip.
+// countMarginTicks returns the number of ticks that queues can add to a round trip.
 func (s *Set) countMarginTicks() int {
-	return int((s.roundTripMargin + s.overloadAllowance) / tickInterval)
+	return int(s.roundTripMargin / tickInterval)
 }
 
 // hasStalled reports whether the leader has waited for a commit for longer than the network explains.

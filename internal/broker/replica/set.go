@@ -25,8 +25,6 @@ type Link interface {
 	IsQuarantined() bool
 	// IsRecovering reports whether the broker was quarantined too recently to take leaderships back.
 	IsRecovering() bool
-	// Quarantine adopts the verdict of other nodes that the broker is slow. It takes effect after it returns.
-	Quarantine()
 }
 
 // FrameTypes lists the frames that Set.HandleFrame takes.
@@ -53,8 +51,6 @@ type Set struct {
 	links  map[wire.NodeID]Link
 	// warmUntil is the end of each link's linkWarmUp.
 	warmUntil map[wire.NodeID]time.Duration
-	// reportedNodes is set by SetReportedNodes.
-	reportedNodes []wire.NodeID
 	// groups and deadlines are indexed by shard.
 	groups           []*Group
 	deadlines        []time.Duration
@@ -67,8 +63,8 @@ type Set struct {
 	// nextTransferAt paces leadership transfers, each of which moves a shard's feeds.
 	nextTransferAt time.Duration
 	// isLeaving is set by SetYielding, and isStopping by Leave.
-	isLeaving, isStopping              bool
-	roundTripMargin, overloadAllowance time.Duration
+	isLeaving, isStopping bool
+	roundTripMargin       time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 
@@ -99,10 +95,6 @@ func (s *Set) GetStatistics() Statistics { return s.statistics }
 
 // SetRoundTripMargin extends the timeouts by margin for each round trip that they cover.
 func (s *Set) SetRoundTripMargin(margin time.Duration) { s.roundTripMargin = margin }
-
-// SetOverloadAllowance extends the lag that a leader tolerates from its followers. A follower that it bypassed would
-// no longer slow the publishers, and so would fall further behind.
-func (s *Set) SetOverloadAllowance(allowance time.Duration) { s.overloadAllowance = allowance }
 
 // AddGroup creates self's replica: a founder if record lists it as one, and otherwise an empty learner.
 func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.Shard, machine StateMachine) *Group {

@@ -11,10 +11,6 @@ import (
 // A follower challenges a slow leader with a pre-vote, and keeps following it meanwhile. A voter grants that
 // pre-vote only if it finds the leader slow too. So a majority of the voters, none of them the leader, must
 // agree before the term changes, and a member whose own links are slow disturbs nobody.
-//
-// A network that shares a cap fairly delays only a leader's heaviest links, so the other voters can find it fast.
-// They then accept a gateway's report as the second opinion, and quarantine the leader too: its successor would
-// otherwise keep it in a chain, and return the leadership to it.
 
 // challenge is a pre-vote without a log position. The leader still extends the logs, so only the vote in the
 // next term compares them.
@@ -73,9 +69,6 @@ func (s *Set) HandleQuarantineChange() {
 	}
 }
 
-// SetReportedNodes names the brokers that some gateway finds slow. The Set keeps nodes.
-func (s *Set) SetReportedNodes(nodes []wire.NodeID) { s.reportedNodes = nodes }
-
 func (g *Group) hasQuarantinedLeader() bool {
 	return g.following.leaderLink != nil && g.following.leaderLink.IsQuarantined()
 }
@@ -101,22 +94,11 @@ func (g *Group) scheduleChallenge() {
 	g.set.reschedule(g, g.set.clock.Now+interval/2+time.Duration(g.set.random.Int64N(int64(interval/2))))
 }
 
-// isChallengeConfirmed reports whether a gateway shares a challenger's opinion of the leader. If the challenger is
-// reported too, the path between their two hosts may be the cause, and they would replace each other forever.
-func (g *Group) isChallengeConfirmed(request *ballot) bool {
-	reported := g.set.reportedNodes
-	return request.VoteRequest == challenge && slices.Contains(reported, g.leader.Node) && !slices.Contains(reported, request.candidate.Node)
-}
-
 // supportsReplacement reports whether this follower grants a pre-vote although it has a leader.
 func (g *Group) supportsReplacement(request *ballot) bool {
 	leader, candidate := g.following.leaderLink, g.set.links[request.candidate.Node]
 	if request.term != g.term || candidate == nil || candidate.IsSuspected() || g.isLeaderInGrace() {
 		return false
-	}
-	if g.isChallengeConfirmed(request) {
-		leader.Quarantine()
-		return true
 	}
 	if !leader.IsSuspected() || candidate.IsQuarantined() {
 		return false

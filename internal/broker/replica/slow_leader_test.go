@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // setSlow changes the opinion that each of observers has of the member slow.
@@ -36,27 +35,6 @@ func TestOnlyAMajorityOfVotersReplacesASlowLeader(t *testing.T) {
 	c.setSlow(false, 1, 2, 3, 4)
 	c.run(5 * time.Second)
 	c.expectLeader(1)
-}
-
-func TestGatewayReportConfirmsAChallenge(t *testing.T) {
-	c := newTestCluster(t, 1, 3)
-	voter := c.getNode(2).set
-	voter.SetReportedNodes([]wire.NodeID{1})
-	c.run(time.Second)
-	c.expectLeader(1)
-
-	voter.SetReportedNodes([]wire.NodeID{1, 3})
-	c.setSlow(true, 1, 3)
-	c.run(time.Second)
-	c.expectLeader(1)
-
-	// The leadership moves on to the preferred member 2, which must not return it to member 1.
-	voter.SetReportedNodes([]wire.NodeID{1})
-	c.run(10 * time.Second)
-	c.expectLeader(2)
-	if term := c.getNode(2).group.GetTerm(); term > 3 {
-		t.Fatalf("term = %d, expected at most 3", term)
-	}
 }
 
 func TestQuarantinedFollowerLeavesTheChainsAndStillVotes(t *testing.T) {

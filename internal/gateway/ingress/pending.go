@@ -162,7 +162,7 @@ func (s *shardState) getExpectedLatency() time.Duration {
 func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
-	i.windows.grace.isClusterOverloaded = i.links.GetOverloadAllowance() > 0
+	i.windows.grace.isClusterOverloaded = i.links.IsCongested()
 	i.windows.updateEstimates(now, i.links.GetStatistics().FlushInterval)
 	var congestionDelay time.Duration
 	if i.links.IsCongested() {

@@ -133,7 +133,10 @@ func (m *Monitor) Poll() time.Duration {
 		m.setStatus(status)
 		return stream.Never
 	}
-	m.setStatus(m.findDegradation())
+	// Each change of the state moves the clients, so an outlier stays isolated until its new sessions prove to be fast.
+	if m.status.State != Isolated || !m.config.Links.IsOutlier() {
+		m.setStatus(m.findDegradation())
+	}
 	return m.isolatedAt
 }
 

@@ -8,20 +8,28 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// When the whole network loses capacity, the heaviest links of every host queue, and TCP shares the rest unevenly. Each
-// node then finds another host slow, and each reaction moves leaderships, feeds and retries over the same network.
-// The goodput falls, as after a fault, so overload.go does not recognize that.
+// The cluster is congested while no host could take over the work of a slower one. There are two signs of that:
 //
-// The network is congested while most other machines report a long round trip to most of theirs, which no single
-// host can cause. That counts as an overload, a host is slow only if it finds most others slow itself, and a session
-// outlasts TCP's retransmissions (journal/congestion.md).
+//   - The demand has risen above the capacity (overload.go).
+//   - Most other machines report a long round trip to most of theirs, which no single host can cause. The whole network
+//     has lost capacity then. The goodput falls as after a fault, and TCP shares the rest unevenly, so each node would
+//     find another host slow (journal/congestion.md).
+//
+// Both have the same effects: the margin follows the longest round trip, and a host is slow only if its own median
+// is congestionAllowance above the usual limit.
 
 const (
+	// congestionAllowance covers the queue that forms before admission has measured it.
+	congestionAllowance = failover.MaxPause
 	// Congestion starts at minCongestedRoundTrip, where a slow host could no longer be replaced within
 	// failover.MaxPause anyway, and continues above half of it.
 	minCongestedRoundTrip = 3 * failover.SlowRoundTrip
+	// minOwnRoundTrip is what most of this node's own links must reach. They may carry little of the load.
+	minOwnRoundTrip = failover.SlowRoundTrip / 4
 	// congestionMemory is the time constant with which a reported round trip decays.
 	congestionMemory = 2 * time.Second
+	// maxRememberedMedian decays to the end of a congestion within about 4 s.
+	maxRememberedMedian = failover.MaxPause * 2 / 3
 	// maxCongestionEvidence lets a long congestion outlast its reports by 8 s, in which the longest backlogs drain.
 	maxCongestionEvidence = 8 * time.Second / recoveryDivisor
 )
@@ -31,32 +39,34 @@ type congestionMeter struct {
 	ownMedian, ownLongest time.Duration
 	// reportedMedian is the recent ownMedian that most other machines reach.
 	reportedMedian time.Duration
-	// evidence is positive while the network is congested.
-	evidence time.Duration
+	// evidence is positive while the reports say that the network is congested.
+	evidence    time.Duration
+	isCongested bool
 	// samples is scratch space.
 	samples []time.Duration
 }
 
-// IsCongested reports whether the round trips between most machines are long.
-func (m *Manager) IsCongested() bool { return m.congestion.evidence > 0 }
+// IsCongested reports whether the cluster is overloaded, or the round trips between most machines are long.
+func (m *Manager) IsCongested() bool { return m.congestion.isCongested }
 
-// GetCongestedSilence returns the silence that a congested network explains on any connection, or 0.
+// GetCongestedSilence returns the silence that congestion explains on any connection, or 0.
 func (m *Manager) GetCongestedSilence() time.Duration {
 	if !m.IsCongested() {
 		return 0
 	}
-	// The reports decay during a silence, and ownLongest does not.
-	roundTrip := max(m.congestion.reportedMedian, m.congestion.ownLongest)
-	return min(slowFactor*roundTrip, failover.MaxCongestedSilence)
+	return m.GetRoundTripMargin()
 }
 
-// getCongestedRoundTrip returns the round trip of the slowest link in a congested network, or 0. No quarantine
-// routes around that link, and a campaign that timed out before its votes arrived would fail forever.
-func (m *Manager) getCongestedRoundTrip() time.Duration {
-	if !m.IsCongested() {
-		return 0
+// GetRoundTripMargin returns the time that queues can add to a round trip between nodes. A timeout adds it for each
+// round trip that it covers: one that expired only because of a queue would cause a retry, and so a longer queue.
+//
+// In a congestion it follows the slowest link, since no quarantine routes around that one.
+func (m *Manager) GetRoundTripMargin() time.Duration {
+	delay := m.queueing.delay
+	if c := &m.congestion; c.isCongested {
+		delay = max(delay, c.ownLongest, c.reportedMedian)
 	}
-	return min(m.congestion.ownLongest, wire.MaxLinkAge)
+	return min(slowFactor*delay+2*m.pacer.interval, wire.MaxLinkAge)
 }
 
 // findMajorityValue sorts values, and returns the highest that more than half of them reach, or 0 without any.
@@ -70,7 +80,7 @@ func findMajorityValue(values []time.Duration) time.Duration {
 
 func (h *host) recordMedianRoundTrip(reported time.Duration) {
 	h.reportedMedian = reported
-	h.reportedMedianPeak = min(max(h.reportedMedianPeak, reported), failover.MaxCongestedSilence/slowFactor)
+	h.reportedMedianPeak = min(max(h.reportedMedianPeak, reported), maxRememberedMedian)
 }
 
 // detectCongestion runs once per tickInterval, after measureHosts.
@@ -79,10 +89,6 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	c := &m.congestion
 	for _, h := range m.hostTable.hosts {
 		h.reportedMedianPeak -= h.reportedMedianPeak / (congestionMemory / tickInterval)
-		if h.isQuarantined && !m.IsCongested() {
-			// The host's past delay was its own, and must not form a majority with that of the next slow host.
-			h.reportedMedianPeak = min(h.reportedMedianPeak, h.reportedMedian)
-		}
 	}
 	c.samples = c.samples[:0]
 	for h := range m.listVotingHosts() {
@@ -90,12 +96,23 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	}
 	c.reportedMedian = findMajorityValue(c.samples)
 
-	wasCongested := m.IsCongested()
-	isSlow := c.reportedMedian >= minCongestedRoundTrip || wasCongested && c.reportedMedian >= minCongestedRoundTrip/2
+	wasCongested := c.isCongested
+	isSlow := c.reportedMedian >= minCongestedRoundTrip || c.evidence > 0 && c.reportedMedian >= minCongestedRoundTrip/2
 	c.evidence = accumulateEvidence(c.evidence, isSlow, tickInterval, maxCongestionEvidence)
-	if m.IsCongested() != wasCongested {
-		m.config.Logger.Info("network congestion changed", "is_congested", !wasCongested, "round_trip", c.reportedMedian)
+	// The reports of hosts that were slow one after the other overlap. This node's own round trips are current.
+	isNetworkSlow := c.evidence > 0 && !m.areHalfOfHostsFast()
+	isOverloaded := m.detectOverload()
+	c.isCongested = isNetworkSlow || isOverloaded
+	if c.isCongested != wasCongested {
+		m.config.Logger.Info("congestion changed", "is_congested", c.isCongested, "is_overloaded", isOverloaded, "round_trip", c.reportedMedian)
 	}
+}
+
+func (m *Manager) areHalfOfHostsFast() bool {
+	hostCount, fastCount := m.countVotes(func(h *host) bool {
+		return h.hasRoundTrip(m.clock.Now) && h.roundTripBeforeSilence < minOwnRoundTrip
+	})
+	return fastCount > 0 && 2*fastCount >= hostCount
 }
 
 // measureOwnRoundTrips leaves silences out, or the loss of a zone could pass for congestion.

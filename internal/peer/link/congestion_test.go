@@ -53,3 +53,18 @@ func TestConsecutiveDelaysOfTwoMachinesAreNoCongestion(t *testing.T) {
 	}
 	expectQuarantined(t, nodes[2:], "b")
 }
+
+func TestNodeWithFastLinksFindsNoCongestion(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	// The delay rises slowly, so that no session times out.
+	for delay := time.Duration(0); delay <= 400*time.Millisecond; delay += 20 * time.Millisecond {
+		nodes[0].Output.Delay, nodes[1].Output.Delay = delay, delay
+		f.run(100 * time.Millisecond)
+	}
+	nodes[0].Output.Delay = 0
+	f.run(time.Second)
+	if nodes[2].manager.IsCongested() {
+		t.Error("IsCongested() = true 1 s after one of two slow hosts has recovered, expected false")
+	}
+}

@@ -142,10 +142,3 @@ func (q *queueingMeter) finishPeriod(now time.Duration) bool {
 	q.samples, q.periodStart = q.samples[:0], now
 	return true
 }
-
-// GetRoundTripMargin returns the time that congestion can add to a round trip between nodes.
-// A timeout adds it for each round trip that it covers: one that expired only because of
-// congestion would cause a retry, and so more congestion.
-func (m *Manager) GetRoundTripMargin() time.Duration {
-	return max(3*m.queueing.delay+2*m.pacer.interval, m.getCongestedRoundTrip())
-}

@@ -90,6 +90,8 @@ type liveness struct {
 	host *host
 	// report is from the peer's latest heartbeat.
 	report wire.HealthReport
+	// wasReportedAsOutlier is from this node's latest heartbeat.
+	wasReportedAsOutlier bool
 }
 
 type detector struct {
@@ -163,18 +165,22 @@ func (m *Manager) selectTiming(peer *Peer) timing {
 // isSilent reports whether the session's silence is longer than its own jitter explains.
 func (p *Peer) isSilent() bool {
 	budget := p.manager.selectTiming(p)
+	if !p.hasReport() {
+		// The peer sends nothing until this node's handshake has arrived, so a delayed link could never keep a session.
+		return p.liveness.currentSilence >= budget.maxTimeout
+	}
 	limit := min(budget.quietTimeout+marginGain*p.manager.GetRoundTripMargin(), budget.maxTimeout)
 	return p.liveness.currentSilence >= min(max(budget.minTimeout, 3*p.liveness.longestSilence), limit)
 }
 
-// isSilenceExcused reports whether congestion explains a silence: most hosts are about as slow or silent, or the path
-// to this one has a queue that may have dropped a packet. Ending the session would only add a handshake, elections and
+// isSilenceExcused reports whether a queue explains a silence: either that of the whole network, or that of the path
+// to this host, which may have dropped a packet. Ending the session would only add a handshake, elections and
 // retries. If the cause is this node's own input instead, the peer learns of the silence from a heartbeat, does not
 // excuse it, and ends the session.
 func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	m, heartbeatTime := p.manager, 2*p.GetHeartbeatPeriod()
 	commonSilence := min(heartbeatTime+slowFactor*m.hostTable.commonRoundTrip, failover.MaxExcusedSilence)
-	if silence < max(commonSilence, m.GetCongestedSilence()) {
+	if silence < max(commonSilence, heartbeatTime+m.GetCongestedSilence()) {
 		return true
 	}
 	h := p.liveness.host
@@ -184,21 +190,28 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	// The queue must be this path's own for one of the two ends. A slow host finds the same queue on all of its paths.
 	commonRoundTrip := min(m.hostTable.commonRoundTrip, convertFromMillis(p.liveness.report.CommonRoundTripMillis))
 	pathQueueing := h.queueingPeak - commonRoundTrip
-	return m.overload.isClusterOverloaded || silence < heartbeatTime+retransmissionFactor*pathQueueing
+	return silence < heartbeatTime+retransmissionFactor*pathQueueing
 }
 
 func (m *Manager) checkEstablishedSession(peer *Peer) {
 	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
 	switch {
 	case peer.isSilent() && !peer.isSilenceExcused(state.currentSilence):
-		m.statistics.TimeoutCount++
-		peer.close(fmt.Errorf("nothing received for %s", state.currentSilence))
+		peer.closeAfterTimeout(fmt.Errorf("nothing received for %s", state.currentSilence))
 	case peer.CountQueuedBytes() > maxQueuedBytes:
 		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.CountQueuedBytes(), maxQueuedBytes))
 	case state.lastHeartbeatAt < m.findPeriodStart(budget.heartbeatPeriod)-tickTolerance,
-		now-state.lastHeartbeatAt >= budget.heartbeatPeriod:
+		now-state.lastHeartbeatAt >= budget.heartbeatPeriod, peer.isOverdueGateway() && !state.wasReportedAsOutlier:
 		m.sendHeartbeat(peer)
 	}
+}
+
+func (p *Peer) closeAfterTimeout(cause error) {
+	p.manager.statistics.TimeoutCount++
+	if h := p.liveness.host; h != nil {
+		h.recordTimeout(p.clock.Now, p.liveness.delay.startedAt)
+	}
+	p.close(cause)
 }
 
 func (m *Manager) sendHeartbeat(peer *Peer) {
@@ -206,6 +219,7 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
 	heartbeat.Health = m.buildHealthReport(peer)
+	peer.liveness.wasReportedAsOutlier = heartbeat.Health.IsReceiverOutlier
 	if peer.tunnel != nil {
 		peer.tunnel.CommitHeartbeat(heartbeat.Append(peer.tunnel.Buffer(0)))
 		return
@@ -221,11 +235,13 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		return err
 	}
 	if silence := convertFromMillis(heartbeat.Health.ExcusedSilenceMillis); !peer.isSilenceExcused(silence) {
-		m.statistics.TimeoutCount++
-		peer.close(fmt.Errorf("the peer received nothing for %s", silence))
+		peer.closeAfterTimeout(fmt.Errorf("the peer received nothing for %s", silence))
 		return nil
 	}
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
+	if heartbeat.Echo < m.clock.ResumedAt && !m.config.Self.Roles.Has(wire.RoleBroker) {
+		heartbeat.Health.IsReceiverOutlier = false // The silence was a pause of this gateway, which has ended.
+	}
 	m.storeHealthReport(peer, heartbeat.Health)
 	peer.liveness.delay.discardBefore(m.clock.ResumedAt)
 	peer.liveness.delay.addEcho(m.clock.Now, &heartbeat)

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -8,15 +9,13 @@ import (
 )
 
 // In an overload, admission keeps a standing queue at whichever host has the least capacity, and none at the others.
-// Routing around that host would only move the queue to the next, with less capacity left. So all nodes then
-// tolerate longer round trips.
+// Routing around that host would only move the queue to the next, with less capacity left. So an overload
+// counts as congestion (congestion.go).
 //
 // Clients also wait for admission when a fault has taken capacity away. The cluster's goodput tells the two apart:
 // it rises with the demand, and falls after a fault. Brokers sum it, because each has a session with every gateway.
 
 const (
-	// overloadAllowance covers the queue that forms before admission has measured it.
-	overloadAllowance = failover.MaxPause
 	// throttlingMemory is the time for which one wait for admission counts.
 	throttlingMemory = time.Second
 	// goodputMemory is the time constant of a node's goodput. The usual goodput has one for each direction.
@@ -42,30 +41,29 @@ type overloadMeter struct {
 	// The rates are in publishes per second. usualGoodput is the cluster's, at the times when no client waited.
 	ownGoodput, usualGoodput float64
 	// usualAt is the last time at which a client waited or the goodput had not fallen.
-	usualAt             time.Duration
-	hasFallenUntil      time.Duration
+	usualAt        time.Duration
+	hasFallenUntil time.Duration
+	// isClusterOverloaded is the opinion of this node, if it is a broker.
 	isClusterOverloaded bool
 }
 
 // RecordAdmission passes the current totals of this node's gateway.
 func (m *Manager) RecordAdmission(counts AdmissionCounts) { m.overload.counts = counts }
 
-// GetOverloadAllowance returns the time that the queue of an overload can add to a round trip, or 0 without one.
-// A reaction to that queue would repeat work, or take capacity away.
-func (m *Manager) GetOverloadAllowance() time.Duration {
-	if m.overload.isClusterOverloaded {
-		return overloadAllowance
-	}
-	return 0
-}
-
 // updateAverage returns the exponential average with the time constant memory, after sample has held for elapsed.
 func updateAverage(average, sample float64, elapsed, memory time.Duration) float64 {
 	return average + (sample-average)*min(float64(elapsed)/float64(memory), 1)
 }
 
-// detectOverload runs once per tick.
-func (m *Manager) detectOverload() {
+// detectOverload runs once per tick, and reports whether the brokers of most machines find the cluster overloaded.
+// One broker's opinion is not enough: the goodput that it sees also rises when its own links recover from a fault.
+func (m *Manager) detectOverload() bool {
+	m.measureGoodput()
+	voterCount, yesCount := m.countVotes(func(h *host) bool { return h.isReportingOverload })
+	return 2*yesCount > voterCount || 2*yesCount == voterCount && m.overload.isClusterOverloaded
+}
+
+func (m *Manager) measureGoodput() {
 	o, now := &m.overload, m.clock.Now
 	elapsed := max(now-o.measuredAt, time.Millisecond)
 	rate := float64(o.counts.AcknowledgedCount-o.measuredCounts.AcknowledgedCount) / elapsed.Seconds()
@@ -75,19 +73,22 @@ func (m *Manager) detectOverload() {
 	}
 	o.measuredCounts, o.measuredAt = o.counts, now
 
-	goodput, isThrottled, isReported := o.ownGoodput, now < o.throttledUntil, false
+	if !m.config.Self.Roles.Has(wire.RoleBroker) {
+		return
+	}
+	goodput, isThrottled := o.ownGoodput, now < o.throttledUntil
 	for peer := range m.ListPeers() {
 		report := &peer.liveness.report
 		goodput += float64(report.Goodput)
 		isThrottled = isThrottled || report.IsThrottled
-		isReported = isReported || report.IsClusterOverloaded && peer.Info.Roles.Has(wire.RoleBroker)
 	}
-	if m.config.Self.Roles.Has(wire.RoleBroker) {
-		o.classifyGoodput(now, elapsed, goodput, isThrottled)
-	} else {
-		o.isClusterOverloaded = isReported
-	}
-	o.isClusterOverloaded = o.isClusterOverloaded || m.IsCongested()
+	o.classifyGoodput(now, elapsed, goodput, isThrottled)
+}
+
+// estimateGoodputNoise returns how far random arrivals at the rate goodput can raise its measurement.
+func estimateGoodputNoise(goodput float64) float64 {
+	const deviationCount = 4
+	return deviationCount * math.Sqrt(goodput/goodputMemory.Seconds())
 }
 
 func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput float64, isThrottled bool) {
@@ -111,7 +112,7 @@ func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput floa
 		o.isClusterOverloaded = false
 	case goodput < collapsedShare*o.usualGoodput:
 		o.isClusterOverloaded = false
-	case goodput > risenShare*o.usualGoodput && now >= o.hasFallenUntil, goodput > maxCatchUpShare*o.usualGoodput:
+	case goodput > risenShare*o.usualGoodput+estimateGoodputNoise(o.usualGoodput) && now >= o.hasFallenUntil, goodput > maxCatchUpShare*o.usualGoodput:
 		o.isClusterOverloaded = true
 	}
 }

@@ -34,35 +34,59 @@ func TestOnlyALinkWithAQueueOutlastsRetransmissions(t *testing.T) {
 	}
 }
 
+// runAdmission makes n acknowledge rate publishes per second for duration.
+func (f fixture) runAdmission(n *testNode, duration time.Duration, rate int, isThrottled bool) {
+	const step = 10 * time.Millisecond
+	for range duration / step {
+		counts := n.manager.overload.counts
+		counts.AcknowledgedCount += uint64(rate / int(time.Second/step))
+		if isThrottled {
+			counts.ThrottledCount++
+		}
+		n.manager.RecordAdmission(counts)
+		f.run(step)
+	}
+}
+
 func TestOverloadIsToldFromAFaultByTheGoodput(t *testing.T) {
-	const step, usualRate = 10 * time.Millisecond, 10_000
 	for name, test := range map[string]struct {
+		usualRate int
 		// throttledRates has the goodput of each half second in which clients wait.
 		throttledRates []int
 		expected       bool
 	}{
-		"demand rises":             {[]int{14_000, 13_000, 14_000}, true},
-		"capacity falls":           {[]int{9_000, 9_000, 9_000}, false},
-		"catch-up after a fault":   {[]int{2_000, 18_000, 18_000}, false},
-		"fault during an overload": {[]int{14_000, 14_000, 2_000, 2_000, 2_000}, false},
+		"demand rises":              {10_000, []int{14_000, 13_000, 14_000}, true},
+		"capacity falls":            {10_000, []int{9_000, 9_000, 9_000}, false},
+		"catch-up after a fault":    {10_000, []int{2_000, 18_000, 18_000}, false},
+		"fault during an overload":  {10_000, []int{14_000, 14_000, 2_000, 2_000, 2_000}, false},
+		"random rise of a low rate": {300, []int{400, 400, 400}, false},
 	} {
 		f := newFixture()
 		nodes := f.startBrokersOn("a", "b", "c")
-		var counts AdmissionCounts
-		runAtRate := func(duration time.Duration, rate int, waitsPerStep uint64) {
-			for range duration / step {
-				counts.AcknowledgedCount += uint64(rate / int(time.Second/step))
-				counts.ThrottledCount += waitsPerStep
-				nodes[0].manager.RecordAdmission(counts)
-				f.run(step)
-			}
-		}
-		runAtRate(10*time.Second, usualRate, 0)
+		f.runAdmission(nodes[0], 10*time.Second, test.usualRate, false)
 		for _, rate := range test.throttledRates {
-			runAtRate(time.Second/2, rate, 1)
+			f.runAdmission(nodes[0], time.Second/2, rate, true)
 		}
-		if actual := nodes[1].manager.hostTable.slowRoundTrip > overloadAllowance; actual != test.expected {
-			t.Errorf("%s: another node applies overloadAllowance: %t, expected %t", name, actual, test.expected)
+		if actual := nodes[1].manager.hostTable.slowRoundTrip > congestionAllowance; actual != test.expected {
+			t.Errorf("%s: another node applies congestionAllowance: %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+// The broker has seen no goodput during the partition.
+func TestBrokerThatReturnsDuringAFaultReportsNoOverload(t *testing.T) {
+	const rate = 2000
+	f := newFixture()
+	nodes := f.startNodesOn([]string{"a", "b", "c"}, []string{"d"})
+	gateway := nodes[3]
+	f.runAdmission(gateway, 5*time.Second, rate, false)
+	f.Block(gateway.Address, nodes[0].Address)
+	f.runAdmission(gateway, 6*time.Second, rate, false)
+	f.Unblock(gateway.Address, nodes[0].Address)
+	f.runAdmission(gateway, 4*time.Second, rate, true)
+	for _, n := range nodes {
+		if n.manager.hostTable.slowRoundTrip > congestionAllowance {
+			t.Errorf("%s applies congestionAllowance, expected no node to", n.Address)
 		}
 	}
 }

@@ -20,8 +20,6 @@ const (
 	// A node is preempted if it lost preemptionFactor times as much as every broker on another machine. The verdict
 	// ends early at half of that ratio.
 	preemptionFactor = 4
-	// maxFastRoundTrip is the baseline above which the network or the load sets the latency, and preemptions do not.
-	maxFastRoundTrip = 5 * time.Millisecond
 )
 
 // lossMeter sums a kind of lost time.
@@ -92,12 +90,12 @@ func (m *Manager) assessPreemption() {
 	for h := range m.listVotingHosts() {
 		othersTime, hasOtherMachine = max(othersTime, h.opinion.preemptedTime), true
 	}
-	canOthersTakeOver := hasOtherMachine && !m.overload.isClusterOverloaded
+	canOthersTakeOver := hasOtherMachine && !m.IsCongested()
 	ownTime := meter.preempted.recentTime
 	switch {
 	case m.IsPreempted() && (!canOthersTakeOver || othersTime*preemptionFactor/2 > meter.verdictTime):
 		meter.preemptedUntil, meter.nextVerdictAt = now, now+minQuarantineDuration
-	case !canOthersTakeOver || m.hostTable.baseline > maxFastRoundTrip || now < meter.nextVerdictAt:
+	case !hasOtherMachine || !m.isNetworkFast() || now < meter.nextVerdictAt:
 	case ownTime > max(minPreemptedTime, preemptionFactor*othersTime):
 		meter.verdictTime, meter.preemptedUntil = ownTime, now+minQuarantineDuration
 	}

@@ -19,7 +19,7 @@ const (
 	// A machine is an outlier above outlierFactor times the round trip that makes it slow. Moving its clients
 	// costs more than routing around its brokers, and so needs more evidence.
 	outlierFactor = 2
-	// maxDistance is the most that a session's shortest round trip excuses. A session that starts during a
+	// maxDistance is the most that a host's shortest round trip excuses. A node that starts during a
 	// fault would otherwise take the fault for its distance.
 	maxDistance = 400 * time.Millisecond
 	// responseTimeout is the silence after which a report no longer counts a broker. It is below every link timeout.
@@ -43,7 +43,6 @@ func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers
 
 func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	report := wire.HealthReport{
-		IsSenderOutlier:       m.assessment.isOutlier,
 		Goodput:               uint32(m.overload.ownGoodput),
 		IsThrottled:           m.clock.Now < m.overload.throttledUntil,
 		IsClusterOverloaded:   m.overload.isClusterOverloaded,
@@ -58,10 +57,21 @@ func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 		report.IsReceiverSlow = h.slowTime >= failover.DegradationDelay
 		report.IsReceiverOutlier = m.clock.Now < h.outlierUntil
 	}
+	report.IsReceiverOutlier = report.IsReceiverOutlier || receiver.isOverdueGateway()
+	if h := m.hostTable.namedHost; h != nil {
+		report.SlowMachineHash, report.IsSlowMachineConfirmed = h.machineHash, m.clock.Now < h.confirmedUntil
+	}
 	if receiver.state == sessionEstablished && receiver.isSilent() {
 		report.ExcusedSilenceMillis = convertToMillis(receiver.liveness.currentSilence)
 	}
 	return report
+}
+
+// isOverdueGateway reports whether a gateway's silence makes it an outlier. Its own measurement would take two
+// heartbeat periods longer, and its requests to move are as late as the rest of its output.
+func (p *Peer) isOverdueGateway() bool {
+	limit := p.GetHeartbeatPeriod() + outlierFactor*p.manager.hostTable.slowRoundTrip
+	return !p.Info.Roles.Has(wire.RoleBroker) && p.hasReport() && p.liveness.currentSilence > limit
 }
 
 func convertToMillis(duration time.Duration) uint16 {
@@ -71,16 +81,11 @@ func convertToMillis(duration time.Duration) uint16 {
 func convertFromMillis(millis uint16) time.Duration { return time.Duration(millis) * time.Millisecond }
 
 func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
-	// A verdict outlasts its fault by a second or two, in which the peer may be needed for the next slow host.
-	isNewOutlier := report.IsSenderOutlier && peer.hasReport() && !peer.liveness.report.IsSenderOutlier
 	peer.liveness.report = report
 	if h := peer.liveness.host; h != nil {
 		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
+		h.isReportingOverload = report.IsClusterOverloaded
 		h.recordMedianRoundTrip(convertFromMillis(report.MedianRoundTripMillis))
-	}
-	if isNewOutlier {
-		// A cap that is shared fairly can leave this session fast, and still delay what the peer forwards for this node.
-		peer.Quarantine()
 	}
 }
 
@@ -90,21 +95,30 @@ func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		m.assessment.lostBrokerContactAt = max(m.assessment.lostBrokerContactAt, m.clock.Now-peer.liveness.currentSilence)
 	}
+	h := peer.liveness.host
+	if h == nil || !peer.hasReport() {
+		return
+	}
+	// A sudden delay of this node's output ends its sessions before lagTime has confirmed it.
+	peer.liveness.delay.discardBefore(m.clock.ResumedAt)
+	if peer.exceedsPeersLimit(1) && !h.isSaturated(m.clock.Now, m.hostTable.medianBytes) {
+		h.outlierVoteUntil = m.clock.Now + failover.SuspicionDuration
+	}
 }
 
-// exceedsPeersLimit reports whether the round trip makes this node an outlier by the peer's standard. The peer's
+// exceedsPeersLimit reports whether the round trip is factor times what the peer finds slow. The peer's
 // own verdict would have to cross the slow link first, and peers compare only the machines that have brokers.
 //
 // The time since the last received byte does not count, because the peer's report would be out of date.
-func (p *Peer) exceedsPeersLimit() bool {
+func (p *Peer) exceedsPeersLimit(factor time.Duration) bool {
 	state := &p.liveness
 	if !p.hasReport() {
 		// The peer answers the handshake with its first report. A sudden delay ends sessions, and delays that answer.
-		limit := outlierFactor * state.host.reportedSlowRoundTrip
+		limit := factor * state.host.reportedSlowRoundTrip
 		return limit > 0 && p.clock.Now-state.delay.startedAt > limit
 	}
 	roundTrip := p.estimateRoundTripBeforeSilence()
-	return roundTrip-min(state.delay.minRoundTrip, maxDistance) > outlierFactor*convertFromMillis(state.report.SlowRoundTripMillis)
+	return roundTrip-state.host.distance > factor*convertFromMillis(state.report.SlowRoundTripMillis)
 }
 
 // hostOpinion is the sum of the reports of one host's brokers at a tick.
@@ -133,7 +147,7 @@ func (m *Manager) collectReports() {
 			continue
 		}
 		opinion := &state.host.opinion
-		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
+		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit(outlierFactor)
 		opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
 		opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
 		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
@@ -158,23 +172,31 @@ func (m *Manager) listVotingHosts() iter.Seq[*host] {
 	}
 }
 
-func (m *Manager) isMajority(votesYes func(h *host) bool) bool {
-	hostCount, yesCount := 0, 0
+func (m *Manager) countVotes(votesYes func(h *host) bool) (voterCount, yesCount int) {
 	for h := range m.listVotingHosts() {
-		hostCount++
+		voterCount++
 		if votesYes(h) {
 			yesCount++
 		}
 	}
-	return 2*yesCount > hostCount
+	return voterCount, yesCount
+}
+
+func (m *Manager) isMajority(votesYes func(h *host) bool) bool {
+	voterCount, yesCount := m.countVotes(votesYes)
+	return 2*yesCount > voterCount
 }
 
 // assessThisNode runs once per tickInterval, after compareHosts.
 func (m *Manager) assessThisNode(tickInterval time.Duration) {
 	m.collectReports()
 	m.assessCPU()
-	now, hasOutlierVote := m.clock.Now, false
+	now := m.clock.Now
 	for _, h := range m.hostTable.hosts {
+		if !h.hasRoundTrip(now) && now < h.outlierVoteUntil {
+			// The end of a slow session is no recovery.
+			h.outlierVoteUntil = max(h.outlierVoteUntil, now+failover.DegradationDelay+tickInterval)
+		}
 		if h.measuredAt == now {
 			isLagging := h.opinion.isLimitExceeded && !h.isSaturated(now, m.hostTable.medianBytes)
 			h.lagTime = accumulateEvidence(h.lagTime, isLagging, tickInterval, failover.DegradationDelay)
@@ -182,12 +204,15 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 				h.outlierVoteUntil = now + failover.SuspicionDuration
 			}
 		}
-		hasOutlierVote = hasOutlierVote || now < h.outlierVoteUntil
+	}
+	voterCount, outlierVoteCount := m.countVotes(func(h *host) bool { return now < h.outlierVoteUntil })
+	if voterCount == 0 {
+		return
 	}
 	findsThisNodeSlow := func(h *host) bool {
 		// A link's saturation excuses it from the outlier vote only: the traffic may have left another slow link.
 		isSaturatedAndSlow := h.measuredAt == now && h.opinion.isLimitExceeded && h.isSaturated(now, m.hostTable.medianBytes)
 		return now < h.outlierVoteUntil || h.opinion.isReportingSlow || isSaturatedAndSlow
 	}
-	m.assessment.isOutlier = hasOutlierVote && m.isMajority(findsThisNodeSlow)
+	m.assessment.isOutlier = outlierVoteCount > 0 && m.isMajority(findsThisNodeSlow)
 }

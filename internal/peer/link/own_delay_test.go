@@ -113,3 +113,16 @@ func TestQuarantineOfARecoveredHostDoesNotCountTowardsTheLag(t *testing.T) {
 		t.Error("IsOutlier() = true with one slow link, expected false")
 	}
 }
+
+// The new sessions have never measured a shorter round trip.
+func TestDelayedHostStaysAnOutlierAfterItsSessionsRestart(t *testing.T) {
+	f := newFixture()
+	nodes := f.startNodesOn([]string{"a", "b", "c"}, []string{"d"})
+	gateway := nodes[3]
+	gateway.Output.Delay = 500 * time.Millisecond
+	gateway.ResetConnections(1)
+	f.run(6 * time.Second)
+	if !gateway.manager.IsOutlier() {
+		t.Error("IsOutlier() = false, expected true")
+	}
+}

@@ -8,8 +8,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A slow host is suspected at once, and quarantined if it stays slow. Both are opinions of this node:
-// they select routes, and a majority of a group must share them to replace its leader.
+// A slow host is suspected at once, and quarantined if it stays slow. Both select routes, and a majority
+// of a group must share them to replace its leader. agreement.go makes the nodes reach the same verdict.
 
 const (
 	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
@@ -36,25 +36,38 @@ func (p *Peer) IsRecovering() bool {
 	return p.liveness.host != nil && p.clock.Now < p.liveness.host.quarantinedUntil
 }
 
-// Quarantine implements Session.
-func (p *Peer) Quarantine() {
-	if h := p.liveness.host; h != nil && !h.isQuarantined {
-		h.isConfirmedByOthers = true
-	}
-}
-
 // ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
 func (m *Manager) ObserveQuarantine(observer func()) {
 	m.hostTable.observers = append(m.hostTable.observers, observer)
 }
 
+// recordTimeout confirms a suspicion if a session has started and timed out soon after the host's previous timeout.
+// A backlog can end each session before its round trip has been slow for confirmationDelay.
+func (h *host) recordTimeout(now, sessionStartedAt time.Duration) {
+	isRepeated := h.timedOutAt != 0 && h.timedOutAt < sessionStartedAt && now-h.timedOutAt < failover.MaxPause
+	if isRepeated && now < h.suspectedUntil {
+		h.hasTimedOutAgain = true
+	}
+	h.timedOutAt = now
+}
+
 func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Duration) {
 	now, table := m.clock.Now, &m.hostTable
 	h.slowTime = accumulateEvidence(h.slowTime, isSlow, tickInterval, h.confirmationDelay)
-	isConfirmed := h.isConfirmedByOthers && !m.IsCongested() || isSlow && h.slowTime == h.confirmationDelay
-	h.isConfirmedByOthers = false
+	isConfirmed := h.hasTimedOutAgain || isSlow && h.slowTime == h.confirmationDelay
+	h.hasTimedOutAgain = false
+	if isSlow || isConfirmed {
+		h.slowUntil = now + opinionDuration
+	}
+	if isConfirmed {
+		h.confirmedUntil = now + opinionDuration
+	}
 	if isSlow || isConfirmed {
 		h.suspectedUntil = now + failover.SuspicionDuration
+	}
+	if h.agreement.isReached() && !m.IsCongested() {
+		// The opinions have already outlasted the slow round trips by opinionDuration.
+		isConfirmed, h.suspectedUntil = true, max(h.suspectedUntil, now+failover.SuspicionDuration-opinionDuration)
 	}
 	if isConfirmed {
 		table.lastSlowHost = h

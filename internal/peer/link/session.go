@@ -39,8 +39,6 @@ type Session interface {
 	IsSuspected() bool
 	IsQuarantined() bool
 	IsRecovering() bool
-	// Quarantine adopts the verdict of other nodes that the node's host is slow. It takes effect at the next tick.
-	Quarantine()
 }
 
 // Frame is anything that appends itself to a buffer as a whole frame.

@@ -18,6 +18,12 @@ const (
 	slowFactor      = 3
 	minSkippedCount = 2
 	hostsPerSkipped = 32
+	// maxFastRoundTrip is the baseline above which the network or the load sets the latency, and a few milliseconds do not.
+	maxFastRoundTrip = 5 * time.Millisecond
+	// On a fast network, a queue of minStandingQueue is slow too once it has lasted standingQueueDuration without
+	// a break. A message can pass it several times, and a cap just at a host's load keeps it from growing further.
+	minStandingQueue      = failover.SlowRoundTrip * 2 / 5
+	standingQueueDuration = time.Second
 	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
 	// one link at a time, and only the peaks show that it affects all hosts alike.
 	peakMemory = time.Second
@@ -36,15 +42,24 @@ const (
 
 // host is the state of the brokers with one machine label. It outlives their sessions.
 type host struct {
-	machine string
+	machine     string
+	machineHash uint32
+	// distance is the shortest round trip of any session, up to maxDistance.
+	distance time.Duration
 	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
 	roundTrip, peak, measuredAt time.Duration
+	// hasEchoes is set if a session was old enough for a round trip at measuredAt.
+	hasEchoes bool
 	// roundTripBeforeSilence is roundTrip as of each session's last received byte.
 	roundTripBeforeSilence time.Duration
 	// reportedMedian is the host's wire.HealthReport.MedianRoundTripMillis, and reportedMedianPeak its decaying maximum.
 	reportedMedian, reportedMedianPeak time.Duration
+	// isReportingOverload is the latest wire.HealthReport.IsClusterOverloaded from the host.
+	isReportingOverload bool
 	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
 	queueingPeak time.Duration
+	// queuedTime is the time since the host was last without a standing queue.
+	queuedTime time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. maxFastBytes is its maximum while the host was fast.
 	recentBytes, maxFastBytes int
 	// sampledBytes was recentBytes at sampledAt. It is proven once echoedAt, the oldest of the sessions' echoes, is later.
@@ -52,10 +67,16 @@ type host struct {
 	sampledAt, echoedAt time.Duration
 	// largeFrameUntil is peakMemory after the last tick that found a frame of largeFrameBytes sent or arriving.
 	largeFrameUntil time.Duration
-	// The host is quarantined when slowTime reaches confirmationDelay.
-	slowTime, confirmationDelay, suspectedUntil time.Duration
-	// isConfirmedByOthers is set from Peer.Quarantine to the next tick.
-	isConfirmedByOthers, isQuarantined bool
+	// This node has confirmed that the host is slow when slowTime reaches confirmationDelay, or hasTimedOutAgain is set.
+	slowTime, confirmationDelay time.Duration
+	// timedOutAt is the latest timeout of a session, or 0. hasTimedOutAgain lasts until the next tick.
+	timedOutAt       time.Duration
+	hasTimedOutAgain bool
+	// slowUntil and confirmedUntil are opinionDuration after this node's latest slow round trip and confirmation.
+	slowUntil, confirmedUntil time.Duration
+	agreement                 agreement
+	suspectedUntil            time.Duration
+	isQuarantined             bool
 	// quarantinedUntil is quarantineDuration after the last slow round trip of the host's latest quarantine.
 	quarantineDuration, quarantinedUntil time.Duration
 	// quarantinedAt is the start of the latest quarantine. One that resumes before quarantinedUntil keeps its start.
@@ -68,6 +89,9 @@ type host struct {
 	lagTime, outlierVoteUntil time.Duration
 	reportedSlowRoundTrip     time.Duration
 }
+
+// hasRoundTrip reports whether a short roundTrip shows that the host is fast, and not that its sessions are new.
+func (h *host) hasRoundTrip(now time.Duration) bool { return h.measuredAt == now && h.hasEchoes }
 
 // updateMaxFastBytes waits for an echo, because a burst that was just sent has not yet made the round trip slow.
 func (h *host) updateMaxFastBytes(now time.Duration) {
@@ -102,12 +126,22 @@ type hostTable struct {
 	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
 	// soon as they are no longer suspected, so that a series of faults does not fill it with healthy hosts.
 	lastSlowHost *host
+	// namedHost is nil or the host that this node's heartbeats name as slow.
+	namedHost *host
 	// downBrokers is set by SetDownBrokers.
 	downBrokers []wire.NodeID
 	observers   []func()
 	// peaks and byteCounts are scratch space.
 	peaks      []time.Duration
 	byteCounts []int
+}
+
+// GetBaselineRoundTrip returns the recent peak of the round trips to the hosts, without the slowest ones.
+func (m *Manager) GetBaselineRoundTrip() time.Duration { return m.hostTable.baseline }
+
+// isNetworkFast reports whether milliseconds matter, and the other hosts have the capacity for a slower one's work.
+func (m *Manager) isNetworkFast() bool {
+	return m.hostTable.baseline <= maxFastRoundTrip && !m.IsCongested()
 }
 
 // findHost returns nil for a peer that is not compared.
@@ -118,7 +152,7 @@ func (m *Manager) findHost(peer *Peer) *host {
 	}
 	h := table.byMachine[machine]
 	if h == nil {
-		h = &host{machine: machine}
+		h = &host{machine: machine, machineHash: hashMachine(machine), distance: maxDistance}
 		table.hosts = append(table.hosts, h)
 		table.byMachine[machine] = h
 	}
@@ -139,10 +173,10 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	table.baseline, table.medianBytes = m.measureHosts(tickInterval)
 	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*table.baseline
 	m.detectCongestion(tickInterval)
-	m.detectOverload()
-	if m.overload.isClusterOverloaded {
-		table.slowRoundTrip += overloadAllowance
+	if m.IsCongested() {
+		table.slowRoundTrip += congestionAllowance
 	}
+	m.collectOpinions()
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
 		if m.IsCongested() {
@@ -152,7 +186,11 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
-		m.updateQuarantine(h, roundTrip > table.slowRoundTrip, tickInterval)
+		h.queuedTime += tickInterval
+		if !m.isNetworkFast() || roundTrip-h.distance < minStandingQueue {
+			h.queuedTime = 0
+		}
+		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || h.queuedTime >= standingQueueDuration, tickInterval)
 		isOutlier := roundTrip > outlierFactor*table.slowRoundTrip
 		h.outlierTime = accumulateEvidence(h.outlierTime, isOutlier, tickInterval, failover.DegradationDelay)
 		if h.outlierTime == failover.DegradationDelay {
@@ -178,15 +216,19 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		if h.measuredAt != now {
 			h.roundTrip, h.roundTripBeforeSilence = 0, 0
 			h.measuredAt, h.echoedAt = now, now
-			h.opinion = hostOpinion{}
+			h.opinion, h.hasEchoes = hostOpinion{}, false
 			// A single pause that lasts this long ends the session instead.
 			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
 		}
 		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
 		h.roundTripBeforeSilence = max(h.roundTripBeforeSilence, peer.estimateRoundTripBeforeSilence())
-		if m.overload.isClusterOverloaded {
+		if m.IsCongested() {
 			// Full queues drop packets, and a wait for a retransmission does not make a host slow.
 			h.roundTrip = h.roundTripBeforeSilence
+		}
+		h.hasEchoes = h.hasEchoes || peer.liveness.delay.previous != 0
+		if shortest := peer.liveness.delay.minRoundTrip; shortest > 0 {
+			h.distance = min(h.distance, shortest)
 		}
 		h.queueingPeak = max(h.queueingPeak, peer.liveness.delay.estimateQueueing())
 		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)

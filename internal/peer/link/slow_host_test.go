@@ -3,18 +3,26 @@ package link
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // startBrokersOn starts one broker for each machine label and lets them link.
-func (f fixture) startBrokersOn(machines ...string) (nodes []*testNode) {
-	directory := makeDirectory(len(machines))
-	for index, self := range directory.Brokers {
+func (f fixture) startBrokersOn(machines ...string) []*testNode { return f.startNodesOn(machines, nil) }
+
+// startNodesOn starts one node for each machine label, the brokers first, and lets them link.
+func (f fixture) startNodesOn(brokerMachines, gatewayMachines []string) (nodes []*testNode) {
+	directory, machines := makeDirectory(len(brokerMachines)), slices.Concat(brokerMachines, gatewayMachines)
+	for index, self := range makeDirectory(len(machines)).Brokers {
 		self.Machine = machines[index]
+		if index >= len(brokerMachines) {
+			self.Roles = wire.RoleEgress
+		}
 		n := &testNode{Process: f.StartProcess(self.Address)}
 		n.manager = New(Config{
 			Self: self, ClusterID: 1, Directory: directory, Clock: &n.Clock, Network: n.Process,
@@ -130,4 +138,34 @@ func (f fixture) buildBacklog(output *simnet.Bottleneck) {
 		f.run(100 * time.Millisecond)
 	}
 	f.run(3 * time.Second)
+}
+
+func TestSecondTimeoutInARowQuarantinesAHost(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	isLinked := func() bool { return nodes[0].manager.GetPeer(3) != nil }
+	for _, expected := range []string{"", "c"} {
+		f.Block(nodes[2].Address, nodes[0].Address)
+		f.RunUntil(time.Second, func() bool { return !isLinked() })
+		f.Unblock(nodes[2].Address, nodes[0].Address)
+		f.RunUntil(time.Second, isLinked)
+		f.run(100 * time.Millisecond)
+		expectQuarantined(t, nodes[:1], expected)
+	}
+}
+
+func TestOnlyAnUninterruptedShortQueueMakesAHostSlow(t *testing.T) {
+	const delay = failover.SlowRoundTrip * 3 / 5
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	for range 5 {
+		nodes[2].Output.Delay = delay
+		f.run(standingQueueDuration * 3 / 4)
+		nodes[2].Output.Delay = 0
+		f.run(standingQueueDuration / 4)
+	}
+	expectQuarantined(t, nodes, "", "", "")
+	nodes[2].Output.Delay = delay
+	f.run(2 * standingQueueDuration)
+	expectQuarantined(t, nodes, "c", "c", "")
 }

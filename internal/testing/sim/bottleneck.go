@@ -19,6 +19,7 @@ type bottleneck struct {
 	isInput, isRamp, isFair bool
 	delay                   time.Duration
 	bytesPerSecond          int
+	includesClients         bool
 	// peerAddress, if set, selects one link of the node.
 	peerAddress string
 }
@@ -49,7 +50,7 @@ func (s *Simulation) startBottleneck(n *node, b bottleneck) (undo func()) {
 	if b.isInput {
 		state = &n.process.Input
 	}
-	*state = simnet.Bottleneck{BytesPerSecond: b.bytesPerSecond, IsFair: b.isFair, PeerAddress: b.peerAddress}
+	*state = simnet.Bottleneck{BytesPerSecond: b.bytesPerSecond, IsFair: b.isFair, PeerAddress: b.peerAddress, IncludesClients: b.includesClients}
 	if !b.isRamp {
 		state.Delay = b.delay
 	}

@@ -111,3 +111,23 @@ func TestFilterCatchesUpPastOtherTopicsOnADistantNetwork(t *testing.T) {
 		s.topics = s.topics[:1]
 	})
 }
+
+// Admission keeps a queue at the slowest host alone. Quarantining that host would move the queue to the next.
+func TestOverloadOfUnequalHostsQuarantinesNone(t *testing.T) {
+	testLoad(t, configureBudgetedHosts, serviceProfile, func(g *loadGenerator) {
+		s, fastBudget := g.sim, hostBudget
+		fastBudget.PacketsPerSecond *= 2
+		fastBudget.BytesPerSecond *= 2
+		fastBudget.KibibyteCost /= 4
+		s.setHostBudgets(fastBudget)
+		s.world.SetBudget(s.nodes[0].info.Machine, hostBudget)
+		g.publishesPerSecond = moderateRate
+		s.runFor(4 * time.Second)
+		expected := s.countHealthReactions()
+		g.publishesPerSecond = 2 * budgetCapacity
+		s.runFor(4 * time.Second)
+		if actual := s.countHealthReactions(); actual != expected {
+			s.abortf("the counts are %+v, expected %+v", actual, expected)
+		}
+	})
+}

@@ -12,6 +12,8 @@ type Bottleneck struct {
 	BytesPerSecond int
 	// IsFair gives each connection a queue of its own and an equal share, so only the heaviest ones are slow.
 	IsFair bool
+	// IncludesClients extends an output bottleneck to the clients, and its Delay to the start and end of connections.
+	IncludesClients bool
 	// PeerAddress, if set, limits the bottleneck to the traffic with that process.
 	PeerAddress string
 
@@ -47,10 +49,18 @@ func (b *Bottleneck) pass(enteredAt time.Duration, byteCount int, peer *Process)
 	return b.idleAt[peer] + b.Delay
 }
 
-// passBottlenecks spares the connections of clients, which choose their gateway themselves.
+// getControlDelay returns the delay of a segment that starts or ends a connection.
+func (b *Bottleneck) getControlDelay() time.Duration {
+	if b.IncludesClients {
+		return b.Delay
+	}
+	return 0
+}
+
+// passBottlenecks normally spares the connections of clients, which choose their gateway themselves.
 func (c *conn) passBottlenecks(sentAt time.Duration, byteCount int) time.Duration {
 	sender, receiver := c.process, c.peer.process
-	if sender.AcceptPeer == nil || receiver.AcceptPeer == nil {
+	if (sender.AcceptPeer == nil || receiver.AcceptPeer == nil) && !sender.Output.IncludesClients {
 		return sentAt
 	}
 	return receiver.Input.pass(sender.Output.pass(sentAt, byteCount, receiver), byteCount, sender)

@@ -263,7 +263,7 @@ func (c *conn) flush() {
 func (c *conn) sendEnd() {
 	if w := c.process.world; !c.hasSentEnd {
 		c.hasSentEnd = true
-		c.peer.addSegment(segment{arrivesAt: w.now + w.drawDelay()})
+		c.peer.addSegment(segment{arrivesAt: w.now + w.drawDelay() + c.process.Output.getControlDelay()})
 	}
 }
 

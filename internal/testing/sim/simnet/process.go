@@ -152,7 +152,11 @@ func (p *Process) getAcceptor(isClient bool) stream.Acceptor {
 
 func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fail func(error)) {
 	w := p.world
-	w.Schedule(2*w.drawDelay(), func() {
+	roundTrip := 2 * w.drawDelay()
+	if server := w.processes[address]; server != nil && !w.shareHost(p.Address, address) {
+		roundTrip += p.Output.getControlDelay() + server.Output.getControlDelay()
+	}
+	w.Schedule(roundTrip, func() {
 		server := w.processes[address]
 		switch {
 		case p.isDead:
