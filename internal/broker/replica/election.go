@@ -19,8 +19,8 @@ type election struct {
 	grants   []wire.MemberID
 	timeout  time.Duration
 	// Until defendsUntil, a pre-candidate refuses other candidates with an equal log and a higher member ID. If
-	// two granted each other's pre-votes, the vote would split. The limit keeps one that cannot win
-	// from blocking the other.
+	// two granted each other's pre-votes, the vote would split. A request that crosses this member's arrives within a
+	// round trip. The limit keeps a pre-candidate that cannot win from blocking the other.
 	defendsUntil time.Duration
 	// lostLeader is skipped when this member computes its rank.
 	lostLeader wire.MemberID
@@ -153,7 +153,7 @@ func (g *Group) startCampaign(candidacy role) {
 	}
 	g.role = candidacy
 	g.awaitElection()
-	g.election.defendsUntil = g.set.clock.Now + (g.election.timeout+g.set.roundTripMargin)/2
+	g.election.defendsUntil = g.set.clock.Now + g.election.timeout/2 + g.set.roundTripMargin
 	g.requestVotes(wire.VoteRequest{IsPreVote: candidacy == rolePreCandidate, LastIndex: g.log.lastIndex, LastTerm: g.log.lastTerm})
 }
 

@@ -98,6 +98,26 @@ func TestSimultaneousCampaignsDoNotSplitTheVote(t *testing.T) {
 	}
 }
 
+func TestPreVotesThatCrossOnASlowNetworkElectALeader(t *testing.T) {
+	const margin = 400 * time.Millisecond
+	c := newTestCluster(t, 1, 3)
+	c.crash(1)
+	for _, id := range []int{2, 3} {
+		c.getNode(id).set.SetRoundTripMargin(margin)
+	}
+	// Member 3 campaigns just before the request of member 2 arrives.
+	c.getNode(2).group.startPreVote()
+	c.clock.Now += margin / 2
+	c.getNode(3).group.startPreVote()
+	c.deliverFrame(2, 3)
+	c.clock.Now += margin / 2
+	for range 4 {
+		c.deliverFrame(3, 2)
+		c.deliverFrame(2, 3)
+	}
+	c.expectLeader(2)
+}
+
 func TestMemberCutOffFromLeaderCausesNoElection(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	term := c.getNode(1).group.term
