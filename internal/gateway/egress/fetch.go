@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	maxPageBytes   = 128 << 10
 	fetchesPerPoll = 256
 
 	minFetchBackoff = 2 * time.Millisecond
@@ -37,6 +36,8 @@ type fetch struct {
 	waiters lagList
 	// page is the outcome, or nil if no replica could tell.
 	page *page
+	// plan is for this page until its result has arrived, and then for the next.
+	plan pagePlan
 
 	request   uint64
 	costBytes int
@@ -86,7 +87,7 @@ func (e *Egress) joinFetch(lag *lagState) {
 	key := fetchKey{topic: s.topic, after: s.cursor}
 	f := table.byKey[key]
 	if f == nil {
-		f = &fetch{fetchKey: key}
+		f = &fetch{fetchKey: key, plan: lag.plan}
 		table.byKey[key] = f
 		key.topic.referenceCount++
 		if lag.failureCount == 0 {
@@ -120,6 +121,9 @@ func (e *Egress) sendFetches() {
 func (e *Egress) startFetch(f *fetch) {
 	f.isBehind = !f.after.IsZero() && f.after.Before(f.topic.head)
 	e.reader.StartRound(&f.round, f.topic.shard, wire.GetGeneration(f.after))
+	if f.isBehind {
+		e.reader.PostponeReplica(&f.round, f.plan.lateReplica)
+	}
 	e.askNextReplica(f)
 }
 
@@ -139,7 +143,7 @@ func (e *Egress) askNextReplica(f *fetch) {
 	table.outstanding = append(table.outstanding, f)
 	table.usedBytes += f.costBytes
 	e.statistics.FetchCount++
-	frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: maxPageBytes, AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
+	frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
 	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
 }
 
@@ -211,6 +215,7 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	f := e.fetches.takeOutstanding(index)
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
 	if e.recordAnswer(f, result.Status, answer) {
+		f.plan = f.plan.planNextPage(f.round.Peer.GetInfo().ID, e.clock.Now-f.sentAt, e.links.GetBaselineRoundTrip())
 		e.finishFetch(f, answer)
 	} else {
 		e.askNextReplica(f)

@@ -18,6 +18,7 @@ type lagState struct {
 	// costBytes is the fetch's share of maxSubscriberFetchBytes. A retry has none, so that an
 	// unavailable shard delays only its own topics.
 	costBytes int32
+	plan      pagePlan
 }
 
 type lagList struct{ first, last *lagState }
@@ -51,7 +52,7 @@ func (l *lagList) link(previous, next *lagState) {
 }
 
 func (e *Egress) beginLag(s *Subscription) {
-	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro}
+	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro, plan: pagePlan{limitBytes: minPageBytes}}
 	s.topic.laggingCount++
 	e.statistics.LaggingCount++
 	s.subscriber.runnable.pushBack(s.lag)
@@ -116,6 +117,9 @@ func (e *Egress) finishWaiter(f *fetch) {
 		return
 	}
 	lag.failureCount = 0
+	if f.plan.limitBytes >= lag.plan.limitBytes {
+		lag.plan = f.plan
+	}
 	if s := lag.subscription; !s.subscriber.isRemoved && e.applyPage(s, f.page) {
 		lag.page = f.page
 	}

@@ -72,6 +72,13 @@ func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Ge
 	slices.SortStableFunc(round.replicas, func(a, b wire.NodeID) int { return r.getPriority(shard, b) - r.getPriority(shard, a) })
 }
 
+// PostponeReplica makes a new round ask id second instead of first, unless the second replica is slow or unreachable.
+func (r *Reader) PostponeReplica(round *Round, id wire.NodeID) {
+	if replicas := round.replicas; len(replicas) > 1 && replicas[0] == id && r.getPriority(round.shard, replicas[1]) >= 0 {
+		replicas[0], replicas[1] = replicas[1], id
+	}
+}
+
 // getPriority is highest for the replica to ask first.
 func (r *Reader) getPriority(shard wire.ShardID, id wire.NodeID) int {
 	switch peer := r.links.GetPeer(id); {

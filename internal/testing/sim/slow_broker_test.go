@@ -83,13 +83,7 @@ func TestLatencyRecoversWhileOneBrokerStaysSlow(t *testing.T) {
 				testScenario(t, configureSlowBroker, func(s *Simulation) {
 					s.startEvenLoad()
 					undo := s.startBottleneck(s.findLeader(0), b)
-					s.runFor(5 * time.Second)
-					if b.bytesPerSecond == 4*megabit && !b.isInput && s.countQuarantines() == 0 {
-						// The cap carries the even load, which goes on. A random subscriber's read of a whole topic would
-						// fill it for a moment, which does not make the broker slow.
-						s.config.ActionInterval = time.Hour
-					}
-					s.runFor(time.Second)
+					s.runFor(6 * time.Second)
 					s.expectLatency(failover.SlowRoundTrip)
 					undo()
 				})

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -15,5 +18,23 @@ func TestLargestMessageIsFetchedOverASlowNetwork(t *testing.T) {
 		}
 		s.waitUntilRepaired()
 		s.world.Conditions.BytesPerSecond = 1 << 20
+	})
+}
+
+func TestCatchUpFromACappedBrokerDelaysNoLiveMessage(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		gateway := s.getGateway(0)
+		c := s.addClient(gateway)
+		var last wire.Position
+		for range 200 {
+			last, _ = c.publishAndWait(s.topics[0], 3000)
+		}
+		source := gateway.engine.Routes.GetRoute(0).CommitPoints[0]
+		index := slices.IndexFunc(s.nodes, func(n *node) bool { return n.info.ID == source })
+		undo := s.startBottleneck(s.nodes[index], bottleneck{bytesPerSecond: 2 * megabit})
+		sub := c.subscribe(subscribeRequest{topic: s.topics[0], start: wire.StartEarliest})
+		s.expectLatencyThrough(failover.SlowRoundTrip, gateway)
+		s.waitForCursor(sub, last, 500*time.Millisecond)
+		undo()
 	})
 }
