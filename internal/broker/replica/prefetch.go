@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
@@ -25,8 +24,12 @@ type MachinePrefetcher interface {
 
 // upcomingFrame is a frame that is about to be handled.
 type upcomingFrame struct {
-	wire.RawFrame
 	group *Group
+	// frameType is wire.TypePropose, wire.TypeAppend or wire.TypeProgress, whatever the encoding.
+	frameType wire.Type
+	bodyBytes int
+	// matchIndex is that of a progress report.
+	matchIndex uint64
 	// entries are those that a progress report will probably commit.
 	entries []byte
 }
@@ -54,29 +57,49 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefet
 }
 
 func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher) {
-	for _, frame := range frames {
-		if frame.Type == wire.TypeProxiedPropose {
-			frame = wire.RawFrame{Type: wire.TypePropose, Body: wire.PeekProxiedPropose(frame.Body)}
-		}
-		if frame.Type != wire.TypePropose && frame.Type != wire.TypeAppend && frame.Type != wire.TypeProgress || len(frame.Body) < 2 {
-			continue
-		}
-		// All three frames start with the shard.
-		shard := wire.ShardID(binary.LittleEndian.Uint16(frame.Body))
-		if int(shard) >= len(s.groups) || s.groups[shard] == nil {
-			continue
-		}
-		g := s.groups[shard]
-		g.prefetch()
-		s.upcoming = append(s.upcoming, upcomingFrame{RawFrame: frame, group: g})
-		switch frame.Type {
+	for index := range frames {
+		frameType, body := frames[index].Type, frames[index].Body
+		var header wire.GroupHeader
+		switch r := wire.NewReader(body); frameType {
+		case wire.TypeProxiedPropose:
+			s.prefetchProposal(wire.PeekProxiedPropose(body), machines)
 		case wire.TypePropose:
-			machines.PrefetchShard(shard, false)
-		case wire.TypeAppend:
-			machines.PrefetchShard(shard, true)
-			announceCommands(shard, wire.PeekAppendEntries(frame.Body), machines)
+			s.prefetchProposal(body, machines)
+		case wire.TypeAppend, wire.TypeCompactAppend:
+			header.Read(&r, frameType)
+			if s.addUpcomingFrame(header.Shard, wire.TypeAppend, len(body)) != nil && s.receivedAppend.Read(&r, &header) == nil {
+				machines.PrefetchShard(header.Shard, true)
+				announceCommands(header.Shard, s.receivedAppend.Entries, machines)
+			}
+		case wire.TypeProgress, wire.TypeCompactProgress:
+			header.Read(&r, frameType)
+			var progress wire.Progress
+			if u := s.addUpcomingFrame(header.Shard, wire.TypeProgress, len(body)); u != nil && progress.Read(&r, &header) == nil {
+				u.matchIndex = progress.MatchIndex
+			}
+		default:
 		}
 	}
+}
+
+func (s *Set) prefetchProposal(body []byte, machines MachinePrefetcher) {
+	r := wire.NewReader(body)
+	if shard := wire.ShardID(r.ReadUint16()); s.addUpcomingFrame(shard, wire.TypePropose, len(body)) != nil {
+		machines.PrefetchShard(shard, false)
+	}
+}
+
+// addUpcomingFrame starts to load the shard's group. It returns nil if the Set has none.
+func (s *Set) addUpcomingFrame(shard wire.ShardID, frameType wire.Type, bodyBytes int) *upcomingFrame {
+	if int(shard) >= len(s.groups) || s.groups[shard] == nil {
+		return nil
+	}
+	// The fields are set in place, for the reason given at makeHeader.
+	s.upcoming = append(s.upcoming, upcomingFrame{})
+	u := &s.upcoming[len(s.upcoming)-1]
+	u.group, u.frameType, u.bodyBytes = s.groups[shard], frameType, bodyBytes
+	u.group.prefetch()
+	return u
 }
 
 func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
@@ -84,14 +107,14 @@ func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
 func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStage bool) {
 	g, l := u.group, u.group.leadership
 	switch {
-	case u.Type == wire.TypePropose && l == nil:
+	case u.frameType == wire.TypePropose && l == nil:
 		// A follower only forwards the proposal.
 	case stage == 1:
 		prefetch.Value(g.configurations.getLatest())
 		prefetch.Slice(g.log.bounds[max(len(g.log.bounds)-1-int(min(g.log.lastIndex-g.commitIndex, maxPrefetchEntryCount)), 0):])
-		if u.Type != wire.TypeProgress {
+		if u.frameType != wire.TypeProgress {
 			tail := g.log.data[len(g.log.data):cap(g.log.data)]
-			prefetch.Slice(tail[:min(len(tail), len(u.Body), maxPrefetchBytes)])
+			prefetch.Slice(tail[:min(len(tail), u.bodyBytes, maxPrefetchBytes)])
 		}
 		if l != nil {
 			prefetch.Value(l)
@@ -102,15 +125,15 @@ func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStag
 			prefetch.Prefix(f, unsafe.Offsetof(f.snapshot))
 		}
 		announceCommands(g.shard, u.entries, machines)
-	case u.Type == wire.TypeAppend || l == nil:
+	case u.frameType == wire.TypeAppend || l == nil:
 		prefetch.Slice(g.configurations.getLatest().Voters)
-	case u.Type == wire.TypePropose:
+	case u.frameType == wire.TypePropose:
 		prefetch.Slice(l.chains)
 	default:
 		prefetch.Slice(g.configurations.getLatest().Voters)
 		prefetch.Slice(l.followers)
-		if matchIndex := wire.PeekMatchIndex(u.Body); matchIndex > g.commitIndex && matchIndex <= g.log.lastIndex {
-			u.entries = g.log.getBytes(g.commitIndex, matchIndex)
+		if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
+			u.entries = g.log.getBytes(g.commitIndex, u.matchIndex)
 			prefetch.Slice(u.entries[:min(len(u.entries), maxPrefetchEntryCount*maxPrefetchBytes)])
 			machines.PrefetchShard(g.shard, true)
 		}
