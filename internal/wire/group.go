@@ -97,7 +97,7 @@ type Append struct {
 	Holders []MemberID
 	// Chain lists the members that follow the receiver.
 	Chain []Member
-	// Entries holds consecutive encoded entries.
+	// Entries holds consecutive encoded entries. Read leaves those of a compact frame for UnpackEntries.
 	Entries []byte
 }
 
@@ -107,6 +107,9 @@ func (f *Append) Append(buffer []byte, header *GroupHeader) []byte {
 	buffer = header.appendInteger(header.appendInteger(buffer, f.PreviousIndex, 0), f.PreviousTerm, header.Term)
 	buffer = header.appendInteger(header.appendInteger(buffer, f.CommitIndex, f.PreviousIndex), f.CompactIndex, f.PreviousIndex)
 	buffer = appendMembers(appendIDs(append(buffer, byte(f.Flags)), f.Holders), f.Chain)
+	if header.IsCompact {
+		return EndFrame(appendPackedEntries(buffer, f.Entries), start)
+	}
 	return EndFrame(append(buffer, f.Entries...), start)
 }
 

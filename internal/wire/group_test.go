@@ -24,6 +24,9 @@ func checkGroupRoundTrip(t *testing.T, header GroupHeader, frame, decoded groupC
 
 func TestAppendsAndReportsSurviveBothEncodings(t *testing.T) {
 	err := quick.Check(func(header GroupHeader, frame Append, progress Progress) bool {
+		if header.IsCompact {
+			frame.Entries = nil
+		}
 		checkGroupRoundTrip(t, header, &frame, new(Append))
 		checkGroupRoundTrip(t, header, &progress, new(Progress))
 		return true

@@ -60,9 +60,19 @@ func (g *Group) rejectEarlierTerm(leader wire.Member, isDirect bool) {
 	}
 }
 
+// readAppend sets receivedAppend. maxCopiedBytes is that of wire.UnpackEntries.
+func (s *Set) readAppend(r *wire.Reader, header *wire.GroupHeader, maxCopiedBytes int) (err error) {
+	if err := s.receivedAppend.Read(r, header); err != nil || !header.IsCompact {
+		return err
+	}
+	s.unpackedEntries, err = wire.UnpackEntries(s.unpackedEntries[:0], s.receivedAppend.Entries, maxCopiedBytes)
+	s.receivedAppend.Entries = s.unpackedEntries
+	return err
+}
+
 func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wire.Reader) error {
 	frame := &g.set.receivedAppend
-	if err := frame.Read(r, header); err != nil {
+	if err := g.set.readAppend(r, header, wire.MaxPeerBodyBytes); err != nil {
 		return err
 	}
 	if isCurrent, err := g.acceptLeader(leader, header.Term, len(frame.Holders) == 0); !isCurrent {

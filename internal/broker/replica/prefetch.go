@@ -12,6 +12,8 @@ const (
 	maxPrefetchBytes = 512
 	// maxPrefetchEntryCount limits the entries per frame that are announced to the state machine.
 	maxPrefetchEntryCount = 16
+	// usualTopicBytes of a command are unpacked to prefetch its topic.
+	usualTopicBytes = 64
 )
 
 // MachinePrefetcher loads the memory of the state machines.
@@ -67,7 +69,7 @@ func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher)
 			s.prefetchProposal(body, machines)
 		case wire.TypeAppend, wire.TypeCompactAppend:
 			header.Read(&r, frameType)
-			if s.addUpcomingFrame(header.Shard, wire.TypeAppend, len(body)) != nil && s.receivedAppend.Read(&r, &header) == nil {
+			if s.addUpcomingFrame(header.Shard, wire.TypeAppend, len(body)) != nil && s.readAppend(&r, &header, usualTopicBytes) == nil {
 				machines.PrefetchShard(header.Shard, true)
 				announceCommands(header.Shard, s.receivedAppend.Entries, machines)
 			}

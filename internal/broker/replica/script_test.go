@@ -100,6 +100,9 @@ func describeFrame(frameType wire.Type, body []byte) string {
 	case wire.TypeAppend, wire.TypeCompactAppend:
 		var frame wire.Append
 		_ = frame.Read(&r, &header)
+		if header.IsCompact {
+			frame.Entries, _ = wire.UnpackEntries(nil, frame.Entries, wire.MaxPeerBodyBytes)
+		}
 		entryCount := 0
 		for entries := frame.Entries; len(entries) > 0; entries = entries[wire.MeasureEntry(entries):] {
 			entryCount++

@@ -75,10 +75,11 @@ type Set struct {
 	totalLogBytes int
 
 	// Scratch space, so that the message path does not allocate.
-	receivedAppend wire.Append
-	appliedEntry   wire.Entry
-	memberIDs      []wire.MemberID
-	upcoming       []upcomingFrame
+	receivedAppend  wire.Append
+	unpackedEntries []byte
+	appliedEntry    wire.Entry
+	memberIDs       []wire.MemberID
+	upcoming        []upcomingFrame
 
 	statistics Statistics
 }
