@@ -99,6 +99,8 @@ type Append struct {
 	Chain []Member
 	// Entries holds consecutive encoded entries. Read leaves those of a compact frame for UnpackEntries.
 	Entries []byte
+	// Echoes is in order of EntryIndex. Read does not set it.
+	Echoes []Echo
 }
 
 // Append appends the frame.
@@ -108,7 +110,7 @@ func (f *Append) Append(buffer []byte, header *GroupHeader) []byte {
 	buffer = header.appendInteger(header.appendInteger(buffer, f.CommitIndex, f.PreviousIndex), f.CompactIndex, f.PreviousIndex)
 	buffer = appendMembers(appendIDs(append(buffer, byte(f.Flags)), f.Holders), f.Chain)
 	if header.IsCompact {
-		return EndFrame(appendPackedEntries(buffer, f.Entries), start)
+		return EndFrame(appendPackedEntries(buffer, f.Entries, f.Echoes), start)
 	}
 	return EndFrame(append(buffer, f.Entries...), start)
 }

@@ -24,6 +24,7 @@ func checkGroupRoundTrip(t *testing.T, header GroupHeader, frame, decoded groupC
 
 func TestAppendsAndReportsSurviveBothEncodings(t *testing.T) {
 	err := quick.Check(func(header GroupHeader, frame Append, progress Progress) bool {
+		frame.Echoes = nil
 		if header.IsCompact {
 			frame.Entries = nil
 		}

@@ -9,14 +9,33 @@ import (
 const (
 	packedAsIs = iota
 	packedPublish
+	packedEcho
 )
 
+// Echo replaces the command of one entry of an Append by the reference of the receiver's copy.
+type Echo struct {
+	EntryIndex int
+	Reference  uint64
+}
+
+// CommandFinder resolves echoes.
+type CommandFinder interface {
+	// FindCommand returns nil if it no longer has the command.
+	FindCommand(reference, size uint64) []byte
+}
+
 // appendPackedEntries packs consecutive encoded entries.
-func appendPackedEntries(buffer, entries []byte) []byte {
-	for size := MeasureEntry(entries); size > 0; size = MeasureEntry(entries) {
+func appendPackedEntries(buffer, entries []byte, echoes []Echo) []byte {
+	for index, size := 0, MeasureEntry(entries); size > 0; index, size = index+1, MeasureEntry(entries) {
 		var entry Entry
 		entry.Load(entries[:size])
-		buffer, entries = appendPackedCommand(appendPackedHeader(buffer, &entry), entry.Command), entries[size:]
+		buffer, entries = appendPackedHeader(buffer, &entry), entries[size:]
+		if len(echoes) > 0 && echoes[0].EntryIndex == index {
+			buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, packedEcho), echoes[0].Reference), uint64(len(entry.Command)))
+			echoes = echoes[1:]
+		} else {
+			buffer = appendPackedCommand(buffer, entry.Command)
+		}
 	}
 	return buffer
 }
@@ -43,7 +62,7 @@ func appendPackedCommand(buffer, command []byte) []byte {
 
 // UnpackEntries appends the encoded entries of a TypeCompactAppend to buffer. It copies at most maxCopiedBytes
 // of each command after its header, and leaves the rest undefined.
-func UnpackEntries(buffer, packed []byte, maxCopiedBytes int) ([]byte, error) {
+func UnpackEntries(buffer, packed []byte, maxCopiedBytes int, finder CommandFinder) ([]byte, error) {
 	r := NewReader(packed)
 	for r.HasMore() {
 		start := len(buffer)
@@ -57,7 +76,12 @@ func UnpackEntries(buffer, packed []byte, maxCopiedBytes int) ([]byte, error) {
 			header.Flags = PublishFlags(r.ReadUint8())
 			buffer = header.append(buffer)
 		}
-		rest := r.ReadBytes(int(r.ReadUvarint()))
+		var rest []byte
+		if form != packedEcho {
+			rest = r.ReadBytes(int(r.ReadUvarint()))
+		} else if rest = finder.FindCommand(r.ReadUvarint(), r.ReadUvarint()); rest == nil {
+			r.failed = true
+		}
 		end := len(buffer) + len(rest)
 		buffer = append(slices.Grow(buffer, len(rest)), rest[:min(len(rest), maxCopiedBytes)]...)[:end]
 		binary.LittleEndian.PutUint32(buffer[start:], uint32(end-start-EntryHeaderBytes))

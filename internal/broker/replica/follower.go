@@ -65,7 +65,7 @@ func (s *Set) readAppend(r *wire.Reader, header *wire.GroupHeader, maxCopiedByte
 	if err := s.receivedAppend.Read(r, header); err != nil || !header.IsCompact {
 		return err
 	}
-	s.unpackedEntries, err = wire.UnpackEntries(s.unpackedEntries[:0], s.receivedAppend.Entries, maxCopiedBytes)
+	s.unpackedEntries, err = wire.UnpackEntries(s.unpackedEntries[:0], s.receivedAppend.Entries, maxCopiedBytes, s)
 	s.receivedAppend.Entries = s.unpackedEntries
 	return err
 }

@@ -30,8 +30,10 @@ type leadership struct {
 	commitChainCount int
 	followers        []*follower
 	// sentIndex is the last entry that was broadcast.
-	sentIndex uint64
-	secondary secondaryState
+	sentIndex    uint64
+	secondary    secondaryState
+	echoes       []unsentEcho
+	inlineEchoes [2]unsentEcho
 	// noOpIndex is the term's first entry.
 	noOpIndex uint64
 	// The indexes that the last broadcast carried.
@@ -140,6 +142,7 @@ func (g *Group) broadcast() {
 	if flags != 0 || afterIndex == l.sentIndex || l.secondary.hasReaders || l.secondary.unsentBytes >= maxBatchedBytes {
 		g.sendToSecondaries(flags)
 	}
+	l.echoes = l.inlineEchoes[:0]
 	g.requestTick()
 	if l.commitChainCount == 0 {
 		g.acknowledgeIndex = g.log.lastIndex
@@ -163,7 +166,7 @@ func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughInde
 	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
-		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex),
+		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex), Echoes: g.listEchoes(link, afterIndex),
 	}
 	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(flags))
 }

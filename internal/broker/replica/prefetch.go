@@ -63,7 +63,7 @@ func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher)
 		frameType, body := frames[index].Type, frames[index].Body
 		var header wire.GroupHeader
 		switch r := wire.NewReader(body); frameType {
-		case wire.TypeProxiedPropose:
+		case wire.TypeProxiedPropose, wire.TypeKeptPropose:
 			s.prefetchProposal(wire.PeekProxiedPropose(body), machines)
 		case wire.TypePropose:
 			s.prefetchProposal(body, machines)

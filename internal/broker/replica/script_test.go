@@ -101,7 +101,7 @@ func describeFrame(frameType wire.Type, body []byte) string {
 		var frame wire.Append
 		_ = frame.Read(&r, &header)
 		if header.IsCompact {
-			frame.Entries, _ = wire.UnpackEntries(nil, frame.Entries, wire.MaxPeerBodyBytes)
+			frame.Entries, _ = wire.UnpackEntries(nil, frame.Entries, wire.MaxPeerBodyBytes, nil)
 		}
 		entryCount := 0
 		for entries := frame.Entries; len(entries) > 0; entries = entries[wire.MeasureEntry(entries):] {

@@ -73,10 +73,12 @@ type Set struct {
 	roundTripMargin       time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
+	echoBuffers   []echoBuffer
 
 	// Scratch space, so that the message path does not allocate.
 	receivedAppend  wire.Append
 	unpackedEntries []byte
+	sentEchoes      []wire.Echo
 	appliedEntry    wire.Entry
 	memberIDs       []wire.MemberID
 	upcoming        []upcomingFrame
