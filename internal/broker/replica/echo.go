@@ -78,7 +78,7 @@ func (g *Group) EchoLastEntry(link Link, reference uint64) {
 func (g *Group) listEchoes(link Link, afterIndex uint64) []wire.Echo {
 	echoes := g.set.sentEchoes[:0]
 	for _, echo := range g.leadership.echoes {
-		if echo.link == link && echo.index > afterIndex {
+		if echo.link == link.(*batchingLink).Link && echo.index > afterIndex {
 			echoes = append(echoes, wire.Echo{EntryIndex: int(echo.index - afterIndex - 1), Reference: echo.reference})
 		}
 	}

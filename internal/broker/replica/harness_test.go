@@ -178,6 +178,8 @@ func (c *testCluster) connect(a, b int) {
 		// Half of the links have the previous release's version, so that a chain changes the encoding.
 		c.links[key] = &testLink{version: wire.MinPeerProtocolVersion + (a+b)%2}
 		c.getNode(key[0]).set.HandlePeerUp(wire.NodeID(key[1]), c.links[key])
+		// The scripts deliver one frame at a time.
+		c.getNode(key[0]).set.links[wire.NodeID(key[1])].(*batchingLink).isEnabled = false
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
@@ -43,6 +44,9 @@ type upcomingFrame struct {
 // private cache. Following one pointer at a time for all frames overlaps their cache misses.
 func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefetcher) (hasNextStage bool) {
 	if stage == 0 {
+		if slices.ContainsFunc(frames, func(f wire.RawFrame) bool { return f.Type == wire.TypeGroupBatch }) {
+			frames = s.expandBatches(frames)
+		}
 		s.prefetchGroups(frames, machines)
 		return len(s.upcoming) > 0
 	}

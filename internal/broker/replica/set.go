@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -32,7 +33,7 @@ type Link interface {
 // FrameTypes lists the frames that Set.HandleFrame takes.
 var FrameTypes = []wire.Type{
 	wire.TypeAppend, wire.TypeCompactAppend, wire.TypeProgress, wire.TypeCompactProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
-	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk,
+	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk, wire.TypeGroupBatch,
 }
 
 func isAppend(frameType wire.Type) bool {
@@ -73,12 +74,14 @@ type Set struct {
 	roundTripMargin       time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
+	batches       []*batchingLink
 	echoBuffers   []echoBuffer
 
 	// Scratch space, so that the message path does not allocate.
 	receivedAppend  wire.Append
 	unpackedEntries []byte
 	sentEchoes      []wire.Echo
+	expandedFrames  []wire.RawFrame
 	appliedEntry    wire.Entry
 	memberIDs       []wire.MemberID
 	upcoming        []upcomingFrame
@@ -133,12 +136,15 @@ func (s *Set) RemoveGroup(g *Group) {
 
 // HandlePeerUp starts to use a new session with a broker.
 func (s *Set) HandlePeerUp(node wire.NodeID, link Link) {
+	s.batches = append(s.batches, newBatchingLink(link))
+	link = s.batches[len(s.batches)-1]
 	s.links[node], s.warmUntil[node] = link, s.clock.Now+linkWarmUp
 	s.notifyGroups(node, link)
 }
 
 // HandlePeerDown reports the end of a session, and so the possible loss of frames.
 func (s *Set) HandlePeerDown(node wire.NodeID) {
+	s.batches = slices.DeleteFunc(s.batches, func(l *batchingLink) bool { return s.links[node] == l })
 	delete(s.links, node)
 	delete(s.warmUntil, node)
 	s.notifyGroups(node, nil)
@@ -177,6 +183,9 @@ func (s *Set) SetYielding(isYielding bool) {
 
 // HandleFrame processes one of FrameTypes from a linked broker. It does not retain body.
 func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) error {
+	if frameType == wire.TypeGroupBatch {
+		return s.handleBatch(sender, body)
+	}
 	r := wire.NewReader(body)
 	var header wire.GroupHeader
 	header.Read(&r, frameType)
@@ -236,7 +245,11 @@ func (s *Set) Poll() time.Duration {
 		s.unsent[index].broadcast()
 	}
 	s.unsent = s.unsent[:0]
-	return min(s.sendDueReports(), s.continueCatchUps(), s.earliestDeadline)
+	deadline := min(s.sendDueReports(), s.continueCatchUps(), s.earliestDeadline)
+	for _, l := range s.batches {
+		l.flush()
+	}
+	return deadline
 }
 
 func (s *Set) runTimers() {
