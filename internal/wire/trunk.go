@@ -180,6 +180,7 @@ const (
 	ChunkDeferred ChunkUrgency = iota
 	ChunkHeartbeat
 	ChunkImmediate
+	ChunkOverdue
 )
 
 // TrunkOutput passes a chunk to the owner of a trunk.
