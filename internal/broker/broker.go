@@ -135,7 +135,6 @@ func New(dependencies Dependencies, config Config) *Broker {
 	}
 	links.Handle(wire.TypePropose, b.handlePropose)
 	links.Handle(wire.TypeProxiedPropose, b.handleProxiedPropose)
-	links.Handle(wire.TypeKeptPropose, b.handleKeptPropose)
 	links.Handle(wire.TypeUnlinkedBrokers, b.handleUnlinkedBrokers)
 	links.Handle(wire.TypeSlowBrokers, b.handleSlowBrokers)
 	links.Handle(wire.TypeRelayedResult, b.handleRelayedResult)

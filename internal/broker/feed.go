@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"time"
-
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -29,7 +27,6 @@ func (s *shard) HandleMessage(message topic.Message) {
 	feeds, hasSlowFeed := b.feeds.get(message.Tag).feeds, false
 	for _, f := range feeds {
 		f.send(message.Position.Sequence, message.Content)
-		b.links.ExpediteIfOverdue(f.peer, time.Duration(b.clock.UnixMicro-wire.ReadTimestamp(message.Content))*time.Microsecond)
 		hasSlowFeed = hasSlowFeed || f.peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes
 	}
 	if hasSlowFeed {

@@ -68,26 +68,11 @@ func (b *Broker) forwardProposal(gateway link.Session, propose *wire.Propose) wi
 		return wire.StatusBusy
 	}
 	proxied := wire.ProxiedPropose{Origin: gateway.GetInfo().ID, Age: gateway.GetMaxFrameAge(), Propose: *propose}
-	if leader.GetVersion() >= wire.VersionCompactFrames && wire.CommandKind(propose.Command[0]) == wire.CommandPublish {
-		if reference := b.groups.KeepCommand(leader.GetInfo().ID, propose.Command); reference != 0 {
-			leader.Commit(proxied.AppendKept(leader.Buffer(len(propose.Command)), reference), stream.Immediate)
-			return wire.StatusAcknowledged
-		}
-	}
 	leader.Commit(proxied.Append(leader.Buffer(len(propose.Command))), stream.Immediate)
 	return wire.StatusAcknowledged
 }
 
-func (b *Broker) handleKeptPropose(proxy link.Session, body []byte) error {
-	body, reference := wire.SplitKeptPropose(body)
-	return b.appendProxiedProposal(proxy, body, reference)
-}
-
 func (b *Broker) handleProxiedPropose(proxy link.Session, body []byte) error {
-	return b.appendProxiedProposal(proxy, body, 0)
-}
-
-func (b *Broker) appendProxiedProposal(proxy link.Session, body []byte, reference uint64) error {
 	var proxied wire.ProxiedPropose
 	if err := proxied.Decode(body); err != nil {
 		return err
@@ -102,8 +87,6 @@ func (b *Broker) appendProxiedProposal(proxy link.Session, body []byte, referenc
 	}
 	if status != wire.StatusAcknowledged {
 		proxy.Send(&wire.RelayedResult{Origin: proxied.Origin, Result: wire.Result{Cookie: proxied.Propose.Cookie, Status: status, Value: detail}})
-	} else if reference != 0 {
-		b.shards[proxied.Propose.Shard].group.EchoLastEntry(proxy, reference)
 	}
 	return nil
 }

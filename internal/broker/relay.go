@@ -10,7 +10,10 @@ import (
 // chooseRelay returns the egress node to which a new feed of the topic is redirected, or nil.
 func (s *shard) chooseRelay(tag uint32, requester link.Session) link.Session {
 	b, entry := s.broker, s.broker.feeds.get(tag)
-	if !entry.isHot && len(entry.feeds) >= b.config.RelayFanOut {
+	if !entry.isHot {
+		if len(entry.feeds) < b.config.RelayFanOut {
+			return nil
+		}
 		entry.isHot = true
 		s.keepOneFeedPerHost(tag)
 	}

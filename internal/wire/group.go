@@ -1,7 +1,5 @@
 package wire
 
-import "encoding/binary"
-
 // Frames between the members of a group use types 128 to 143. Each starts with a GroupHeader, which
 // the receiver parses first to find the replica; the Read methods parse the rest.
 const (
@@ -14,14 +12,10 @@ const (
 	// TypeCampaignNow has only the header. The leader transfers leadership to the receiver, which has its whole log.
 	TypeCampaignNow
 	TypeSnapshotChunk
-	// TypeCompactAppend and TypeCompactProgress have the fields of TypeAppend and TypeProgress. Their 64-bit
-	// integers outside of lists and entries are varints.
-	TypeCompactAppend
-	TypeCompactProgress
 )
 
-// VersionCompactFrames adds TypeCompactAppend and TypeCompactProgress.
-const VersionCompactFrames = 4
+// groupHeaderBytes is the size of an encoded GroupHeader.
+const groupHeaderBytes = 30
 
 // GroupHeader addresses a frame to one member. The receiver drops it on any mismatch.
 type GroupHeader struct {
@@ -29,44 +23,19 @@ type GroupHeader struct {
 	Generation Generation
 	To, From   MemberID
 	Term       uint64
-	// IsCompact selects TypeCompactAppend or TypeCompactProgress. It is false for every other frame.
-	IsCompact bool
 }
 
 // Begin appends the start of a frame of frameType.
 func (h *GroupHeader) Begin(buffer []byte, frameType Type) (extended []byte, start int) {
 	buffer, start = BeginFrame(buffer, frameType)
 	buffer = AppendUint32(AppendUint16(buffer, uint16(h.Shard)), uint32(h.Generation))
-	return h.appendInteger(h.appendInteger(h.appendInteger(buffer, uint64(h.To), 0), uint64(h.From), 0), h.Term, 0), start
+	return AppendUint64(AppendUint64(AppendUint64(buffer, uint64(h.To)), uint64(h.From)), h.Term), start
 }
 
-// Read parses the header of a frame of frameType.
-func (h *GroupHeader) Read(r *Reader, frameType Type) {
-	h.IsCompact = frameType == TypeCompactAppend || frameType == TypeCompactProgress
+// Read parses the header.
+func (h *GroupHeader) Read(r *Reader) {
 	h.Shard, h.Generation = ShardID(r.ReadUint16()), Generation(r.ReadUint32())
-	h.To, h.From, h.Term = MemberID(h.readInteger(r, 0)), MemberID(h.readInteger(r, 0)), h.readInteger(r, 0)
-}
-
-// appendInteger appends value in the frame's encoding. A compact frame has only the bits that differ from base.
-func (h *GroupHeader) appendInteger(buffer []byte, value, base uint64) []byte {
-	if h.IsCompact {
-		return binary.AppendUvarint(buffer, value^base)
-	}
-	return AppendUint64(buffer, value)
-}
-
-func (h *GroupHeader) readInteger(r *Reader, base uint64) uint64 {
-	if h.IsCompact {
-		return r.ReadUvarint() ^ base
-	}
-	return r.ReadUint64()
-}
-
-func (h *GroupHeader) selectType(plain, compact Type) Type {
-	if h.IsCompact {
-		return compact
-	}
-	return plain
+	h.To, h.From, h.Term = MemberID(r.ReadUint64()), MemberID(r.ReadUint64()), r.ReadUint64()
 }
 
 // AppendFlags modify an Append.
@@ -97,31 +66,36 @@ type Append struct {
 	Holders []MemberID
 	// Chain lists the members that follow the receiver.
 	Chain []Member
-	// Entries holds consecutive encoded entries. Read leaves those of a compact frame for UnpackEntries.
+	// Entries holds consecutive encoded entries.
 	Entries []byte
-	// Echoes is in order of EntryIndex. Read does not set it.
-	Echoes []Echo
 }
 
 // Append appends the frame.
 func (f *Append) Append(buffer []byte, header *GroupHeader) []byte {
-	buffer, start := header.Begin(buffer, header.selectType(TypeAppend, TypeCompactAppend))
-	buffer = header.appendInteger(header.appendInteger(buffer, f.PreviousIndex, 0), f.PreviousTerm, header.Term)
-	buffer = header.appendInteger(header.appendInteger(buffer, f.CommitIndex, f.PreviousIndex), f.CompactIndex, f.PreviousIndex)
-	buffer = appendMembers(appendIDs(append(buffer, byte(f.Flags)), f.Holders), f.Chain)
-	if header.IsCompact {
-		return EndFrame(appendPackedEntries(buffer, f.Entries, f.Echoes), start)
-	}
-	return EndFrame(append(buffer, f.Entries...), start)
+	buffer, start := header.Begin(buffer, TypeAppend)
+	buffer = AppendUint64(AppendUint64(buffer, f.PreviousIndex), f.PreviousTerm)
+	buffer = append(AppendUint64(AppendUint64(buffer, f.CommitIndex), f.CompactIndex), byte(f.Flags))
+	return EndFrame(append(appendMembers(appendIDs(buffer, f.Holders), f.Chain), f.Entries...), start)
 }
 
-// Read parses what follows header. It reuses the capacity of the frame's lists.
-func (f *Append) Read(r *Reader, header *GroupHeader) error {
-	f.PreviousIndex, f.PreviousTerm = header.readInteger(r, 0), header.readInteger(r, header.Term)
-	f.CommitIndex, f.CompactIndex = header.readInteger(r, f.PreviousIndex), header.readInteger(r, f.PreviousIndex)
+// Read parses what follows the header. It reuses the capacity of the frame's lists.
+func (f *Append) Read(r *Reader) error {
+	f.PreviousIndex, f.PreviousTerm, f.CommitIndex, f.CompactIndex = r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
 	f.Flags, f.Holders, f.Chain = AppendFlags(r.ReadUint8()), readIDs(r, f.Holders), readMembers(r, f.Chain)
 	f.Entries = r.ReadRest()
 	return r.Finish("append frame")
+}
+
+// PeekAppendEntries returns the Entries of an Append's body, or nil, without decoding the other fields.
+func PeekAppendEntries(body []byte) []byte {
+	offset := groupHeaderBytes + 4*8 + 1
+	for _, elementBytes := range [...]int{8, 16} { // Holders and Chain.
+		if offset >= len(body) {
+			return nil
+		}
+		offset += 1 + elementBytes*int(body[offset])
+	}
+	return body[min(offset, len(body)):]
 }
 
 // ProgressFlags modify a Progress.
@@ -154,14 +128,21 @@ type Progress struct {
 
 // Append appends the frame.
 func (f *Progress) Append(buffer []byte, header *GroupHeader) []byte {
-	buffer, start := header.Begin(buffer, header.selectType(TypeProgress, TypeCompactProgress))
-	return EndFrame(append(header.appendInteger(buffer, f.MatchIndex, 0), byte(f.Flags)), start)
+	buffer, start := header.Begin(buffer, TypeProgress)
+	return EndFrame(append(AppendUint64(buffer, f.MatchIndex), byte(f.Flags)), start)
 }
 
-// Read parses what follows header.
-func (f *Progress) Read(r *Reader, header *GroupHeader) error {
-	f.MatchIndex, f.Flags = header.readInteger(r, 0), ProgressFlags(r.ReadUint8())
+// Read parses what follows the header.
+func (f *Progress) Read(r *Reader) error {
+	f.MatchIndex, f.Flags = r.ReadUint64(), ProgressFlags(r.ReadUint8())
 	return r.Finish("progress frame")
+}
+
+// PeekMatchIndex returns the MatchIndex of a Progress's body, or 0.
+func PeekMatchIndex(body []byte) uint64 {
+	r := NewReader(body)
+	r.ReadBytes(groupHeaderBytes)
+	return r.ReadUint64()
 }
 
 // VoteRequest asks for a vote in the header's term or, as a pre-vote, in the term after it.

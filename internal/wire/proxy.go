@@ -61,24 +61,6 @@ func (f *ProxiedPropose) Append(buffer []byte) []byte {
 	return EndFrame(f.Propose.Append(AppendUint64(AppendUint64(buffer, uint64(f.Origin)), uint64(f.Age))), start)
 }
 
-// TypeKeptPropose is a ProxiedPropose that is followed by 8 bytes: the reference with which the leader may echo its
-// command. It needs VersionCompactFrames.
-const TypeKeptPropose Type = 95
-
-// AppendKept appends the frame as TypeKeptPropose.
-func (f *ProxiedPropose) AppendKept(buffer []byte, reference uint64) []byte {
-	start := len(buffer)
-	buffer = f.Append(buffer)
-	buffer[start] = byte(TypeKeptPropose)
-	return EndFrame(AppendUint64(buffer, reference), start)
-}
-
-// SplitKeptPropose returns the body of the ProxiedPropose, and the reference.
-func SplitKeptPropose(body []byte) (proxied []byte, reference uint64) {
-	r := NewReader(body)
-	return r.ReadBytes(len(body) - 8), r.ReadUint64()
-}
-
 // PeekProxiedPropose returns the body of the Propose inside a ProxiedPropose's body. It is empty if body is too short.
 func PeekProxiedPropose(body []byte) []byte { return body[min(16+HeaderBytes, len(body)):] }
 

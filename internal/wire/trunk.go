@@ -180,7 +180,6 @@ const (
 	ChunkDeferred ChunkUrgency = iota
 	ChunkHeartbeat
 	ChunkImmediate
-	ChunkOverdue
 )
 
 // TrunkOutput passes a chunk to the owner of a trunk.

@@ -60,22 +60,12 @@ func (g *Group) rejectEarlierTerm(leader wire.Member, isDirect bool) {
 	}
 }
 
-// readAppend sets receivedAppend. maxCopiedBytes is that of wire.UnpackEntries.
-func (s *Set) readAppend(r *wire.Reader, header *wire.GroupHeader, maxCopiedBytes int) (err error) {
-	if err := s.receivedAppend.Read(r, header); err != nil || !header.IsCompact {
-		return err
-	}
-	s.unpackedEntries, err = wire.UnpackEntries(s.unpackedEntries[:0], s.receivedAppend.Entries, maxCopiedBytes, s)
-	s.receivedAppend.Entries = s.unpackedEntries
-	return err
-}
-
-func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wire.Reader) error {
+func (g *Group) handleAppend(leader wire.Member, term uint64, r *wire.Reader) error {
 	frame := &g.set.receivedAppend
-	if err := g.set.readAppend(r, header, wire.MaxPeerBodyBytes); err != nil {
+	if err := frame.Read(r); err != nil {
 		return err
 	}
-	if isCurrent, err := g.acceptLeader(leader, header.Term, len(frame.Holders) == 0); !isCurrent {
+	if isCurrent, err := g.acceptLeader(leader, term, len(frame.Holders) == 0); !isCurrent {
 		return err
 	}
 	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
@@ -171,7 +161,6 @@ func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 		return
 	}
 	forwarded, header := *frame, g.makeHeader(next.ID)
-	header.IsCompact = acceptsCompactFrames(link)
 	forwarded.Chain, header.From = frame.Chain[1:], leader
 	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(frame.Flags))
 }
@@ -203,6 +192,5 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 		flags |= wire.ProgressHasReaders
 	}
 	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
-	header.IsCompact = acceptsCompactFrames(link)
 	link.Commit(progress.Append(link.Buffer(0), header), urgency)
 }

@@ -30,10 +30,8 @@ type leadership struct {
 	commitChainCount int
 	followers        []*follower
 	// sentIndex is the last entry that was broadcast.
-	sentIndex    uint64
-	secondary    secondaryState
-	echoes       []unsentEcho
-	inlineEchoes [2]unsentEcho
+	sentIndex uint64
+	secondary secondaryState
 	// noOpIndex is the term's first entry.
 	noOpIndex uint64
 	// The indexes that the last broadcast carried.
@@ -142,7 +140,6 @@ func (g *Group) broadcast() {
 	if flags != 0 || afterIndex == l.sentIndex || l.secondary.hasReaders || l.secondary.unsentBytes >= maxBatchedBytes {
 		g.sendToSecondaries(flags)
 	}
-	l.echoes = l.inlineEchoes[:0]
 	g.requestTick()
 	if l.commitChainCount == 0 {
 		g.acknowledgeIndex = g.log.lastIndex
@@ -162,11 +159,10 @@ func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wir
 // sendEntries sends the entries in (afterIndex, throughIndex].
 func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
 	header := g.makeHeader(to)
-	header.IsCompact = acceptsCompactFrames(link)
 	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
-		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex), Echoes: g.listEchoes(link, afterIndex),
+		Flags: flags, Chain: tail, Entries: g.log.getBytes(afterIndex, throughIndex),
 	}
 	link.Commit(frame.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(flags))
 }

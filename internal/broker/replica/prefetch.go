@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"slices"
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
@@ -13,8 +13,6 @@ const (
 	maxPrefetchBytes = 512
 	// maxPrefetchEntryCount limits the entries per frame that are announced to the state machine.
 	maxPrefetchEntryCount = 16
-	// usualTopicBytes of a command are unpacked to prefetch its topic.
-	usualTopicBytes = 64
 )
 
 // MachinePrefetcher loads the memory of the state machines.
@@ -27,12 +25,8 @@ type MachinePrefetcher interface {
 
 // upcomingFrame is a frame that is about to be handled.
 type upcomingFrame struct {
+	wire.RawFrame
 	group *Group
-	// frameType is wire.TypePropose, wire.TypeAppend or wire.TypeProgress, whatever the encoding.
-	frameType wire.Type
-	bodyBytes int
-	// matchIndex is that of a progress report.
-	matchIndex uint64
 	// entries are those that a progress report will probably commit.
 	entries []byte
 }
@@ -44,9 +38,6 @@ type upcomingFrame struct {
 // private cache. Following one pointer at a time for all frames overlaps their cache misses.
 func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefetcher) (hasNextStage bool) {
 	if stage == 0 {
-		if slices.ContainsFunc(frames, func(f wire.RawFrame) bool { return f.Type == wire.TypeGroupBatch }) {
-			frames = s.expandBatches(frames)
-		}
 		s.prefetchGroups(frames, machines)
 		return len(s.upcoming) > 0
 	}
@@ -63,49 +54,29 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefet
 }
 
 func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher) {
-	for index := range frames {
-		frameType, body := frames[index].Type, frames[index].Body
-		var header wire.GroupHeader
-		switch r := wire.NewReader(body); frameType {
-		case wire.TypeProxiedPropose, wire.TypeKeptPropose:
-			s.prefetchProposal(wire.PeekProxiedPropose(body), machines)
+	for _, frame := range frames {
+		if frame.Type == wire.TypeProxiedPropose {
+			frame = wire.RawFrame{Type: wire.TypePropose, Body: wire.PeekProxiedPropose(frame.Body)}
+		}
+		if frame.Type != wire.TypePropose && frame.Type != wire.TypeAppend && frame.Type != wire.TypeProgress || len(frame.Body) < 2 {
+			continue
+		}
+		// All three frames start with the shard.
+		shard := wire.ShardID(binary.LittleEndian.Uint16(frame.Body))
+		if int(shard) >= len(s.groups) || s.groups[shard] == nil {
+			continue
+		}
+		g := s.groups[shard]
+		g.prefetch()
+		s.upcoming = append(s.upcoming, upcomingFrame{RawFrame: frame, group: g})
+		switch frame.Type {
 		case wire.TypePropose:
-			s.prefetchProposal(body, machines)
-		case wire.TypeAppend, wire.TypeCompactAppend:
-			header.Read(&r, frameType)
-			if s.addUpcomingFrame(header.Shard, wire.TypeAppend, len(body)) != nil && s.readAppend(&r, &header, usualTopicBytes) == nil {
-				machines.PrefetchShard(header.Shard, true)
-				announceCommands(header.Shard, s.receivedAppend.Entries, machines)
-			}
-		case wire.TypeProgress, wire.TypeCompactProgress:
-			header.Read(&r, frameType)
-			var progress wire.Progress
-			if u := s.addUpcomingFrame(header.Shard, wire.TypeProgress, len(body)); u != nil && progress.Read(&r, &header) == nil {
-				u.matchIndex = progress.MatchIndex
-			}
-		default:
+			machines.PrefetchShard(shard, false)
+		case wire.TypeAppend:
+			machines.PrefetchShard(shard, true)
+			announceCommands(shard, wire.PeekAppendEntries(frame.Body), machines)
 		}
 	}
-}
-
-func (s *Set) prefetchProposal(body []byte, machines MachinePrefetcher) {
-	r := wire.NewReader(body)
-	if shard := wire.ShardID(r.ReadUint16()); s.addUpcomingFrame(shard, wire.TypePropose, len(body)) != nil {
-		machines.PrefetchShard(shard, false)
-	}
-}
-
-// addUpcomingFrame starts to load the shard's group. It returns nil if the Set has none.
-func (s *Set) addUpcomingFrame(shard wire.ShardID, frameType wire.Type, bodyBytes int) *upcomingFrame {
-	if int(shard) >= len(s.groups) || s.groups[shard] == nil {
-		return nil
-	}
-	// The fields are set in place, for the reason given at makeHeader.
-	s.upcoming = append(s.upcoming, upcomingFrame{})
-	u := &s.upcoming[len(s.upcoming)-1]
-	u.group, u.frameType, u.bodyBytes = s.groups[shard], frameType, bodyBytes
-	u.group.prefetch()
-	return u
 }
 
 func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
@@ -113,14 +84,14 @@ func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
 func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStage bool) {
 	g, l := u.group, u.group.leadership
 	switch {
-	case u.frameType == wire.TypePropose && l == nil:
+	case u.Type == wire.TypePropose && l == nil:
 		// A follower only forwards the proposal.
 	case stage == 1:
 		prefetch.Value(g.configurations.getLatest())
 		prefetch.Slice(g.log.bounds[max(len(g.log.bounds)-1-int(min(g.log.lastIndex-g.commitIndex, maxPrefetchEntryCount)), 0):])
-		if u.frameType != wire.TypeProgress {
+		if u.Type != wire.TypeProgress {
 			tail := g.log.data[len(g.log.data):cap(g.log.data)]
-			prefetch.Slice(tail[:min(len(tail), u.bodyBytes, maxPrefetchBytes)])
+			prefetch.Slice(tail[:min(len(tail), len(u.Body), maxPrefetchBytes)])
 		}
 		if l != nil {
 			prefetch.Value(l)
@@ -131,15 +102,15 @@ func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStag
 			prefetch.Prefix(f, unsafe.Offsetof(f.snapshot))
 		}
 		announceCommands(g.shard, u.entries, machines)
-	case u.frameType == wire.TypeAppend || l == nil:
+	case u.Type == wire.TypeAppend || l == nil:
 		prefetch.Slice(g.configurations.getLatest().Voters)
-	case u.frameType == wire.TypePropose:
+	case u.Type == wire.TypePropose:
 		prefetch.Slice(l.chains)
 	default:
 		prefetch.Slice(g.configurations.getLatest().Voters)
 		prefetch.Slice(l.followers)
-		if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
-			u.entries = g.log.getBytes(g.commitIndex, u.matchIndex)
+		if matchIndex := wire.PeekMatchIndex(u.Body); matchIndex > g.commitIndex && matchIndex <= g.log.lastIndex {
+			u.entries = g.log.getBytes(g.commitIndex, matchIndex)
 			prefetch.Slice(u.entries[:min(len(u.entries), maxPrefetchEntryCount*maxPrefetchBytes)])
 			machines.PrefetchShard(g.shard, true)
 		}

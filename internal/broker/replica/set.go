@@ -3,7 +3,6 @@ package replica
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -20,8 +19,6 @@ type Link interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
 	CountQueuedBytes() int
-	// GetVersion returns the peer protocol version that both ends speak.
-	GetVersion() int
 	// IsSuspected reports whether the broker has just been far slower than the others.
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
@@ -32,12 +29,8 @@ type Link interface {
 
 // FrameTypes lists the frames that Set.HandleFrame takes.
 var FrameTypes = []wire.Type{
-	wire.TypeAppend, wire.TypeCompactAppend, wire.TypeProgress, wire.TypeCompactProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
-	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk, wire.TypeGroupBatch,
-}
-
-func isAppend(frameType wire.Type) bool {
-	return frameType == wire.TypeAppend || frameType == wire.TypeCompactAppend
+	wire.TypeAppend, wire.TypeProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
+	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk,
 }
 
 // Statistics are a Set's counters.
@@ -74,17 +67,12 @@ type Set struct {
 	roundTripMargin       time.Duration
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
-	batches       []*batchingLink
-	echoBuffers   []echoBuffer
 
 	// Scratch space, so that the message path does not allocate.
-	receivedAppend  wire.Append
-	unpackedEntries []byte
-	sentEchoes      []wire.Echo
-	expandedFrames  []wire.RawFrame
-	appliedEntry    wire.Entry
-	memberIDs       []wire.MemberID
-	upcoming        []upcomingFrame
+	receivedAppend wire.Append
+	appliedEntry   wire.Entry
+	memberIDs      []wire.MemberID
+	upcoming       []upcomingFrame
 
 	statistics Statistics
 }
@@ -136,15 +124,12 @@ func (s *Set) RemoveGroup(g *Group) {
 
 // HandlePeerUp starts to use a new session with a broker.
 func (s *Set) HandlePeerUp(node wire.NodeID, link Link) {
-	s.batches = append(s.batches, newBatchingLink(link))
-	link = s.batches[len(s.batches)-1]
 	s.links[node], s.warmUntil[node] = link, s.clock.Now+linkWarmUp
 	s.notifyGroups(node, link)
 }
 
 // HandlePeerDown reports the end of a session, and so the possible loss of frames.
 func (s *Set) HandlePeerDown(node wire.NodeID) {
-	s.batches = slices.DeleteFunc(s.batches, func(l *batchingLink) bool { return s.links[node] == l })
 	delete(s.links, node)
 	delete(s.warmUntil, node)
 	s.notifyGroups(node, nil)
@@ -183,18 +168,15 @@ func (s *Set) SetYielding(isYielding bool) {
 
 // HandleFrame processes one of FrameTypes from a linked broker. It does not retain body.
 func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) error {
-	if frameType == wire.TypeGroupBatch {
-		return s.handleBatch(sender, body)
-	}
 	r := wire.NewReader(body)
 	var header wire.GroupHeader
-	header.Read(&r, frameType)
+	header.Read(&r)
 	if err := r.Finish("group header"); err != nil || int(header.Shard) >= len(s.groups) {
 		return err
 	}
 	g := s.groups[header.Shard]
 	if g == nil || g.generation != header.Generation || g.self.ID != header.To || g.role == roleFenced {
-		if link := s.links[sender]; link != nil && isAppend(frameType) {
+		if link := s.links[sender]; link != nil && frameType == wire.TypeAppend {
 			header.To, header.From = header.From, header.To
 			link.Commit((&wire.Progress{Flags: wire.ProgressNoMember}).Append(link.Buffer(0), &header), stream.Immediate)
 		}
@@ -205,10 +187,10 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 	}
 	from := wire.Member{ID: header.From, Node: sender}
 	switch frameType {
-	case wire.TypeAppend, wire.TypeCompactAppend:
-		return g.handleAppend(from, &header, &r)
-	case wire.TypeProgress, wire.TypeCompactProgress:
-		return g.handleProgress(from, &header, &r)
+	case wire.TypeAppend:
+		return g.handleAppend(from, header.Term, &r)
+	case wire.TypeProgress:
+		return g.handleProgress(from, header.Term, &r)
 	case wire.TypeVoteRequest:
 		return g.handleVoteRequest(from, header.Term, &r)
 	case wire.TypeVoteReply:
@@ -245,11 +227,7 @@ func (s *Set) Poll() time.Duration {
 		s.unsent[index].broadcast()
 	}
 	s.unsent = s.unsent[:0]
-	deadline := min(s.sendDueReports(), s.continueCatchUps(), s.earliestDeadline)
-	for _, l := range s.batches {
-		l.flush()
-	}
-	return deadline
+	return min(s.sendDueReports(), s.continueCatchUps(), s.earliestDeadline)
 }
 
 func (s *Set) runTimers() {

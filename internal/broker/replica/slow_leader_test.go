@@ -12,7 +12,7 @@ import (
 func (c *testCluster) setSlow(isSlow bool, slow int, observers ...int) {
 	for _, observer := range observers {
 		set := c.getNode(observer).set
-		set.links[c.getNode(slow).member.Node].(*batchingLink).Link.(*testLink).isSlow = isSlow
+		set.links[c.getNode(slow).member.Node].(*testLink).isSlow = isSlow
 		set.HandleQuarantineChange()
 	}
 }

@@ -44,9 +44,6 @@ func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
 	switch urgency {
 	case wire.ChunkDeferred:
 		c.queue.Commit(buffer, stream.Deferred)
-	case wire.ChunkOverdue:
-		c.queue.Commit(buffer, stream.Immediate)
-		c.queue.Expedite()
 	case wire.ChunkHeartbeat:
 		c.queue.CommitAfter(buffer, stream.Immediate, heartbeatDelay)
 	default:

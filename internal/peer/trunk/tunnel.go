@@ -67,9 +67,6 @@ func (t *tunnel) Commit(buffer []byte, urgency stream.Urgency) {
 
 func (t *tunnel) CommitHeartbeat(buffer []byte) { t.queueOutput(buffer, wire.ChunkHeartbeat) }
 
-// Expedite lets the unsent bytes pass the pacer.
-func (t *tunnel) Expedite() { t.queueOutput(t.output, wire.ChunkOverdue) }
-
 // CountQueuedBytes leaves out the bytes in flight, like those in a socket.
 func (t *tunnel) CountQueuedBytes() int { return len(t.output) - t.outputStart - t.inFlightBytes }
 
