@@ -12,6 +12,9 @@ const (
 	// TypeCampaignNow has only the header. The leader transfers leadership to the receiver, which has its whole log.
 	TypeCampaignNow
 	TypeSnapshotChunk
+	// TypeShortAppend and TypeShortProgress are other encodings of an Append and a Progress (group_short.go).
+	TypeShortAppend
+	TypeShortProgress
 )
 
 // groupHeaderBytes is the size of an encoded GroupHeader.
@@ -23,6 +26,8 @@ type GroupHeader struct {
 	Generation Generation
 	To, From   MemberID
 	Term       uint64
+	// MayBeShort lets an Append or a Progress use its short encoding. Read sets it if the frame does.
+	MayBeShort bool
 }
 
 // Begin appends the start of a frame of frameType.
@@ -32,9 +37,14 @@ func (h *GroupHeader) Begin(buffer []byte, frameType Type) (extended []byte, sta
 	return AppendUint64(AppendUint64(AppendUint64(buffer, uint64(h.To)), uint64(h.From)), h.Term), start
 }
 
-// Read parses the header.
-func (h *GroupHeader) Read(r *Reader) {
+// Read parses the header of a frame of frameType.
+func (h *GroupHeader) Read(r *Reader, frameType Type) {
 	h.Shard, h.Generation = ShardID(r.ReadUint16()), Generation(r.ReadUint32())
+	h.MayBeShort = frameType == TypeShortAppend || frameType == TypeShortProgress
+	if h.MayBeShort {
+		h.loadShort(r.ReadUint64())
+		return
+	}
 	h.To, h.From, h.Term = MemberID(r.ReadUint64()), MemberID(r.ReadUint64()), r.ReadUint64()
 }
 
@@ -72,6 +82,10 @@ type Append struct {
 
 // Append appends the frame.
 func (f *Append) Append(buffer []byte, header *GroupHeader) []byte {
+	if f.fitsShortFrame(header) {
+		buffer, start := header.beginShort(buffer, TypeShortAppend, f.packIndexWord())
+		return EndFrame(append(buffer, f.Entries...), start)
+	}
 	buffer, start := header.Begin(buffer, TypeAppend)
 	buffer = AppendUint64(AppendUint64(buffer, f.PreviousIndex), f.PreviousTerm)
 	buffer = append(AppendUint64(AppendUint64(buffer, f.CommitIndex), f.CompactIndex), byte(f.Flags))
@@ -79,15 +93,22 @@ func (f *Append) Append(buffer []byte, header *GroupHeader) []byte {
 }
 
 // Read parses what follows the header. It reuses the capacity of the frame's lists.
-func (f *Append) Read(r *Reader) error {
-	f.PreviousIndex, f.PreviousTerm, f.CommitIndex, f.CompactIndex = r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
-	f.Flags, f.Holders, f.Chain = AppendFlags(r.ReadUint8()), readIDs(r, f.Holders), readMembers(r, f.Chain)
+func (f *Append) Read(r *Reader, header *GroupHeader) error {
+	if header.MayBeShort {
+		f.loadShort(r.ReadUint64(), header.Term)
+	} else {
+		f.PreviousIndex, f.PreviousTerm, f.CommitIndex, f.CompactIndex = r.ReadUint64(), r.ReadUint64(), r.ReadUint64(), r.ReadUint64()
+		f.Flags, f.Holders, f.Chain = AppendFlags(r.ReadUint8()), readIDs(r, f.Holders), readMembers(r, f.Chain)
+	}
 	f.Entries = r.ReadRest()
 	return r.Finish("append frame")
 }
 
 // PeekAppendEntries returns the Entries of an Append's body, or nil, without decoding the other fields.
-func PeekAppendEntries(body []byte) []byte {
+func PeekAppendEntries(frameType Type, body []byte) []byte {
+	if frameType == TypeShortAppend {
+		return body[min(shortBodyBytes, len(body)):]
+	}
 	offset := groupHeaderBytes + 4*8 + 1
 	for _, elementBytes := range [...]int{8, 16} { // Holders and Chain.
 		if offset >= len(body) {
@@ -128,19 +149,30 @@ type Progress struct {
 
 // Append appends the frame.
 func (f *Progress) Append(buffer []byte, header *GroupHeader) []byte {
+	if header.fitsShortFrame(f.MatchIndex) {
+		return EndFrame(header.beginShort(buffer, TypeShortProgress, f.MatchIndex<<shortIndexShift|uint64(f.Flags)))
+	}
 	buffer, start := header.Begin(buffer, TypeProgress)
 	return EndFrame(append(AppendUint64(buffer, f.MatchIndex), byte(f.Flags)), start)
 }
 
 // Read parses what follows the header.
-func (f *Progress) Read(r *Reader) error {
-	f.MatchIndex, f.Flags = r.ReadUint64(), ProgressFlags(r.ReadUint8())
+func (f *Progress) Read(r *Reader, header *GroupHeader) error {
+	if word := r.ReadUint64(); header.MayBeShort {
+		f.MatchIndex, f.Flags = word>>shortIndexShift, ProgressFlags(word)
+	} else {
+		f.MatchIndex, f.Flags = word, ProgressFlags(r.ReadUint8())
+	}
 	return r.Finish("progress frame")
 }
 
 // PeekMatchIndex returns the MatchIndex of a Progress's body, or 0.
-func PeekMatchIndex(body []byte) uint64 {
+func PeekMatchIndex(frameType Type, body []byte) uint64 {
 	r := NewReader(body)
+	if frameType == TypeShortProgress {
+		r.ReadBytes(shortHeaderBytes)
+		return r.ReadUint64() >> shortIndexShift
+	}
 	r.ReadBytes(groupHeaderBytes)
 	return r.ReadUint64()
 }

@@ -60,12 +60,12 @@ func (g *Group) rejectEarlierTerm(leader wire.Member, isDirect bool) {
 	}
 }
 
-func (g *Group) handleAppend(leader wire.Member, term uint64, r *wire.Reader) error {
+func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wire.Reader) error {
 	frame := &g.set.receivedAppend
-	if err := frame.Read(r); err != nil {
+	if err := frame.Read(r, header); err != nil {
 		return err
 	}
-	if isCurrent, err := g.acceptLeader(leader, term, len(frame.Holders) == 0); !isCurrent {
+	if isCurrent, err := g.acceptLeader(leader, header.Term, len(frame.Holders) == 0); !isCurrent {
 		return err
 	}
 	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
@@ -161,6 +161,7 @@ func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 		return
 	}
 	forwarded, header := *frame, g.makeHeader(next.ID)
+	header.MayBeShort = acceptsShortFrames(link)
 	forwarded.Chain, header.From = frame.Chain[1:], leader
 	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(frame.Flags))
 }
@@ -192,5 +193,6 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 		flags |= wire.ProgressHasReaders
 	}
 	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
+	header.MayBeShort = acceptsShortFrames(link)
 	link.Commit(progress.Append(link.Buffer(0), header), urgency)
 }

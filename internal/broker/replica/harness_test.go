@@ -20,12 +20,14 @@ type testLink struct {
 	// isStalled holds the frames without ending the session.
 	isStalled bool
 	// isSlow is the sender's opinion of the receiver.
-	isSlow bool
+	isSlow  bool
+	version int
 }
 
 func (l *testLink) Buffer(int) []byte                      { return l.queue }
 func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) CountQueuedBytes() int                  { return len(l.queue) }
+func (l *testLink) GetVersion() int                        { return l.version }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
@@ -173,7 +175,8 @@ func (c *testCluster) connect(a, b int) {
 		return
 	}
 	for _, key := range [][2]int{{a, b}, {b, a}} {
-		c.links[key] = &testLink{}
+		// Half of the links have the previous release's version, so that a chain changes the encoding.
+		c.links[key] = &testLink{version: wire.MinPeerProtocolVersion + (a+b)%2}
 		c.getNode(key[0]).set.HandlePeerUp(wire.NodeID(key[1]), c.links[key])
 	}
 }
@@ -222,6 +225,9 @@ func (c *testCluster) deliverFrame(from, to int) bool {
 		fmt.Fprintf(c.trace, "%d->%d %s\n", from, to, describeFrame(frameType, body))
 	}
 	if err == nil {
+		if version := c.links[[2]int{from, to}].version; frameType >= wire.TypeShortAppend && version < wire.VersionShortFrames {
+			c.t.Fatalf("a frame of type %d is on a link of version %d", frameType, version)
+		}
 		err = receiver.set.HandleFrame(wire.NodeID(from), frameType, body)
 	}
 	if err != nil {

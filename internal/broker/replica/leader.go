@@ -159,6 +159,7 @@ func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wir
 // sendEntries sends the entries in (afterIndex, throughIndex].
 func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
 	header := g.makeHeader(to)
+	header.MayBeShort = acceptsShortFrames(link)
 	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
@@ -25,8 +24,12 @@ type MachinePrefetcher interface {
 
 // upcomingFrame is a frame that is about to be handled.
 type upcomingFrame struct {
-	wire.RawFrame
 	group *Group
+	// frameType is wire.TypePropose, wire.TypeAppend or wire.TypeProgress, whatever the encoding.
+	frameType wire.Type
+	bodyBytes int
+	// matchIndex is that of a progress report.
+	matchIndex uint64
 	// entries are those that a progress report will probably commit.
 	entries []byte
 }
@@ -54,29 +57,42 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefet
 }
 
 func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher) {
-	for _, frame := range frames {
-		if frame.Type == wire.TypeProxiedPropose {
-			frame = wire.RawFrame{Type: wire.TypePropose, Body: wire.PeekProxiedPropose(frame.Body)}
-		}
-		if frame.Type != wire.TypePropose && frame.Type != wire.TypeAppend && frame.Type != wire.TypeProgress || len(frame.Body) < 2 {
-			continue
-		}
-		// All three frames start with the shard.
-		shard := wire.ShardID(binary.LittleEndian.Uint16(frame.Body))
-		if int(shard) >= len(s.groups) || s.groups[shard] == nil {
-			continue
-		}
-		g := s.groups[shard]
-		g.prefetch()
-		s.upcoming = append(s.upcoming, upcomingFrame{RawFrame: frame, group: g})
-		switch frame.Type {
-		case wire.TypePropose:
-			machines.PrefetchShard(shard, false)
-		case wire.TypeAppend:
-			machines.PrefetchShard(shard, true)
-			announceCommands(shard, wire.PeekAppendEntries(frame.Body), machines)
+	for index := range frames {
+		switch frameType, body := frames[index].Type, frames[index].Body; frameType {
+		case wire.TypePropose, wire.TypeProxiedPropose:
+			if frameType == wire.TypeProxiedPropose {
+				body = wire.PeekProxiedPropose(body)
+			}
+			if shard, u := s.addUpcomingFrame(wire.TypePropose, body); u != nil {
+				machines.PrefetchShard(shard, false)
+			}
+		case wire.TypeAppend, wire.TypeShortAppend:
+			if shard, u := s.addUpcomingFrame(wire.TypeAppend, body); u != nil {
+				machines.PrefetchShard(shard, true)
+				announceCommands(shard, wire.PeekAppendEntries(frameType, body), machines)
+			}
+		case wire.TypeProgress, wire.TypeShortProgress:
+			if _, u := s.addUpcomingFrame(wire.TypeProgress, body); u != nil {
+				u.matchIndex = wire.PeekMatchIndex(frameType, body)
+			}
+		default:
 		}
 	}
+}
+
+// addUpcomingFrame starts to load the group of the shard with which body starts. It returns nil if the Set has none.
+func (s *Set) addUpcomingFrame(frameType wire.Type, body []byte) (wire.ShardID, *upcomingFrame) {
+	r := wire.NewReader(body)
+	shard := wire.ShardID(r.ReadUint16())
+	if int(shard) >= len(s.groups) || s.groups[shard] == nil {
+		return shard, nil
+	}
+	// The fields are set in place, for the reason given at makeHeader.
+	s.upcoming = append(s.upcoming, upcomingFrame{})
+	u := &s.upcoming[len(s.upcoming)-1]
+	u.group, u.frameType, u.bodyBytes = s.groups[shard], frameType, len(body)
+	u.group.prefetch()
+	return shard, u
 }
 
 func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
@@ -84,14 +100,14 @@ func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
 func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStage bool) {
 	g, l := u.group, u.group.leadership
 	switch {
-	case u.Type == wire.TypePropose && l == nil:
+	case u.frameType == wire.TypePropose && l == nil:
 		// A follower only forwards the proposal.
 	case stage == 1:
 		prefetch.Value(g.configurations.getLatest())
 		prefetch.Slice(g.log.bounds[max(len(g.log.bounds)-1-int(min(g.log.lastIndex-g.commitIndex, maxPrefetchEntryCount)), 0):])
-		if u.Type != wire.TypeProgress {
+		if u.frameType != wire.TypeProgress {
 			tail := g.log.data[len(g.log.data):cap(g.log.data)]
-			prefetch.Slice(tail[:min(len(tail), len(u.Body), maxPrefetchBytes)])
+			prefetch.Slice(tail[:min(len(tail), u.bodyBytes, maxPrefetchBytes)])
 		}
 		if l != nil {
 			prefetch.Value(l)
@@ -102,15 +118,15 @@ func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStag
 			prefetch.Prefix(f, unsafe.Offsetof(f.snapshot))
 		}
 		announceCommands(g.shard, u.entries, machines)
-	case u.Type == wire.TypeAppend || l == nil:
+	case u.frameType == wire.TypeAppend || l == nil:
 		prefetch.Slice(g.configurations.getLatest().Voters)
-	case u.Type == wire.TypePropose:
+	case u.frameType == wire.TypePropose:
 		prefetch.Slice(l.chains)
 	default:
 		prefetch.Slice(g.configurations.getLatest().Voters)
 		prefetch.Slice(l.followers)
-		if matchIndex := wire.PeekMatchIndex(u.Body); matchIndex > g.commitIndex && matchIndex <= g.log.lastIndex {
-			u.entries = g.log.getBytes(g.commitIndex, matchIndex)
+		if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
+			u.entries = g.log.getBytes(g.commitIndex, u.matchIndex)
 			prefetch.Slice(u.entries[:min(len(u.entries), maxPrefetchEntryCount*maxPrefetchBytes)])
 			machines.PrefetchShard(g.shard, true)
 		}

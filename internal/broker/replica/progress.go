@@ -203,15 +203,15 @@ func (g *Group) sendProbe(f *follower) {
 	g.sendEntries(f.link, f.ID, g.log.baseIndex, g.log.baseIndex, wire.AppendProbe, nil)
 }
 
-func (g *Group) handleProgress(from wire.Member, term uint64, r *wire.Reader) error {
+func (g *Group) handleProgress(from wire.Member, header *wire.GroupHeader, r *wire.Reader) error {
 	var progress wire.Progress
-	if err := progress.Read(r); err != nil {
+	if err := progress.Read(r, header); err != nil {
 		return err
 	}
-	if term > g.term {
-		g.becomeFollower(term)
+	if header.Term > g.term {
+		g.becomeFollower(header.Term)
 	}
-	if term < g.term || g.role != roleLeader {
+	if header.Term < g.term || g.role != roleLeader {
 		return nil
 	}
 	l := g.leadership

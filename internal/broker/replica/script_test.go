@@ -94,12 +94,12 @@ func (c *testCluster) describeMembers() string {
 func describeFrame(frameType wire.Type, body []byte) string {
 	r := wire.NewReader(body)
 	var header wire.GroupHeader
-	header.Read(&r)
+	header.Read(&r, frameType)
 	text := fmt.Sprintf("term=%d ", header.Term)
 	switch frameType {
-	case wire.TypeAppend:
+	case wire.TypeAppend, wire.TypeShortAppend:
 		var frame wire.Append
-		_ = frame.Read(&r)
+		_ = frame.Read(&r, &header)
 		entryCount := 0
 		for entries := frame.Entries; len(entries) > 0; entries = entries[wire.MeasureEntry(entries):] {
 			entryCount++
@@ -109,9 +109,9 @@ func describeFrame(frameType wire.Type, body []byte) string {
 			text += fmt.Sprintf(" forward-to=%d", member.ID)
 		}
 		return text + describeFlags(uint8(frame.Flags), "acknowledge", "report-now", "probe", "batched")
-	case wire.TypeProgress:
+	case wire.TypeProgress, wire.TypeShortProgress:
 		var frame wire.Progress
-		_ = frame.Read(&r)
+		_ = frame.Read(&r, &header)
 		return text + fmt.Sprintf("progress match=%d", frame.MatchIndex) +
 			describeFlags(uint8(frame.Flags), "rejected", "probe-reply", "awaits-commit", "leaving", "no-member", "chain-broken", "has-readers")
 	case wire.TypeVoteRequest:

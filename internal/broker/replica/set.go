@@ -19,6 +19,8 @@ type Link interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
 	CountQueuedBytes() int
+	// GetVersion returns the peer protocol version that both ends speak.
+	GetVersion() int
 	// IsSuspected reports whether the broker has just been far slower than the others.
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
@@ -29,8 +31,12 @@ type Link interface {
 
 // FrameTypes lists the frames that Set.HandleFrame takes.
 var FrameTypes = []wire.Type{
-	wire.TypeAppend, wire.TypeProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
+	wire.TypeAppend, wire.TypeShortAppend, wire.TypeProgress, wire.TypeShortProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
 	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk,
+}
+
+func isAppend(frameType wire.Type) bool {
+	return frameType == wire.TypeAppend || frameType == wire.TypeShortAppend
 }
 
 // Statistics are a Set's counters.
@@ -170,13 +176,13 @@ func (s *Set) SetYielding(isYielding bool) {
 func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) error {
 	r := wire.NewReader(body)
 	var header wire.GroupHeader
-	header.Read(&r)
+	header.Read(&r, frameType)
 	if err := r.Finish("group header"); err != nil || int(header.Shard) >= len(s.groups) {
 		return err
 	}
 	g := s.groups[header.Shard]
 	if g == nil || g.generation != header.Generation || g.self.ID != header.To || g.role == roleFenced {
-		if link := s.links[sender]; link != nil && frameType == wire.TypeAppend {
+		if link := s.links[sender]; link != nil && isAppend(frameType) {
 			header.To, header.From = header.From, header.To
 			link.Commit((&wire.Progress{Flags: wire.ProgressNoMember}).Append(link.Buffer(0), &header), stream.Immediate)
 		}
@@ -187,10 +193,10 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 	}
 	from := wire.Member{ID: header.From, Node: sender}
 	switch frameType {
-	case wire.TypeAppend:
-		return g.handleAppend(from, header.Term, &r)
-	case wire.TypeProgress:
-		return g.handleProgress(from, header.Term, &r)
+	case wire.TypeAppend, wire.TypeShortAppend:
+		return g.handleAppend(from, &header, &r)
+	case wire.TypeProgress, wire.TypeShortProgress:
+		return g.handleProgress(from, &header, &r)
 	case wire.TypeVoteRequest:
 		return g.handleVoteRequest(from, header.Term, &r)
 	case wire.TypeVoteReply:
