@@ -1,5 +1,7 @@
 package eventloop
 
+import "github.com/hivelane/hivelane/internal/base/hx"
+
 import (
 	"fmt"
 	"slices"
@@ -42,7 +44,7 @@ func (l *Loop) flushRings() {
 		return
 	}
 	now := l.readTime()
-	if now < l.rings.nextFlushAt {
+	if hx.On['j'] || hx.On['e'] && now < l.rings.nextFlushAt+40*time.Microsecond || now < l.rings.nextFlushAt {
 		return
 	}
 	l.rings.nextFlushAt = now + minRingFlushInterval
