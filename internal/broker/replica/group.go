@@ -1,7 +1,5 @@
 package replica
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"slices"
 	"time"
@@ -197,7 +195,7 @@ func (g *Group) makeHeader(to wire.MemberID) *wire.GroupHeader {
 	return &wire.GroupHeader{Shard: g.shard, Generation: g.generation, To: to, From: g.self.ID, Term: g.term}
 }
 
-func acceptsShortFrames(link Link) bool { return hx.On['S'] && link.GetVersion() >= wire.VersionShortFrames }
+func acceptsShortFrames(link Link) bool { return link.GetVersion() >= wire.VersionShortFrames }
 
 // sendSignal sends a frame that has only a header.
 func (g *Group) sendSignal(link Link, to wire.MemberID, frameType wire.Type) {

@@ -25,7 +25,6 @@ type conn struct {
 	closeErr   error
 	remote     netip.AddrPort
 	descriptor int
-	readAt int64
 	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
 	abandonedBytes int
 	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.

@@ -1,7 +1,5 @@
 package eventloop
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"cmp"
 	"context"
@@ -116,7 +114,6 @@ type Loop struct {
 	siblings   siblingSet
 	// spareDescriptor is given up at the file limit, so that a client can be accepted and refused.
 	spareDescriptor int
-	yieldedAt time.Duration
 	nextRefusalLog  time.Duration
 
 	// lifetime ends when the loop stops. It cancels goroutines, for which the loop then waits.
@@ -183,10 +180,7 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 	for running {
 		busySince := l.clock.Now
 		deadline := l.runIteration(machine)
-		if !hx.On['h'] || l.load.level != loadBusy || l.clock.Now-l.yieldedAt > 2*time.Millisecond {
-			l.poller.yield(l.clock.Now)
-			l.yieldedAt = l.clock.Now
-		}
+		l.poller.yield(l.clock.Now)
 		now := l.readTime()
 		l.stalls.endPhase(StallGoroutines, now)
 		l.stalls.endIteration()
@@ -204,15 +198,8 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 // runIteration returns the time by which the next iteration must start.
 func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.statistics.PollCount++
-	hx.Update(l.clock.UnixMicro)
 	l.runTasks()
 	l.stalls.endPhase(StallTasks, l.readTime())
-	if hx.On['i'] && l.isBusyAndUnpaced() && l.reader.clients.Len() > 12 {
-		l.pollRings()
-		l.readPeers()
-		machine.Poll()
-		l.scheduler.WritePeers()
-	}
 	l.readConnections()
 	l.acceptConnections()
 	l.notifyHandlers()

@@ -1,7 +1,5 @@
 package eventloop
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"io"
 	"os"
@@ -60,13 +58,6 @@ func (l *Loop) readConnections() {
 	if r.clients.Len() > 0 {
 		startedAt := l.readTime()
 		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
-			if hx.On['b'] && l.load.level == loadBusy && int64(l.clock.Now)-r.clients.Get(0).readAt < 700_000 {
-				break
-			}
-			if hx.On['g'] && r.clientDuration > 100*time.Microsecond {
-				break
-			}
-			r.clients.Get(0).readAt = int64(l.clock.Now)
 			r.clients.Pop().ReadOnce()
 			now := l.readTime()
 			r.clientDuration = now - startedAt
@@ -93,7 +84,7 @@ func (l *Loop) readPeers() {
 // client's next write. It returns the time that it took, or 0 if it read nothing.
 func (l *Loop) readPeersIfDue(now time.Duration) time.Duration {
 	r := &l.reader
-	if hx.On['d'] || hx.On['e'] && now < r.nextPeerReadAt+70*time.Microsecond || now < r.nextPeerReadAt || r.extraPeerDuration >= extraPeerReadSlice || !l.isBusyAndUnpaced() {
+	if now < r.nextPeerReadAt || r.extraPeerDuration >= extraPeerReadSlice || !l.isBusyAndUnpaced() {
 		return 0
 	}
 	r.nextPeerReadAt = now + extraPeerReadInterval

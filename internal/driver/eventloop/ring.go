@@ -1,7 +1,5 @@
 package eventloop
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"fmt"
 	"slices"
@@ -44,7 +42,7 @@ func (l *Loop) flushRings() {
 		return
 	}
 	now := l.readTime()
-	if hx.On['j'] || hx.On['e'] && now < l.rings.nextFlushAt+40*time.Microsecond || now < l.rings.nextFlushAt {
+	if now < l.rings.nextFlushAt {
 		return
 	}
 	l.rings.nextFlushAt = now + minRingFlushInterval

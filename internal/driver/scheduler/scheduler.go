@@ -10,8 +10,6 @@
 // class's queue has drained, until it has maxBatchFlowCount flows.
 package scheduler
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"time"
 
@@ -67,7 +65,6 @@ type Scheduler struct {
 	runningJob *stream.Job
 	// mustPoll means that a job or a handler ran in this round, so that the machine's deadline is outdated.
 	mustPoll bool
-	peersAt time.Duration
 	// Once stream.Delivery and stream.Acknowledgment have drained, they wait for deliveryInterval, until heldUntil.
 	deliveryInterval, heldUntil time.Duration
 
@@ -101,18 +98,11 @@ func (s *Scheduler) SetDeliveryInterval(interval time.Duration) {
 func (s *Scheduler) RunRound(load Load) time.Duration {
 	s.mustPoll = false
 	startedAt := s.readTime()
-	if !hx.On['c'] || !load.IsBusy || startedAt-s.peersAt > 300*time.Microsecond {
-		s.WritePeers()
-		s.peersAt = startedAt
+	for range s.queues[stream.Peer].flows.Len() {
+		s.writeNextFlow(stream.Peer)
 	}
 	now := s.readTime()
 	quantum := s.computeQuantum(now-startedAt, load.ClientReadDuration)
-	if hx.On['k'] {
-		quantum = quantum*2/3
-	}
-	if hx.On['f'] {
-		quantum *= 2
-	}
 	now = s.runTurn(stream.SparseDelivery, now, quantum, load)
 	isHeld := s.clock.Now < s.heldUntil
 	if !isHeld {
@@ -149,9 +139,6 @@ func (s *Scheduler) runTurn(class stream.Class, now, quantum time.Duration, load
 	queue, turnEnd := &s.queues[class], now+quantum
 	for queue.hasWork() && now < turnEnd {
 		for queue.flows.Len() > 0 && now < turnEnd {
-			if hx.On['a'] && class == stream.Delivery && load.IsBusy && s.clock.Now-queue.flows.Get(0).WrittenAt < time.Millisecond {
-				return now
-			}
 			s.writeNextFlow(class)
 			now = s.readTime()
 			if load.RunBetweenWrites != nil {
@@ -217,10 +204,4 @@ func (s *Scheduler) getPacedDeadline(isBusy bool) time.Duration {
 		return 0
 	}
 	return s.getAcknowledgmentDeadline(isBusy)
-}
-
-func (s *Scheduler) WritePeers() {
-	for range s.queues[stream.Peer].flows.Len() {
-		s.writeNextFlow(stream.Peer)
-	}
 }
