@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -91,7 +92,8 @@ func (c *Client) AdmitPublish(topic []byte, payloadBytes int) bool {
 		return true
 	}
 	freeCost, queue := g.Ingress.GetFreeCost(window), q.byWindow[window]
-	if freeCost > 0 && queue == nil {
+	// The windows share a total limit, of which the waiting clients get the last turn.
+	if queue == nil && freeCost > min(q.waitingCount, 1)*minTurnCost {
 		return true
 	}
 	cost := int64(ingress.ComputeCost(payloadBytes))
@@ -202,9 +204,14 @@ func (g *Gateway) controlOverload() time.Duration {
 	if len(q.contended) == 0 {
 		return stream.Never
 	}
+	// The windows share a total limit, so the lightest principal of all is first.
+	slices.SortStableFunc(q.contended, func(a, b *windowQueue) int {
+		return cmp.Compare(a.waiting.GetDeadline(), b.waiting.GetDeadline())
+	})
+	var grantedCost int64
 	for _, queue := range q.contended {
-		if freeCost := g.Ingress.GetFreeCost(queue.window); freeCost > 0 && now > queue.turnGrantedAt {
-			queue.grantTurns(now, freeCost)
+		if freeCost := g.Ingress.GetFreeCost(queue.window) - grantedCost; freeCost > 0 && now > queue.turnGrantedAt {
+			grantedCost += queue.grantTurns(now, freeCost)
 		}
 		q.waitingCount += queue.waitingCount
 	}
@@ -212,19 +219,20 @@ func (g *Gateway) controlOverload() time.Duration {
 }
 
 // grantTurns divides freeCost among the lightest waiting clients.
-func (q *windowQueue) grantTurns(now time.Duration, freeCost int64) {
+func (q *windowQueue) grantTurns(now time.Duration, freeCost int64) (grantedCost int64) {
 	turnCost := min(max(1+freeCost/q.waitingCount, minTurnCost), maxTurnCost)
 	q.turnGrantedAt = now
 	q.turnEndCost = addCost(q.waiting.GetDeadline(), now, turnCost)
-	for budget := clientsPerPoll; budget > 0 && freeCost > 0; budget-- {
+	for budget := clientsPerPoll; budget > 0 && grantedCost < freeCost; budget-- {
 		request, isFound := q.waiting.TakeExpired(q.turnEndCost - 1)
 		if !isFound {
-			return
+			break
 		}
 		q.waitingCount--
 		if c := request.client; c.turnRequestedAt == request.requestedAt && c.pauseReasons&pausedForTurn != 0 {
-			freeCost -= turnCost
+			grantedCost += turnCost
 			c.endTurnWait()
 		}
 	}
+	return grantedCost
 }

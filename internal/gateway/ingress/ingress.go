@@ -143,9 +143,9 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	}
 	state.hasLeader = i.routes.GetLeader(change.Shard) != nil
 	if state.hasLeader {
-		i.windows.assignShard(i.clock.Now, state, i.routes.GetRoute(change.Shard).Leader)
+		i.windows.assignShard(state, i.routes.GetRoute(change.Shard).Leader)
 	} else {
-		i.windows.assignShard(i.clock.Now, state, 0)
+		i.windows.assignShard(state, 0)
 	}
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
 		state.generation, state.generationSince = generation, i.clock.Now
@@ -153,7 +153,6 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	// A silent link can cause a timeout just before its session ends. That says nothing about the shard's speed.
 	if change.IsNewTerm || change.IsSessionEnd || !state.hasLeader {
 		state.timeoutCount = 0
-		i.windows.grace.expectRetries()
 	}
 	// A shard that times out is too slow for the extra load of a retry. If its leader stays, the
 	// results will most likely still come, and the timeout covers the others.

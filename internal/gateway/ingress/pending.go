@@ -144,7 +144,7 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 }
 
 func (i *Ingress) removePending(state *shardState, entry *pendingEntry) (Sink, Tag) {
-	i.windows.addPendingCost(i.clock.Now, state, -int64(entry.cost))
+	i.windows.addPendingCost(state, -int64(entry.cost))
 	return i.pending.remove(&state.pending, entry)
 }
 
@@ -162,8 +162,7 @@ func (s *shardState) getExpectedLatency() time.Duration {
 func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
-	i.windows.grace.isClusterOverloaded = i.links.IsCongested()
-	i.windows.updateEstimates(now, i.links.GetStatistics().FlushInterval)
+	i.updateEstimates()
 	var congestionDelay time.Duration
 	if i.links.IsCongested() {
 		// A result takes one round trip to the leader, and one from there to a follower.
@@ -179,9 +178,7 @@ func (i *Ingress) checkTimeouts() {
 			i.abandonProposals(shard, state.acknowledgedCookie)
 		case now-state.acknowledgedAt >= timeout && now-oldest.forwardedAt >= timeout+state.getExpectedLatency():
 			i.logger.Debug("proposals timed out", "shard", shard, "timeout", timeout)
-			if state.window != nil {
-				i.windows.extendQueue(state.window, now+queueMemory)
-			}
+			i.windows.noteQueue(now)
 			state.timeoutCount = min(state.timeoutCount+1, maxTimeoutDoublings)
 			i.abandonProposals(shard, i.pending.lastCookie)
 		}
@@ -201,6 +198,9 @@ func (i *Ingress) answerAbandonedProposals() {
 	for budget := proposalsPerPoll; budget > 0 && i.abandoning.Len() > 0; budget-- {
 		state := &i.shards[i.abandoning.Get(0)]
 		if oldest := i.pending.getOldest(state.pending); oldest != nil && oldest.cookie <= state.abandonedCookie {
+			if state.timeoutCount == 0 {
+				i.windows.usual.expectRetry(int64(oldest.cost))
+			}
 			sink, tag := i.removePending(state, oldest)
 			i.answer(sink, tag, wire.StatusRetry, wire.Position{}, nil)
 		} else {

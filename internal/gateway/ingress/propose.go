@@ -115,7 +115,7 @@ func (i *Ingress) beginProposal(leader link.Session, sizeHint int, shard wire.Sh
 	propose := wire.Propose{Shard: shard, Generation: state.generation}
 	cost := ComputeCost(sizeHint)
 	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, cost, i.clock.Now)
-	i.windows.addPendingCost(i.clock.Now, state, int64(cost))
+	i.windows.addPendingCost(state, int64(cost))
 	if i.routes.IsAnsweredLocally(shard) {
 		propose.Cookie |= wire.CookieAnswerLocally
 	}

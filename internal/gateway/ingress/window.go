@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -14,33 +13,33 @@ import (
 const (
 	// bytesPerCost is about the payload that costs the cluster as much as the rest of a publish.
 	bytesPerCost = 1 << 10
-	// maxLeaderQueue is the work that one saturated leader has queued. It outlasts a pause of the leader or of the
-	// gateway, so that the leader is never idle while clients wait.
-	maxLeaderQueue = 250 * time.Millisecond
-	// minMeanQueue is the lowest windowTable.meanQueue, which applies if some proposals pass several saturated nodes.
-	minMeanQueue = maxLeaderQueue / 3
-	// A leader has a queue from an acknowledgment that has waited minQueueingDelay, until none has for queueMemory.
-	minQueueingDelay = maxLeaderQueue / 2
+	// targetQueue is the mean time for which proposals queue in an overload, and leaderQueue that at the slowest leader.
+	targetQueue = 100 * time.Millisecond
+	leaderQueue = 300 * time.Millisecond
+	// No rate has earned the floors of the windows. They let a gateway with little traffic gain a share.
+	floorCost       = 16
+	leaderFloorCost = 2
+	// A window grows by 1/slowStartDivisor per round trip without a queue.
+	slowStartDivisor = 4
+	// maxQueue replaces targetQueue for the usual rate, and so is the longest stall for which no client waits.
+	maxQueue = 500 * time.Millisecond
+	// The cluster has a queue from an acknowledgment that has waited minQueueingDelay, until none has for queueMemory.
+	minQueueingDelay = 125 * time.Millisecond
 	queueMemory      = time.Second
-	// An acknowledgment that has waited less than maxSlowStartDelay shows that the leader has capacity left.
-	maxSlowStartDelay = minQueueingDelay / 2
-	// maxPeakDelay limits the effect of Window.peakLatency, so that a pause leaves a quarter of the window.
-	maxPeakDelay = 4 * maxLeaderQueue
 	// The best rate is that of one ratePeriod, among the latest ratePeriodCount that had a result.
 	ratePeriod      = time.Second
 	ratePeriodCount = 2
-	// The windows with a queue divide floorCost, which no rate has earned. So a gateway with little traffic gains a share of a
-	// saturated leader.
-	floorCost = 32
-	// A burst may be unanswered in addition while no leader has a queue. The bursts of all gateways can meet at one
+	// A burst may be unanswered in addition while the cluster has no queue. The bursts of all gateways can meet at one
 	// host, so they divide clusterBurstCost, with the number of leaders as the size of the cluster.
 	clusterBurstCost = 32 << 10
 	minBurstCost     = 1 << 10
 	maxBurstCost     = 4 << 10
 	// maxQueuedBytes limits the large payloads in all queues, which brokers hold in their transient memory.
 	maxQueuedBytes = 16 << 20
-	// pacedHopCount is the number of links between a proposal and its result.
-	pacedHopCount = 3
+	// windowTable.meanLatency is an exponential average over meanLatencySampleCount acknowledgments.
+	meanLatencySampleCount = 64
+	// hopCount is the number of links between a proposal and its result.
+	hopCount = 3
 )
 
 // ComputeCost returns the work that a proposal of byteCount bytes causes, in units of a small publish.
@@ -55,14 +54,12 @@ type flowMeter struct {
 	periodStartedAt time.Duration
 	// baseLatency is the shortest time to an acknowledgment, or 0 before the first one.
 	baseLatency time.Duration
-	// silentSince is the latest result, or the first proposal after a time without a pending one.
-	silentSince time.Duration
+	// timelyCost is by how much the acknowledgments that had no queue outweigh the late ones. It enlarges the window as
+	// in a slow start. The rate alone would grow slowly: a client that waits for one leader publishes to no other.
+	timelyCost int64
 }
 
-func (m *flowMeter) addPendingCost(now time.Duration, cost int64) {
-	if m.pendingCost == 0 {
-		m.silentSince = now
-	}
+func (m *flowMeter) addPendingCost(cost int64) {
 	m.pendingCost += cost
 	if m.pendingCost < 0 {
 		invariant.Panicf("pendingCost=%d after adding cost=%d", m.pendingCost, cost)
@@ -70,10 +67,8 @@ func (m *flowMeter) addPendingCost(now time.Duration, cost int64) {
 }
 
 // recordResult skips the periods without a result, so that a pause does not lower the best rate.
-func (m *flowMeter) recordResult(now time.Duration, cost int64) (isNewPeriod bool) {
-	m.silentSince = now
-	isNewPeriod = now-m.periodStartedAt >= ratePeriod
-	if isNewPeriod {
+func (m *flowMeter) recordResult(now time.Duration, cost int64) {
+	if now-m.periodStartedAt >= ratePeriod {
 		m.periodStartedAt = now
 		copy(m.answeredCosts[1:], m.answeredCosts[:])
 		m.answeredCosts[0] = 0
@@ -86,12 +81,17 @@ func (m *flowMeter) recordResult(now time.Duration, cost int64) (isNewPeriod boo
 		periodCost = periodCost * int64(ratePeriod) / int64(max(now-m.periodStartedAt, ratePeriod/2))
 	}
 	m.bestCost = max(m.bestCost, periodCost)
-	return isNewPeriod
 }
 
-func (m *flowMeter) recordLatency(latency time.Duration) {
+// recordLatency takes an acknowledgment, and the transit time and the queue for which the flow's window is sized.
+func (m *flowMeter) recordLatency(latency, transitTime, queue time.Duration, cost int64) {
 	if m.baseLatency == 0 || latency < m.baseLatency {
 		m.baseLatency = max(latency, 1)
+	}
+	if latency < transitTime+queue/2 {
+		m.timelyCost = min(m.timelyCost+cost, slowStartDivisor*(floorCost+m.computeCostIn(maxQueue/2)))
+	} else if latency > transitTime+queue {
+		m.timelyCost = max(m.timelyCost-cost, 0)
 	}
 }
 
@@ -100,44 +100,32 @@ func (m *flowMeter) computeCostIn(duration time.Duration) int64 {
 	return m.bestCost * int64(duration) / int64(ratePeriod)
 }
 
-// Window limits the cost of this node's unanswered proposals to one leader: the best recent rate times the time
-// in transit and in a queue of limited length. Ingress only measures; package gateway makes the publishers wait.
+// computeFreeCost returns what is left of a window in which proposals take latency at the best rate.
+func (m *flowMeter) computeFreeCost(latency time.Duration) int64 {
+	return m.computeCostIn(latency) + m.timelyCost/slowStartDivisor - m.pendingCost
+}
+
+// Window measures this node's proposals to one leader. Package gateway makes the publishers wait while it is full.
 type Window struct {
 	flowMeter
 	leader     wire.NodeID
 	shardCount int
 	// latency is that of the latest acknowledgment.
 	latency time.Duration
-	// peakLatency is the highest latency of about the last queueMemory.
-	peakLatency, peakExpiresAt time.Duration
-	// queueExpiresAt is 0 unless the leader has a queue. The first timely acknowledgment after it resets it.
-	queueExpiresAt time.Duration
-	// slowStartCost is what was acknowledged since a proposal last waited maxSlowStartDelay, while hasQueue. It is
-	// added to the window, which therefore doubles per round trip once the queue has moved to the clients. The rate
-	// alone would not grow: a client that waits for one leader publishes to no other.
-	slowStartCost int64
 }
 
-func (w *Window) hasQueue() bool { return w.queueExpiresAt != 0 }
-
-// windowTable has the Window of each node that leads a shard.
+// windowTable limits the cost of the unanswered proposals, in total and for each node that leads a shard.
 type windowTable struct {
 	byLeader map[wire.NodeID]*Window
-	// total measures the proposals to all leaders.
-	total flowMeter
-	// queueCount is the number of windows in byLeader whose leader has a queue.
-	queueCount int64
+	total    flowMeter
+	usual    usualRate
+	path     pathProbe
 	// pacingDelay is the most that link pacing adds to a latency.
 	pacingDelay time.Duration
-	path        pathEstimate
-	grace       faultGrace
-	// isNetworkCongested means that a long queue can explain a leader's silence.
-	isNetworkCongested bool
-	// meanQueue is the mean queue at which the slowest leader has maxLeaderQueue.
-	meanQueue time.Duration
-	// wasWindowFull is set if a queue has filled a window since updatedAt.
-	wasWindowFull bool
-	updatedAt     time.Duration
+	meanLatency time.Duration
+	// queueExpiresAt is 0 unless the cluster has a queue. The first timely acknowledgment after it resets it.
+	queueExpiresAt      time.Duration
+	isClusterOverloaded bool
 }
 
 // FindWindow returns the window of the leader of topic's shard, or nil if the shard has no reachable leader.
@@ -160,156 +148,106 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 	if w.pendingCost >= minBurstCost && freePayloadCost < 0 {
 		return freePayloadCost
 	}
-	t.isNetworkCongested = i.links.IsCongested()
-	freeCost, totalFreeCost := t.computeFreeCosts(i.clock.Now, w)
-	if freeCost > 0 {
-		return freeCost
-	}
-	if w.hasQueue() {
-		t.wasWindowFull = true
-		// The queue has moved to the clients, whose backlog must not follow as one burst.
-		t.extendQueue(w, i.clock.Now+w.latency+minQueueingDelay)
-	}
-	freeCost = min(t.grace.getFreeCost(), totalFreeCost+t.grace.getMaxPendingCost(t.queueCount))
+	freeCost := t.computeFreeCost(w)
 	if freeCost <= 0 {
-		t.path.current.hasClientWaited = true
-		t.grace.noteWait()
+		freeCost = t.computeFreeUsualCost(w)
+	}
+	if t.path.isLimiting(i.clock.Now) {
+		freeCost = min(freeCost, t.path.maxPendingCost-t.total.pendingCost)
+	}
+	if freeCost <= 0 {
+		t.usual.hasClientWaited = true
+		if t.queueExpiresAt != 0 {
+			// The queue has moved to the clients, whose backlog must not follow as one burst.
+			t.noteQueue(i.clock.Now)
+		}
 	}
 	return freeCost
 }
 
-// computeFreeCosts returns what is left of w, and of the same window over all leaders.
-func (t *windowTable) computeFreeCosts(now time.Duration, w *Window) (freeCost, totalFreeCost int64) {
-	leaderCount := int64(max(len(t.byLeader), 1))
-	queueCost := w.computeCostIn(maxLeaderQueue)
-	peakDelay := w.peakLatency - t.getTransitTime(&w.flowMeter)
-	if peakDelay > maxLeaderQueue {
-		// The rate counts all shards of the leader, and those behind one saturated link can take the whole window.
-		queueCost = queueCost * int64(maxLeaderQueue) / int64(min(peakDelay, maxPeakDelay))
+func (t *windowTable) computeFreeCost(w *Window) int64 {
+	transitTime := t.getTransitTime(&t.total)
+	if t.queueExpiresAt == 0 {
+		burstCost := min(max(clusterBurstCost/int64(max(len(t.byLeader), 1)), minBurstCost), maxBurstCost)
+		return t.total.computeCostIn(transitTime+maxQueue/2) + burstCost - t.total.pendingCost
 	}
-	// All proposals of a gateway on the slowest host queue. By its recent rate alone, it would lose its whole share.
-	totalQueueCost := max(t.total.bestCost, t.grace.usualCost) * int64(t.meanQueue) / int64(ratePeriod)
-	freeCost = t.computeFreeTransitCost(now, &w.flowMeter) + max(floorCost/max(t.queueCount, leaderCount/4, 1), 1)
-	totalFreeCost = t.computeFreeTransitCost(now, &t.total) + totalQueueCost + floorCost
-	if w.hasQueue() {
-		// Equal parts keep the leaders on short paths from displacing those on long ones. A leader with
-		// far more traffic than the others needs more than that.
-		if peakDelay > minQueueingDelay {
-			queueCost = min(queueCost, max(totalQueueCost/t.queueCount, w.computeCostIn(minMeanQueue)))
-		}
-		freeCost += queueCost
-		return max(freeCost, min(freeCost+w.slowStartCost, totalFreeCost)), totalFreeCost
-	}
-	if t.queueCount == 0 {
-		totalFreeCost += min(max(clusterBurstCost/leaderCount, minBurstCost), maxBurstCost)
-	}
-	// The rate of one leader says little about a burst, so a leader without a queue may use what the others leave.
-	return max(freeCost+queueCost, totalFreeCost), totalFreeCost
+	return min(t.total.computeFreeCost(transitTime+targetQueue)+floorCost, t.computeFreeLeaderCost(w))
 }
 
-// computeFreeTransitCost returns the cost that is unanswered at m's best rate without any queue, less m.pendingCost.
-func (t *windowTable) computeFreeTransitCost(now time.Duration, m *flowMeter) int64 {
-	duration := t.getTransitTime(m)
-	if m.pendingCost > 0 && !t.isNetworkCongested {
-		// A silent leader is paused or hung, not saturated. It is credited with its usual rate, because a client
-		// that waited for it could not publish to the other leaders either.
-		duration += min(max(now-m.silentSince-minQueueingDelay, 0), failover.MaxPause)
+// getLeaderQueue allows for the shards whose paths have more hops than the mean.
+func (t *windowTable) getLeaderQueue() time.Duration {
+	return leaderQueue + t.path.delay/2
+}
+
+func (t *windowTable) computeFreeLeaderCost(w *Window) int64 {
+	return w.computeFreeCost(t.getTransitTime(&w.flowMeter)+t.getLeaderQueue()) + leaderFloorCost
+}
+
+// computeFreeUsualCost returns what may pass a full window, because it is within the usual rate.
+func (t *windowTable) computeFreeUsualCost(w *Window) int64 {
+	freeCost := t.total.computeCostIn(t.getTransitTime(&t.total)+maxQueue) + minBurstCost - t.total.pendingCost
+	if t.isClusterOverloaded {
+		// No failover will remove this queue, so it must not gather at the slowest leader.
+		freeCost = w.computeFreeCost(t.getTransitTime(&w.flowMeter)+maxQueue) + leaderFloorCost
 	}
-	return m.computeCostIn(duration) - m.pendingCost
+	return min(freeCost, t.usual.getFreeCost())
 }
 
 // getTransitTime doubles the base latency, which belongs to the shard with the fewest hops between hosts.
 func (t *windowTable) getTransitTime(m *flowMeter) time.Duration {
-	return 2*m.baseLatency + max(t.pacingDelay, t.path.delay)
+	return max(2*m.baseLatency, m.baseLatency+max(t.pacingDelay, t.path.delay))
 }
 
 // addPendingCost counts a forwarded proposal, or with a negative cost an answered one.
-func (t *windowTable) addPendingCost(now time.Duration, state *shardState, cost int64) {
-	t.total.addPendingCost(now, cost)
-	t.grace.excessCost += max(cost, 0)
+func (t *windowTable) addPendingCost(state *shardState, cost int64) {
+	t.total.addPendingCost(cost)
+	t.usual.excessCost += max(cost, 0)
 	state.pendingCost += cost
 	if state.window != nil {
-		state.window.addPendingCost(now, cost)
+		state.window.addPendingCost(cost)
 	}
 }
 
 // recordResult takes a final result.
 func (t *windowTable) recordResult(now time.Duration, w *Window, cost int64) {
 	w.recordResult(now, cost)
-	if t.total.recordResult(now, cost) {
-		t.path.finishPeriod(t.total.bestCost, t.grace.isUsedUp)
-	}
+	t.total.recordResult(now, cost)
 }
 
 func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.Duration, cost int64) {
-	t.total.recordLatency(latency)
-	w.recordLatency(latency)
+	t.total.recordLatency(latency, t.getTransitTime(&t.total), targetQueue, cost)
+	w.recordLatency(latency, t.getTransitTime(&w.flowMeter), t.getLeaderQueue(), cost)
 	w.latency = latency
-	if latency >= w.peakLatency || now >= w.peakExpiresAt {
-		w.peakLatency, w.peakExpiresAt = latency, now+queueMemory
-	}
-	t.path.current.addSample(latency - w.baseLatency)
-	queueingDelay := latency - t.getTransitTime(&w.flowMeter)
-	if w.hasQueue() && queueingDelay < maxSlowStartDelay {
-		w.slowStartCost += cost
-	} else {
-		w.slowStartCost = 0
-	}
-	switch {
-	case queueingDelay > minQueueingDelay:
-		t.extendQueue(w, now+queueMemory)
-	case now >= w.queueExpiresAt:
-		t.endQueue(w)
+	t.meanLatency += (latency - t.meanLatency) / meanLatencySampleCount
+	t.path.recordLatency(now, latency)
+	if latency > t.getTransitTime(&w.flowMeter)+minQueueingDelay {
+		t.noteQueue(now)
+	} else if now >= t.queueExpiresAt {
+		t.queueExpiresAt = 0
 	}
 }
 
-func (t *windowTable) extendQueue(w *Window, expiresAt time.Duration) {
-	if !w.hasQueue() {
-		t.queueCount++
-	}
-	w.queueExpiresAt = max(w.queueExpiresAt, expiresAt)
-}
-
-func (t *windowTable) endQueue(w *Window) {
-	if w.hasQueue() {
-		t.queueCount--
-		w.queueExpiresAt = 0
-	}
-}
+func (t *windowTable) noteQueue(now time.Duration) { t.queueExpiresAt = now + queueMemory }
 
 // updateEstimates runs periodically while proposals are pending.
-func (t *windowTable) updateEstimates(now, flushInterval time.Duration) {
-	t.pacingDelay = pacedHopCount * flushInterval
-	t.grace.advanceTime(now-t.updatedAt, t.total.bestCost, t.wasWindowFull)
-	t.updatedAt, t.wasWindowFull = now, false
-
-	var latencySum, maxLatency time.Duration
-	for _, w := range t.byLeader {
-		if w.pendingCost == 0 && now >= w.queueExpiresAt {
-			// A leader that gets no proposal has no timely acknowledgment either.
-			t.endQueue(w)
-		} else if w.hasQueue() {
-			latencySum += w.latency
-			maxLatency = max(maxLatency, w.latency)
-		}
-	}
-	t.meanQueue = maxLeaderQueue
-	if maxLatency > 0 {
-		meanRatio := float64(latencySum) / float64(t.queueCount) / float64(maxLatency)
-		t.meanQueue = max(time.Duration(meanRatio*float64(maxLeaderQueue)), minMeanQueue)
-	}
+func (i *Ingress) updateEstimates() {
+	t := &i.windows
+	t.isClusterOverloaded = i.links.IsCongested()
+	t.pacingDelay = hopCount * i.links.GetStatistics().FlushInterval
+	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
+	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
+	t.usual.advanceTime(i.clock.Now, t.total.bestCost, t.meanLatency > t.getTransitTime(&t.total)+leaderQueue+targetQueue)
 }
 
 // assignShard moves a shard and its pending cost to the window of leader, which is 0 if there is none.
-func (t *windowTable) assignShard(now time.Duration, state *shardState, leader wire.NodeID) {
+func (t *windowTable) assignShard(state *shardState, leader wire.NodeID) {
 	if previous := state.window; previous != nil {
 		if previous.leader == leader {
 			return
 		}
-		previous.addPendingCost(now, -state.pendingCost)
+		previous.addPendingCost(-state.pendingCost)
 		previous.shardCount--
 		if previous.shardCount == 0 {
-			t.endQueue(previous)
 			delete(t.byLeader, previous.leader)
 		}
 		state.window = nil
@@ -322,5 +260,5 @@ func (t *windowTable) assignShard(now time.Duration, state *shardState, leader w
 	}
 	state.window = t.byLeader[leader]
 	state.window.shardCount++
-	state.window.addPendingCost(now, state.pendingCost)
+	state.window.addPendingCost(state.pendingCost)
 }

@@ -1,0 +1,65 @@
+package ingress
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+)
+
+const (
+	// The usual rate may be exceeded by 1/usualSlackDivisor of it, and by minUsualCost per ratePeriod.
+	usualSlackDivisor = 8
+	minUsualCost      = 32
+	// These are the time constants with which the usual rate follows the goodput, and decays behind a long queue.
+	usualRateMemory   = 500 * time.Millisecond
+	waitingRateMemory = 10 * time.Second
+)
+
+// usualRate is a leaky bucket for the rate that the cluster carried while no client waited. If a window fills although
+// the demand has not risen, the likely cause is a stall, a slow path, or a fault that a failover will remove. A wait
+// would not help against those, and a client that waited for one leader could not publish to the others.
+type usualRate struct {
+	// cost is that of one ratePeriod.
+	cost float64
+	// excessCost is what was forwarded above that rate.
+	excessCost int64
+	// hasClientWaited covers the time since updatedAt.
+	hasClientWaited bool
+	updatedAt       time.Duration
+	// Clients have waited from firstWaitAt to lastWaitAt, with no break of queueMemory.
+	firstWaitAt, lastWaitAt time.Duration
+}
+
+func (u *usualRate) getMaxExcessCost() int64 { return minUsualCost + int64(u.cost*maxQueue.Seconds()) }
+
+func (u *usualRate) getFreeCost() int64 { return u.getMaxExcessCost() - u.excessCost }
+
+// isOverloadLasting reports whether clients have been waiting for longer than a failover takes.
+func (u *usualRate) isOverloadLasting(now time.Duration) bool {
+	return now-u.lastWaitAt < queueMemory && u.lastWaitAt-u.firstWaitAt >= failover.MaxPause
+}
+
+func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue bool) {
+	elapsed := min(now-u.updatedAt, waitingRateMemory)
+	if u.hasClientWaited {
+		if now-u.lastWaitAt >= queueMemory {
+			u.firstWaitAt = now
+		}
+		u.lastWaitAt = now
+	}
+	u.updatedAt, u.hasClientWaited = now, false
+	switch {
+	case u.lastWaitAt == 0 || now-u.lastWaitAt >= queueMemory:
+		u.cost += (float64(bestCost) - u.cost) * min(float64(elapsed)/float64(usualRateMemory), 1)
+	case hasLongQueue:
+		// The windows alone cause no such queue, so the capacity may be below the usual rate.
+		u.cost -= u.cost * float64(elapsed) / float64(waitingRateMemory)
+	}
+	leakedCost := int64((u.cost + u.cost/usualSlackDivisor + minUsualCost) * float64(elapsed) / float64(ratePeriod))
+	u.excessCost = min(max(u.excessCost-leakedCost, min(u.excessCost+leakedCost, 0)), u.getMaxExcessCost())
+}
+
+// expectRetry makes room for the retry of an interrupted proposal, which is no rise of the demand.
+func (u *usualRate) expectRetry(cost int64) {
+	u.excessCost = max(u.excessCost-cost, -minBurstCost-u.getMaxExcessCost())
+}
