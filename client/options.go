@@ -47,13 +47,15 @@ func WithKeepalive(interval time.Duration) Option {
 }
 
 // WithPublishTimeout bounds the time for which a publish is retried. The default is 30 s and the
-// limit is 2 minutes. A publish that is still unsent at half of the timeout is refused.
+// limit is 2 minutes. A publish that is still unsent at half of the timeout is refused. So are the
+// oldest ones, earlier, while an overload keeps a backlog growing that has not filled the buffer.
 func WithPublishTimeout(timeout time.Duration) Option {
 	return func(s *connSettings) { s.core.PublishTimeout = timeout }
 }
 
 // WithPublishBuffer bounds the bytes of unresolved publishes, each counted with 128 bytes of
-// overhead. A publish waits while the buffer is full. The default is 16 MiB.
+// overhead. A publish waits while the buffer is full. The default is 16 MiB. Once it has been full, an
+// overload also limits it to what is acknowledged in a quarter of the publish timeout.
 func WithPublishBuffer(sizeBytes int) Option {
 	return func(s *connSettings) { s.core.MaxBufferedBytes = sizeBytes }
 }

@@ -70,7 +70,10 @@ type Client struct {
 	isMoving     bool
 	// hasJoinedGroup is set by the first member of a consumer group.
 	hasJoinedGroup bool
-	heapIndex      int32
+	// heldDeliveryCount deliveries wait for nextWriteAt.
+	heldDeliveryCount uint8
+	heapIndex         int32
+	nextWriteAt       time.Duration
 	// turnRequestedAt is the start of the client's latest wait in the fairQueue, or 0.
 	turnRequestedAt time.Duration
 

@@ -54,7 +54,7 @@ func newFixture(tb testing.TB, config gateway.Config) *fixture {
 	node := f.AddGateway()
 	f.node, f.gateway = node, gateway.New(gateway.Dependencies{
 		Clock: &node.Clock, Network: node.Process, Self: node.Info, Cluster: f.Settings, Routes: node.Routes, Logger: f.Logger,
-		Health:  node.Health,
+		Links: node.Links, Health: node.Health,
 		Quotas:  quota.NewTable(&node.Clock, node.Links),
 		Ingress: ingress.New(ingress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Logger: f.Logger}),
 		Egress:  egress.New(egress.Config{Clock: &node.Clock, Links: node.Links, Routes: node.Routes, Network: node.Process, Random: f.Random, Logger: f.Logger}),

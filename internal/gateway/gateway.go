@@ -18,6 +18,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/peer/health"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/quota"
 	"github.com/hivelane/hivelane/internal/peer/route"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -32,6 +33,7 @@ type Dependencies struct {
 	Network stream.Network
 	Self    wire.NodeInfo
 	Cluster wire.Cluster
+	Links   *link.Manager
 	Routes  *route.Table
 	Health  *health.Monitor
 	Quotas  *quota.Table
@@ -58,6 +60,8 @@ type Statistics struct {
 	MovedCount uint64
 	// ThrottledCount counts the waits of heavy publishers during overload.
 	ThrottledCount uint64
+	// WriteInterval is 0 unless the writes of phones are paced.
+	WriteInterval time.Duration
 	// MemoryBytes is what the clients hold of ClientLimitBytes, their part of the memory limit.
 	MemoryBytes, ClientLimitBytes int64
 	// RefusalCounts has the publishes and subscribes that a limit or a permission refused, by wire.Status.
@@ -96,6 +100,7 @@ type Gateway struct {
 	subscriptionList []SubscriptionInfo
 	disconnections   disconnectionLog
 
+	pacer      clientPacer
 	mover      mover
 	statistics Statistics
 }
@@ -124,7 +129,7 @@ func (g *Gateway) GetMaxRequestBytes() int {
 // GetStatistics returns the current counters.
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics
-	statistics.ConnectionCount = len(g.clients)
+	statistics.ConnectionCount, statistics.WriteInterval = len(g.clients), g.pacer.interval
 	statistics.MemoryBytes, statistics.ClientLimitBytes = g.GetMemoryBytes(), g.memory.clientBytes
 	return statistics
 }
@@ -134,8 +139,8 @@ func (g *Gateway) Poll() time.Duration {
 	for range g.yielded.Len() {
 		g.yielded.Pop().resumeReads(pausedToYield)
 	}
-	moveDeadline := g.moveClients()
+	pacingDeadline, moveDeadline := g.paceClients(), g.moveClients()
 	g.checkDeadlines()
 	g.evictClients()
-	return min(moveDeadline, g.controlOverload(), g.Quotas.Poll(), g.clients.getDeadline())
+	return min(pacingDeadline, moveDeadline, g.controlOverload(), g.Quotas.Poll(), g.clients.getDeadline())
 }

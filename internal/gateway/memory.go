@@ -233,11 +233,12 @@ func (c *Client) BeginDelivery(headerBytes, payloadBytes int) []byte {
 
 // FinishDelivery queues a delivery. A large payload is stored once for all connections that wait for it.
 func (c *Client) FinishDelivery(buffer, payload []byte) {
+	urgency := c.selectDeliveryUrgency(len(payload))
 	if sharer := c.findSharer(len(payload)); sharer != nil {
 		c.gateway.deliveryHeader = buffer
-		sharer.CommitShared(buffer, payload, stream.Normal)
+		sharer.CommitShared(buffer, payload, urgency)
 	} else {
-		c.Conn.Commit(append(buffer, payload...), stream.Normal)
+		c.Conn.Commit(append(buffer, payload...), urgency)
 	}
 }
 

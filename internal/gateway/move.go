@@ -17,6 +17,8 @@ const (
 	// A degraded gateway moves its services at once, since they cause most of its traffic, and its other clients
 	// evenly over degradedMovePeriod, until it is healthy.
 	degradedMovePeriod = 10 * time.Second
+	// A gateway that paces its phones moves none in the first pacingTrialDuration, in which that may make it healthy.
+	pacingTrialDuration = 4 * time.Second
 	// A degraded or isolated gateway rejects a client for searchDuration. A client that still comes back has
 	// found no better gateway, and is admitted so that it gets its refusals and what survivors hold.
 	searchDuration = 500 * time.Millisecond
@@ -35,8 +37,8 @@ type mover struct {
 	// searchingSince has the producers that were rejected. It is nil while the gateway is healthy.
 	searchingSince map[uint64]time.Duration
 	// remaining have not been asked to move. The next one is due at nextAt.
-	remaining        []*Client
-	nextAt, interval time.Duration
+	remaining                   []*Client
+	startedAt, nextAt, interval time.Duration
 }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
@@ -69,20 +71,17 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 	}
 	serviceCount := g.startMoves(degradedMovePeriod)
 	m.nextAt -= time.Duration(serviceCount) * m.interval
-	if status.Reason == health.ReasonPreempted {
-		// A reconnect costs a phone more than the milliseconds that it would gain.
-		m.remaining = m.remaining[:serviceCount]
-	}
 }
 
 // startMoves spreads the requests to move over period, and returns how many of the first are to services.
 func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 	m := &g.mover
+	m.startedAt = g.Clock.Now
 	m.remaining, m.nextAt, m.interval = slices.Clone(g.clients), g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
 	// Services go first, so that their TLS handshakes do not queue behind those of the phones. That includes the
 	// members of groups, which can need most of a drain to finish their deliveries.
 	for index, c := range m.remaining {
-		if c.isService() || c.hasJoinedGroup {
+		if !c.isPhone() {
 			m.remaining[index], m.remaining[serviceCount] = m.remaining[serviceCount], c
 			serviceCount++
 		}
@@ -94,6 +93,21 @@ func (c *Client) isService() bool {
 	return c.heartbeatInterval > 0 && c.heartbeatInterval <= maxServiceHeartbeatInterval
 }
 
+func (c *Client) isPhone() bool { return !c.isService() && !c.hasJoinedGroup }
+
+// shouldKeepPhones reports whether a gateway that is not healthy neither moves nor rejects phones.
+func (g *Gateway) shouldKeepPhones() bool {
+	switch status := g.Health.GetStatus(); {
+	case status.State != health.Degraded:
+		return false
+	case status.Reason == health.ReasonPreempted:
+		// A reconnect costs a phone more than the milliseconds that it would gain.
+		return true
+	}
+	// If the phones' own packets are the cause, their reconnects add to it, here and on the other gateways.
+	return g.pacer.isSaturated || g.pacer.interval > 0 && g.Clock.Now < g.mover.startedAt+pacingTrialDuration
+}
+
 // moveClients returns the next deadline.
 func (g *Gateway) moveClients() time.Duration {
 	m := &g.mover
@@ -103,6 +117,11 @@ func (g *Gateway) moveClients() time.Duration {
 		})
 	}
 	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && g.Clock.Now >= m.nextAt; budget-- {
+		if m.remaining[0].isPhone() && g.shouldKeepPhones() {
+			m.nextAt = g.Clock.Now + pacingTickInterval
+			m.interval = (degradedMovePeriod - pacingTrialDuration - pacingTickInterval) / time.Duration(len(m.remaining))
+			break
+		}
 		m.remaining[0].requestMove()
 		m.remaining[0], m.remaining, m.nextAt = nil, m.remaining[1:], m.nextAt+m.interval
 	}
@@ -114,7 +133,11 @@ func (g *Gateway) moveClients() time.Duration {
 
 // AdmitProducer returns true if the client may connect. Otherwise it has closed the connection, so that
 // producer tries the other gateways first.
-func (c *Client) AdmitProducer(producer uint64) bool {
+func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration) bool {
+	c.heartbeatInterval = heartbeatInterval
+	if c.isPhone() && c.gateway.shouldKeepPhones() {
+		return true
+	}
 	if c.gateway.shouldRejectConnection(producer) {
 		c.rejectConnection()
 		return false

@@ -199,6 +199,7 @@ func (w metricWriter) writeGatewayMetrics(s *statistics) {
 	w.writeGauge("gateway_memory_limit_bytes", "The clients' part of --memory-limit.", float64(s.gateway.ClientLimitBytes))
 	w.writeCounter("moved_clients_total", "Clients that were asked to move because this node was not healthy.", float64(s.gateway.MovedCount))
 	w.writeCounter("throttled_publishers_total", "Times that a heavy publisher had to wait because the cluster is overloaded.", float64(s.gateway.ThrottledCount))
+	w.writeGauge("client_write_interval_seconds", "Longest time for which messages from and to phones are held to share a packet; 0 without congestion.", s.gateway.WriteInterval.Seconds())
 	w.writeGauge("leaderless_shards", "Shards whose leader this gateway does not reach.", float64(s.routes.LeaderlessShardCount))
 	for status, reason := range statusLabels {
 		count := float64(s.countAnswers(status))

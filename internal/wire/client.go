@@ -93,18 +93,27 @@ func (f *Welcome) Decode(body []byte) error {
 // Pong answers a ping. One also precedes a StatusTooOld, in case the client's estimate has drifted.
 type Pong struct {
 	ClockMillis uint32
+	// WriteIntervalMillis asks the client to space its writes of publishes. It is encoded only if it is not 0.
+	WriteIntervalMillis uint16
 }
 
 // Append appends the frame.
 func (f *Pong) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypePong)
-	return EndFrame(AppendUint32(buffer, f.ClockMillis), start)
+	buffer = AppendUint32(buffer, f.ClockMillis)
+	if f.WriteIntervalMillis != 0 {
+		buffer = AppendUint16(buffer, f.WriteIntervalMillis)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *Pong) Decode(body []byte) error {
 	r := NewReader(body)
-	f.ClockMillis = r.ReadUint32()
+	*f = Pong{ClockMillis: r.ReadUint32()}
+	if r.HasMore() {
+		f.WriteIntervalMillis = r.ReadUint16()
+	}
 	return r.Finish("pong frame")
 }
 

@@ -93,6 +93,8 @@ const (
 	ClientKeepalive = MaxPause / 4
 	// ProbePingDelay is the silence after which a client with a longer keepalive and an unanswered request pings.
 	ProbePingDelay = MaxPause / 5
+	// CongestedProbePingDelay replaces it while the gateway reports congestion. It outlasts two retransmissions.
+	CongestedProbePingDelay = MaxPause / 2
 	// ProbePingTimeout is the shortest wait for that ping's answer, after which the client dials a replacement.
 	ProbePingTimeout = MaxPause * 7 / 20
 	// ClientHeartbeatInterval is the longest silence of a gateway that does not read a client's pings.

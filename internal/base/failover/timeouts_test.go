@@ -29,6 +29,7 @@ func TestFailoversEndWithinMaxPause(t *testing.T) {
 		"silent leader, then its successor":    2*brokerFailoverTime + resumeTime,
 		"silent gateway, then a silent leader": clientFailoverTime + brokerFailoverTime,
 		"silent gateway, long keepalive":       ProbePingDelay + ProbePingTimeout + resumeTime,
+		"silent gateway that was congested":    CongestedProbePingDelay + ProbePingTimeout + resumeTime,
 		"isolated gateway":                     MaxGatewayLinkTimeout + tickInterval + IsolationDelay + resumeTime,
 		"degraded gateway":                     degradationTime + MoveTimeout + resumeTime,
 		"broken link from gateway to leader":   MaxGatewayLinkTimeout + tickInterval + 2*LinkCheckInterval + resumeTime,

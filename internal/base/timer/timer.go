@@ -8,11 +8,15 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
-// ComputeBackoff returns a delay in the upper half of min(initial * 2^failureCount, limit). entropy
-// selects the point and need not be uniformly distributed.
+// ComputeBackoff returns AddJitter of min(initial * 2^failureCount, limit).
 func ComputeBackoff(initial, limit time.Duration, failureCount int, entropy uint64) time.Duration {
+	return AddJitter(min(initial<<min(failureCount, 20), limit), entropy)
+}
+
+// AddJitter returns a delay in the upper half of maxDelay. entropy selects the point and need not be uniformly distributed.
+func AddJitter(maxDelay time.Duration, entropy uint64) time.Duration {
 	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	half := min(initial<<min(failureCount, 20), limit) / 2
+	half := maxDelay / 2
 	return half + time.Duration(entropy*fibonacciMultiplier>>16)%(half+1)
 }
 

@@ -78,6 +78,9 @@ func (s *Scheduler) readNextFlow() (hasMoreWork bool) {
 
 // ScheduleWrite follows the addition of bytes to the flow's send queue.
 func (s *Scheduler) ScheduleWrite(flow *Flow, urgency stream.Urgency) {
+	if urgency == stream.Held {
+		return
+	}
 	class := s.classifyBytes(flow, urgency)
 	if !flow.hasQueuedBytes || class < flow.class {
 		flow.class, flow.hasQueuedBytes = class, true

@@ -15,12 +15,14 @@ const Never time.Duration = math.MaxInt64
 
 // Urgency tells the driver how long queued bytes may wait for more bytes to share their packet.
 // Bytes on one connection always leave in order, at the highest urgency among them.
-type Urgency uint8
+type Urgency int8
 
 const (
+	// Held is for bytes that cause no write. Their owner later commits with another urgency, if need be no bytes.
+	Held Urgency = iota - 1
 	// Deferred is for bytes that no delivery waits for, such as acknowledgments. They leave at once
 	// on an idle node and may wait a few milliseconds on a busy one.
-	Deferred Urgency = iota
+	Deferred
 	// Normal is for deliveries to clients. They belong to the Class of the Job that commits them, or to Delivery.
 	Normal
 	// Immediate is for peer links. They are written first in each loop iteration.

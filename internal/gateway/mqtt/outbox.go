@@ -225,6 +225,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		buffer := c.BeginDelivery(packetBytes-len(message.Payload), len(message.Payload))
 		c.FinishDelivery(message.AppendWithoutPayload(buffer, c.version), message.Payload)
 		c.recordWrite(packetBytes, message.QoS, &next.origin)
+		if c.outbox.isWindowFull() {
+			c.FlushDeliveries()
+		}
 	}
 	if next.kind != kindGapNotice {
 		c.CountDelivery(len(next.content), func() string { return string(next.topic) })

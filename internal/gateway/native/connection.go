@@ -40,6 +40,8 @@ type connection struct {
 	nameBytes int
 	// acceptsMergedGaps is that field of the wire.Hello.
 	acceptsMergedGaps bool
+	// writeIntervalMillis is that field of the last wire.Pong.
+	writeIntervalMillis uint16
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
@@ -145,7 +147,7 @@ func (c *connection) handleHello(body []byte) error {
 	case keepalive == 0 || keepalive > maxKeepalive:
 		return fmt.Errorf("keepalive is %s, expected 1ms to %s", keepalive, maxKeepalive)
 	}
-	if !c.AdmitProducer(hello.Producer) {
+	if !c.AdmitProducer(hello.Producer, keepalive/2) {
 		return nil
 	}
 	c.acceptsMergedGaps = hello.AcceptsMergedGaps
@@ -168,6 +170,7 @@ func (c *connection) sendWelcome() {
 		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
+	c.announceWriteInterval()
 }
 
 func (c *connection) handleRefreshToken(body []byte) error {
@@ -228,9 +231,21 @@ func (c *connection) writeGoAway() {
 	c.Conn.Commit(wire.AppendEmptyFrame(c.Conn.Buffer(0), wire.TypeGoAway), stream.Normal)
 }
 
+func (c *connection) getWriteIntervalMillis() uint16 {
+	return uint16(c.GetWriteInterval().Milliseconds())
+}
+
+// announceWriteInterval is called beside another frame, whose packet the announcement shares.
+func (c *connection) announceWriteInterval() {
+	if c.writeIntervalMillis != c.getWriteIntervalMillis() {
+		c.SendHeartbeat()
+	}
+}
+
 // SendHeartbeat implements gateway.Protocol.
 func (c *connection) SendHeartbeat() {
 	c.lastPongAt = c.gateway.Clock.Now
-	pong := wire.Pong{ClockMillis: c.getClockMillis()}
+	c.writeIntervalMillis = c.getWriteIntervalMillis()
+	pong := wire.Pong{ClockMillis: c.getClockMillis(), WriteIntervalMillis: c.writeIntervalMillis}
 	c.Conn.Commit(pong.Append(c.Conn.Buffer(0)), stream.Deferred)
 }

@@ -72,6 +72,7 @@ func (c *connection) sendResult(tag ingress.Tag, status wire.Status, position wi
 			c.SendHeartbeat()
 		}
 	}
+	c.announceWriteInterval()
 	result := &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail}
 	c.Conn.Commit(result.Append(c.Conn.Buffer(len(detail))), urgency)
 }

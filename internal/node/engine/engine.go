@@ -120,7 +120,7 @@ func New(config Config) *Engine {
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
-		Health: e.Health, Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links),
+		Links: e.Links, Health: e.Health, Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links),
 		Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters, Groups: e.Groups,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -168,6 +169,10 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 			return err
 		}
 		c.serverClockMillis, c.serverClockReadAt = pong.ClockMillis, now
+		c.probe.isServerCongested = pong.WriteIntervalMillis > 0
+		if c.core.ingress == c {
+			c.core.producer.SetWriteInterval(now, time.Duration(pong.WriteIntervalMillis)*time.Millisecond)
+		}
 	case wire.TypeWelcome:
 		return c.handleWelcome(now, body)
 	case wire.TypeFailure:
@@ -205,6 +210,10 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 	}
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now
+	if keepalive := c.core.config.Keepalive; keepalive > DefaultKeepalive {
+		// Phones that connect together, as after the loss of a machine, would otherwise ping together for good.
+		c.lastPingAt += timer.AddJitter(keepalive, c.core.producerID) - max(maxPingInterval, keepalive)
+	}
 	return c.core.adoptConnection(now, c, &welcome)
 }
 

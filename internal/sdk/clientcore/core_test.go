@@ -135,6 +135,7 @@ func TestSilentServerIsLeftTwoKeepalivesAfterThePing(t *testing.T) {
 	} {
 		core := New(Config{Servers: test.servers, Keepalive: test.keepalive, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
 		connection := completeHandshake(core)
+		connection.skipFirstPingJitter()
 		pingTime := core.Poll(0)
 		now := pingTime
 		for deadline := core.Poll(now); connection.state == stateEstablished; deadline = core.Poll(now) {

@@ -31,6 +31,8 @@ type probeState uint8
 
 const (
 	probeIdle probeState = iota
+	// probeAwaitingKeepalivePong delays no request, and so lasts for maxProbePingTimeout.
+	probeAwaitingKeepalivePong
 	probeAwaitingAnswer
 	probeAwaitingPong
 	probeSuspected
@@ -38,6 +40,8 @@ const (
 
 type probe struct {
 	state probeState
+	// isServerCongested is set while the server announces a write interval.
+	isServerCongested bool
 	// startedAt is the time at which state was entered.
 	startedAt time.Duration
 	// answerDelay is the longest recent wait for input after a probe's ping, and at first the wait for
@@ -51,7 +55,12 @@ type probe struct {
 // getDeadline returns the time of the next change of state, and whether there is one.
 func (p *probe) getDeadline() (deadline time.Duration, found bool) {
 	switch p.state {
+	case probeAwaitingKeepalivePong:
+		return p.startedAt + maxProbePingTimeout, true
 	case probeAwaitingAnswer:
+		if p.isServerCongested {
+			return p.startedAt + max(failover.CongestedProbePingDelay, p.pingBackoff), true
+		}
 		return p.startedAt + max(probePingDelay, p.pingBackoff), true
 	case probeAwaitingPong:
 		return p.startedAt + min(max(minProbePingTimeout, 2*p.answerDelay), maxProbePingTimeout), true
@@ -62,7 +71,7 @@ func (p *probe) getDeadline() (deadline time.Duration, found bool) {
 
 func (c *Connection) hasUnansweredRequest() bool {
 	core := c.core
-	return c.silentProbeCount > 0 || core.ingress == c && core.producer.CountUnresolved() > 0 ||
+	return core.ingress == c && core.producer.IsAwaitingAnswer() ||
 		core.egress == c && core.unansweredSubscribeCount+len(core.checkpointSaves) > 0
 }
 
@@ -72,10 +81,12 @@ func (c *Connection) pollProbe(now time.Duration) {
 	if c.state != stateEstablished || c.core.config.Keepalive <= DefaultKeepalive {
 		return
 	}
-	if p.state == probeIdle && c.hasUnansweredRequest() {
+	switch {
+	case p.state <= probeAwaitingKeepalivePong && c.hasUnansweredRequest():
 		p.state, p.startedAt = probeAwaitingAnswer, now
-	}
-	if p.state == probeIdle {
+	case p.state == probeIdle && c.silentProbeCount > 0:
+		p.state, p.startedAt = probeAwaitingKeepalivePong, now
+	case p.state == probeIdle:
 		p.pingBackoff = 0
 	}
 	if deadline, found := p.getDeadline(); !found || now < deadline {

@@ -45,6 +45,7 @@ func TestSlowLinkCausesAtMostOneDial(t *testing.T) {
 func TestIdleConnectionPingsOncePerKeepalive(t *testing.T) {
 	core := New(Config{Servers: []string{"a", "b"}, Keepalive: time.Minute, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
 	connection := completeHandshake(core)
+	connection.skipFirstPingJitter()
 	if _, err := core.Subscribe("a", wire.StartNext, wire.Position{}, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -56,12 +57,58 @@ func TestIdleConnectionPingsOncePerKeepalive(t *testing.T) {
 	}
 }
 
+// skipFirstPingJitter gives a new connection the state that it has after each ping.
+func (c *Connection) skipFirstPingJitter() { c.lastPingAt = c.lastSentAt }
+
+func TestPhonesThatConnectTogetherPingAtDifferentTimes(t *testing.T) {
+	const phoneCount, keepalive = 1000, 30 * time.Second
+	countsBySecond := make(map[time.Duration]int)
+	for seed := range uint64(phoneCount) {
+		core := New(Config{Servers: []string{"a"}, Keepalive: keepalive, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(seed, 2))})
+		completeHandshake(core)
+		pingAt := core.Poll(0)
+		countsBySecond[pingAt/time.Second]++
+		if count := countsBySecond[pingAt/time.Second]; pingAt > keepalive || count > phoneCount/10 {
+			t.Fatalf("%d phones ping in the second of %v, expected at most %d, within %v", count, pingAt, phoneCount/10, keepalive)
+		}
+	}
+}
+
+// runUntilDial returns the time of the next dial, and the number of writes before it.
+func runUntilDial(core *Core, connection *Connection, driver *countingDriver) (now time.Duration, writeCount int) {
+	for dialCount := driver.dialCount; driver.dialCount == dialCount; now += 10 * time.Millisecond {
+		core.Poll(now)
+		writeCount += min(len(connection.AppendOutput(now, nil)), 1)
+	}
+	return now, writeCount
+}
+
+func TestLateKeepalivePongCausesNoFurtherPacketForSeconds(t *testing.T) {
+	driver := new(countingDriver)
+	core, connection := startPublishingPhone(t, driver)
+	connection.HandleData(0, (&wire.PublishResult{Counter: 1, Attempt: 1}).Append(nil))
+	dialAt, writeCount := runUntilDial(core, connection, driver)
+	if expected := core.config.Keepalive + maxProbePingTimeout; dialAt.Truncate(time.Second) != expected || writeCount != 1 {
+		t.Errorf("dial at %v after %d pings, expected %v and 1", dialAt, writeCount, expected)
+	}
+}
+
+func TestCongestedServerIsProbedLaterAndStillLeftInTime(t *testing.T) {
+	driver := new(countingDriver)
+	core, connection := startPublishingPhone(t, driver)
+	connection.HandleData(0, (&wire.Pong{WriteIntervalMillis: 4000}).Append(nil))
+	if dialAt, _ := runUntilDial(core, connection, driver); dialAt < 1500*time.Millisecond || dialAt > 1800*time.Millisecond {
+		t.Errorf("dial at %v, expected 1.5 to 1.8 s", dialAt)
+	}
+}
+
 func startPublishingPhone(t *testing.T, driver Driver) (*Core, *Connection) {
 	core := New(Config{
 		Servers: []string{"a", "b", "c", "d"}, Keepalive: 30 * time.Second, PublishTimeout: wire.MaxRetryAge,
 		Driver: driver, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2)),
 	})
 	connection := completeHandshake(core)
+	connection.skipFirstPingJitter()
 	if _, err := core.Publish(0, &producer.Request{Topic: []byte("a")}); err != nil {
 		t.Fatal(err)
 	}

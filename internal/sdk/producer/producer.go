@@ -40,6 +40,7 @@ const (
 
 var (
 	// ErrTimeout is the Outcome.Err of a publish that was unresolved for Config.Timeout, or unsent for half of it.
+	// In a standing backlog, a fifteenth of it suffices.
 	ErrTimeout = errors.New("no acknowledgment within the publish timeout")
 	// ErrBufferFull means that Config.MaxBufferedBytes is reached. The next outcome frees space.
 	ErrBufferFull = errors.New("the buffer of unresolved publishes is full")
@@ -74,18 +75,18 @@ type Producer struct {
 	byCounter     table[publish]
 	topics        table[topicQueue]
 	ready         list[topicQueue]
-	// delayed holds the hashes of the topics that wait for their backoff.
-	delayed        timer.Queue[uint64]
-	nextExpiryScan time.Duration
-	window         attemptWindow
-	retries        retryBudget
+	// delayed and delayedAfterBusy hold the hashes of the topics that wait for their backoff.
+	delayed, delayedAfterBusy timer.Queue[uint64]
+	nextExpiryScan            time.Duration
+	window                    attemptWindow
+	backlog                   backlogMeter
 }
 
 // New returns an empty Producer.
 func New(config Config) *Producer {
 	config.Timeout = min(cmp.Or(config.Timeout, DefaultTimeout), wire.MaxRetryAge)
 	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, DefaultMaxBufferedBytes)
-	return &Producer{config: config, nextExpiryScan: stream.Never, retries: retryBudget{emptyAt: -maxRetryCredit}}
+	return &Producer{config: config, nextExpiryScan: stream.Never}
 }
 
 // Add copies and queues a publish and returns its counter. After an error there is no outcome.
@@ -104,7 +105,10 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 	entry.deadline = now + min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
 	entry.firstSentAt, entry.isAmbiguous = now-request.RetryAge, request.RetryAge > 0
 	p.nextExpiryScan = min(p.nextExpiryScan, p.getSendDeadline(entry))
-	p.bufferedBytes += len(entry.data) + overheadBytes
+	p.bufferedBytes += entry.countBytes()
+	p.backlog.addedBytes += entry.countBytes()
+	p.backlog.hasBeenFull = p.backlog.hasBeenFull || p.bufferedBytes >= p.config.MaxBufferedBytes
+	p.window.batchCost += entry.getCost()
 	p.byCounter.insert(&entry.byCounter)
 	insertInOrder(&p.unresolved, &entry.inProducer)
 
@@ -118,9 +122,6 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 	p.updateTopic(topic)
 	return counter, nil
 }
-
-// IsFull reports whether Add would return ErrBufferFull.
-func (p *Producer) IsFull() bool { return p.bufferedBytes >= p.config.MaxBufferedBytes }
 
 // CountBufferedBytes returns the size of the publishes without an outcome.
 func (p *Producer) CountBufferedBytes() int { return p.bufferedBytes }
@@ -151,7 +152,8 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 		topic := p.ready.head.owner
 		entry := topic.nextUnsent
 		// Poll may be late, and no attempt may be older than wire.MaxRetryAge.
-		if p.isExpired(now, entry) {
+		if p.isExpired(now, entry) || p.shouldShed(now, entry) {
+			p.backlog.shedBytes += entry.countBytes()
 			p.resolveWithError(now, entry, ErrTimeout)
 			continue
 		}
@@ -175,7 +177,7 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 		topic.nextUnsent = entry.inTopic.next.getOwner()
 		p.requeueTopic(topic)
 		if p.config.IsRemote && !p.HasAttempt() {
-			p.window.endBatch(now)
+			p.window.endBatch(now, p.ready.head != nil)
 		}
 		return true
 	}
@@ -201,7 +203,7 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	topic := entry.topic
 	if result.Status == wire.StatusAcknowledged {
 		p.window.recordAcknowledgment(now, entry)
-		p.retries.recordAcknowledgment(now, topic.failureCount > 0)
+		p.measureBacklog(now, entry)
 	}
 	switch {
 	case result.Status == wire.StatusAcknowledged || isFinal:
@@ -234,24 +236,24 @@ func selectRestartWindow(status wire.Status, topic *topicQueue) int32 {
 // delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.
 func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire.PublishResult) {
 	topic.failureCount++
-	limit, state := maxRetryDelay, topicInBackoff
+	limit, queue := maxRetryDelay, &p.delayed
 	if result.Status == wire.StatusBusy {
-		limit, state = maxBusyDelay, topicInBusyBackoff
+		limit, queue = maxBusyDelay, &p.delayedAfterBusy
 	} else if topic.failureCount == 1 {
 		return
 	}
-	if !topic.state.isDelayed() {
-		p.setTopicState(topic, state)
+	if topic.state != topicInBackoff {
+		p.setTopicState(topic, topicInBackoff)
 		entropy := topic.byHash.key + result.Counter + uint64(now)
-		p.delayed.Add(now+timer.ComputeBackoff(initialRetryDelay, limit, int(topic.failureCount), entropy), topic.byHash.key)
+		queue.Add(now+timer.ComputeBackoff(initialRetryDelay, limit, int(topic.failureCount), entropy), topic.byHash.key)
 	}
 }
 
 // HandleDisconnect declares that no attempt taken so far will be answered. All are taken again,
 // without their backoff: an isolated gateway answers StatusBusy just before it sends its clients away.
 func (p *Producer) HandleDisconnect() {
-	p.delayed = timer.Queue[uint64]{}
-	p.window.readCost = p.window.sentCost
+	p.clearBackoffs()
+	p.window.resetConnectionState()
 	for link := p.unresolved.head; link != nil; link = link.next {
 		entry := link.owner
 		entry.isAmbiguous, entry.unansweredCount = entry.mayHaveEffect(), 0
@@ -280,16 +282,12 @@ func (p *Producer) AbandonAll(now time.Duration, err error) {
 // Poll runs the timers that are due.
 func (p *Producer) Poll(now time.Duration) {
 	for hash, found := p.delayed.TakeExpired(now); found; hash, found = p.delayed.TakeExpired(now) {
-		switch topic := p.topics.find(hash); {
-		case topic == nil:
-		case topic.state == topicInBackoff:
-			p.requeueTopic(topic)
-		case topic.state == topicInBusyBackoff:
-			p.setTopicState(topic, topicAwaitingBudget)
-		}
+		p.endBackoff(hash)
 	}
-	for topic := p.retries.takeTopic(now); topic != nil; topic = p.retries.takeTopic(now) {
-		p.requeueTopic(topic)
+	for now >= p.getBusyRetryTime() {
+		hash, _ := p.delayedAfterBusy.TakeExpired(now)
+		p.window.addRetry(now)
+		p.endBackoff(hash)
 	}
 	if now >= p.window.nextBatchAt {
 		p.window.nextBatchAt = 0
@@ -297,6 +295,20 @@ func (p *Producer) Poll(now time.Duration) {
 	if now >= p.nextExpiryScan {
 		p.expirePublishes(now)
 	}
+}
+
+func (p *Producer) getBusyRetryTime() time.Duration {
+	return max(p.delayedAfterBusy.GetDeadline(), p.window.getRetryTime())
+}
+
+func (p *Producer) endBackoff(hash uint64) {
+	if topic := p.topics.find(hash); topic != nil && topic.state == topicInBackoff {
+		p.requeueTopic(topic)
+	}
+}
+
+func (p *Producer) clearBackoffs() {
+	p.delayed, p.delayedAfterBusy = timer.Queue[uint64]{}, timer.Queue[uint64]{}
 }
 
 // getSendDeadline returns the time from which entry is refused, unless an attempt may have an effect.
@@ -330,12 +342,9 @@ func (p *Producer) GetDeadline() time.Duration {
 	if p.unresolved.head == nil {
 		return stream.Never
 	}
-	deadline := min(p.nextExpiryScan, p.delayed.GetDeadline())
+	deadline := min(p.nextExpiryScan, p.delayed.GetDeadline(), p.getBusyRetryTime())
 	if p.window.nextBatchAt != 0 && p.ready.head != nil {
 		deadline = min(deadline, p.window.nextBatchAt)
-	}
-	if p.retries.waiting.head != nil {
-		return min(deadline, p.retries.getNextRetryTime())
 	}
 	return deadline
 }
@@ -343,7 +352,8 @@ func (p *Producer) GetDeadline() time.Duration {
 // Trim releases the indexes that a burst has grown, if nothing is unresolved.
 func (p *Producer) Trim() {
 	if p.unresolved.head == nil {
-		p.byCounter, p.topics, p.delayed = table[publish]{}, table[topicQueue]{}, timer.Queue[uint64]{}
+		p.byCounter, p.topics = table[publish]{}, table[topicQueue]{}
+		p.clearBackoffs()
 	}
 }
 
@@ -364,7 +374,10 @@ func (p *Producer) resolve(now time.Duration, entry *publish, position wire.Posi
 	p.window.releaseAttempts(entry)
 	p.unresolved.remove(&entry.inProducer)
 	p.byCounter.remove(&entry.byCounter)
-	p.bufferedBytes -= len(entry.data) + overheadBytes
+	p.bufferedBytes -= entry.countBytes()
+	if p.bufferedBytes == 0 {
+		p.backlog = backlogMeter{startedAt: now}
+	}
 
 	outcome := Outcome{Kind: Refused, Status: entry.status, Detail: detail, Err: err}
 	request := &outcome.Request

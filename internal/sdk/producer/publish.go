@@ -79,6 +79,8 @@ func (p *publish) getCounter() uint64 { return p.byCounter.key }
 
 func (p *publish) getCost() int64 { return 1 + int64(len(p.data))/bytesPerCost }
 
+func (p *publish) countBytes() int { return len(p.data) + overheadBytes }
+
 func (p *publish) mayHaveEffect() bool { return p.isAmbiguous || p.unansweredCount > 0 }
 
 func (p *publish) splitData() (topic []byte, headers wire.Headers, payload []byte) {

@@ -16,22 +16,16 @@ const (
 	topicIdle topicState = iota
 	// topicReady is in Producer.ready.
 	topicReady
-	// topicInBackoff is in Producer.delayed. So is topicInBusyBackoff, which then needs the retry budget.
+	// topicInBackoff is in Producer.delayed or Producer.delayedAfterBusy.
 	topicInBackoff
-	topicInBusyBackoff
-	// topicAwaitingBudget is in retryBudget.waiting.
-	topicAwaitingBudget
 )
-
-func (s topicState) isDelayed() bool { return s >= topicInBackoff }
 
 // topicQueue holds one topic's unresolved publishes in counter order, and exists only while there
 // are some. Topics are told apart by a 64-bit hash: after a collision a publish names a later
 // predecessor than it needs, which delays it until that one is resolved and reorders nothing.
 type topicQueue struct {
-	byHash tableLink[topicQueue]
-	// inState links the topics of a state that has a list.
-	inState   listLink[topicQueue]
+	byHash    tableLink[topicQueue]
+	inReady   listLink[topicQueue]
 	publishes list[publish]
 	// nextUnsent is the first publish without a current attempt, or nil.
 	nextUnsent    *publish
@@ -52,7 +46,7 @@ func (p *Producer) findOrCreateTopic(name []byte) *topicQueue {
 	if topic == nil {
 		topic = topicQueuePool.Get().(*topicQueue)
 		*topic = topicQueue{window: unlimitedWindow}
-		topic.byHash.key, topic.byHash.owner, topic.inState.owner = hash, topic, topic
+		topic.byHash.key, topic.byHash.owner, topic.inReady.owner = hash, topic, topic
 		p.topics.insert(&topic.byHash)
 	}
 	return topic
@@ -75,7 +69,7 @@ func (p *Producer) updateTopic(topic *topicQueue) {
 		p.setTopicState(topic, topicIdle)
 		p.topics.remove(&topic.byHash)
 		topicQueuePool.Put(topic)
-	case topic.state.isDelayed():
+	case topic.state == topicInBackoff:
 	case topic.nextUnsent != nil && topic.inFlightCount < topic.window:
 		p.setTopicState(topic, topicReady)
 	default:
@@ -93,23 +87,12 @@ func (p *Producer) setTopicState(topic *topicQueue, state topicState) {
 	if state == topic.state {
 		return
 	}
-	if topics := p.getStateList(topic.state); topics != nil {
-		topics.remove(&topic.inState)
+	if topic.state == topicReady {
+		p.ready.remove(&topic.inReady)
 	}
 	topic.state = state
-	if topics := p.getStateList(state); topics != nil {
-		topics.insertAfter(topics.tail, &topic.inState)
-	}
-}
-
-func (p *Producer) getStateList(state topicState) *list[topicQueue] {
-	switch state {
-	case topicReady:
-		return &p.ready
-	case topicAwaitingBudget:
-		return &p.retries.waiting
-	default:
-		return nil
+	if state == topicReady {
+		p.ready.insertAfter(p.ready.tail, &topic.inReady)
 	}
 }
 

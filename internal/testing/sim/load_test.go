@@ -19,6 +19,8 @@ import (
 type loadProfile struct {
 	clientCount, topicsPerClient, payloadBytes int
 	keepalive                                  time.Duration
+	// canMove gives each client the addresses of all gateways instead of one.
+	canMove bool
 }
 
 // loadGenerator publishes at a given rate, whatever the outcomes. Its clients bypass the history checker, which is too
@@ -88,8 +90,11 @@ func (g *loadGenerator) newClient(index int, profile loadProfile) *loadClient {
 	s := g.sim
 	gateways := s.selectNodes(wire.RoleIngress)
 	c := &loadClient{client: s.newClient(gateways...), generator: g, isLight: index >= profile.clientCount}
+	if !profile.canMove {
+		gateways = gateways[index%len(gateways):][:1]
+	}
 	c.core = clientcore.New(clientcore.Config{
-		Servers: listAddresses(gateways[index%len(gateways)]), Driver: &c.sockets, HandleEvent: c.handleEvent,
+		Servers: listAddresses(gateways...), Driver: &c.sockets, HandleEvent: c.handleEvent,
 		Keepalive: profile.keepalive, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Logger: s.newLogger(c.process.Address),
 	})
 	for topicIndex := range profile.topicsPerClient {

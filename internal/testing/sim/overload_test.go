@@ -164,16 +164,63 @@ func TestOverloadKeepsTheGoodput(t *testing.T) {
 		if onset.unknownCount+rest.unknownCount > 0 {
 			g.sim.abortf("expected no unknown outcome")
 		}
-		maxLightP99 := 500 * time.Millisecond
-		if len(g.clients) == phoneProfile.clientCount {
-			// Phones miss that target. This is their p99 at budgetCapacity without admission (journal/overload.md).
-			maxLightP99 = 870 * time.Millisecond
-		}
+		const maxLightP99 = 500 * time.Millisecond
 		if computeP99(rest.lightLatencies) >= maxLightP99 {
 			g.sim.abortf("expected the light clients' p99 below %s", maxLightP99)
 		}
 		expected.throttles = g.countReactions().throttles
 		g.expectReactions(expected)
+
+		g.publishesPerSecond = moderateRate
+		g.sim.runFor(10 * time.Second)
+		if after := g.measureFor(6 * time.Second); after.refusedCount+after.unknownCount > 0 {
+			g.sim.abortf("from 10 s after the overload: %v, expected no failure", after)
+		}
+	})
+}
+
+func TestNetworkThatSlowsDuringAnOverloadKeepsTheGoodput(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			testLoad(t, configureBudgetedHosts, serviceProfile, func(g *loadGenerator) {
+				const measuredSeconds = 8
+				g.sim.setHostBudgets(hostBudget)
+				g.publishesPerSecond = budgetCapacity / 4
+				g.sim.runFor(2 * time.Second)
+				g.publishesPerSecond = 3 * budgetCapacity
+				g.sim.runFor(6 * time.Second)
+				g.sim.world.Conditions.Latency += delay
+				g.sim.runFor(10 * time.Second)
+				sample := g.measureFor(measuredSeconds * time.Second)
+				t.Log(sample)
+				if goodput := len(sample.latencies) / measuredSeconds; goodput < budgetCapacity*9/10 || sample.unknownCount > 0 {
+					g.sim.abortf("the goodput is %d/s, expected 90%% of %d/s and no unknown outcome", goodput, budgetCapacity)
+				}
+			})
+		})
+	}
+}
+
+func TestRepeatedStallsBelowTheCapacityThrottleNobody(t *testing.T) {
+	configure := func(config *Config) { config.BrokerCount, config.ShardCount = 18, 72 }
+	testLoad(t, configure, serviceProfile, func(g *loadGenerator) {
+		const stall = 300 * time.Millisecond
+		s := g.sim
+		g.publishesPerSecond = 20_000
+		s.runFor(2 * time.Second)
+		for range 8 {
+			for _, n := range s.nodes {
+				if s.random.IntN(3) == 0 {
+					n.process.Pause()
+					s.world.Schedule(stall, n.process.Resume)
+				}
+			}
+			s.runFor(3 * stall)
+		}
+		if count := g.countReactions().throttles; count > 0 {
+			s.abortf("clients waited %d times, expected none", count)
+		}
 	})
 }
 

@@ -51,8 +51,8 @@ func TestUnsentPublishIsRefusedAtHalfOfItsTimeout(t *testing.T) {
 	}
 }
 
-func TestRetryBudgetDelaysOnlyRetriesAfterBusy(t *testing.T) {
-	const topicCount, budgetCount = 1000, int(maxRetryCredit / retryCredit)
+func TestWindowDelaysOnlyRetriesAfterBusy(t *testing.T) {
+	const topicCount = 1000
 	h := newHarness(t, Config{})
 	h.addTopics(t, topicCount)
 	for _, status := range []wire.Status{wire.StatusRetry, wire.StatusBusy} {
@@ -61,11 +61,32 @@ func TestRetryBudgetDelaysOnlyRetriesAfterBusy(t *testing.T) {
 		}
 	}
 	h.now += maxBusyDelay
-	retries := h.expectAttempts(t, budgetCount)
-	h.now = h.GetDeadline()
-	h.expectAttempts(t, 1)
+	retries := h.expectAttempts(t, minWindowCost)
 	h.answerAttempt(retries[0], wire.StatusAcknowledged)
+	h.expectAttempts(t, 1)
+	if deadline := h.GetDeadline(); deadline != h.now+windowPeriod {
+		t.Fatalf("GetDeadline() = %s, expected %s", deadline, h.now+windowPeriod)
+	}
+	h.now += windowPeriod
+	h.expectAttempts(t, minWindowCost+1)
+}
+
+func TestWriteIntervalHoldsOnlySmallBatches(t *testing.T) {
+	const interval = 2 * time.Second
+	h := newHarness(t, Config{IsRemote: true})
+	h.SetWriteInterval(h.now, interval)
+	h.addPublishes(t, "a", "a")
+	h.expectAttempts(t, 0)
+	if h.now = h.GetDeadline(); h.now < interval/2 || h.now > interval || h.IsAwaitingAnswer() {
+		t.Fatalf("the batch is due at %s and IsAwaitingAnswer() = %t, expected the upper half of %s and false", h.now, h.IsAwaitingAnswer(), interval)
+	}
 	h.expectAttempts(t, 2)
+	h.addTopics(t, fullBatchCost)
+	h.expectAttempts(t, fullBatchCost)
+	h.addPublishes(t, "a")
+	h.expectAttempts(t, 0)
+	h.SetWriteInterval(h.now, 0)
+	h.expectAttempts(t, 1)
 }
 
 func TestBatchWaitsOnlyWhileAttemptsAreUnanswered(t *testing.T) {

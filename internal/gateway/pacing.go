@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+// Each message of a phone costs a packet and its TCP acknowledgment, and TCP slows no connection that sends so little.
+// So while the machine's network queues, the gateway sets a write interval: it writes to each phone once per interval,
+// and asks the phones' SDKs to do the same. journal/overload.md has the measurements behind these values.
+const (
+	pacingTickInterval = 100 * time.Millisecond
+	// Pacing starts at minQueueing, below the length of an interface's queue. That can also be the jitter of a slow
+	// path, so without a risen demand it starts at minFaultQueueing.
+	minQueueing      = 40 * time.Millisecond
+	minFaultQueueing = failover.SlowRoundTrip
+	// The interval starts at initialWriteInterval, and ends below minWriteInterval.
+	initialWriteInterval = 750 * time.Millisecond
+	minWriteInterval     = 250 * time.Millisecond
+	// Each tick changes the interval by one of these fractions. It shrinks slowly while the demand is high, since
+	// pacing removes its own signal.
+	intervalGrowthDivisor    = 6
+	intervalDecayDivisor     = 12
+	slowIntervalDecayDivisor = 64
+	// The interval exceeds maxFaultWriteInterval only if the demand has risen. A fault may be the cause otherwise.
+	maxFaultWriteInterval = failover.MaxPause / 2
+	maxWriteInterval      = 4 * time.Second
+	// maxWriteIntervalPerClient scales the limit to the gain: a gateway with few clients sends few packets.
+	maxWriteIntervalPerClient = time.Millisecond
+	// The demand has risen above risenDemandRatio times the usual one. The two are averages over so many ticks.
+	risenDemandRatio     = 1.2
+	demandTickCount      = 5
+	usualDemandTickCount = 20
+	// A write is not held beyond these limits, since a longer one saves few packets.
+	maxHeldDeliveryCount = 16
+	maxHeldDeliveryBytes = 4 << 10
+)
+
+// clientPacer holds the write interval and the clients that wait for it.
+type clientPacer struct {
+	// interval is 0 unless the gateway paces its phones.
+	interval time.Duration
+	// isSaturated is set from a queue during a risen demand to the end of the pacing.
+	isSaturated bool
+	// demand is the publishes and deliveries per second, and usualDemand its average at the times without pacing.
+	demand, usualDemand float64
+	// messageCount is the total of those at tickAt.
+	messageCount uint64
+	tickAt       time.Duration
+	holding      timer.Queue[*Client]
+}
+
+// paceClients writes the deliveries that are due, and returns the next deadline.
+func (g *Gateway) paceClients() time.Duration {
+	p, now := &g.pacer, g.Clock.Now
+	// The ticks of the links wake the loop often enough.
+	if now/pacingTickInterval != p.tickAt/pacingTickInterval {
+		p.measureDemand(now, g.statistics.PublishCount+g.statistics.DeliveryCount)
+		p.adaptInterval(g.hasQueue(), len(g.clients))
+	}
+	for range clientsPerPoll {
+		c, isDue := p.holding.TakeExpired(now)
+		if !isDue {
+			break
+		}
+		if now >= c.nextWriteAt {
+			c.FlushDeliveries()
+		}
+	}
+	return p.holding.GetDeadline()
+}
+
+// hasQueue reports whether packets wait at this machine. The kernel's work for them can also starve the loop, which
+// then measures no round trips.
+func (g *Gateway) hasQueue() bool {
+	queueing := g.Links.MeasureCommonQueueing()
+	return g.Links.IsStarved() || queueing > minFaultQueueing || queueing > minQueueing && g.pacer.hasDemandRisen()
+}
+
+func (p *clientPacer) hasDemandRisen() bool { return p.demand > risenDemandRatio*p.usualDemand }
+
+func (p *clientPacer) measureDemand(now time.Duration, messageCount uint64) {
+	const memory = demandTickCount * pacingTickInterval
+	elapsed := now - p.tickAt
+	p.demand += (float64(messageCount-p.messageCount) - p.demand*elapsed.Seconds()) / max(elapsed, memory).Seconds()
+	p.messageCount, p.tickAt = messageCount, now
+	if p.interval == 0 {
+		p.usualDemand += (p.demand - p.usualDemand) / usualDemandTickCount
+	}
+}
+
+func (p *clientPacer) adaptInterval(hasQueue bool, clientCount int) {
+	switch {
+	case hasQueue:
+		p.interval = max(p.interval+p.interval/intervalGrowthDivisor, initialWriteInterval)
+		p.isSaturated = p.isSaturated || p.hasDemandRisen()
+	case p.hasDemandRisen():
+		p.interval -= p.interval / slowIntervalDecayDivisor
+	default:
+		p.interval -= p.interval / intervalDecayDivisor
+	}
+	limit := maxFaultWriteInterval
+	if p.isSaturated {
+		limit = maxWriteInterval
+	}
+	p.interval = min(p.interval, limit, time.Duration(clientCount)*maxWriteIntervalPerClient)
+	if p.interval < minWriteInterval {
+		p.interval, p.isSaturated = 0, false
+	}
+}
+
+// GetWriteInterval returns the longest time for which either end of the connection holds a message, or 0.
+func (c *Client) GetWriteInterval() time.Duration {
+	if c.gateway.pacer.interval == 0 || !c.isPhone() {
+		return 0
+	}
+	return c.gateway.pacer.interval
+}
+
+// selectDeliveryUrgency returns stream.Held if a delivery of payloadBytes is to wait for the client's next write.
+func (c *Client) selectDeliveryUrgency(payloadBytes int) stream.Urgency {
+	g := c.gateway
+	if c.GetWriteInterval() == 0 {
+		return stream.Normal
+	}
+	isFull := c.heldDeliveryCount >= maxHeldDeliveryCount || c.Conn.CountQueuedBytes()+payloadBytes >= maxHeldDeliveryBytes
+	if isFull || g.Clock.Now >= c.nextWriteAt {
+		c.startWriteInterval()
+		return stream.Normal
+	}
+	if c.heldDeliveryCount == 0 {
+		g.pacer.holding.Add(c.nextWriteAt, c)
+	}
+	c.heldDeliveryCount++
+	return stream.Held
+}
+
+// FlushDeliveries writes the deliveries that wait for the write interval.
+func (c *Client) FlushDeliveries() {
+	if c.heldDeliveryCount > 0 && !c.isClosed && c.Conn.CountQueuedBytes() > 0 {
+		c.startWriteInterval()
+		c.Conn.Commit(c.Conn.Buffer(0), stream.Normal)
+	}
+	c.heldDeliveryCount = 0
+}
+
+func (c *Client) startWriteInterval() {
+	now := c.gateway.Clock.Now
+	c.heldDeliveryCount = 0
+	c.nextWriteAt = now + timer.AddJitter(c.GetWriteInterval(), uint64(now+c.connectedAt)+uint64(c.heapIndex))
+}

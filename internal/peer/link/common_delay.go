@@ -1,0 +1,22 @@
+package link
+
+import "time"
+
+// MeasureCommonQueueing returns the queueing delay that most of this node's round trips to other hosts have.
+// That queue is at its own machine or in the whole network.
+func (m *Manager) MeasureCommonQueueing() time.Duration {
+	samples := m.congestion.samples[:0]
+	for peer := range m.ListPeers() {
+		if peer.liveness.host == nil {
+			continue
+		}
+		queueing := peer.EstimateRoundTrip() - peer.liveness.delay.minRoundTrip
+		if peer.tunnel != nil {
+			// The heartbeat and its echo have each waited for a trunk's pacer, on average for half of its interval.
+			queueing -= m.pacer.interval
+		}
+		samples = append(samples, queueing)
+	}
+	m.congestion.samples = samples
+	return findMajorityValue(samples)
+}
