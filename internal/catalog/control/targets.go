@@ -34,7 +34,7 @@ func (s *State) buildPlacementInput() placement.Input {
 	input := placement.Input{ShardCount: s.Cluster.ShardCount, ReplicaCount: s.Cluster.ReplicaCount}
 	for _, broker := range s.Brokers {
 		input.Brokers = append(input.Brokers, placement.Broker{
-			Name: broker.Info.Name, Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded(),
+			Name: broker.Info.Name, Machine: broker.Info.Machine, Zone: broker.Info.Zone, Excluded: broker.isExcluded(), Down: broker.Down,
 		})
 	}
 	return input

@@ -26,6 +26,8 @@ type Broker struct {
 	// Excluded brokers receive no replica and no leadership. They keep a replica only when no other
 	// machine can take it.
 	Excluded bool
+	// Down marks an excluded broker whose replicas do not work meanwhile.
+	Down bool
 }
 
 // Placement lists, for each shard, indexes of brokers in order of leader preference.
@@ -56,6 +58,7 @@ func Compute(input Input) (Placement, error) {
 	}
 	p.keepPreviousReplicas()
 	p.fillGroups()
+	p.fillGroupsFromAnyZone()
 	for hasAligned := true; hasAligned; {
 		p.balanceReplicas(movesToLanes)
 		p.balanceReplicas(movesToAnyBroker)

@@ -1,6 +1,10 @@
 package placement
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // Weights of the greedy cost. Load outweighs one shared group only at a difference of two replicas,
 // because balanceReplicas corrects load afterwards and nothing corrects sharing.
@@ -69,26 +73,50 @@ func (p *planner) getLaneCost(shard, broker int) int {
 	return offLaneCost
 }
 
-// fillGroups gives each unassigned replica to the valid broker with the lowest cost.
 func (p *planner) fillGroups() {
 	for shard := range p.groups {
-		for len(p.groups[shard]) < p.ReplicaCount {
-			best, bestCost := -1, math.MaxInt
-			for _, broker := range p.included {
-				cost := loadWeight*len(p.brokerShards[broker]) + p.getLaneCost(shard, broker)
-				if cost >= bestCost || !p.canJoin(shard, broker, -1, p.zoneLimit) {
-					continue
-				}
-				cost += p.getSharingCost(shard, broker, -1)
-				if cost < bestCost {
-					best, bestCost = broker, cost
-				}
-			}
-			if best < 0 {
-				break
-			}
-			p.addReplica(shard, best)
+		p.fillGroup(shard, p.included, p.zoneLimit)
+	}
+}
+
+// fillGroupsFromAnyZone completes the groups whose zone has no room. A second replica in another zone survives no
+// more zone failures than a missing one, but one more failure of a machine.
+func (p *planner) fillGroupsFromAnyZone() {
+	for shard, previous := range p.Previous {
+		if len(p.groups[shard]) == p.ReplicaCount {
+			continue
 		}
+		// A rebalance has removed such a replica in vain.
+		kept := slices.DeleteFunc(slices.Clone(previous), func(broker int) bool { return p.Brokers[broker].Excluded })
+		p.fillGroup(shard, kept, p.ReplicaCount)
+		slices.SortStableFunc(p.groups[shard], func(a, b int) int {
+			return cmp.Compare(uint(slices.Index(kept, a)), uint(slices.Index(kept, b))) // A new broker has -1, and stays last.
+		})
+		isDraining := func(broker int) bool { return p.Brokers[broker].Excluded && !p.Brokers[broker].Down }
+		if !slices.ContainsFunc(previous, isDraining) {
+			p.fillGroup(shard, p.included, p.zoneLimit+1)
+		}
+	}
+}
+
+// fillGroup gives each unassigned replica of shard to the valid candidate with the lowest cost.
+func (p *planner) fillGroup(shard int, candidates []int, zoneLimit int) {
+	for len(p.groups[shard]) < p.ReplicaCount {
+		best, bestCost := -1, math.MaxInt
+		for _, broker := range candidates {
+			cost := loadWeight*len(p.brokerShards[broker]) + p.getLaneCost(shard, broker)
+			if cost >= bestCost || !p.canJoin(shard, broker, -1, zoneLimit) {
+				continue
+			}
+			cost += p.getSharingCost(shard, broker, -1)
+			if cost < bestCost {
+				best, bestCost = broker, cost
+			}
+		}
+		if best < 0 {
+			return
+		}
+		p.addReplica(shard, best)
 	}
 }
 
