@@ -14,8 +14,11 @@ import (
 const (
 	// maxBatchBytes limits a frame on a trunk, also after decompression. A paced queue flushes far below it.
 	maxBatchBytes = 256 << 10
-	// heartbeatDelay lets the heartbeats of a host's nodes, which tick together, share a packet.
-	heartbeatDelay = 2 * time.Millisecond
+	// A heartbeat waits for those of the host's other nodes, which tick together, so that they share a packet.
+	// Their ticks take longer the more hosts they have sessions with.
+	heartbeatDelayPerHost = 350 * time.Microsecond
+	minHeartbeatDelay     = 2 * time.Millisecond
+	maxHeartbeatDelay     = 8 * time.Millisecond
 )
 
 // batchWindow counts the batches of a trunk, modulo 2^32.
@@ -45,7 +48,8 @@ func (c *connection) commit(buffer []byte, urgency wire.ChunkUrgency) {
 	case wire.ChunkDeferred:
 		c.queue.Commit(buffer, stream.Deferred)
 	case wire.ChunkHeartbeat:
-		c.queue.CommitAfter(buffer, stream.Immediate, heartbeatDelay)
+		delay := time.Duration(len(c.trunks.getFleet().machines)) * heartbeatDelayPerHost
+		c.queue.CommitAfter(buffer, stream.Immediate, min(max(delay, minHeartbeatDelay), maxHeartbeatDelay))
 	default:
 		c.queue.Commit(buffer, stream.Immediate)
 	}
