@@ -47,10 +47,63 @@ Only the chosen design was built. The others were rejected by reasoning.
   A trace of that run showed messages that had four failures from an outage, and then got evidence from a killed worker. Unit tests gave a dead letter for both orders: an outage and then a kill,
   and two kills and then an outage. A change between crashes and returned failures now restarts the evidence, and a message no longer inherits it from crashes with its predecessor.
   In a simulation with outages and about four kills per second among three workers, 25 of 40 seeds gave up a valid message before, and 5 after.
-  In those five, workers were killed at three or more consecutive attempts of the message, the last of them alone. No rule can tell that from a message that crashes them.
+  In those five, workers were killed at three or more consecutive attempts of the message, the last of them alone. [A later rule](#three-kills-00d1421) needs five.
 - **Retries stayed serial after an outage,** for 5 s with a batch handler, and their successes were evidence in the next outage. The success of a message that had failed in
   isolation shows that the cause was temporary, so it now ends its shard's isolation.
 - **The true failure count in the old field** let a gateway of the previous release turn an outage's messages into dead letters during an upgrade. That field now holds at most 1.
 - **A queue per shard halved the rate of an empty handler:** 500,000 messages took 1.03 to 1.24 s instead of 0.54 to 0.63 s. The profile showed allocation and garbage collection.
   With reused buffers and turns of up to 1/32 of the credit they take 0.48 to 0.58 s, against 0.33 to 0.55 s for 4feb343 in the same run; with four workers, 0.29 to 0.43 s
   against 0.32 to 0.43 s. The gain of the buffers alone was not measurable in the noise.
+
+## The remaining faults
+
+Four faults of the design above were then removed. "Before" is 37a9552, and the runs had a load average of 40 to 90 from other work.
+
+### The dead letter of a long topic (8fcedd8)
+
+It went to `dead-letter/NAME`, which every team with that group name reads.
+
+| Option | Verdict |
+|---|---|
+| Keep as much of the topic as fits | A permission such as `dead-letter/NAME/+/team-1` then misses it, and the shortened name can match another team's |
+| Exempt the prefix from the limit (chosen) | `dead-letter/NAME/FILTER` matches exactly if FILTER matches the message. Brokers already did so for redeliveries. |
+| Also use the new topic before finalization | Readers of 4feb343 would miss dead letters, and its gateways use the shared topic anyway |
+
+`group redeliver` also believed the last `dead-letter-topic` header, and 4feb343 keeps a publisher's own after the real one. It now ignores those after `dead-letter-attempts`.
+
+### An MQTT retry's order (bd4b22d)
+
+A worker that had not announced its retries ran later messages before its first one. Refusing that retry would not help, since the client already has them.
+So the default is now one delivery per shard, and a connection can give up retries for more. That replaces the announcement and the rule for the first 100 messages.
+Messages per second of one Paho Python worker with an empty handler, on loopback:
+
+| Design | Runs | One topic | One topic, with a QoS 0 reply | 1,000 topics |
+|---|---|---|---|---|
+| Before | 3 | 22,000 to 24,000 | 450 to 660 | 22,600 to 23,900 |
+| One per shard | 1 | 9,650 | 22 | 17,400 |
+| Also `TCP_QUICKACK` after each read | 3 | 7,400 to 9,000 | 3,300 to 5,000 | 18,400 to 25,100 |
+| The same, with retries off | 3 | 20,800 to 25,100 | | |
+
+Paho leaves Nagle's algorithm on, so its PUBACK waited 40 ms behind the reply. The third row is the product. Over a real network, one topic gets a message per round trip.
+
+### A drain under a handler that slows (bd4b22d)
+
+A fast MQTT worker has up to 2,048 deliveries in its socket. No credit above 1 bounds their time, and 1 would limit the whole member to a message per round trip.
+So the gateway resets the connection a second before its timeout, and stores a delay in each unfinished lease. The client's next write fails, which discards the rest.
+The PUBACK of the running call has no connection left, so that call repeats. One run each, with a handler that went from empty to 3 s just before SIGTERM:
+
+| Client | Exit, before and after | Repeated calls | Calls that ended after their topic had moved | 99% of the topics continued after |
+|---|---|---|---|---|
+| Paho Python 1.6.1 | 20.1 and 19.1 s | 2 and 1 | 1 and 0 | 23.3 and 25.1 s |
+| MQTT.js 5.18.1 | 20.1 and 19.1 s | 3 and 1 | 2 and 0 | 22.9 and 25.1 s |
+
+The running call's shard continued after 49 s. Giving every unfinished shard that wait was rejected, since a serial worker has only queued their messages.
+
+### Three kills (00d1421)
+
+The five failures could be two of an outage and three kills. Crashes and returned failures now have separate counts, a message inherits only the failures that included it,
+and an offer counts only once the borrower has failed. What remains is five crashes of members that had the message, the last with no other. A poison message
+gives the gateway the same events, so any rule that spares the one never gives up the other.
+
+- Requiring five failures that are each alone would take seven attempts, where 4feb343 documents five.
+- Restarting both counts after an outage was dropped by reasoning: dozens of bad messages look like repeated outages, and would rarely reach five. Only the crashes restart.

@@ -79,3 +79,27 @@ since the copies are never freed. In 3.1.1 it printed an old message in place of
 
 A second PUBREL for each repeated PUBLISH frees the copy. In two runs the client stayed alive, skipped nothing and repeated up to 25 messages; Paho Python and
 MQTT.js stayed exact. In MQTT 5 it fell behind on a loaded machine, with five deliveries in flight. Two deaths during one delivery still leave a copy.
+
+### Clients that break the QoS 2 rules
+
+| Client | Source | Effect |
+|---|---|---|
+| Paho Go 1.5.2 | `net.go` answers a PUBREC without `persistOutbound`, so its store keeps the PUBLISH until the PUBCOMP | It repeats the PUBLISH after its PUBREL |
+| Paho Python 1.6.1 | `_messages_reconnect_reset_out` turns `wait_for_pubcomp` into `resend_pubrel`, and at the next reconnect turns that into `publish` | The same, after a failed reconnect |
+| libmosquitto | `handle__pubrel` calls `message__remove` and returns if `send__pubcomp` fails (read at 03a1912 of eclipse/mosquitto) | It discards the message, and later answers the repeated PUBREL as usual |
+
+These were taken for the clients' faults alone, but a drain caused them needlessly: it closed connections in the middle of exchanges. It now answers each PUBREL that it has read,
+and waits up to 1 s for the deliveries in flight (a0e5566). Ten restarts of the gateway under 20 Paho Go publishers, 4 of Paho Python and 8 `mosquitto_sub`, one run each:
+
+| Restart | Paho Go stored twice | Paho Python stored twice | `mosquitto_sub` repeated and missed, of 240,000 |
+|---|---|---|---|
+| SIGTERM, before | 55 of 57,808 | 19 of 41,496 | 17,533 and 0 |
+| SIGTERM, after | 0 of 62,101 | 0 of 43,920 | 0 and 0 |
+| SIGKILL, after | 34 of 50,801 | 40 of 35,719 | 37,797 and 0 |
+
+No server can fix the last row, or a broken connection, because a correct client sends the same bytes and needs the opposite answer:
+
+- **Paho** sends PUBLISH, PUBREL, CONNECT and the same PUBLISH. So does a client that got the PUBCOMP and reused the identifier for an equal message, such as a second "door opened".
+  With DUP, its first copy was lost. Dropping it would lose an acknowledged publish, and MQTT-4.3.3-12 requires taking it for new. Guessing from how a client has allocated identifiers
+  fails when it restarts. Sending the PUBCOMP before the save only moves the ambiguity, and turns it into a loss.
+- **libmosquitto** sends PUBREC, CONNECT and PUBCOMP whether it has discarded the message, or has delivered it and its first PUBCOMP was lost. Repeating the PUBLISH would duplicate it for every correct client.
