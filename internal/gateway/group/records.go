@@ -131,23 +131,31 @@ func (r *membershipRecord) assignShards(shardCount int) []uint64 {
 	if len(candidates) == 0 || !r.isInitialized {
 		return nil
 	}
-	assignment, counts := make([]uint64, shardCount), make([]int, len(candidates))
-	for shard := range assignment {
-		// The shards of the remainder go to different members, once each has the quotient.
-		limit := shardCount / len(candidates)
-		if shard >= limit*len(candidates) {
-			limit++
-		}
+	assignment, quotient := make([]uint64, shardCount), shardCount/len(candidates)
+	// The shards of the remainder go to different members, once each has the quotient.
+	remainderStart := quotient * len(candidates)
+	assignShardRange(assignment[:remainderStart], 0, candidates, quotient)
+	assignShardRange(assignment, remainderStart, candidates, 1)
+	return assignment
+}
+
+// assignShardRange sets assignment from firstShard on, and gives each of entries up to limit of those shards.
+func assignShardRange(assignment []uint64, firstShard int, entries []memberEntry, limit int) {
+	// Each gateway of a group runs this at every change of its members, so full members leave the inner loop.
+	candidates, counts := slices.Clone(entries), make([]int, len(entries))
+	for shard := firstShard; shard < len(assignment); shard++ {
 		bestIndex, bestScore := 0, uint64(0)
 		for index := range candidates {
-			if score := computeScore(candidates[index].client, shard); counts[index] < limit && score >= bestScore {
+			if score := computeScore(candidates[index].client, shard); score >= bestScore {
 				bestIndex, bestScore = index, score
 			}
 		}
 		assignment[shard] = candidates[bestIndex].id
 		counts[bestIndex]++
+		if counts[bestIndex] == limit {
+			candidates, counts = slices.Delete(candidates, bestIndex, bestIndex+1), slices.Delete(counts, bestIndex, bestIndex+1)
+		}
 	}
-	return assignment
 }
 
 // computeScore must not change: gateways of different releases derive one assignment from it.

@@ -1,8 +1,11 @@
 package group
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // FuzzRecords checks that a decoded record survives its next write, and that any members get an assignment.
@@ -23,4 +26,33 @@ func FuzzRecords(f *testing.F) {
 			}
 		}
 	})
+}
+
+func buildMembershipRecord(memberCount int) *membershipRecord {
+	record := &membershipRecord{isInitialized: true}
+	for index := range uint64(memberCount) {
+		// Equal clients have equal scores.
+		record.entries = append(record.entries, memberEntry{id: index + 1, client: index % 500 << 32})
+	}
+	return record
+}
+
+func TestAssignmentEqualsThatOfThePreviousRelease(t *testing.T) {
+	const expected = 0x6599b3736d41116e
+	var encoded []byte
+	for _, memberCount := range []int{1, 2, 3, 7, 64, 100, maxMemberCount} {
+		for _, shardCount := range []int{1, 64, 1024} {
+			encoded = fmt.Append(encoded, buildMembershipRecord(memberCount).assignShards(shardCount))
+		}
+	}
+	if digest := xxhash.Sum64(encoded); digest != expected {
+		t.Errorf("the assignments have the digest %#x, expected %#x", digest, uint64(expected))
+	}
+}
+
+func BenchmarkAssignShards(b *testing.B) {
+	record := buildMembershipRecord(maxMemberCount)
+	for b.Loop() {
+		record.assignShards(1024)
+	}
 }
