@@ -26,6 +26,11 @@ joins and leaves would have to move into the broker too, beside the old path for
 
 In the simulator, with 16 ms per write, 512 members on 400 gateways joined at once in 7.75 s. No lease moved in the next 8 s, and no message took over 22 ms.
 
+With 400 real gateway processes on 12 cores, 512 MQTT members handled 21,432 messages in a minute, with no move, repeat or disconnection, and none took over 19 ms.
+Their simultaneous joins took 35 s, against 5 s on 100 gateways. Each of the 400 writes makes every gateway compute the assignment, and here they share their cores
+with the brokers: in a traced run on a busier machine, a write took 100 to 226 ms. Skipping full members cut that computation from 2.2 to 1.5 ms, and the joins from 40 s, in one run each.
+Separate machines were not measured.
+
 ## Joins
 
 A join proposed on all shards at once. One subject creates 896 groups; the delay is the longest of another subject's deliveries, in three runs:
@@ -38,6 +43,9 @@ A join proposed on all shards at once. One subject creates 896 groups; the delay
 
 The second row's delay looked like noise from the machine. The stall log showed 55 ms of CPU time on each broker at the last groups, which fits Go's maps: a table
 splits at 896 entries, and every shard reaches that with the same group. A join is charged by its principal's turn, and not to its publish rate, which would have broken existing tokens.
+
+The pacing cannot be left to the scheduler and admission. The first divides only a gateway's time, and the second accepts a queue of 250 ms on a broker. With the turns kept and the
+limit on proposals removed (b410450, reverted by 13029f8), the creation took 6.9 s instead of 21.7 s, and the longest delay was 2,098 ms instead of 22 ms, in one run each.
 
 ## Gap notices
 
@@ -75,6 +83,11 @@ The refusals lasted until a deletion or for 1.25 windows. Now a new lease record
 The first version also deleted the membership records of evicted groups, which otherwise grow without bound. A test then showed a repeat without a notice, since the group looked new.
 A tombstone of 8 bytes now replaces them.
 
+An eviction within the window still repeated messages. The objection to a cursor vector was wrong: each shard can keep its own cursor, in the same log entry that removes the lease (072f8f4).
+It takes 20 bytes, only until the messages before it have expired, and none where the group has acknowledged nothing, so a loop of idle groups still blocks nobody.
+On brokers of 128 MiB, 400 groups each read 3,000 messages, and none was refused. Four of the first then returned: each repeated all 3,000 before, and none now.
+Finite memory must eventually either forget a position or refuse a group. It now refuses, at a calculated 20,000 groups per GiB that have all read every shard within 1.25 windows.
+
 ## False gaps
 
 Only a vacant group with a wildcard had a pin. Checkpoints and groups of one topic now have one too, and running consumers renew theirs, since a dead gateway sets none.
@@ -106,12 +119,17 @@ Here, a new clean client got 10 of 10 commands that were published after the las
 | End it only at the last UNSUBSCRIBE | That is the documented way to leave without a repeat, so the careful deploy would lose messages and the crash would not |
 | Keep the position (chosen) | 4feb343 documents that "the group keeps its position while it has no member, whatever their sessions do". SDK members share the group and have no session. |
 
+The UNSUBSCRIBE was examined again, as a case that might follow the specification at no cost. It is not one: 4feb343 lists it among the ways to leave, and promises that the state
+"expires seven days after its last member has left". So no case without a session is outside that promise.
+
 A stale command has three remedies: its Message Expiry Interval, `group seek` and `group delete`. A lost one has none. The manual names the deviation.
 
 ## Lag and redelivery
 
 - **Lag** is measured on the brokers, since the most urgent case has no member. They visit topics and use each topic's index, so the cost does not follow the backlog.
   Scanning from the cursor would read a quarter of the window's traffic for each idle group.
+- **A program's own queue** is invisible once its handler has returned, since that is also how it reports finished work. `ReportBatch` and a group's acknowledgments cover it.
+  The pipe of `hivelane sub` is the one such queue that the product can measure, by `FIONREAD` (f629a6a); at 100 bytes per second it hid more than the whole window.
 - **Redelivery** stores a copy in the original shard, under a reserved name that filters match as the original topic and gateways pass to one group. Leases, order and retries
   therefore need no change. Publishing to the original topic would repeat the message for every other subscriber, and a second feed needs a second cursor in each lease.
 - **Seek and delete** need a group without members. A holder learns of a changed lease only at its next commit, and would keep delivering until then.
