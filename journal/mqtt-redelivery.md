@@ -103,3 +103,6 @@ No server can fix the last row, or a broken connection, because a correct client
   With DUP, its first copy was lost. Dropping it would lose an acknowledged publish, and MQTT-4.3.3-12 requires taking it for new. Guessing from how a client has allocated identifiers
   fails when it restarts. Sending the PUBCOMP before the save only moves the ambiguity, and turns it into a loss.
 - **libmosquitto** sends PUBREC, CONNECT and PUBCOMP whether it has discarded the message, or has delivered it and its first PUBCOMP was lost. Repeating the PUBLISH would duplicate it for every correct client.
+
+A PUBREL that was repeated after a lost PUBCOMP got the reason Packet Identifier not found, as MQTT 5 permits. An independent check showed that MQTT.js then fails the publish,
+which a program would send again. Every PUBREL now succeeds.

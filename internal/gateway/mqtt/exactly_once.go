@@ -129,11 +129,8 @@ func (c *connection) handlePubrel(body []byte) (isHandled bool, err *packet.Erro
 	if answer.PacketID, _, err = packet.DecodeAcknowledgment(body, c.version); err != nil {
 		return true, err
 	}
-	released := c.findReceipt(answer.PacketID)
-	if released == nil {
-		answer.Reason = packet.ReasonPacketIDNotFound
-	}
-	c.removeReceipt(released)
+	// A repeated PUBREL has no receipt, and succeeds too: MQTT.js takes Packet Identifier not found for a failed publish.
+	c.removeReceipt(c.findReceipt(answer.PacketID))
 	c.inbox.pendingReleaseCount++
 	c.requireSavedSession(func() {
 		c.inbox.pendingReleaseCount--

@@ -60,7 +60,7 @@ func (s *stockClient) submit(request packets.Packet) {
 }
 
 func (s *stockClient) complete(packetID uint16, reason byte) {
-	checkEqual(s.t, "reason of an acknowledgment is a failure", reason >= 0x80 && reason != packets.PubcompPacketIdentifierNotFound, false)
+	checkEqual(s.t, "reason of an acknowledgment is a failure", reason >= 0x80, false)
 	s.unacknowledged = slices.DeleteFunc(s.unacknowledged, func(request packets.Packet) bool {
 		return (&packets.ControlPacket{Content: request}).PacketID() == packetID
 	})

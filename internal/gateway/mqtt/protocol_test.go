@@ -309,7 +309,7 @@ func TestRawConversations(t *testing.T) {
 		{"SUBSCRIBE without a filter", connect5 + "8203 0001 00", connack5 + "e0..82", true},
 		{"filter that is not UTF-8", connect5 + "8207 0001 00 0001ff 00", connack5 + "e0..81", true},
 		{"late session expiry", connect5 + "e007 00 05 1100000001", connack5 + "e0..82", true},
-		{"unknown PUBREL", connect5 + "6202 0007", connack5 + "7004 0007 92 00", false},
+		{"unknown PUBREL", connect5 + "6202 0007", connack5 + "7002 0007", false},
 	} {
 		sent, err := hex.DecodeString(strings.ReplaceAll(test.sent, " ", ""))
 		checkEqual(t, "hexadecimal error", err, nil)

@@ -133,3 +133,11 @@ func TestDrainAnswersAPubrelThatItHasRead(t *testing.T) {
 	expect[*packets.Pubcomp](driver)
 	driver.expectPlainClose()
 }
+
+func TestRepeatedPubrelSucceeds(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.connect(0, "driver", withSession(300)).publishAtQoS2("trip/42", "stored")
+	driver := c.resume(1, "driver", withSession(300))
+	driver.send(&packets.Pubrel{PacketID: driver.takePacketID()})
+	checkEqual(t, "PUBCOMP reason", expect[*packets.Pubcomp](driver).ReasonCode, 0)
+}

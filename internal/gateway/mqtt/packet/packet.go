@@ -62,7 +62,6 @@ const (
 	ReasonSessionTakenOver      Reason = 0x8e
 	ReasonInvalidFilter         Reason = 0x8f
 	ReasonInvalidTopic          Reason = 0x90
-	ReasonPacketIDNotFound      Reason = 0x92
 	ReasonReceiveMaximum        Reason = 0x93
 	ReasonInvalidTopicAlias     Reason = 0x94
 	ReasonPacketTooLarge        Reason = 0x95
