@@ -42,9 +42,9 @@ type leadership struct {
 	urgentUntil, nextTickAt time.Duration
 	// isUnsent and hasTimer say that the group is in Set.unsent and has a timer.
 	isUnsent, hasTimer bool
-	// hasBroadcast is cleared at each tick, to recognize an idle group.
-	hasBroadcast bool
-	transfer     leadershipTransfer
+	// idleCount is the number of ticks since the last broadcast.
+	idleCount int
+	transfer  leadershipTransfer
 }
 
 func (g *Group) becomeLeader() {
@@ -123,7 +123,7 @@ func (g *Group) broadcast() {
 	if l == nil || !l.isUnsent {
 		return
 	}
-	l.isUnsent, l.hasBroadcast = false, true
+	l.isUnsent, l.idleCount = false, 0
 	l.announcedCommitIndex, l.announcedCompactIndex = g.commitIndex, g.log.baseIndex
 	var flags wire.AppendFlags
 	if l.transfer.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {

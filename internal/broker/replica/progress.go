@@ -50,9 +50,11 @@ type follower struct {
 	link  Link
 	state followerState
 	// isMissing is set while the follower's broker answers that it has no such member.
-	isMissing  bool
-	hasReaders bool
-	matchIndex uint64
+	isMissing bool
+	// awaitsProbeReply spares a slow link the repetition of a probe that it still holds. A link loses no frame.
+	awaitsProbeReply bool
+	hasReaders       bool
+	matchIndex       uint64
 	// floorIndex is the follower's vote floor, if that is of this term.
 	floorIndex uint64
 	// sentIndex is the last entry sent while catching up. A streaming follower that has not reported
@@ -200,6 +202,7 @@ func (g *Group) sendProbe(f *follower) {
 	if f.state != followerProbing {
 		f.state, f.lagCount, f.snapshot = followerProbing, 0, nil
 	}
+	f.awaitsProbeReply = true
 	g.sendEntries(f.link, f.ID, g.log.baseIndex, g.log.baseIndex, wire.AppendProbe, nil)
 }
 
@@ -220,6 +223,9 @@ func (g *Group) handleProgress(from wire.Member, header *wire.GroupHeader, r *wi
 		return nil
 	}
 	f.isMissing = progress.Flags&wire.ProgressNoMember != 0
+	if f.isMissing || progress.Flags&wire.ProgressProbeReply != 0 {
+		f.awaitsProbeReply = false
+	}
 	if f.isMissing {
 		if f.state != followerProbing {
 			g.probe(f)
@@ -323,7 +329,7 @@ func (g *Group) tickLeader() {
 		l.stallCount++
 		if g.commitIndex >= l.awaitedIndex {
 			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
-		} else if l.stallCount%ticksPerEmptyAppend == 0 {
+		} else if l.stallCount%(ticksPerEmptyAppend+int(g.set.roundTripMargin/tickInterval)) == 0 {
 			// An append may have been lost on a chain, which only another append reveals.
 			g.requestBroadcast()
 		}
@@ -337,11 +343,12 @@ func (g *Group) tickLeader() {
 		g.compactLog()
 		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
 			isSettled = false
-			if !l.hasBroadcast {
+			// No delivery waits for this empty append, and in a congested network those of all groups can fill a link.
+			if l.idleCount > g.set.countMarginTicks() {
 				g.requestBroadcast()
 			}
 		}
-		l.hasBroadcast = false
+		l.idleCount++
 	}
 	g.advanceMembership()
 	if isBalanced := g.balanceLeadership(); !isBalanced || !isSettled {
@@ -363,9 +370,8 @@ func (g *Group) checkFollower(f *follower) bool {
 	case f.state == followerCatchingUp:
 		return false
 	case f.state == followerProbing:
-		// A backlog on the link means that the last probe may still be in it.
 		f.lagCount++
-		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && f.link.CountQueuedBytes() < catchUpBacklogBytes {
+		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && !f.awaitsProbeReply {
 			g.sendProbe(f)
 		}
 		return false
