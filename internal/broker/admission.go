@@ -36,6 +36,8 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
+	} else if s.hasBackloggedMember() {
+		return refusal{status: wire.StatusBusy}
 	}
 	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}
 	// The leaders of the other shards on these brokers may have as much pending, and a retained message is stored twice.

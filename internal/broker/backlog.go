@@ -52,3 +52,13 @@ func (b *Broker) updateBacklog() {
 	}
 	account.gatewayLimitBytes = min(shareBytes, maxGatewayBacklogBytes)
 }
+
+// hasBackloggedMember reports whether the shard's publishes exceed what a congested network carries to one of its members.
+// The gateways' admission does not notice that if no commit waits for the member, which could then never catch up.
+func (s *shard) hasBackloggedMember() bool {
+	links := s.broker.links
+	return links.IsCongested() && slices.ContainsFunc(s.group.GetRecord().Members, func(member wire.Member) bool {
+		peer := links.FindPeer(member.Node)
+		return peer != nil && peer.IsBacklogged()
+	})
+}

@@ -34,7 +34,7 @@ type catchUpQueue struct {
 func (g *Group) startCatchUp(f *follower) {
 	f.state, f.sentIndex, f.lagCount, f.snapshotIndex = followerCatchingUp, f.matchIndex, 0, 0
 	// A failover waits for the few entries that a follower lacks, so those skip the queue.
-	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= catchUpSliceBytes {
+	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= catchUpSliceBytes && f.link.HasCatchUpCredit() {
 		g.continueCatchUp(f)
 	}
 	if f.state == followerCatchingUp && !f.isQueued {
@@ -61,7 +61,7 @@ func (s *Set) continueCatchUps() time.Duration {
 		if item.group.isHalted {
 			continue // Its state must not reach a snapshot.
 		}
-		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && f.link.CountQueuedBytes() < catchUpBacklogBytes {
+		for budgetBytes > 0 && q.encoding.group == nil && f.state == followerCatchingUp && hasRoomForCatchUp(f.link) {
 			budgetBytes -= item.group.continueCatchUp(f)
 		}
 		f.isQueued = f.state == followerCatchingUp
@@ -74,10 +74,16 @@ func (s *Set) continueCatchUps() time.Duration {
 	return q.nextSliceAt
 }
 
+func hasRoomForCatchUp(link Link) bool {
+	return link.CountQueuedBytes() < catchUpBacklogBytes && link.HasCatchUpCredit()
+}
+
 // continueCatchUp sends one frame and returns its cost in bytes.
 func (g *Group) continueCatchUp(f *follower) int {
 	if f.snapshot != nil {
-		return g.sendSnapshotChunk(f)
+		chunkBytes := g.sendSnapshotChunk(f)
+		f.link.RecordCatchUp(chunkBytes)
+		return chunkBytes
 	}
 	if f.sentIndex < g.log.baseIndex {
 		g.startSnapshot(f)
@@ -90,5 +96,7 @@ func (g *Group) continueCatchUp(f *follower) int {
 		f.state, f.streamingSince, f.awaitedIndex = followerStreaming, g.set.clock.Now, 0
 		g.planChains()
 	}
-	return len(g.log.getBytes(afterIndex, f.sentIndex))
+	entryBytes := len(g.log.getBytes(afterIndex, f.sentIndex))
+	f.link.RecordCatchUp(entryBytes)
+	return entryBytes
 }

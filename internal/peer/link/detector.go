@@ -128,6 +128,9 @@ func (m *Manager) checkSessions() {
 		}
 		state.currentSilence = silence
 		state.delay.discardBefore(m.clock.ResumedAt)
+		if state.host != nil && m.config.Self.Roles.Has(wire.RoleBroker) {
+			peer.window.updateLimit(now, state.echoedAt)
+		}
 	}
 	m.compareHosts(tickInterval)
 	m.assessThisNode(tickInterval)

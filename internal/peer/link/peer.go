@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/flow"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -61,6 +62,7 @@ type Peer struct {
 	// target is set if this node dialed, unless checkAnswer has released it.
 	target   *dialTarget
 	liveness liveness
+	window   sendWindow
 	paced    pacedSocket
 	// diversion is set by Divert.
 	diversion SendQueue
@@ -80,6 +82,7 @@ func (p *Peer) Buffer(sizeHint int) []byte {
 func (p *Peer) Commit(buffer []byte, urgency stream.Urgency) {
 	p.trafficBytes += len(buffer) - p.bufferedBytes
 	p.largestCommitBytes = max(p.largestCommitBytes, len(buffer)-p.bufferedBytes)
+	p.window.sent.allBytes += int64(len(buffer) - p.bufferedBytes)
 	p.queue.Commit(buffer, urgency)
 }
 
@@ -113,6 +116,7 @@ func (m *Manager) openSession(conn sessionConn, target *dialTarget) *Peer {
 	}
 	peer.liveness.lastReceivedAt, peer.liveness.echoedAt = m.clock.GetRunningTime(), m.clock.Now
 	peer.paced = pacedSocket{PacedQueue: PacedQueue{manager: m, write: peer.paced.writeToConn}, conn: conn}
+	peer.window.size = flow.NewWindow(&windowPolicy)
 	m.sessions = append(m.sessions, peer)
 	if target == nil || !target.isMisdirected {
 		peer.sendHandshake()

@@ -35,6 +35,39 @@ func (s *Simulation) measureGoodput(secondCount int) int {
 	return (countAcknowledgments() - initialCount) / secondCount
 }
 
+func TestRestartedHostCatchesUpWithASmallShareOfACappedNetwork(t *testing.T) {
+	const hostCount, nodeCount, capacityDivisor, maxSecondCount = 4, 8, 2, 90
+	for _, trunkCount := range []int{0, 1} {
+		configure := func(config *Config) {
+			config.HostCount, config.TrunkCount = hostCount, trunkCount
+			config.BrokerCount, config.CombinedCount, config.GatewayCount = nodeCount, nodeCount, 0
+			config.ShardCount, config.TopicCount, config.ClientCount = 128, 128, nodeCount
+		}
+		t.Run(fmt.Sprintf("trunks=%d", trunkCount), func(t *testing.T) {
+			testScenario(t, configure, func(s *Simulation) {
+				s.workload.isRunning = true
+				s.publishEvenly(s.clients, 400*time.Millisecond, 1000)
+				s.capAllHosts(0)
+				s.runFor(time.Second)
+				bytesPerSecond, restarted := s.world.GetTraffic().ByteCount/hostCount/capacityDivisor, s.nodes[hostCount-1]
+				s.capAllHosts(bytesPerSecond)
+				g0 := s.measureGoodput(5)
+				restart := s.crashHost(restarted, false)
+				s.runFor(2 * time.Second)
+				restart()
+				// TCP gives new connections less than the established ones.
+				s.world.SetBudget(restarted.info.Machine, simnet.Budget{BytesPerSecond: bytesPerSecond / 2})
+				sum, n := 0, 0
+				for ; n < maxSecondCount && (n < 3 || s.getStatus().UnderReplicatedShardCount > 0); n++ {
+					sum += s.measureGoodput(1)
+				}
+				t.Logf("RES %d before=%d seconds=%d under=%d goodput=%d congested=%t quar=%d", s.config.Seed, g0, n, s.getStatus().UnderReplicatedShardCount, sum/n, s.nodes[0].engine.Links.IsCongested(), s.nodes[0].engine.Links.GetStatistics().QuarantineCount)
+				s.capAllHosts(0)
+			})
+		})
+	}
+}
+
 func TestHostRestartsWhileTheWholeNetworkHasLostCapacity(t *testing.T) {
 	// The network carries 1/capacityDivisor of the load's traffic.
 	const hostCount, nodeCount, capacityDivisor = 4, 8, 4

@@ -1,0 +1,65 @@
+package link
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/flow"
+)
+
+// In a congested network, TCP can leave a link a small part of what its senders offer, above all a new link. Its queue
+// then reaches wire.MaxLinkAge, and the next session starts with even more to send. So senders that can wait
+// keep the bytes in flight within what the link has recently delivered (journal/congestion.md).
+
+// windowDuration outlasts admission's own queue, and is too short to make a host slow during a congestion.
+const windowDuration = failover.MaxPause * 3 / 4
+
+// Snapshots and missed entries may fill 1/catchUpShareDivisor of the window.
+const catchUpShareDivisor = 2
+
+var windowPolicy = flow.Policy{BaseSize: 16 << 10, MaxSize: 1 << 40, QueueDelay: windowDuration}
+
+// sendWindow includes the queues of the kernel and the network: bytes are in flight until the peer echoes a later clock.
+type sendWindow struct {
+	size       flow.Window
+	limitBytes int64
+	// samples has the values of sent at the ticks since delivered.
+	sent, delivered sendTotals
+	samples         fifo.Queue[sendTotals]
+}
+
+type sendTotals struct {
+	sampledAt              time.Duration
+	allBytes, catchUpBytes int64
+}
+
+// updateLimit runs once per tick.
+func (w *sendWindow) updateLimit(now, echoedAt time.Duration) {
+	w.sent.sampledAt = now
+	w.samples.Push(w.sent)
+	for w.samples.Len() > 0 && w.samples.Get(0).sampledAt <= echoedAt {
+		sample := w.samples.Pop()
+		w.size.RecordDelivery(now, sample.allBytes-w.delivered.allBytes)
+		w.delivered = sample
+	}
+	w.limitBytes = w.size.ComputeSize(now)
+}
+
+func (p *Peer) exceedsWindow(byteCount int64) bool {
+	return p.liveness.host != nil && p.manager.IsCongested() && byteCount > max(p.window.limitBytes, windowPolicy.BaseSize)
+}
+
+// IsBacklogged implements Session.
+func (p *Peer) IsBacklogged() bool {
+	return p.exceedsWindow(p.window.sent.allBytes-p.window.delivered.allBytes) &&
+		p.estimateRoundTripBeforeSilence() > p.manager.congestion.ownMedian+windowDuration/2
+}
+
+// RecordCatchUp implements Session.
+func (p *Peer) RecordCatchUp(byteCount int) { p.window.sent.catchUpBytes += int64(byteCount) }
+
+// HasCatchUpCredit implements Session. The share is fixed, because other frames can keep the window full.
+func (p *Peer) HasCatchUpCredit() bool {
+	return !p.exceedsWindow(catchUpShareDivisor * (p.window.sent.catchUpBytes - p.window.delivered.catchUpBytes))
+}
