@@ -28,7 +28,6 @@ func (l *testLink) Buffer(int) []byte                      { return l.queue }
 func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) CountQueuedBytes() int                  { return len(l.queue) }
 func (l *testLink) GetVersion() int                        { return l.version }
-func (l *testLink) IsBacklogged() bool                     { return false }
 func (l *testLink) HasCatchUpCredit() bool                 { return true }
 func (l *testLink) RecordCatchUp(int)                      {}
 func (l *testLink) IsSuspected() bool                      { return l.isSlow }

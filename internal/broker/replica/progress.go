@@ -379,9 +379,6 @@ func (g *Group) checkFollower(f *follower) bool {
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
 	case g.leadership.stallCount > 0:
 		// The whole group is slow, so there is no better route.
-	case f.link.IsQuarantined() && f.link.IsBacklogged():
-		// No publish waits for this follower, so it gets its entries as a catch-up, at the pace of its link.
-		g.probe(f)
 	case f.lagCount < maxLagCount+g.set.countMarginTicks():
 		f.lagCount++
 	default:

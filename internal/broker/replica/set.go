@@ -21,8 +21,6 @@ type Link interface {
 	CountQueuedBytes() int
 	// GetVersion returns the peer protocol version that both ends speak.
 	GetVersion() int
-	// IsBacklogged reports whether the network is congested, and this link queues far longer than most.
-	IsBacklogged() bool
 	// HasCatchUpCredit is false while too many of the bytes of RecordCatchUp are in flight.
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)

@@ -26,8 +26,6 @@ type Session interface {
 	Send(frame Frame)
 	// CountQueuedBytes returns the size of the send queue. The queue has no limit, so each sender checks it.
 	CountQueuedBytes() int
-	// IsBacklogged reports whether the network is congested, and this session between brokers queues far longer than most.
-	IsBacklogged() bool
 	// HasCatchUpCredit limits the bytes of RecordCatchUp that are in flight in a congested network (window.go).
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)

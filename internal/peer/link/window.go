@@ -50,10 +50,12 @@ func (p *Peer) exceedsWindow(byteCount int64) bool {
 	return p.liveness.host != nil && p.manager.IsCongested() && byteCount > max(p.window.limitBytes, windowPolicy.BaseSize)
 }
 
-// IsBacklogged implements Session.
+// IsBacklogged reports whether the network has lost capacity, and this session between brokers queues far longer than
+// most. An overload alone does not count: the hosts' own limits then keep the shares even.
 func (p *Peer) IsBacklogged() bool {
-	return p.exceedsWindow(p.window.sent.allBytes-p.window.delivered.allBytes) &&
-		p.estimateRoundTripBeforeSilence() > p.manager.congestion.ownMedian+windowDuration/2
+	c := &p.manager.congestion
+	return c.evidence > 0 && p.exceedsWindow(p.window.sent.allBytes-p.window.delivered.allBytes) &&
+		p.estimateRoundTripBeforeSilence() > c.ownMedian+windowDuration/2
 }
 
 // RecordCatchUp implements Session.
