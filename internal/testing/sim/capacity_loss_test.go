@@ -36,36 +36,39 @@ func (s *Simulation) measureGoodput(secondCount int) int {
 }
 
 func TestRestartedHostCatchesUpWithASmallShareOfACappedNetwork(t *testing.T) {
-	const hostCount, nodeCount, capacityDivisor, maxSecondCount = 4, 8, 2, 90
-	for _, trunkCount := range []int{0, 1} {
-		configure := func(config *Config) {
-			config.HostCount, config.TrunkCount = hostCount, trunkCount
-			config.BrokerCount, config.CombinedCount, config.GatewayCount = nodeCount, nodeCount, 0
-			config.ShardCount, config.TopicCount, config.ClientCount = 128, 128, nodeCount
-		}
-		t.Run(fmt.Sprintf("trunks=%d", trunkCount), func(t *testing.T) {
-			testScenario(t, configure, func(s *Simulation) {
-				s.workload.isRunning = true
-				s.publishEvenly(s.clients, 400*time.Millisecond, 1000)
-				s.capAllHosts(0)
-				s.runFor(time.Second)
-				bytesPerSecond, restarted := s.world.GetTraffic().ByteCount/hostCount/capacityDivisor, s.nodes[hostCount-1]
-				s.capAllHosts(bytesPerSecond)
-				g0 := s.measureGoodput(5)
-				restart := s.crashHost(restarted, false)
-				s.runFor(2 * time.Second)
-				restart()
-				// TCP gives new connections less than the established ones.
-				s.world.SetBudget(restarted.info.Machine, simnet.Budget{BytesPerSecond: bytesPerSecond / 2})
-				sum, n := 0, 0
-				for ; n < maxSecondCount && (n < 3 || s.getStatus().UnderReplicatedShardCount > 0); n++ {
-					sum += s.measureGoodput(1)
-				}
-				t.Logf("RES %d before=%d seconds=%d under=%d goodput=%d congested=%t quar=%d", s.config.Seed, g0, n, s.getStatus().UnderReplicatedShardCount, sum/n, s.nodes[0].engine.Links.IsCongested(), s.nodes[0].engine.Links.GetStatistics().QuarantineCount)
-				s.capAllHosts(0)
-			})
-		})
+	const hostCount, capacityDivisor, shareDivisor, maxSecondCount = 4, 2, 3, 90
+	configure := func(config *Config) {
+		config.HostCount, config.BrokerCount, config.CombinedCount, config.GatewayCount = hostCount, hostCount, hostCount-1, 0
+		config.ShardCount, config.TopicCount, config.ClientCount = 64, 64, hostCount
 	}
+	testScenario(t, configure, func(s *Simulation) {
+		s.workload.isRunning = true
+		s.publishEvenly(s.clients, 300*time.Millisecond, 2000)
+		s.capAllHosts(0)
+		s.runFor(time.Second)
+		bytesPerSecond, restarted := s.world.GetTraffic().ByteCount/hostCount/capacityDivisor, s.nodes[hostCount-1]
+		s.capAllHosts(bytesPerSecond)
+		initialGoodput := s.measureGoodput(5)
+		restarted.crash(false)
+		s.runFor(2 * time.Second)
+		restarted.start()
+		// TCP gives new connections less than the established ones.
+		s.world.SetBudget(restarted.info.Machine, simnet.Budget{BytesPerSecond: bytesPerSecond / shareDivisor})
+		acknowledgedCount, secondCount := 0, 0
+		for ; s.getStatus().UnderReplicatedShardCount > 0; secondCount++ {
+			if secondCount == maxSecondCount {
+				s.abortf("%d shards are under-replicated after %d s, expected none", s.getStatus().UnderReplicatedShardCount, secondCount)
+			}
+			acknowledgedCount += s.measureGoodput(1)
+		}
+		// Live replication has two thirds of the restarted host's share.
+		goodput, minGoodput := acknowledgedCount/secondCount, initialGoodput/shareDivisor*2/3
+		t.Logf("seed %d: goodput=%d/s for %d s, initialGoodput=%d/s", s.config.Seed, goodput, secondCount, initialGoodput)
+		if goodput < minGoodput {
+			s.abortf("goodput=%d/s during the repair, expected at least %d/s", goodput, minGoodput)
+		}
+		s.capAllHosts(0)
+	})
 }
 
 func TestHostRestartsWhileTheWholeNetworkHasLostCapacity(t *testing.T) {
