@@ -129,7 +129,7 @@ func (m *Manager) checkSessions() {
 		state.currentSilence = silence
 		state.delay.discardBefore(m.clock.ResumedAt)
 		if state.host != nil && m.config.Self.Roles.Has(wire.RoleBroker) {
-			peer.window.updateLimit(now, state.echoedAt)
+			peer.updateWindow()
 		}
 	}
 	m.compareHosts(tickInterval)

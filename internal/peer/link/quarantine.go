@@ -31,9 +31,9 @@ func (p *Peer) IsQuarantined() bool {
 }
 
 // IsRecovering reports whether the latest quarantine of the peer's host has time left. That holds even after
-// another host has replaced it in the quarantine, so that its leaderships do not return early.
+// another host has replaced it in the quarantine, so that its leaderships do not return early. A starved session counts alike.
 func (p *Peer) IsRecovering() bool {
-	return p.liveness.host != nil && p.clock.Now < p.liveness.host.quarantinedUntil
+	return p.liveness.host != nil && p.clock.Now < max(p.liveness.host.quarantinedUntil, p.window.recoversAt)
 }
 
 // ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.

@@ -24,6 +24,8 @@ var windowPolicy = flow.Policy{BaseSize: 16 << 10, MaxSize: 1 << 40, QueueDelay:
 type sendWindow struct {
 	size       flow.Window
 	limitBytes int64
+	// Until recoversAt, the peer of a starved session gets no leaderships, whose proposals would fill its links.
+	recoversAt time.Duration
 	// samples has the values of sent at the ticks since delivered.
 	sent, delivered sendTotals
 	samples         fifo.Queue[sendTotals]
@@ -34,11 +36,15 @@ type sendTotals struct {
 	allBytes, catchUpBytes int64
 }
 
-// updateLimit runs once per tick.
-func (w *sendWindow) updateLimit(now, echoedAt time.Duration) {
+// updateWindow runs once per tick.
+func (p *Peer) updateWindow() {
+	w, now := &p.window, p.clock.Now
+	if p.isStarved() {
+		w.recoversAt = now + minQuarantineDuration
+	}
 	w.sent.sampledAt = now
 	w.samples.Push(w.sent)
-	for w.samples.Len() > 0 && w.samples.Get(0).sampledAt <= echoedAt {
+	for w.samples.Len() > 0 && w.samples.Get(0).sampledAt <= p.liveness.echoedAt {
 		sample := w.samples.Pop()
 		w.size.RecordDelivery(now, sample.allBytes-w.delivered.allBytes)
 		w.delivered = sample
@@ -50,12 +56,16 @@ func (p *Peer) exceedsWindow(byteCount int64) bool {
 	return p.liveness.host != nil && p.manager.IsCongested() && byteCount > max(p.window.limitBytes, windowPolicy.BaseSize)
 }
 
-// IsBacklogged reports whether the network has lost capacity, and this session between brokers queues far longer than
-// most. An overload alone does not count: the hosts' own limits then keep the shares even.
-func (p *Peer) IsBacklogged() bool {
+// isStarved reports whether the network has lost capacity, and this session queues far longer than most.
+// An overload alone does not count, since admission keeps its queues short.
+func (p *Peer) isStarved() bool {
 	c := &p.manager.congestion
-	return c.evidence > 0 && p.exceedsWindow(p.window.sent.allBytes-p.window.delivered.allBytes) &&
-		p.estimateRoundTripBeforeSilence() > c.ownMedian+windowDuration/2
+	return c.evidence > 0 && p.estimateRoundTripBeforeSilence() > c.ownMedian+windowDuration/2
+}
+
+// IsBacklogged reports whether this session between brokers is starved, and has a full window.
+func (p *Peer) IsBacklogged() bool {
+	return p.isStarved() && p.exceedsWindow(p.window.sent.allBytes-p.window.delivered.allBytes)
 }
 
 // RecordCatchUp implements Session.
