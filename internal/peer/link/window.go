@@ -18,6 +18,8 @@ const windowDuration = failover.MaxPause * 3 / 4
 // Snapshots and missed entries may fill 1/catchUpShareDivisor of the window.
 const catchUpShareDivisor = 2
 
+const maxBurstWindowCount = 2
+
 var windowPolicy = flow.Policy{BaseSize: 16 << 10, MaxSize: 1 << 40, QueueDelay: windowDuration}
 
 // sendWindow includes the queues of the kernel and the network: bytes are in flight until the peer echoes a later clock.
@@ -63,9 +65,11 @@ func (p *Peer) isStarved() bool {
 	return c.evidence > 0 && p.estimateRoundTripBeforeSilence() > c.ownMedian+windowDuration/2
 }
 
-// IsBacklogged reports whether this session between brokers is starved, and has a full window.
+// IsBacklogged reports whether this session between brokers is starved, and has a full window. The round trip
+// shows a burst only when it is too late, so maxBurstWindowCount windows in flight count as starvation too.
 func (p *Peer) IsBacklogged() bool {
-	return p.isStarved() && p.exceedsWindow(p.window.sent.allBytes-p.window.delivered.allBytes)
+	inFlightBytes := p.window.sent.allBytes - p.window.delivered.allBytes
+	return p.manager.congestion.evidence > 0 && p.exceedsWindow(inFlightBytes) && (p.isStarved() || p.exceedsWindow(inFlightBytes/maxBurstWindowCount))
 }
 
 // RecordCatchUp implements Session.
