@@ -15,6 +15,8 @@ const (
 	// minBackfillRequestBytes.
 	minBackfillRequestBytes = 32 << 10
 	maxBackfillRequestBytes = 128 << 10
+	// minCongestedBackfillBytes stay in flight during a congestion, which closes the window and slows live replication.
+	minCongestedBackfillBytes = 2 * minBackfillRequestBytes
 	// maxBackfillBytesPerSecond costs about 40% of the broker's core. A loop that runs late may catch up
 	// with maxBackfillBurst of that rate.
 	maxBackfillBytesPerSecond = 256e6
@@ -148,6 +150,9 @@ func (b *Broker) continueBackfill() time.Duration {
 		}
 		inFlightBytes := f.countInFlightBytes()
 		requestBytes := f.window.selectRequestBytes(now, inFlightBytes, isBackfillProbing(b.clock))
+		if inFlightBytes < minCongestedBackfillBytes && b.links.IsCongested() {
+			requestBytes = max(requestBytes, minBackfillRequestBytes)
+		}
 		if requestBytes == 0 {
 			break
 		}
