@@ -42,6 +42,8 @@ type congestionMeter struct {
 	// evidence is positive while the reports say that the network is congested.
 	evidence    time.Duration
 	isCongested bool
+	// confirmedAt is the last tick at which this node's own round trips agreed with a congestion.
+	confirmedAt time.Duration
 	// samples is scratch space.
 	samples []time.Duration
 }
@@ -100,7 +102,12 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	isSlow := c.reportedMedian >= minCongestedRoundTrip || c.evidence > 0 && c.reportedMedian >= minCongestedRoundTrip/2
 	c.evidence = accumulateEvidence(c.evidence, isSlow, tickInterval, maxCongestionEvidence)
 	// The reports of hosts that were slow one after the other overlap. This node's own round trips are current.
-	isNetworkSlow := c.evidence > 0 && !m.areHalfOfHostsFast()
+	if !m.areHalfOfHostsFast() {
+		c.confirmedAt = m.clock.Now
+	}
+	// The queues of a long congestion drain for moments, in which the sessions with an excused silence must not end.
+	unconfirmedTime := m.clock.Now - c.confirmedAt
+	isNetworkSlow := c.evidence > 0 && (unconfirmedTime == 0 || wasCongested && unconfirmedTime < c.evidence)
 	isOverloaded := m.detectOverload()
 	c.isCongested = isNetworkSlow || isOverloaded
 	if c.isCongested != wasCongested {

@@ -36,7 +36,7 @@ func (s *Simulation) measureGoodput(secondCount int) int {
 }
 
 func TestRestartedHostCatchesUpWithASmallShareOfACappedNetwork(t *testing.T) {
-	const hostCount, capacityDivisor, shareDivisor, maxSecondCount = 4, 2, 3, 150
+	const hostCount, capacityDivisor, shareDivisor, maxSecondCount = 4, 2, 3, 120
 	configure := func(config *Config) {
 		config.HostCount, config.BrokerCount, config.CombinedCount, config.GatewayCount = hostCount, hostCount, hostCount-1, 0
 		config.ShardCount, config.TopicCount, config.ClientCount = 64, 64, hostCount
