@@ -1,5 +1,5 @@
 // Package model searches every state of a small abstract group for a violation of the rules that
-// package replica relies on: commit at the followers, elections, and joint reconfiguration.
+// package replica relies on: commit at the followers, elections, joint reconfiguration, and vote floors.
 //
 // Members 0, 1 and 2 found the group, and member 3 may replace member 0 at any time. The abstraction
 // allows more behavior than the implementation does:
@@ -8,6 +8,7 @@
 //   - An entry commits as soon as any set of holders would let a follower or the leader commit it.
 //   - Any member may campaign at any time. Its votes are collected in one step; a failed campaign
 //     only raises the terms of its voters.
+//   - Any member may take a vote floor at any time, whether or not it has discarded a snapshot.
 package model
 
 import (
@@ -84,8 +85,13 @@ func (l log) append(next entry) log {
 	return l
 }
 
-func (l log) isAsCurrentAs(other log) bool {
-	return l.getLast().term > other.getLast().term || l.getLast().term == other.getLast().term && l.length >= other.length
+// position names the last entry of a log.
+type position struct{ term, length uint8 }
+
+func (l log) getEnd() position { return position{term: l.getLast().term, length: l.length} }
+
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || p.term == other.term && p.length < other.length
 }
 
 // termHistory is the history of one term that has had a leader.
@@ -95,6 +101,8 @@ type termHistory struct {
 	// heldLengths has the longest prefix of log that each member stored while in this term,
 	// or 0 if that is committed.
 	heldLengths [memberCount]uint8
+	// floorLengths likewise has the vote floors that the members took in this term.
+	floorLengths [memberCount]uint8
 	// commitLength is the longest prefix that was committed in this term.
 	commitLength uint8
 }
@@ -102,6 +110,7 @@ type termHistory struct {
 type state struct {
 	terms     [memberCount]uint8
 	logs      [memberCount]log
+	floors    [memberCount]position
 	histories [maxTermCount + 1]termHistory
 }
 
@@ -118,6 +127,8 @@ const (
 	AcceptEarlierTerms
 	ReuseMemberID
 	OnlyVotersTakePart
+	VoteBelowFloor
+	FloorWithoutCopies
 )
 
 // Bounds limit a search.
@@ -126,6 +137,8 @@ type Bounds struct {
 	MaxTerm uint8
 	// HasLearner adds member 3, and with it the reconfiguration.
 	HasLearner bool
+	// HasVoteFloors needs HasLearner.
+	HasVoteFloors bool
 }
 
 // Search explores the states within bounds. It returns their count and the first violation.
@@ -144,6 +157,9 @@ func Search(bounds Bounds, mutation Mutation) (stateCount int, err error) {
 				c.reconfigure(&current, member)
 			}
 			c.replicate(&current, member)
+			if bounds.HasVoteFloors {
+				c.raiseVoteFloor(&current, member)
+			}
 			if mutation == ReuseMemberID {
 				next := current
 				next.terms[member], next.logs[member] = 0, log{}
@@ -183,35 +199,44 @@ func (c *checker) visit(s *state) {
 
 func (c *checker) commit(r *termHistory, term uint8) {
 	for length := r.commitLength + 1; length <= r.log.length; length++ {
-		var holders memberSet
-		for member, heldLength := range r.heldLengths {
-			if heldLength >= length {
-				holders |= 1 << member
-			}
-		}
-		// A follower counts in the configuration of the entry, and the leader in its latest one.
+		holders := selectMembers(r.heldLengths, length)
+		// A follower counts in the configuration of the entry. The leader counts in its latest one, and adds the vote floors.
 		last := r.log.entries[length-1]
 		if c.mutation == FollowerIgnoresJointConfiguration && last.configuration == configurationJoint {
 			last.configuration = configurationNew
 		}
 		if (last.term == term || c.mutation == CommitEarlierTerms) &&
-			(last.configuration.isQuorum(holders) || r.log.getLast().configuration.isQuorum(holders)) {
+			(last.configuration.isQuorum(holders) || r.log.getLast().configuration.isQuorum(holders|selectMembers(r.floorLengths, length))) {
 			r.commitLength = length
 		}
 	}
 	// Who holds a committed entry no longer matters, and forgetting it merges many states.
-	for member, heldLength := range r.heldLengths {
-		if heldLength <= r.commitLength {
+	for member := range memberCount {
+		if r.heldLengths[member] <= r.commitLength {
 			r.heldLengths[member] = 0
+		}
+		if r.floorLengths[member] <= max(r.commitLength, r.heldLengths[member]) {
+			r.floorLengths[member] = 0
 		}
 	}
 }
 
+func selectMembers(lengths [memberCount]uint8, minLength uint8) (members memberSet) {
+	for member, length := range lengths {
+		if length >= minLength {
+			members |= 1 << member
+		}
+	}
+	return members
+}
+
 // findSupporters returns the members that would vote for candidate, whatever their terms.
 func (c *checker) findSupporters(s *state, candidate int) (supporters memberSet) {
+	end := s.logs[candidate].getEnd()
 	for member, own := range s.logs {
 		takesPart := c.mutation != OnlyVotersTakePart || own.getLast().configuration.getVoters().contains(member)
-		if takesPart && (s.logs[candidate].isAsCurrentAs(own) || c.mutation == VoteForAnyLog) {
+		reachesFloor := !end.isBefore(s.floors[member]) || c.mutation == VoteBelowFloor
+		if takesPart && reachesFloor && (!end.isBefore(own.getEnd()) || c.mutation == VoteForAnyLog) {
 			supporters |= 1 << member
 		}
 	}
@@ -287,6 +312,23 @@ func (c *checker) replicate(s *state, follower int) {
 			}
 			next.terms[follower], next.histories[term].heldLengths[follower] = max(uint8(term), s.terms[follower]), length
 			c.visit(&next)
+		}
+	}
+}
+
+// raiseVoteFloor lets follower accept, without storing it, an entry of its leader's term that a majority of the target stores.
+// It leaves out committed entries, which multiply the states: no log below such a floor could win anyway.
+func (c *checker) raiseVoteFloor(s *state, follower int) {
+	for term := s.terms[follower]; term <= c.maxTerm; term++ {
+		r := &s.histories[term]
+		for length := max(r.floorLengths[follower], r.commitLength) + 1; length <= r.log.length; length++ {
+			prefix := r.log.getPrefix(length)
+			hasCopies := configurationNew.isQuorum(selectMembers(r.heldLengths, length)) || c.mutation == FloorWithoutCopies
+			if floor := prefix.getEnd(); hasCopies && floor.term == term && s.floors[follower].isBefore(floor) && !s.logs[follower].hasPrefix(prefix) {
+				next := *s
+				next.terms[follower], next.floors[follower], next.histories[term].floorLengths[follower] = term, floor, length
+				c.visit(&next)
+			}
 		}
 	}
 }
