@@ -21,11 +21,30 @@ func listSampleCommands() [][]byte {
 		header := wire.PublishHeader{Counter: counter, LowestCounter: 1, Flags: wire.PublishRetain}
 		commands = append(commands, (&wire.PublishCommand{PublishHeader: header, Topic: []byte("a"), Content: encodeContent("payload")}).Append(nil))
 	}
+	commands = append(commands, listLeaseCommands()...)
 	policy := wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "+", Retention: wire.MinRuleRetention}}}
 	return append(commands,
 		policy.Append(nil), (&wire.PurgeCommand{Filter: []byte("a")}).Append(nil),
 		wire.PinCommand{Filter: []byte("#"), Lifetime: time.Minute}.Append(nil),
 		wire.ListRetainedCommand{Filter: []byte("#")}.Append(nil), wire.FindPastEndCommand{Age: time.Second}.Append(nil))
+}
+
+// listLeaseCommands leaves a lease with a filter, and the cursor of an evicted one.
+func listLeaseCommands() (commands [][]byte) {
+	const cursorOffset = 24
+	cursor := wire.ShardCursor{Generation: testGeneration, Offset: 1}
+	value := wire.AppendPosition(make([]byte, cursorOffset), cursor.ConvertToPosition())
+	evictedKey := []byte(wire.GroupLeasePrefix + "evicted")
+	for _, command := range []wire.RecordCommand{
+		{Operation: wire.RecordPut, Key: evictedKey, Filter: []byte("a/#"), Value: value},
+		{Operation: wire.RecordPut, Key: []byte(wire.GroupLeasePrefix + "kept"), Filter: []byte("+"), Value: value},
+		{Operation: wire.RecordEvictLease, Key: evictedKey, Expected: wire.RecordVersion{Epoch: wire.MakeEpoch(testGeneration, 0), Sequence: 2}},
+		{Operation: wire.RecordGetOrStart, Key: evictedKey, Filter: []byte("a/#")},
+	} {
+		command.TimeToLiveMillis = 20_000
+		commands = append(commands, command.Append(nil))
+	}
+	return commands
 }
 
 func (f *fixture) applySampleCommands() {
@@ -78,6 +97,7 @@ func FuzzRestore(fuzz *testing.F) {
 			f.Read([]byte("a"), wire.Position{}, 1000, true, nil)
 			f.Scan(f.GetStartOffset()+uint64(len(raw)%3), 1000, true, func(*topic.Message) {})
 			f.FindRemovedMatch(topic.Selector{Filter: []byte("#")}, 0, 0)
+			f.FindExpiredMatch(topic.Selector{Filter: []byte("+"), GroupID: []byte("kept")}, 0, wire.RemovalCheck{})
 			f.ContinueErasure(topic.ErasureStepBytes)
 			f.applySampleCommands()
 			f.now *= 4

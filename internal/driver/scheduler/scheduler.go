@@ -81,7 +81,7 @@ func New(clock *stream.Clock, readTime func() time.Duration) *Scheduler {
 	return s
 }
 
-// Schedule takes that field of stream.Pacing.
+// Schedule implements that method of stream.Network.
 func (s *Scheduler) Schedule(job *stream.Job) {
 	if !job.IsScheduled {
 		job.IsScheduled = true
@@ -89,7 +89,7 @@ func (s *Scheduler) Schedule(job *stream.Job) {
 	}
 }
 
-// SetDeliveryInterval implements that method of stream.Network.
+// SetDeliveryInterval takes that field of stream.Pacing.
 func (s *Scheduler) SetDeliveryInterval(interval time.Duration) {
 	s.deliveryInterval = min(interval, maxDeliveryInterval)
 }

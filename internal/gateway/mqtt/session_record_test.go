@@ -1,10 +1,13 @@
 package mqtt
 
 import (
+	"bytes"
 	"encoding/hex"
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // earlierRecord has a will, a QoS 1 delivery in flight, and a subscription to "a" that asked for QoS 2.
@@ -27,4 +30,20 @@ func TestEarlierSessionFormatIsRead(t *testing.T) {
 	if rewritten := decodeSessionRecord(record.encode()); !reflect.DeepEqual(rewritten, record) {
 		t.Errorf("the rewritten record is %+v, expected %+v", rewritten, record)
 	}
+}
+
+func FuzzSessionRecord(f *testing.F) {
+	saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2), gapReceipts: gapReceipts{1: {value: wire.MakeGapReceipt(7)}}}
+	saved.setArrivedUntil(0, sessionCursor{Epoch: 1, Sequence: 2})
+	f.Add((&sessionRecord{subscriptions: []*subscription{saved}}).encode())
+	f.Fuzz(func(t *testing.T, value []byte) {
+		record := decodeSessionRecord(value)
+		if record == nil {
+			return
+		}
+		expected := record.encode()
+		if rewritten := decodeSessionRecord(expected); rewritten == nil || !bytes.Equal(rewritten.encode(), expected) {
+			t.Errorf("the rewritten record is %+v, expected %+v", rewritten, record)
+		}
+	})
 }
