@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"flag"
 	"math/rand/v2"
 	"strconv"
@@ -27,10 +28,13 @@ var (
 
 // gapHistory is a shard, and a consumer group that scans it.
 type gapHistory struct {
-	t       *testing.T
-	random  *rand.Rand
-	broker  *Broker
-	state   *topic.Shard
+	t      *testing.T
+	random *rand.Rand
+	pool   *retention.Pool
+	broker *Broker
+	state  *topic.Shard
+	// replica has the same log, and is restored from snapshots and backfilled at random times.
+	replica *topic.Shard
 	now     time.Duration
 	counter uint64
 	request wire.Scan
@@ -48,11 +52,11 @@ type unreadMatch struct {
 
 // The test compares each scan with the reads of single topics, which share none of its logic for notices.
 func TestGapNoticesMatchRandomRemovals(t *testing.T) {
+	pool := retention.NewPool(false)
 	for seed := range *scanSeedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			h := &gapHistory{t: t, random: rand.New(rand.NewPCG(seed, 0)), broker: &Broker{cluster: wire.Cluster{ShardCount: 1}}}
-			h.state = topic.New(topic.Config{Generation: 1, Retention: 20 * time.Second, Pool: retention.NewPool(false)})
-			defer h.state.Release()
+			h := &gapHistory{t: t, pool: pool, random: rand.New(rand.NewPCG(seed, 0)), broker: &Broker{cluster: wire.Cluster{ShardCount: 1}}}
+			h.state, h.replica = h.createShard(), h.createShard()
 			h.request = wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: h.drawText(historyFilters), GroupID: []byte(historyGroupID)}
 			h.applyCommand(wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 			lease := wire.RecordCommand{Operation: wire.RecordPut, Key: []byte(wire.GroupLeasePrefix + historyGroupID), Filter: h.request.Filter}
@@ -64,11 +68,18 @@ func TestGapNoticesMatchRandomRemovals(t *testing.T) {
 	}
 }
 
+func (h *gapHistory) createShard() *topic.Shard {
+	state := topic.New(topic.Config{Generation: 1, Retention: 20 * time.Second, Pool: h.pool})
+	h.t.Cleanup(state.Release)
+	return state
+}
+
 func (h *gapHistory) drawText(choices []string) []byte {
 	return []byte(choices[h.random.IntN(len(choices))])
 }
 
 func (h *gapHistory) applyCommand(command []byte) wire.Position {
+	h.replica.Apply(h.now, command)
 	status, position, _ := h.state.Apply(h.now, command)
 	if status != wire.StatusAcknowledged {
 		h.t.Fatalf("status of command %x = %s, expected an acknowledgment", command, status)
@@ -79,27 +90,58 @@ func (h *gapHistory) applyCommand(command []byte) wire.Position {
 func (h *gapHistory) takeRandomStep() {
 	h.counter++
 	switch choice := h.random.IntN(100); {
-	case choice < 50:
+	case choice < 43:
 		h.publishMessage(h.drawText(historyTopics))
+	case choice < 45:
+		h.restoreReplica()
+	case choice < 50:
+		h.backfillReplica()
 	case choice < 54:
 		h.applyCommand((&wire.PurgeCommand{Filter: h.drawText(historyFilters)}).Append(nil))
 	case choice < 56:
 		rules := []wire.RetentionRule{{Filter: string(h.drawText(historyFilters)), Retention: wire.MinRuleRetention}}
 		h.applyCommand((&wire.RetentionPolicy{Version: h.counter, Rules: rules[:h.random.IntN(2)]}).Append(nil))
 	case choice < 64:
-		for h.state.NeedsErasure() {
-			h.state.ContinueErasure(topic.ErasureStepBytes)
+		for state := h.drawShard(); state.NeedsErasure(); {
+			state.ContinueErasure(topic.ErasureStepBytes)
 		}
 	case choice < 78:
 		end := h.now + 100*time.Millisecond<<h.random.IntN(10)
 		for h.state.GetNextDeadline() <= end {
 			h.now = max(h.now, h.state.GetNextDeadline())
 			h.state.Apply(h.now, wire.TickCommand)
+			h.replica.Apply(h.now, wire.TickCommand)
 		}
 		h.now = end
 	default:
 		h.checkScan()
 	}
+}
+
+func (h *gapHistory) drawShard() *topic.Shard {
+	return [...]*topic.Shard{h.state, h.replica}[h.random.IntN(2)]
+}
+
+func (h *gapHistory) restoreReplica() {
+	h.replica = h.createShard()
+	snapshot, _ := h.state.NewSnapshotWriter().AppendPart(nil, 1<<16)
+	reader := h.replica.NewSnapshotReader()
+	if err := cmp.Or(reader.ReadPart(snapshot), reader.Install()); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+// backfillReplica copies the end of the newest missing range.
+func (h *gapHistory) backfillReplica() {
+	offset, length := h.replica.FindMissingRange(h.replica.GetEndOffset())
+	if length == 0 {
+		return
+	}
+	partBytes := min(length, 1+h.random.Int64N(200))
+	offset += uint64(length - partBytes)
+	data, _ := h.state.AppendRaw(nil, offset, int(partBytes))
+	zeroBytesBefore, zeroBytesAfter := h.state.CountAdjoiningZeros(offset, partBytes)
+	h.replica.WriteRaw(offset, data, zeroBytesBefore, zeroBytesAfter)
 }
 
 func (h *gapHistory) publishMessage(name []byte) {
@@ -116,7 +158,7 @@ func (h *gapHistory) publishMessage(name []byte) {
 
 // checkScan takes a random prefix of one result, as a sink that becomes full does.
 func (h *gapHistory) checkScan() {
-	result := h.broker.scanState(h.state, h.request.Cursor, &h.request)
+	result := h.broker.scanState(h.drawShard(), h.request.Cursor, &h.request)
 	if result.Status != wire.FetchServed {
 		return
 	}
