@@ -19,3 +19,17 @@ func TestBusyTopicKeepsItsRateAfterAFailover(t *testing.T) {
 		t.Errorf("%d attempts in the first round trip, expected %d", count, 2*inFlightCount)
 	}
 }
+
+func TestSecondInterruptionHalvesABusyTopicsWindow(t *testing.T) {
+	const inFlightCount = 4 * int(failoverWindow)
+	h := newHarness(t, Config{})
+	h.addPublishes(t, slices.Repeat([]string{"a"}, inFlightCount)...)
+	h.answerAttempt(h.takeAttempts()[0], wire.StatusNotLeader)
+	var frame wire.Publish
+	h.TakeAttempt(h.now, &frame)
+	h.answerAttempt(attempt{PublishHeader: frame.PublishHeader, number: frame.Attempt}, wire.StatusRetry)
+	h.now += maxRetryDelay
+	if count := len(h.takeAttempts()); count != inFlightCount {
+		t.Errorf("%d attempts after the backoff, expected %d", count, inFlightCount)
+	}
+}

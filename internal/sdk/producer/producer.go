@@ -230,7 +230,7 @@ func selectRestartWindow(status wire.Status, topic *topicQueue) int32 {
 		// A busy topic on a slow path needs what it had in flight just to keep up.
 		return max(failoverWindow, 2*topic.inFlightCount)
 	}
-	return max(failoverWindow>>topic.failureCount, topic.inFlightCount/2, 1)
+	return max(failoverWindow>>topic.failureCount, topic.window/2, 1)
 }
 
 // delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.
