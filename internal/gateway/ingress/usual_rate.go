@@ -34,9 +34,17 @@ func (u *usualRate) getMaxExcessCost() int64 { return minUsualCost + int64(u.cos
 
 func (u *usualRate) getFreeCost() int64 { return u.getMaxExcessCost() - u.excessCost }
 
+func (u *usualRate) areClientsWaiting(now time.Duration) bool {
+	return u.lastWaitAt != 0 && now-u.lastWaitAt < queueMemory
+}
+
+func (u *usualRate) isDemandUsual(now time.Duration) bool {
+	return !u.areClientsWaiting(now) && u.excessCost < u.getMaxExcessCost()/2
+}
+
 // isOverloadLasting reports whether clients have been waiting for longer than a failover takes.
 func (u *usualRate) isOverloadLasting(now time.Duration) bool {
-	return now-u.lastWaitAt < queueMemory && u.lastWaitAt-u.firstWaitAt >= failover.MaxPause
+	return u.areClientsWaiting(now) && u.lastWaitAt-u.firstWaitAt >= failover.MaxPause
 }
 
 func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue bool) {
@@ -49,7 +57,7 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue 
 	}
 	u.updatedAt, u.hasClientWaited = now, false
 	switch {
-	case u.lastWaitAt == 0 || now-u.lastWaitAt >= queueMemory:
+	case !u.areClientsWaiting(now):
 		u.cost += (float64(bestCost) - u.cost) * min(float64(elapsed)/float64(usualRateMemory), 1)
 	case hasLongQueue:
 		// The windows alone cause no such queue, so the capacity may be below the usual rate.

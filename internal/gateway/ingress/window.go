@@ -236,6 +236,10 @@ func (i *Ingress) updateEstimates() {
 	t.pacingDelay = hopCount * i.links.GetStatistics().FlushInterval
 	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
 	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
+	if t.usual.isDemandUsual(i.clock.Now) {
+		// A delay that precedes any rise of the demand needs no probe.
+		t.path.delay = min(max(t.path.delay, i.links.MeasureCommonQueueing()), maxPathDelay)
+	}
 	t.usual.advanceTime(i.clock.Now, t.total.bestCost, t.meanLatency > t.getTransitTime(&t.total)+leaderQueue+targetQueue)
 }
 
