@@ -73,10 +73,10 @@ func (g *Gateway) paceClients() time.Duration {
 	return p.holding.GetDeadline()
 }
 
-// hasQueue reports whether packets wait at this machine. The kernel's work for them can also starve the loop, which
-// then measures no round trips.
+// hasQueue reports whether packets wait in this machine's network or for this loop. The kernel's work for them can also
+// starve the loop, which then measures neither.
 func (g *Gateway) hasQueue() bool {
-	queueing := g.Links.MeasureCommonQueueing()
+	queueing := max(g.Links.MeasureCommonQueueing(), g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait)
 	return g.Links.IsStarved() || queueing > minFaultQueueing || queueing > minQueueing && g.pacer.hasDemandRisen()
 }
 

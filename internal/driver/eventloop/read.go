@@ -59,6 +59,7 @@ func (l *Loop) readConnections() {
 		startedAt := l.readTime()
 		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
 			r.clients.Pop().ReadOnce()
+			l.clock.ClientReads.RecordPop(l.clock.GetRunningTime(), r.clients.Len())
 			now := l.readTime()
 			r.clientDuration = now - startedAt
 			startedAt += l.readPeersIfDue(now)

@@ -129,6 +129,9 @@ func (s *Scheduler) dequeue(class stream.Class) *Flow {
 	}
 	flow := s.queues[class].flows.Pop()
 	flow.queueMask &^= 1 << class
+	if class == stream.SparseDelivery {
+		s.clock.SparseWrites.RecordPop(s.clock.GetRunningTime(), s.queues[class].flows.Len())
+	}
 	return flow
 }
 

@@ -22,6 +22,8 @@ type Clock struct {
 	ResumedAt time.Duration
 	// LongPauseEndedAt is the ResumedAt of the latest pause of at least MinLongPause, or 0.
 	LongPauseEndedAt time.Duration
+	// ClientReads and SparseWrites measure the wait of ready sockets for the driver, in running time.
+	ClientReads, SparseWrites WaitMeter
 }
 
 // GetRunningTime returns Now without the node's own pauses. A paused node reads nothing and refreshes
