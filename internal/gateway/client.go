@@ -68,6 +68,7 @@ type Client struct {
 	isActive     bool
 	isClosed     bool
 	isMoving     bool
+	isService    bool
 	// hasJoinedGroup is set by the first member of a consumer group.
 	hasJoinedGroup bool
 	// heldDeliveryCount deliveries wait for nextWriteAt.
@@ -120,7 +121,8 @@ func (c *Client) Activate(idleTimeout, heartbeatInterval time.Duration) bool {
 		return false
 	}
 	c.isActive, c.closeAt = true, stream.Never
-	c.idleTimeout, c.heartbeatInterval = idleTimeout, heartbeatInterval
+	c.idleTimeout = idleTimeout
+	c.setHeartbeatInterval(heartbeatInterval)
 	c.scheduleCheck()
 	return true
 }

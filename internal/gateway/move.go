@@ -89,11 +89,11 @@ func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 	return serviceCount
 }
 
-func (c *Client) isService() bool {
-	return c.heartbeatInterval > 0 && c.heartbeatInterval <= maxServiceHeartbeatInterval
+func (c *Client) setHeartbeatInterval(interval time.Duration) {
+	c.heartbeatInterval, c.isService = interval, interval > 0 && interval <= maxServiceHeartbeatInterval
 }
 
-func (c *Client) isPhone() bool { return !c.isService() && !c.hasJoinedGroup }
+func (c *Client) isPhone() bool { return !c.isService && !c.hasJoinedGroup }
 
 // shouldKeepPhones reports whether a gateway that is not healthy neither moves nor rejects phones.
 func (g *Gateway) shouldKeepPhones() bool {
@@ -134,7 +134,7 @@ func (g *Gateway) moveClients() time.Duration {
 // AdmitProducer returns true if the client may connect. Otherwise it has closed the connection, so that
 // producer tries the other gateways first.
 func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration) bool {
-	c.heartbeatInterval = heartbeatInterval
+	c.setHeartbeatInterval(heartbeatInterval)
 	if c.isPhone() && c.gateway.shouldKeepPhones() {
 		return true
 	}
@@ -174,7 +174,7 @@ func (c *Client) requestMove() {
 	c.isMoving, c.closeAt = true, g.Clock.Now+goAwayTimeout
 	switch {
 	case g.isDraining():
-	case c.isService():
+	case c.isService:
 		c.closeAt = g.Clock.Now + failover.MoveTimeout
 		stream.ResetOnClose(c.Conn)
 	case c.Conn.CountUnacknowledgedBytes() > 0:

@@ -20,6 +20,8 @@ const (
 	// The interval starts at initialWriteInterval, and ends below minWriteInterval.
 	initialWriteInterval = 750 * time.Millisecond
 	minWriteInterval     = 250 * time.Millisecond
+	// Below maxNegligibleInterval, few messages of a phone share a packet.
+	maxNegligibleInterval = 600 * time.Millisecond
 	// Each tick changes the interval by one of these fractions. It shrinks slowly while the demand is high, since
 	// pacing removes its own signal.
 	intervalGrowthDivisor    = 6
@@ -45,9 +47,9 @@ type clientPacer struct {
 	interval time.Duration
 	// isSaturated is set from a queue during a risen demand to the end of the pacing.
 	isSaturated bool
-	// demand is the publishes and deliveries per second, and usualDemand its average at the times without pacing.
+	// demand is the phones' publishes and deliveries per second, and usualDemand its average while the interval is negligible.
 	demand, usualDemand float64
-	// messageCount is the total of those at tickAt.
+	// messageCount is the number of those since tickAt.
 	messageCount uint64
 	tickAt       time.Duration
 	holding      timer.Queue[*Client]
@@ -58,7 +60,7 @@ func (g *Gateway) paceClients() time.Duration {
 	p, now := &g.pacer, g.Clock.Now
 	// The ticks of the links wake the loop often enough.
 	if now/pacingTickInterval != p.tickAt/pacingTickInterval {
-		p.measureDemand(now, g.statistics.PublishCount+g.statistics.DeliveryCount)
+		p.measureDemand(now)
 		p.adaptInterval(g.hasQueue(), len(g.clients))
 	}
 	for range clientsPerPoll {
@@ -82,12 +84,12 @@ func (g *Gateway) hasQueue() bool {
 
 func (p *clientPacer) hasDemandRisen() bool { return p.demand > risenDemandRatio*p.usualDemand }
 
-func (p *clientPacer) measureDemand(now time.Duration, messageCount uint64) {
+func (p *clientPacer) measureDemand(now time.Duration) {
 	const memory = demandTickCount * pacingTickInterval
 	elapsed := now - p.tickAt
-	p.demand += (float64(messageCount-p.messageCount) - p.demand*elapsed.Seconds()) / max(elapsed, memory).Seconds()
-	p.messageCount, p.tickAt = messageCount, now
-	if p.interval == 0 {
+	p.demand += (float64(p.messageCount) - p.demand*elapsed.Seconds()) / max(elapsed, memory).Seconds()
+	p.messageCount, p.tickAt = 0, now
+	if p.interval < maxNegligibleInterval {
 		p.usualDemand += (p.demand - p.usualDemand) / usualDemandTickCount
 	}
 }
@@ -109,6 +111,12 @@ func (p *clientPacer) adaptInterval(hasQueue bool, clientCount int) {
 	p.interval = min(p.interval, limit, time.Duration(clientCount)*maxWriteIntervalPerClient)
 	if p.interval < minWriteInterval {
 		p.interval, p.isSaturated = 0, false
+	}
+}
+
+func (c *Client) countDemand() {
+	if c.isPhone() {
+		c.gateway.pacer.messageCount++
 	}
 }
 

@@ -40,6 +40,7 @@ func (s *Samplers) FinishWatch(watch *TopicWatch) map[string]telemetry.Load {
 func (c *Client) CountPublish(topic []byte, payloadBytes int) {
 	g := c.gateway
 	c.publishCount++
+	c.countDemand()
 	g.statistics.PublishCount++
 	g.statistics.PublishedBytes += uint64(payloadBytes)
 	if weight := g.Samplers.Publishers.Sample(1); weight > 0 {
@@ -76,6 +77,7 @@ func (c *Client) CountRefusedPublish(status wire.Status) {
 func (c *Client) CountDelivery(byteCount int, getTopic func() string) {
 	g := c.gateway
 	c.deliveryCount++
+	c.countDemand()
 	g.statistics.DeliveryCount++
 	g.statistics.DeliveredBytes += uint64(byteCount)
 	if weight := g.Samplers.DeliveredTopics.Sample(1); weight > 0 {
