@@ -272,3 +272,29 @@ each byte of each frame type. The only stop was the intended one, when a leader 
 | Vocabulary | Renames such as `harmless`, `proven`, `heard` and `home`, and verbs on about 30 getters. Names in gob and JSON stay |
 | Switches that are off | `--broker-cores`, `--spin` and `--io-model` name their gain and their journal entry |
 | Code for releases before 4feb343 | None can go. A `RecordListRetained` without a sender must apply as in 4feb343, and a session can still have format 3 |
+
+## Fifth review: the changes since 37a9552
+
+The reviewer wrote none of this code, and read the product's diff, but not that of `bench/` or of the existing tests. **It found no loss, reordering, leak, suppressed notice,
+deadlock or break of the upgrade.** The first two rows rest on new tests, and the others only on reading.
+
+| Change | Question | Result |
+|---|---|---|
+| Vote floor | Was not in the model | [Added](replication.md#the-model): no violation in 42.8 million states. Without the rule for votes an entry is lost, and without the copies on the target nobody can win after one crash. The model has no f = 2 |
+| Exact gaps, receipts | Can a notice be missing or false? | `TestGapNoticesMatchRandomRemovals` compares scans with reads of single topics under purges, rules, expiry, snapshots and partial backfills. Neither occurs in 10,000 histories. Ignoring a receipt's digest fails 195 of 200, and ignoring forgotten topics 175. It omits the gateway, and searches of more than 65,536 topics |
+| Upgrade | Can a new command reach an old shard? | No: `shard.propose` appends the version first. Short frames and `Scan.GroupID` follow the session's version, and 4feb343 ignores the longer Pong |
+| Subscribes behind the hello | Are they read before the token is verified? | No, nor in 4feb343: reads pause, and a connection that is not active accepts only a hello |
+| One probe per link | Can a probe go unanswered while the session lasts? | No: a missing, fenced or empty member answers too |
+
+Fixed: protocol.md lacked the Pong's write interval and the longer topics of dead letters, and two comments of the scheduler were swapped.
+
+Nine fuzz targets ran for 30 s each without a failure. `FuzzCursor` and `FuzzSessionRecord` are new, and the shard's two now start from filters and evictions.
+Pass `-fuzzminimizetime 1x`: without it, three targets tried only 6 or 7 inputs.
+
+Left as they are:
+
+- **A group that started at the end can receive older messages.** Its eviction keeps no cursor for a shard on which it has acknowledged nothing, so after the notice it
+  continues with the oldest stored message there. Keeping those cursors would let unused groups fill the brokers again.
+- `flow.Window` sizes five windows, but admission (`ingress.flowMeter`) and the SDK (`attemptWindow`, `backlogMeter`) measure their best rates themselves. Admission and the backfill each have a probe on the wall clock.
+- Two mechanisms tell whether a match has expired: the pins of MQTT sessions, and the filters of consumers' records.
+- "Receipt" has two meanings in `mqtt`: a QoS 2 publish that awaits its PUBREL, and a gap receipt.

@@ -57,11 +57,13 @@ The first attempt to run the random schedules had no bound on frames per tick, s
 
 | Bounds | States | Result |
 |---|---|---|
-| 4 members, one replacement, 2 terms (in CI) | 52,414 | No violation |
+| 4 members, one replacement, 2 terms | 52,414 | No violation |
 | 3 members, 4 terms (in CI) | 188,645 | No violation |
-| 4 members, one replacement, 3 terms (`-max-term 3`, 2 minutes) | 8,606,424 | No violation |
+| 4 members, one replacement, 3 terms (2 minutes) | 8,606,424 | No violation |
+| 4 members, one replacement, vote floors, 2 terms (in CI) | 204,929 | No violation |
+| The same with 3 terms (`-max-term 3`; run once, for 9 minutes, in a copy that stores 64-bit hashes of the states) | 42,819,122 | No violation |
 
-It finds each of seven removed rules within 34,000 states. Committing an earlier term's entry is invisible with 3 terms,
+It finds each of nine removed rules within 34,000 states. Committing an earlier term's entry is invisible with 3 terms,
 which is why the second search exists. "Every member votes and campaigns" fails as a liveness check: after one crash no
 member can win. Votes are collected in one step, and f = 2 is not modelled; the random schedules and the simulator cover both.
 
