@@ -78,13 +78,15 @@ func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Durat
 	}
 	isReplaced := h != table.lastSlowHost && now >= h.suspectedUntil
 	if h.isQuarantined && (isReplaced || now >= h.quarantinedUntil) {
+		h.wasReplaced = isReplaced
 		m.endQuarantine(h)
 	}
 }
 
 func (m *Manager) quarantineHost(h *host) {
 	switch sinceEnd := m.clock.Now - h.quarantinedUntil; {
-	case h.quarantineDuration == 0 || sinceEnd > maxQuarantineDuration:
+	// If another host became slow once it had h's work, that work may have been the cause, and this is no relapse.
+	case h.quarantineDuration == 0, sinceEnd > maxQuarantineDuration, sinceEnd >= 0 && h.wasReplaced:
 		h.quarantineDuration, h.quarantinedAt = minQuarantineDuration, m.clock.Now
 	case sinceEnd >= 0:
 		h.quarantineDuration, h.quarantinedAt = min(2*h.quarantineDuration, maxQuarantineDuration), m.clock.Now

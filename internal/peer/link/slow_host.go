@@ -81,6 +81,8 @@ type host struct {
 	quarantineDuration, quarantinedUntil time.Duration
 	// quarantinedAt is the start of the latest quarantine. One that resumes before quarantinedUntil keeps its start.
 	quarantinedAt time.Duration
+	// wasReplaced is set if the host last left the quarantine because another one entered it.
+	wasReplaced bool
 	// Once outlierTime reaches failover.DegradationDelay, the host is told that it is an outlier, until outlierUntil.
 	outlierTime, outlierUntil time.Duration
 
