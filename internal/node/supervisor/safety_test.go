@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/node/host"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
@@ -99,7 +100,9 @@ func pauseNodes(t *testing.T, h *devcluster.Node) {
 
 func TestHostWhoseBrokersAllHangStopsOnOneSignalIfThatIsSafe(t *testing.T) {
 	t.Parallel()
-	hosts := startHosts(t, devcluster.Options{Hosts: 3, Cores: 1, WaitsForSafeStop: true})
+	credentials := filepath.Join(t.TempDir(), "credentials")
+	requireSuccess(t, auth.Generate(credentials, nil))
+	hosts := startHosts(t, devcluster.Options{Hosts: 3, Cores: 1, WaitsForSafeStop: true, Credentials: credentials})
 	pauseNodes(t, hosts[0])
 	requireSuccess(t, hosts[0].Terminate(newTestContext(t)))
 	pauseNodes(t, hosts[1])
