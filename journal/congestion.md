@@ -65,3 +65,50 @@ Two random seeds with slow links and large messages had livelocks of the same ki
 - A sudden cap can stall TCP for over 1 s before any report arrives, so some sessions end at its start.
 - During congestion, a silent failure takes up to 4 s to detect.
 - The thresholds are round trips and not queueing delays. A cluster whose idle round trip exceeds 150 ms would stay congested after one episode.
+
+## A restarted host under a lasting cap
+
+The cluster of the first section ran with a cap for two to three minutes, and one host was killed for 2 s. Each cell is one run, on a machine with a load average of 50 to 70;
+runs of one build differ about twofold, and the rows from 1948ecd on also have the new slow-host rules. A cell has the megabytes that the host lacked at the end, and then the sessions that ended at the age limit of 10 s.
+
+| Build | Sockets, 40 Mbit/s | Trunks, 20 | Sockets, 20 |
+|---|---|---|---|
+| Before | 11.6; 40 | 32.4; 109 | 12.1; 130 |
+| Rejected: only "busy" above a round trip of 1 s to a member (after about 80 s) | Not measured; 34 | Not measured; 56 | Not measured; 51 |
+| Fewer empty appends and probes (2fae056) | 0.9; 6 | 24.3; 83 | 8.3; 62 |
+| Rejected: catch-up waits while the link's whole window is full | 0; 3 | 25.2; 48 | 0.1; 2 |
+| Instead it has half of the window; "busy" for a backlogged member unless it is quarantined (12d4f4e) | 0; 0 | 10.1; 12 | 3.9; 29 |
+| Also if it is quarantined (1948ecd) | 0; 7 | 4.4; 6 | 4.6; 24 |
+| Rejected: the same without "busy" | 0; 2 | 17.7; 77 | 8.6; 76 |
+| No leadership returns over a starved link (5deb9ea) | 0.6; 22 | 0.8; 14 | 10.2; 38 |
+| A limit on bursts, two backfill requests, a steady congestion state (1e1dc7e), and the new admission | 0; 20 | 3.6; 13 | 0; 4 |
+
+- The backfill's share was not the cause, as first guessed. BBR left each new connection 40 to 80 kB/s, and no commit waited for the restarted host, so admission never slowed for it.
+  Its queues reached the age limit, and each new session began with 128 snapshots and a larger gap.
+- One such session carried 14,166 appends of 174 B on average, at 1 KB per message. Most announced a commit or a compaction, or repeated a probe that was still queued.
+- A round trip shows a burst only after it has been queued. The window therefore counts bytes until the peer echoes a later clock, which includes the kernel's queue.
+- As a leader, the starved host received mostly proposals, and retries of those.
+- The congestion state ended for single ticks when queues drained, and each such tick closed the sessions with an excused silence.
+- The backfill's floor (d335dca) showed no gain and was reverted (513530a). Once sessions lasted, it shortened the simulated repair from 62-101 s to 58-61 s in six seeds, and returned (d028ef0).
+  Before all of this, that test still had 33 of 48 shards under-replicated after 150 s.
+
+**The cost** is the publishers' while the repair lasts: about 48 instead of 85 publishes/s in the simulator. With trunks at 20 Mbit/s, "busy" lowered the acknowledged publishes from 50,318 to 37,245,
+and raised the longest pause from 20 to 45 s. The last row's longest pauses were 35, 37 and 68 s, against 17, 10 and 151 s in the first.
+
+**What remains:** feeds and scans ignore the window. They still end some sessions, and a broker that shares its node with that gateway then needs snapshots again. With trunks at 20 Mbit/s
+the host was down to 53 incomplete shards when that happened, and had not finished after 140 s.
+
+**"Up to 14 shards moved"** was the status's count of moving shards, which includes a restarted host's own replicas and its returning leaderships. No broker was marked down in any
+of these runs. In the 18 in which new replicas were counted, they were exactly the restarted host's 768.
+
+## Seeds that did not settle
+
+All three were fully replicated, and waited for a quarantine to end before the leaderships could return.
+
+| Seed at 37a9552 | Cause | Fix |
+|---|---|---|
+| 7019101 | An idle cluster with rare stalls of 200 ms. A follower challenged after one stall, a gateway's suspicion confirmed it, and the voter adopted a doubled quarantine. The two followers kept renewing each other's. | The shared verdict on slow hosts, which removed that confirmation |
+| 7001934, 7003843 | Links of about 100 kB/s and messages of 40 KB. Each leader was slow in turn for 130 s, over about 90 terms, and the doubled quarantines outlasted the limit. | A quarantine that another host took over no longer doubles the next one |
+
+Other changes had already altered those two runs, so 922 fresh seeds with such links were run instead. None failed, but the slowest needed 138 s to settle, of which the last 60 s were a quarantine. With the fix that one took 107 s, and the slowest of 880 took 112 s.
+Leaders still rotate while such a network is saturated.

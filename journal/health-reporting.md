@@ -61,3 +61,14 @@ The first version of that report ignored queues of under eight messages and the 
 
 A queue is now registered while it has any unhandled message. In five alternating runs of `BenchmarkCatchUp` on a loaded machine, the median CPU time per message of 200 B was
 281 ns before and 283 ns after, and for 32 B 141 and 161 ns, with ranges of 110 to 168 and 128 to 202 ns.
+
+## Events after a restart of all voters
+
+Each observer now writes the events and the last loss to `events.json`, at most once a second and only after a change. The catalog's log stays unchanged, so nothing needs finalization.
+A new leader reads its own file only if no running observer has sent a copy within 2.5 s, since that copy is newer. Gateways and open problems are not saved: after a stop of the whole cluster, every gateway would be listed as crashed.
+
+## A hung catalog leader and the overview
+
+An overview now waits 200 ms for the status, and then uses the previous one if that is at most 5 s old. With three hosts and a paused leader, consecutive overviews took 2.3, 2.2 and 1.0 s, of which 2 s are the paused node's own timeout.
+The previous build took 2.1, 2.4 and 1.0 s in that run, because its first request still found a cached status; the 5.1 s above need a request just after that cache has expired. The health changes one sample later than before.
+A request without a recent predecessor still waits for the election. Asking the brokers directly instead would report a missing leader during every election.

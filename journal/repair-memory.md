@@ -52,3 +52,31 @@ With these, the runaway seeds again include brokers that never return. 4 of 300 
 
 **Not solved:** that broker is above 80%, so its shards refuse publishes until an expiry, a purge or its restart, unless one principal holds the excess.
 The catalog has no way to take a replica from a live broker without a replacement.
+
+## A failure beside a voter without memory
+
+Seed 5075055 ([verification.md](verification.md)): one voter discards its snapshots, and another restarts. The restarted broker's learner catches up, but its
+promotion must commit on a majority of the old voters, of which one is dead and one stores nothing.
+
+| Option | Verdict |
+|---|---|
+| Accept the snapshot in that case | Measured earlier: 103 to 122% of the memory limit |
+| Remove the full voter beforehand | Not built. Two voters tolerate no failure either, and a restart would then lose the majority for good |
+| The voter keeps a log without a state | Not built. Its acknowledgment would count as a copy, so a publish could be acknowledged with one |
+| **A vote floor** | Chosen |
+
+A majority gives a commit two things: copies, and the refusal to elect a log without the entry. Once a majority of the catalog's *target* stores an entry,
+the leader asks the full voter for the refusal alone. That voter keeps its old state and log, and records one term and index. It does not count its own vote below that floor,
+and reports the floor, so that the catalog still recognizes a group that can elect nobody. It takes one flag in each of two frames. The previous release
+ignores the flag, so nothing waits for the finalization.
+
+`TestBrokerRestartsBesideReplicasWithoutTheMemoryToCatchUp` failed after the publish timeout before; now every topic's publish is acknowledged after the restart. 3,000 random schedules
+with such voters raised about 2,000 floors without a violation. The shard still waits while the second broker is down and not replaced, because only one copy could be made.
+
+## One broken link is no congestion
+
+The delay of 30 s above made a kill after a broken link stop shards. A queue that keeps one session closed for 2 s also delays its ends' other sessions. So each broker now reports
+whether three quarters of its sessions with other machines' brokers have round trips of at most 100 ms, without an overload. If both ends have said so for 2 s, and nobody reports congestion, the short delay applies.
+The queueing meter alone would not do: with four links it needs about 5 s for two periods.
+
+The three scripts that kill a broker 6 s after the break pass unchanged, in two runs each: nothing is refused, and the longest pauses are 292 to 349 ms.

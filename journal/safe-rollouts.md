@@ -39,3 +39,16 @@ because systemd's default `KillMode` signals every process.
 | Serve with the cluster's value, and fail `/readyz` (chosen) | A rollout stops at the first broker, with every replica in place. |
 
 Only values that the operator has set are compared, so a broker may omit them in a cluster that does not use the defaults.
+
+## A host whose brokers all hang
+
+Only a running broker asked the catalog, so such a host waited for a second signal.
+
+| Option | Verdict |
+|---|---|
+| Kill the hung brokers | They may hold the last majority of a shard, and can still resume. |
+| The admin process asks | The admin port can be off. |
+| Start one more node to ask | It would join the cluster as a gateway, and appear in its status and events. |
+| The supervisor asks (chosen) | It reads a broker's identity and saved directory, and sends single requests without a session. It does so only after SIGTERM, and only if no broker runs. |
+
+Nodes that are hung when the host drains are killed at once. In the test, the host stopped 1.8 s after the signal, and a second hung host was refused.

@@ -218,6 +218,8 @@ rise with queueing, and a higher limit for gateways. Tests for both were added.
 
 ### Not fixed: a crash beside a replica without room
 
+A [vote floor](repair-memory.md#a-failure-beside-a-voter-without-memory) has since fixed this.
+
 Seed 5075055, one of 100,000 at befb40b, fails: a light client's publish gets no acknowledgment after all faults have ended.
 
 1. Broker 2 is alone on its host, and holds twice the replicas of the others. It is paused while a runaway client fills them with retained messages.
