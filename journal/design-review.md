@@ -275,8 +275,13 @@ each byte of each frame type. The only stop was the intended one, when a leader 
 
 ## Fifth review: the changes since 37a9552
 
-The reviewer wrote none of this code, and read the product's diff, but not that of `bench/` or of the existing tests. **It found no loss, reordering, leak, suppressed notice,
-deadlock or break of the upgrade.** The first two rows rest on new tests, and the others only on reading.
+The reviewer wrote none of this code, and read nearly all of the product's diff, but not that of `bench/` or of the existing tests.
+
+**One fault could lose messages.** A supervisor that asked for a safe stop itself used a random node ID, and a reservation held only while its requester was live. If the
+host's brokers had resumed after their stall, a second host was admitted at the same time. A reservation now also holds while any broker that it names is live
+(`TestStopReservedWithoutAnAgentExcludesOtherStops`).
+
+The other risky changes had no fault. The first two rows rest on new tests, and the others only on reading.
 
 | Change | Question | Result |
 |---|---|---|
@@ -286,7 +291,7 @@ deadlock or break of the upgrade.** The first two rows rest on new tests, and th
 | Subscribes behind the hello | Are they read before the token is verified? | No, nor in 4feb343: reads pause, and a connection that is not active accepts only a hello |
 | One probe per link | Can a probe go unanswered while the session lasts? | No: a missing, fenced or empty member answers too |
 
-Fixed: protocol.md lacked the Pong's write interval and the longer topics of dead letters, and two comments of the scheduler were swapped.
+Also fixed: protocol.md lacked the Pong's write interval and the longer topics of dead letters, and two comments of the scheduler were swapped.
 
 Nine fuzz targets ran for 30 s each without a failure. `FuzzCursor` and `FuzzSessionRecord` are new, and the shard's two now start from filters and evictions.
 Pass `-fuzzminimizetime 1x`: without it, three targets tried only 6 or 7 inputs.

@@ -15,9 +15,10 @@ import (
 // stopReservationLifetime exceeds a broker's shutdown. It ends the reservation of one that has not exited after all.
 const stopReservationLifetime = 30 * time.Second
 
-// stopReservation is the leader's permission for the named brokers to stop, which the process node has requested.
+// stopReservation is the leader's permission for the named brokers to stop.
 type stopReservation struct {
-	node      wire.NodeID
+	// nodes has the processes of the requester and of those brokers. A supervisor's own ID is never live.
+	nodes     []wire.NodeID
 	names     []string
 	expiresAt time.Time
 }
@@ -86,18 +87,23 @@ func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Contex
 	return nil
 }
 
-// reserveStop answers ReserveStop. Once the holder of the reservation has exited, the view shows its absence.
+// reserveStop answers ReserveStop. Once the holders of the reservation have exited, the view shows their absence.
 func (l *leader) reserveStop(view *control.View, node wire.NodeID, names []string) *control.StopVerdict {
-	verdict := view.CheckRestart(names...)
+	verdict, nodes := view.CheckRestart(names...), []wire.NodeID{node}
+	for _, name := range names {
+		if broker, found := l.node.fsm.getState().FindBroker(name); found {
+			nodes = append(nodes, broker.Info.ID)
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	holder := l.stopReservation
 	isOwn := slices.ContainsFunc(holder.names, func(name string) bool { return slices.Contains(names, name) })
-	if !isOwn && view.IsLive(holder.node) && time.Now().Before(holder.expiresAt) {
+	if !isOwn && slices.ContainsFunc(holder.nodes, view.IsLive) && time.Now().Before(holder.expiresAt) {
 		verdict.Safe, verdict.Reasons = false, append(verdict.Reasons, fmt.Sprintf("broker %q is stopping", holder.names[0]))
 	}
 	if verdict.Safe {
-		l.stopReservation = stopReservation{node: node, names: names, expiresAt: time.Now().Add(stopReservationLifetime)}
+		l.stopReservation = stopReservation{nodes: nodes, names: names, expiresAt: time.Now().Add(stopReservationLifetime)}
 	}
 	return verdict
 }
