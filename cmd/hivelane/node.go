@@ -193,7 +193,6 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 		f.config.Broker.LimitHeap = host.LimitBrokerHeap
 	}
 	host.RequestHugePageHeap()
-	host.CloseSocketsBeforeMemory()
 	if !f.config.Roles.Has(wire.RoleBroker) {
 		host.LimitGatewayHeap(f.config.Gateway.MemoryLimitBytes)
 	}
