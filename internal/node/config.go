@@ -39,8 +39,11 @@ const (
 	minMemoryLimitBytes = 4 << 20
 )
 
-// namePattern keeps names usable in commands, URLs, logs and metric labels without quoting.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:@/-]{0,252}$`)
+// namePattern keeps names usable in commands, URLs, logs and metric labels without quoting. A counted repetition
+// would add a millisecond to the start of every command, so maxNameLength is checked separately.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:@/-]*$`)
+
+const maxNameLength = 253
 
 // Config holds a node's settings. Each field is the flag of `hivelane node` that its errors name.
 type Config struct {
@@ -126,7 +129,7 @@ func (c *Config) resolveIdentity() error {
 		errs = append(errs, errors.New("--require-zone is set, but --zone is empty: name this node's zone, or any one name on all nodes if there is only one zone"))
 	}
 	for _, setting := range [][2]string{{"--name", c.Name}, {"--machine", c.Machine}, {"--zone", c.Zone}} {
-		if flag, value := setting[0], setting[1]; value != "" && !namePattern.MatchString(value) {
+		if flag, value := setting[0], setting[1]; value != "" && !namePattern.MatchString(value) || len(value) > maxNameLength {
 			errs = append(errs, fmt.Errorf("%s %q is invalid, expected a letter or digit and then up to 252 letters, digits and . _ : @ / -", flag, value))
 		}
 	}
