@@ -13,8 +13,9 @@ type ChunkID uint32
 
 // Pool allocates the chunks of all shards of one broker.
 type Pool struct {
-	// tables are read at random, so they are kept together, on huge pages. streams grow by up to 100 MB/s,
-	// so they are on huge pages only while the faults are short.
+	// tables are read at random, so they are kept together, on huge pages. streams grow by up to 100 MB/s
+	// and are on small pages: a fault on a huge page that a hypervisor must back stalls the loop for 5 to
+	// 10 ms (journal/page-faults.md).
 	tables, streams arena
 	// packedBytes is the size of the packed chunks, which are on the heap.
 	packedBytes int64
@@ -32,10 +33,7 @@ func NewPool(offHeap bool) *Pool {
 		return arena{createSlab: createSlab, release: unmapSlab, slabShift: bits.TrailingZeros(slabBytes / ChunkBytes)}
 	}
 	if offHeap {
-		p := &Pool{tables: newArena(hugePageBytes, mapHugeSlab)}
-		selector := &pageSizeSelector{arena: &p.streams, faultPage: faultPage}
-		p.streams = newArena(hugePageBytes, selector.mapSlab)
-		return p
+		return &Pool{tables: newArena(hugePageBytes, mapHugeSlab), streams: newArena(hugePageBytes, mapSmallSlab)}
 	}
 	return &Pool{tables: newArena(heapSlabBytes, allocateHeapSlab), streams: newArena(heapSlabBytes, allocateHeapSlab)}
 }

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"fmt"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,14 +12,6 @@ const (
 	hugePageBytes = 2 << 20
 	// heapSlabBytes is small because a simulation creates many pools that hold little.
 	heapSlabBytes = 64 << 10
-
-	// A fault on a huge page takes 0.1 ms, but 5 to 10 ms if a hypervisor must first back the page. After one that
-	// exceeds maxHugeFaultDuration, the next slowFaultSlabCount slabs for messages have small pages (journal/page-faults.md).
-	maxHugeFaultDuration = time.Millisecond
-	slowFaultSlabCount   = 1024
-	// An arena uses huge pages for messages while it has minHugeSlabCount to maxHugeSlabCount slabs. A smaller one would
-	// only waste memory. Each such slab is a mapping of its own, and Linux allows a process 65,530.
-	minHugeSlabCount, maxHugeSlabCount = 8, 16 << 10
 )
 
 func allocateHeapSlab() slab {
@@ -40,36 +31,6 @@ func mapSmallSlab() slab {
 	mapping := mapMemory(hugePageBytes)
 	requestHugePages(mapping, false)
 	return slab{memory: mapping, mapping: mapping}
-}
-
-// pageSizeSelector chooses the page size of an arena's slabs for messages.
-type pageSizeSelector struct {
-	arena *arena
-	// faultPage makes the first page of memory resident, and returns how long that took.
-	faultPage func(memory []byte) time.Duration
-	// smallSlabCount more slabs have small pages.
-	smallSlabCount int
-}
-
-func (s *pageSizeSelector) mapSlab() slab {
-	if slabCount := s.arena.mapped.Count(); s.smallSlabCount > 0 || slabCount < minHugeSlabCount || slabCount >= maxHugeSlabCount {
-		s.smallSlabCount = max(s.smallSlabCount-1, 0)
-		return mapSmallSlab()
-	}
-	mapped := mapHugeSlab()
-	if s.faultPage(mapped.memory) > maxHugeFaultDuration {
-		s.smallSlabCount = slowFaultSlabCount
-	}
-	// The kernel would otherwise make discarded chunks resident again.
-	requestHugePages(mapped.mapping, false)
-	mapped.populatedCount = 0 // The kernel may have had no huge page.
-	return mapped
-}
-
-func faultPage(memory []byte) time.Duration {
-	start := time.Now()
-	memory[0] = 1
-	return time.Since(start)
 }
 
 // mapMemory stops the process when no memory is left, as the Go allocator does.
