@@ -189,7 +189,7 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	defer logs.close()
 	f.config.Logger, f.config.Version = f.newLogger(logs).With("node", f.config.Name), getVersion()
 	if f.config.Roles.Has(wire.RoleBroker) {
-		host.ExtendHeapHeadroom(f.config.Broker.MemoryLimitBytes)
+		host.ExtendHeapHeadroom()
 		f.config.Broker.LimitHeap = host.LimitBrokerHeap
 	}
 	host.RequestHugePageHeap()

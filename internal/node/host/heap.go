@@ -4,20 +4,15 @@ import (
 	"runtime/debug"
 )
 
-// The ballast adds its size to the garbage between a broker's collections. A busy broker makes 1 MB/s, and near its
-// capacity each collection delays messages by up to 70 ms (journal/page-faults.md).
-const (
-	ballastDivisor                   = 16
-	minBallastBytes, maxBallastBytes = 64 << 20, 256 << 20
-)
+// ballastBytes adds that much garbage between a broker's collections. Each delays deliveries by a few
+// milliseconds for about 35 ms, which at the default rate was more than 1% of the time.
+const ballastBytes = 64 << 20
 
 var ballast []byte
 
 // ExtendHeapHeadroom lets garbage accumulate for longer. GOGC cannot say this: its headroom is proportional
 // to the heap, which retained messages and send queues can make large. The ballast is never touched.
-func ExtendHeapHeadroom(memoryLimitBytes int64) {
-	ballast = make([]byte, min(max(memoryLimitBytes/ballastDivisor, minBallastBytes), maxBallastBytes))
-}
+func ExtendHeapHeadroom() { ballast = make([]byte, ballastBytes) }
 
 // brokerBaseBytes is the heap that a broker needs besides what it accounts for: the runtime, the catalog and room for garbage.
 const brokerBaseBytes = 32 << 20
