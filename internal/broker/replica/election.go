@@ -214,7 +214,7 @@ func (g *Group) handleVoteRequest(candidate wire.Member, term uint64, r *wire.Re
 
 func (g *Group) answerBallot(request *ballot) {
 	// A member that has not yet waited for a campaign has only just lost its leader.
-	isFirstCampaign := g.election.timeout == 0 && request.IsPreVote
+	isFirstCampaign := g.election.timeout == 0
 	if request.term > g.term {
 		g.becomeFollower(request.term)
 	}
@@ -233,10 +233,16 @@ func (g *Group) answerBallot(request *ballot) {
 		}
 		g.role = roleFollower
 		g.awaitElection()
-	case !isLogCurrent && g.role == roleFollower && isFirstCampaign:
+	case !isLogCurrent && g.role == roleFollower && isFirstCampaign && (request.IsPreVote || g.isVoteIndispensable()):
 		// The preferred successor cannot win, and no other campaign is known to be in progress.
 		g.startPreVote()
 	}
+}
+
+// isVoteIndispensable reports whether no candidate can win without this member or its previous leader.
+func (g *Group) isVoteIndispensable() bool {
+	isExcluded := func(id wire.MemberID) bool { return id == g.self.ID || id == g.election.lostLeader }
+	return !g.configurations.getLatest().isQuorum(slices.DeleteFunc(g.listReachableVoters(), isExcluded))
 }
 
 func (g *Group) sendVoteReply(candidate wire.Member, reply wire.VoteReply) {

@@ -37,6 +37,21 @@ func TestOnlyAMajorityOfVotersReplacesASlowLeader(t *testing.T) {
 	c.expectLeader(1)
 }
 
+func TestVoterWithTheLongerLogCampaignsAtOnceAfterAChallenge(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.propose(1, "a")
+	c.deliverFrame(1, 2)
+	c.setSlow(true, 1, 2, 3)
+	c.getNode(3).group.challengeLeader()
+	for range 6 {
+		c.deliverFrame(3, 2)
+		c.deliverFrame(2, 3)
+	}
+	if !c.getNode(2).group.IsLeader() {
+		t.Error("member 2 has IsLeader() = false before any timeout, expected true")
+	}
+}
+
 func TestQuarantinedFollowerLeavesTheChainsAndStillVotes(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.setSlow(true, 2, 1, 3)
