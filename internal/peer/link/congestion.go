@@ -54,7 +54,8 @@ func (m *Manager) IsCongested() bool { return m.congestion.isCongested }
 // GetCongestedSilence returns the silence that congestion explains on any connection, or 0.
 func (m *Manager) GetCongestedSilence() time.Duration {
 	if !m.IsCongested() {
-		return 0
+		// The reports of a congestion may still be in this node's queues. If it alone is slow, its peers end the sessions.
+		return min(slowFactor*m.congestion.ownMedian, wire.MaxLinkAge)
 	}
 	return m.GetRoundTripMargin()
 }
@@ -117,7 +118,7 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 
 func (m *Manager) areHalfOfHostsFast() bool {
 	hostCount, fastCount := m.countVotes(func(h *host) bool {
-		return h.hasRoundTrip(m.clock.Now) && h.roundTripBeforeSilence < minOwnRoundTrip
+		return h.hasRoundTrip(m.clock.Now) && h.roundTrip < minOwnRoundTrip
 	})
 	return fastCount > 0 && 2*fastCount >= hostCount
 }

@@ -182,8 +182,9 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
 		if m.IsCongested() {
-			// The host's own median is the same for all nodes, so they do not each find another host slow.
-			roundTrip = min(roundTrip, h.reportedMedian)
+			// Full queues drop packets, and a wait for a retransmission does not make a host slow. The host's own
+			// median is the same for all nodes, so they do not each find another host slow.
+			roundTrip = min(h.roundTripBeforeSilence, h.reportedMedian)
 		}
 		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
@@ -224,10 +225,6 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		}
 		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
 		h.roundTripBeforeSilence = max(h.roundTripBeforeSilence, peer.estimateRoundTripBeforeSilence())
-		if m.IsCongested() {
-			// Full queues drop packets, and a wait for a retransmission does not make a host slow.
-			h.roundTrip = h.roundTripBeforeSilence
-		}
 		h.hasEchoes = h.hasEchoes || peer.liveness.delay.previous != 0
 		if shortest := peer.liveness.delay.minRoundTrip; shortest > 0 {
 			h.distance = min(h.distance, shortest)
