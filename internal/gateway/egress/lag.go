@@ -52,7 +52,7 @@ func (l *lagList) link(previous, next *lagState) {
 }
 
 func (e *Egress) beginLag(s *Subscription) {
-	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro, plan: pagePlan{limitBytes: minPageBytes}}
+	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro, plan: firstPagePlan}
 	s.topic.laggingCount++
 	e.statistics.LaggingCount++
 	s.subscriber.runnable.pushBack(s.lag)
@@ -117,7 +117,7 @@ func (e *Egress) finishWaiter(f *fetch) {
 		return
 	}
 	lag.failureCount = 0
-	if f.plan.limitBytes >= lag.plan.limitBytes {
+	if f.plan.floorBytes >= lag.plan.floorBytes {
 		lag.plan = f.plan
 	}
 	if s := lag.subscription; !s.subscriber.isRemoved && e.applyPage(s, f.page) {

@@ -14,21 +14,26 @@ const (
 	maxPageBytes = 128 << 10
 	// maxPageDelay is the time that a page may take, beyond two of the network's usual round trips, and still double.
 	maxPageDelay = 10 * time.Millisecond
-	// A slower page grows by 1/slowGrowthDivisor, so that the catch-up overtakes any topic that fits the link.
+	// Each late page raises the floor by 1/slowGrowthDivisor, so that the catch-up overtakes any topic that fits the link.
 	slowGrowthDivisor = 32
 )
 
 // pagePlan describes the next page of a catch-up.
 type pagePlan struct {
-	limitBytes int
-	// lateReplica is 0, or the broker whose previous page was late.
+	// limitBytes falls to floorBytes after a late page, since the next replica may be the slower one.
+	limitBytes, floorBytes int32
+	// lateReplica is 0, or the broker of the latest late page.
 	lateReplica wire.NodeID
 }
 
+var firstPagePlan = pagePlan{limitBytes: minPageBytes, floorBytes: minPageBytes}
+
 // planNextPage returns the plan that follows a page from replica.
 func (p pagePlan) planNextPage(replica wire.NodeID, roundTrip, usualRoundTrip time.Duration) pagePlan {
-	if roundTrip > maxPageDelay+2*usualRoundTrip {
-		return pagePlan{limitBytes: min(p.limitBytes+p.limitBytes/slowGrowthDivisor, maxPageBytes), lateReplica: replica}
+	if roundTrip <= maxPageDelay+2*usualRoundTrip {
+		p.limitBytes = min(2*p.limitBytes, maxPageBytes)
+		return p
 	}
-	return pagePlan{limitBytes: min(2*p.limitBytes, maxPageBytes), lateReplica: p.lateReplica}
+	floorBytes := min(p.floorBytes+p.floorBytes/slowGrowthDivisor, maxPageBytes)
+	return pagePlan{limitBytes: floorBytes, floorBytes: floorBytes, lateReplica: replica}
 }
