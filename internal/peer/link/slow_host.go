@@ -20,9 +20,10 @@ const (
 	hostsPerSkipped = 32
 	// maxFastRoundTrip is the baseline above which the network or the load sets the latency, and a few milliseconds do not.
 	maxFastRoundTrip = 5 * time.Millisecond
-	// On a fast network, a queue of minStandingQueue is slow too once it has lasted standingQueueDuration without
-	// a break. A message can pass it several times, and a cap just at a host's load keeps it from growing further.
-	minStandingQueue      = failover.SlowRoundTrip * 2 / 5
+	// On a fast network, minStandingQueue replaces failover.SlowRoundTrip for a queue that has lasted
+	// standingQueueDuration. A message can pass it several times, and under a cap just at a
+	// host's load it grows only slowly.
+	minStandingQueue      = failover.SlowRoundTrip / 5
 	standingQueueDuration = time.Second
 	// peakMemory is the time constant with which a host's peak round trip decays. Random packet loss delays
 	// one link at a time, and only the peaks show that it affects all hosts alike.
@@ -58,7 +59,7 @@ type host struct {
 	isReportingOverload bool
 	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
 	queueingPeak time.Duration
-	// queuedTime is the time since the host was last without a standing queue.
+	// queuedTime is the evidence of a standing queue.
 	queuedTime time.Duration
 	// recentBytes is the traffic with the host. It decays like peak. maxFastBytes is its maximum while the host was fast.
 	recentBytes, maxFastBytes int
@@ -94,6 +95,16 @@ type host struct {
 
 // hasRoundTrip reports whether a short roundTrip shows that the host is fast, and not that its sessions are new.
 func (h *host) hasRoundTrip(now time.Duration) bool { return h.measuredAt == now && h.hasEchoes }
+
+// updateQueuedTime lowers the evidence faster than it raises it, so that occasional queues do not add up.
+func (h *host) updateQueuedTime(hasQueue bool, tickInterval time.Duration) {
+	const recoveryFactor = 3
+	if hasQueue {
+		h.queuedTime = min(h.queuedTime+tickInterval, 2*standingQueueDuration)
+	} else {
+		h.queuedTime = max(h.queuedTime-recoveryFactor*tickInterval, 0)
+	}
+}
 
 // updateMaxFastBytes waits for an echo, because a burst that was just sent has not yet made the round trip slow.
 func (h *host) updateMaxFastBytes(now time.Duration) {
@@ -189,11 +200,10 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
-		h.queuedTime += tickInterval
-		if !m.isNetworkFast() || roundTrip-h.distance < minStandingQueue {
-			h.queuedTime = 0
-		}
-		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || h.queuedTime >= standingQueueDuration, tickInterval)
+		hasQueue := m.isNetworkFast() && roundTrip-h.distance >= minStandingQueue+slowFactor*table.baseline
+		h.updateQueuedTime(hasQueue, tickInterval)
+		hasStandingQueue := hasQueue && h.queuedTime >= standingQueueDuration
+		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || hasStandingQueue, tickInterval)
 		isOutlier := roundTrip > outlierFactor*table.slowRoundTrip
 		h.outlierTime = accumulateEvidence(h.outlierTime, isOutlier, tickInterval, failover.DegradationDelay)
 		if h.outlierTime == failover.DegradationDelay {

@@ -154,7 +154,7 @@ func TestSecondTimeoutInARowQuarantinesAHost(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUninterruptedShortQueueMakesAHostSlow(t *testing.T) {
+func TestOnlyALastingShortQueueMakesAHostSlow(t *testing.T) {
 	const delay = failover.SlowRoundTrip * 3 / 5
 	f := newFixture()
 	nodes := f.startBrokersOn("a", "b", "c")
