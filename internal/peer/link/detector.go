@@ -214,6 +214,10 @@ func (p *Peer) closeAfterTimeout(cause error) {
 	if h := p.liveness.host; h != nil {
 		h.recordTimeout(p.clock.Now, p.liveness.delay.startedAt)
 	}
+	if socket, isSocket := p.conn.(stream.Conn); isSocket {
+		// An orderly close would wait for the acknowledgments of a peer whose output is delayed.
+		stream.ResetOnClose(socket)
+	}
 	p.close(cause)
 }
 

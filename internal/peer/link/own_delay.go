@@ -95,30 +95,35 @@ func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		m.assessment.lostBrokerContactAt = max(m.assessment.lostBrokerContactAt, m.clock.Now-peer.liveness.currentSilence)
 	}
-	h := peer.liveness.host
-	if h == nil || !peer.hasReport() {
+}
+
+// noteEndByPeer takes the peer's end of a slow session for its vote. A sudden delay of this node's output ends the
+// sessions before lagTime has confirmed it. The silence counts, since TCP stops the peer's output for lack of acknowledgments.
+func (p *Peer) noteEndByPeer() {
+	now, h := p.clock.Now, p.liveness.host
+	if p.state != sessionEstablished || h == nil || !p.hasReport() {
 		return
 	}
-	// A sudden delay of this node's output ends its sessions before lagTime has confirmed it.
-	peer.liveness.delay.discardBefore(m.clock.ResumedAt)
-	if peer.exceedsPeersLimit(1) && !h.isSaturated(m.clock.Now, m.hostTable.medianBytes) {
-		h.outlierVoteUntil = m.clock.Now + failover.SuspicionDuration
+	p.liveness.delay.discardBefore(p.clock.ResumedAt)
+	isSlow := p.EstimateRoundTrip()-h.distance > convertFromMillis(p.liveness.report.SlowRoundTripMillis)
+	if isSlow && !h.isSaturated(now, p.manager.hostTable.medianBytes) {
+		h.outlierVoteUntil = now + failover.SuspicionDuration
 	}
 }
 
-// exceedsPeersLimit reports whether the round trip is factor times what the peer finds slow. The peer's
+// exceedsPeersLimit reports whether the round trip makes this node an outlier by the peer's standard. The peer's
 // own verdict would have to cross the slow link first, and peers compare only the machines that have brokers.
 //
 // The time since the last received byte does not count, because the peer's report would be out of date.
-func (p *Peer) exceedsPeersLimit(factor time.Duration) bool {
+func (p *Peer) exceedsPeersLimit() bool {
 	state := &p.liveness
 	if !p.hasReport() {
 		// The peer answers the handshake with its first report. A sudden delay ends sessions, and delays that answer.
-		limit := factor * state.host.reportedSlowRoundTrip
+		limit := outlierFactor * state.host.reportedSlowRoundTrip
 		return limit > 0 && p.clock.Now-state.delay.startedAt > limit
 	}
 	roundTrip := p.estimateRoundTripBeforeSilence()
-	return roundTrip-state.host.distance > factor*convertFromMillis(state.report.SlowRoundTripMillis)
+	return roundTrip-state.host.distance > outlierFactor*convertFromMillis(state.report.SlowRoundTripMillis)
 }
 
 // hostOpinion is the sum of the reports of one host's brokers at a tick.
@@ -147,7 +152,7 @@ func (m *Manager) collectReports() {
 			continue
 		}
 		opinion := &state.host.opinion
-		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit(outlierFactor)
+		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
 		opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
 		opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
 		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))

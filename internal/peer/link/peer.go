@@ -188,7 +188,10 @@ func (p *Peer) dispatchFrame(frameType wire.Type, body []byte) error {
 func (p *Peer) HandleDrain() {}
 
 // HandleClose implements stream.Handler.
-func (p *Peer) HandleClose(err error) { p.close(err) }
+func (p *Peer) HandleClose(err error) {
+	p.noteEndByPeer()
+	p.close(err)
+}
 
 func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 	m := p.manager
