@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -27,6 +28,12 @@ const (
 	risenShare     = 1.05
 	fallenShare    = 0.8
 	collapsedShare = 0.5
+	// collapseDuration below collapsedShare ends an overload. Acknowledgments leave a long queue in bursts.
+	collapseDuration = 500 * time.Millisecond
+	// Above stepShare, a slow host shows the overload as well as a waiting client does.
+	// From an idle cluster the step exceeds maxStepShare, and the host may never have been fast under a load.
+	stepShare    = 1.2
+	maxStepShare = 10
 	// The backlog of a failover cannot raise the goodput above maxCatchUpShare.
 	maxCatchUpShare = 20
 )
@@ -40,9 +47,13 @@ type overloadMeter struct {
 	measuredAt, throttledUntil time.Duration
 	// The rates are in publishes per second. usualGoodput is the cluster's, at the times when no client waited.
 	ownGoodput, usualGoodput float64
+	// goodputBeforeStep is usualGoodput as of the last goodput below stepShare.
+	goodputBeforeStep float64
 	// usualAt is the last time at which a client waited or the goodput had not fallen.
 	usualAt        time.Duration
 	hasFallenUntil time.Duration
+	// collapsedTime is how long the goodput has been below collapsedShare.
+	collapsedTime time.Duration
 	// isClusterOverloaded is the opinion of this node, if it is a broker.
 	isClusterOverloaded bool
 }
@@ -83,12 +94,24 @@ func (m *Manager) measureGoodput() {
 		isThrottled = isThrottled || report.IsThrottled
 	}
 	o.classifyGoodput(now, elapsed, goodput, isThrottled)
+	// After a step of the demand, the slowest host could be quarantined or degraded before the first client waits.
+	isSuspected := func(h *host) bool { return now < h.suspectedUntil }
+	if !o.hasRisen(now, goodput, stepShare) {
+		o.goodputBeforeStep = o.usualGoodput
+	} else if goodput < maxStepShare*o.goodputBeforeStep && slices.ContainsFunc(m.hostTable.hosts, isSuspected) {
+		o.isClusterOverloaded = true
+	}
 }
 
 // estimateGoodputNoise returns how far random arrivals at the rate goodput can raise its measurement.
 func estimateGoodputNoise(goodput float64) float64 {
 	const deviationCount = 4
 	return deviationCount * math.Sqrt(goodput/goodputMemory.Seconds())
+}
+
+// hasRisen reports whether the demand has raised goodput above share times the usual one.
+func (o *overloadMeter) hasRisen(now time.Duration, goodput, share float64) bool {
+	return goodput > share*o.usualGoodput+estimateGoodputNoise(o.usualGoodput) && now >= o.hasFallenUntil
 }
 
 func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput float64, isThrottled bool) {
@@ -102,6 +125,10 @@ func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput floa
 	} else if hasFallen {
 		o.hasFallenUntil = now + failover.HoldTimeout
 	}
+	o.collapsedTime += elapsed
+	if goodput >= collapsedShare*o.usualGoodput {
+		o.collapsedTime = 0
+	}
 	switch {
 	case !isThrottled:
 		memory := usualFallMemory
@@ -110,9 +137,9 @@ func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput floa
 		}
 		o.usualGoodput = updateAverage(o.usualGoodput, goodput, elapsed, memory)
 		o.isClusterOverloaded = false
-	case goodput < collapsedShare*o.usualGoodput:
+	case o.collapsedTime >= collapseDuration:
 		o.isClusterOverloaded = false
-	case goodput > risenShare*o.usualGoodput+estimateGoodputNoise(o.usualGoodput) && now >= o.hasFallenUntil, goodput > maxCatchUpShare*o.usualGoodput:
+	case o.hasRisen(now, goodput, risenShare), goodput > maxCatchUpShare*o.usualGoodput:
 		o.isClusterOverloaded = true
 	}
 }
