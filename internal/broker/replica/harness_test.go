@@ -16,7 +16,8 @@ import (
 
 // testLink is one direction of a session.
 type testLink struct {
-	queue []byte
+	isSuspected bool
+	queue       []byte
 	// isStalled holds the frames without ending the session.
 	isStalled bool
 	// isSlow is the sender's opinion of the receiver.
@@ -30,7 +31,7 @@ func (l *testLink) CountQueuedBytes() int                  { return len(l.queue)
 func (l *testLink) GetVersion() int                        { return l.version }
 func (l *testLink) HasCatchUpCredit() bool                 { return true }
 func (l *testLink) RecordCatchUp(int)                      {}
-func (l *testLink) IsSuspected() bool                      { return l.isSlow }
+func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
 

@@ -97,11 +97,16 @@ func (g *Group) scheduleChallenge() {
 // supportsReplacement reports whether this follower grants a pre-vote although it has a leader.
 func (g *Group) supportsReplacement(request *ballot) bool {
 	leader, candidate := g.following.leaderLink, g.set.links[request.candidate.Node]
-	if request.term != g.term || candidate == nil || candidate.IsSuspected() || g.isLeaderInGrace() {
+	if request.term != g.term || candidate == nil || g.isLeaderInGrace() {
 		return false
 	}
 	if !leader.IsSuspected() || candidate.IsQuarantined() {
 		return false
+	}
+	// A voter whose own backlog has just drained suspects every member. That must not keep a leader that it has
+	// quarantined and that the candidate has lost.
+	if candidate.IsSuspected() {
+		return leader.IsQuarantined() && request.VoteRequest != challenge
 	}
 	// A candidate that is no challenger has lost the leader altogether, and a suspicion confirms that. The exception is a
 	// leader that has committed nothing yet, which is still sending its log to every follower at once.

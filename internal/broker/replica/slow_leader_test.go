@@ -52,6 +52,21 @@ func TestVoterWithTheLongerLogCampaignsAtOnceAfterAChallenge(t *testing.T) {
 	}
 }
 
+func TestSuspectedCandidateReplacesAQuarantinedLeaderThatItHasLost(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.setSlow(true, 1, 3)
+	c.getNode(3).set.links[2].(*testLink).isSuspected = true
+	c.disconnect(1, 2)
+	c.getNode(2).group.startPreVote()
+	for range 4 {
+		c.deliverFrame(2, 3)
+		c.deliverFrame(3, 2)
+	}
+	if !c.getNode(2).group.IsLeader() {
+		t.Error("member 2 has IsLeader() = false, expected true")
+	}
+}
+
 func TestQuarantinedFollowerLeavesTheChainsAndStillVotes(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.setSlow(true, 2, 1, 3)
