@@ -163,6 +163,7 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.sendAllRoutes(peer)
+		b.awaitSlowReport(peer)
 	}
 }
 

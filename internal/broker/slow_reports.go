@@ -25,6 +25,14 @@ func (b *Broker) handleSlowBrokers(gateway link.Session, body []byte) error {
 	return nil
 }
 
+// awaitSlowReport takes a new session for slow until the gateway's first report. This broker's handshake may wait in
+// a queue for seconds, while the gateway publishes through a proxy and awaits the results.
+func (b *Broker) awaitSlowReport(gateway link.Session) {
+	if !gateway.IsLocal() && gateway.GetVersion() >= wire.VersionInitialSlowBrokers {
+		b.setSlowReport(gateway, []wire.NodeID{b.self})
+	}
+}
+
 func (b *Broker) setSlowReport(gateway link.Session, nodes []wire.NodeID) {
 	reports := &b.slowReports
 	delete(reports.byGateway, gateway)

@@ -63,7 +63,7 @@ func (p *proxyTable) handlePeerUp(peer link.Session) {
 		return
 	}
 	p.brokers = append(p.brokers, peer)
-	if len(p.slow) > 0 {
+	if len(p.slow) > 0 || peer.GetVersion() >= wire.VersionInitialSlowBrokers {
 		p.sendSlowBrokers(peer)
 	}
 	switch {

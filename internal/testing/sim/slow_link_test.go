@@ -83,6 +83,20 @@ func TestOneSlowLinkBetweenAGatewayAndALeaderIsBypassed(t *testing.T) {
 	}
 }
 
+// The broker has the gateway's handshake, and the gateway still waits for the broker's.
+func TestResultsBypassASessionWhoseHandshakeIsDelayed(t *testing.T) {
+	testScenario(t, configureSlowBroker, func(s *Simulation) {
+		gateway := s.getGateway(0)
+		undo := s.startBottleneck(s.findLeader(0), bottleneck{delay: 5 * time.Second, peerAddress: gateway.info.Address})
+		s.runFor(failover.GatewayLinkTimeout + 4*failover.LinkCheckInterval)
+		for range 10 {
+			s.expectLatencyThrough(failover.SlowRoundTrip, gateway)
+			s.runFor(300 * time.Millisecond)
+		}
+		undo()
+	})
+}
+
 // A broken link counts as the failure of one of its ends, so f = 2 tolerates a crash before the catalog has reacted.
 func TestCrashSoonAfterALinkBetweenBrokersBreaks(t *testing.T) {
 	configure := func(config *Config) {
