@@ -44,6 +44,8 @@ type congestionMeter struct {
 	isCongested bool
 	// confirmedAt is the last tick at which this node's own round trips agreed with a congestion.
 	confirmedAt time.Duration
+	// confirmedEvidence is the part of evidence that this node's own round trips have confirmed.
+	confirmedEvidence time.Duration
 	// samples is scratch space.
 	samples []time.Duration
 }
@@ -108,7 +110,8 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	}
 	// The queues of a long congestion drain for moments, in which the sessions with an excused silence must not end.
 	unconfirmedTime := m.clock.Now - c.confirmedAt
-	isNetworkSlow := c.evidence > 0 && (unconfirmedTime == 0 || wasCongested && unconfirmedTime < c.evidence)
+	c.confirmedEvidence = accumulateEvidence(c.confirmedEvidence, isSlow && unconfirmedTime == 0, tickInterval, maxCongestionEvidence)
+	isNetworkSlow := c.evidence > 0 && (unconfirmedTime == 0 || wasCongested && unconfirmedTime < c.confirmedEvidence)
 	isOverloaded := m.detectOverload()
 	c.isCongested = isNetworkSlow || isOverloaded
 	if c.isCongested != wasCongested {

@@ -54,6 +54,23 @@ func TestConsecutiveDelaysOfTwoMachinesAreNoCongestion(t *testing.T) {
 	expectQuarantined(t, nodes[2:], "b")
 }
 
+func TestShortOverlapOfTwoSlowHostsIsAShortCongestion(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	for delay := time.Duration(0); delay <= time.Second; delay += 50 * time.Millisecond {
+		nodes[0].Output.Delay = delay
+		f.run(100 * time.Millisecond)
+	}
+	nodes[0].Output.Delay = 0
+	for delay := time.Duration(0); delay <= time.Second; delay += 50 * time.Millisecond {
+		nodes[1].Output.Delay = delay
+		f.run(70 * time.Millisecond)
+	}
+	if nodes[2].manager.IsCongested() {
+		t.Error("IsCongested() = true after the first host's backlog has drained, expected false")
+	}
+}
+
 func TestNodeWithFastLinksFindsNoCongestion(t *testing.T) {
 	f := newFixture()
 	nodes := f.startBrokersOn("a", "b", "c")
