@@ -34,6 +34,7 @@ func (r *run) finish(ctx context.Context) (*report.Report, error) {
 	}, statistics.Merge); err != nil {
 		return nil, err
 	}
+	r.printVariants(statistics)
 	if statistics.FirstError != "" {
 		r.printProgress("first client error: %s", statistics.FirstError)
 	}

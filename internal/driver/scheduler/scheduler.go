@@ -10,6 +10,8 @@
 // class's queue has drained, until it has maxBatchFlowCount flows.
 package scheduler
 
+import "github.com/hivelane/hivelane/internal/base/hx"
+
 import (
 	"time"
 
@@ -106,7 +108,7 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	now = s.runTurn(stream.SparseDelivery, now, quantum, load)
 	isHeld := s.clock.Now < s.heldUntil
 	if !isHeld {
-		now = s.runTurn(stream.Delivery, now, quantum, load)
+		now = s.runTurn(stream.Delivery, now, quantum+extra(), load)
 	}
 	for class := stream.Handshake; class <= stream.CatchUp; class++ {
 		now = s.runTurn(class, now, quantum/2, load)
@@ -205,3 +207,4 @@ func (s *Scheduler) getPacedDeadline(isBusy bool) time.Duration {
 	}
 	return s.getAcknowledgmentDeadline(isBusy)
 }
+func extra() time.Duration { if hx.On['w'] { return time.Duration(hx.Extra) }; return 0 }
