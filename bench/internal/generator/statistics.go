@@ -23,7 +23,6 @@ type Statistics struct {
 	Groups          []GroupStatistics
 	// FirstError describes the first failed connect or subscribe.
 	FirstError string
-	Slots [512]histogram.Histogram
 }
 
 // GroupStatistics are the measurements of one subscriber group.
@@ -58,9 +57,6 @@ func (s *Statistics) Merge(other *Statistics) {
 	s.CPUTime += other.CPUTime
 	s.CollectionCount += other.CollectionCount
 	s.FirstError = cmp.Or(s.FirstError, other.FirstError)
-	for i := range s.Slots {
-		s.Slots[i].Merge(&other.Slots[i])
-	}
 	s.SendLag.Merge(&other.SendLag)
 	for i := range other.AckLatencies {
 		s.AckLatencies[i].Merge(&other.AckLatencies[i])

@@ -1,7 +1,5 @@
 package generator
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"context"
 	"fmt"
@@ -314,9 +312,6 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 		}
 		if g.plan.IsSteady(message.scheduled) {
 			gr.statistics.SteadyLatency.Record(latency)
-			if at := (int64(message.scheduled)+g.origin.Load())/1000 + wallOffset; at%hx.SlotMicros > 15000 && at%hx.SlotMicros < 93000 {
-				g.statistics.Slots[at/hx.SlotMicros%512].Record(latency)
-			}
 			if arrival := a.connection.lastArrival; arrival >= message.scheduled && arrival <= now {
 				gr.statistics.ArrivalLatency.Record(arrival - message.scheduled)
 			}
@@ -342,5 +337,3 @@ func (a *attachment) HandleNotice(after, next target.Position) {
 func (a *attachment) HandleFailure(err error) {
 	go a.retry(fmt.Errorf("subscription ended: %w", err))
 }
-
-var wallOffset = time.Now().UnixMicro() - host.ReadClock().Microseconds()

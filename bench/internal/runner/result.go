@@ -34,7 +34,6 @@ func (r *run) finish(ctx context.Context) (*report.Report, error) {
 	}, statistics.Merge); err != nil {
 		return nil, err
 	}
-	r.printVariants(statistics)
 	if statistics.FirstError != "" {
 		r.printProgress("first client error: %s", statistics.FirstError)
 	}

@@ -1,7 +1,5 @@
 package eventloop
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"cmp"
 	"context"
@@ -187,7 +185,6 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 		l.stalls.endPhase(StallGoroutines, now)
 		l.stalls.endIteration()
 		l.clock.PreemptedTime = l.statistics.Stalls.Durations[StallHost]
-		hx.Extra = int64(min(max(now-busySince-time.Millisecond, 0), 2*time.Millisecond))
 		l.statistics.BusyTime += now - busySince
 		l.load.recordIteration(now, now-busySince, machine.CountMessages())
 		if running {
@@ -201,7 +198,6 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 // runIteration returns the time by which the next iteration must start.
 func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.statistics.PollCount++
-	hx.Update(l.clock.UnixMicro)
 	l.runTasks()
 	l.stalls.endPhase(StallTasks, l.readTime())
 	l.readConnections()

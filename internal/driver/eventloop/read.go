@@ -1,7 +1,5 @@
 package eventloop
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"io"
 	"os"
@@ -59,7 +57,7 @@ func (l *Loop) readConnections() {
 	r.clientDuration, r.extraPeerDuration = 0, 0
 	if r.clients.Len() > 0 {
 		startedAt := l.readTime()
-		for remaining := r.clients.Len(); remaining > 0 && (r.clientDuration < readSlice || hx.On['r'] && r.clientDuration < readSlice+time.Duration(hx.Extra)); remaining-- {
+		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
 			r.clients.Pop().ReadOnce()
 			l.clock.ClientReads.RecordPop(l.clock.GetRunningTime(), r.clients.Len())
 			now := l.readTime()

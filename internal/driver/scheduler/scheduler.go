@@ -10,8 +10,6 @@
 // class's queue has drained, until it has maxBatchFlowCount flows.
 package scheduler
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"time"
 
@@ -108,7 +106,7 @@ func (s *Scheduler) RunRound(load Load) time.Duration {
 	now = s.runTurn(stream.SparseDelivery, now, quantum, load)
 	isHeld := s.clock.Now < s.heldUntil
 	if !isHeld {
-		now = s.runTurn(stream.Delivery, now, quantum+extra(), load)
+		now = s.runTurn(stream.Delivery, now, quantum, load)
 	}
 	for class := stream.Handshake; class <= stream.CatchUp; class++ {
 		now = s.runTurn(class, now, quantum/2, load)
@@ -207,4 +205,3 @@ func (s *Scheduler) getPacedDeadline(isBusy bool) time.Duration {
 	}
 	return s.getAcknowledgmentDeadline(isBusy)
 }
-func extra() time.Duration { if hx.On['w'] { return time.Duration(hx.Extra) }; return 0 }

@@ -1,11 +1,5 @@
 package host
 
-import "math/rand/v2"
-
-import "runtime"
-
-import "time"
-
 import (
 	"runtime/debug"
 )
@@ -18,9 +12,7 @@ var ballast []byte
 
 // ExtendHeapHeadroom lets garbage accumulate for longer. GOGC cannot say this: its headroom is proportional
 // to the heap, which retained messages and send queues can make large. The ballast is never touched.
-func ExtendHeapHeadroom() { ballast = make([]byte, ballastBytes)
-go func() { for { time.Sleep(time.Second+rand.N(2*time.Second)); runtime.GC() } }()
-}
+func ExtendHeapHeadroom() { ballast = make([]byte, ballastBytes) }
 
 // brokerBaseBytes is the heap that a broker needs besides what it accounts for: the runtime, the catalog and room for garbage.
 const brokerBaseBytes = 32 << 20

@@ -1,7 +1,5 @@
 package link
 
-import "github.com/hivelane/hivelane/internal/base/hx"
-
 import (
 	"time"
 
@@ -171,10 +169,7 @@ func (m *Manager) adaptFlushInterval() {
 	target := min(max(flushIntervalGain*(m.queueing.delay-toleratedQueueingDelay), 0), limit)
 	p := &m.pacer
 	p.interval += max((target-p.interval)/2, (target-p.interval)/4)
-	if p.interval >= minFlushInterval {
-println("PACED", p.interval)
-}
-	if hx.On['p'] || p.interval < minFlushInterval {
+	if p.interval < minFlushInterval {
 		p.interval = 0
 	}
 	m.config.Network.SetPacing(stream.Pacing{
