@@ -276,5 +276,10 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		table.commonRoundTrip = table.peaks[(hostCount-1)/4]
 	}
 	skippedCount := minSkippedCount + hostCount/hostsPerSkipped
-	return table.peaks[max(hostCount-1-skippedCount, medianIndex)], table.byteCounts[medianIndex]
+	baselineIndex := max(hostCount-1-skippedCount, medianIndex)
+	if h := table.lastSlowHost; h != nil && now < h.suspectedUntil {
+		// While one of three hosts is known to be slow, the next slow one would be the median.
+		baselineIndex = max(hostCount-1-skippedCount, 0)
+	}
+	return table.peaks[baselineIndex], table.byteCounts[medianIndex]
 }

@@ -140,6 +140,16 @@ func (f fixture) buildBacklog(output *simnet.Bottleneck) {
 	f.run(3 * time.Second)
 }
 
+func TestSecondOfThreeHostsIsQuarantinedWhileTheFirstIsStillSlow(t *testing.T) {
+	f := newFixture()
+	nodes := f.startNodesOn([]string{"a", "b", "c"}, []string{"d"})
+	for index, expected := range []string{"a", "b"} {
+		delayLinksTo(nodes[3], nodes[index])
+		f.run(3 * time.Second)
+		expectQuarantined(t, nodes[3:], expected)
+	}
+}
+
 func TestSecondTimeoutInARowQuarantinesAHost(t *testing.T) {
 	f := newFixture()
 	nodes := f.startBrokersOn("a", "b", "c")
