@@ -102,7 +102,7 @@ together; that gain was not measured by itself. In the handlers of peer frames, 
 | 18 cores, 5487a39 | 742, 817, 899 | 817, 817, 742 | 676, 676, 559 | 330, 273, 300 |
 
 On 18 cores, six NATS servers had the best p99 of 3, 6, 9 and 18, in single runs with up to 7% of steal time. From about 750,000/s on, a process that only sleeps on the
-servers' cores paused for 14 ms or more with every Hivelane build. That is not explained, and may set the limit there.
+servers' cores paused for 14 ms or more with every Hivelane build. [The hypervisor causes that.](#the-pauses-on-18-cores)
 
 | Target | Result |
 |---|---|
@@ -123,10 +123,87 @@ prototype without failure handling, and 0.2 for the loop.
 | Applying, on three replicas | 10% | 1.4 |
 | The other Go code, in which only the copies (3%) exceed 1.5% | 24% | 3.4 |
 
-An overloaded cluster, whose socket calls carry large batches, still took 9.4 µs, of which 6.2 in Go. So batching the socket calls cannot give more than 1.5 times. Not built:
+An overloaded cluster, whose socket calls carry large batches, still took 9.4 µs, of which 6.2 in Go. So batching the socket calls cannot give more than 1.5 times. The [next section](#the-listed-options-each-built) replaces these estimates:
 
 - **Batched submission** was [measured before](socket-write-cost.md), and entering the kernel is 1.3% of this profile.
 - **Shorter headers, and one frame for many shards.** Decoding the group header is 0.4%, and the per-shard cost is cache misses, which a shared frame keeps. On a compressed
   trunk, everything but the payloads is [260 of 1,720 B](trunks.md).
 - **No payload back to its host, and one copy per host.** All copies together are 7% here. In a large fleet, a message's publisher, replicas and subscribers rarely share a host.
 - **Cheaper duplicate detection and fewer clock reads.** The producer's lookup is 1%, and the clock 0.4%.
+
+## The listed options, each built
+
+**Method.** Bytes come from the simulator: payloads of 200 B, two subscribers on random nodes, 256 shards, and all sockets including the clients'. Each cell is one run.
+Latency comes from `backend.toml` on an otherwise idle 32-core AMD EPYC VM, with variants that alternate every 97 ms within runs of 17 to 24 s (e23cbeb has the switch, and 078d700 removes it).
+Its cells have the change in three runs: 390,000/s and 420,000/s on 6 cores, and 825,000/s on 18. Two equal variants differed by up to 1% in the median and 3% in the p99.
+
+### Fewer bytes and frames
+
+| Option | B per publish, 3 hosts of 2 nodes | 12 hosts of 4, paced and compressed | Median latency | Kept |
+|---|---|---|---|---|
+| Before | 1,770 | 2,364 | | |
+| Varints in the headers of appends and reports (bc266ee) | −151 | −146 | +8, +8, +4% | No |
+| That, and packed entry and publish headers (3f77628) | −67 more | −49 more | +23, +32, +20% in all | No |
+| Those, and no payload back to the follower that forwarded it (e76ac76) | −147 more | −39 more | +31, +29, +5% in all | No |
+| Varints, and one frame for all shards of a link (dd845c4) | +5 more | +10 more | +7, +8, +2% in all | No |
+| One copy per host for its subscribers (e0aec8d) | 0 | −15 | Not run: three hosts send no feed over the network | No |
+| **Headers as bit fields, with the long frame as a fallback (fa7a468)** | −126 | −115 | **−5, −7, −1%** | Yes |
+
+9262936 reverts the rejected ones. Their run on 18 cores had 7% of steal time.
+
+- **I expected the varints to be free.** Each frame is encoded once and decoded twice, for the prefetch and for its handler. Two words of bit fields save nearly as much and decode faster than the long frame.
+- **An echo instead of the payload** costs nothing measurable beyond the packed entries that carry it. It saves 8% on three hosts and 0.7% on 24, and needs a buffer per leader with its own window.
+- **A shared frame** saves 2 B per record and adds 4. The simulator has few records per frame. The real runs, with longer iterations, gained no time either.
+- **1,500 B on a fleet would need one copy fewer.** Seven copies of the payload are 1,460 B, and on 24 hosts the two options against copies removed 18 and 5 B.
+
+### A message that has waited passes the pacer
+
+In 35fb457, a feed message flushes its trunk once it is older than the flush interval plus twice the queueing delay. The simulator ran 12 hosts of 4 nodes at 12,000 publishes/s:
+
+| Packets/s per host; seeds | Mean p50, ms | Mean p99, ms |
+|---|---|---|
+| 6,000; six | 19.1 to 19.9 | 44.9 to 47.5 |
+| 4,500; six | 29.2 to 25.1 | 78.6 to 67.3 |
+| 3,700; three | 29.5 to 29.0 | 72.7 to 69.6 |
+
+It gains 14% at one budget and nothing at the other two, and needs synchronized wall clocks. 9262936 reverts it. It was not run on a fleet.
+
+### Write policies near the limit
+
+| Variant (e23cbeb) | Median | p99 |
+|---|---|---|
+| A client is written at most once per ms | +4, +6, +5% | −1, −2, +2% |
+| A client is read at most every 0.7 ms | +5, +12, +17% | +1, +2, +20% |
+| Both | +5, +24, +16% | +6, +8, +9% |
+| Peers are written at most every 0.3 ms | +4, −2, +2% | −2, −4, −2% |
+| Twice the quantum | +30, +32, +23% | +18, +32, +22% |
+| Two thirds of the quantum | −4, −8, −6% | +8, +3, +1% |
+| Rings are read and written every 100 and 50 µs instead of 30 and 10 | +1, +8, +9% | −1, +6, +22% |
+| Other goroutines run every 2 ms instead of in each iteration | +3, −6, −2% | −1, −9, −4% |
+
+None is kept. A busy loop already batches as much as its load requires: a socket call that one class saves is spent by another, and the wait is added.
+
+881c793 (reverted by 490879c) extends the clients' turns after an iteration above 1 ms. With a forced collection every 2 s, in three runs on 6 cores, the p99.9 fell from 37, 38 and 30 ms to
+26, 15 and 20. But the median rose by 6 to 10%, and the p99 went from 12.5, 11.7 and 8.2 ms to 12.1, 7.3 and 10.4.
+
+A new optimization profile (fb1dd2e) had a p50 of 1.9 ms and a p99 of 7.1 at 405,000/s on 6 cores, and the old one 2.6 and 10.6. Those are medians of six separate runs, whose ranges overlap.
+[page-faults.md](page-faults.md#near-the-capacity) has the attempts with huge pages and the collector.
+
+### The pauses on 18 cores
+
+The hypervisor deschedules a virtual CPU; no code in the guest causes them.
+
+- In two traces of all server cores (`perf record -e cpu-clock -e sched:sched_switch`), the timer's samples themselves stop for 6 to 19 ms, also in the middle of user code. Nearly all long gaps are on one core, about once per second.
+- Pinned busy loops in C, without any server, have the same gaps. In 5 s, gaps above 4 ms hit 1 of 24 loops, 9 of 28, 16 of 30 and 15 of 32. One core had them once per second in three of the four runs.
+- From 750,000/s on, the generator spins on 13 or 14 cores, so the benchmark keeps nearly all 32 busy.
+
+They do not set the limit by themselves. At 900,000/s, two runs each with 14, 12 and 11 generator processes had a p99 of 4.7 and 4.1 ms, 4.6 and 5.0, and 4.6 and 4.5. Only the first had a pause, of 13 ms.
+
+### Three suspected regressions
+
+| Figure | This release | 4feb343 | Verdict |
+|---|---|---|---|
+| `pub` of one line, median of 41, on three clusters | 9.7, 10.2, 10.5 ms | 9.4, 11.5, 9.6 ms | Equal, as is `sub`. Compiling one regular expression took 1 ms of both, which bbef305 removes |
+| Surge p99 of MQTT with TLS, one quiet run of 25 s | 35 ms; by second 7 to 113 | 33 ms; by second 6 to 61 | Equal within the noise. A run of 8 s is decided by its worst second |
+| p99 of a kill's second, median of five | 32 ms | 15 ms; **30** without its memory holder | The [removal of that process](stalls.md#the-pause-after-a-kill) causes it |
+| Longest pause after a kill, median | 92 ms (58 to 147), of 11 | 51 ms, of 5; without the holder 72 (54 to 128), of 11 | The same. Longer turns for resubscribing clients changed nothing |

@@ -35,3 +35,17 @@ The message path allocates nothing, but subscriptions and catalog reports make a
 collected every 16 s, for 35 ms, of which 10 ms on the loop's core. Six nodes together spent 1.3% of the time so, which is
 inside the p99. A higher `GOGC` would multiply a heap that retained messages can make large, so a broker has an untouched
 ballast of 64 MiB instead. Its own effect on the p99 was not separated from the noise.
+
+## Near the capacity
+
+On 6 cores at 405,000 publishes/s, most periods of 97 ms have a p99 of 4 to 8 ms, and up to four in 10 s have 40 to 70. Marking then takes 38 to 61 ms, of which 11 to 17 on the
+collector's worker, and the loop's iterations reach 6 to 13 ms. Without the periods above 15 ms, four runs had a p99 of about 6.0, 3.6, 4.1 and 4.8 ms instead of 6.9, 6.3, 4.8 and 5.5.
+**This is the largest known loss that is not socket time.** I suspected the pacer of prolonging these episodes; it never acted in them.
+
+| Option | Result | Kept |
+|---|---|---|
+| A ballast of a sixteenth of the memory limit, up to 256 MiB (48d2c64, reverted by 87a6aa1) | No collection instead of six per run, but at 435,000/s a p99 of 38, 375, 206, 35, 329 and 10 ms against 39, 15, 34, 12, 15 and 11. Probably each burst faults in cold huge pages | No |
+| A ballast of 256 MiB, and 128 MiB of the heap resident from the start | A p99.9 of 10 ms instead of 33 and a p99 of 6.8 instead of 7.1, as medians of six | No, and not committed: it only postpones both costs beyond a short run |
+| Messages on huge pages until a fault takes 1 ms (2054920, reverted by dafc863) | Median −2, +2 and −1%. Six faults took longer, in three runs of 16 s | No |
+
+Not tried: egress topics and subscriptions without pointers, which would shorten the marking.

@@ -28,7 +28,7 @@ the link timeout of 300 ms comes first, which explains the tail of 360.
 | Option | Verdict |
 |---|---|
 | Huge pages for the messages | Frees faster, and brings back the [stalls of 6 ms](page-faults.md). |
-| A thread without descriptors that exits last, under `SCHED_IDLE` | Not built. Nothing orders the exits, and on a busy core it would keep the memory for many seconds. |
+| A thread without descriptors that exits last, under `SCHED_IDLE` | Nothing orders the exits: it ended last in 1 of 28 kills on one core of a busy machine, and in 7 of 14 on many (ffd67f8, reverted by a775301). |
 | A shorter link timeout | It would turn pauses into elections. |
 | A second process in the address space (in 4feb343; since removed) | The dying process only drops a reference. It takes 40 lines of assembly, so it exists for amd64 alone. |
 
