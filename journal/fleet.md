@@ -283,7 +283,7 @@ the same fault paused them for at most 1.9 s, and nothing failed.
 
 **Pauses without a fault** were 3 to 14 s on the earlier fleets. They are gone up to a quarter of the peak. At the whole peak, 3.4 and 4.3 s remain. In the second run
 the longest delays began when the hypervisor stalled one broker's VM for about 0.5 s, which was then quarantined. In the first run they had no such event. The
-VMs also retransmitted 13 to 47 segments/s each. Five simulations of such a stall had waits of at most 0.6 s, so the cause is not proven.
+VMs also retransmitted 13 to 47 segments/s each. Five simulations of such a stall had waits of at most 0.6 s, so the cause was [found only later](#the-cause-of-the-pauses-without-a-fault).
 
 **The generator's share.** With 15 load VMs, 4feb343 collapsed at 1,500,000 publishes/s on 24 hosts. With 36 load VMs, and clients that space their writes, the
 same server build carried that load for 8 s at a p99 of 156 ms, with 102 quarantines. So a part of this release's gain on services is the SDK's, and a part is
@@ -292,3 +292,67 @@ only a larger generator. The two were not separated.
 **Above 1,500,000/s on 24 hosts,** the fleet decides. 6a5d33c carried 2,250,000/s at a p99 of 325 ms on one fleet. On the next, where two VMs had over a core of
 steal time, 79a7e56 had a p99 of 2.4 s at 1,875,000/s and 3.3 s at 2,250,000/s. A slow start of the admission window did not help there (5.1 and 7.3 s). The backlog lasted
 as long as the load, and most refusals were on the VM with the most steal time, so that VM was probably the limit. A run without admission was not made.
+
+## The cause of the pauses without a fault
+
+The logs of the whole peak were gone. One fact remained: messages took 21 s, but no subscriber paused for more than 4.3 s. A retransmission or a timeout stops a stream,
+and would have made the two equal. So some publisher had a growing backlog, and was still served.
+
+The earlier simulations of the stall had missed the fleet's shape. With 126 leaders, a gateway has about 30 publishes/s for each, and some gateways have a far slower path
+than the others. This simulation has 60 brokers, three gateways with one service of 2,000 publishes/s each, and up to 20 ms of jitter per hop. Cells have the longest delivery in one run.
+
+| Condition | 37a9552 | b95fa3f |
+|---|---|---|
+| A broker stalls for 0.5 s | 0.7 s | |
+| 0.3% of the segments are lost, with TCP's backoff; also with the stall | 0.7; 1.0 s | |
+| 2% are lost, about ten times the fleet's retransmissions | 2.6 s | 1.6 s |
+| One gateway has up to 150 ms of jitter | 0.4 s | |
+| That and the stall | **12 s after 18 s, and growing** | 1.4 s |
+| 250 ms, 0.2% of loss and the stall | **10 s, and growing** | 1.8 s |
+
+- **Admission collapsed below the capacity.** A window per leader held about ten publishes. Chance filled one of 60, the service was not read, its rate fell, and the windows
+  followed the rate down to half of the demand. Without admission, three seeds of the fifth row had 1.2 to 1.6 s, against 12 to 14 s. `overload.md` has the new design.
+- **A busy topic restarted with a window of 128** after each failover, however much it had had in flight. Without admission, that alone left 2.4 to 3.1 s in the last row.
+  The window now starts at twice what was in flight, and halves with each further interruption (773e65c, 86d588f).
+- Packet loss, the first guess, explains nothing at the fleet's rate.
+
+On VMs, 6 gateways had the peak's load each, with 60 leaders on 6 hosts. All had up to 35 ms of added delay, two gateways 260 and 330 ms, and three hosts stalled for 0.5 s in turn.
+With the old admission, deliveries took 34 s and 183,000 publishes failed. The benchmark now names the connections of its longest delays: the slowest acknowledgments were all on the two slow gateways, with at most 2 retransmissions each.
+That reproduces the symptom, and does not prove that the whole peak had no second cause. The pause of 2.7 s on 24 hosts has the same shape, 40 publishes/s per leader, but no log.
+
+The same run with the new admission found two more delays:
+
+- **The new pacing of phones took the slow paths for saturation,** and held trips for 7 to 12 s. A fan-out, or the start of the load, counted as a risen demand. Requiring a
+  longer surge did not help on VMs. `overload.md` has the rule that followed.
+- **One service's connection fell 23 s behind** at about 1 MB/s, after its round trip had jumped from 2 to 360 ms. In a repetition, `ss` showed that gateway's sockets
+  with unsent bytes, one of them at BBR's minimum window of 4 segments. So TCP's throughput is the likely cause. With 130 ms, no service waited for more than 1.2 s.
+
+Counting three times a gateway's own round trip as transit ended all throttling in the simulations above. It lowered the goodput of a real overload to 77%, and was reverted.
+
+## The loss of a zone
+
+A phone's resume took 11 packets in three round trips. Its Subscribe now follows the Hello in one packet, and both ends delay the handshake's acknowledgments, which leaves 5 to 7 in two round trips (54775c4).
+A remaining gateway sent about 3.6 extra packets per reconnect before, and about 2 now.
+
+The fleet had 6 VMs each for brokers, gateways and the load, of 3 cores. Their tunnel sent 60,000 to 90,000 packets/s when saturated, three times that of the whole peak's fleet, so the 5.5 s did not recur.
+Cells have the longest pause of phones; of services, in seconds, from one run of `failover.toml` each. The last column is from other VMs.
+
+| Load per gateway, of the peak's | 37a9552 | Fewer packets | And redials spread over 0.8 s | Fewer packets and racing dials |
+|---|---|---|---|---|
+| 55% | 1.56; 0.29 | 1.10; 0.24 | 1.32; 0.24 | **0.46; 0.30** |
+| 83% | 1.68; 0.45 | 1.52; 0.29 | 1.74; 0.39 | |
+| 112% | 1.88; 0.47 | 1.84; 0.39 | 1.57; 0.45 | **1.53; 0.32** |
+| 157% | | | | **1.51; 0.58** |
+
+- The slowest phones had connections that were only 20 ms old. They had most likely dialed a dying host, and waited 1 s for the SYN's retransmission or 1.5 s for their second dial.
+  Two such dials in a row take 4.5 s, which among 620,000 phones may be the 5.5 s. Phones now race further dials until one is accepted (28f2664).
+- Spreading the redials removed most retransmissions and no pause. It was a patch of three lines, and was not committed.
+- Services needed no priority beyond the scheduler's classes.
+- At 180%, the remaining gateways reached their connection limit. The 12,000 phones above it dialed about 40,000 times per second, and saturated the network of the others.
+  They now back off (4a33c4a), which only a unit test covers.
+
+## Repair of a full host
+
+Six VMs in three zones were filled to 48% of their memory limit, 14.5 GB each, and one was killed. **The repair never finished:** all replicas went to the other host of its zone, which
+reached 68%, and 311 shards kept two replicas beside four hosts with room. Earlier repairs had been of nearly empty hosts. A repair now falls back to another zone (73cbc64),
+and took 20 s on other VMs. The host's return took 62 s on the first fleet and 37 s on the second, at the 250 and 410 MB/s that it received.

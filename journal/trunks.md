@@ -125,3 +125,18 @@ servers and generators alike. Cells have p50; p99 in ms, and Hivelane's CPU time
 - Eight half-idle nodes spent a third of their time on wake-ups: 28,000/s per host, against 700 with the sleep. A fixed 1 ms costs 2.6 ms at low load,
   so the sleep is a sixteenth of the flush interval.
 - S2 removes 18% of a trunk's bytes with random payloads and 51% with JSON, for 8% of the CPU time. Seven copies of a random payload are already 1,460 B of the 1,720 B per publish.
+
+### The idle cost
+
+24 hosts of 8 nodes ran in network namespaces on 12 cores, one run per row. System calls and Go's scheduler took half of the CPU time, for 3,000 wake-ups per second and host.
+Most of the rest was cache misses in 15,000 heartbeats. The sorting of owners, which a review had suspected, was below 2%.
+
+| A heartbeat waits for its host's others | Packets/s per host | Cores per host |
+|---|---|---|
+| 2 ms | 600; 620 | 0.18; 0.19 |
+| **8 ms**, in a fleet of this size | 445 | 0.14 |
+| 8 ms, and an idle loop sleeps 1 ms before it asks for wake-ups (not committed) | 455 | 0.14 |
+
+One batch and its acknowledgment per trunk and period are 460 packets/s, so fewer would need a slower failure detection. A comparison on VMs was void: it measured during the cluster's start.
+
+`link/pacing.go` now decides every hold: the links' interval, the clients', the loop's, compression and the batches in flight. Each has a gain in the tables above, so none was removed.
