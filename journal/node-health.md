@@ -104,3 +104,5 @@ Outside a congestion, only the latest report of a quarantined host now counts.
 - Seeds 104 (4.3 s) and 148 (2.2 s) still find congestion. The first host's backlog probably still drains, so that two of three hosts are slow at once.
   Seed 88 (2.2 s) has no congestion, and its cause is unknown.
 - Denying a quarantined host its vote was not tried: its two peers could then not recognize a real congestion during the quarantine.
+
+[slow-host-pauses.md](slow-host-pauses.md) replaces this rule, and traces seeds 88 and 104.
