@@ -113,7 +113,7 @@ func (g *Gateway) moveClients() time.Duration {
 	m := &g.mover
 	if g.Ingress != nil {
 		g.Health.RecordAdmission(link.AdmissionCounts{
-			AcknowledgedCount: g.Ingress.CountAcknowledgments(), ThrottledCount: g.statistics.ThrottledCount,
+			AcknowledgedCount: g.Ingress.CountAcknowledgments(), ThrottledCount: g.statistics.ThrottledCount + g.Ingress.CountExcesses(),
 		})
 	}
 	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && g.Clock.Now >= m.nextAt; budget-- {

@@ -62,6 +62,9 @@ func (g *Gateway) paceClients() time.Duration {
 	if now/pacingTickInterval != p.tickAt/pacingTickInterval {
 		p.measureDemand(now)
 		p.adaptInterval(g.hasQueue(), len(g.clients))
+		if g.Ingress != nil {
+			g.Ingress.SetClientsSaturating(p.isSaturated)
+		}
 	}
 	for range clientsPerPoll {
 		c, isDue := p.holding.TakeExpired(now)

@@ -6,3 +6,7 @@ import "github.com/hivelane/hivelane/internal/wire"
 func (i *Ingress) CountAcknowledgments() uint64 {
 	return i.statistics.ResultCounts[wire.StatusAcknowledged]
 }
+
+// CountExcesses returns a number that grows while the cluster has a queue and the demand is above the usual rate. That
+// precedes the first wait of a client by up to half a second.
+func (i *Ingress) CountExcesses() uint64 { return i.windows.excessCount }

@@ -10,7 +10,7 @@ import (
 const (
 	probeCycle = 4 * time.Second
 	// Proposals from before probeStart give the latency with the full window, and those from probeMiddle to
-	// probeEnd with half of it.
+	// probeEnd with a smaller one.
 	probeStart  = time.Second
 	probeEnd    = probeStart + 500*time.Millisecond
 	probeMiddle = (probeStart + probeEnd) / 2
@@ -26,23 +26,35 @@ const (
 type pathProbe struct {
 	delay          time.Duration
 	cycleStartedAt time.Duration
-	// maxPendingCost is 0 until this cycle's probe starts, and from its verdict on.
-	maxPendingCost int64
+	// initialCost was in flight at the start of this cycle's probe. It is 0 before that, and from the verdict on.
+	initialCost    int64
 	before, during latencyMean
 	// minLatency is that of the cycle, or 0 without a sample.
 	minLatency time.Duration
+	// referenceCount is the decaying maximum of before.count.
+	referenceCount int
+	// isLatencyUnchanged is the result of the last probe.
+	isLatencyUnchanged bool
 }
 
 type latencyMean struct {
-	sum, count time.Duration
+	sum   time.Duration
+	count int
 }
 
 func (m *latencyMean) addSample(latency time.Duration) { m.sum, m.count = m.sum+latency, m.count+1 }
 
-func (m *latencyMean) getMean() time.Duration { return m.sum / max(m.count, 1) }
+func (m *latencyMean) getMean() time.Duration { return m.sum / time.Duration(max(m.count, 1)) }
 
 func (p *pathProbe) isLimiting(now time.Duration) bool {
-	return p.maxPendingCost > 0 && now < p.cycleStartedAt+probeEnd
+	return p.initialCost > 0 && now < p.cycleStartedAt+probeEnd
+}
+
+// computeFreeCost withholds half of the rate, up to half of the window. A longer break of the goodput would look
+// like a fault to the other nodes.
+func (p *pathProbe) computeFreeCost(now time.Duration, total *flowMeter) int64 {
+	withheldCost := min(total.computeCostIn(now-p.cycleStartedAt-probeStart)/2, p.initialCost/2)
+	return p.initialCost - withheldCost - total.pendingCost
 }
 
 func (p *pathProbe) recordLatency(now, latency time.Duration) {
@@ -60,20 +72,33 @@ func (p *pathProbe) advanceTime(now, wallTime time.Duration, isOverloadLasting b
 	if now-p.cycleStartedAt >= probeCycle {
 		// The cycle moves by at most half of its length, so a step of the wall clock neither repeats nor stops it.
 		startedAt := now - (wallTime+probeCycle/2)%probeCycle + probeCycle/2
-		*p = pathProbe{delay: min(p.delay, max(p.before.getMean()-baseTime, 0)), cycleStartedAt: startedAt}
+		p.delay = min(p.delay, max(p.before.getMean()-baseTime, 0))
+		p.referenceCount = max(p.before.count, p.referenceCount*7/8)
+		p.cycleStartedAt, p.initialCost = startedAt, 0
+		p.before, p.during, p.minLatency = latencyMean{}, latencyMean{}, 0
 	}
 	switch phase := now - p.cycleStartedAt; {
-	case p.maxPendingCost == 0 && isOverloadLasting && phase >= probeStart && phase < probeMiddle:
+	case p.initialCost == 0 && isOverloadLasting && phase >= probeStart && phase < probeMiddle:
 		p.cycleStartedAt = now - probeStart
-		p.maxPendingCost, p.during = pendingCost/2+1, latencyMean{}
-	case p.maxPendingCost > 0 && phase >= probeVerdict:
-		p.maxPendingCost = 0
-		// A slow network delays every proposal, and the mean path has less than twice the hops of the shortest.
-		remainingDelay := min(max(min(p.during.getMean(), 2*p.minLatency)-baseTime, 0), maxPathDelay)
-		if before := p.before.getMean(); p.during.getMean() > before-min(before/8, targetQueue/2) {
-			p.delay = remainingDelay
-		} else {
-			p.delay = min(p.delay*7/8, remainingDelay)
-		}
+		p.initialCost, p.during = pendingCost+1, latencyMean{}
+	case p.initialCost > 0 && phase >= probeVerdict:
+		p.initialCost = 0
+		p.finishProbe(baseTime)
+	}
+}
+
+func (p *pathProbe) finishProbe(baseTime time.Duration) {
+	before, during := p.before.getMean(), p.during.getMean()
+	// A slow network delays every proposal, and the mean path has less than twice the hops of the shortest.
+	remainingDelay := min(max(min(during, 2*p.minLatency)-baseTime, 0), maxPathDelay)
+	hasGoodputFallen := p.before.count < p.referenceCount*2/3
+	wasUnchanged := p.isLatencyUnchanged
+	p.isLatencyUnchanged = during > before-min(before/8, targetQueue/2)
+	switch {
+	case !p.isLatencyUnchanged:
+		p.delay = min(p.delay*7/8, remainingDelay)
+	case wasUnchanged || hasGoodputFallen:
+		// One result can be noise. A gateway that acted on it would take share from the others, which would follow.
+		p.delay = remainingDelay
 	}
 }

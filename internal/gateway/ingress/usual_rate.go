@@ -39,8 +39,10 @@ func (u *usualRate) areClientsWaiting(now time.Duration) bool {
 }
 
 func (u *usualRate) isDemandUsual(now time.Duration) bool {
-	return !u.areClientsWaiting(now) && u.excessCost < u.getMaxExcessCost()/2
+	return !u.areClientsWaiting(now) && !u.isExceeded()
 }
+
+func (u *usualRate) isExceeded() bool { return u.excessCost >= u.getMaxExcessCost()/2 }
 
 // isOverloadLasting reports whether clients have been waiting for longer than a failover takes.
 func (u *usualRate) isOverloadLasting(now time.Duration) bool {
@@ -66,6 +68,9 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue 
 	leakedCost := int64((u.cost + u.cost/usualSlackDivisor + minUsualCost) * float64(elapsed) / float64(ratePeriod))
 	u.excessCost = min(max(u.excessCost-leakedCost, min(u.excessCost+leakedCost, 0)), u.getMaxExcessCost())
 }
+
+// forgetAbsorbedExcess is for a time without a queue, in which the cluster has carried the excess.
+func (u *usualRate) forgetAbsorbedExcess() { u.excessCost = min(u.excessCost, u.getMaxExcessCost()/4) }
 
 // expectRetry makes room for the retry of an interrupted proposal, which is no rise of the demand.
 func (u *usualRate) expectRetry(cost int64) {

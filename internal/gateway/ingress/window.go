@@ -83,15 +83,9 @@ func (m *flowMeter) recordResult(now time.Duration, cost int64) {
 	m.bestCost = max(m.bestCost, periodCost)
 }
 
-// recordLatency takes an acknowledgment, and the transit time and the queue for which the flow's window is sized.
-func (m *flowMeter) recordLatency(latency, transitTime, queue time.Duration, cost int64) {
+func (m *flowMeter) recordLatency(latency time.Duration) {
 	if m.baseLatency == 0 || latency < m.baseLatency {
 		m.baseLatency = max(latency, 1)
-	}
-	if latency < transitTime+queue/2 {
-		m.timelyCost = min(m.timelyCost+cost, slowStartDivisor*(floorCost+m.computeCostIn(maxQueue/2)))
-	} else if latency > transitTime+queue {
-		m.timelyCost = max(m.timelyCost-cost, 0)
 	}
 }
 
@@ -120,12 +114,13 @@ type windowTable struct {
 	total    flowMeter
 	usual    usualRate
 	path     pathProbe
-	// pacingDelay is the most that link pacing adds to a latency.
-	pacingDelay time.Duration
+	// linkDelay is the most that link pacing, CPU steal and this machine's own network add to a latency.
+	linkDelay   time.Duration
 	meanLatency time.Duration
+	excessCount uint64
 	// queueExpiresAt is 0 unless the cluster has a queue. The first timely acknowledgment after it resets it.
-	queueExpiresAt      time.Duration
-	isClusterOverloaded bool
+	queueExpiresAt                            time.Duration
+	isClusterOverloaded, areClientsSaturating bool
 }
 
 // FindWindow returns the window of the leader of topic's shard, or nil if the shard has no reachable leader.
@@ -153,7 +148,7 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 		freeCost = t.computeFreeUsualCost(w)
 	}
 	if t.path.isLimiting(i.clock.Now) {
-		freeCost = min(freeCost, t.path.maxPendingCost-t.total.pendingCost)
+		freeCost = min(freeCost, t.path.computeFreeCost(i.clock.Now, &t.total))
 	}
 	if freeCost <= 0 {
 		t.usual.hasClientWaited = true
@@ -188,14 +183,14 @@ func (t *windowTable) computeFreeUsualCost(w *Window) int64 {
 	freeCost := t.total.computeCostIn(t.getTransitTime(&t.total)+maxQueue) + minBurstCost - t.total.pendingCost
 	if t.isClusterOverloaded {
 		// No failover will remove this queue, so it must not gather at the slowest leader.
-		freeCost = w.computeFreeCost(t.getTransitTime(&w.flowMeter)+maxQueue) + leaderFloorCost
+		freeCost = t.computeFreeLeaderCost(w)
 	}
 	return min(freeCost, t.usual.getFreeCost())
 }
 
 // getTransitTime doubles the base latency, which belongs to the shard with the fewest hops between hosts.
 func (t *windowTable) getTransitTime(m *flowMeter) time.Duration {
-	return max(2*m.baseLatency, m.baseLatency+max(t.pacingDelay, t.path.delay))
+	return max(2*m.baseLatency, m.baseLatency+max(t.linkDelay, t.path.delay))
 }
 
 // addPendingCost counts a forwarded proposal, or with a negative cost an answered one.
@@ -215,8 +210,10 @@ func (t *windowTable) recordResult(now time.Duration, w *Window, cost int64) {
 }
 
 func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.Duration, cost int64) {
-	t.total.recordLatency(latency, t.getTransitTime(&t.total), targetQueue, cost)
-	w.recordLatency(latency, t.getTransitTime(&w.flowMeter), t.getLeaderQueue(), cost)
+	t.total.recordLatency(latency)
+	w.recordLatency(latency)
+	t.adaptSlowStart(&t.total, latency, targetQueue, cost)
+	t.adaptSlowStart(&w.flowMeter, latency, t.getLeaderQueue(), cost)
 	w.latency = latency
 	t.meanLatency += (latency - t.meanLatency) / meanLatencySampleCount
 	t.path.recordLatency(now, latency)
@@ -227,20 +224,52 @@ func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.D
 	}
 }
 
+// adaptSlowStart takes an acknowledgment, and the queue for which the window of m is sized.
+func (t *windowTable) adaptSlowStart(m *flowMeter, latency, queue time.Duration, cost int64) {
+	switch queueingDelay := latency - t.getTransitTime(m); {
+	case t.queueExpiresAt == 0:
+		m.timelyCost = 0
+	case queueingDelay < targetQueue/2+t.path.delay/4:
+		m.timelyCost = min(m.timelyCost+cost, slowStartDivisor*(floorCost+m.computeCostIn(maxQueue/2)))
+	case queueingDelay > queue:
+		m.timelyCost = max(m.timelyCost-cost, 0)
+	}
+}
+
 func (t *windowTable) noteQueue(now time.Duration) { t.queueExpiresAt = now + queueMemory }
+
+// SetClientsSaturating says whether the packets of this node's clients, and not its proposals, queue at its machine.
+func (i *Ingress) SetClientsSaturating(areSaturating bool) {
+	i.windows.areClientsSaturating = areSaturating
+}
 
 // updateEstimates runs periodically while proposals are pending.
 func (i *Ingress) updateEstimates() {
 	t := &i.windows
 	t.isClusterOverloaded = i.links.IsCongested()
-	t.pacingDelay = hopCount * i.links.GetStatistics().FlushInterval
-	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
-	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
-	if t.usual.isDemandUsual(i.clock.Now) {
-		// A delay that precedes any rise of the demand needs no probe.
-		t.path.delay = min(max(t.path.delay, i.links.MeasureCommonQueueing()), maxPathDelay)
+	i.updateTransitTime()
+	if t.queueExpiresAt == 0 {
+		t.usual.forgetAbsorbedExcess()
+	} else if t.usual.isExceeded() {
+		t.excessCount++
 	}
 	t.usual.advanceTime(i.clock.Now, t.total.bestCost, t.meanLatency > t.getTransitTime(&t.total)+leaderQueue+targetQueue)
+}
+
+// updateTransitTime finds the delays that a smaller window would not shorten.
+func (i *Ingress) updateTransitTime() {
+	t := &i.windows
+	t.linkDelay = hopCount*i.links.GetStatistics().FlushInterval + min(i.links.GetCommonPausedTime(), maxQueue/2)
+	if !t.isClusterOverloaded && !t.usual.isOverloadLasting(i.clock.Now) {
+		// No other machine has this delay, so it is no queue in the cluster. The factor allows for its jitter.
+		t.linkDelay = max(t.linkDelay, min(3*i.links.MeasureOwnQueueing(), maxPathDelay))
+	}
+	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
+	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
+	if t.usual.isDemandUsual(i.clock.Now) || t.areClientsSaturating {
+		// A delay that precedes any rise of the demand needs no probe. Nor does one that no window could shorten.
+		t.path.delay = min(max(t.path.delay, i.links.MeasureCommonQueueing()), maxPathDelay)
+	}
 }
 
 // assignShard moves a shard and its pending cost to the window of leader, which is 0 if there is none.

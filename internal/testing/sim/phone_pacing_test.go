@@ -19,7 +19,7 @@ func TestPhonesThatSaturateTheirGatewaysNetworkArePaced(t *testing.T) {
 	const gatewayCount, packetsPerSecond = 2, 1500
 	const capacity = gatewayCount * packetsPerSecond / 2
 	configure := func(config *Config) { config.BrokerCount, config.GatewayCount = 3, gatewayCount }
-	profile := describeMovablePhones(capacity)
+	profile := describeMovablePhones(2 * capacity)
 	testLoad(t, configure, profile, func(g *loadGenerator) {
 		const peakSeconds = 12
 		s := g.sim
@@ -27,7 +27,7 @@ func TestPhonesThatSaturateTheirGatewaysNetworkArePaced(t *testing.T) {
 			s.world.SetHost(n.process.Address, n.info.Machine)
 			s.world.SetBudget(n.info.Machine, simnet.Budget{PacketsPerSecond: packetsPerSecond})
 		}
-		g.clients, g.publishesPerSecond = g.clients[:capacity/3], capacity/3
+		g.clients, g.publishesPerSecond = g.clients[:capacity], capacity/3
 		normal, expected := g.measureFor(4*time.Second), g.countReactions()
 		g.publishesPerSecond = 2 * capacity
 		peak := g.measureFor(peakSeconds * time.Second)
@@ -40,7 +40,9 @@ func TestPhonesThatSaturateTheirGatewaysNetworkArePaced(t *testing.T) {
 		if computeP99(after.deliveryLatencies) > 2*computeP99(normal.deliveryLatencies) {
 			s.abortf("expected at most twice the earlier p99")
 		}
-		expected.throttles = g.countReactions().throttles
+		// Up to 1% of the phones may dial before they have heard of the write interval.
+		actual := g.countReactions()
+		expected.throttles, expected.clientDials = actual.throttles, min(actual.clientDials, expected.clientDials*101/100)
 		g.expectReactions(expected)
 	})
 }
