@@ -114,7 +114,7 @@ type windowTable struct {
 	total    flowMeter
 	usual    usualRate
 	path     pathProbe
-	// linkDelay is the most that link pacing, CPU steal and this machine's own network add to a latency.
+	// linkDelay is the most that link pacing and CPU steal add to a latency.
 	linkDelay   time.Duration
 	meanLatency time.Duration
 	excessCount uint64
@@ -260,10 +260,6 @@ func (i *Ingress) updateEstimates() {
 func (i *Ingress) updateTransitTime() {
 	t := &i.windows
 	t.linkDelay = hopCount*i.links.GetStatistics().FlushInterval + min(i.links.GetCommonPausedTime(), maxQueue/2)
-	if !t.isClusterOverloaded && !t.usual.isOverloadLasting(i.clock.Now) {
-		// No other machine has this delay, so it is no queue in the cluster. The factor allows for its jitter.
-		t.linkDelay = max(t.linkDelay, min(3*i.links.MeasureOwnQueueing(), maxPathDelay))
-	}
 	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
 	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
 	if t.usual.isDemandUsual(i.clock.Now) || t.areClientsSaturating {
