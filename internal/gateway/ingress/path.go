@@ -46,6 +46,8 @@ func (m *latencyMean) addSample(latency time.Duration) { m.sum, m.count = m.sum+
 
 func (m *latencyMean) getMean() time.Duration { return m.sum / time.Duration(max(m.count, 1)) }
 
+func (p *pathProbe) raiseDelay(delay time.Duration) { p.delay = min(max(p.delay, delay), maxPathDelay) }
+
 func (p *pathProbe) isLimiting(now time.Duration) bool {
 	return p.initialCost > 0 && now < p.cycleStartedAt+probeEnd
 }
@@ -96,7 +98,7 @@ func (p *pathProbe) finishProbe(baseTime time.Duration) {
 	p.isLatencyUnchanged = during > before-min(before/8, targetQueue/2)
 	switch {
 	case !p.isLatencyUnchanged:
-		p.delay = min(p.delay*7/8, remainingDelay)
+		p.delay = min(p.delay*3/4, remainingDelay)
 	case wasUnchanged || hasGoodputFallen:
 		// One result can be noise. A gateway that acted on it would take share from the others, which would follow.
 		p.delay = remainingDelay

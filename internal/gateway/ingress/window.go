@@ -36,7 +36,7 @@ const (
 	maxBurstCost     = 4 << 10
 	// maxQueuedBytes limits the large payloads in all queues, which brokers hold in their transient memory.
 	maxQueuedBytes = 16 << 20
-	// windowTable.meanLatency is an exponential average over meanLatencySampleCount acknowledgments.
+	// The means of windowTable are exponential averages over meanLatencySampleCount samples.
 	meanLatencySampleCount = 64
 	// hopCount is the number of links between a proposal and its result.
 	hopCount = 3
@@ -115,9 +115,10 @@ type windowTable struct {
 	usual    usualRate
 	path     pathProbe
 	// linkDelay is the most that link pacing and CPU steal add to a latency.
-	linkDelay   time.Duration
-	meanLatency time.Duration
-	excessCount uint64
+	linkDelay time.Duration
+	// meanLatency is that of the acknowledgments, and meanQueueing that of the links at each update.
+	meanLatency, meanQueueing time.Duration
+	excessCount               uint64
 	// queueExpiresAt is 0 unless the cluster has a queue. The first timely acknowledgment after it resets it.
 	queueExpiresAt                            time.Duration
 	isClusterOverloaded, areClientsSaturating bool
@@ -262,9 +263,14 @@ func (i *Ingress) updateTransitTime() {
 	t.linkDelay = hopCount*i.links.GetStatistics().FlushInterval + min(i.links.GetCommonPausedTime(), maxQueue/2)
 	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
 	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
-	if t.usual.isDemandUsual(i.clock.Now) || t.areClientsSaturating {
-		// A delay that precedes any rise of the demand needs no probe. Nor does one that no window could shorten.
-		t.path.delay = min(max(t.path.delay, i.links.MeasureCommonQueueing()), maxPathDelay)
+	queueing := i.links.MeasureCommonQueueing()
+	t.meanQueueing += (queueing - t.meanQueueing) / meanLatencySampleCount
+	switch {
+	case t.areClientsSaturating:
+		t.path.raiseDelay(queueing)
+	case t.usual.isDemandUsual(i.clock.Now):
+		// A sudden delay without a rise of the demand needs no probe. A gradual one can be a slowly growing overload.
+		t.path.raiseDelay(queueing - t.meanQueueing)
 	}
 }
 
