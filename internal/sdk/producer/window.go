@@ -12,7 +12,7 @@ const (
 	bytesPerCost = 1 << 10
 	// The window is minWindowCost more than what was acknowledged in one windowPeriod. So an attempt waits about one
 	// period for an overloaded gateway, and the window doubles per round trip otherwise. While answers are late, it is
-	// at most 1.5 times that cost plus minLateWindowCost: unread bytes still cross the gateway's network.
+	// 1.5 times that cost plus minLateWindowCost: unread bytes still cross the gateway's network.
 	minWindowCost     = 256
 	minLateWindowCost = 4
 	windowPeriod      = time.Second
@@ -34,7 +34,8 @@ const (
 type attemptWindow struct {
 	// sentCost is the running total of all attempts. The gateway has read those up to readCost.
 	sentCost, readCost int64
-	// answeredCost belongs to the period since periodStartedAt, and previousCost to the last one with an answer.
+	// answeredCost belongs to the period since periodStartedAt. previousCost is the decaying maximum of the earlier
+	// ones with an answer, so that one stall does not close the window.
 	answeredCost, previousCost int64
 	periodStartedAt            time.Duration
 	// retryCount is the number of topics that have been repeated after "busy" in the period before retryPeriodEndsAt.
@@ -52,7 +53,7 @@ type attemptWindow struct {
 func (w *attemptWindow) getSize() int64 {
 	answeredCost := max(w.answeredCost, w.previousCost)
 	if w.latency > w.minLatency+minBacklogDelay {
-		return answeredCost + min(minWindowCost, answeredCost/2+minLateWindowCost)
+		return answeredCost*3/2 + minLateWindowCost
 	}
 	return answeredCost + minWindowCost
 }
@@ -100,7 +101,7 @@ func (w *attemptWindow) resetConnectionState() {
 func (w *attemptWindow) recordAcknowledgment(now time.Duration, entry *publish) {
 	if now-w.periodStartedAt >= windowPeriod {
 		w.periodStartedAt = now
-		w.previousCost = w.answeredCost
+		w.previousCost = max(w.answeredCost, w.previousCost*3/4)
 		w.answeredCost = 0
 	}
 	w.answeredCost += entry.getCost()
