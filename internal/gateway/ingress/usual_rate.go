@@ -10,9 +10,9 @@ const (
 	// The usual rate may be exceeded by 1/usualSlackDivisor of it, and by minUsualCost per ratePeriod.
 	usualSlackDivisor = 8
 	minUsualCost      = 32
-	// These are the time constants with which the usual rate follows the goodput, and decays behind a long queue.
-	usualRateMemory   = 500 * time.Millisecond
-	waitingRateMemory = 10 * time.Second
+	// These are the time constants with which the usual rate rises and falls.
+	usualRiseMemory = 500 * time.Millisecond
+	usualFallMemory = 10 * time.Second
 )
 
 // usualRate is a leaky bucket for the rate that the cluster carried while no client waited. If a window fills although
@@ -50,7 +50,7 @@ func (u *usualRate) isOverloadLasting(now time.Duration) bool {
 }
 
 func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue bool) {
-	elapsed := min(now-u.updatedAt, waitingRateMemory)
+	elapsed := min(now-u.updatedAt, usualFallMemory)
 	if u.hasClientWaited {
 		if now-u.lastWaitAt >= queueMemory {
 			u.firstWaitAt = now
@@ -60,10 +60,14 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue 
 	u.updatedAt, u.hasClientWaited = now, false
 	switch {
 	case !u.areClientsWaiting(now):
-		u.cost += (float64(bestCost) - u.cost) * min(float64(elapsed)/float64(usualRateMemory), 1)
+		memory := usualRiseMemory
+		if float64(bestCost) < u.cost {
+			memory = usualFallMemory
+		}
+		u.cost += (float64(bestCost) - u.cost) * min(float64(elapsed)/float64(memory), 1)
 	case hasLongQueue:
 		// The windows alone cause no such queue, so the capacity may be below the usual rate.
-		u.cost -= u.cost * float64(elapsed) / float64(waitingRateMemory)
+		u.cost -= u.cost * float64(elapsed) / float64(usualFallMemory)
 	}
 	leakedCost := int64((u.cost + u.cost/usualSlackDivisor + minUsualCost) * float64(elapsed) / float64(ratePeriod))
 	u.excessCost = min(max(u.excessCost-leakedCost, min(u.excessCost+leakedCost, 0)), u.getMaxExcessCost())

@@ -269,8 +269,9 @@ func (i *Ingress) updateTransitTime() {
 	case t.areClientsSaturating:
 		t.path.raiseDelay(queueing)
 	case t.usual.isDemandUsual(i.clock.Now):
-		// A sudden delay without a rise of the demand needs no probe. A gradual one can be a slowly growing overload.
-		t.path.raiseDelay(queueing - t.meanQueueing)
+		// Without a rise of the demand, a delay needs no probe if it is sudden or only this machine's. Any other can
+		// be a slowly growing overload.
+		t.path.raiseDelay(max(queueing-t.meanQueueing, i.links.MeasureOwnQueueing()))
 	}
 }
 
