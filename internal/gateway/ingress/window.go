@@ -162,12 +162,11 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 }
 
 func (t *windowTable) computeFreeCost(w *Window) int64 {
-	transitTime := t.getTransitTime(&t.total)
 	if t.queueExpiresAt == 0 {
 		burstCost := min(max(clusterBurstCost/int64(max(len(t.byLeader), 1)), minBurstCost), maxBurstCost)
-		return t.total.computeCostIn(transitTime+maxQueue/2) + burstCost - t.total.pendingCost
+		return t.total.computeCostIn(t.getTransitTime(&t.total)+maxQueue/2) + burstCost - t.total.pendingCost
 	}
-	return min(t.total.computeFreeCost(transitTime+targetQueue)+floorCost, t.computeFreeLeaderCost(w))
+	return min(t.computeFreeTotalCost(), t.computeFreeLeaderCost(w))
 }
 
 // getLeaderQueue allows for the shards whose paths have more hops than the mean.
@@ -176,7 +175,17 @@ func (t *windowTable) getLeaderQueue() time.Duration {
 }
 
 func (t *windowTable) computeFreeLeaderCost(w *Window) int64 {
-	return w.computeFreeCost(t.getTransitTime(&w.flowMeter)+t.getLeaderQueue()) + leaderFloorCost
+	freeCost := w.computeFreeCost(t.getTransitTime(&w.flowMeter)+t.getLeaderQueue()) + leaderFloorCost
+	if w.latency > t.meanLatency+targetQueue {
+		return freeCost
+	}
+	// The rate of one leader says little about a burst, or about shards that it has just gained. So one that is no
+	// slower than the others may use a part of what they leave.
+	return max(freeCost, t.computeFreeTotalCost()/2-w.pendingCost)
+}
+
+func (t *windowTable) computeFreeTotalCost() int64 {
+	return t.total.computeFreeCost(t.getTransitTime(&t.total)+targetQueue) + floorCost
 }
 
 // computeFreeUsualCost returns what may pass a full window, because it is within the usual rate.
