@@ -27,7 +27,10 @@ const (
 	intervalGrowthDivisor    = 6
 	intervalDecayDivisor     = 12
 	slowIntervalDecayDivisor = 64
-	// The interval exceeds maxFaultWriteInterval only if the demand has risen. A fault may be the cause otherwise.
+	// The interval exceeds maxFaultWriteInterval only once the demand has been above surgeDemandRatio times the usual one
+	// for minSurgeTickCount ticks. The burst of a fan-out or of a catch-up is shorter, and must pause no phone.
+	surgeDemandRatio      = 1.4
+	minSurgeTickCount     = 12
 	maxFaultWriteInterval = failover.MaxPause / 2
 	maxWriteInterval      = 4 * time.Second
 	// maxWriteIntervalPerClient scales the limit to the gain: a gateway with few clients sends few packets.
@@ -47,6 +50,8 @@ type clientPacer struct {
 	interval time.Duration
 	// isSaturated is set from a queue during a risen demand to the end of the pacing.
 	isSaturated bool
+	// surgeTickCount counts the consecutive ticks of a surge. At minSurgeTickCount, it stays until the pacing ends.
+	surgeTickCount int
 	// demand is the phones' publishes and deliveries per second, and usualDemand its average while the interval is negligible.
 	demand, usualDemand float64
 	// messageCount is the number of those since tickAt.
@@ -108,12 +113,17 @@ func (p *clientPacer) adaptInterval(hasQueue bool, clientCount int) {
 		p.interval -= p.interval / intervalDecayDivisor
 	}
 	limit := maxFaultWriteInterval
-	if p.isSaturated {
+	switch {
+	case p.surgeTickCount == minSurgeTickCount:
 		limit = maxWriteInterval
+	case p.demand > surgeDemandRatio*p.usualDemand:
+		p.surgeTickCount++
+	default:
+		p.surgeTickCount = 0
 	}
 	p.interval = min(p.interval, limit, time.Duration(clientCount)*maxWriteIntervalPerClient)
 	if p.interval < minWriteInterval {
-		p.interval, p.isSaturated = 0, false
+		p.interval, p.isSaturated, p.surgeTickCount = 0, false, 0
 	}
 }
 
