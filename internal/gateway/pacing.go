@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -17,6 +18,10 @@ const (
 	// path, so without a risen demand it starts at minFaultQueueing.
 	minQueueing      = 40 * time.Millisecond
 	minFaultQueueing = failover.SlowRoundTrip
+	// Pacing drains a queue that the phones cause within drainTickCount ticks. A delay that outlasts them belongs to the
+	// path, and so does its jitter, up to pathDelayFactor times it.
+	drainTickCount  = 30
+	pathDelayFactor = 3
 	// The interval starts at initialWriteInterval, and ends below minWriteInterval.
 	initialWriteInterval = 750 * time.Millisecond
 	minWriteInterval     = 250 * time.Millisecond
@@ -57,7 +62,9 @@ type clientPacer struct {
 	// messageCount is the number of those since tickAt.
 	messageCount uint64
 	tickAt       time.Duration
-	holding      timer.Queue[*Client]
+	// networkQueueing has the last drainTickCount measurements, the latest first.
+	networkQueueing [drainTickCount]time.Duration
+	holding         timer.Queue[*Client]
 }
 
 // paceClients writes the deliveries that are due, and returns the next deadline.
@@ -86,8 +93,15 @@ func (g *Gateway) paceClients() time.Duration {
 // hasQueue reports whether packets wait in this machine's network or for this loop. The kernel's work for them can also
 // starve the loop, which then measures neither.
 func (g *Gateway) hasQueue() bool {
-	queueing := max(g.Links.MeasureCommonQueueing(), g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait)
+	queueing := max(g.pacer.subtractPathDelay(g.Links.MeasureCommonQueueing()), g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait)
 	return g.Links.IsStarved() || queueing > minFaultQueueing || queueing > minQueueing && g.pacer.hasDemandRisen()
+}
+
+// subtractPathDelay takes one tick's measurement.
+func (p *clientPacer) subtractPathDelay(queueing time.Duration) time.Duration {
+	copy(p.networkQueueing[1:], p.networkQueueing[:])
+	p.networkQueueing[0] = max(queueing, 0)
+	return queueing - pathDelayFactor*slices.Min(p.networkQueueing[:])
 }
 
 func (p *clientPacer) hasDemandRisen() bool { return p.demand > risenDemandRatio*p.usualDemand }
