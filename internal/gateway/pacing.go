@@ -22,6 +22,9 @@ const (
 	// path, and so does its jitter, up to pathDelayFactor times it.
 	drainTickCount  = 30
 	pathDelayFactor = 3
+	// The queue of a surge can outlast them, if its clients do not space their writes. It counts as the path's only
+	// after maxSurgeQueueDuration, and not while it makes the machine an outlier.
+	maxSurgeQueueDuration = 45 * time.Second
 	// The interval starts at initialWriteInterval, and ends below minWriteInterval.
 	initialWriteInterval = 750 * time.Millisecond
 	minWriteInterval     = 250 * time.Millisecond
@@ -57,6 +60,7 @@ type clientPacer struct {
 	isSaturated bool
 	// surgeTickCount counts the consecutive ticks of a surge. At minSurgeTickCount, it stays until the pacing ends.
 	surgeTickCount int
+	surgeStartedAt time.Duration
 	// demand is the phones' publishes and deliveries per second, and usualDemand its average while the interval is negligible.
 	demand, usualDemand float64
 	// messageCount is the number of those since tickAt.
@@ -93,14 +97,21 @@ func (g *Gateway) paceClients() time.Duration {
 // hasQueue reports whether packets wait in this machine's network or for this loop. The kernel's work for them can also
 // starve the loop, which then measures neither.
 func (g *Gateway) hasQueue() bool {
-	queueing := max(g.pacer.subtractPathDelay(g.Links.MeasureCommonQueueing()), g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait)
+	networkQueueing := g.Links.MeasureCommonQueueing()
+	queueing := max(g.pacer.subtractPathDelay(networkQueueing, g.Links.IsOutlier()), g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait)
 	return g.Links.IsStarved() || queueing > minFaultQueueing || queueing > minQueueing && g.pacer.hasDemandRisen()
 }
 
 // subtractPathDelay takes one tick's measurement.
-func (p *clientPacer) subtractPathDelay(queueing time.Duration) time.Duration {
-	copy(p.networkQueueing[1:], p.networkQueueing[:])
-	p.networkQueueing[0] = max(queueing, 0)
+func (p *clientPacer) subtractPathDelay(queueing time.Duration, isOutlier bool) time.Duration {
+	isSurge := p.isSaturated && (p.hasDemandRisen() || p.surgeTickCount == minSurgeTickCount)
+	if !isSurge {
+		p.surgeStartedAt = p.tickAt
+	}
+	if !isSurge || p.tickAt-p.surgeStartedAt > maxSurgeQueueDuration && !isOutlier {
+		copy(p.networkQueueing[1:], p.networkQueueing[:])
+		p.networkQueueing[0] = max(queueing, 0)
+	}
 	return queueing - pathDelayFactor*slices.Min(p.networkQueueing[:])
 }
 
