@@ -96,7 +96,7 @@ runs of one build differ about twofold, and the rows from 1948ecd on also have t
 and raised the longest pause from 20 to 45 s. The last row's longest pauses were 35, 37 and 68 s, against 17, 10 and 151 s in the first.
 
 **What remains:** feeds and scans ignore the window. They still end some sessions, and a broker that shares its node with that gateway then needs snapshots again. With trunks at 20 Mbit/s
-the host was down to 53 incomplete shards when that happened, and had not finished after 140 s.
+the host was down to 53 incomplete shards when that happened, and had not finished after 140 s. At 8 Mbit/s, the independent check's rehearsal on 4d83fbc had no catalog leader until the cap ended.
 
 **"Up to 14 shards moved"** was the status's count of moving shards, which includes a restarted host's own replicas and its returning leaderships. No broker was marked down in any
 of these runs. In the 18 in which new replicas were counted, they were exactly the restarted host's 768.
