@@ -28,7 +28,7 @@ The commits run from 8fbf447 to 9fde8f9.
 | The three seeds | 2,823; 2,768; 2,109 ms | 82; 392; 48 ms after the first changes, which also alter the schedule |
 | `TestFairlySharedCapOnOneBroker` | 1 of 362; 2,420 ms | 0 of 602; 1,356 ms |
 | An output cap of 4 Mbit/s, with the bulk reads restored | 3 of 60 | 0 of 800 |
-| The lost zone with 200 ms of jitter, whose limit is 3 s | 5 of 110; 3,222 ms | 0 of 250; 2,858 ms |
+| The lost zone with 200 ms of jitter, whose limit is 3 s | 5 of 110; 3,222 ms | 0 of 250; 2,858 ms at first, but **[12 of 100](#what-remains) at 22fe57e** |
 | `TestThreeRandomBottlenecksInARow` | 2 of 110; 4,340 ms | **2 of 200; 4,786 ms** |
 
 ## A delayed VM
@@ -85,8 +85,19 @@ The lag rule of the chains and preemption were not tried. Both scripts for storm
 - **Pages that kept their size on the next replica** sent about 100 KB to the capped one.
 - **Letting a redial replace a backlogged session** changed nothing, and was not committed. Only the broker with the lower ID dials.
 
+## New seeds
+
+| Code | Runs | Failures |
+|---|---|---|
+| 1791777 | 100 seeds of every scenario, 23,902 runs | 5, each fixed above |
+| 6a03dc3 | 20,000 of `TestSeeds`, from 8100001 | 0 |
+| adc1291 | 50 seeds of the scenarios for pauses, slow hosts and health, without the three bottlenecks: 5,302 runs | 5, of the first kind below |
+
 ## What remains
 
+- At a low rate, a burst or a client that waits for admission can still pass for an overload. At 22fe57e, 12 of seeds 3001 to 3100 of the lost zone with 200 ms of jitter
+  exceed its 3 s, with up to 4.0 s. Seed 3043 of a one-way isolation paused for 596 ms instead of 500 at adc1291. Requiring a rise of 250 publishes/s, with a shorter excuse by the node's own median,
+  fixes the latter and leaves 6 of those 12. A rise of 500 leaves 2, in which clients wait for admission after the election, but seed 1 of `TestPhonesThatSaturateTheirGatewaysNetworkArePaced` then has 3 dials too many.
 - About 1 run in 100 of `TestThreeRandomBottlenecksInARow` pauses for over 2 s: seeds 1154, 1368, 1474, 2078 and 2184 at 9fde8f9. In each, the first broker still has a
   backlog of 2 to 9 s when a second becomes slow. The simulator keeps a closed connection's queue, so the first broker learns late that its sessions have ended.
   An outlier could end its own backlogged sessions; that was not tried.
