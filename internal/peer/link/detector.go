@@ -183,7 +183,11 @@ func (p *Peer) isSilent() bool {
 func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	m, heartbeatTime := p.manager, 2*p.GetHeartbeatPeriod()
 	commonSilence := min(heartbeatTime+slowFactor*m.hostTable.commonRoundTrip, failover.MaxExcusedSilence)
-	if silence < max(commonSilence, heartbeatTime+m.GetCongestedSilence()) {
+	congestedSilence := m.GetCongestedSilence()
+	if m.IsCongested() {
+		congestedSilence += heartbeatTime
+	}
+	if silence < max(commonSilence, congestedSilence) {
 		return true
 	}
 	h := p.liveness.host

@@ -106,7 +106,9 @@ func (m *Manager) measureGoodput() {
 // estimateGoodputNoise returns how far random arrivals at the rate goodput can raise its measurement.
 func estimateGoodputNoise(goodput float64) float64 {
 	const deviationCount = 4
-	return deviationCount * math.Sqrt(goodput/goodputMemory.Seconds())
+	// One burst dominates the measurement of a low rate.
+	const burstPublishCount = 50
+	return max(deviationCount*math.Sqrt(goodput/goodputMemory.Seconds()), burstPublishCount/goodputMemory.Seconds())
 }
 
 // hasRisen reports whether the demand has raised goodput above share times the usual one.
@@ -139,7 +141,7 @@ func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput floa
 		o.isClusterOverloaded = false
 	case o.collapsedTime >= collapseDuration:
 		o.isClusterOverloaded = false
-	case o.hasRisen(now, goodput, risenShare), goodput > maxCatchUpShare*o.usualGoodput:
+	case o.hasRisen(now, goodput, risenShare), goodput > max(maxCatchUpShare*o.usualGoodput, estimateGoodputNoise(0)):
 		o.isClusterOverloaded = true
 	}
 }

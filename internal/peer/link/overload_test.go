@@ -60,6 +60,7 @@ func TestOverloadIsToldFromAFaultByTheGoodput(t *testing.T) {
 		"catch-up after a fault":    {10_000, []int{2_000, 18_000, 18_000}, false},
 		"fault during an overload":  {10_000, []int{14_000, 14_000, 2_000, 2_000, 2_000}, false},
 		"short dip in an overload":  {10_000, []int{14_000, 14_000, 3_000, 14_000}, true},
+		"burst in an idle cluster":  {0, []int{200, 200}, false},
 		"random rise of a low rate": {300, []int{400, 400, 400}, false},
 	} {
 		f := newFixture()
