@@ -11,7 +11,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [secondary-chains](secondary-chains.md) | The second follower gets entries in batches | |
 | [delivery-source](delivery-source.md) | One replica feeds a gateway, not two | secondary-chains and lanes: which replica |
 | [failure-detection](failure-detection.md) | Failure detection per link, and elections | slow-nodes: silence is not the only failure |
-| [slow-nodes](slow-nodes.md) | Nodes that are slow but not silent | |
+| [slow-nodes](slow-nodes.md) | Nodes that are slow but not silent | slow-host-pauses: all nodes share the verdict |
+| [slow-host-pauses](slow-host-pauses.md) | The causes of pauses above 2 s; one verdict, one congestion state and one margin | |
 | [partial-partitions](partial-partitions.md) | Publishing through a follower when the leader is unreachable | |
 | [replica-reader](replica-reader.md) | One mechanism by which topics and filters read from replicas | |
 | [link-stall](link-stall.md) | A link that stalled for 1 s, and a false queueing delay | |
@@ -27,9 +28,9 @@ Each entry records one decision: the problem, the options with their measurement
 | [catalog-routes](catalog-routes.md) | Reaching the catalog's leader through other brokers | |
 | [catalog-disk](catalog-disk.md) | A failed disk costs a vote, not the replicas | |
 | [placement](placement.md) | Spreading a crash's load over many brokers | lanes: only within a lane |
-| [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync` |
+| [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync`; flow-window: the window's formula |
 | [congestion](congestion.md) | A network that loses capacity as a whole | |
-| [node-health](node-health.md) | One health state per node, and silences that congestion excuses | |
+| [node-health](node-health.md) | One health state per node, and silences that congestion excuses | slow-host-pauses: fewer excuses |
 | [repair-memory](repair-memory.md) | No repair for congestion, or where it would not fit | |
 
 ## Stored messages and memory
@@ -42,6 +43,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [fair-shares](fair-shares.md) | Shares of the brokers' memory, and `purge` | repair-memory: the use of the reserve |
 | [overload](overload.md) | A gateway's memory, overload and limits per subject | |
 | [gateway-flow-control](gateway-flow-control.md) | Windows and timeouts in a gateway | replica-reader: merged the rules for reads |
+| [flow-window](flow-window.md) | One formula for the windows of the backfill, catch-up, groups and trunks | |
 
 ## Clients and protocols
 
