@@ -207,3 +207,29 @@ They do not set the limit by themselves. At 900,000/s, two runs each with 14, 12
 | Surge p99 of MQTT with TLS, one quiet run of 25 s | 35 ms; by second 7 to 113 | 33 ms; by second 6 to 61 | Equal within the noise. A run of 8 s is decided by its worst second |
 | p99 of a kill's second, median of five | 32 ms | 15 ms; **30** without its memory holder | The [removal of that process](stalls.md#the-pause-after-a-kill) causes it |
 | Longest pause after a kill, median | 92 ms (58 to 147), of 11 | 51 ms, of 5; without the holder 72 (54 to 128), of 11 | The same. Longer turns for resubscribing clients changed nothing |
+
+### Result
+
+Each search of `bench/figures/measure` at dc16ca5, in thousand publishes/s. The three rounds alternated on one VM, and every run was correct.
+
+| Cores | This release | 4feb343 | c4897ce | Core NATS |
+|---|---|---|---|---|
+| 6 | 390, 429, 390 | 354, 390, 390 | 292, 322, 390 | 265, 265, 292 |
+| 18 | 817, 900, 817 | 900, 817, 900 | 559, 559, 676 | 273, 247, 300 |
+
+| Target | Result |
+|---|---|
+| 1.3 times the capacity on 6 cores, and 1.2 times on 18 | **Missed:** 1.0 and 0.91 times. One step of the search is 10% |
+| 3 times core NATS on 18 cores | **Not shown:** 2.99 times, and 2.7 to 3.6 by round. The rise from 2.7 is a lower result for NATS; Hivelane's is unchanged |
+| 1,500 B per publish on a fleet | **Missed:** the short frames save 115 B in the simulator, of the 230 needed |
+| Under 5 ms with a preempted core | Met: 1.8, 1.7 and 1.5 ms |
+| MQTT with TLS at 0.055 passes three of three runs | Met: the surge had 32, 36 and 37 ms, against 36, 43 and 27. No change aimed at it |
+
+**The distance to the roofline** is still three times: 15.4 µs per publish at 390,000/s on 6 cores, against 5.0. This profile is of 37a9552, before the short frames, at 405,000/s:
+
+| Part | Share | µs | Roofline |
+|---|---|---|---|
+| Socket writes, with the loopback receiver's TCP processing | 38% | 5.6 | 4.4 for writes and reads |
+| Socket reads, of which nearly half sends TCP ACKs | 21% | 3.2 | |
+| Page faults, epoll and the kernel's other work | 6% | 0.9 | 0.2 |
+| Go | 35% | 5.1 | 0.4 |
