@@ -354,5 +354,5 @@ Cells have the longest pause of phones; of services, in seconds, from one run of
 ## Repair of a full host
 
 Six VMs in three zones were filled to 48% of their memory limit, 14.5 GB each, and one was killed. **The repair never finished:** all replicas went to the other host of its zone, which
-reached 68%, and 311 shards kept two replicas beside four hosts with room. Earlier repairs had been of nearly empty hosts. A repair now falls back to another zone (73cbc64),
+reached 68%, and 311 shards kept two replicas beside four hosts with room. The earlier repair had had 24 hosts. A repair now falls back to another zone (73cbc64),
 and took 20 s on other VMs. The host's return took 62 s on the first fleet and 37 s on the second, at the 250 and 410 MB/s that it received.
