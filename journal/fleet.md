@@ -356,3 +356,19 @@ Cells have the longest pause of phones; of services, in seconds, from one run of
 Six VMs in three zones were filled to 48% of their memory limit, 14.5 GB each, and one was killed. **The repair never finished:** all replicas went to the other host of its zone, which
 reached 68%, and 311 shards kept two replicas beside four hosts with room. The earlier repair had had 24 hosts. A repair now falls back to another zone (73cbc64),
 and took 20 s on other VMs. The host's return took 62 s on the first fleet and 37 s on the second, at the 250 and 410 MB/s that it received.
+
+## The last run on 24 hosts
+
+`backend.toml` at 1.0 ran once on dc16ca5, for 60 s after a warm-up of 10 s, with defaults. Two more runs and an overload were planned, but the VMs' allowance was spent while they idled.
+
+| | Result |
+|---|---|
+| Idle, the median host | 0.24 cores, 440 packets/s and 2,400 segments/s |
+| Per publish | 34 µs and 1,700 B |
+| The worst group's p50; p99 | 40; **575 ms** |
+| Longest pause | **3.9 s** |
+| Refused; unknown; lost | **182,993**; 0; 0 |
+
+One VM had 4.4 cores of steal time, and its loops were stalled for a third of the time. The others had 0.1 to 2.0. When the load began, every node declared a congestion, which lasted 30 s
+with two short breaks. The slow host was quarantined 2 s after its end, and moved no client. All 24 hosts throttled publishers, and the slowest acknowledgments were on healthy gateways.
+So the step of the load probably made a slow host pass for an overload, whose queue admission then spread to every service. No other build ran on that fleet, so a regression is neither shown nor excluded.
