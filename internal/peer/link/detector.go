@@ -218,9 +218,9 @@ func (p *Peer) closeAfterTimeout(cause error) {
 	if h := p.liveness.host; h != nil {
 		h.recordTimeout(p.clock.Now, p.liveness.delay.startedAt)
 	}
-	if socket, isSocket := p.conn.(stream.Conn); isSocket {
+	if resetter, canReset := p.conn.(stream.Resetter); canReset {
 		// An orderly close would wait for the acknowledgments of a peer whose output is delayed.
-		stream.ResetOnClose(socket)
+		resetter.ResetOnClose()
 	}
 	p.close(cause)
 }

@@ -60,6 +60,8 @@ type connection struct {
 	// receivedAt and sentAt are running times.
 	receivedAt, sentAt time.Duration
 	hasPartialFrame    bool
+	// hasSessionTimedOut is set if one of the owner's sessions in the trunk has timed out since receivedAt.
+	hasSessionTimedOut bool
 }
 
 func (t *Trunks) addConnection(conn stream.Conn, state connectionState) *connection {
@@ -132,7 +134,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		// On a slow network, the transfer of one batch can outlast a session's timeout.
 		c.route.networkDelay += now - c.receivedAt
 	}
-	c.receivedAt = now
+	c.receivedAt, c.hasSessionTimedOut = now, false
 	for c.state != connectionClosed {
 		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], maxBatchBytes)
 		if err == nil && frameBytes == 0 {
@@ -249,7 +251,9 @@ func (t *Trunks) checkConnections() {
 			timeout = silenceTimeout
 		}
 		switch silence := now - c.receivedAt; {
-		case silence > max(timeout, t.links.GetCongestedSilence()):
+		case silence > max(timeout, t.links.GetCongestedSilence()), silence >= failover.BrokerLinkTimeout && c.haveAllSessionsTimedOut():
+			// If the remote host's output is delayed, the ends of the tunnels wait in the socket for its acknowledgments.
+			stream.ResetOnClose(c.conn)
 			c.close(link.AddSocketState(c.conn, fmt.Errorf("nothing received for %s", silence)))
 		case c.state == connectionOpen && now-c.sentAt > keepaliveInterval && !t.isReplaced(c.route):
 			c.sendEndpoints()
@@ -257,6 +261,14 @@ func (t *Trunks) checkConnections() {
 			c.announceDelay()
 		}
 	}
+}
+
+// haveAllSessionsTimedOut judges by the owner's sessions, whose timeouts allow for jitter and queues. A redial that has
+// received nothing does not count.
+func (c *connection) haveAllSessionsTimedOut() bool {
+	return c.hasSessionTimedOut && !slices.ContainsFunc(c.route.paths, func(p *path) bool {
+		return slices.ContainsFunc(p.node.tunnels, func(t *tunnel) bool { return t.remoteEnd != 0 })
+	})
 }
 
 func (c *connection) close(cause error) {

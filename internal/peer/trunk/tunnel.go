@@ -202,6 +202,13 @@ func discardPrefix(buffer []byte, byteCount int) []byte {
 	return append(buffer[:0], rest...)
 }
 
+// ResetOnClose implements stream.Resetter, for a session that has timed out. Only the trunk's reset can overtake its bytes.
+func (t *tunnel) ResetOnClose() {
+	if t.path != nil && t.path.route.connection != nil {
+		t.path.route.connection.hasSessionTimedOut = true
+	}
+}
+
 // Close tells the other end if there is a path. Otherwise its session times out.
 func (t *tunnel) Close() {
 	if t.path != nil {

@@ -14,6 +14,9 @@ type Bottleneck struct {
 	IsFair bool
 	// IncludesClients extends an output bottleneck to the clients, and its Delay to the start and end of connections.
 	IncludesClients bool
+	// WindowPacketCount, unless it is 0, extends an output's Delay to TCP's acknowledgments. Each connection to the
+	// process then sends that many packets per Delay.
+	WindowPacketCount int
 	// PeerAddress, if set, limits the bottleneck to the traffic with that process.
 	PeerAddress string
 

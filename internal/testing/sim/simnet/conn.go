@@ -29,6 +29,7 @@ type conn struct {
 	handler stream.Handler
 	isRing  bool
 	flow    scheduler.Flow
+	window  congestionWindow
 	// isFromClient marks the server's end of a client's connection.
 	isFromClient bool
 
@@ -108,6 +109,7 @@ func (c *conn) SetReadPaused(paused bool) {
 func (c *conn) Close() {
 	if !c.isClosed {
 		c.flush()
+		c.discardUnsentSegments()
 		c.sendEnd()
 		c.isClosed, c.queue = true, nil
 		c.chargeBuffers()
@@ -254,7 +256,7 @@ func (c *conn) flush() {
 		if maxDelay := p.MaxQueueingDelay + c.peer.process.MaxQueueingDelay; maxDelay > 0 {
 			delay += w.DrawDuration(maxDelay)
 		}
-		passedAt := c.passBottlenecks(c.passInterfaces(p.sendableAt, byteCount), byteCount)
+		passedAt := c.passBottlenecks(c.passInterfaces(c.passWindow(p.sendableAt), byteCount), byteCount)
 		c.peer.addSegment(segment{byteCount: byteCount, arrivesAt: passedAt + delay})
 		remainingBytes -= byteCount
 	}
