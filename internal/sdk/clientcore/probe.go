@@ -15,6 +15,9 @@ import (
 //  2. If the ping times out too, the connection is suspected, and the client dials a replacement.
 //  3. The client moves only if the replacement completes its handshake first. On a slow or interrupted
 //     client link, the pong arrives before that, and cancels the dial.
+//
+// With a short keepalive, the keepalive's ping is step 1. A gateway whose output is delayed by just under the
+// keepalive's timeout may learn of that only after the delay, and its request to move takes as long again.
 const (
 	probePingDelay = failover.ProbePingDelay
 	// Further pings for the same request back off, or those of an overloaded cluster's phones would be ten times their
@@ -75,13 +78,18 @@ func (c *Connection) hasUnansweredRequest() bool {
 		core.egress == c && core.unansweredSubscribeCount+len(core.checkpointSaves) > 0
 }
 
-// pollProbe starts a probe or advances it. With a short keepalive, the keepalive's own timeout comes first.
+// pollProbe starts a probe or advances it.
 func (c *Connection) pollProbe(now time.Duration) {
 	p := &c.probe
-	if c.state != stateEstablished || c.core.config.Keepalive <= DefaultKeepalive {
+	if c.state != stateEstablished {
 		return
 	}
-	switch {
+	switch keepalive := c.core.config.Keepalive; {
+	case keepalive <= DefaultKeepalive:
+		// pingDelay equals the keepalive if no other server is listed, or if the keepalive's timeout comes first.
+		if p.state == probeIdle && c.silentProbeCount > 0 && c.core.pingDelay < keepalive && !p.isServerCongested {
+			p.state, p.startedAt = probeAwaitingPong, now
+		}
 	case p.state <= probeAwaitingKeepalivePong && c.hasUnansweredRequest():
 		p.state, p.startedAt = probeAwaitingAnswer, now
 	case p.state == probeIdle && c.silentProbeCount > 0:
@@ -110,12 +118,13 @@ func (c *Connection) pollProbe(now time.Duration) {
 func (c *Connection) endProbe(now time.Duration) {
 	p := &c.probe
 	state := p.state
-	if state == probeIdle {
+	// With a short keepalive, any input shrinks answerDelay, because a busy connection runs no probes.
+	if state == probeIdle && c.core.config.Keepalive > DefaultKeepalive {
 		return
 	}
 	p.state = probeIdle
 	p.answerDelay = min(p.answerDelay, maxProbePingTimeout/2) * 3 / 4
-	if state != probeAwaitingAnswer {
+	if state != probeIdle && state != probeAwaitingAnswer {
 		p.answerDelay = max(p.answerDelay, now-p.startedAt)
 	}
 	if state == probeSuspected {
