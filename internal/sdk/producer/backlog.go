@@ -16,7 +16,8 @@ const (
 	// A longer period than maxBacklogPeriod was an outage, since it exceeds the longest wait for admission.
 	maxBacklogPeriod = 6 * time.Second
 	// A standing backlog that takes a quarter of the timeout to send is limited to an age of 1/backlogsPerTimeout of
-	// the timeout. That ends once it does not grow, and sheds less than 1/minShedDivisor of what is acknowledged.
+	// the timeout. That ends after a period in which nothing is shed, or in which the backlog does not grow and sheds
+	// less than 1/minShedDivisor of what is acknowledged.
 	backlogsPerTimeout = 15
 	minShedDivisor     = 4
 )
@@ -72,7 +73,7 @@ func (p *Producer) finishBacklogPeriod(now time.Duration) {
 	case b.computeBytesIn(p.config.Timeout/2) >= p.config.MaxBufferedBytes:
 		// The buffer fills before any send deadline passes, which ends the growth without a refusal.
 	case last.isShedding:
-		b.isShedding = hasGrown || last.shedBytes > last.acknowledgedBytes/minShedDivisor
+		b.isShedding = hasGrown && last.shedBytes > 0 || last.shedBytes > last.acknowledgedBytes/minShedDivisor
 	default:
 		b.isShedding = b.growingPeriodCount == standingPeriodCount && p.hasLongBacklog()
 	}

@@ -61,3 +61,14 @@ func TestOnlyAStandingBacklogIsShed(t *testing.T) {
 		})
 	}
 }
+
+func TestSheddingEndsAfterAPeriodWithoutARefusal(t *testing.T) {
+	for shedBytes, expected := range map[int]bool{0: false, 100: true} {
+		p := New(Config{IsRemote: true})
+		p.backlog = backlogMeter{isShedding: true, minDelay: minBacklogDelay, addedBytes: 1200, acknowledgedBytes: 1000, shedBytes: shedBytes}
+		p.finishBacklogPeriod(windowPeriod)
+		if p.backlog.isShedding != expected {
+			t.Errorf("shedBytes = %d: isShedding = %t, expected %t", shedBytes, p.backlog.isShedding, expected)
+		}
+	}
+}
