@@ -235,7 +235,7 @@ func (c *connection) getWriteIntervalMillis() uint16 {
 	return uint16(c.GetWriteInterval().Milliseconds())
 }
 
-// announceWriteInterval is called beside another frame, whose packet the announcement shares.
+// announceWriteInterval is usually called beside another frame, whose packet the announcement shares.
 func (c *connection) announceWriteInterval() {
 	if c.writeIntervalMillis != c.getWriteIntervalMillis() {
 		c.SendHeartbeat()

@@ -13,6 +13,10 @@ func (c *connection) handlePublish(body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
+	if c.writeIntervalMillis == 0 {
+		// The result can come after the client has dialed a replacement, so the start of the pacing gets its own packet.
+		c.announceWriteInterval()
+	}
 	// The clocks wrap, and the client's estimate can drift ahead.
 	transitAge := time.Duration(max(int32(c.getClockMillis()-frame.SentAtMillis), 0)) * time.Millisecond
 	refusal := c.shedPublish(&frame, transitAge)

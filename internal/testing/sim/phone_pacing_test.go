@@ -40,9 +40,9 @@ func TestPhonesThatSaturateTheirGatewaysNetworkArePaced(t *testing.T) {
 		if computeP99(after.deliveryLatencies) > 2*computeP99(normal.deliveryLatencies) {
 			s.abortf("expected at most twice the earlier p99")
 		}
-		// Up to 1% of the phones may dial before they have heard of the write interval.
+		// Up to 0.5% of the phones may dial before they have heard of the write interval.
 		actual := g.countReactions()
-		expected.throttles, expected.clientDials = actual.throttles, min(actual.clientDials, expected.clientDials*101/100)
+		expected.throttles, expected.clientDials = actual.throttles, min(actual.clientDials, expected.clientDials*201/200)
 		g.expectReactions(expected)
 	})
 }
