@@ -195,6 +195,10 @@ func TestSubPrintsOneLineForTheGapsOfAllShards(t *testing.T) {
 		if count := strings.Count(output, `"type":"gap"`); count > 3 || !slices.Equal(shards, expected) {
 			t.Errorf("sub %s printed %d gaps for the shards %v, expected one for %v", mode, count, shards, expected)
 		}
+		output = f.runSub(ctx, t, 0, "trip/+", mode, "new-service", "--json", "--exec", "cat", "--count", "40")
+		if strings.Count(output, `"type":"gap"`) != 1 || !strings.Contains(output, `"reason":"no_checkpoint"`) {
+			t.Errorf("sub %s of a new consumer printed %q, expected one gap with the reason no_checkpoint", mode, output)
+		}
 	}
 }
 

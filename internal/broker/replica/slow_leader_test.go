@@ -37,6 +37,21 @@ func TestOnlyAMajorityOfVotersReplacesASlowLeader(t *testing.T) {
 	c.expectLeader(1)
 }
 
+func TestSlowLeaderIsReplacedWithinTwoTerms(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.setSlow(true, 1, 3)
+	c.run(time.Second)
+	c.expectLeader(1)
+
+	// The leadership moves on to the preferred member 2, which must not return it to member 1.
+	c.setSlow(true, 1, 2)
+	c.run(10 * time.Second)
+	c.expectLeader(2)
+	if term := c.getNode(2).group.GetTerm(); term > 3 {
+		t.Fatalf("term = %d, expected at most 3", term)
+	}
+}
+
 func TestVoterWithTheLongerLogCampaignsAtOnceAfterAChallenge(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.propose(1, "a")
