@@ -22,8 +22,10 @@ const (
 	// path, and so does its jitter, up to pathDelayFactor times it.
 	drainTickCount  = 30
 	pathDelayFactor = 3
-	// The queue of a surge can outlast them, if its clients do not space their writes. It counts as the path's only
-	// after maxSurgeQueueDuration, and not while it makes the machine an outlier.
+	// The queue of a surge can outlast them, if its clients do not space their writes. It then overflows, and
+	// retransmissions raise round trips by minOverflowQueueing or more. Such a delay counts as the path's only after
+	// maxSurgeQueueDuration. None does while it makes the machine an outlier.
+	minOverflowQueueing   = 300 * time.Millisecond
 	maxSurgeQueueDuration = 45 * time.Second
 	// The interval starts at initialWriteInterval, and ends below minWriteInterval.
 	initialWriteInterval = 750 * time.Millisecond
@@ -31,10 +33,12 @@ const (
 	// Below maxNegligibleInterval, few messages of a phone share a packet.
 	maxNegligibleInterval = 600 * time.Millisecond
 	// Each tick changes the interval by one of these fractions. It shrinks slowly while the demand is high, since
-	// pacing removes its own signal.
-	intervalGrowthDivisor    = 6
-	intervalDecayDivisor     = 12
-	slowIntervalDecayDivisor = 64
+	// pacing removes its own signal. If it has removed no delay, it becomes negligible in about maxWriteInterval: by
+	// then each phone has used a shorter interval, so a queue that they cause has grown.
+	intervalGrowthDivisor           = 6
+	intervalDecayDivisor            = 12
+	slowIntervalDecayDivisor        = 64
+	ineffectiveIntervalDecayDivisor = 24
 	// The interval exceeds maxFaultWriteInterval only once the demand has been above surgeDemandRatio times the usual one
 	// for minSurgeTickCount ticks. The burst of a fan-out or of a catch-up is shorter, and must pause no phone.
 	surgeDemandRatio      = 1.4
@@ -66,9 +70,19 @@ type clientPacer struct {
 	// messageCount is the number of those since tickAt.
 	messageCount uint64
 	tickAt       time.Duration
-	// networkQueueing has the last drainTickCount measurements, the latest first.
-	networkQueueing [drainTickCount]time.Duration
-	holding         timer.Queue[*Client]
+	// recentQueueing has the network's latest measurements. pathQueueing omits those of a surge.
+	recentQueueing, pathQueueing queueingHistory
+	// hasPathSlowed is set during a surge while a new delay neither drains nor overflows.
+	hasPathSlowed bool
+	holding       timer.Queue[*Client]
+}
+
+// queueingHistory has one measurement per tick, the latest first.
+type queueingHistory [drainTickCount]time.Duration
+
+func (h *queueingHistory) addSample(queueing time.Duration) {
+	copy(h[1:], h[:])
+	h[0] = max(queueing, 0)
 }
 
 // paceClients writes the deliveries that are due, and returns the next deadline.
@@ -109,10 +123,16 @@ func (p *clientPacer) subtractPathDelay(queueing time.Duration, isOutlier bool) 
 		p.surgeStartedAt = p.tickAt
 	}
 	if !isSurge || p.tickAt-p.surgeStartedAt > maxSurgeQueueDuration && !isOutlier {
-		copy(p.networkQueueing[1:], p.networkQueueing[:])
-		p.networkQueueing[0] = max(queueing, 0)
+		p.pathQueueing.addSample(queueing)
 	}
-	return queueing - pathDelayFactor*slices.Min(p.networkQueueing[:])
+	p.recentQueueing.addSample(queueing)
+	pathDelay := slices.Min(p.pathQueueing[:])
+	lowest, highest := slices.Min(p.recentQueueing[:]), slices.Max(p.recentQueueing[:])
+	p.hasPathSlowed = lowest > pathDelay+minQueueing/2 && highest < pathDelay+minOverflowQueueing && !isOutlier
+	if p.hasPathSlowed {
+		pathDelay = lowest
+	}
+	return queueing - pathDelayFactor*pathDelay
 }
 
 func (p *clientPacer) hasDemandRisen() bool { return p.demand > risenDemandRatio*p.usualDemand }
@@ -132,6 +152,8 @@ func (p *clientPacer) adaptInterval(hasQueue bool, clientCount int) {
 	case hasQueue:
 		p.interval = max(p.interval+p.interval/intervalGrowthDivisor, initialWriteInterval)
 		p.isSaturated = p.isSaturated || p.hasDemandRisen()
+	case p.hasPathSlowed:
+		p.interval -= p.interval / ineffectiveIntervalDecayDivisor
 	case p.hasDemandRisen():
 		p.interval -= p.interval / slowIntervalDecayDivisor
 	default:

@@ -32,3 +32,19 @@ func TestSlowPathPacesNoPhone(t *testing.T) {
 		}
 	})
 }
+
+func TestPacingThatRemovesNoDelayEnds(t *testing.T) {
+	profile := loadProfile{clientCount: 2400, topicsPerClient: 1, payloadBytes: 16, keepalive: phoneKeepalive}
+	testLoad(t, func(config *Config) { config.BrokerCount, config.GatewayCount = 6, 1 }, profile, func(g *loadGenerator) {
+		s := g.sim
+		g.publishesPerSecond = profile.clientCount / 2
+		s.runFor(5 * time.Second)
+		s.selectNodes(wire.RoleIngress)[0].process.MaxQueueingDelay = 70 * time.Millisecond
+		g.publishesPerSecond *= 3
+		s.runFor(15 * time.Second)
+		sample := g.measureFor(4 * time.Second)
+		if longest, limit := slices.Max(sample.deliveryLatencies), 750*time.Millisecond; longest > limit {
+			s.abortf("%v: a delivery took %s, expected at most %s", sample, longest, limit)
+		}
+	})
+}
