@@ -109,6 +109,7 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 }
 
 func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *packet.Error) {
+	c.confirmSession(request.Type)
 	switch request.Type {
 	case packet.TypePublish:
 		return c.handlePublish(request)

@@ -52,6 +52,9 @@ type session struct {
 	shard                          wire.ShardID
 	wasPersistent, isLost          bool
 	isOwned, isWriting, isReleased bool
+	// isUnconfirmed is set while a client that asked to resume may not have read Session Present = 0. The record is
+	// not resumable meanwhile, so the next CONNACK repeats that only notice of a gap.
+	isUnconfirmed bool
 }
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
@@ -126,9 +129,19 @@ func (c *connection) saveSessionLazily() {
 	}
 }
 
+// confirmSession takes a packet after the CONNECT for proof that the client has read the CONNACK. A SUBSCRIBE counts
+// only once it is saved, since a client that resumes does not repeat it.
+func (c *connection) confirmSession(packetType packet.Type) {
+	if c.session.isUnconfirmed && packetType != packet.TypeSubscribe {
+		c.session.isUnconfirmed = false
+		c.saveSessionLazily()
+	}
+}
+
 // requireSavedSession calls next once the record has the current state, if the session can be resumed.
 // If it cannot be saved, the connection closes instead. The calls of next keep their order, even if the session is lost.
 func (c *connection) requireSavedSession(next func()) {
+	c.session.isUnconfirmed = false
 	hasEarlierCalls := c.session.isLost && c.session.isWriting
 	if !c.isPersistent() && !hasEarlierCalls {
 		next()

@@ -44,7 +44,8 @@ type sessionRecord struct {
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
-	record := &sessionRecord{producer: c.session.producer, lastCounter: c.inbox.lastCounter, isResumable: c.isPersistent()}
+	record := &sessionRecord{producer: c.session.producer, lastCounter: c.inbox.lastCounter}
+	record.isResumable = c.isPersistent() && !c.session.isUnconfirmed
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}

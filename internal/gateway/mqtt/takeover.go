@@ -78,9 +78,9 @@ func (h *handshake) prepareTakeover(current result) {
 }
 
 // needsRelease reports whether the owner of stored knows something that the record may lack: its latest
-// cursors, or that it has received a DISCONNECT and must not have its will published.
+// cursors, the session's confirmation, or that it has received a DISCONNECT and must not have its will published.
 func (h *handshake) needsRelease(stored *sessionRecord) bool {
-	return stored.owner != 0 && (stored.willToken != 0 || stored.isResumable && !h.cleanStart)
+	return stored.owner != 0 && (stored.willToken != 0 || !h.cleanStart && (stored.isResumable || h.isPersistent()))
 }
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.
@@ -120,6 +120,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
 	h.isSessionPresent = stored != nil && stored.isResumable && !h.cleanStart && h.session.producer == stored.producer &&
 		h.checkPermissions(stored.subscriptions) == nil
+	h.session.isUnconfirmed = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
 	if h.isSessionPresent {
 		h.outbox.sentUntilUnixMicro, h.outbox.atMostOnceUntilUnixMicro = stored.sentUntilUnixMicro, stored.atMostOnceUntilUnixMicro
 		if stored.owner != 0 {
