@@ -98,6 +98,17 @@ The lag rule of the chains and preemption were not tried. Both scripts for storm
 - At a low rate, a burst or a client that waits for admission can still pass for an overload. At 22fe57e, 12 of seeds 3001 to 3100 of the lost zone with 200 ms of jitter
   exceed its 3 s, with up to 4.0 s. Seed 3043 of a one-way isolation paused for 596 ms instead of 500 at adc1291. Requiring a rise of 250 publishes/s, with a shorter excuse by the node's own median,
   fixes the latter and leaves 6 of those 12. A rise of 500 leaves 2, in which clients wait for admission after the election, but seed 1 of `TestPhonesThatSaturateTheirGatewaysNetworkArePaced` then has 3 dials too many.
+- At 9164511, which has the rise of 250, 14 of seeds 3001 to 3200 of that lost zone fail, with up to 4,884 ms. Most are caused by admission: the bucket in
+  `ingress/usual_rate.go` holds 32 proposals plus half a second's, which a failover's backlog overflows at a low rate. None of these trials was merged:
+
+  | Trial | Failures; longest pause | Simulator suite |
+  |---|---|---|
+  | A bucket of at least 256 | 3 of 200; 3,102 ms | `TestOverloadKeepsTheGoodput/phones` fails, with a light p99 of 1.9 s instead of 0.4 |
+  | The same, until a client waits | Not run | That test fails, with 1.1 s |
+  | The same, only after an interrupted proposal | 9 of 200; 3,901 ms | Passes |
+  | Held proposals count as retries | 7 of seeds 3108 to 3187, instead of 8 | Not run |
+  | No admission and no overload verdict | 1 of those 80: seed 3121, with 3,045 ms, so it has another cause | Not run |
+
 - About 1 run in 100 of `TestThreeRandomBottlenecksInARow` pauses for over 2 s: seeds 1154, 1368, 1474, 2078 and 2184 at 9fde8f9. In each, the first broker still has a
   backlog of 2 to 9 s when a second becomes slow. The simulator keeps a closed connection's queue, so the first broker learns late that its sessions have ended.
   An outlier could end its own backlogged sessions; that was not tried.
