@@ -106,3 +106,32 @@ Outside a congestion, only the latest report of a quarantined host now counts.
 - Denying a quarantined host its vote was not tried: its two peers could then not recognize a real congestion during the quarantine.
 
 [slow-host-pauses.md](slow-host-pauses.md) replaces this rule, and traces seeds 88 and 104.
+
+## A host whose acknowledgments are delayed
+
+With trunks, delays of 1 and 1.15 s on all of a VM's output [paused delivery for 2.1 and 2.4 s](slow-host-pauses.md#a-delayed-vm). The peers' sessions timed out after
+0.35 to 0.5 s, but the ends of their tunnels waited 0.7 s more for the delayed host's TCP acknowledgments. Its request to move then took the delay again.
+
+The simulator now has a congestion window for this case. With 10 packets and mostly idle clients it showed nothing. With 4 packets and busy clients it matches the VMs,
+and shows the same fault for a host with only gateways and no trunks. These are the longest pauses in ms of 6 seeds each:
+
+| Delayed host | Delay | Before | The trunk is reset (f7d8a55) | Also a probe for services (c039ee2) |
+|---|---|---|---|---|
+| All roles, trunks | 800; 1,000; 1,150 ms | 2,118; 2,534; 2,295 | 1,202; 1,402; 1,551 | 1,202; 922; 922 |
+| All roles, sockets | The same | 1,222; 1,422; 1,571 | The same | 1,221; 924; 924 |
+| Only a gateway | The same | 1,639; 2,040; 2,256 | The same | 1,639; 900; 900 |
+
+- An owner resets a silent trunk once all of its own sessions in it have timed out. After a host's pause of 400 or 800 ms, that costs about one dial per other host, and sessions return up to 50 ms later.
+- A gateway's session times out only after 1 s, so the reset does not help its host. A service now dials a replacement after 0.9 s of silence, with the probe that phones had.
+  The worst delay is therefore just below 0.9 s: 880 ms paused for 1,819 ms. MQTT clients and phones that only receive still wait for the gateway.
+
+## A lost CONNACK
+
+After the loss of all hosts, one MQTT subscriber missed the CONNACK with Session Present = 0. Its next CONNECT resumed the new, empty session, so it never subscribed again.
+A session that replaces one that the client asked to resume is now stored as not resumable until the client has sent a packet (0e68d46). The record's format is unchanged.
+
+| Option that was not built | Reason |
+|---|---|
+| Present only with a subscription | A publisher would discard its unacknowledged messages at each reconnect. |
+| Only after a known gap | After the loss of all hosts, no record tells a lost session from a new one. |
+| Confirmed after some time | A client behind a proxy can be gone while its connection stays open. |
