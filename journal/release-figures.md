@@ -2,7 +2,8 @@
 
 ## The fourth version
 
-Product code: 7773169, and one later retry in the `group` commands. `docs/performance.md` and `docs/capacity.md` have the methods and each figure's commit, and `promise-check.md` the independent check.
+Product code: b7d5f47. `docs/performance.md` and `docs/capacity.md` have the methods and each figure's commit, and `promise-check.md` the independent check.
+The large fleets ran before admission and the slow-host verdict were replaced; only one run on 24 hosts followed.
 
 ### Known faults
 
@@ -10,27 +11,30 @@ No run lost or reordered an acknowledged message within f.
 
 | Area | Fault |
 |---|---|
-| Overload | When phones' own packets saturate a gateway's machine, goodput falls below 1% and needs about a minute to return |
-| | `overload_recovery` still has refusals 10 to 25 s after the peak, since the SDK holds its backlog for 15 s |
-| | A saturated network with faults still moved up to 14 shards |
-| | A network that slows during an overload leaves 38 to 75% of the capacity. Stalls of 300 ms make admission act below the capacity |
-| | Under a lasting cap below the load, topics pause for up to 27 s, and a restarted host may not catch up until it ends |
-| Pauses above 2 s | 3.4 and 4.3 s at the whole peak without a fault, and single messages took 21 s; the cause is not proven (`fleet.md`) |
-| | 2.7 s without a fault in one of the six runs on 24 hosts; 5.5 s after the loss of a zone at 55% of the peak; 2.6 s with 600 ms of delay on a whole VM |
-| | 4.0 s with two capped brokers in a row, at a load average of 106 (`verify --duration 2m --seed 1969952071`); not traced |
-| | 2.05 s once in an upgrade under systemd on emulated machines; 8.8 s after a kill on an overloaded, shared CPU |
-| Availability | A replica without the memory to catch up stays a voter, so one more failure stops its shard until brokers are added (seed 5075055, `verification.md`) |
-| | A broken link counts as a failure for 30 s instead of 2. A kill within that time stops some shards until the broker returns |
-| | A host whose brokers all hang stops only on a second signal |
-| Simulator | Of 100,008 new seeds at 7773169, three pause for 2.1 to 2.8 s (7005438, 7012040, 7042345). Three are fully replicated but do not settle within 3 minutes (7001934, 7003843, 7019101). None is traced |
-| | Of about 100 seeds per scenario at befb40b, 17 runs of 5 scenarios failed: pauses of 2.0 to 4.2 s, latencies of 102 to 160 ms, and one leader that was not replaced in time |
-| Groups | A valid message becomes a dead letter if its workers are killed at three attempts in a row. It can be redelivered |
-| | A dead letter whose topic is too long goes to `dead-letter/NAME`, which another team with that name and permission can read |
-| | An MQTT member can receive a topic out of order at its first retry, and its drain can exceed 20 s if its handler suddenly slows |
-| | A group outlives its last MQTT session, unlike MQTT 5. An evicted group can repeat messages. A consumer that is away for over 24 hours can get a needless gap notice |
-| Filters | A gap notice for purged messages can precede older messages, and repeat after a reconnect |
-| Clients | Paho Go and Paho Python can store a QoS 2 publish twice, and libmosquitto can lose a QoS 2 delivery |
-| Monitoring | Lag omits what a program queues itself. A paused catalog leader delays the overview by 5 s. Events do not survive a restart of all voters |
+| Overload | **A host that is starved when the load starts passes for an overload.** In the only run of dc16ca5 on 24 hosts, all gateways throttled: p99 575 ms, a pause of 3.9 s and 182,993 refusals. A regression is not excluded (`fleet.md`) |
+| | Phones at twice the capacity lose nothing, but wait for up to 8 s, services for 13 s at the onset, and MQTT phones for 23 s |
+| | A new delay above 300 ms together with a rise of the demand paces phones for about a minute, and on an outlier for as long as the delay |
+| | `overload_recovery` had 5,835 refusals 10 to 15 s after the peak on dc16ca5. The failure was intermittent, so 1ec3786 is not proven to fix it |
+| | A light client's p99 is 0.6 to 1 s beside a much slower host, or after a slow rise of the load |
+| | Under a lasting cap far below the load, with a restart, topics pause for 35 to 68 s, and 63 shards were moving. At 8 Mbit/s the catalog had no leader |
+| Pauses above 2 s | 2.32 s once in 224 pairs of faults at f = 2 on dc16ca5: a delayed gateway host and a kill. c039ee2 fixes the likely cause; the case was not repeated |
+| | 3.4 and 4.3 s at the whole peak, and 5.5 s after the loss of a zone. Likely causes are fixed (`fleet.md`), but those fleets did not run again |
+| | Not measured: MQTT clients and listening phones on a delayed gateway wait for about twice the delay, and one publishing phone in nine needs over 2 s to leave a silent zone |
+| | One service fell 23 s behind after its round trip jumped to 360 ms, probably because of TCP |
+| | 22.7 s in one of six runs of `clone-partition`, which also lost messages without a notice. That is beyond f and unsupported, but the suspected cause of the pause, a move to an isolated gateway, might occur within f |
+| Simulator | The lost zone with 200 ms of jitter exceeds its 3 s in 14 of 200 seeds, with up to 4.9 s; 37a9552 had 5 of 110 (`slow-host-pauses.md`) |
+| | Three slow brokers in a row pause for 2.0 to 4.8 s in about 1% of the seeds |
+| Monitoring | The first overview after 5 s without one waits for the replacement of a hung catalog leader |
+
+These limits are deliberate, or lie outside of the server:
+
+| Limit | Reason |
+|---|---|
+| A group outlives its last MQTT session, unlike in MQTT 5, so one of three checks of `shared_semantics` fails | 4feb343 promises the position, and a deploy would lose messages (`group-operations.md`) |
+| Five crashes with one valid message make it a dead letter. A drain that times out repeats the running call | Neither can be told from a bad message or a hung handler (`group-delivery.md`) |
+| A filter's notice for purged messages can precede older messages of other topics. An evicted group gets a notice, and can get older messages where it had acknowledged none | Exactness needs memory per removed message (`retention-rules.md`), or for each abandoned lease |
+| After a broken connection, Paho can store a QoS 2 publish twice, and libmosquitto can lose or repeat a delivery | Faults of those libraries (`mqtt-redelivery.md`) |
+| The pause after a kill is 68 ms, against 46 at 4feb343 | The process that held a killed broker's memory is gone (`stalls.md`) |
 
 ### Targets
 
@@ -38,30 +42,30 @@ No run lost or reordered an acknowledged message within f.
 |---|---|
 | Version numbers; upgrade and rollback from 4feb343 | Met, in CI and in the independent check |
 | The known losses, wrong answers and leaks of 4feb343; its seven failing seeds | Met |
-| Groups: outages, drains, packet sizes, isolation, abandoned groups | Met, with the faults above |
-| Groups: 80% of a checkpoint's rate; 500 ms after a kill; 200 ms after a join | Met: 0.90 to 1.14 times; 0.13 s; 0.46 s with 0.4 s in flight |
-| Groups: 512 members on 400 gateways; idle cost; 900 joins | Met: in the simulator only; 1.8 to 2.0 times the filters; 32 ms |
-| 1,500,000/s on 24 hosts, p99 at most 150 ms in three runs | Met on two fleets: 81, 81 and 92 ms; 76, 80 and 56 ms. Both had more load machines than the collapsing runs of 4feb343 (`fleet.md`) |
-| Twice the capacity for 30 s: 90% goodput, nothing unknown | Services: the goodput on two of three fleets, with 0, 1 and 131 unknown outcomes. **Phones missed** |
-| An idle host of 24: 1,500 segments/s and 0.15 cores | **Missed:** 2,600 and 0.32, from 5,700 and 0.44. It sends 590 packets/s; the other segments are the tunnel's |
+| Groups: outages, drains, packet sizes, isolation, gap notices, abandoned groups | Met, with the limits above |
+| Groups: 80% of a checkpoint's rate; 500 ms after a kill; 200 ms after a join | Met: 0.96 to 1.00 times on reserved cores (0.64 and 0.92 on saturated ones); 0.11 s; 0.33 to 0.45 s with 0.4 s in flight |
+| Groups: 512 members on 400 gateways; idle cost; 900 joins | Met with 400 processes on one machine, where the joins took 35 s; **idle cost missed:** 2.06 and 2.08 times the filters; 22 ms |
+| 1,500,000/s on 24 hosts, p99 at most 150 ms in three runs | **Not shown for the final code:** see the first fault. Earlier commits met it on two fleets, with 81, 81 and 92 ms, and 76, 80 and 56 ms. Both had more load machines than the collapsing runs of 4feb343 (`fleet.md`) |
+| Twice the capacity for 30 s: 90% goodput, nothing unknown | Services, with the earlier admission: the goodput on two of three fleets, with 0, 1 and 131 unknown outcomes. Phones: met in two runs on a small fleet, with the latencies above |
+| An idle host of 24: 1,500 segments/s and 0.15 cores | **Missed:** 2,400 and 0.24, from 5,700 and 0.44. It sends 440 packets/s; the other segments are the tunnel's |
 | An idle broker's host in the peak's fleet: 5,000 and 0.5 | **Segments missed:** 8,000 (2,100 packets) and 0.18, among 288 hosts of 2 nodes |
 | The storm and collapse scripts, short and long triggers | Met (`trunks.md` has one failure before the last fix) |
-| The four properties in the simulator | Met, **except** a light phone's p99: 738 ms, not 500 |
-| Admission costs under 3% with CPU steal | Met in goodput: 248,000 to 264,000/s, against 203,000 to 231,000 without it. Its script **fails** its idle limit in most runs |
+| The four properties in the simulator | Met; a light phone's p99 is about 410 ms |
+| Admission costs under 3% with CPU steal | Met in goodput: 248,000 to 264,000/s, against 203,000 to 231,000 without it. With the present admission, its script passed ten of eleven runs |
 | No refusal during a repair; a cut-off, capped or starved host within 2 s; a hung node within 2 s | Met: none; 0.6 to 2.0 s; 1.8 s |
-| Repair at 70% of the free network | Met: about 190 MB/s. A full window was not timed, only 8.5 GB |
+| Repair at 70% of the free network | Met: about 190 MB/s. A full window of 14.5 GB took 20 s to repair, and 37 s to copy back |
 | The 1 s link stall | Not seen in 1,444 faults; its cause is unknown |
-| Clearly fewer than 25 reactions and six estimators | **Missed:** 37 and six |
+| Clearly fewer than 25 reactions and six estimators | **Missed:** 28 and four. Of the nine rows fewer than at 37a9552, about half are mechanisms that were only grouped |
 | On the fleet, twice 4feb343 and 3 times NATS at a p99 of 100 ms | **Missed:** 1.3 and 2 times. The tunnel of the slowest VM is the limit; Hivelane uses 2.4 of 8 cores |
 | p50 at most 1.5 times NATS | **Missed:** 1.7 and 2.2 times, over five hops against three |
-| 1,500 B per publish, and 1,000 with JSON; 25 µs; 6 segments for phones | **Missed:** 1,730 and 1,230 B; 38 µs, or 27 at 2,250,000/s; 9.7 segments, which are 2.4 packets |
-| One machine: 1.3 times on 6 cores, 1.2 times on 18, 3 times NATS | **Missed:** 0.95, 1.0 and 2.7 times. Shorter headers, batching across shards and fewer copies were estimated, not built |
-| A preempted core under 5 ms | Met: 1.8 ms, from 13 |
-| MQTT phones with TLS pass three of three | **Missed:** two of three |
+| 1,500 B per publish, and 1,000 with JSON; 25 µs; 6 segments for phones | **Missed:** 1,700 and 1,230 B; 34 to 38 µs, or 27 at 2,250,000/s; 9.7 segments, which are 2.4 packets |
+| One machine: 1.3 times on 6 cores, 1.2 times on 18, 3 times NATS | **Missed:** 1.0, 0.91 and 2.99 times; the last rose only because NATS ran slower. Every listed option was built, and only short frames were kept (`cost-per-publish.md`) |
+| A preempted core under 5 ms | Met: 1.7 ms, from 14 |
+| MQTT phones with TLS pass three of three | Met: the surge had 32, 36 and 37 ms, against 36, 43 and 27 for 4feb343 |
 | `backend.toml` on 32 hosts: p99 at most 50 ms and 1.5 times the floor | **Missed:** 101 ms. The floor has 11 ms at a host's rate, and 181 ms at its bytes |
 | 85% of linear from 8 to 32 hosts | Met at a fixed load: each carried 62,500/s per host under 100 ms. Their limits were not searched |
 | The whole peak, dispatch p99 at most 250 ms | Met twice: 208 and 178 ms, on VMs of 4 cores |
-| `failover.toml`: nothing fails, and no pause above 2 s | Nothing failed at 55%. The pause was met for single hosts there, and for a zone only at 16% |
+| `failover.toml`: nothing fails, and no pause above 2 s | Nothing failed at 55%. The pause was met for single hosts there, and for a zone only at 16%. With the present reconnect, a zone of 6 + 6 VMs paused for 0.5 to 1.5 s, at up to 157% of the peak's load per gateway |
 | Half of 7.6 packets and 91 µs per publish | Packets met: 3.2. **CPU time missed:** 81 µs |
 | 100,000 new seeds, and 100 per scenario, without a failure | **Missed:** see the faults above |
 | Deployments that have been run | The unit on emulated machines, and the image's entry point. Neither Docker nor Kubernetes |

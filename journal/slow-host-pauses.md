@@ -112,4 +112,4 @@ The lag rule of the chains and preemption were not tried. Both scripts for storm
 - About 1 run in 100 of `TestThreeRandomBottlenecksInARow` pauses for over 2 s: seeds 1154, 1368, 1474, 2078 and 2184 at 9fde8f9. In each, the first broker still has a
   backlog of 2 to 9 s when a second becomes slow. The simulator keeps a closed connection's queue, so the first broker learns late that its sessions have ended.
   An outlier could end its own backlogged sessions; that was not tried.
-- With trunks, a delay of 1 to 1.2 s on all of a host's output.
+- With trunks, a delay of 1 to 1.2 s on all of a host's output was [fixed later](node-health.md#a-host-whose-acknowledgments-are-delayed) for services.
