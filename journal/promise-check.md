@@ -80,6 +80,14 @@ The tests of 4feb343's examples, including the rider's page in Chromium, also pa
 The rehearsals led to two exemptions, which had no second review. Beyond f, the check omits a topic on which an HTTP or QoS 2 publish is stored in two epochs.
 While a host of 4feb343 runs, it only counts the code 0x92, which came four times.
 
+## After the last fixes
+
+Seven product commits followed, up to b7d5f47, among them the fixes for the unread CONNACK and the delayed gateway. An author of the product then ran the checker's short mode, and all 18 jobs passed.
+They include both upgrades, the kill of all hosts, and 5 minutes each at f = 1 and f = 2, with pauses of up to 1.88 and 1.40 s. They omit the copied directories and the recovery from an overload.
+
+On three VMs with trunks, delays of 1 and 1.15 s on all of a host's output paused `hivelane verify --server` for 0.93 to 0.98 s, with and without `--broker-cores`, in one run each. They had paused it for 2.1 and 2.4 s.
+88b1f9d tests the number of terms and a new consumer's notice again.
+
 ## Reproductions of earlier faults
 
 The scripts that reproduce the faults of the last two releases ran as well. With the local runs above there were 156 jobs in 33 minutes, of which 147 passed, including
