@@ -67,7 +67,7 @@ These limits are deliberate, or lie outside of the server:
 | The whole peak, dispatch p99 at most 250 ms | Met twice: 208 and 178 ms, on VMs of 4 cores |
 | `failover.toml`: nothing fails, and no pause above 2 s | Nothing failed at 55%. The pause was met for single hosts there, and for a zone only at 16%. With the present reconnect, a zone of 6 + 6 VMs paused for 0.5 to 1.5 s, at up to 157% of the peak's load per gateway |
 | Half of 7.6 packets and 91 µs per publish | Packets met: 3.2. **CPU time missed:** 81 µs |
-| 100,000 new seeds, and 100 per scenario, without a failure | **Missed:** see the faults above |
+| 100,000 new seeds, and 100 per scenario, without a failure | 20,000 new seeds passed on dc16ca5; a run of 100,000 on b7d5f47 was stopped unfinished. **The scenarios missed:** see the faults above |
 | Deployments that have been run | The unit on emulated machines, and the image's entry point. Neither Docker nor Kubernetes |
 
 The remaining sections are of earlier versions. `bench/figures/measure` made their runs. Latencies are in ms, and every Hivelane run was correct.
