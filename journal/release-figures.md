@@ -24,6 +24,7 @@ No run lost or reordered an acknowledged message within f.
 | | 22.7 s in one of six runs of `clone-partition`, which also lost messages without a notice. That is beyond f and unsupported, but the suspected cause of the pause, a move to an isolated gateway, might occur within f |
 | Simulator | The lost zone with 200 ms of jitter exceeds its 3 s in 14 of 200 seeds, with up to 4.9 s; 37a9552 had 5 of 110 (`slow-host-pauses.md`) |
 | | Three slow brokers in a row pause for 2.0 to 4.8 s in about 1% of the seeds |
+| | Seed 9156810 of `TestSeeds` pauses for 2.7 s at b7d5f47; not traced |
 | Monitoring | The first overview after 5 s without one waits for the replacement of a hung catalog leader |
 
 These limits are deliberate, or lie outside of the server:
@@ -67,7 +68,7 @@ These limits are deliberate, or lie outside of the server:
 | The whole peak, dispatch p99 at most 250 ms | Met twice: 208 and 178 ms, on VMs of 4 cores |
 | `failover.toml`: nothing fails, and no pause above 2 s | Nothing failed at 55%. The pause was met for single hosts there, and for a zone only at 16%. With the present reconnect, a zone of 6 + 6 VMs paused for 0.5 to 1.5 s, at up to 157% of the peak's load per gateway |
 | Half of 7.6 packets and 91 µs per publish | Packets met: 3.2. **CPU time missed:** 81 µs |
-| 100,000 new seeds, and 100 per scenario, without a failure | 20,000 new seeds passed on dc16ca5; a run of 100,000 on b7d5f47 was stopped unfinished. **The scenarios missed:** see the faults above |
+| 100,000 new seeds, and 100 per scenario, without a failure | 20,000 new seeds passed on dc16ca5; a run of 100,000 on b7d5f47 was stopped unfinished, after seed 9156810 had failed with a pause of 2.7 s. **The scenarios missed:** see the faults above |
 | Deployments that have been run | The unit on emulated machines, and the image's entry point. Neither Docker nor Kubernetes |
 
 The remaining sections are of earlier versions. `bench/figures/measure` made their runs. Latencies are in ms, and every Hivelane run was correct.
