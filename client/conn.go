@@ -35,7 +35,8 @@ import (
 type Conn struct {
 	transport transportOptions
 	tokens    *tokenRefresher
-	// goroutines counts the dialers, readers, writers and dispatchers, for Close.
+	// goroutines counts the dialers, readers, writers and dispatchers, for Close. A WaitGroup must not leave zero
+	// during a Wait, so after the critical section that closes the core, only a counted goroutine starts another.
 	goroutines sync.WaitGroup
 	// spareWaiter is reused by blocking publishes. A pool shared by all connections would carry channels
 	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
@@ -60,6 +61,8 @@ type Conn struct {
 	// bufferAvailable is closed when the publish buffer has space. It is nil if nobody waits.
 	bufferAvailable chan struct{}
 	flushes         []*flushRequest
+	// finalFlush is nil until the core is closed. It follows the last callback, and serves every later Flush.
+	finalFlush *flushRequest
 	// unreportedErr is the first failure since the last Flush of a PublishAsync without a callback.
 	unreportedErr error
 	backlogs      backlogTracker
@@ -180,6 +183,7 @@ func (c *Conn) handleEvent(event clientcore.Event) {
 		if event.Kind == clientcore.EventClosed {
 			c.timer.Stop()
 			c.tokens.stop()
+			c.finalFlush = c.addFlush()
 		}
 	case clientcore.EventCheckpointSaved:
 		event.Context.(chan error) <- event.Err

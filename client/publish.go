@@ -180,8 +180,10 @@ type flushRequest struct {
 // the first failure, since the previous Flush, of a PublishAsync that has no callback.
 func (c *Conn) Flush(ctx context.Context) error {
 	c.mutex.Lock()
-	request := &flushRequest{lastCounter: c.core.GetProducer().GetLastCounter(), done: make(chan struct{})}
-	c.flushes = append(c.flushes, request)
+	request := c.finalFlush
+	if request == nil {
+		request = c.addFlush()
+	}
 	c.pollAndUnlock()
 	select {
 	case <-request.done:
@@ -196,6 +198,13 @@ func (c *Conn) Flush(ctx context.Context) error {
 		c.flushes = slices.DeleteFunc(c.flushes, func(other *flushRequest) bool { return other == request })
 		return fmt.Errorf("flush: %d publishes are unresolved: %w", c.core.GetProducer().CountUnresolved(), context.Cause(ctx))
 	}
+}
+
+// addFlush runs under mutex.
+func (c *Conn) addFlush() *flushRequest {
+	request := &flushRequest{lastCounter: c.core.GetProducer().GetLastCounter(), done: make(chan struct{})}
+	c.flushes = append(c.flushes, request)
+	return request
 }
 
 // wakePublishers runs under mutex. A flush completes through the event queue, after the callbacks.
