@@ -15,42 +15,48 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// runPreviousMember handles count messages of the group rides with the previous release's SDK, and returns its JSON lines.
+// runPreviousMember handles count messages of the group rides with the SDK of 4feb343, and returns its JSON lines.
 func runPreviousMember(ctx context.Context, t *testing.T, server string, count int) string {
 	t.Helper()
-	output, err := exec.CommandContext(ctx, devclustertest.BuildPreviousRelease(t), "sub", "trip/+", "--group", "rides",
+	output, err := exec.CommandContext(ctx, devclustertest.BuildThirdRelease(t), "sub", "trip/+", "--group", "rides",
 		"--json", "--exec", "cat", "--count", fmt.Sprint(count), "--server", server).CombinedOutput()
 	if err != nil {
-		t.Fatalf("the previous release's sub printed %q and ended with %v", output, err)
+		t.Fatalf("the sub of 4feb343 printed %q and ended with %v", output, err)
 	}
 	return string(output)
 }
 
 func TestGroupOfThePreviousReleaseIsListedByItsID(t *testing.T) {
 	t.Parallel()
-	previousBinary := devclustertest.BuildPreviousRelease(t)
-	options := devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: administeredShardCount}
-	options.ConfigureNode = func(node *devcluster.Node) { node.Command[0] = previousBinary }
+	thirdBinary, previousBinary := devclustertest.BuildThirdRelease(t), devclustertest.BuildPreviousRelease(t)
+	currentBinary := devclustertest.BuildBinary(t)
+	options := devcluster.Options{Brokers: 3, Gateways: 1, Shards: administeredShardCount}
+	options.ConfigureNode = func(node *devcluster.Node) { node.Command[0] = thirdBinary }
 	f := &groupFixture{cluster: devclustertest.Start(t, options)}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	upgradeNode := func(name string) {
-		node := f.cluster.FindNode(name)
-		node.Command[0] = devclustertest.BuildBinary(t)
-		if err := cmp.Or(node.Terminate(ctx), node.Start(), node.WaitUntilReady(ctx)); err != nil {
-			t.Fatal(err)
+	runCommand := func(binary string, arguments ...string) {
+		arguments = append(arguments, "--admin", f.cluster.FindNode("gateway-0").AdminAddress)
+		if output, err := exec.CommandContext(ctx, binary, arguments...).CombinedOutput(); err != nil {
+			t.Fatalf("%v printed %q and ended with %v", arguments, output, err)
 		}
 	}
-	// The only broker restarts first, since that loses its records.
-	upgradeNode("broker-0")
 	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
 	f.conn = f.connect(ctx, t)
-	f.runAdmin(t, 0, "status --wait")
 	f.publish(ctx, t, "trip/0", "handled")
 	runPreviousMember(ctx, t, f.servers[0], 1)
 	f.publish(ctx, t, "trip/0", "pending")
-	upgradeNode("gateway-0")
-	f.runAdmin(t, 0, "status --wait")
+	for _, binary := range []string{previousBinary, currentBinary} {
+		for _, node := range f.cluster.Nodes {
+			runCommand(node.Command[0], "safe-to-stop", node.Name, "--wait")
+			node.Command[0] = binary
+			if err := cmp.Or(node.Terminate(ctx), node.Start(), node.WaitUntilReady(ctx)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		runCommand(binary, "status", "--wait")
+		runCommand(binary, "upgrade", "finalize")
+	}
 
 	listed := f.waitUntilListed(ctx, t, "", "group  0 0")[0]
 	f.runAdmin(t, 0, "group seek "+listed.ID+" --to latest")
@@ -63,7 +69,7 @@ func TestGroupOfThePreviousReleaseIsListedByItsID(t *testing.T) {
 
 func TestPreviousSDKGetsAGapNoticeForEachShard(t *testing.T) {
 	// The build must not count toward the timeout of ctx.
-	devclustertest.BuildPreviousRelease(t)
+	devclustertest.BuildThirdRelease(t)
 	ctx, f := startAdministeredCluster(t)
 	f.publish(ctx, t, "trip/0", "creates the group")
 	runPreviousMember(ctx, t, f.servers[0], 1)

@@ -32,9 +32,10 @@ type description struct {
 	PeerAddresses map[uint64]string `json:"peer_addresses,omitempty"`
 	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
 	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
-	// IsFinalized means that the cluster is finalized at wire.VersionFinalization or later.
+	// IsFinalized means that the cluster is finalized at wire.VersionFinalization or later. The previous release
+	// enters no cluster without it.
 	IsFinalized bool `json:"is_finalized,omitempty"`
-	// FinalizedVersion is 0 in an answer of the previous release.
+	// FinalizedVersion is 0 in an answer of a release before wire.VersionNumberedFinalization.
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// Bans is set if it is more recent than the requester's.
 	Bans *control.BanList `json:"bans,omitempty"`

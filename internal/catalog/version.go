@@ -31,7 +31,7 @@ const finalizationAdvice = "run the previous release on every node, let its `hiv
 // entering node would announce wire.MinPeerProtocolVersion as finalized, and so lock out all older nodes.
 func (d *description) checkFinalization(brokerName string) error {
 	switch {
-	case d.Cluster.ID == 0 || d.IsFinalized:
+	case d.Cluster.ID == 0 || d.FinalizedVersion >= wire.MinPeerProtocolVersion:
 		return nil
 	case d.Directory == nil:
 		// A broker learns of the finalization no later than of the directory.

@@ -26,7 +26,8 @@ func TestNewNodeEntersOnlyAFinalizedCluster(t *testing.T) {
 		isRefused, isFatal bool
 	}{
 		{"founder without a cluster", description{}, false, false},
-		{"finalized by the previous release", description{Cluster: cluster, Directory: directory, IsFinalized: true}, false, false},
+		{"finalized by the previous release", description{Cluster: cluster, Directory: directory, FinalizedVersion: wire.MinPeerProtocolVersion}, false, false},
+		{"finalized by an earlier release", description{Cluster: cluster, Directory: directory, IsFinalized: true, FinalizedVersion: wire.MinPeerProtocolVersion - 1}, true, true},
 		{"broker without a catalog state", description{Cluster: cluster}, true, false},
 		{"not finalized", description{Cluster: cluster, Directory: directory}, true, true},
 	} {

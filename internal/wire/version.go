@@ -8,8 +8,8 @@ import "fmt"
 // A cluster's finalized version is the one that its catalog has recorded for every node. Nodes refuse
 // earlier versions, and this build refuses a cluster that is not finalized at MinPeerProtocolVersion.
 const (
-	MinPeerProtocolVersion = 3
-	PeerProtocolVersion    = 4
+	MinPeerProtocolVersion = 4
+	PeerProtocolVersion    = 5
 )
 
 // InitialShardVersion is the version at which each generation of a shard starts, as in the previous release.

@@ -179,7 +179,7 @@ func (c *testCluster) connect(a, b int) {
 	}
 	for _, key := range [][2]int{{a, b}, {b, a}} {
 		// Half of the links have the previous release's version, so that a chain changes the encoding.
-		c.links[key] = &testLink{version: wire.MinPeerProtocolVersion + (a+b)%2}
+		c.links[key] = &testLink{version: wire.VersionShortFrames - 1 + (a+b)%2}
 		c.getNode(key[0]).set.HandlePeerUp(wire.NodeID(key[1]), c.links[key])
 	}
 }

@@ -26,7 +26,7 @@ func (f *fixture) setRules(lifetime time.Duration, patterns ...string) {
 func TestExpiredMessagesLeaveNoMemoryBehindAlsoFromBeforeTheUpgrade(t *testing.T) {
 	const messageCount, maxRemainingBytes = 400_000, 64 << 10
 	var ledger topic.Ledger
-	f := newFixtureOfVersion(t, topic.Config{Ledger: &ledger, Retention: 24 * time.Hour}, wire.MinPeerProtocolVersion)
+	f := newFixtureOfVersion(t, topic.Config{Ledger: &ledger, Retention: 24 * time.Hour}, wire.VersionCompleteErasure-1)
 	f.setRules(wire.MinRuleRetention, "location/+")
 	content := encodeContent("48.2,16.4")
 	f.publish("trip", content)

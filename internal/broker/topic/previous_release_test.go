@@ -17,7 +17,7 @@ import (
 
 // TestShardEqualsThePreviousReleaseUntilItIsUpgraded compares digests of everything that a replica
 // computes. The expected ones come from this file, run unchanged in a checkout of the previous release
-// (commit 4feb343). A failure means that a mixed group would diverge: make the change depend on
+// (commit 8b2de0e). A failure means that a mixed group would diverge: make the change depend on
 // Shard.GetVersion, and never take the digests from this build.
 func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 	for _, test := range []struct {
@@ -26,10 +26,10 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 		run                                func(*transcript)
 		expectedResults, expectedSnapshots string
 	}{
-		{"short window", topic.Config{Generation: 7, Retention: 2 * time.Second}, (*transcript).runRandomCommands, "4ca83567e5620103", "2a0809470e87fd4e"},
-		{"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute}, (*transcript).runRandomCommands, "f054f01da5e44459", "c316bfa315b8e53c"},
-		{"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true}, (*transcript).runRandomCommands, "daf69499c8afb3f9", "d63b42ce259eec2d"},
-		{"limits", topic.Config{Generation: 10, Retention: time.Minute}, (*transcript).runIntoLimits, "49ab0fcf0ac64bb5", "a8a1e4ed3ceb7355"},
+		{"short window", topic.Config{Generation: 7, Retention: 2 * time.Second}, (*transcript).runRandomCommands, "a0507d1e6d9f07a9", "ed07638275cd8e7d"},
+		{"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute}, (*transcript).runRandomCommands, "335c38add5c95a95", "9ab15ee135083d3f"},
+		{"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true}, (*transcript).runRandomCommands, "21a3fe3d488cc967", "fdccea01e2e9d8c5"},
+		{"limits", topic.Config{Generation: 10, Retention: time.Minute}, (*transcript).runIntoLimits, "49ab0fcf0ac64bb5", "131a5551485fd419"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			tr := &transcript{t: t, random: rand.New(rand.NewPCG(uint64(test.config.Generation), 0)), results: sha256.New(), snapshots: sha256.New()}
@@ -38,7 +38,7 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 			// Each generation starts with a leader's tick, which a snapshot can follow, and then this command.
 			tr.apply(wire.TickCommand)
 			tr.cycleSnapshot()
-			tr.apply([]byte{byte(wire.CommandUpgrade)})
+			tr.apply(wire.AppendVersionCommand(nil, 4))
 			test.run(tr)
 			results, snapshots := fmt.Sprintf("%.8x", tr.results.Sum(nil)), fmt.Sprintf("%.8x", tr.snapshots.Sum(nil))
 			if results != test.expectedResults || snapshots != test.expectedSnapshots {
@@ -90,7 +90,7 @@ func (tr *transcript) cycleSnapshot() {
 func drawValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
 func (tr *transcript) drawTopic() []byte {
-	return fmt.Appendf(nil, "%s/%d", drawValue(tr.random, "trip", "city/7", "$hivelane"), tr.random.IntN(6))
+	return fmt.Appendf(nil, "%s/%d", drawValue(tr.random, "trip", "trip", "trip", "city/7", "city/7", "city/7", "$hivelane", "c1/\u0085"), tr.random.IntN(6))
 }
 
 func (tr *transcript) drawFilter() string {
@@ -104,6 +104,9 @@ func (tr *transcript) drawContent(flags wire.PublishFlags) []byte {
 	}
 	if tr.random.IntN(2) == 0 {
 		content.Headers = content.Headers.Add("$message_expiry", strconv.Itoa(drawValue(tr.random, 0, 1, 30, 3600)))
+	}
+	if tr.random.IntN(8) == 0 {
+		content.Headers = content.Headers.Add(drawValue(tr.random, "$origin", "note"), "line\nfeed")
 	}
 	return content.Append(nil)
 }
@@ -123,8 +126,8 @@ func (tr *transcript) drawPublish() []byte {
 func (tr *transcript) applyRandomRecord() {
 	keyIndex := tr.random.IntN(len(tr.versions))
 	command := wire.RecordCommand{
-		// The previous release has 11 operations, and must stay the only meaning of the others.
-		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(11), tr.random.IntN(32))),
+		// The previous release has 12 operations, and must stay the only meaning of the others.
+		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(12), tr.random.IntN(32))),
 		Request:   tr.random.Uint64N(20), Expected: drawValue(tr.random, recordVersion{}, tr.versions[keyIndex], tr.versions[keyIndex]),
 		TimeToLiveMillis: drawValue[uint64](tr.random, 0, 50, 3000, 600_000, 1<<50),
 		Key:              fmt.Appendf(nil, "%s/%d", []string{"mqtt/session", "mqtt/will", "checkpoint"}[keyIndex%3], keyIndex),
@@ -138,6 +141,9 @@ func (tr *transcript) applyRandomRecord() {
 		command.Key, command.Value = []byte(tr.drawFilter()), drawValue(tr.random, nil, tr.drawTopic())
 	case tr.random.IntN(3) == 0:
 		command.WillTopic, command.WillFlags = tr.drawTopic(), wire.PublishFlags(drawValue(tr.random, 0, 1, 3, tr.random.IntN(256)))
+	}
+	if tr.random.IntN(8) == 0 {
+		command.Filter = []byte(tr.drawFilter())
 	}
 	_, tr.versions[keyIndex] = tr.apply(command.Append(nil))
 }
@@ -170,7 +176,7 @@ func (tr *transcript) readErasedStream() {
 }
 
 func (tr *transcript) runRandomCommands() {
-	// The kinds from firstMalformedKind on also get the body of a publish. The previous release has 11 kinds.
+	// The kinds from firstMalformedKind on also get the body of a publish. The previous release has 12 kinds.
 	const stepCount, firstMalformedKind = 20_000, 6
 	for step := range stepCount {
 		tr.now += drawValue(tr.random, 0, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond)

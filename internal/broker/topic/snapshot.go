@@ -25,7 +25,7 @@ type snapshotSection struct {
 // snapshotSections is the format from wire.VersionConsumerFilters on.
 var snapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{consumerFilterSnapshotSection})
 
-// previousSnapshotSections is the format of wire.MinPeerProtocolVersion.
+// previousSnapshotSections is the format of wire.VersionFinalization.
 var previousSnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
 	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection, retentionRuleSnapshotSection,
 })

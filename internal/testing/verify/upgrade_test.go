@@ -161,7 +161,7 @@ func (f *upgradeFixture) finalize(name string) {
 		for {
 			identity, err := os.ReadFile(filepath.Join(broker.DataDirectory, "identity.json"))
 			f.check(err)
-			if strings.Contains(string(identity), `"format_version":3`) {
+			if strings.Contains(string(identity), `"format_version":4`) {
 				break
 			}
 			f.check(Sleep(f.ctx, pollInterval))
@@ -222,9 +222,9 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	clients.checkStoredState("finalized")
 
 	// Afterwards every replica has come from a snapshot in the new format.
-	f.expectRollbackRefused("gateway-0", "speaks protocol versions 4 to 4")
+	f.expectRollbackRefused("gateway-0", "speaks protocol versions 5 to 5")
 	for _, broker := range f.cluster.FindNodes(devcluster.RoleBroker) {
-		f.expectRollbackRefused(broker.Name, "has format version 3")
+		f.expectRollbackRefused(broker.Name, "has format version 4")
 	}
 	f.expectFinalized("broker-0", true)
 	clients.checkStoredState("restarts after finalizing")
