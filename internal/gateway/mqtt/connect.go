@@ -152,6 +152,7 @@ func (h *handshake) accept() {
 		properties = properties.AddBytes(packet.AssignedClientID, []byte(h.clientID))
 	}
 	h.sendAnswer(&packet.Answer{Type: packet.TypeConnack, SessionPresent: h.isSessionPresent, Properties: properties}, "", stream.Normal)
+	h.session.confirmation.connackBytes = uint16(h.outbox.writtenBytes)
 	h.changePhase(phaseConnecting, phaseConnected)
 	s.statistics.ConnectionCount++
 	if h.session.wasPersistent {

@@ -72,6 +72,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		consumedBytes += packetBytes
 	}
 	c.inbox.isSaveBatchOpen = false
+	c.limitPipelinedInput()
 	c.expediteAcknowledgments()
 	c.releaseDeliveries()
 	c.resumeDeliveries()
@@ -86,6 +87,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 // the wait calls ResumeProposals, and the packet is then offered again.
 func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet.Error) {
 	if c.phase == phaseConnecting {
+		c.session.confirmation.pipelinedUntil = stream.Never
 		c.PauseProposals()
 		return 0, nil
 	}
@@ -101,6 +103,9 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 		return 0, err
 	}
 	isHandled, err := c.handlePacket(request)
+	if err == nil && c.phase == phaseConnected {
+		c.recordConfirmingPacket(request.Type)
+	}
 	if !isHandled {
 		c.PauseProposals()
 		return 0, nil
@@ -109,7 +114,6 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 }
 
 func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *packet.Error) {
-	c.confirmSession(request.Type)
 	switch request.Type {
 	case packet.TypePublish:
 		return c.handlePublish(request)

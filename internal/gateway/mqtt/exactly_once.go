@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
@@ -23,10 +25,65 @@ type receipt struct {
 	// counter is 0 if the client supplies its own.
 	counter uint64
 	// unixMicro is the time of the first attempt.
-	unixMicro   int64
+	unixMicro int64
+	// digest (extended) identifies the message, and is 0 if the record lacks it.
+	digest uint64
+	// position (extended) is set with isPublished.
+	position    wire.Position
 	isPublished bool
+	// isOrphaned means that the client has got Session Present = 0 since. It has then either discarded the
+	// publish, or repeats it with the DUP flag.
+	isOrphaned bool
 	// isUnresolved means that this connection's producer has the publish.
 	isUnresolved bool
+}
+
+// computeDigest hashes the parts of a PUBLISH that its repetition has too. The result is not 0.
+func computeDigest(request *packet.Publish) uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	addField := func(kind byte, value []byte) {
+		var header [5]byte
+		_, _ = digest.Write(wire.AppendUint32(append(header[:0], kind), uint32(len(value)))) // A Digest never fails.
+		_, _ = digest.Write(value)
+	}
+	addField(0, request.Topic)
+	addField(0, request.Payload)
+	if request.Retain {
+		addField(0, nil)
+	}
+	for property := range request.Properties.All() {
+		// Neither a topic alias nor the remaining expiry has a Value.
+		if len(property.Name)+len(property.Value) > 0 {
+			addField(byte(property.ID), property.Name)
+			addField(byte(property.ID), property.Value)
+		}
+	}
+	return digest.Sum64() | 1
+}
+
+// matchReceipt leaves a receipt for the packet identifier of request only if request repeats its publish. An
+// application that has lost its state uses that identifier for another message. It returns false if request has to wait.
+func (c *connection) matchReceipt(request *packet.Publish, digest uint64) bool {
+	switch known := c.findReceipt(request.PacketID); {
+	case known == nil:
+	case (known.digest == digest || known.digest == 0) && (request.Duplicate || !known.isOrphaned):
+		known.isOrphaned = false
+	case known.isUnresolved:
+		return false
+	default:
+		c.removeReceipt(known)
+	}
+	return true
+}
+
+// hasReceiptCapacity reports whether packetID can have a receipt. At the limit, it drops the orphaned ones.
+func (c *connection) hasReceiptCapacity(packetID uint16) bool {
+	inbox := &c.inbox
+	if len(inbox.receipts) >= maxReceiptCount {
+		inbox.receipts = slices.DeleteFunc(inbox.receipts, func(next *receipt) bool { return next.isOrphaned })
+	}
+	return len(inbox.receipts) < maxReceiptCount || c.findReceipt(packetID) != nil
 }
 
 func (c *connection) findReceipt(packetID uint16) *receipt {
@@ -58,7 +115,7 @@ func (c *connection) getLowestReceiptCounter() uint64 {
 func (c *connection) answerRepetition(packetID uint16) bool {
 	known := c.findReceipt(packetID)
 	if known != nil && known.isPublished {
-		c.inbox.acks.Push(&pendingAck{packetID: packetID, qos: 2, isDue: true})
+		c.inbox.acks.Push(&pendingAck{packetID: packetID, qos: 2, isDue: true, position: known.position})
 		c.sendDueAcks()
 	}
 	return known != nil && (known.isPublished || known.isUnresolved)
@@ -67,7 +124,7 @@ func (c *connection) answerRepetition(packetID uint16) bool {
 // reuseEarlierCounter makes message a retry if an earlier connection left its outcome open.
 //
 // After wire.MaxRetryAge the counter must no longer be stored, but its shard may still have it, because log time stands
-// still in an outage. The attempts are then lookups. If one finds nothing, the next repetition gets a new counter.
+// still in an outage. The attempts are then lookups. If one finds nothing, the publish gets a new counter.
 func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Request) {
 	earlier := c.findReceipt(packetID)
 	if earlier == nil || earlier.counter == 0 {
@@ -82,20 +139,20 @@ func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Requ
 	}
 }
 
-func (c *connection) addReceipt(packetID uint16, message *producer.Request, hasOwnCounter bool) *receipt {
+func (c *connection) addReceipt(packetID uint16, message *producer.Request, digest uint64, hasOwnCounter bool) *receipt {
 	inbox, added := &c.inbox, c.findReceipt(packetID)
 	if message.RetryAge > 0 {
 		added.isUnresolved = true
 		return added
 	}
 	c.removeReceipt(added)
-	added = &receipt{packetID: packetID, unixMicro: c.server.clock.UnixMicro, isUnresolved: true}
+	added = &receipt{packetID: packetID, unixMicro: c.server.clock.UnixMicro, digest: digest, isUnresolved: true}
 	inbox.receipts = append(inbox.receipts, added)
 	if !hasOwnCounter {
 		return added
 	}
 	added.counter = message.Counter
-	if c.isPersistent() && !inbox.isAwaitingSave {
+	if c.getStateLifetime() > 0 && !inbox.isAwaitingSave {
 		inbox.isAwaitingSave, inbox.isSaveBatchOpen = true, true
 		c.requireSavedSession(func() {
 			inbox.isAwaitingSave = false
@@ -111,7 +168,7 @@ func (c *connection) resolveReceipt(resolved *receipt, outcome *producer.Outcome
 	if !resolved.isUnresolved {
 		invariant.Panicf("the publish with packetID=%d and counter=%d has a second outcome", resolved.packetID, resolved.counter)
 	}
-	resolved.isUnresolved, resolved.isPublished = false, outcome.Kind == producer.Acknowledged
+	resolved.isUnresolved, resolved.isPublished, resolved.position = false, outcome.Kind == producer.Acknowledged, outcome.Position
 	// A shard that answers with a refusal of its own has also found no duplicate.
 	isNeverAccepted := outcome.Status == wire.StatusUnknown || outcome.Status == wire.StatusTopicQuota
 	if outcome.Kind == producer.Refused || outcome.Kind == producer.Unknown && isNeverAccepted {

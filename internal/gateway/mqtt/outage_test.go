@@ -108,7 +108,7 @@ func TestLateRepetitionsOfUnstoredQoS2PublishesAreStoredInOrder(t *testing.T) {
 			unanswered = unanswered[1:]
 		}
 	}
-	checkEqual(t, "connections, of which the first has the lookups", connectionCount, 2)
+	checkEqual(t, "connections", connectionCount, 1)
 	driver.publish("trip", "later")
 	rider.expectPayloads("first", "second", "third", "later")
 }

@@ -37,6 +37,8 @@ type inbox struct {
 
 	// receipts are the QoS 2 publishes that await their PUBREL, in order of counter.
 	receipts []*receipt
+	// repetitions is nil unless a repeated QoS 2 publish is unresolved.
+	repetitions *repetitionSet
 	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
 	lastLookupCounter uint64
 	// pendingReleaseCount is the number of PUBRELs that wait for a save.
@@ -81,10 +83,12 @@ type pendingAck struct {
 	qos      uint8
 	isDue    bool
 	// isNamed means that the client chose the publish's counter.
-	isNamed  bool
-	position wire.Position
-	refusal  *packet.Error
-	receipt  *receipt
+	isNamed bool
+	// isRepetition means that the publish has the counter of an earlier connection.
+	isRepetition bool
+	position     wire.Position
+	refusal      *packet.Error
+	receipt      *receipt
 }
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
@@ -106,13 +110,19 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 		c.refreshToken(&request)
 		return true, nil
 	}
-	if request.QoS == 2 && c.answerRepetition(request.PacketID) {
-		return true, nil
+	var digest uint64
+	if request.QoS == 2 {
+		digest = computeDigest(&request)
+		switch {
+		case !c.matchReceipt(&request, digest):
+			return false, nil
+		case c.answerRepetition(request.PacketID):
+			return true, nil
+		case !c.hasReceiptCapacity(request.PacketID):
+			return true, packet.NewError(packet.ReasonReceiveMaximum, "%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
+		}
 	}
-	if request.QoS == 2 && len(c.inbox.receipts) >= maxReceiptCount {
-		return true, packet.NewError(packet.ReasonReceiveMaximum, "%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
-	}
-	if !c.AdmitPublish(request.Topic, len(raw.Body)) {
+	if c.mustWaitForTopic(&request) || !c.AdmitPublish(request.Topic, len(raw.Body)) {
 		return false, nil
 	}
 	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: c.server.getPublishFlags(&request)}
@@ -125,7 +135,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 		// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
 		c.removeReceipt(c.findReceipt(request.PacketID))
 		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, c.version < packet.Version5
-	} else if !c.addPublish(target, &message, ack) {
+	} else if !c.addPublish(target, &message, ack, digest) {
 		return false, nil
 	}
 	if ack != nil {
@@ -154,9 +164,9 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 	}
 	c.server.headers = message.Headers
 
-	name, hasName := request.Properties.FindUser(propertyProducerID)
-	counter, hasCounter := request.Properties.FindUser(propertyCounter)
-	if hasCounter && (hasName || c.inbox.producerName != "") {
+	if c.isNamedPublish(request) {
+		name, _ := request.Properties.FindUser(propertyProducerID)
+		counter, _ := request.Properties.FindUser(propertyCounter)
 		return c.prepareNamedPublish(name, counter, message)
 	}
 	if c.inbox.own == nil {
@@ -168,6 +178,15 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 // appendOrigin appends the value of headerOrigin, a digest that does not reveal the session's producer.
 func (c *connection) appendOrigin(buffer []byte) []byte {
 	return strconv.AppendUint(buffer, xxhash.Sum64(c.session.key), 16)
+}
+
+// isNamedPublish reports whether the client has chosen the producer and the counter of request.
+func (c *connection) isNamedPublish(request *packet.Publish) bool {
+	if _, hasCounter := request.Properties.FindUser(propertyCounter); !hasCounter {
+		return false
+	}
+	_, hasName := request.Properties.FindUser(propertyProducerID)
+	return hasName || c.inbox.producerName != ""
 }
 
 func (c *connection) prepareNamedPublish(name, counter []byte, message *producer.Request) (*publisher, *packet.Error) {
@@ -187,8 +206,8 @@ func (c *connection) prepareNamedPublish(name, counter []byte, message *producer
 	return inbox.named, nil
 }
 
-// addPublish returns false if the client repeats a counter that is still unresolved.
-func (c *connection) addPublish(target *publisher, message *producer.Request, ack *pendingAck) bool {
+// addPublish returns false if the client repeats a counter that is still unresolved. digest applies at QoS 2.
+func (c *connection) addPublish(target *publisher, message *producer.Request, ack *pendingAck, digest uint64) bool {
 	if target == c.inbox.own {
 		c.inbox.lastCounter++
 		message.Counter = c.inbox.lastCounter
@@ -204,7 +223,10 @@ func (c *connection) addPublish(target *publisher, message *producer.Request, ac
 		return false
 	}
 	if isExactlyOnce {
-		ack.receipt = c.addReceipt(ack.packetID, message, target == c.inbox.own)
+		ack.receipt, ack.isRepetition = c.addReceipt(ack.packetID, message, digest, target == c.inbox.own), message.RetryAge > 0
+		if ack.isRepetition {
+			c.inbox.addRepetition(message.Topic)
+		}
 	}
 	return true
 }
@@ -236,6 +258,13 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 	}
 	if ack.receipt != nil {
 		c.resolveReceipt(ack.receipt, &outcome)
+	}
+	if ack.isRepetition {
+		if outcome.Status == wire.StatusUnknown && outcome.Err == nil {
+			c.inbox.queueUnstoredPublish(&outcome.Request, ack)
+			return
+		}
+		c.inbox.removeRepetition(outcome.Request.Topic)
 	}
 	if outcome.Kind == producer.Acknowledged {
 		ack.isDue, ack.position = true, outcome.Position

@@ -38,11 +38,17 @@ func (p *publisher) countUnresolved() int {
 	return p.producer.CountUnresolved()
 }
 
+// hasUnresolved accepts a nil receiver.
+func (p *publisher) hasUnresolved(topic []byte) bool {
+	return p != nil && p.producer.HasUnresolved(topic)
+}
+
 // isFull accepts a nil receiver.
 func (p *publisher) isFull() bool { return p != nil && p.producer.IsFull() }
 
 // sendAttempts follows every call of a producer: it sends the attempts and the answers that are due.
 func (c *connection) sendAttempts() {
+	c.renumberUnstoredPublishes()
 	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
 		if next != nil && !next.isSending && !c.inbox.isAwaitingSave {
 			next.sendAttempts()

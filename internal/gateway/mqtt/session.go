@@ -31,6 +31,8 @@ const (
 type session struct {
 	// expiry is how long the session outlives the connection; at 0 it cannot be resumed.
 	expiry time.Duration
+	// endedExpiry is the expiry that a lost session had. Its record stays for that long, to repeat the notice.
+	endedExpiry time.Duration
 	// changeCount counts the cursor changes since the last write began.
 	changeCount int
 
@@ -49,15 +51,19 @@ type session struct {
 	// pinnedAt precedes the pin of each subscription that has isPinned.
 	pinnedAt time.Duration
 
+	confirmation confirmation
+
 	shard                          wire.ShardID
 	wasPersistent, isLost          bool
 	isOwned, isWriting, isReleased bool
-	// isUnconfirmed is set while a client that asked to resume may not have read Session Present = 0. The record is
-	// not resumable meanwhile, so the next CONNACK repeats that only notice of a gap.
-	isUnconfirmed bool
 }
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
+
+// getStateLifetime returns how long the record's state outlives the connection. At 0, nothing waits for a save.
+func (c *connection) getStateLifetime() time.Duration {
+	return max(c.session.expiry, c.session.endedExpiry)
+}
 
 // getTopicOwner returns the owner that is charged for the topics and the pins that a subscribe creates.
 func (c *connection) getTopicOwner() []byte { return c.AppendPrincipal([]byte("mqtt/")) }
@@ -106,7 +112,7 @@ func (c *connection) scheduleSessionSave() {
 			return
 		}
 		c.trimInFlight()
-		if c.session.changeCount > 0 && c.isPersistent() || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
+		if c.session.changeCount > 0 && c.getStateLifetime() > 0 || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
 			c.saveSessionLazily()
 		}
 		c.renewPins()
@@ -129,21 +135,10 @@ func (c *connection) saveSessionLazily() {
 	}
 }
 
-// confirmSession takes a packet after the CONNECT for proof that the client has read the CONNACK. A SUBSCRIBE counts
-// only once it is saved, since a client that resumes does not repeat it.
-func (c *connection) confirmSession(packetType packet.Type) {
-	if c.session.isUnconfirmed && packetType != packet.TypeSubscribe {
-		c.session.isUnconfirmed = false
-		c.saveSessionLazily()
-	}
-}
-
-// requireSavedSession calls next once the record has the current state, if the session can be resumed.
-// If it cannot be saved, the connection closes instead. The calls of next keep their order, even if the session is lost.
+// requireSavedSession calls next once the record has the current state, if that outlives the connection.
+// If it cannot be saved, the connection closes instead. The calls of next keep their order.
 func (c *connection) requireSavedSession(next func()) {
-	c.session.isUnconfirmed = false
-	hasEarlierCalls := c.session.isLost && c.session.isWriting
-	if !c.isPersistent() && !hasEarlierCalls {
+	if c.getStateLifetime() == 0 {
 		next()
 		return
 	}
@@ -207,11 +202,11 @@ func (c *connection) writeSession() {
 // swapSession writes the current state on the condition that the record is at session.version.
 func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	s, state := c.server, &c.session
-	timeToLive := state.expiry + s.getSessionLease()
+	timeToLive := c.getStateLifetime() + s.getSessionLease()
 	if isReleased {
 		// Without an expiry, the record stays only to pass its producer to the next connection.
-		timeToLive = state.expiry
-		if !c.isPersistent() {
+		timeToLive = c.getStateLifetime()
+		if timeToLive == 0 {
 			timeToLive = leaseMargin
 		}
 		if c.will.isPending && !c.will.isDelayed {

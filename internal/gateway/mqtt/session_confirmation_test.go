@@ -37,3 +37,109 @@ func TestNewSessionIsPresentOnlyOnceItsClientHasSentAPacket(t *testing.T) {
 		}
 	}
 }
+
+// resumeAfterGap returns a client whose session has just ended for a gap on "offers". It also subscribes to "payments" at QoS 2.
+func (c *cluster) resumeAfterGap(prepare func(driver *client)) *client {
+	driver := c.connect(0, "driver", withSession(600))
+	driver.trySubscribe(nil, packets.SubOptions{Topic: "offers", QoS: 1}, packets.SubOptions{Topic: "payments", QoS: 2})
+	prepare(driver)
+	driver.closeSocket()
+	c.connect(1, "dispatch").publish("offers", "missed")
+	c.run(2 * testRetention)
+	driver = c.resume(0, "driver", withSession(600))
+	c.run(500 * time.Millisecond)
+	return driver
+}
+
+// connectPipelined sends request behind the CONNECT, and loses the connection without handling any answer.
+func (c *cluster) connectPipelined(request packets.Packet) {
+	unanswered := c.dial(0)
+	unanswered.send(makeConnect("driver", withSession(600)))
+	unanswered.send(request)
+	c.run(500 * time.Millisecond)
+	unanswered.closeSocket()
+}
+
+func TestGapIsReportedUntilTheClientSubscribes(t *testing.T) {
+	for name, interrupt := range map[string]func(c *cluster){
+		"no connection for a minute": func(c *cluster) { c.run(time.Minute) },
+		"pipelined PUBLISH":          func(c *cluster) { c.connectPipelined(&packets.Publish{Topic: "location"}) },
+		"pipelined SUBSCRIBE": func(c *cluster) {
+			c.connectPipelined(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1}}})
+		},
+		"queued publishes": func(c *cluster) {
+			driver := c.connect(0, "driver", withSession(600))
+			driver.publish("location", "1")
+			driver.send(&packets.Publish{Topic: "location", QoS: 2, PacketID: 9})
+			expect[*packets.Pubrec](driver)
+			driver.send(new(packets.Pingreq))
+			driver.closeSocket()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			c.resumeAfterGap(func(*client) {}).expectPlainClose()
+			interrupt(c)
+			driver := c.connect(1, "driver", withSession(600))
+			driver.publish("location", "2")
+			driver.closeSocket()
+			c.connect(0, "driver", withSession(600)).subscribe("offers")
+			c.resume(1, "driver", withSession(600))
+		})
+	}
+}
+
+func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch := c.connect(1, "dispatch")
+	dispatch.subscribe("fares")
+	fare := &packets.Publish{Topic: "fares", Payload: []byte("12"), QoS: 2, PacketID: 1}
+	c.connectPipelined(fare)
+	c.connectPipelined(&packets.Subscribe{PacketID: 2, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1}}})
+	dispatch.expectPayloads("12")
+	dispatch.publish("offers", "kept")
+
+	// The repeated notice loses neither the subscription nor the receipt.
+	driver := c.connect(1, "driver", withSession(600))
+	driver.expectPayloads("kept")
+	fare.Duplicate = true
+	driver.send(fare)
+	expect[*packets.Pubrec](driver)
+	dispatch.expectPayloads()
+	c.resume(0, "driver", withSession(600))
+}
+
+func TestPingBehindAWaitingSubscribeConfirmsNoSession(t *testing.T) {
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 5)
+	clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
+	c.brokers[3].PowerOff()
+	c.brokers[4].PowerOff()
+	c.run(5 * time.Second)
+	rider := c.connect(0, clientID, withSession(60))
+	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 1}}})
+	rider.send(new(packets.Pingreq))
+	expect[*packets.Pingresp](rider)
+	rider.closeSocket()
+	c.connect(1, clientID, withSession(60))
+}
+
+func TestEndedSessionDoesNotReturnAfterAGatewaysDeath(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	fare := &packets.Publish{Topic: "fares", Payload: []byte("12"), QoS: 2, PacketID: 1}
+	driver := c.resumeAfterGap(func(driver *client) {
+		driver.send(fare)
+		expect[*packets.Pubrec](driver)
+	})
+	driver.send(&packets.Pubrel{PacketID: 1})
+	expect[*packets.Pubcomp](driver)
+	c.gateways[0].Kill()
+
+	dispatch := c.connect(1, "dispatch")
+	dispatch.subscribe("fares")
+	driver = c.connect(1, "driver", withSession(600))
+	// The identifier is free since its PUBCOMP, so this is a new message, whose first copy was lost.
+	fare.Duplicate = true
+	driver.send(fare)
+	expect[*packets.Pubrec](driver)
+	dispatch.expectPayloads("12")
+}

@@ -74,9 +74,11 @@ func (c *connection) loseSession(err *packet.Error) {
 	}
 }
 
+// endSession saves at once. Until then the stored cursors precede the gap, so a resume meets it again.
 func (c *connection) endSession() {
 	if !c.session.isLost {
 		c.server.statistics.LostSessionCount++
-		c.session.isLost, c.session.expiry = true, 0
+		c.session.isLost, c.session.endedExpiry, c.session.expiry = true, c.session.expiry, 0
+		c.saveSessionLazily()
 	}
 }

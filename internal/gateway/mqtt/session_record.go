@@ -11,6 +11,10 @@ import (
 const (
 	// The first byte of a session record is its format. A record of an unknown format is no session.
 	sessionFormat = 4
+	// extendedSessionFormat is written from versionExtendedSession on. It adds the fields that sessionRecord and
+	// receipt mark as extended.
+	extendedSessionFormat  = 5
+	versionExtendedSession = 5
 	// earlierSessionFormat is only read: a record that was written before the cluster was finalized at peer
 	// protocol 3 lasts until its session expires. It has no isWillImmediate, atMostOnceUntilUnixMicro,
 	// subscription.arrivedUntil or QoS 2.
@@ -21,6 +25,8 @@ const (
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
+	// isExtended selects extendedSessionFormat.
+	isExtended bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
 	ownerNode wire.NodeID
@@ -33,6 +39,10 @@ type sessionRecord struct {
 	// Otherwise it cancels the will.
 	isWillImmediate, isWillDelayed bool
 
+	// isUnconfirmed and needsSubscribe (extended) are isPending and needsSubscribe of the session's confirmation.
+	isUnconfirmed, needsSubscribe bool
+	receipts                      []*receipt
+
 	// The other fields are set only if isResumable.
 	isResumable              bool
 	lastPooledID             uint16
@@ -40,12 +50,29 @@ type sessionRecord struct {
 	sentUntilUnixMicro       int64
 	atMostOnceUntilUnixMicro int64
 	subscriptions            []*subscription
-	receipts                 []*receipt
+}
+
+func (s *Server) writesExtendedSessions() bool {
+	return s.gateway.Routes.GetFinalizedVersion() >= versionExtendedSession
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
-	record := &sessionRecord{producer: c.session.producer, lastCounter: c.inbox.lastCounter}
-	record.isResumable = c.isPersistent() && !c.session.isUnconfirmed
+	record := &sessionRecord{isExtended: c.server.writesExtendedSessions(), producer: c.session.producer, lastCounter: c.inbox.lastCounter}
+	c.updateConfirmation()
+	if c.getStateLifetime() > 0 {
+		state := &c.session
+		record.isUnconfirmed, record.needsSubscribe = state.confirmation.isPending || state.isLost, state.confirmation.needsSubscribe || state.isLost
+		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent()
+	}
+	if !record.isExtended && record.isUnconfirmed {
+		// This format repeats Session Present = 0 only by dropping the state, so a session that has any counts as confirmed.
+		hasState := c.subscriptions.countSubscriptions() > 0 || slices.ContainsFunc(record.receipts, func(next *receipt) bool { return !next.isOrphaned })
+		record.isResumable, record.isUnconfirmed = record.isResumable && hasState, !record.isResumable || !hasState
+	}
+	if !record.isUnconfirmed {
+		// The next connection could not tell them from the receipts of this session.
+		record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool { return next.isOrphaned })
+	}
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}
@@ -57,7 +84,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	}
 	if record.isResumable {
 		c.settleTransit()
-		record.subscriptions, record.receipts = c.listAcknowledgedCursors(), c.inbox.receipts
+		record.subscriptions = c.listAcknowledgedCursors()
 		record.lastPooledID, record.packetIDs = c.outbox.lastPooledID, c.outbox.listPacketIDs()
 		record.sentUntilUnixMicro, record.atMostOnceUntilUnixMicro = c.outbox.sentUntilUnixMicro, c.outbox.atMostOnceUntilUnixMicro
 	}
@@ -71,7 +98,12 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 
 func (r *sessionRecord) encode() []byte {
 	buffer := make([]byte, 0, 256)
-	buffer = wire.AppendBool(append(buffer, sessionFormat), r.isWillImmediate)
+	if r.isExtended {
+		buffer = r.appendExtension(append(buffer, extendedSessionFormat))
+	} else {
+		buffer = append(buffer, sessionFormat)
+	}
+	buffer = wire.AppendBool(buffer, r.isWillImmediate)
 	buffer = wire.AppendUint64(buffer, uint64(r.atMostOnceUntilUnixMicro))
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
 		buffer = wire.AppendUint64(buffer, field)
@@ -98,8 +130,20 @@ func (r *sessionRecord) encode() []byte {
 	for _, saved := range r.receipts {
 		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter), uint64(saved.unixMicro))
 		buffer = wire.AppendBool(buffer, saved.isPublished)
+		if r.isExtended {
+			buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
+		}
 	}
 	return buffer
+}
+
+// appendExtension appends the fields with which extendedSessionFormat starts.
+func (r *sessionRecord) appendExtension(buffer []byte) []byte {
+	return wire.AppendBool(wire.AppendBool(buffer, r.isUnconfirmed), r.needsSubscribe)
+}
+
+func (r *sessionRecord) readExtension(reader *wire.Reader) {
+	r.isExtended, r.isUnconfirmed, r.needsSubscribe = true, reader.ReadBool(), reader.ReadBool()
 }
 
 // decodeSessionRecord returns nil unless value is a record of a known format.
@@ -108,6 +152,9 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record := new(sessionRecord)
 	format := r.ReadUint8()
 	switch format {
+	case extendedSessionFormat:
+		record.readExtension(&r)
+		fallthrough
 	case sessionFormat:
 		record.isWillImmediate, record.atMostOnceUntilUnixMicro = r.ReadBool(), int64(r.ReadUint64())
 	case earlierSessionFormat:
@@ -119,7 +166,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(), int64(r.ReadUint64())
 	for range r.ReadUint16() {
 		saved := savedPacketID{key: deliveryKey(r.ReadUint64()), packetID: r.ReadUint16()}
-		if format == sessionFormat {
+		if format >= sessionFormat {
 			saved.stage = deliveryStage(r.ReadUint8())
 		}
 		record.packetIDs = append(record.packetIDs, saved)
@@ -131,7 +178,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, sessionCursor(r.ReadPosition()))
 		}
-		if format == sessionFormat {
+		if format >= sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
 				if index, value := wire.ShardID(r.ReadUint16()), r.ReadPosition(); !saved.gapReceipts.decodeArrival(index, value) {
 					saved.setArrivedUntil(index, sessionCursor(value))
@@ -143,9 +190,11 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		record.subscriptions = append(record.subscriptions, saved)
 	}
 	for r.HasMore() {
-		record.receipts = append(record.receipts, &receipt{
-			packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool(),
-		})
+		saved := &receipt{packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool()}
+		if record.isExtended {
+			saved.digest, saved.position = r.ReadUint64(), r.ReadPosition()
+		}
+		record.receipts = append(record.receipts, saved)
 	}
 	if r.Finish("session record") != nil {
 		return nil

@@ -118,10 +118,19 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.inbox.lastCounter++
 
 	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
-	h.isSessionPresent = stored != nil && stored.isResumable && !h.cleanStart && h.session.producer == stored.producer &&
-		h.checkPermissions(stored.subscriptions) == nil
-	h.session.isUnconfirmed = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
-	if h.isSessionPresent {
+	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
+	isResumed := isContinued && stored.isResumable && h.checkPermissions(stored.subscriptions) == nil
+	h.isSessionPresent = isResumed && !stored.isUnconfirmed
+	notice := &h.session.confirmation
+	notice.isPending = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
+	notice.needsSubscribe = notice.isPending && stored != nil && (stored.needsSubscribe || !isResumed && len(stored.subscriptions) > 0)
+	if isContinued {
+		h.inbox.receipts = stored.receipts
+		for _, adopted := range stored.receipts {
+			adopted.isOrphaned = !h.isSessionPresent
+		}
+	}
+	if isResumed {
 		h.outbox.sentUntilUnixMicro, h.outbox.atMostOnceUntilUnixMicro = stored.sentUntilUnixMicro, stored.atMostOnceUntilUnixMicro
 		if stored.owner != 0 {
 			// The previous connection made no final save, so it may have sent anything until now.
@@ -133,7 +142,6 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
 			h.addSubscription(resumed)
 		}
-		h.inbox.receipts = stored.receipts
 		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
 	}
 }

@@ -104,3 +104,6 @@ func insertInOrder(publishes *list[publish], link *listLink[publish]) {
 	}
 	publishes.insertAfter(previous, link)
 }
+
+// HasUnresolved reports whether a publish to topic has no outcome yet.
+func (p *Producer) HasUnresolved(topic []byte) bool { return p.topics.find(xxhash.Sum64(topic)) != nil }

@@ -13,7 +13,7 @@ const (
 type Publish struct {
 	QoS    uint8
 	Retain bool
-	// Duplicate is the DUP flag. Decode does not set it.
+	// Duplicate is the DUP flag.
 	Duplicate bool
 	// PacketID is 0 at QoS 0.
 	PacketID   uint16
@@ -26,7 +26,8 @@ type Publish struct {
 func (p *Publish) Decode(request Packet, version Version) *Error {
 	r := reader{data: request.Body}
 	p.QoS, p.Retain, p.PacketID, p.Topic = request.Flags&publishQoS>>1, request.Flags&publishRetain != 0, 0, r.readBinary()
-	if p.QoS > 2 || p.QoS == 0 && request.Flags&publishDuplicate != 0 {
+	p.Duplicate = request.Flags&publishDuplicate != 0
+	if p.QoS > 2 || p.QoS == 0 && p.Duplicate {
 		r.fail(ReasonMalformed, "flags %#x are an invalid combination", request.Flags)
 	}
 	if p.QoS > 0 {

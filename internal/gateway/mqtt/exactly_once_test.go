@@ -1,0 +1,119 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+func TestReusedPacketIDOfAnotherMessageIsStored(t *testing.T) {
+	for name, next := range map[string]packets.Publish{
+		"topic":    {Topic: "trip/43", Payload: []byte("fare")},
+		"payload":  {Topic: "trip/42", Payload: []byte("tip")},
+		"property": {Topic: "trip/42", Payload: []byte("fare"), Properties: makeUser("request", "2")},
+	} {
+		for _, isGatewayKilled := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isGatewayKilled=%t", name, isGatewayKilled), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(60))
+				rider.subscribe("trip/+")
+				driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("fare"), QoS: 2, PacketID: 1})
+				expect[*packets.Pubrec](driver)
+				rider.expectPayloads("fare")
+				if isGatewayKilled {
+					c.gateways[0].Kill()
+				}
+				driver = c.resume(1, "driver", withSession(60))
+				next.QoS, next.PacketID = 2, 1
+				driver.send(&next)
+				expect[*packets.Pubrec](driver)
+				rider.expectPayloads(string(next.Payload))
+			})
+		}
+	}
+}
+
+func TestRepeatedPubrecHasThePosition(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver := c.connect(0, "driver", withSession(60), withPositions)
+	fare := &packets.Publish{Topic: "trip", Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	driver.send(fare)
+	expected := getUser(expect[*packets.Pubrec](driver).Properties, "position")
+	driver = c.resume(1, "driver", withSession(60), withPositions)
+	fare.Duplicate = true
+	driver.send(fare)
+	checkEqual(t, "position", getUser(expect[*packets.Pubrec](driver).Properties, "position"), expected)
+}
+
+// repeatPublishes sends the unanswered publishes on new connections until each is acknowledged.
+func (c *cluster) repeatPublishes(clientID string, unanswered []*packets.Publish) {
+	for connectionCount := 0; len(unanswered) > 0; connectionCount++ {
+		if connectionCount == 5 {
+			c.t.Fatalf("%d publishes are unanswered after %d connections", len(unanswered), connectionCount)
+		}
+		driver := c.resume(1, clientID, withSession(60))
+		for _, request := range unanswered {
+			request.Duplicate = true
+			driver.send(request)
+		}
+		c.run(time.Second)
+		unanswered = unanswered[len(driver.received):]
+	}
+}
+
+func TestRepeatedPublishesOfBothQoSKeepTheirOrder(t *testing.T) {
+	for _, levels := range [][]byte{{1, 2, 1}, {1, 2, 2}, {2, 1, 2, 1, 2, 1, 2, 1, 2, 1, 2, 1, 2, 1}} {
+		t.Run(fmt.Sprintf("%d", levels), func(t *testing.T) {
+			c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+			// The session is on the first three brokers, and the topic on the others.
+			clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
+			rider, driver := c.connect(1, "rider"), c.connect(0, clientID, withSession(60))
+			rider.subscribe(topic)
+			driver.subscribe("offers")
+			for _, broker := range c.brokers[3:] {
+				c.world.Block(c.gateways[0].Address, broker.Address)
+			}
+			var unanswered []*packets.Publish
+			var expected []string
+			for index, qos := range levels {
+				expected = append(expected, fmt.Sprint(index))
+				unanswered = append(unanswered, &packets.Publish{Topic: topic, Payload: []byte(expected[index]), QoS: qos, PacketID: uint16(index + 1)})
+				driver.send(unanswered[index])
+			}
+			c.run(100 * time.Millisecond)
+			c.gateways[0].Kill()
+			c.repeatPublishes(clientID, unanswered)
+			rider.expectPayloads(expected...)
+		})
+	}
+}
+
+// The first publish is too old for its counter and gets a new one, while the second may keep its own.
+func TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter(t *testing.T) {
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+	clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
+	driver := c.connect(0, clientID, withSession(600))
+	for _, broker := range c.brokers[3:] {
+		broker.Pause()
+	}
+	c.run(5 * time.Second)
+	var unanswered []*packets.Publish
+	for index, payload := range []string{"first", "second"} {
+		unanswered = append(unanswered, &packets.Publish{Topic: topic, Payload: []byte(payload), QoS: 2, PacketID: uint16(index + 1)})
+		driver.send(unanswered[index])
+		c.run(12 * time.Second)
+	}
+	c.gateways[0].Kill()
+	for _, broker := range c.brokers[3:] {
+		broker.Resume()
+	}
+	c.run(92 * time.Second)
+	rider := c.connect(1, "rider")
+	rider.subscribe(topic)
+	c.repeatPublishes(clientID, unanswered)
+	rider.expectPayloads("first", "second")
+}

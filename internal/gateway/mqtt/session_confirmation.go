@@ -1,0 +1,84 @@
+package mqtt
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+)
+
+// Session Present = 0 is the only gap notice of a client without positions, and its CONNACK can be lost. So a client
+// that asked to resume gets that flag again, until its packets show that it has handled the flag. The new session's
+// subscriptions and cursors are saved meanwhile, so the repetition loses no message.
+
+// pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
+const pipelinedReadDelay = 20 * time.Millisecond
+
+// confirmation is the evidence that a client has handled Session Present = 0.
+type confirmation struct {
+	// pipelinedUntil is set if a packet arrived before the CONNACK. Packets up to that time may precede the CONNACK too.
+	pipelinedUntil time.Duration
+	// connackBytes is outbox.writtenBytes after the CONNACK.
+	connackBytes uint16
+	isPending    bool
+	// needsSubscribe is set if a session with subscriptions has ended. No other packet is evidence then: a library
+	// can send its queued publishes before it passes the CONNACK to its program.
+	needsSubscribe bool
+	// hasReadConnack is set by a packet that followed the CONNACK, and hasSubscribed by any SUBSCRIBE.
+	hasReadConnack, hasSubscribed bool
+}
+
+// recordConfirmingPacket takes each valid packet after the CONNECT.
+func (c *connection) recordConfirmingPacket(packetType packet.Type) {
+	state := &c.session.confirmation
+	if !state.isPending {
+		return
+	}
+	state.hasSubscribed = state.hasSubscribed || packetType == packet.TypeSubscribe
+	if state.hasReadConnack || c.mayPrecedeConnack(packetType) {
+		return
+	}
+	state.hasReadConnack = true
+	// A pending SUBSCRIBE has its own save.
+	if c.canConfirmSession() {
+		c.saveSessionLazily()
+	}
+}
+
+func (c *connection) mayPrecedeConnack(packetType packet.Type) bool {
+	state := &c.session.confirmation
+	if isAnswer := packetType == packet.TypePuback || packetType == packet.TypePubrec; isAnswer && c.outbox.writtenBytes > uint64(state.connackBytes) {
+		return false
+	}
+	return c.server.clock.Now < state.pipelinedUntil || uint64(c.Conn.CountUnacknowledgedBytes()) > c.outbox.writtenBytes-uint64(state.connackBytes)
+}
+
+// limitPipelinedInput follows each HandleData.
+func (c *connection) limitPipelinedInput() {
+	if state := &c.session.confirmation; state.pipelinedUntil == stream.Never && c.CanRead() {
+		state.pipelinedUntil = c.server.clock.Now + pipelinedReadDelay
+	}
+}
+
+// canConfirmSession waits for the client's requests, since a client that resumes does not repeat its SUBSCRIBE.
+func (c *connection) canConfirmSession() bool {
+	state := &c.session.confirmation
+	return state.hasReadConnack && (state.hasSubscribed || !state.needsSubscribe) && !c.hasPendingRequests()
+}
+
+// hasPendingRequests reports whether the session lacks the effect of a SUBSCRIBE or an UNSUBSCRIBE that has been read.
+func (c *connection) hasPendingRequests() bool {
+	if c.subscriptions.deferred.countEntries() > 0 {
+		return true
+	}
+	q := c.requests
+	return q != nil && (len(q.waiting) > 0 || q.pendingCount > 0 || slices.ContainsFunc(q.batch, func(next *request) bool { return !next.isDone() }))
+}
+
+// updateConfirmation precedes each save.
+func (c *connection) updateConfirmation() {
+	if state := &c.session.confirmation; state.isPending && c.canConfirmSession() {
+		state.isPending, state.needsSubscribe = false, false
+	}
+}
