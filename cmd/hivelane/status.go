@@ -156,6 +156,7 @@ func describeAbsentNode(status *control.Status, names []string) string {
 }
 
 func describeUnsettled(status *control.Status) string {
+	stoppingIndex := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.IsStopping })
 	switch {
 	case !status.Healthy:
 		var blockers []string
@@ -168,6 +169,8 @@ func describeUnsettled(status *control.Status) string {
 		return cmp.Or(strings.Join(blockers, "; "), strings.Join(status.Problems, "; "))
 	case status.Settled:
 		return ""
+	case stoppingIndex >= 0:
+		return fmt.Sprintf("broker %q is stopping", status.Nodes[stoppingIndex].Name)
 	case status.MovingShardCount > 0:
 		return fmt.Sprintf("%d shards are moving", status.MovingShardCount)
 	default:
@@ -202,6 +205,9 @@ func printStatus(output io.Writer, status *control.Status) error {
 			counters = fmt.Sprintf("%d\t%d\t%d of %d MiB", node.ReplicaCount, node.LeaderCount, node.MemoryBytes>>20, node.MemoryLimitBytes>>20)
 		} else if node.ReplicaCount > 0 {
 			counters = fmt.Sprintf("%d\t%d\t-", node.ReplicaCount, node.LeaderCount)
+		}
+		if node.IsStopping {
+			node.State = "stopping"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, strings.Join(node.Roles, ","), node.State,
 			node.Machine, cmp.Or(node.Zone, "-"), cmp.Or(node.AdminAddress, "-"), counters, cmp.Or(node.Version, "-"))

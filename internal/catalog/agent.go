@@ -43,6 +43,8 @@ type Config struct {
 	ExplicitSettings wire.Cluster
 	// RepairDelay overrides control.Options.RepairDelay unless it is zero.
 	RepairDelay time.Duration
+	// IsStopping, which may be nil, gives each report its assignment.Report.IsStopping. It must not block.
+	IsStopping func() bool
 	// RPCListener and RaftListener are required on a broker. The Agent closes them.
 	RPCListener, RaftListener net.Listener
 	DialRPC, DialRaft         DialFunc
@@ -80,9 +82,11 @@ type Agent struct {
 	savedHistory savedHistory
 
 	projectedMemoryBytes atomic.Int64
-	retentionPolicy      atomic.Pointer[wire.RetentionPolicy]
-	finalizedVersion     atomic.Int64
-	buildUpgradeReport   atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
+	// hasStopClaim is the claim of ReserveStop.
+	hasStopClaim       atomic.Bool
+	retentionPolicy    atomic.Pointer[wire.RetentionPolicy]
+	finalizedVersion   atomic.Int64
+	buildUpgradeReport atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
 
 	// raftMutex serializes opening and closing the Raft node and guards store and the data directory's
 	// identity file. It is acquired before mutex.
@@ -236,7 +240,7 @@ func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
 	a.brokerMutex.Lock()
 	defer a.brokerMutex.Unlock()
 	if a.buildReport == nil {
-		return assignment.Report{Node: a.config.Self.ID}, nil
+		return assignment.Report{Node: a.config.Self.ID, IsStopping: a.isStopping()}, nil
 	}
 	if state := a.getState(); state != nil && state.Version > a.appliedVersion {
 		a.appliedVersion = state.Version
@@ -246,6 +250,7 @@ func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
 	if diskError := a.GetDiskError(); diskError != nil {
 		report.DiskError = diskError.Error()
 	}
+	report.IsStopping = a.isStopping()
 	return report, err
 }
 

@@ -291,7 +291,8 @@ func (l *leader) transferLeadership() {
 	state, voters := l.node.fsm.getState(), l.node.listVoters()
 	l.mutex.Lock()
 	index := slices.IndexFunc(state.Brokers, func(broker control.Broker) bool {
-		return !broker.Draining && !broker.Down && broker.DirectoryID != l.node.identity.DirectoryID && l.sessions[broker.Info.ID] != nil && slices.Contains(voters, broker.DirectoryID)
+		isOtherVoter := broker.DirectoryID != l.node.identity.DirectoryID && slices.Contains(voters, broker.DirectoryID)
+		return isOtherVoter && !broker.Draining && !broker.Down && l.sessions[broker.Info.ID] != nil && !l.controller.IsStopping(broker.Info.ID)
 	})
 	l.mutex.Unlock()
 	if index < 0 {

@@ -153,6 +153,8 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 	if l.sessions[current.info.ID] != current || broker.Info.ID != current.info.ID || broker.Lost {
 		return false
 	}
+	// A broker of the previous release announces its shutdown only in its node report.
+	report.IsStopping = report.IsStopping || current.nodeReport != nil && current.nodeReport.IsStopping
 	if l.controller.HandleReport(l.agent.getNow(), report) {
 		l.planSignal.Notify()
 	}

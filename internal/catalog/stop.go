@@ -12,10 +12,15 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// stopReservationLifetime exceeds a broker's shutdown. It ends the reservation of one that has not exited after all.
+// A stop is admitted in two queries. After the first, the host sets its claim, which its brokers report as
+// assignment.Report.IsStopping until they exit. The second polls all brokers again. Of two hosts that do this at once, at
+// least one finds the other's claim and withdraws its own, whichever leaders they ask. The leader's reservation only
+// orders the candidates, so that they do not keep refusing each other.
+
+// stopReservationLifetime ends the reservation of a host that has not stopped after all.
 const stopReservationLifetime = 30 * time.Second
 
-// stopReservation is the leader's permission for the named brokers to stop.
+// stopReservation names the brokers whose turn it is to stop.
 type stopReservation struct {
 	// nodes has the processes of the requester and of those brokers. A supervisor's own ID is never live.
 	nodes     []wire.NodeID
@@ -23,19 +28,26 @@ type stopReservation struct {
 	expiresAt time.Time
 }
 
-// ReserveStop returns nil if this broker may stop now: that is safe, no other broker's replicas are
-// incomplete, and no other broker is about to stop. Otherwise the error gives the reasons.
-func (a *Agent) ReserveStop(ctx context.Context) error {
-	return a.reserveStop(ctx, a.queryLeader, a.config.Self.Name)
+// ClaimFunc sets or withdraws a host's claim. Once it has returned, Config.IsStopping of the host's brokers reflects that.
+type ClaimFunc = func(isClaimed bool)
+
+func (a *Agent) isStopping() bool {
+	return a.hasStopClaim.Load() || a.config.IsStopping != nil && a.config.IsStopping()
 }
 
-// ReserveBrokerStop is ReserveStop on behalf of another broker, which cannot ask by itself.
+// ReserveStop returns nil if this broker may stop now: that is safe, no other machine's replicas are incomplete, and no
+// other broker is stopping. The broker then counts as stopped until its exit. Otherwise the error gives the reasons.
+func (a *Agent) ReserveStop(ctx context.Context) error {
+	return a.claimStop(ctx, a.queryLeader, a.hasStopClaim.Store, a.config.Self.Name)
+}
+
+// ReserveBrokerStop is ReserveStop on behalf of a hung broker. The caller has set that broker's claim, in case it resumes.
 func (a *Agent) ReserveBrokerStop(ctx context.Context, name string) error {
 	return a.reserveStop(ctx, a.queryLeader, name)
 }
 
 // ReserveMachineStop is ReserveStop for all brokers of this broker's machine together.
-func (a *Agent) ReserveMachineStop(ctx context.Context) error {
+func (a *Agent) ReserveMachineStop(ctx context.Context, setClaim ClaimFunc) error {
 	names := []string{a.config.Self.Name}
 	a.mutex.Lock()
 	for _, broker := range a.directory.Brokers {
@@ -44,12 +56,12 @@ func (a *Agent) ReserveMachineStop(ctx context.Context) error {
 		}
 	}
 	a.mutex.Unlock()
-	return a.reserveStop(ctx, a.queryLeader, names...)
+	return a.claimStop(ctx, a.queryLeader, setClaim, names...)
 }
 
 // ReserveStopWithoutAgent is ReserveStop for the named brokers, from a process that is no node. It finds the catalog
 // through config.DataDirectory, which is that of one of them. It only reads there, and joins nothing.
-func ReserveStopWithoutAgent(ctx context.Context, config Config, names []string) error {
+func ReserveStopWithoutAgent(ctx context.Context, config Config, setClaim ClaimFunc, names []string) error {
 	const sampleCount = 8
 	a, directory := newAgent(config), &dataDirectory{path: config.DataDirectory}
 	defer a.Close()
@@ -69,10 +81,23 @@ func ReserveStopWithoutAgent(ctx context.Context, config Config, names []string)
 	if len(replies) == 0 || !knowsLeader(&replies[len(replies)-1]) {
 		return errNoLeader
 	}
-	return a.reserveStop(ctx, func(ctx context.Context, q query, body any) error {
+	return a.claimStop(ctx, func(ctx context.Context, q query, body any) error {
 		_, err := a.call(ctx, queryTimeout, replies[len(replies)-1].body.LeaderAddress, request{Kind: kindQuery, Query: q}, body)
 		return err
-	}, names...)
+	}, setClaim, names...)
+}
+
+// claimStop leaves the claim set if it returns nil.
+func (a *Agent) claimStop(ctx context.Context, queryLeader func(context.Context, query, any) error, setClaim ClaimFunc, names ...string) error {
+	if err := a.reserveStop(ctx, queryLeader, names...); err != nil {
+		return err
+	}
+	setClaim(true)
+	err := a.reserveStop(ctx, queryLeader, names...)
+	if err != nil {
+		setClaim(false)
+	}
+	return err
 }
 
 func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string) error {
@@ -99,7 +124,7 @@ func (l *leader) reserveStop(view *control.View, node wire.NodeID, names []strin
 	defer l.mutex.Unlock()
 	holder := l.stopReservation
 	isOwn := slices.ContainsFunc(holder.names, func(name string) bool { return slices.Contains(names, name) })
-	if !isOwn && slices.ContainsFunc(holder.nodes, view.IsLive) && time.Now().Before(holder.expiresAt) {
+	if verdict.Safe && !isOwn && slices.ContainsFunc(holder.nodes, view.IsLive) && time.Now().Before(holder.expiresAt) {
 		verdict.Safe, verdict.Reasons = false, append(verdict.Reasons, fmt.Sprintf("broker %q is stopping", holder.names[0]))
 	}
 	if verdict.Safe {

@@ -42,7 +42,7 @@ func (n *node) waitForSafeStop(ctx context.Context) error {
 
 // WaitForHungHostStop reports whether a host may stop although none of its brokers runs to ask. It returns false once ctx ends.
 // config is the host's, and dataDirectory belongs to one of brokerNames.
-func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory string, brokerNames []string) bool {
+func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory string, setClaim catalog.ClaimFunc, brokerNames []string) bool {
 	n := &node{config: config, logger: config.Logger}
 	reserve := func(ctx context.Context) error {
 		n.dialer = eventloop.PeerDialer{SourceIP: config.PeerSource}
@@ -56,7 +56,7 @@ func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory strin
 		return catalog.ReserveStopWithoutAgent(ctx, catalog.Config{
 			Self: wire.NodeInfo{ID: newNodeID(), Name: config.Name}, DataDirectory: dataDirectory, Bootstrap: config.Bootstrap, Join: config.Join,
 			DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), Logger: n.logger,
-		}, brokerNames)
+		}, setClaim, brokerNames)
 	}
 	canSkipWait := func() bool {
 		owner, err := catalog.InspectDataDirectory(dataDirectory)

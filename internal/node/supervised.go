@@ -48,6 +48,12 @@ func (n *node) isHostStopping() bool {
 	return n.config.Supervision != nil && n.config.Supervision.Table.IsStopping.Load()
 }
 
+// isAboutToExit is catalog.Config.IsStopping.
+func (n *node) isAboutToExit() bool {
+	supervision := n.config.Supervision
+	return n.isStopping.Load() || supervision != nil && supervision.Table.IsNodeStopping(supervision.Index)
+}
+
 // answerStopRequest publishes, from the supervisor's request until ctx ends, whether this broker's host may stop.
 // The supervisor has the timeout, and sends SIGTERM to all nodes at once.
 func (n *node) answerStopRequest(ctx context.Context) {
@@ -67,7 +73,16 @@ func (n *node) answerStopRequest(ctx context.Context) {
 		}
 		return false
 	}
-	if n.waitForStopAdmission(ctx, n.agent.ReserveMachineStop, publishVerdict) == "" {
+	reserve := func(ctx context.Context) error {
+		return n.agent.ReserveMachineStop(ctx, func(isClaimed bool) {
+			if isClaimed {
+				verdict.Store(hoststate.StopClaimed)
+			} else {
+				verdict.Store(hoststate.StopRefused)
+			}
+		})
+	}
+	if n.waitForStopAdmission(ctx, reserve, publishVerdict) == "" {
 		verdict.Store(hoststate.StopAdmitted)
 	}
 }

@@ -78,7 +78,7 @@ type Controller struct {
 	pendingShards   []wire.ShardID
 	groups          [][]slot
 	nextBatchUptime time.Duration
-	// deferredShards need a new target but have no leader to adopt it, or await the first report of its broker.
+	// deferredShards need a new target but have no leader to adopt it, or await the first report or the exit of its broker.
 	deferredShards []wire.ShardID
 	// noRoomShards need a replica for which no broker has the memory. Views share the map, so it is never modified.
 	// The placement tries again at nextRoomRetryUptime.
@@ -137,7 +137,7 @@ func (c *Controller) recordContact(now time.Duration, node wire.NodeID) *observa
 // Plan has something new to examine.
 func (c *Controller) HandleReport(now time.Duration, report assignment.Report) bool {
 	o := c.recordContact(now, report.Node)
-	if report.TableVersion != o.report.TableVersion || !slices.EqualFunc(report.Replicas, o.report.Replicas, AreReplicasEquivalent) {
+	if report.TableVersion != o.report.TableVersion || report.IsStopping != o.report.IsStopping || !slices.EqualFunc(report.Replicas, o.report.Replicas, AreReplicasEquivalent) {
 		c.hasNewEvidence = true
 	}
 	if !report.HasFastLinks {

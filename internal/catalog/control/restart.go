@@ -10,10 +10,35 @@ import (
 // IsLive reports whether the view has a current report of the broker process.
 func (v *View) IsLive(node wire.NodeID) bool { return v.nodes[node].isLive }
 
-// CheckRestart is CheckStop for a routine restart, which also waits until the other brokers' replicas are
-// complete. The named brokers' own replicas do not count, since the restart may be what they need.
+// IsStopping reports whether the latest report of the broker process has announced its exit.
+func (c *Controller) IsStopping(node wire.NodeID) bool {
+	o := c.observations[node]
+	return o != nil && o.report.IsStopping
+}
+
+// describeStoppingBrokers returns a sentence for each stopping broker that is not among exceptNames.
+func (v *View) describeStoppingBrokers(exceptNames []string) (sentences []string) {
+	for _, broker := range v.state.Brokers {
+		if v.nodes[broker.Info.ID].isStopping && !slices.Contains(exceptNames, broker.Info.Name) {
+			sentences = append(sentences, fmt.Sprintf("broker %q is stopping", broker.Info.Name))
+		}
+	}
+	return sentences
+}
+
+// CheckRestart is CheckStop for a routine restart, which also waits until no other broker is stopping and the other machines'
+// replicas are complete. Those on the named brokers' machines do not count: the restart may be what they need.
 func (v *View) CheckRestart(names ...string) *StopVerdict {
 	verdict := v.CheckStop(names)
+	if stopping := v.describeStoppingBrokers(names); verdict.Safe && len(stopping) > 0 {
+		verdict.Safe, verdict.Reasons = false, stopping
+	}
+	isOwnMachine := map[string]bool{}
+	for _, name := range names {
+		if broker, exists := v.state.FindBroker(name); exists {
+			isOwnMachine[broker.Info.Machine] = true
+		}
+	}
 	incompleteCount := 0
 	for id := range v.state.iterateShardIDs() {
 		health := v.getShardHealth(id)
@@ -22,7 +47,7 @@ func (v *View) CheckRestart(names ...string) *StopVerdict {
 		}
 		incompleteCount += countIf(!health.isAvailable || slices.ContainsFunc(health.view.state.Shards[id].Members, func(member wire.Member) bool {
 			isVoter := slices.Contains(health.leader.Voters, member.ID) || slices.Contains(health.leader.OldVoters, member.ID)
-			return isVoter && !slices.Contains(names, health.view.getBrokerOf(member).Info.Name) && !health.view.isComplete(id, health.leader, member)
+			return isVoter && !isOwnMachine[health.view.getBrokerOf(member).Info.Machine] && !health.view.isComplete(id, health.leader, member)
 		}))
 	}
 	if incompleteCount > 0 {

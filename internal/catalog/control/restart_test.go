@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 )
 
 func TestRestartWaitsForTheOtherBrokersReplicas(t *testing.T) {
@@ -29,4 +31,50 @@ func TestStatusNamesBrokersWithoutAZoneIfOthersHaveOne(t *testing.T) {
 	if problems := c.getStatus().Problems; len(problems) != 1 || !strings.Contains(problems[0], "broker-0, broker-1, broker-2 have none") {
 		t.Fatalf("problems = %q, expected one that names the brokers without a zone", problems)
 	}
+}
+
+func (c *testCluster) announceStop(stopping *testBroker) {
+	id := stopping.Info.ID
+	c.editReport = func(broker *testBroker, report *assignment.Report) { report.IsStopping = broker.Info.ID == id }
+	c.step()
+}
+
+func TestStoppingBrokerCountsAsStoppedUnderAnyLeader(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		c := newTestCluster(t, replicaCount, replicaCount)
+		c.announceStop(c.brokers[0])
+		c.replaceController()
+		c.run(time.Minute)
+		view := c.getView()
+		checkEqual(t, "safe to restart the stopping broker", view.CheckRestart("broker-0").Safe, true)
+		checkEqual(t, "safe to restart another", view.CheckRestart("broker-1").Safe, false)
+		checkEqual(t, "safe to stop another", view.CheckStop([]string{"broker-1"}).Safe, replicaCount == 5)
+		checkEqual(t, "another is ready", view.CheckReady(c.brokers[1].Info.ID) == nil, false)
+		checkEqual(t, "settled", c.getStatus().Settled, false)
+	}
+}
+
+func TestStoppingBrokerGetsNoReplica(t *testing.T) {
+	c := newTestCluster(t, 4, 3)
+	stopping := c.brokers[1]
+	replicaCount := c.countShardsOn(1, stopping)
+	c.announceStop(stopping)
+	c.kill(c.brokers[0])
+	c.run(10 * time.Second)
+	checkEqual(t, "replicas while it is stopping", c.countShardsOn(1, stopping), replicaCount)
+	c.editReport = nil
+	c.settle()
+	checkEqual(t, "replicas after it has withdrawn its claim", c.countShardsOn(1, stopping), testShardCount)
+}
+
+func TestRestartDoesNotWaitForReplicasOnItsOwnMachine(t *testing.T) {
+	c := newEmptyCluster(t, 6, 3)
+	for index := range 6 {
+		c.addBroker().Info.Machine = []string{"a", "b", "c"}[index%3]
+	}
+	c.settle()
+	c.kill(c.brokers[0])
+	c.step()
+	checkEqual(t, "safe to restart the sibling", c.getView().CheckRestart("broker-3").Safe, true)
+	checkEqual(t, "safe to restart a broker of another machine", c.getView().CheckRestart("broker-4").Safe, false)
 }

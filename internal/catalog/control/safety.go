@@ -22,6 +22,9 @@ func (v *View) CheckReady(id wire.NodeID) error {
 	if err := v.checkClusterReady(); err != nil {
 		return err
 	}
+	if stopping := v.describeStoppingBrokers(nil); len(stopping) > 0 {
+		return errors.New(stopping[0])
+	}
 	pendingCount := 0
 	for index := range v.state.Shards {
 		shard := &v.state.Shards[index]
@@ -65,13 +68,14 @@ type StopVerdict struct {
 }
 
 // CheckStop decides whether every shard keeps a quorum and a complete copy of its stored messages,
-// and the catalog its majority, without the named brokers.
+// and the catalog its majority, without the named brokers and those that are stopping.
 func (v *View) CheckStop(names []string) *StopVerdict {
-	isStopped := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
+	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
+	isStopped := func(broker *Broker) bool { return isNamed(broker) || v.nodes[broker.Info.ID].isStopping }
 	quorumLossCount, dataLossCount := 0, 0
 	for id := range v.state.iterateShardIDs() {
 		health := v.getShardHealth(id)
-		losesQuorum, losesData := health.view.checkShardStop(id, health.leader, isStopped)
+		losesQuorum, losesData := health.view.checkShardStop(id, health.leader, isNamed, isStopped)
 		quorumLossCount += countIf(losesQuorum)
 		dataLossCount += countIf(losesData)
 	}
@@ -86,19 +90,22 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the catalog would have %d of its %d voters running", liveCount, len(v.voters)))
 		verdict.Reasons = append(verdict.Reasons, v.describeFailedDisks()...)
 	}
-	verdict.Safe = len(verdict.Reasons) == 0
+	if verdict.Safe = len(verdict.Reasons) == 0; !verdict.Safe {
+		verdict.Reasons = append(verdict.Reasons, v.describeStoppingBrokers(names)...)
+	}
 	return verdict
 }
 
-func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport, isStopped func(*Broker) bool) (losesQuorum, losesData bool) {
+func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport, isNamed, isStopped func(*Broker) bool) (losesQuorum, losesData bool) {
 	shard := &v.state.Shards[id]
-	isMemberStopped := func(member wire.Member) bool {
+	isMemberNamed := func(member wire.Member) bool {
 		broker := v.getBrokerOf(member)
-		return broker.Info.ID == member.Node && isStopped(broker)
+		return broker.Info.ID == member.Node && isNamed(broker)
 	}
-	if !slices.ContainsFunc(shard.Members, isMemberStopped) {
+	if !slices.ContainsFunc(shard.Members, isMemberNamed) {
 		return false, false
 	}
+	isMemberStopped := func(member wire.Member) bool { return isStopped(v.getBrokerOf(member)) }
 	// The leader may adopt the target at any moment, so the target needs a majority too.
 	remainingTargetCount := countMatches(shard.Target, func(member wire.Member) bool { return v.nodes[member.Node].isLive && !isMemberStopped(member) })
 	remains := func(member wire.Member) bool { return !isMemberStopped(member) && v.isInSync(id, leader, member) }

@@ -14,8 +14,8 @@ import (
 // Status summarizes the cluster.
 type Status struct {
 	problem.Summary
-	// Settled means that the catalog has a leader, every shard has all its replicas, and no replica or leadership
-	// is left to move.
+	// Settled means that the catalog has a leader, every shard has all its replicas, no broker is stopping, and no
+	// replica or leadership is left to move.
 	Settled      bool   `json:"settled"`
 	ClusterID    string `json:"cluster_id"`
 	Version      uint64 `json:"version"`
@@ -72,7 +72,9 @@ type NodeStatus struct {
 	Version   string    `json:"version,omitempty"`
 	StartedAt time.Time `json:"started_at,omitzero"`
 	// Reachable is set for the states up, partitioned, draining and drained.
-	Reachable        bool  `json:"reachable"`
+	Reachable bool `json:"reachable"`
+	// IsStopping is set for a running broker whose stop has been admitted or has begun.
+	IsStopping       bool  `json:"stopping,omitempty"`
 	ReplicaCount     int   `json:"replica_count"`
 	LeaderCount      int   `json:"leader_count"`
 	MemoryBytes      int64 `json:"memory_bytes"`
@@ -148,7 +150,8 @@ func (v *View) BuildStatus() *Status {
 			linkedNames, isBlocking[index] = append(linkedNames, name), false
 		}
 	}
-	status.Settled = status.UnderReplicatedShardCount == 0 && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets
+	status.Settled = status.UnderReplicatedShardCount == 0 && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets &&
+		len(v.describeStoppingBrokers(nil)) == 0
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	if len(linkedNames) > 0 {
 		status.Add(problem.New(problem.BrokerUnreported, "other nodes have links to %s, from which the catalog has no report; "+
@@ -231,7 +234,7 @@ func (v *View) buildCatalogStatus() CatalogStatus {
 
 func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 	node := v.nodes[broker.Info.ID]
-	status.Reachable = node.isLive
+	status.Reachable, status.IsStopping = node.isLive, node.isStopping
 	switch {
 	case broker.Lost:
 		status.State = NodeLost

@@ -140,7 +140,7 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 		case view.findLeader(id) == nil:
 			// Learners could not catch up, and each one on record would be one more to fence.
 			c.deferredShards = append(c.deferredShards, id)
-		case memory.isRoomUnknown(id, group):
+		case memory.isRoomUnknown(id, group), view.needsStoppingBroker(id, group):
 			c.deferredShards = append(c.deferredShards, id)
 		case view.isTargetApartFromFollowerOrder(id, group):
 			reorderedShards = append(reorderedShards, id)
@@ -200,7 +200,7 @@ func (c *Controller) planTargetBatch(view *View, change *Change) {
 	batch := c.pendingShards[:min(len(c.pendingShards), maxBatchShardCount)]
 	c.pendingShards, c.nextBatchUptime = c.pendingShards[len(batch):], c.uptime+batchInterval
 	for _, id := range batch {
-		if view.findLeader(id) == nil {
+		if view.findLeader(id) == nil || view.needsStoppingBroker(id, c.groups[id]) {
 			c.deferredShards = append(c.deferredShards, id)
 		} else {
 			view.planTarget(id, c.groups[id], change)
@@ -245,6 +245,18 @@ func (v *View) findMember(id wire.ShardID, s slot) (wire.Member, bool) {
 		return shard.Members[index], true
 	}
 	return wire.Member{}, false
+}
+
+// needsStoppingBroker reports whether group would give a stopping broker a new member. The check that has admitted the
+// stop did not cover that shard.
+func (v *View) needsStoppingBroker(id wire.ShardID, group []slot) bool {
+	return slices.ContainsFunc(group, func(s slot) bool {
+		if !v.nodes[v.state.Brokers[s.broker].Info.ID].isStopping {
+			return false
+		}
+		_, exists := v.findMember(id, s)
+		return !exists
+	})
 }
 
 func (v *View) isTarget(id wire.ShardID, group []slot) bool {

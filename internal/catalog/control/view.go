@@ -32,6 +32,8 @@ type nodeView struct {
 	// brokerIndex locates the record of the incarnation's name in State.Brokers.
 	brokerIndex int
 	isLive      bool
+	// isStopping is set for a live process that is about to exit.
+	isStopping bool
 	// isGone means provably gone or declared lost.
 	isGone bool
 	// report is the latest one, however old.
@@ -56,6 +58,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		node := nodeView{brokerIndex: index, isGone: broker.Lost, isLive: !broker.Lost && c.isLive(now, id) && !slices.Contains(unresponsive, id)}
 		if o := c.observations[id]; o != nil {
 			node.report, node.voterDigest = o.report, o.voterDigest
+			node.isStopping = node.isLive && o.report.IsStopping
 		}
 		view.nodes[id] = node
 	}

@@ -71,7 +71,8 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	candidateCount := 0
 	for index := range state.Brokers {
 		broker := &state.Brokers[index]
-		isUsable := c.isLive(now, broker.Info.ID) && !c.hasFailedDisk(now, broker.Info.ID) && !slices.Contains(unusable, broker.DirectoryID)
+		isUsable := c.isLive(now, broker.Info.ID) && !c.hasFailedDisk(now, broker.Info.ID) && !c.IsStopping(broker.Info.ID) &&
+			!slices.Contains(unusable, broker.DirectoryID)
 		if broker.isExcluded() || machines[broker.Info.Machine] || !isUsable {
 			continue
 		}

@@ -58,6 +58,8 @@ const (
 	StopRefused = iota
 	// StopWaitUnneeded says that a wait would save no message of this broker, and nothing about the others.
 	StopWaitUnneeded
+	// StopClaimed says that the broker has set the host's claim to stop, and awaits the catalog's second answer.
+	StopClaimed
 	// StopAdmitted says that the catalog has admitted the stop of the whole host.
 	StopAdmitted
 )
@@ -71,6 +73,8 @@ type Table struct {
 	// TickCount grows while the supervisor works.
 	TickCount  atomic.Uint64
 	IsStopping atomic.Bool
+	// HasStopClaim is the host's claim to stop while the supervisor itself asks the catalog.
+	HasStopClaim atomic.Bool
 	// names are padded with zero bytes, and are fixed before the first child starts.
 	names [MaxNodeCount][maxNameBytes]byte
 }
@@ -139,6 +143,17 @@ func (t *Table) ListDownNodes() (names []string) {
 		}
 	}
 	return names
+}
+
+// IsNodeStopping reports whether the supervisor may end the node at index without another check by the catalog.
+func (t *Table) IsNodeStopping(index int) bool {
+	for other := range t.NodeCount.Load() {
+		if verdict := t.Nodes[other].StopVerdict.Load(); verdict == StopClaimed || verdict == StopAdmitted {
+			return true
+		}
+	}
+	// IsStopping is read after the verdicts, because it is set before an exit resets them.
+	return t.HasStopClaim.Load() || t.IsStopping.Load() || t.Nodes[index].KillRequestTick.Load() != 0
 }
 
 // ListSiblings returns the loops of all nodes but the one at index.

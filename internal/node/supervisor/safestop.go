@@ -52,14 +52,14 @@ func (s *supervisor) checkStopAdmission() bool {
 		switch n.entry.StopVerdict.Load() {
 		case hoststate.StopAdmitted:
 			return true
-		case hoststate.StopRefused:
+		case hoststate.StopRefused, hoststate.StopClaimed:
 			canSkipWait = false
 		}
 	}
 	return canSkipWait
 }
 
-// waitForCatalogAdmission asks the catalog from this process. It reads only the immutable config.
+// waitForCatalogAdmission asks the catalog from this process. It uses only the immutable config and the table.
 func (s *supervisor) waitForCatalogAdmission(ctx context.Context) bool {
 	var brokerNames []string
 	for _, plan := range s.config.Nodes {
@@ -67,5 +67,5 @@ func (s *supervisor) waitForCatalogAdmission(ctx context.Context) bool {
 			brokerNames = append(brokerNames, plan.Name)
 		}
 	}
-	return node.WaitForHungHostStop(ctx, s.config.Node, s.config.Nodes[0].DataDirectory, brokerNames)
+	return node.WaitForHungHostStop(ctx, s.config.Node, s.config.Nodes[0].DataDirectory, s.table.HasStopClaim.Store, brokerNames)
 }
