@@ -50,8 +50,8 @@ type Config struct {
 	Issuer, Audience string
 	Logger           *slog.Logger
 
-	// httpClient fetches the JWKS. Tests set it to trust their server.
-	httpClient *http.Client
+	// httpTransport replaces jwksTransport. Tests set it to trust their server.
+	httpTransport http.RoundTripper
 }
 
 // Credentials holds a node's credentials. A replaced file takes effect within a second.

@@ -240,12 +240,22 @@ func (s credentialSet) writeFile(name string, content []byte) error {
 	return renameio.WriteFile(path, content, 0o600)
 }
 
+// readKeyPair selects the certificate of the key, since the file has two CAs while one replaces the other.
 func (s credentialSet) readKeyPair(certificatePath, keyPath string) (*tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(s.getPath(certificatePath), s.getPath(keyPath))
-	if err != nil {
-		return nil, fmt.Errorf("read %s and %s: %w", s.getPath(certificatePath), s.getPath(keyPath), err)
+	certificates, certificateError := textfile.Read(s.getPath(certificatePath))
+	key, keyError := textfile.Read(s.getPath(keyPath))
+	if err := errors.Join(certificateError, keyError); err != nil {
+		return nil, err
 	}
-	return &pair, nil
+	err := errors.New("there is no certificate")
+	for block, rest := pem.Decode(certificates); block != nil; block, rest = pem.Decode(rest) {
+		var pair tls.Certificate
+		if pair, err = tls.X509KeyPair(pem.EncodeToMemory(block), key); err == nil {
+			return &pair, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not the key of a CA in %s: %w; if the CA was replaced, copy its key there",
+		s.getPath(keyPath), s.getPath(certificatePath), err)
 }
 
 func readPrivateKey(path string) (*ecdsa.PrivateKey, error) {

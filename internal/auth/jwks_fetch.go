@@ -15,6 +15,22 @@ import (
 // maxJWKSBytes has room for hundreds of keys with their certificate chains. A larger response fails the fetch.
 const maxJWKSBytes = 4 << 20
 
+const maxJWKSRedirectCount = 10
+
+// jwksTransport dials for each fetch. A timeout ends only the stream of an HTTP/2 connection, so every retry would
+// use a connection that a firewall has dropped, until TCP gives up after 15 minutes.
+var jwksTransport = &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, ForceAttemptHTTP2: true}
+
+func checkJWKSRedirect(request *http.Request, previous []*http.Request) error {
+	switch {
+	case request.URL.Scheme != "https":
+		return errors.New("the provider redirects to a URL that is not https, and keys are accepted only over TLS")
+	case len(previous) >= maxJWKSRedirectCount:
+		return fmt.Errorf("the provider redirects more than %d times", maxJWKSRedirectCount)
+	}
+	return nil
+}
+
 // keySet is a decoded JWKS.
 type keySet struct {
 	keys []verificationKey
@@ -29,7 +45,8 @@ func fetchKeySet(ctx context.Context, config *Config) (keySet, error) {
 	if err != nil {
 		return keySet{}, err
 	}
-	response, err := cmp.Or(config.httpClient, http.DefaultClient).Do(request)
+	client := http.Client{Transport: cmp.Or[http.RoundTripper](config.httpTransport, jwksTransport), CheckRedirect: checkJWKSRedirect}
+	response, err := client.Do(request)
 	if err != nil {
 		return keySet{}, err
 	}

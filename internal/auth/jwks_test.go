@@ -95,7 +95,7 @@ func SignWithKey(t *testing.T, number int) string {
 }
 
 func (p *MockProvider) load(t *testing.T) *Credentials {
-	return loadSet(t, generateSet(t), Config{JWKSURL: "https://provider.test/keys", Audience: "hivelane", httpClient: &http.Client{Transport: p}})
+	return loadSet(t, generateSet(t), Config{JWKSURL: "https://provider.test/keys", Audience: "hivelane", httpTransport: p})
 }
 
 func expectVerdict(t *testing.T, credentials *Credentials, keyNumber int, expected error) *Identity {

@@ -11,13 +11,21 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/textfile"
 )
 
-// reloadInterval is how often, at most, credential files are read again.
-const reloadInterval = time.Second
+const (
+	// reloadInterval is how often, at most, credential files are read again.
+	reloadInterval = time.Second
+	// reloadWaitTimeout is how long after the start of a read its users wait for it. They then use the previous
+	// value, so that a hung disk or mount stops no handshake.
+	reloadWaitTimeout = 50 * time.Millisecond
+	// A read that has lasted for hungReadTimeout has failed, for those who need the files' current contents.
+	hungReadTimeout = 2 * time.Second
+)
 
 // reloadable is a value parsed from files that may be replaced. They are checked on use, so an idle
 // node reads nothing, and by content, so it does not matter how they were replaced.
@@ -25,35 +33,97 @@ type reloadable[T any] struct {
 	paths  []string
 	parse  func(contents [][]byte) (T, error)
 	logger *slog.Logger
-
-	mutex     sync.Mutex // Guards the remaining fields.
-	value     T
+	value  atomic.Pointer[T]
+	// contents and lastError belong to the running read. There is at most one.
 	contents  [][]byte
 	lastError string
-	nextCheck time.Time
+
+	mutex  sync.Mutex // Guards latest.
+	latest *fileRead
+}
+
+// fileRead is one read of a reloadable's files. Its goroutine cannot be interrupted, and nothing joins it.
+type fileRead struct {
+	startedAt time.Time
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+func (f *fileRead) isDone() bool {
+	select {
+	case <-f.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitUntilDone returns false if the read is still running timeout after its start.
+func (f *fileRead) waitUntilDone(timeout time.Duration) bool {
+	if !f.isDone() {
+		select {
+		case <-f.done:
+		case <-time.After(time.Until(f.startedAt.Add(timeout))):
+		}
+	}
+	return f.isDone()
 }
 
 func loadReloadable[T any](logger *slog.Logger, parse func(contents [][]byte) (T, error), paths ...string) (*reloadable[T], error) {
-	r := &reloadable[T]{paths: paths, parse: parse, logger: logger}
+	r := &reloadable[T]{paths: paths, parse: parse, logger: logger, latest: &fileRead{startedAt: time.Now(), done: make(chan struct{})}}
 	_, err := r.reload()
+	close(r.latest.done)
 	return r, err
+}
+
+// startRead returns the running read, or one that started less than maxAge ago, or else starts one.
+func (r *reloadable[T]) startRead(maxAge time.Duration) (read *fileRead, isNew bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.latest.isDone() || time.Since(r.latest.startedAt) < maxAge {
+		return r.latest, false
+	}
+	read = &fileRead{startedAt: time.Now(), done: make(chan struct{})}
+	r.latest = read
+	go func() {
+		read.err = r.reloadAndLog()
+		close(read.done)
+	}()
+	return read, true
 }
 
 // getValue returns the value of the latest valid files.
 func (r *reloadable[T]) getValue() T {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !time.Now().Before(r.nextCheck) {
-		_ = r.reloadAndLog() // The previous value stays in use.
-	}
-	return r.value
+	read, _ := r.startRead(reloadInterval)
+	read.waitUntilDone(reloadWaitTimeout)
+	return *r.value.Load()
 }
 
-// reloadNow reads the files whenever they were last read.
+// reloadNow returns the result of a read that starts after the call.
 func (r *reloadable[T]) reloadNow() error {
+	read, isNew := r.startRead(0)
+	if !isNew && read.waitUntilDone(hungReadTimeout) {
+		read, _ = r.startRead(0)
+	}
+	if !read.waitUntilDone(hungReadTimeout) {
+		return r.newHungReadError()
+	}
+	return read.err
+}
+
+// checkRead returns an error while a read is hung.
+func (r *reloadable[T]) checkRead() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.reloadAndLog()
+	if r.latest.isDone() || time.Since(r.latest.startedAt) < hungReadTimeout {
+		return nil
+	}
+	return r.newHungReadError()
+}
+
+func (r *reloadable[T]) newHungReadError() error {
+	return fmt.Errorf("reading %s hangs, so the previous credentials stay in use", strings.Join(r.paths, " or "))
 }
 
 func (r *reloadable[T]) reloadAndLog() error {
@@ -72,7 +142,6 @@ func (r *reloadable[T]) reloadAndLog() error {
 }
 
 func (r *reloadable[T]) reload() (changed bool, err error) {
-	r.nextCheck = time.Now().Add(reloadInterval)
 	contents := make([][]byte, len(r.paths))
 	for index, path := range r.paths {
 		contents[index], err = textfile.Read(path)
@@ -90,7 +159,8 @@ func (r *reloadable[T]) reload() (changed bool, err error) {
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", strings.Join(r.paths, ", "), err)
 	}
-	r.value, r.contents = value, contents
+	r.contents = contents
+	r.value.Store(&value)
 	return true, nil
 }
 

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -31,6 +32,18 @@ func (c *Credentials) Watch(ctx context.Context, handleKeyRemoval func()) {
 			return
 		}
 	}
+}
+
+// CheckFiles returns an error while the read of a credential file hangs. The zero Credentials has no files.
+func (c *Credentials) CheckFiles() error {
+	if c.peer == nil {
+		return nil
+	}
+	err := cmp.Or(c.peer.checkRead(), c.server.checkRead(), c.adminTokenHashes.checkRead(), c.viewerTokenHashes.checkRead())
+	if file, isFile := c.keys.(keyFile); isFile {
+		err = cmp.Or(err, file.checkRead())
+	}
+	return err
 }
 
 // CheckTokenKeys returns an error while the node can verify no token. The zero Credentials needs no keys.

@@ -20,12 +20,15 @@ func (n *node) watchCredentials(ctx context.Context) {
 	})
 }
 
-// listCredentialProblems describes the certificates that are due for renewal, and a failing identity provider.
+// listCredentialProblems describes the certificates that are due for renewal, a hung file, and a failing identity provider.
 func (n *node) listCredentialProblems() (problems []problem.Problem) {
 	for _, expiry := range n.credentials.ListCertificateExpiries() {
 		if text := expiry.DescribeProblem(time.Now()); text != "" {
 			problems = append(problems, problem.New(problem.Credentials, "%s", text))
 		}
+	}
+	if err := n.credentials.CheckFiles(); err != nil {
+		problems = append(problems, problem.New(problem.Credentials, "%s", err))
 	}
 	if status := n.credentials.GetJWKSStatus(); status.Problem != "" {
 		// The text of the error can change with each fetch.

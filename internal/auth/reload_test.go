@@ -1,0 +1,59 @@
+package auth
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestHungFileStopsNoHandshake(t *testing.T) {
+	set := generateSet(t)
+	credentials := loadSet(t, set, Config{})
+	// Opening a FIFO without a writer blocks, as opening a file on a hung mount does.
+	for _, name := range []string{serverCertificateFile, tokenKeysFile} {
+		path := set.getPath(filepath.Join(NodeDirectory, name))
+		requireNoError(t, errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)))
+		t.Cleanup(func() {
+			if writer, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
+				writer.Close()
+			}
+		})
+	}
+	results := make(chan error)
+	go func() {
+		for credentials.CheckFiles() == nil {
+			if _, err := credentials.ClientTLS.GetCertificate(nil); err != nil || len(credentials.keys.getKeys()) == 0 {
+				results <- errors.Join(err, errors.New("the previous certificate or key is gone"))
+				return
+			}
+			time.Sleep(reloadWaitTimeout)
+		}
+		results <- credentials.keys.confirmUnknownKey("new")
+	}()
+	select {
+	case err := <-results:
+		if !errors.Is(err, ErrKeysUnavailable) {
+			t.Errorf("the error for an unknown key is %v, expected %v", err, ErrKeysUnavailable)
+		}
+	case <-time.After(30 * time.Second):
+		t.Fatal("a handshake waits for the hung file, or the file is not reported")
+	}
+	requireNoError(t, verifyServerCertificate(t, set, credentials, "pubsub.example.com"))
+}
+
+func TestRenewalSelectsTheCAOfItsKey(t *testing.T) {
+	set, next := generateSet(t), generateSet(t)
+	caPath := filepath.Join(NodeDirectory, peerCAFile)
+	requireNoError(t, set.writeFile(caPath, []byte(readSetFile(t, set, caPath)+"\n"+readSetFile(t, next, caPath))))
+	requireNoError(t, set.writeFile(peerCAKeyPath, []byte(readSetFile(t, next, peerCAKeyPath))))
+	requireNoError(t, RenewCertificates(string(set), nil))
+	ca, err := next.readKeyPair(caPath, peerCAKeyPath)
+	requireNoError(t, err)
+	requireNoError(t, loadSet(t, set, Config{}).PeerTLS().Certificates[0].Leaf.CheckSignatureFrom(ca.Leaf))
+
+	requireNoError(t, set.writeFile(peerCAKeyPath, []byte(readSetFile(t, generateSet(t), peerCAKeyPath))))
+	expectError(t, "key of another CA", RenewCertificates(string(set), nil), "copy its key")
+}
