@@ -31,7 +31,7 @@ func (m *Member) createLeaseRecords() {
 }
 
 func (m *Member) finishCreation() {
-	m.group.hasLeaseRecords = true
+	m.group.creatorID = m.id
 	m.group.requestWrite()
 }
 
@@ -80,7 +80,7 @@ func (c *creation) writeRecords() {
 		c.pendingCount++
 		write := m.buildLeaseSwap(wire.RecordVersion{}, &record)
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
-		m.tier.propose(shard, write, &m.isRemoved, func(answer result) {
+		m.proposeWhileListed(shard, write, func(answer result) {
 			m.tier.pacer.releaseSlots(slots)
 			c.countAnswer(answer, m.finishCreation)
 		})

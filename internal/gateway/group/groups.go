@@ -146,7 +146,9 @@ type proposal struct {
 	failureCount int
 	// isAbandoned ends the repetitions, and suppresses done, once it is true.
 	isAbandoned *bool
-	done        func(answer result)
+	// canSend, unless it is nil, delays each attempt until it returns true.
+	canSend func() bool
+	done    func(answer result)
 	// slot is the latest attempt's slot in the pacer.
 	slot heldSlots
 }
@@ -157,6 +159,10 @@ func (t *Groups) propose(shard wire.ShardID, command []byte, isAbandoned *bool, 
 
 func (p *proposal) send() {
 	if *p.isAbandoned {
+		return
+	}
+	if p.canSend != nil && !p.canSend() {
+		p.tier.schedule(maxRetryDelay, p.send)
 		return
 	}
 	p.slot = p.tier.pacer.acquireSlots(p.tier.getTime(), 1)

@@ -32,6 +32,8 @@ type harness struct {
 	process *simnet.Process
 	gateway *engine.Engine
 	broker  *broker.Broker
+	// config is that of gateway.
+	config engine.Config
 	// lastID names the next producer or worker.
 	lastID uint64
 }
@@ -51,22 +53,37 @@ func newHarnessWithMemoryLimit(t *testing.T, retention time.Duration, finalizedV
 		table.Shards = append(table.Shards, assignment.Shard{Generation: 1, Founders: members, Members: members, Target: members})
 	}
 	for _, info := range []wire.NodeInfo{brokerInfo, {ID: 2, Name: "gateway", Address: "gateway", Roles: wire.RoleIngress | wire.RoleEgress}} {
-		process := h.world.StartProcess(info.Address)
-		node := engine.New(engine.Config{
-			Self: info, Directory: table.Directory, FinalizedVersion: finalizedVersion, Clock: &process.Clock, Network: process,
+		h.config = engine.Config{
+			Self: info, Directory: table.Directory, FinalizedVersion: finalizedVersion, Logger: slog.New(slog.DiscardHandler),
 			Cluster: wire.Cluster{ID: 1, ShardCount: shardCount, ReplicaCount: 1, Retention: cmp.Or(retention, 10*time.Minute)},
-			Random:  rand.New(rand.NewPCG(uint64(info.ID), 0)), Logger: slog.New(slog.DiscardHandler),
-			Broker: broker.Config{OnHeap: true, TopicQuotaBytes: topicQuotaBytes, MemoryLimitBytes: limitBytes},
-		})
-		process.Machine, process.AcceptPeer = node, node.AcceptPeer
-		if info.ID == brokerInfo.ID {
-			h.broker = node.Broker
-			process.Call(func() { node.Broker.ApplyTable(&table) })
+			Broker:  broker.Config{OnHeap: true, TopicQuotaBytes: topicQuotaBytes, MemoryLimitBytes: limitBytes},
 		}
-		h.process, h.gateway = process, node
+		h.startNode()
+		if info.ID == brokerInfo.ID {
+			h.broker = h.gateway.Broker
+			h.process.Call(func() { h.broker.ApplyTable(&table) })
+		}
 	}
 	h.runFor(time.Second)
 	return h
+}
+
+// startNode sets process and gateway to a new node with config.
+func (h *harness) startNode() {
+	h.process = h.world.StartProcess(h.config.Self.Address)
+	h.config.Clock, h.config.Network, h.config.Random = &h.process.Clock, h.process, rand.New(rand.NewPCG(uint64(h.config.Self.ID), 0))
+	h.gateway = engine.New(h.config)
+	h.process.Machine, h.process.AcceptPeer = h.gateway, h.gateway.AcceptPeer
+}
+
+// addGateway returns a harness for a second gateway of the same cluster.
+func (h *harness) addGateway() *harness {
+	other := *h
+	other.config.Self.ID, other.config.Self.Name, other.config.Self.Address = 3, "other", "other"
+	other.lastID += 1 << 16
+	other.startNode()
+	h.runFor(time.Second)
+	return &other
 }
 
 func (h *harness) runFor(duration time.Duration) {

@@ -84,7 +84,23 @@ func (l *lease) acquireIfFree(stored result) {
 	l.holder, l.revision = m.id, convertToRevision(m.group.version)
 	l.isOffered = false
 	l.heldSince = m.tier.getTime()
-	l.writeRecord(l.finishAcquisition)
+	if l.version.IsZero() {
+		l.createRecord()
+	} else {
+		l.writeRecord(l.finishAcquisition)
+	}
+}
+
+// createRecord acquires a lease whose record is absent, unless that is because the group was deleted.
+func (l *lease) createRecord() {
+	m := l.member
+	m.checkListing(func(isListed bool) {
+		if isListed {
+			m.proposeWhileListed(l.shard, m.buildLeaseSwap(l.version, &l.leaseRecord), l.finishAcquisition)
+		} else {
+			m.tier.schedule(l.computePollDelay(), l.readRecord)
+		}
+	})
 }
 
 // checkAvailability reports whether the stored holder permits an acquisition.
@@ -218,7 +234,7 @@ func (l *lease) commit(done func()) {
 	if l.isWriting {
 		invariant.Panicf("lease of shard %d: a second write starts in state %d", l.shard, l.state)
 	}
-	m := l.member
+	m, expected := l.member, l.version
 	l.isWriting, l.isCommitDue = true, false
 	l.heldDuration += m.tier.getTime() - l.heldSince
 	l.heldSince = m.tier.getTime()
@@ -231,7 +247,7 @@ func (l *lease) commit(done func()) {
 			l.continueIfIdle()
 		case answer.status != wire.StatusConflict:
 			done()
-		case len(answer.value) == 0 || decodeLease(answer.value).holder == m.id:
+		case len(answer.value) == 0 && m.tier.wasRecreatedSince(l.shard, expected), decodeLease(answer.value).holder == m.id:
 			// A re-created shard has lost the record, or inherited it under another version.
 			l.commit(done)
 		default:

@@ -40,13 +40,15 @@ type membership struct {
 	nextExpiryLogAt time.Duration
 	// conflictCount counts the writes that ended in a conflict since the last acknowledged one.
 	conflictCount int
-	notices       egress.Subscriber
+	// creatorID is the last local member that has created all lease records, or 0.
+	creatorID uint64
+	notices   egress.Subscriber
 
 	// One read, write or backoff is under way while isBusy.
 	isBusy, needsRead, needsWrite, needsNotice bool
-	// hasLeaseRecords is set once this gateway has created them or seen record.isInitialized.
-	hasLeaseRecords bool
-	isClosed        bool
+	// hasLostRecord is set from the loss of an initialized record with its shard until its replacement is initialized.
+	hasLostRecord bool
+	isClosed      bool
 }
 
 func (t *Groups) findOrCreateMembership(filter, name string) *membership {
@@ -121,6 +123,14 @@ func (g *membership) writeRecord() {
 	g.needsRead, g.needsWrite = false, false
 	heartbeatVersion := g.heartbeat.firstVersion
 	t, next, sentAt := g.tier, g.buildNextRecord(), g.tier.getTime()
+	if g.version.IsZero() && len(next.entries) == 0 && !g.hasLostRecord {
+		// Only a join creates a group. The members that remain belong to a deleted one.
+		g.isBusy = false
+		if len(g.members) == 0 {
+			g.close()
+		}
+		return
+	}
 	// A write that ends in a conflict may have been applied by an earlier attempt, so needsNotice stays set.
 	g.needsNotice = g.needsNotice || !next.hasSameMembers(&g.record)
 	t.propose(g.shard, t.buildSwap(g.key, g.principal, g.version, next.encode()), &g.isClosed, func(answer result) {
@@ -180,11 +190,12 @@ func (g *membership) renewName() {
 		Value:            (&wire.ConsumerName{Name: g.name, Filter: g.filter}).Append(nil),
 	}
 	setOwner(&command, g.principal)
-	t.propose(g.shard, command.Append(nil), &g.isClosed, func(answer result) {
+	done := func(answer result) {
 		if answer.isRefused() {
 			g.nameRenewalAt = 0
 		}
-	})
+	}
+	(&proposal{tier: t, shard: g.shard, command: command.Append(nil), isAbandoned: &g.isClosed, canSend: g.isKnownToExist, done: done}).send()
 }
 
 func (g *membership) refuseJoins(answer result) {
@@ -203,7 +214,9 @@ func (g *membership) refuseJoins(answer result) {
 // buildNextRecord applies this gateway's joins and leaves, and removes the members whose heartbeat has expired.
 func (g *membership) buildNextRecord() membershipRecord {
 	self := g.tier.config.Self
-	next := membershipRecord{startsAtEnd: g.record.startsAtEnd, isInitialized: g.hasLeaseRecords}
+	next := membershipRecord{startsAtEnd: g.record.startsAtEnd}
+	// A record without the creator may be that of a later group, whose lease records are still being created.
+	next.isInitialized = g.record.isInitialized || g.hasLostRecord || g.record.hasMember(g.creatorID)
 	if g.version.IsZero() && len(g.members) > 0 {
 		next.startsAtEnd = g.members[0].request.StartsAtEnd
 	}
@@ -236,8 +249,11 @@ func (g *membership) buildNextRecord() membershipRecord {
 func (g *membership) adoptRecord(record membershipRecord, version wire.RecordVersion) {
 	g.observeEntries(record.entries)
 	hasChanged := !record.hasSameMembers(&g.record)
+	g.hasLostRecord = !record.isInitialized && (g.hasLostRecord || g.record.isInitialized && g.tier.wasRecreatedSince(g.shard, g.version))
+	if version.IsZero() {
+		g.nameRenewalAt = 0
+	}
 	g.record, g.version = record, version
-	g.hasLeaseRecords = g.hasLeaseRecords || record.isInitialized
 	if !hasChanged {
 		return
 	}
