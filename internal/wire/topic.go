@@ -28,7 +28,21 @@ var isPlainTopicByte = func() (table [256]bool) {
 	return table
 }()
 
-// ValidateTopic checks a name that a client publishes or subscribes to. It does not retain topic.
+// ValidatePublishedTopic checks a name that a client publishes to. It does not retain topic.
+func ValidatePublishedTopic(topic []byte) error {
+	switch err := ValidateTopic(topic); {
+	case err != nil:
+		return err
+	case bytes.HasPrefix(topic, []byte(deadLetterPrefix)):
+		return newTopicError(topic, "only consumer groups publish below "+deadLetterPrefix)
+	case HasDisallowedCharacter(topic):
+		return newTopicError(topic, "it contains a control character or a Unicode noncharacter")
+	}
+	return nil
+}
+
+// ValidateTopic checks a name that may have messages. It does not retain topic. Replicas apply it to commands and
+// snapshots, so a change needs a new shard version.
 func ValidateTopic(topic []byte) error { return validateName(topic, false) }
 
 // ValidateFilterText is ValidateTopic, except that it permits wildcards anywhere.

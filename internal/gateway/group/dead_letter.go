@@ -43,7 +43,7 @@ func (l *lease) requestPermit(done func()) {
 		Key: []byte("dead-letter/permit/" + m.group.id), Owner: []byte("dead-letter/" + m.request.Principal),
 		MaxOwnedCount: maxOwnedRecordCount, Value: wire.AppendUint16(nil, uint16(l.shard)),
 	}
-	m.tier.propose(m.group.shard, create.Append(nil), &m.isRemoved, func(answer result) {
+	m.proposeWhileListed(m.group.shard, create.Append(nil), func(answer result) {
 		if !waiting.isValid() {
 			return
 		}
@@ -85,7 +85,7 @@ func (l *lease) publishDeadLetter(reason string) {
 		return
 	}
 	publish := l.buildDeadLetter(reason)
-	t.propose(wire.FindShard(publish.Topic, t.shardCount), publish.Append(nil), &m.isRemoved, finish)
+	m.proposeWhileListed(wire.FindShard(publish.Topic, t.shardCount), publish.Append(nil), finish)
 }
 
 func (l *lease) passDeadLetter(reason string) {
@@ -115,8 +115,8 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher)).
 		Add(attemptsHeader, strconv.Itoa(int(l.failure.count)))
 	for name, value := range content.Headers.All() {
-		// A reader would take a publisher's own header with the prefix for the gateway's.
-		if !bytes.HasPrefix(name, []byte(deadLetterHeaderPrefix)) {
+		// A reader would take a publisher's own header with the prefix for the gateway's. The origin is that of the message alone.
+		if !bytes.HasPrefix(name, []byte(deadLetterHeaderPrefix)) && !wire.IsServerHeader(name) {
 			headers = headers.Add(string(name), string(value))
 		}
 	}

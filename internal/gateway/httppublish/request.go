@@ -87,7 +87,7 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 		return newFailure(http.StatusNotFound, "path is %.100q, expected %sTOPIC, or %s for a WebSocket",
 			r.url.Path, pathPrefix, eventloop.WebSocketPath)
 	}
-	if err := wire.ValidateTopic([]byte(topic)); err != nil {
+	if err := wire.ValidatePublishedTopic([]byte(topic)); err != nil {
 		return newFailure(http.StatusBadRequest, "%v", err)
 	}
 	r.topic = topic

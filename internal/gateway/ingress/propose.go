@@ -37,7 +37,7 @@ func (p *Publish) validate() error {
 			return err
 		}
 	}
-	return wire.ValidateTopic(p.Topic)
+	return wire.ValidatePublishedTopic(p.Topic)
 }
 
 func (p *Publish) countVariableBytes() int {

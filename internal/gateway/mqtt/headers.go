@@ -3,7 +3,9 @@ package mqtt
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -22,8 +24,13 @@ const (
 	tokenTopic = "$hivelane/token"
 )
 
-// headerOrigin names the publisher's session, if it has a subscription with No Local.
-const headerOrigin = "$origin"
+const headerOrigin = wire.OriginHeader
+
+// With positions, the server sets these user properties on a delivery, and on one of a shared subscription.
+var (
+	positionPropertyNames = []string{propertyPosition, propertyPublisher}
+	memberPropertyNames   = []string{propertyPosition, propertyPublisher, propertyShard, propertyFencingToken, propertyAttempt}
+)
 
 // propertyHeaders lists the headers that hold a message's other MQTT 5 properties. Integers are decimal.
 var propertyHeaders = [...]struct {
@@ -62,14 +69,10 @@ func getPublishedQoS(flags wire.PublishFlags) uint8 {
 }
 
 func validateTopic(name []byte) *packet.Error {
-	if err := wire.ValidateTopic(name); err != nil {
+	if err := wire.ValidatePublishedTopic(name); err != nil {
 		return &packet.Error{Reason: packet.ReasonInvalidTopic, Detail: err.Error()}
 	}
 	return nil
-}
-
-func sanitizeString(text string) []byte {
-	return bytes.ReplaceAll(bytes.ToValidUTF8([]byte(text), nil), []byte{0}, nil)
 }
 
 // needsEscape reports whether name is that of a reserved header, with any number of further "$" before it.
@@ -103,7 +106,9 @@ func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Hea
 	const limitBytes = wire.MaxHeadersBytes - 32
 	for property := range properties.All() {
 		if property.ID == packet.UserProperty {
-			headers = wire.AppendBytes16(appendUserHeaderName(headers, property.Name), property.Value)
+			if needsEscape(property.Name) || !wire.IsServerHeader(property.Name) {
+				headers = wire.AppendBytes16(appendUserHeaderName(headers, property.Name), property.Value)
+			}
 			continue
 		}
 		var digits [10]byte
@@ -131,22 +136,24 @@ type headerVerdict struct {
 
 // appendProperties converts headers to properties. Native publishers can store any bytes, and an invalid
 // or repeated property would make every MQTT subscriber disconnect, so such headers are left out.
-// ageMicro is the time since the publish.
-func appendProperties(properties packet.Properties, headers wire.Headers, ageMicro int64, hasPositions bool) (packet.Properties, headerVerdict) {
+// So are those with one of serverNames. ageMicro is the time since the publish.
+func appendProperties(properties packet.Properties, content *wire.Content, ageMicro int64, serverNames []string) (packet.Properties, headerVerdict) {
 	var verdict headerVerdict
 	var seen [len(propertyHeaders)]bool
-	for name, value := range headers.All() {
+	for name, value := range content.Headers.All() {
 		switch index := findPropertyHeader(name); {
 		case string(name) == headerOrigin:
 			verdict.origin = value
-		case hasPositions && (string(name) == propertyPosition || string(name) == propertyPublisher):
+		case slices.Contains(serverNames, string(name)):
 		case index == len(propertyHeaders):
 			if needsEscape(name) {
 				name = name[1:]
 			}
-			if packet.IsValidString(name) && packet.IsValidString(value) {
+			if isAcceptedProperty(name) && isAcceptedProperty(value) {
 				properties = properties.AddUser(name, value)
 			}
+		case propertyHeaders[index].id == packet.PayloadFormat && string(value) == "1" && !utf8.Valid(content.Payload):
+			// A client may validate a payload that is marked as UTF-8 (3.3.2.3.2).
 		case !seen[index]:
 			seen[index] = true
 			properties = verdict.appendProperty(properties, propertyHeaders[index].id, value, ageMicro)
@@ -169,7 +176,8 @@ func (v *headerVerdict) appendProperty(properties packet.Properties, id packet.P
 			return properties.AddInteger(id, uint32(min(max(remaining, 0), math.MaxUint32)))
 		}
 	default:
-		if id == packet.CorrelationData || packet.IsValidString(value) && (id != packet.ResponseTopic || !bytes.ContainsAny(value, "+#")) {
+		isInvalidTopic := id == packet.ResponseTopic && (len(value) == 0 || bytes.ContainsAny(value, "+#"))
+		if id == packet.CorrelationData || isAcceptedProperty(value) && !isInvalidTopic {
 			return properties.AddBytes(id, value)
 		}
 	}

@@ -184,7 +184,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	}
 	options := next.subscription.options
 	message := packet.Publish{
-		Topic: next.topic, Payload: content.Payload,
+		Topic: escapeTopic(next.topic, next.subscription.filter), Payload: content.Payload,
 		Retain: next.kind == kindRetained || options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0,
 	}
 	message.QoS = min(options.GetQoS(), getPublishedQoS(content.Flags))
@@ -201,10 +201,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)
-	var ownOrigin [16]byte
 	packetBytes := message.CountBytes(c.version)
 	switch {
-	case verdict.origin != nil && options&packet.OptionNoLocal != 0 && bytes.Equal(verdict.origin, c.appendOrigin(ownOrigin[:0])):
+	case options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher):
 		return true
 	case verdict.isExpired:
 		return c.replaceDelivery(next, wire.GapExpired.String())
@@ -238,6 +237,12 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	return true
 }
 
+// isOwnMessage also compares the subject, because another subject can find a client ID with the same origin.
+func (c *connection) isOwnMessage(messageOrigin, publisher []byte) bool {
+	var ownOrigin [16]byte
+	return messageOrigin != nil && bytes.Equal(messageOrigin, c.appendOrigin(ownOrigin[:0])) && bytes.Equal(publisher, c.GetPublisher())
+}
+
 // hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
 func (c *connection) hasOutputCapacity() bool {
 	return c.outbox.getHeldBytes() < maxHeldBytes && c.hasTransitCapacity() && c.CanDeliver(len(c.subscriptions.byID))
@@ -254,20 +259,21 @@ func (c *connection) recordWrite(packetBytes int, qos uint8, sent *origin) {
 func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
 	s := c.server
 	properties := s.properties[:0]
+	var serverNames []string
 	if c.sendsPositions && !next.position.IsZero() {
-		properties = s.appendPosition(properties, next.position)
-		if len(content.Publisher) > 0 {
+		properties, serverNames = s.appendPosition(properties, next.position), positionPropertyNames
+		if len(content.Publisher) > 0 && isAcceptedProperty(content.Publisher) {
 			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
 		}
 	}
 	if c.sendsPositions && next.kind == kindShared {
-		properties = next.subscription.member.appendProperties(properties)
+		properties, serverNames = next.subscription.member.appendProperties(properties), memberPropertyNames
 	}
 	if next.subscription.identifier != 0 && !next.position.IsZero() {
 		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
 	}
 	if len(content.Headers) > 0 {
-		properties, verdict = appendProperties(properties, content.Headers, s.clock.UnixMicro-content.UnixMicro, c.sendsPositions)
+		properties, verdict = appendProperties(properties, content, s.clock.UnixMicro-content.UnixMicro, serverNames)
 	}
 	s.properties, message.Properties = properties, properties
 	return verdict

@@ -39,7 +39,7 @@ func (c *connection) handlePublish(body []byte) error {
 	}
 	publish := &ingress.Publish{
 		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: transitAge,
-		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers, Payload: frame.Payload,
+		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers.OmitServerHeaders(), Payload: frame.Payload,
 	}
 	if c.gateway.Ingress.Publish(c, makeTag(&frame), publish) {
 		c.countAttempt(&frame)

@@ -126,8 +126,8 @@ func getFixedFlags(packetType Type) uint8 {
 	return 0
 }
 
-// IsValidString reports whether text is a valid UTF-8 Encoded String (1.5.4).
-func IsValidString(text []byte) bool { return utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 }
+// isValidString reports whether text is a valid UTF-8 Encoded String (1.5.4).
+func isValidString(text []byte) bool { return utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 }
 
 // reader keeps its first error and then returns zero values, so that a decoder checks once, with finish.
 type reader struct {
@@ -182,7 +182,7 @@ func (r *reader) readBinary() []byte { return r.readBytes(int(r.readInteger(2)))
 
 func (r *reader) readString() []byte {
 	text := r.readBinary()
-	if !IsValidString(text) {
+	if !isValidString(text) {
 		r.fail(ReasonMalformed, "string %.64q is not UTF-8 or contains NUL", string(text))
 	}
 	return text
