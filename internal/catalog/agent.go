@@ -88,6 +88,10 @@ type Agent struct {
 	finalizedVersion   atomic.Int64
 	buildUpgradeReport atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
 
+	listUnlinked atomic.Pointer[func(context.Context) ([]wire.NodeInfo, error)]
+	// hasListened, which only runSessions uses, is set for the round of discovery after foundingDelay.
+	hasListened bool
+
 	// raftMutex serializes opening and closing the Raft node and guards store and the data directory's
 	// identity file. It is acquired before mutex.
 	raftMutex     sync.Mutex
@@ -127,6 +131,9 @@ type Agent struct {
 	routes        routeTable
 	// arrivals has the time of each broker's latest request before the first placement, by name.
 	arrivals map[string]time.Time
+	// callers has the time of each member's latest request to a founder without a cluster, by address.
+	callers  map[string]time.Time
+	conflict clusterConflict
 	raftNode *raftNode
 	leader   *leader
 	// session is open, and pendingSession is being opened. At most one is set.
@@ -162,6 +169,7 @@ func newAgent(config Config) *Agent {
 		peerAddresses: map[uint64]string{},
 		routes:        routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
 		arrivals:      map[string]time.Time{},
+		callers:       map[string]time.Time{},
 		connectError:  errors.New("the node is starting"),
 	}
 	a.markDiscovered = sync.OnceFunc(func() { close(a.discovered) })
@@ -182,6 +190,7 @@ func Start(config Config) (*Agent, error) {
 		a.goroutines.Go(func() { a.saveOnSignal(a.saveSignal, a.saveState) })
 		a.goroutines.Go(func() { a.saveOnSignal(a.historySignal, a.saveHistory) })
 		a.goroutines.Go(a.superviseDisk)
+		a.goroutines.Go(a.runCalls)
 	}
 	a.goroutines.Go(a.runSessions)
 	return a, nil

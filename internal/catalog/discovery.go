@@ -143,7 +143,7 @@ func removeDuplicates(values []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(values)))
 }
 
-func sampleValues(values []string, count int) []string {
+func sampleValues[T any](values []T, count int) []T {
 	values = slices.Clone(values)
 	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
 	return values[:min(count, len(values))]
@@ -172,19 +172,25 @@ func (a *Agent) discoverLeader() (string, error) {
 	isNew := a.getIdentity().Cluster.ID == 0
 	isFounder := isNew && a.isBroker && len(a.config.Bootstrap) > 0
 	if isFounder {
-		addresses = removeDuplicates(append(addresses, a.seeds[0]))
+		addresses = removeDuplicates(slices.Concat(addresses, a.seeds[:1], sampleValues(a.listCallers(), probeCount)))
 	}
+	hasListened := a.hasListened
+	a.hasListened = false
 	needsAnyMember := isNew || a.isBroker && !a.hasEnteredCluster.Load()
 	replies := a.describePeers(a.ctx, addresses, func(result *reply[description]) bool {
 		return result.body.LeaderAddress != "" || needsAnyMember && a.isOtherMember(result)
 	})
-	if isFounder && slices.ContainsFunc(replies, func(result reply[description]) bool {
+	if !isNew && !a.hasOtherMember(replies) && a.checkSeeds(replies) != nil {
+		// The seeds may have founded a second cluster, while the first runs on brokers outside the sample.
+		replies = append(replies, a.describePeers(a.ctx, a.listPeerAddresses(), a.isOtherMember)...)
+	}
+	if isFounder && !a.hasOtherMember(replies) && slices.ContainsFunc(replies, func(result reply[description]) bool {
 		return result.address == a.seeds[0] && result.sender.Node.ID == a.config.Self.ID
 	}) {
 		// The first founder creates the cluster, and needs an answer from every other one.
 		replies = a.describePeers(a.ctx, a.seeds, a.isOtherMember)
-		if !slices.ContainsFunc(replies, func(result reply[description]) bool { return a.isOtherMember(&result) }) {
-			return a.config.Self.Address, a.createCluster(replies)
+		if !a.hasOtherMember(replies) {
+			return a.config.Self.Address, a.createCluster(replies, hasListened)
 		}
 	}
 
@@ -228,6 +234,10 @@ func (a *Agent) isOtherMember(result *reply[description]) bool {
 	return result.err == nil && result.body.Cluster.ID != 0 && result.sender.Node.ID != a.config.Self.ID
 }
 
+func (a *Agent) hasOtherMember(replies []reply[description]) bool {
+	return slices.ContainsFunc(replies, func(result reply[description]) bool { return a.isOtherMember(&result) })
+}
+
 // checkSeeds returns an error if the node was pointed at another cluster or an incompatible version.
 // A broker that has registered holds data, so it stays, whoever answers at the seeds' addresses.
 func (a *Agent) checkSeeds(replies []reply[description]) error {
@@ -250,8 +260,8 @@ func (a *Agent) checkSeeds(replies []reply[description]) error {
 	return mismatch
 }
 
-// createCluster creates a cluster if every founder has reported an empty data directory.
-func (a *Agent) createCluster(replies []reply[description]) error {
+// createCluster creates a cluster if every founder has reported an empty data directory, and no member of another has called.
+func (a *Agent) createCluster(replies []reply[description], hasListened bool) error {
 	settings := a.config.Cluster
 	settings.ID = 0
 	founders := map[uint64]bool{}
@@ -269,6 +279,9 @@ func (a *Agent) createCluster(replies []reply[description]) error {
 				result.sender.Node.Name, other.ShardCount, other.ReplicaCount, other.Retention, settings.ShardCount, settings.ReplicaCount, settings.Retention)}
 		}
 		founders[result.sender.DirectoryID] = true
+	}
+	if err := a.checkNoClusterExists(hasListened); err != nil {
+		return err
 	}
 	settings.ID = newID()
 	a.raftMutex.Lock()

@@ -66,6 +66,8 @@ type request struct {
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// NeedsUpgradeReport makes a kindDescribe also return the broker's assignment.UpgradeReport.
 	NeedsUpgradeReport bool `json:"needs_upgrade_report,omitempty"`
+	// RecordedBroker is set in a kindDescribe that calls a broker without a link.
+	RecordedBroker recordedBroker `json:"recorded_broker,omitzero"`
 	// BanVersion is that of the sender's bans. If it is set, a kindDescribe or a gateway's kindSession returns newer ones.
 	BanVersion *uint64 `json:"ban_version,omitempty"`
 	// Term is the sender's Raft term, for kindAnnounce.

@@ -107,6 +107,9 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 // the error gives the reason. The verdict comes from fresh reports and lasts as long as the session. A
 // node that also serves clients stays ready, or a catalog outage would take it out of its load balancer.
 func (a *Agent) CheckReady(ctx context.Context) error {
+	if err := a.checkUnclaimed(); err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	current, wasReady, refusal, refusedAt := a.session, a.wasReady, a.readinessRefusal, a.readinessRefusedAt
 	a.mutex.Unlock()

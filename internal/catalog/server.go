@@ -36,6 +36,7 @@ func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *r
 			if conn.SetDeadline(time.Now().Add(frameTimeout)) != nil || readFrame(timeSlicedReader{conn}, maxRequestBytes, &message) != nil {
 				return
 			}
+			a.recordCaller(&message)
 			if err := a.checkRequest(&message); err != nil {
 				a.respond(conn, nil, err)
 				return

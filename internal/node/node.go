@@ -208,6 +208,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 			err = n.loop.Call(ctx, func() { report = e.Broker.BuildUpgradeReport() })
 			return report, err
 		})
+		n.agent.AttachLinkReporter(n.listUnlinkedBrokers)
 		n.agent.AttachBroker(
 			func(ctx context.Context) (report assignment.Report, err error) {
 				for isComplete := false; !isComplete && err == nil; {
@@ -230,6 +231,23 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 	}
 	n.logger.Info("cluster joined", "cluster_id", fmt.Sprintf("%016x", cluster.ID), "shard_count", cluster.ShardCount,
 		"replica_count", cluster.ReplicaCount, "retention", cluster.Retention)
+}
+
+func (n *node) listUnlinkedBrokers(ctx context.Context) ([]wire.NodeInfo, error) {
+	result := make(chan []wire.NodeInfo, 1)
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		var unlinked []wire.NodeInfo
+		for _, broker := range e.Links.GetDirectory().Brokers {
+			if broker.Name != n.self.Name && e.Links.GetPeer(broker.ID) == nil {
+				unlinked = append(unlinked, broker)
+			}
+		}
+		result <- unlinked
+	})
+	if err != nil {
+		return nil, err
+	}
+	return <-result, nil
 }
 
 // callEngine runs task on the event loop and waits for it.

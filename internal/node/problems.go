@@ -68,7 +68,7 @@ func (n *node) sendStopNotices(ctx context.Context) {
 }
 
 func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
-	problems := slices.Concat(n.listCredentialProblems(), n.listSiblingProblems(), n.listLagProblems())
+	problems := slices.Concat(n.listCredentialProblems(), n.listSiblingProblems(), n.listLagProblems(), n.agent.ListProblems())
 	ctx, cancel := context.WithTimeout(ctx, stuckLoopTimeout)
 	defer cancel()
 	var tierProblems []problem.Problem

@@ -38,6 +38,7 @@ const (
 	ShardsUnavailable     Reason = "shards_unavailable"
 	NoGateway             Reason = "no_gateway"
 	BrokerMemoryFull      Reason = "broker_memory_full"
+	SecondCluster         Reason = "second_cluster"
 	CatalogUnavailable    Reason = "catalog_unavailable"
 	ShardsUnderReplicated Reason = "shards_under_replicated"
 	PublishesRefused      Reason = "publishes_refused"
@@ -63,7 +64,7 @@ const (
 )
 
 var severities = map[Reason]Severity{
-	ShardsUnavailable: Critical, NoGateway: Critical, BrokerMemoryFull: Critical,
+	ShardsUnavailable: Critical, NoGateway: Critical, BrokerMemoryFull: Critical, SecondCluster: Critical,
 
 	CatalogUnavailable: Degraded, ShardsUnderReplicated: Degraded, PublishesRefused: Degraded, NodeIsolated: Degraded,
 	NoTokenKeys: Degraded,

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// startClusterWithOneFounder returns the founder and three brokers that have joined. While isCut is set, they cannot dial it.
+func startClusterWithOneFounder(t *testing.T, isCut *atomic.Bool) (founder *testNode, members []*testNode) {
+	c := newTestCluster(t, 1)
+	founder = c.brokers[0].start()
+	addCut := func(dial DialFunc) DialFunc {
+		return func(ctx context.Context, address string) (net.Conn, error) {
+			if isCut.Load() && address == c.founders[0] {
+				return nil, errors.New("blocked by the test")
+			}
+			return dial(ctx, address)
+		}
+	}
+	for _, name := range []string{"member-0", "member-1", "member-2"} {
+		member := c.newNode(name, wire.RoleBroker)
+		member.config.DialRPC, member.config.DialRaft = addCut(member.config.DialRPC), addCut(member.config.DialRaft)
+		members = append(members, member.start())
+	}
+	for _, member := range members {
+		member.waitUntilReady()
+	}
+	return founder, members
+}
+
+func TestEmptyFounderJoinsTheExistingCluster(t *testing.T) {
+	founder, members := startClusterWithOneFounder(t, new(atomic.Bool))
+	founder.kill()
+	founder.eraseDirectory()
+	cluster, _, err := founder.start().WaitForCluster(t.Context())
+	checkNoError(t, err)
+	if expected := members[0].getIdentity().Cluster.ID; cluster.ID != expected {
+		t.Fatalf("the founder is in cluster %x, expected %x", cluster.ID, expected)
+	}
+	founder.waitUntilReady()
+}
+
+func TestSecondClusterIsReportedOnBothSides(t *testing.T) {
+	var isCut atomic.Bool
+	founder, members := startClusterWithOneFounder(t, &isCut)
+	gateway := founder.cluster.newNode("gateway", wire.RoleIngress).start()
+	_, _, err := gateway.WaitForCluster(t.Context())
+	checkNoError(t, err)
+	isCut.Store(true)
+	founder.kill()
+	founder.eraseDirectory()
+	_, _, err = founder.start().WaitForCluster(t.Context())
+	checkNoError(t, err)
+	isCut.Store(false)
+	waitUntil(t, func() error {
+		if len(founder.ListProblems()) == 0 || len(members[0].ListProblems()) == 0 {
+			return errors.New("a side lists no problem")
+		}
+		return matchError(founder.CheckReady(t.Context()), "has this broker on record")
+	})
+	members[0].waitUntilReady()
+	waitUntil(t, func() error {
+		select {
+		case err := <-gateway.Failed():
+			t.Fatalf("the gateway has left its cluster: %v", err)
+		default:
+		}
+		return gateway.queryLeader(t.Context(), query{Operation: operationListBans}, nil)
+	})
+}
