@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -12,13 +13,12 @@ const (
 	// maxCacheBytes limits the cache. On overflow the oldest chunk is dropped, and readers fetch instead.
 	maxCacheBytes   = 32 << 20
 	cacheChunkBytes = 128 << 10
-	// maxCacheAge lets most phones that reconnect to a hot topic resume without a fetch.
+	// maxCacheAge lets most phones that reconnect to a hot topic resume with few fetches.
 	maxCacheAge = 2 * time.Minute
 	// maxRecentCount bounds a topic's index of live messages to 64 KiB.
 	maxRecentCount = 8192
-	// Fetched pages are offered to a topic's other subscriptions for sharedPageAge.
+	// Fetched pages are offered to a topic's other subscriptions for wire.CacheLease.
 	sharedPageCount = 4
-	sharedPageAge   = time.Second
 )
 
 // cacheAddress is a chunk's serial number above an offset.
@@ -44,7 +44,7 @@ type cache struct {
 func newCache(retention time.Duration) cache { return cache{maxAge: min(retention, maxCacheAge)} }
 
 func (c *cache) store(content []byte, now time.Duration) cacheAddress {
-	entryBytes := 4 + len(content)
+	entryBytes := 8 + 4 + len(content)
 	var chunk *cacheChunk
 	if c.chunks.Len() > 0 {
 		chunk = c.chunks.Get(c.chunks.Len() - 1)
@@ -53,7 +53,7 @@ func (c *cache) store(content []byte, now time.Duration) cacheAddress {
 		chunk = c.addChunk(max(entryBytes, cacheChunkBytes), now)
 	}
 	address := (c.firstSerial+uint64(c.chunks.Len()-1))<<cacheOffsetBits | uint64(len(chunk.data))
-	chunk.data = wire.AppendBytes32(chunk.data, content)
+	chunk.data = wire.AppendBytes32(wire.AppendUint64(chunk.data, uint64(now)), content)
 	return cacheAddress(address)
 }
 
@@ -83,10 +83,11 @@ func (c *cache) contains(address cacheAddress) bool {
 }
 
 // load returns content that is valid until the next store. The cache must contain address.
-func (c *cache) load(address cacheAddress) []byte {
+func (c *cache) load(address cacheAddress) (content []byte, storedAt time.Duration) {
 	chunk := c.chunks.Get(int(uint64(address)>>cacheOffsetBits - c.firstSerial))
 	reader := wire.NewReader(chunk.data[address&(1<<cacheOffsetBits-1):])
-	return reader.ReadBytes32()
+	storedAt = time.Duration(reader.ReadUint64())
+	return reader.ReadBytes32(), storedAt
 }
 
 func (c *cache) expire(now time.Duration) {
@@ -109,14 +110,15 @@ type messageRun struct {
 	addresses fifo.Queue[cacheAddress]
 }
 
-// findMessage returns the message after cursor.
-func (r *messageRun) findMessage(c *cache, cursor wire.Position) (content []byte, found bool) {
+// findMessage returns the message after cursor, unless it was stored at or before staleAt.
+func (r *messageRun) findMessage(c *cache, cursor wire.Position, staleAt time.Duration) (content []byte, found bool) {
 	index := cursor.Sequence - r.start.Sequence
 	if cursor.Epoch != r.start.Epoch || index >= uint64(r.addresses.Len()) {
 		return nil, false
 	}
 	if address := r.addresses.Get(int(index)); c.contains(address) {
-		return c.load(address), true
+		content, storedAt := c.load(address)
+		return content, storedAt > staleAt
 	}
 	return nil, false
 }
@@ -141,6 +143,24 @@ type history struct {
 	recent        messageRun
 	pages         [sharedPageCount]*page
 	nextPageIndex int
+	// Until leaseEndsAt, the messages of leaseStart's epoch that follow it count as stored.
+	leaseStart  wire.Position
+	leaseEndsAt time.Duration
+}
+
+// neverStale is the staleAt that accepts any message.
+const neverStale = time.Duration(math.MinInt64)
+
+// renewLease takes a replica's proof that it stores the messages after start. Egress learns of no purge or expiry, but
+// those remove a topic's oldest messages first. So a fetch renews the wire.CacheLease of all later ones.
+func (h *history) renewLease(start wire.Position, hasGap bool, now time.Duration) {
+	if hasGap || !h.isLeased(start, now) || start == h.leaseStart {
+		h.leaseStart, h.leaseEndsAt = start, now+wire.CacheLease
+	}
+}
+
+func (h *history) isLeased(cursor wire.Position, now time.Duration) bool {
+	return now < h.leaseEndsAt && cursor.Epoch == h.leaseStart.Epoch && cursor.Sequence >= h.leaseStart.Sequence
 }
 
 func (t *topic) ensureHistory() *history {
@@ -153,8 +173,8 @@ func (t *topic) ensureHistory() *history {
 // findPage returns a shared page that has the message after cursor, or nil.
 func (h *history) findPage(c *cache, cursor wire.Position, now time.Duration) *page {
 	for _, shared := range h.pages {
-		if shared != nil && now-shared.fetchedAt < sharedPageAge {
-			if _, found := shared.findMessage(c, cursor); found {
+		if shared != nil && now-shared.fetchedAt < wire.CacheLease {
+			if _, found := shared.findMessage(c, cursor, neverStale); found {
 				return shared
 			}
 		}
@@ -186,22 +206,30 @@ func (e *Egress) recordMessage(t *topic, previousHead wire.Position, content []b
 
 // findMessage returns the message after a subscription's cursor, if the cache has it.
 func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
+	h, staleAt := s.topic.history, e.clock.Now-wire.CacheLease
+	if h != nil && h.isLeased(s.cursor, e.clock.Now) {
+		staleAt = neverStale
+	}
 	if s.lag != nil && s.lag.page != nil {
-		if content, found = s.lag.page.findMessage(&e.cache, s.cursor); found {
+		// A page that has waited only for its turn is used at any age, or an overloaded node would deliver none.
+		pageStaleAt := staleAt
+		if s.subscriber.resumedAt <= s.lag.page.fetchedAt {
+			pageStaleAt = neverStale
+		}
+		if content, found = s.lag.page.findMessage(&e.cache, s.cursor, pageStaleAt); found {
 			return content, true
 		}
 		s.lag.page = nil
 	}
-	h := s.topic.history
 	if h == nil {
 		return nil, false
 	}
-	if content, found = h.recent.findMessage(&e.cache, s.cursor); found || s.lag == nil {
+	if content, found = h.recent.findMessage(&e.cache, s.cursor, staleAt); found || s.lag == nil {
 		return content, found
 	}
 	s.lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now)
 	if s.lag.page == nil {
 		return nil, false
 	}
-	return s.lag.page.findMessage(&e.cache, s.cursor)
+	return s.lag.page.findMessage(&e.cache, s.cursor, neverStale)
 }

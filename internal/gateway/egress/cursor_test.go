@@ -172,7 +172,7 @@ func TestCacheIsBounded(t *testing.T) {
 	first := c.store([]byte("first"), 0)
 	for size := 1; size <= 200; size++ {
 		content := make([]byte, size*5000)
-		if loaded := c.load(c.store(content, 0)); len(loaded) != len(content) || c.byteCount > maxCacheBytes {
+		if loaded, _ := c.load(c.store(content, 0)); len(loaded) != len(content) || c.byteCount > maxCacheBytes {
 			t.Fatalf("loaded %d of %d bytes from a cache of %d bytes", len(loaded), len(content), c.byteCount)
 		}
 	}

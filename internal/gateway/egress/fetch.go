@@ -169,7 +169,9 @@ func (e *Egress) finishFetch(f *fetch, outcome *page) {
 		e.bulk.finishedFetches.Push(f)
 		e.network.Schedule(&e.bulk.catchUpJob)
 		if outcome != nil && outcome.addresses.Len() > 0 {
-			f.topic.ensureHistory().addPage(&e.cache, outcome)
+			h := f.topic.ensureHistory()
+			h.addPage(&e.cache, outcome)
+			h.renewLease(outcome.start, outcome.start != outcome.after, outcome.fetchedAt)
 		}
 	}
 	e.topics.releaseReference(f.topic)

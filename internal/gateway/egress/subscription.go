@@ -3,6 +3,7 @@ package egress
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -41,6 +42,8 @@ type Subscriber struct {
 	isScheduled bool
 	// fetchingBytes is the sum of its subscriptions' lagState.costBytes.
 	fetchingBytes int32
+	// resumedAt is the time of the last ResumeSubscriber.
+	resumedAt time.Duration
 	// runnable has the lagging subscriptions that do not wait for a fetch.
 	runnable      lagList
 	subscriptions []*Subscription
@@ -171,7 +174,7 @@ func (e *Egress) RevokeSubscriptions(subscriber *Subscriber, isPermitted func(to
 
 // ResumeSubscriber restarts delivery to a sink that has refused a message.
 func (e *Egress) ResumeSubscriber(subscriber *Subscriber) {
-	subscriber.isBlocked = subscriber.isRemoved
+	subscriber.isBlocked, subscriber.resumedAt = subscriber.isRemoved, e.clock.Now
 	e.scheduleSubscriber(subscriber)
 }
 

@@ -19,6 +19,8 @@ const (
 	// A purge fails after purgeStallTimeout without progress, which outlasts two failovers.
 	purgeStallTimeout = 5 * time.Second
 	purgeRetryDelay   = 200 * time.Millisecond
+	// purgeReplicationMargin covers a follower that applies the purge after its leader.
+	purgeReplicationMargin = 250 * time.Millisecond
 )
 
 // PurgeRequest names the topics whose messages are removed.
@@ -46,6 +48,16 @@ type PurgeReport struct {
 	PurgedBytes int64 `json:"purged_bytes"`
 }
 
+// waitForCaches returns once no gateway's cache serves a message that the shards have just removed.
+func waitForCaches(ctx context.Context) error {
+	select {
+	case <-time.After(wire.CacheLease + purgeReplicationMargin):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*PurgeReport, error) {
 	if err := s.CheckPurge(); err != nil {
 		return nil, err
@@ -67,7 +79,7 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 		slices.Sort(request.DoneShards)
 		request.DoneShards = slices.Compact(request.DoneShards)
 		if err == nil && len(request.DoneShards) == shardCount {
-			return report, nil
+			return report, waitForCaches(ctx)
 		}
 		if err == nil && time.Since(progressAt) > purgeStallTimeout {
 			err = fmt.Errorf("%d shards have no leader that answers; repeat the command once they are available", shardCount-len(request.DoneShards))
