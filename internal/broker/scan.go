@@ -22,20 +22,25 @@ func (b *Broker) handleScan(peer link.Session, body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
+	return b.answerScan(peer, &request, nil)
+}
+
+// answerScan accepts a nil limit.
+func (b *Broker) answerScan(peer link.Session, request *wire.Scan, limit *wire.ScanAgeLimit) error {
 	if int(request.Shard) >= len(b.shards) {
 		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, request.Shard, len(b.shards))
 	}
 	b.statistics.FetchCount++
 	result := wire.ScanResult{Status: wire.FetchUnavailable}
 	if peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
-		result = b.scanShard(&request)
+		result = b.scanShard(request, limit)
 	}
 	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)
 	return nil
 }
 
 // scanShard serves what survived of an earlier generation before it reports the loss of the rest.
-func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
+func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
 	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
@@ -47,10 +52,10 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 	switch {
 	case !hasState || cursor.Generation > s.generation:
 	case cursor.Generation == s.generation:
-		return s.scanCurrentState(cursor, request)
+		return s.scanCurrentState(cursor, request, limit)
 	case cursor.Generation == 0 || request.AcceptLoss:
 		offset, minAge := s.state.FindEarliestOffset(request.Filter)
-		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: offset}, request)
+		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: offset}, request, nil)
 		result.RuleRetention = minAge
 		if cursor.Generation != 0 {
 			result.Gap = wire.GapLost
@@ -62,8 +67,12 @@ func (b *Broker) scanShard(request *wire.Scan) wire.ScanResult {
 
 // scanCurrentState reports no loss before backfill has given up, since backfill also asks former
 // members, which are in no route.
-func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	result := s.broker.scanState(&s.state, cursor, request)
+func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
+	var limiter *ageLimiter
+	if limit != nil && !request.AcceptLoss {
+		limiter = &ageLimiter{ScanAgeLimit: *limit, logTime: s.group.GetLogTime()}
+	}
+	result := s.broker.scanWithLimiter(&s.state, cursor, request, limiter)
 	if result.Gap == wire.GapLost && s.state.CountMissingBytes() > 0 {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}
@@ -91,6 +100,8 @@ type scanMatches struct {
 	check          wire.RemovalCheck
 	isComplete     bool
 	hasErasedRange bool
+	// limiter is nil without a limit. It does not apply after a gap, whose messages are about to expire too.
+	limiter *ageLimiter
 }
 
 func (m *scanMatches) addMessage(message *topic.Message) {
@@ -99,6 +110,9 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 	case message.IsErasedRange():
 		m.addErasedRange(message)
 	case !m.selector.Matches(message.Topic):
+	case message.Removal == wire.GapNone && m.removal == wire.GapNone && !m.limiter.admitMatch(m.state, message.Offset):
+		m.span.EndOffset = message.Offset
+		m.isComplete = true
 	case message.Removal == wire.GapNone:
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
@@ -145,6 +159,10 @@ func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
 }
 
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+	return b.scanWithLimiter(state, cursor, request, nil)
+}
+
+func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan, limiter *ageLimiter) wire.ScanResult {
 	selector, expiry := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}, wire.GapNone
 	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, b.cluster.ShardCount) {
 		var check wire.RemovalCheck
@@ -156,6 +174,9 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 		state: state, selector: selector, frames: b.filters.frames[:0],
 		span:  wire.Span{Shard: request.Shard, Generation: cursor.Generation},
 		check: state.ResumeRemovalCheck(request.Filter, request.Check),
+	}
+	if expiry == wire.GapNone {
+		matches.limiter = limiter
 	}
 	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, matches.addMessage)
 	span := matches.span
@@ -186,5 +207,9 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 	if first.Gap != wire.GapNone {
 		matches.completeCheck(span.StartOffset, first.Gap)
 	}
-	return wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
+	result := wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
+	if limiter != nil && limiter.isExceeded {
+		result.IsDeferred, result.DeferredAge = true, limiter.age
+	}
+	return result
 }

@@ -12,6 +12,7 @@ const (
 	TypeScanResult
 	TypeChargedFilterFeed
 	TypeFilterRefusal
+	TypeOrderedScan
 )
 
 // UpdateFilterFeed adds shards to a session's feed of a filter's live messages, or removes them.
@@ -158,10 +159,14 @@ type ScanResult struct {
 	// Gap says why Range starts after the cursor.
 	Gap GapReason
 	// RuleRetention is set if a scan from the oldest message has skipped what a retention rule of that length had expired.
+	// Only a gateway of the previous release scans without a cursor.
 	RuleRetention time.Duration
 	// Check is valid for the cursors in Range, once the reader has had the notice of Gap.
 	Check RemovalCheck
-	// Range is the part of the stream that was read. It can be empty while Check is pending.
+	// IsDeferred means that a ScanAgeLimit has ended Range before a match, which has DeferredAge.
+	IsDeferred  bool
+	DeferredAge time.Duration
+	// Range is the part of the stream that was read. It can be empty while Check is pending, or with IsDeferred.
 	Range Span
 	// Messages holds the range's matches as whole FilterMessage frames.
 	Messages []byte
@@ -173,9 +178,15 @@ const (
 	extendedGap GapReason = 0xff
 )
 
+// deferredStatus is an escape in a ScanResult's status byte, which IsDeferred, DeferredAge and Status follow.
+const deferredStatus FetchStatus = 0xff
+
 // Append appends the frame.
 func (f *ScanResult) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScanResult)
+	if f.IsDeferred || f.DeferredAge != 0 || f.Status == deferredStatus {
+		buffer = AppendUint64(AppendBool(append(buffer, byte(deferredStatus)), f.IsDeferred), uint64(f.DeferredAge))
+	}
 	buffer = append(buffer, byte(f.Status))
 	switch {
 	case !f.Check.IsZero():
@@ -191,7 +202,11 @@ func (f *ScanResult) Append(buffer []byte) []byte {
 // Decode parses the frame's body.
 func (f *ScanResult) Decode(body []byte) error {
 	r := NewReader(body)
-	*f = ScanResult{Status: FetchStatus(r.ReadUint8()), Gap: GapReason(r.ReadUint8())}
+	*f = ScanResult{Status: FetchStatus(r.ReadUint8())}
+	if f.Status == deferredStatus {
+		f.IsDeferred, f.DeferredAge, f.Status = r.ReadBool(), time.Duration(r.ReadUint64()), FetchStatus(r.ReadUint8())
+	}
+	f.Gap = GapReason(r.ReadUint8())
 	if escape := f.Gap; escape >= checkedGap {
 		f.Gap, f.RuleRetention = GapReason(r.ReadUint8()), time.Duration(r.ReadUint64())
 		if escape == checkedGap {

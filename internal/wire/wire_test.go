@@ -27,7 +27,7 @@ var (
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
 		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{},
-		&UpdateFilterFeed{}, &ChargedFilterFeed{}, &FilterRefusal{}, &Scan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
+		&UpdateFilterFeed{}, &ChargedFilterFeed{}, &FilterRefusal{}, &Scan{}, &OrderedScan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
 	}
 	structures = []codec{&PublishCommand{}, &RecordCommand{}, &RetainedList{}, &ConsumerName{}, &PurgeCommand{}}
 	// Random values of these are invalid or lose a field, so only FuzzDecoders uses them.

@@ -21,6 +21,7 @@ type catchUpState struct {
 	// awaitedResultBytes is the estimate for the scans that a broker has or will get.
 	awaitedResultBytes int
 	selectivity        selectivity
+	order              scanOrder
 	// removalChecks has an element only for a shard that is behind and has passed removed messages.
 	removalChecks map[int]removalCheck
 	// isScheduled is set while the subscription is in Feeds.runnable.
@@ -32,7 +33,7 @@ func (s *Subscription) isBehind(index int) bool {
 }
 
 func (s *Subscription) needsScan(index int) bool {
-	return s.cursors[index].state == cursorLive && s.isBehind(index)
+	return s.cursors[index].state == cursorLive && s.isBehind(index) && !s.order.isDeferred(index)
 }
 
 // catchUp leads to a scan of a shard whose cursor is behind the feed, unless it has one.
@@ -81,6 +82,7 @@ func (s *Subscription) takeNextScan() *scan {
 		if s.isBehind(sc.shardIndex) {
 			return sc
 		}
+		sc.endFirstRound()
 		s.changeState(sc.shardIndex, cursorScanning, cursorLive)
 	}
 	for s.uncheckedCount > 0 {
@@ -89,7 +91,8 @@ func (s *Subscription) takeNextScan() *scan {
 		s.nextIndex = (index + 1) % len(s.cursors)
 		if s.needsScan(index) {
 			s.changeState(index, cursorLive, cursorScanning)
-			return &scan{subscription: s, shardIndex: index}
+			s.order.firstRoundScanCount++
+			return &scan{subscription: s, shardIndex: index, isInFirstRound: true}
 		}
 	}
 	return nil
@@ -114,5 +117,6 @@ func (s *Subscription) startNextScan() {
 	if sc := s.takeNextScan(); sc != nil {
 		sc.start()
 	}
+	s.finishPass()
 	s.scheduleScan()
 }

@@ -4,7 +4,7 @@
 // broker and is shared by all subscriptions. A subscription is a cursor per shard. Whatever a broker
 // sends is a wire.Span: if it contains the cursor it is delivered, and if it starts later, the
 // subscription scans that shard until it has caught up. A resume, a slow consumer and a failover are
-// all that one case, and a shard's live messages never wait for another shard.
+// all that one case. Scans deliver the oldest messages first, and no shard waits for an unavailable one.
 //
 // Scans, and the live messages of a feed with many subscriptions, are delivered by jobs of the driver.
 //
@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// maxCursorCount bounds the memory of a node's subscriptions and feeds to 40 bytes times this:
+	// maxCursorCount bounds the memory of a node's subscriptions and feeds to 48 bytes times this:
 	// 16,384 subscriptions with 1,024 shards. Further ones are refused.
 	maxCursorCount = 1 << 24
 	// tasksPerPoll bounds one Poll; a task visits the shards of one feed or subscription.
@@ -68,6 +68,8 @@ type Feeds struct {
 	lastFeedID      uint32
 	lastSelectionID uint64
 	cursorCount     int
+	// lowestGeneration is 0 until estimateGeneration has needed it.
+	lowestGeneration wire.Generation
 	// pageBytes is the size of the pages of retained messages that wait for their sinks.
 	pageBytes int
 	// gapBatchBytes is the size of the messages that wait for gap notices.

@@ -52,6 +52,7 @@ func newFixture(t *testing.T) *fixture {
 		broker := &mockBroker{Node: node, fixture: f}
 		node.Links.Handle(wire.TypeUpdateFilterFeed, broker.handleUpdate)
 		node.Links.Handle(wire.TypeScan, broker.handleScan)
+		node.Links.Handle(wire.TypeOrderedScan, broker.handleOrderedScan)
 		f.brokers = append(f.brokers, broker)
 	}
 	f.gateway = f.AddGateway()
@@ -82,6 +83,15 @@ func (b *mockBroker) handleUpdate(peer link.Session, body []byte) error {
 func (b *mockBroker) closeFeed() {
 	b.feedPeer.Send(&wire.FilterProgress{ID: b.feedID, Kind: wire.ProgressClosure, Spans: wire.Spans(nil).Add(wire.Span{})})
 	b.feedPeer = nil
+}
+
+// handleOrderedScan defers no message.
+func (b *mockBroker) handleOrderedScan(peer link.Session, body []byte) error {
+	var request wire.OrderedScan
+	if err := request.Decode(body); err != nil {
+		return err
+	}
+	return b.handleScan(peer, request.Scan.Append(nil)[wire.HeaderBytes:])
 }
 
 func (b *mockBroker) handleScan(peer link.Session, body []byte) error {

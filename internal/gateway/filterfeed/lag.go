@@ -22,6 +22,7 @@ type lagEstimate struct {
 func (s *Subscription) blockAt(unixMicro int64) {
 	if !s.isClosed {
 		s.isBlocked = true
+		s.startOrdering()
 		s.lag = lagEstimate{oldestUnixMicro: unixMicro, liveMessageCount: s.feed.liveMessageCount}
 	}
 }

@@ -46,7 +46,9 @@ type scan struct {
 	// The remaining fields describe the failures so far.
 	round      reader.Round
 	roundCount int
-	acceptLoss bool
+	// isInFirstRound is set while the scan counts in scanOrder.firstRoundScanCount.
+	isInFirstRound bool
+	acceptLoss     bool
 	// smallestLoss is the earliest cursor at which a replica of this round offered to continue after a
 	// loss. The next round takes the first offer that is as good, up to lossLimit.
 	smallestLoss, lossLimit wire.ShardCursor
@@ -116,6 +118,9 @@ func (sc *scan) start() {
 		t.scanQueues[peer] = queue
 	}
 	scannedBytes := sc.estimateCost()
+	if s.order.cutoff == initialCutoff && peer.GetVersion() >= wire.VersionOrderedScans {
+		scannedBytes = min(scannedBytes, ageScanCostBytes)
+	}
 	sc.costBytes = t.reader.ScaleCost(peer, scannedBytes)
 	sc.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
 	s.awaitedResultBytes += sc.resultBytes
@@ -150,6 +155,7 @@ func (sc *scan) finishRound() {
 	sc.acceptLoss = t.reader.ProvesLoss(&sc.round, s.feed.shards[sc.shardIndex].isOpen)
 	sc.lossLimit, sc.smallestLoss = sc.smallestLoss, wire.ShardCursor{}
 	sc.round.Reset()
+	sc.endFirstRound()
 	t.schedule(timer.ComputeBackoff(minRoundBackoff, maxRoundBackoff, sc.roundCount, uint64(sc.shardIndex)), func() {
 		if !s.isClosed {
 			s.retries.Push(sc)
@@ -175,7 +181,13 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		if queue.peer.GetVersion() >= wire.VersionConsumerFilters {
 			request.GroupID = []byte(s.groupID)
 		}
-		queue.peer.Commit(request.Append(queue.peer.Buffer(len(request.Filter))), stream.Immediate)
+		buffer := queue.peer.Buffer(len(request.Filter))
+		if limit := s.buildAgeLimit(sc.shardIndex); limit != nil && queue.peer.GetVersion() >= wire.VersionOrderedScans {
+			buffer = (&wire.OrderedScan{Limit: *limit, Scan: request}).Append(buffer)
+		} else {
+			buffer = request.Append(buffer)
+		}
+		queue.peer.Commit(buffer, stream.Immediate)
 		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
 		queue.sentBytes += sc.costBytes
 		feeds.statistics.ScanCount++
@@ -257,11 +269,14 @@ func (sc *scan) finish(outcome scanOutcome) {
 	case scanFailed:
 		s.retries.Push(sc)
 	case scanCompleted:
+		sc.endFirstRound()
 		s.remainingScanCount = max(s.remainingScanCount-1, 0)
 		s.changeState(sc.shardIndex, cursorScanning, cursorLive)
 		s.catchUp(sc.shardIndex)
 	case scanFoundGap:
+		sc.endFirstRound()
 	}
+	s.finishPass()
 	s.scheduleScan()
 }
 
@@ -330,6 +345,9 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 		s.failCursor(index, "is not at the start of a message")
 	case result.Status == wire.FetchServed && result.Check.IsPending() && result.Range.GetEnd() == sc.requested:
 		s.setRemovalCheck(index, result.Check)
+	case result.Status == wire.FetchServed && result.IsDeferred && result.Range.GetEnd() == sc.requested:
+		s.setRemovalCheck(index, result.Check)
+		s.recordDeferral(index, result)
 	case result.Status != wire.FetchServed || result.Range.GetEnd().Compare(sc.requested) <= 0:
 		sc.round.IsInconclusive = sc.round.IsInconclusive || result.Status != wire.FetchNotHere
 		return scanFailed
@@ -340,28 +358,16 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 		return scanFailed
 	default:
 		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
-		result.Gap = s.findGapReason(index, result)
-		if result.Gap != wire.GapNone {
+		if result.Gap != wire.GapNone && result.Range.GetStart() != sc.requested {
 			s.holdGap(index, result)
 			return scanFoundGap
 		}
 		s.deliverRange(index, result)
+		if !s.isClosed && cursor.get() == result.Range.GetEnd() {
+			s.recordDeferral(index, result)
+		}
 	}
 	return scanCompleted
-}
-
-// findGapReason returns why the subscription has missed messages before result, or wire.GapNone.
-func (s *Subscription) findGapReason(index int, result *wire.ScanResult) wire.GapReason {
-	t, cursor := s.feed.tier, s.cursors[index].get()
-	if result.Range.GetStart() == cursor {
-		return wire.GapNone
-	}
-	// A cursor at "the oldest stored message" that waited for a whole window, or its rule's retention, has skipped new ones.
-	retention := cmp.Or(result.RuleRetention, t.routes.GetCluster().Retention)
-	if cursor.Generation == 0 && result.Range.StartOffset > 0 && t.clock.Now-s.openedAt >= retention {
-		return cmp.Or(result.Gap, wire.GapExpired)
-	}
-	return result.Gap
 }
 
 // deliverRange delivers as much of a result as the sink takes. The sink has had the notice of any gap.

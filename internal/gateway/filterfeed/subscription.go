@@ -3,6 +3,7 @@ package filterfeed
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -91,6 +92,8 @@ type Subscription struct {
 	openedAt time.Duration
 	// checkpoint is nil unless the subscription resumes from one.
 	checkpoint *checkpointLoad
+	// earliest is nil once the subscription is confirmed.
+	earliest *earliestLoad
 	// startup is nil once no shard is held.
 	startup *startup
 	// gapBatch is nil unless a gap waits for its notice.
@@ -120,6 +123,7 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 	feeds.statistics.SubscriptionCount++
 	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition, selectionID: selectionID})
 	s := &Subscription{feed: f, sink: sink, principal: principal, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
+	s.order.cutoff = noCutoff
 	f.subscriptions = append(f.subscriptions, s)
 	f.markChanged()
 	for span := range request.Cursors.All() {
@@ -138,9 +142,16 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 		s.startRetained(request.Retained)
 	}
 	s.resumePastEnds(request.Cursors)
-	if s.start == wire.StartNext {
+	if s.start == wire.StartEarliest {
+		s.startOrdering()
+	}
+	switch lacksCursor := slices.ContainsFunc(s.cursors, func(cursor shardCursor) bool { return cursor.state == cursorUnset }); {
+	case s.start == wire.StartNext:
 		feeds.schedule(maxStartDelay, s.confirm)
-	} else {
+	case lacksCursor && s.checkpoint == nil && selectionID == 0:
+		s.loadEarliestCursors()
+		feeds.schedule(maxStartDelay, s.confirm)
+	default:
 		feeds.schedule(0, s.confirm)
 	}
 	return s, nil
@@ -222,7 +233,7 @@ func (s *Subscription) canDeliver() bool { return s.isConfirmed && !s.isBlocked 
 
 // confirm sets the missing cursors.
 func (s *Subscription) confirm() {
-	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() {
+	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() || s.earliest.isPending() {
 		return
 	}
 	t := s.feed.tier
@@ -235,12 +246,15 @@ func (s *Subscription) confirm() {
 		var start wire.Span
 		if s.start == wire.StartNext {
 			start = s.chooseNextStart(index)
+		} else if s.earliest != nil {
+			start = s.earliest.chooseStart(index)
 		}
 		cursor.set(start.GetEnd())
 		if start.Generation != 0 {
 			t.spans = t.spans.Add(start)
 		}
 	}
+	s.earliest = nil
 	s.sink.HandleFilterProgress(wire.FilterProgress{Kind: wire.ProgressConfirmation, Spans: t.spans})
 	for index := range s.cursors {
 		s.catchUp(index)
@@ -251,6 +265,7 @@ func (s *Subscription) confirm() {
 	if s.startup != nil {
 		s.startup.scheduleAdvance()
 	}
+	s.finishPass()
 	t.schedule(cursorCheckInterval, func() { s.checkCursors(wire.Span{}) })
 }
 
@@ -267,7 +282,7 @@ func (s *Subscription) chooseNextStart(index int) wire.Span {
 		return wire.MakeEmptySpan(id, head)
 	}
 	// Without a head, only the start of the generation is certain not to skip a message.
-	return wire.MakeProvisionalSpan(id, t.routes.GetRoute(id).Generation, wire.ConvertToClockMillis(t.clock.Now))
+	return wire.MakeProvisionalSpan(id, t.estimateGeneration(id), wire.ConvertToClockMillis(t.clock.Now))
 }
 
 // checkCursors ends a subscription with a cursor that stays beyond the head of an open feed, such as

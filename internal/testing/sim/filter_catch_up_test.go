@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// bufferedReader pauses its filter subscription while bufferLimit messages wait, as Subscription.ReceiveMessages does.
+type bufferedReader struct {
+	*client
+	state                                     *clientcore.Subscription
+	bufferLimit, bufferedCount, receivedCount int
+	isPaused                                  bool
+	gapShards                                 map[wire.ShardID]bool
+}
+
+func (s *Simulation) addBufferedReader(start wire.Start, bufferLimit int) *bufferedReader {
+	r := &bufferedReader{client: &client{sim: s, process: s.world.StartProcess("reader")}, bufferLimit: bufferLimit, gapShards: make(map[wire.ShardID]bool)}
+	r.sockets.process, r.process.Machine = r.process, r.client
+	r.core = clientcore.New(clientcore.Config{
+		Driver: &r.sockets, HandleEvent: r.handleReaderEvent, Random: s.random, Servers: listAddresses(s.selectNodes(wire.RoleEgress)...),
+	})
+	r.process.Call(func() {
+		r.state, _ = r.core.SubscribeFilter("trip/#", start, "", cursors.NewFilterCursor(wire.AllShards), r)
+	})
+	return r
+}
+
+func (r *bufferedReader) handleReaderEvent(event clientcore.Event) {
+	switch event.Kind {
+	case clientcore.EventMessage:
+		r.receivedCount++
+		r.bufferedCount++
+	case clientcore.EventGap:
+		for span := range wire.Spans(event.Content).All() {
+			r.gapShards[span.Shard] = true
+		}
+	}
+	if event.Context != nil && r.bufferedCount >= r.bufferLimit && !r.isPaused {
+		r.isPaused = true
+		r.sim.world.Schedule(0, func() { r.setPaused(true) })
+	}
+}
+
+func (r *bufferedReader) setPaused(isPaused bool) {
+	r.isPaused = isPaused
+	r.process.Call(func() { r.core.SetPaused(r.state, isPaused) })
+}
+
+func (r *bufferedReader) handleMessages(count int) {
+	r.bufferedCount = max(r.bufferedCount-count, 0)
+	if r.isPaused && r.bufferedCount <= r.bufferLimit/2 {
+		r.setPaused(false)
+	}
+}
+
+// listTripTopics returns one topic for each shard, in the order of the shards.
+func listTripTopics(shardCount int) []string {
+	topics := make([]string, shardCount)
+	for index, foundCount := 0, 0; foundCount < shardCount; index++ {
+		topic := fmt.Sprint("trip/", index)
+		if shard := wire.FindShard([]byte(topic), shardCount); topics[shard] == "" {
+			topics[shard] = topic
+			foundCount++
+		}
+	}
+	return topics
+}
+
+func TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount, config.Retention = 8, 4*time.Second }, func(s *Simulation) {
+		topics := listTripTopics(s.config.ShardCount)
+		for _, topic := range topics {
+			s.mustPublish(s.clients[0], topic)
+		}
+		reader := s.addBufferedReader(wire.StartEarliest, 0)
+		s.runFor(time.Second)
+		for _, topic := range topics {
+			s.mustPublish(s.clients[0], topic)
+		}
+		s.runFor(2 * s.config.Retention)
+		reader.bufferLimit = 100
+		reader.setPaused(false)
+		s.runFor(2 * time.Second)
+		if len(reader.gapShards) != len(topics) {
+			s.abortf("notices named %d shards, expected all %d", len(reader.gapShards), len(topics))
+		}
+	})
+}
+
+// After the pause, only the two lowest shards get messages, so neither their index nor their backlog may give them priority.
+func TestFilterThatIsFasterThanItsPublishersMissesNothing(t *testing.T) {
+	const stepInterval, pausedStepCount, stepCount, payloadBytes = 50 * time.Millisecond, 200, 600, 8000
+	testScenario(t, func(config *Config) { config.ShardCount, config.Retention = 32, 16*time.Second }, func(s *Simulation) {
+		topics, reader := listTripTopics(s.config.ShardCount), s.addBufferedReader(wire.StartNext, 16)
+		s.runFor(time.Second)
+		reader.setPaused(true)
+		publishedCount := 0
+		for step := 0; step < stepCount || reader.bufferedCount > 0; step++ {
+			if step >= pausedStepCount {
+				topics = topics[:2]
+				reader.handleMessages(5)
+			}
+			for index := 0; index < 4 && step < stepCount; index++ {
+				s.clients[0].publish(topics[publishedCount%len(topics)], payloadBytes, func(wire.Position, error) {})
+				publishedCount++
+			}
+			s.runFor(stepInterval)
+		}
+		reader.bufferLimit = publishedCount
+		s.runFor(2 * time.Second)
+		if reader.receivedCount != publishedCount || len(reader.gapShards) > 0 {
+			s.abortf("received %d messages and notices for %d shards, expected %d and none", reader.receivedCount, len(reader.gapShards), publishedCount)
+		}
+	})
+}
