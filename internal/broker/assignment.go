@@ -2,7 +2,6 @@ package broker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/topic"
@@ -10,16 +9,6 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
-
-// archive is the state of an earlier generation, kept for subscribers that have not read all of it and for
-// the inheritance of a later generation.
-type archive struct {
-	generation wire.Generation
-	// commitIndex is 0 if the replica was a learner without state.
-	commitIndex uint64
-	state       *topic.Shard
-	expiresAt   time.Duration
-}
 
 // ApplyTable creates and destroys replicas to match the catalog. The broker retains table.
 func (b *Broker) ApplyTable(table *assignment.Table) {
@@ -43,14 +32,9 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	}
 	s := b.shards[id]
 	if s != nil && (s.generation != record.Generation || s.member != member.ID) {
-		lifetime := b.cluster.Retention
-		if record.Inherits && member.ID == 0 {
-			// Without a replica, this broker does not learn when the inheritance is complete.
-			lifetime = max(lifetime, minUnreplicatedArchiveLifetime)
-		}
 		b.destroyShard(s)
 		if s.generation != record.Generation {
-			b.archives[id] = append(b.archives[id], s.buildArchive(b.clock.Now+lifetime))
+			b.archiveShard(s, record, member.ID != 0)
 		} else {
 			s.state.Release()
 		}
@@ -77,6 +61,7 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 		Retention: b.cluster.Retention, Pool: b.pool, Ledger: &b.memory.ledger, Observer: s,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
+	s.group.SetTickAlignment(s.state.GetTickAlignment())
 	b.shards[id] = s
 	b.statistics.ReplicaCount++
 	s.HandleGroupChange()
@@ -97,33 +82,6 @@ func (b *Broker) destroyShard(s *shard) {
 	b.statistics.ReplicaCount--
 	s.accountMemory(0, 0)
 	s.addPendingBytes(-s.pendingBytes)
-}
-
-func (s *shard) buildArchive(expiresAt time.Duration) *archive {
-	return &archive{generation: s.generation, commitIndex: s.group.GetCommitIndex(), state: &s.state, expiresAt: expiresAt}
-}
-
-func (b *Broker) expireArchives(id int) {
-	if s := b.shards[id]; s != nil && s.state.IsInheriting() {
-		return
-	}
-	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now {
-		b.archives[id][0].state.Release()
-		b.archives[id] = slices.Delete(b.archives[id], 0, 1)
-	}
-}
-
-// findState returns the current or archived state of a shard's generation, or nil.
-func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.Shard {
-	if s := b.findShard(id, generation); s != nil {
-		return &s.state
-	}
-	for _, archived := range b.archives[id] {
-		if archived.generation == generation {
-			return archived.state
-		}
-	}
-	return nil
 }
 
 // reportPartReplicaCount replicas take about 0.2 ms to describe.
@@ -156,6 +114,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 		}
 		replica := s.group.BuildReport()
 		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.state.CountMissingBytes()
+		replica.IsDiverged = s.comparison.isDiverged
 		report.Replicas = append(report.Replicas, replica)
 		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())
 	}

@@ -187,13 +187,15 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 	task.source = nil
 	var source link.Session
 	lowestLoad, start := stream.Never, b.random.IntN(len(members))
+	trusted := s.listTrustedSources(members, missing.Offset, task.lacking)
 	for step := range members {
-		node := members[(start+step)%len(members)].Node
+		member := members[(start+step)%len(members)]
+		node := member.Node
 		if node == b.self || slices.Contains(task.lacking, node) {
 			continue
 		}
 		isLost = false
-		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) {
+		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) && slices.Contains(trusted, member) {
 			if load := b.backfill.measureSourceLoad(peer, b.clock.Now); load < lowestLoad {
 				source, lowestLoad = peer, load
 			}
@@ -214,7 +216,12 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
 	f := &b.backfill
 	task.source, task.sentAt = source, b.clock.Now
-	task.request.PurgeCount = task.shard.state.CountRemovals()
+	s := task.shard
+	task.request = wire.BackfillRequest{RetentionRange: task.request.RetentionRange, PurgeCount: s.state.CountRemovals()}
+	isSnapshotSource := source.GetInfo().ID == s.comparison.snapshotSource.Node && slices.Contains(task.members, s.comparison.snapshotSource)
+	if !isSnapshotSource && source.GetVersion() >= wire.VersionStateDigest {
+		task.request.Digest, task.request.RequiresDigest = s.comparison.latest, s.expectsComparison()
+	}
 	task.isProbe = isBackfillProbing(b.clock)
 	f.window.recordRequest(int64(task.request.Length))
 	source.Send(&task.request)
@@ -227,7 +234,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 	}
 	reply := wire.BackfillReply{RetentionRange: request.RetentionRange, IsLagging: true}
 	s, heldBytes := b.findShard(request.Shard, request.Generation), int64(0)
-	if s != nil {
+	if s != nil && !s.mayDifferFrom(&request) {
 		// An expired range is not lost: the requester has yet to apply the entry that expired it.
 		isApplyPending := request.Offset < s.state.GetStartOffset() || s.state.GetEndOffset() < request.Offset+uint64(request.Length)
 		// The requester would serve the erased contents of a purge that it has not applied.

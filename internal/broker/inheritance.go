@@ -182,15 +182,7 @@ func (b *Broker) handleInheritanceRequest(peer link.Session, body []byte) error 
 
 // findInheritanceSource returns the latest complete state from before generation, or nil.
 func (b *Broker) findInheritanceSource(id wire.ShardID, generation wire.Generation) *archive {
-	if int(id) >= len(b.shards) {
-		return nil
-	}
-	candidates := b.archives[id]
-	// The broker may have yet to apply the table that archives its fenced replica.
-	if s := b.shards[id]; s != nil && s.group.GetRecord().Fenced {
-		candidates = append(slices.Clip(candidates), s.buildArchive(0))
-	}
-	for _, candidate := range slices.Backward(candidates) {
+	for _, candidate := range slices.Backward(b.listEndedReplicas(id)) {
 		if candidate.generation < generation && candidate.commitIndex > 0 && !candidate.state.IsInheriting() {
 			return candidate
 		}

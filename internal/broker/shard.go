@@ -46,6 +46,7 @@ type shard struct {
 	isErasing               bool
 	purge                   *purgeRequest
 	timeBound               logTimeBound
+	comparison              comparison
 	// lastUpgrade is the latest one that this replica has appended.
 	lastUpgrade proposedUpgrade
 	// inheritanceTerm is the term in which this replica last started an inheritance.
@@ -65,6 +66,11 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		s.addPendingBytes(-int64(len(entry.Command)))
 	}
 	switch kind := wire.CommandKind(entry.Command[0]); {
+	case kind == wire.CommandTick:
+		s.applyComparison(entry.Command)
+	case kind == wire.CommandSetVersion:
+		s.group.SetTickAlignment(s.state.GetTickAlignment())
+		s.scheduleComparison()
 	case entry.Cookie == 0:
 	case kind == wire.CommandPurge:
 		s.completePurge(entry, status, position)
@@ -90,7 +96,11 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 }
 
 // NewSnapshotWriter implements replica.StateMachine.
-func (s *shard) NewSnapshotWriter() replica.SnapshotWriter { return s.state.NewSnapshotWriter() }
+func (s *shard) NewSnapshotWriter() replica.SnapshotWriter {
+	// The receiver needs a digest before it can copy from other members.
+	s.scheduleComparison()
+	return s.state.NewSnapshotWriter()
+}
 
 // NewSnapshotReader implements replica.StateMachine.
 func (s *shard) NewSnapshotReader() replica.SnapshotReader {
@@ -114,8 +124,15 @@ func (r snapshotReader) ReadPart(part []byte) error {
 
 // Install implements replica.SnapshotReader.
 func (r snapshotReader) Install() error {
-	r.shard.closeAllFeeds()
-	return r.SnapshotReader.Install()
+	s := r.shard
+	s.closeAllFeeds()
+	r.IsDiverged = s.comparison.isDiverged
+	if err := r.SnapshotReader.Install(); err != nil {
+		return err
+	}
+	s.comparison = comparison{snapshotSource: s.group.GetLeader()}
+	s.group.SetTickAlignment(s.state.GetTickAlignment())
+	return nil
 }
 
 // HandleGroupChange implements replica.StateMachine.
@@ -149,6 +166,7 @@ func (s *shard) reconcile() {
 		s.leader, s.leaderlessSince = leader, s.broker.clock.Now
 		s.addPendingBytes(-s.pendingBytes)
 		s.repeatConfirmations()
+		s.scheduleComparison()
 	}
 	if !s.isLive() {
 		s.closeAllFeeds()

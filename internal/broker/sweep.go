@@ -42,7 +42,7 @@ func (b *Broker) continueSweep() {
 		if w.nextShard == 0 && b.isCreditStale {
 			b.announceCredit()
 		}
-		b.expireArchives(w.nextShard)
+		b.maintainArchives(w.nextShard)
 		if s := b.shards[w.nextShard]; s != nil {
 			s.maintain()
 		}
@@ -69,6 +69,7 @@ func (s *shard) maintain() {
 	s.proposeRetentionPolicy()
 	s.evictAbandonedLeases()
 	s.cancelBannedWills()
+	s.proposeComparison()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.GetNextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}

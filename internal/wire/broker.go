@@ -80,16 +80,23 @@ func (s *RetentionRange) read(r *Reader) {
 // BackfillRequest asks a replica for a range. It is answered unless the session ends.
 type BackfillRequest struct {
 	RetentionRange
-	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0.
+	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0 and last.
 	PurgeCount uint32
+	// Digest is the latest one of the sender's replica. It is not encoded if it is zero, and needs a session of VersionStateDigest.
+	Digest StateDigest
+	// RequiresDigest means that the receiver must not serve the range before it has a digest of the same index.
+	RequiresDigest bool
 }
 
 // Append appends the frame.
 func (f *BackfillRequest) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeBackfillRequest)
 	buffer = f.append(buffer)
-	if f.PurgeCount != 0 {
+	if f.PurgeCount != 0 || f.Digest.Index != 0 {
 		buffer = AppendUint32(buffer, f.PurgeCount)
+	}
+	if f.Digest.Index != 0 {
+		buffer = AppendBool(f.Digest.append(buffer), f.RequiresDigest)
 	}
 	return EndFrame(buffer, start)
 }
@@ -98,9 +105,12 @@ func (f *BackfillRequest) Append(buffer []byte) []byte {
 func (f *BackfillRequest) Decode(body []byte) error {
 	r := NewReader(body)
 	f.read(&r)
-	f.PurgeCount = 0
+	f.PurgeCount, f.Digest, f.RequiresDigest = 0, StateDigest{}, false
 	if r.HasMore() {
 		f.PurgeCount = r.ReadUint32()
+	}
+	if r.HasMore() {
+		f.Digest, f.RequiresDigest = readStateDigest(&r), r.ReadBool()
 	}
 	return r.Finish("backfill request frame")
 }
@@ -110,7 +120,7 @@ type BackfillReply struct {
 	// RetentionRange repeats the request.
 	RetentionRange
 	// IsLagging means that absent bytes need not be lost: the replica has yet to apply their messages, or the
-	// requester their expiry or a purge.
+	// requester their expiry or a purge, or their digests are not known to be equal.
 	IsLagging bool
 	// DataOffset is the offset of Data, which is empty if the replica holds none of the range.
 	DataOffset uint64

@@ -42,6 +42,6 @@ func (g *Group) haltOnPanic() {
 	}
 	g.isHalted = true
 	g.set.schedule(g, g.set.clock.Now)
-	g.set.logger.Error("replica halted by a fault in the state machine; restart the broker if the shard stays under-replicated",
+	g.set.logger.Error("replica halted by a fault in the state machine; it will be rebuilt",
 		"shard", g.shard, "index", g.commitIndex, "cause", cause, "stack", string(debug.Stack()))
 }

@@ -59,6 +59,7 @@ type Group struct {
 	missedIndex uint64
 	// Log time is storedLogTime plus the node's running time since storedAt.
 	storedLogTime, storedAt time.Duration
+	tickAlignment           time.Duration
 	configurations          configurationHistory
 
 	// leader is set while this member is the leader or is in contact with it.
@@ -105,6 +106,10 @@ func (g *Group) GetLogTime() time.Duration {
 	}
 	return g.storedLogTime + g.set.clock.GetRunningTime() - g.storedAt
 }
+
+// SetTickAlignment makes a leader precede each entry with a tick at the last multiple of interval in log time, unless it
+// has appended that tick already. An interval of 0 ends that.
+func (g *Group) SetTickAlignment(interval time.Duration) { g.tickAlignment = interval }
 
 // SetHasReaders says whether deliveries wait for this replica. It then gets the entries and
 // the commit index at once rather than with later traffic.

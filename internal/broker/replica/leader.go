@@ -34,6 +34,8 @@ type leadership struct {
 	secondary secondaryState
 	// noOpIndex is the term's first entry.
 	noOpIndex uint64
+	// alignedTickTime is the log time of the last tick for Group.SetTickAlignment.
+	alignedTickTime time.Duration
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
 	// stallCount is the number of ticks that have waited for awaitedIndex to commit.
@@ -98,10 +100,21 @@ func (g *Group) isCongested() bool {
 
 func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
+	if g.tickAlignment != 0 {
+		g.appendAlignedTick()
+	}
 	entry := &wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
 	g.requestBroadcast()
+}
+
+func (g *Group) appendAlignedTick() {
+	if logTime := g.storedLogTime.Truncate(g.tickAlignment); logTime > g.leadership.alignedTickTime {
+		g.leadership.alignedTickTime = logTime
+		g.log.data = (&wire.Entry{Term: g.term, LogTime: logTime, Command: wire.TickCommand}).Append(g.log.data)
+		g.log.finishAppend(g.term)
+	}
 }
 
 func (g *Group) requestBroadcast() {

@@ -115,13 +115,13 @@ func (s *Store) ReadMessage(offset uint64) (Message, bool) {
 }
 
 // FindOffset returns the offset of a topic's message, or why the back links do not reach it. sequence
-// is between 1 and chain.Sequence.
-func (s *Store) FindOffset(chain *Chain, sequence uint64) (offset uint64, gap wire.GapReason) {
+// is between 1 and chain.Sequence. It reads no message before purgedOffset.
+func (s *Store) FindOffset(chain *Chain, sequence, purgedOffset uint64) (offset uint64, gap wire.GapReason) {
 	if entry, found := s.findIndexEntry(chain, sequence, 0); found && entry.sequence-sequence >= maxSpanCount {
 		// The entry of the message's span is erased.
 		return 0, wire.GapPurged
 	}
-	messages, _, gap := s.findMessages(chain, sequence, 0)
+	messages, _, gap := s.findMessages(chain, sequence, purgedOffset)
 	if gap != wire.GapNone {
 		return 0, gap
 	}

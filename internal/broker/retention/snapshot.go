@@ -2,6 +2,7 @@ package retention
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -124,6 +125,13 @@ func (s *Store) ReadTimeMarks(r *wire.Reader) error {
 	}
 	s.marks = marks
 	return nil
+}
+
+// ContinuesTimeMarks reports whether the store has each time mark of older that has not expired in between.
+func (s *Store) ContinuesTimeMarks(older *Store) bool {
+	return !slices.ContainsFunc(older.marks, func(mark timeMark) bool {
+		return mark.messageOffset >= s.messages.start && !slices.Contains(s.marks, mark)
+	})
 }
 
 // TakeMessages moves the message bytes of older, an earlier state of the same log, to a store that

@@ -116,8 +116,14 @@ func (s *Shard) findStart(key, pattern []byte) (status wire.Status, position wir
 		start.Offset = offset
 		return wire.StatusAcknowledged, start.ConvertToPosition(), nil
 	}
-	if !s.config.Recreated && start.Offset == 0 && (len(pattern) == 0 || !s.mayHaveRemovedMatch(pattern)) {
-		return wire.StatusAcknowledged, start.ConvertToPosition(), nil
+	if !s.config.Recreated && start.Offset == 0 {
+		switch s.checkNoMatchIsRemoved(pattern) {
+		case wire.StatusAcknowledged:
+			return wire.StatusAcknowledged, start.ConvertToPosition(), nil
+		case wire.StatusBusy:
+			return wire.StatusBusy, wire.Position{}, nil
+		default:
+		}
 	}
 	if len(pattern) > 0 {
 		start.Offset, _ = s.FindEarliestOffset(pattern)
@@ -128,10 +134,19 @@ func (s *Shard) findStart(key, pattern []byte) (status wire.Status, position wir
 	return wire.StatusUnknown, start.ConvertToPosition(), value
 }
 
-// mayHaveRemovedMatch depends on the replica's missing ranges, so it must not decide a change of the state.
-func (s *Shard) mayHaveRemovedMatch(pattern []byte) bool {
-	reason, check := s.FindRemovedMatch(Selector{Filter: pattern}, 0, 0)
-	return reason != wire.GapNone || check.IsPending()
+// checkNoMatchIsRemoved returns wire.StatusUnknown if a match of pattern may be removed, and wire.StatusBusy if only a
+// range that awaits backfill can tell. So it must not decide a change of the state.
+func (s *Shard) checkNoMatchIsRemoved(pattern []byte) wire.Status {
+	if len(pattern) == 0 {
+		return wire.StatusAcknowledged
+	}
+	switch reason, check := s.FindRemovedMatch(Selector{Filter: pattern}, 0, 0); {
+	case reason == wire.GapLost && s.CountMissingBytes() > 0:
+		return wire.StatusBusy
+	case reason != wire.GapNone || check.IsPending():
+		return wire.StatusUnknown
+	}
+	return wire.StatusAcknowledged
 }
 
 // consumerFilterSnapshotSection has an entry for each record with a filter.

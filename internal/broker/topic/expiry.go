@@ -46,10 +46,7 @@ func (s *Shard) scheduleSweep(progress *sweep, lifetime time.Duration, phase uin
 
 // expire discards messages before topics, so that a stored message's topic slot is always in use.
 func (s *Shard) expire() {
-	s.store.Expire(s.now)
-	s.expireStreamCharges()
-	s.removals.deleteEndedRules(s.GetStartOffset())
-	s.advanceRules()
+	s.expireMessages()
 	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
 		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)
 	if s.sweepTable(&s.producers.sweep, &s.producers.used, producerLifetime,
@@ -61,6 +58,13 @@ func (s *Shard) expire() {
 	s.filterPins.expire(s.now)
 	s.expireRecords()
 	s.updateDeadline()
+}
+
+func (s *Shard) expireMessages() {
+	s.store.Expire(s.now)
+	s.expireStreamCharges()
+	s.removals.deleteEndedRules(s.GetStartOffset())
+	s.advanceRules()
 }
 
 func (s *Shard) updateDeadline() {

@@ -19,18 +19,23 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 	}
 	var result wire.PurgeResult
 	if command.FirstSlot == 0 {
-		if !s.addPurgeRule(command.Filter) {
+		if !s.addPurgeRule(command.Filter, maxPurgeRuleCount) {
 			return wire.StatusTopicQuota, result
 		}
-		result.PurgedBytes = s.releaseStreamCharges(func(charge streamCharge) bool { return filter.Match(command.Filter, s.findChargedTopic(charge)) })
-		result.PurgedBytes += s.retained.removeMessages(func(entry *retainedEntry) bool { return filter.Match(command.Filter, entry.Topic) })
+		result.PurgedBytes = s.releasePurged(command.Filter)
 	}
 	result.NextSlot = s.shortenIdleTopics(command.Filter, int(command.FirstSlot))
 	return wire.StatusAcknowledged, result
 }
 
-// addPurgeRule returns false if the shard has too many.
-func (s *Shard) addPurgeRule(pattern []byte) bool {
+// releasePurged removes the charges and the retained messages of the topics that match pattern.
+func (s *Shard) releasePurged(pattern []byte) (purgedBytes int64) {
+	purgedBytes = s.releaseStreamCharges(func(charge streamCharge) bool { return filter.Match(pattern, s.findChargedTopic(charge)) })
+	return purgedBytes + s.retained.removeMessages(func(entry *retainedEntry) bool { return filter.Match(pattern, entry.Topic) })
+}
+
+// addPurgeRule returns false if the shard has maxRuleCount of them.
+func (s *Shard) addPurgeRule(pattern []byte, maxRuleCount int) bool {
 	if s.GetStartOffset() == s.GetEndOffset() {
 		return true
 	}
@@ -38,7 +43,7 @@ func (s *Shard) addPurgeRule(pattern []byte) bool {
 	set.deleteRules(func(rule *removalRule) bool {
 		return rule.reason == wire.GapPurged && filter.Match(pattern, []byte(rule.filter))
 	})
-	if set.countRules(wire.GapPurged) == maxPurgeRuleCount {
+	if set.countRules(wire.GapPurged) >= maxRuleCount {
 		return false
 	}
 	rule := &removalRule{filter: string(pattern), reason: wire.GapPurged}

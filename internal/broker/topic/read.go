@@ -148,7 +148,7 @@ func (s *Shard) checkMessageStart(offset uint64) ReadStatus {
 		if isBoundary {
 			return ReadServed
 		}
-		if linkedOffset, gap := s.store.FindOffset(&record.chain, message.Position.Sequence); gap == wire.GapNone && linkedOffset == offset {
+		if linkedOffset, gap := s.store.FindOffset(&record.chain, message.Position.Sequence, 0); gap == wire.GapNone && linkedOffset == offset {
 			return ReadServed
 		}
 	}

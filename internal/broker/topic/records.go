@@ -157,6 +157,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	}
 	status := s.updateRecord(s.findRecord(command.Key), &command)
 	record := s.findRecord(command.Key)
+	s.history.add(uint64(status), s.getRecordVersion(record).Sequence)
 	s.updateDeadline()
 	if record != nil && (status == wire.StatusConflict || command.Operation == wire.RecordGet) {
 		return status, wire.Position(s.getRecordVersion(record)), record.value
@@ -242,9 +243,25 @@ func (s *Shard) expireRecords() {
 	if s.isInheriting {
 		return
 	}
-	for count := 0; count < sweepBatchCount && len(s.records.queue) > 0 && s.records.queue[0].expiresAt <= s.now; count++ {
+	dueTime := s.now
+	if s.version >= wire.VersionDeterministicApply {
+		dueTime = s.now.Truncate(recordTickInterval)
+	}
+	for count := 0; count < sweepBatchCount && len(s.records.queue) > 0 && s.records.queue[0].expiresAt <= dueTime; count++ {
 		s.expireRecord(s.records.queue[0])
 	}
+}
+
+// GetTickAlignment returns 0, or an interval whose multiples need a tick before any entry with a later log time.
+//
+// Before wire.VersionDeterministicApply, each call of expire removes the records whose tick is still to come, and a
+// replica with a stale deadline makes additional calls. Stale deadlines are multiples of recordTickInterval, so such a
+// tick takes those calls at a log time at which no tick of an expired record is still to come.
+func (s *Shard) GetTickAlignment() time.Duration {
+	if s.version >= wire.VersionDeterministicApply {
+		return 0
+	}
+	return recordTickInterval
 }
 
 // expireRecord publishes a will even above the topic's quota: its sender can no longer be refused.

@@ -18,6 +18,8 @@ type SnapshotReader struct {
 	// pending is the start of an entry whose rest is in the next part.
 	pending []byte
 	reader  wire.Reader
+	// IsDiverged tells Install that the shard's messages differ from those of the snapshot's source.
+	IsDiverged bool
 }
 
 // NewSnapshotReader starts to read a snapshot of the shard's generation.
@@ -65,7 +67,7 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 	return nil
 }
 
-// Install replaces the shard's state. The shard keeps the message bytes that it holds, and the others
+// Install replaces the shard's state. The shard keeps the message bytes that it holds, unless it has diverged, and the others
 // are missing. All tags are cleared. After an error the shard is unchanged.
 func (sr *SnapshotReader) Install() error {
 	if !sr.isComplete() {
@@ -73,7 +75,9 @@ func (sr *SnapshotReader) Install() error {
 		return newSnapshotError("it ends before section %d of %d", sr.nextSection+1, len(sr.restored.getSnapshotSections()))
 	}
 	s := sr.shard
-	sr.restored.store.TakeMessages(&s.store)
+	if !sr.IsDiverged && !sr.restored.contradicts(s) {
+		sr.restored.store.TakeMessages(&s.store)
+	}
 	s.Release()
 	*s = *sr.restored
 	s.updateDeadline()

@@ -61,6 +61,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 	list := s.retained.listMatches(command.Filter, command.AfterTopic)
 	preceding := list.Messages[:0]
 	for _, message := range list.Messages {
+		firstOffset := s.skipRemoved(message.Topic, firstOffset)
 		offset, gap := s.findRecentOffset(&message, firstOffset)
 		switch end := (wire.ShardCursor{Generation: s.config.Generation, Offset: offset + 1}); {
 		case gap == wire.GapLost && s.CountMissingBytes() > 0:
@@ -75,8 +76,17 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 	return wire.StatusAcknowledged, cursor.ConvertToPosition(), list.Append(nil)
 }
 
-// findRecentOffset returns the offset of a retained message. Without reading the stream, it returns
-// wire.GapExpired for most messages that precede firstOffset.
+// skipRemoved returns the first offset from offset on at which a reader of the stream gets the topic's messages. A retention
+// rule removes the stored copy of a retained message, and each replica erases that copy at another time.
+func (s *Shard) skipRemoved(name []byte, offset uint64) uint64 {
+	if s.version < wire.VersionDeterministicApply {
+		return offset
+	}
+	removedOffset, _ := s.removals.findRemovedOffset(name)
+	return max(offset, removedOffset)
+}
+
+// findRecentOffset returns the offset of a retained message, or a gap for most messages that precede firstOffset.
 func (s *Shard) findRecentOffset(message *wire.RetainedMessage, firstOffset uint64) (uint64, wire.GapReason) {
 	_, record := s.topics.find(message.Topic)
 	switch {
@@ -85,5 +95,5 @@ func (s *Shard) findRecentOffset(message *wire.RetainedMessage, firstOffset uint
 	case message.Position.Sequence >= record.chain.Sequence:
 		return record.chain.GetHeadOffset(), wire.GapNone
 	}
-	return s.store.FindOffset(&record.chain, message.Position.Sequence)
+	return s.store.FindOffset(&record.chain, message.Position.Sequence, s.skipRemoved(message.Topic, 0))
 }

@@ -2,7 +2,7 @@
 // positions, removes duplicate publishes, enforces quotas, keeps keyed records and expires all of it.
 //
 // Results and snapshots depend only on the commands and their log times, so they are equal on all
-// replicas. Three things are local to a replica and never affect the state: the tags of topics, how far
+// replicas. Four things are local to a replica and never affect the state: its next deadline, the tags of topics, how far
 // removed messages are erased, and which ranges of the message stream are missing. The last can make a read answer "busy".
 //
 // A Shard belongs to the goroutine of its retention.Pool. It retains no argument. Returned byte slices
@@ -66,9 +66,11 @@ type Shard struct {
 	isInheriting bool
 	version      uint16
 	now          time.Duration
-	// deadline is never later than the earliest deadline of the parts below.
+	// deadline is never later than the earliest deadline of the parts below. It is local, since a snapshot makes it
+	// exact, so a call of expire before that earliest deadline must change nothing.
 	deadline      time.Duration
 	topicLifetime time.Duration
+	history       historyDigest
 	config        Config
 	filterPins    filterPinSet
 	topics        topicTable

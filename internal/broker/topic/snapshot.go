@@ -22,7 +22,10 @@ type snapshotSection struct {
 	readEntry   func(s *Shard, r *wire.Reader) error
 }
 
-// snapshotSections is the format from wire.VersionConsumerFilters on.
+// digestSnapshotSections is the format from wire.VersionStateDigest on.
+var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{historyDigestSnapshotSection})
+
+// snapshotSections is the format of wire.VersionConsumerFilters.
 var snapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{consumerFilterSnapshotSection})
 
 // previousSnapshotSections is the format of wire.VersionFinalization.
@@ -65,6 +68,8 @@ var initialSnapshotSections = []snapshotSection{{
 
 func (s *Shard) getSnapshotSections() []snapshotSection {
 	switch {
+	case s.hasHistoryDigest():
+		return digestSnapshotSections
 	case s.tracksForgottenTopics():
 		return snapshotSections
 	case s.version > wire.InitialShardVersion:

@@ -24,6 +24,9 @@ func (s *Shard) applyVersion(command []byte) wire.Status {
 	if !s.tracksForgottenTopics() && version >= wire.VersionConsumerFilters {
 		s.records.filters.forgottenOffset = s.GetStartOffset()
 	}
+	if !s.hasHistoryDigest() && version >= wire.VersionStateDigest {
+		s.startHistoryDigest()
+	}
 	s.raiseVersion(version)
 	return wire.StatusAcknowledged
 }

@@ -117,6 +117,8 @@ type ReplicaReport struct {
 	// InSync is set by a leader: the members, itself included, that follow its log.
 	InSync []wire.MemberID `json:"in_sync,omitempty"`
 	Fenced bool            `json:"fenced,omitempty"`
+	// IsDiverged is set if the replica's state differed from its leader's at their last comparison. The previous release never sets it.
+	IsDiverged bool `json:"diverged,omitempty"`
 	// RetainedBytes is the size of the retention window, of which MissingBytes await backfill.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	MissingBytes  int64 `json:"missing_bytes,omitempty"`

@@ -153,6 +153,7 @@ func (v *View) BuildStatus() *Status {
 	status.Settled = status.UnderReplicatedShardCount == 0 && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets &&
 		len(v.describeStoppingBrokers(nil)) == 0
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
+	v.describeDivergence(status)
 	if len(linkedNames) > 0 {
 		status.Add(problem.New(problem.BrokerUnreported, "other nodes have links to %s, from which the catalog has no report; "+
 			"check the log and the peer port's network there", strings.Join(linkedNames, ", ")))

@@ -42,6 +42,8 @@ type Config struct {
 	// ActionInterval is the mean time between two client actions, such as a burst of publishes.
 	ActionInterval  time.Duration
 	MaxPayloadBytes int
+	// HasPresenceTraffic adds wills, retained messages with an expiry, and filter pins.
+	HasPresenceTraffic bool
 	// PublishTimeout and Keepalive default to the SDK's.
 	PublishTimeout, Keepalive time.Duration
 

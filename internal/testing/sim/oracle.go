@@ -18,6 +18,8 @@ type oracle struct {
 	configurations map[logEnd]assignment.ReplicaReport
 	leaders        map[shardTerm]wire.MemberID
 	memberNodes    map[wire.MemberID]wire.NodeID
+	// isDivergencePermitted is set by a scenario that changes a replica's state itself.
+	isDivergencePermitted bool
 }
 
 type shardFailures struct {
@@ -175,6 +177,9 @@ func (o *oracle) checkChange(state *control.State, change *control.Change) {
 
 func (o *oracle) checkReplicas(replicas []assignment.ReplicaReport) {
 	for _, replica := range replicas {
+		if replica.IsDiverged && !o.isDivergencePermitted {
+			o.sim.failf("invariant: a replica differs from its leader's: %s", describeReplica(&replica))
+		}
 		if replica.Leader == 0 {
 			o.checkConfiguration(&replica)
 			continue

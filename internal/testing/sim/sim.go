@@ -214,6 +214,7 @@ func (s *Simulation) checkLiveness() {
 	if !s.pollUntil(livenessTimeout, s.catalog.oracle.haveReplicasConverged) {
 		s.abortf("invariant: the replicas of a shard retain different messages: %s", s.catalog.describe())
 	}
+	s.compareReplicas()
 }
 
 // publishUntilAcknowledged tolerates failures for a while: a gateway may still be dialing a restarted

@@ -28,9 +28,11 @@ func scaleDown[T int | uint64](count T) T {
 	return count
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, DrawConfig) }
+
+func runSeeds(t *testing.T, runCount uint64, drawConfig func(seed uint64) Config) {
 	if *replaySeed != 0 {
-		config := DrawConfig(*replaySeed)
+		config := drawConfig(*replaySeed)
 		_, err := Run(config, os.Stdout)
 		if t.Logf("%+v", config); err != nil {
 			t.Fatal(err)
@@ -44,14 +46,14 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for failureCount.Load() < *maxFailureCount {
 				index := startedCount.Add(1) - 1
-				if index >= *seedCount {
+				if index >= runCount {
 					return
 				}
 				seed := *firstSeed + index**seedStep
-				result, err := Run(DrawConfig(seed), nil)
+				result, err := Run(drawConfig(seed), nil)
 				if err != nil {
 					failureCount.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run TestSeeds -v -seed %d", seed, err, seed)
+					t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run '^%s$' -v -seed %d", seed, err, t.Name(), seed)
 				}
 				acknowledgedCount.Add(int64(result.Report.AcknowledgedCount))
 				faultCount.Add(int64(len(result.Report.Faults)))
@@ -60,7 +62,7 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d failed: %d acknowledged publishes, %d faults, %s of virtual time", min(startedCount.Load(), *seedCount),
+	t.Logf("%d seeds, %d failed: %d acknowledged publishes, %d faults, %s of virtual time", min(startedCount.Load(), runCount),
 		failureCount.Load(), acknowledgedCount.Load(), faultCount.Load(), time.Duration(virtualTime.Load()).Round(time.Second))
 }
 

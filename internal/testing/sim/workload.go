@@ -16,6 +16,7 @@ type workload struct {
 	subscriptionCount uint64
 	deliveredBytes    int
 	clientCount       int
+	presenceCount     uint64
 	transient         []*subscription
 	// closed keeps the cursors that a later subscription may resume after.
 	closed []*subscription
@@ -35,6 +36,9 @@ func (s *Simulation) startWorkload() {
 		s.publishRandomly(s.clients[0], topic)
 	}
 	s.subscribeCrowd()
+	if s.config.HasPresenceTraffic {
+		s.startPresenceTraffic()
+	}
 	s.runClientAction()
 }
 

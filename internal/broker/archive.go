@@ -1,0 +1,130 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// archive is a replica of an earlier generation, kept for subscribers that have not read all of it and for
+// the inheritance of a later generation.
+type archive struct {
+	*shard
+	// commitIndex is 0 if the replica was a learner without state.
+	commitIndex uint64
+	// archivedAt is in the node's running time, like the log time that it continues.
+	archivedAt time.Duration
+	expiresAt  time.Duration
+	// survivors are the brokers that have archived this generation.
+	survivors []wire.NodeID
+}
+
+func (s *shard) buildArchive() *archive {
+	return &archive{shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.clock.GetRunningTime()}
+}
+
+// getMaxArchiveLifetime returns the lifetime of an archive on a broker without a replica of the next generation. Such
+// a broker does not learn when the inheritance is complete.
+func (b *Broker) getMaxArchiveLifetime() time.Duration {
+	return max(b.cluster.Retention, minUnreplicatedArchiveLifetime)
+}
+
+// archiveShard keeps a destroyed replica. next is the record of the next generation, and isMember says that it names this broker.
+func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
+	archived := s.buildArchive()
+	archived.expiresAt, archived.survivors = b.clock.Now+b.cluster.Retention, next.Survivors
+	if next.Inherits && !isMember {
+		archived.expiresAt = b.clock.Now + b.getMaxArchiveLifetime()
+	}
+	b.archives[s.id] = append(b.archives[s.id], archived)
+}
+
+// maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
+func (b *Broker) maintainArchives(id int) {
+	for _, archived := range b.archives[id] {
+		archived.state.AgeArchive(b.clock.GetRunningTime()-archived.archivedAt, &b.sweep.retentionPolicy)
+		archived.requestErasure()
+	}
+	if s := b.shards[id]; s != nil && s.state.IsInheriting() {
+		return
+	}
+	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now {
+		b.archives[id][0].state.Release()
+		b.archives[id] = slices.Delete(b.archives[id], 0, 1)
+	}
+}
+
+// findState returns the current or archived state of a shard's generation, or nil.
+func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.Shard {
+	if s := b.findShard(id, generation); s != nil {
+		return &s.state
+	}
+	for _, archived := range b.archives[id] {
+		if archived.generation == generation {
+			return &archived.state
+		}
+	}
+	return nil
+}
+
+// listEndedReplicas returns a shard's archives, oldest first, and a fenced replica that the next table may archive.
+func (b *Broker) listEndedReplicas(id wire.ShardID) []*archive {
+	if int(id) >= len(b.shards) {
+		return nil
+	}
+	if s := b.shards[id]; s != nil && s.group.GetRecord().Fenced {
+		return append(slices.Clip(b.archives[id]), s.buildArchive())
+	}
+	return b.archives[id]
+}
+
+// DescribeRecreation returns the generation of this broker's replica of a shard if earlier ones had survivors, and otherwise 0.
+// holderNames are the survivors that have not been restarted, for as long as they can have archives.
+func (b *Broker) DescribeRecreation(id wire.ShardID) (generation wire.Generation, holderNames []string) {
+	s := b.shards[id]
+	if s == nil || len(s.group.GetRecord().Survivors) == 0 {
+		return 0, nil
+	}
+	for _, broker := range b.links.GetDirectory().Brokers {
+		if slices.Contains(s.group.GetRecord().Survivors, broker.ID) && s.group.GetLogTime() < b.getMaxArchiveLifetime() {
+			holderNames = append(holderNames, broker.Name)
+		}
+	}
+	return s.generation, holderNames
+}
+
+// PurgeArchives removes the matches of pattern from what this broker has of a shard's generations before generation. That
+// one must have applied the purge, which proves that it no longer inherits from them.
+func (b *Broker) PurgeArchives(id wire.ShardID, generation wire.Generation, pattern []byte) (purgedBytes int64) {
+	for _, archived := range b.listEndedReplicas(id) {
+		if archived.generation < generation {
+			purgedBytes += archived.state.PurgeArchive(pattern)
+			archived.requestErasure()
+		}
+	}
+	return purgedBytes
+}
+
+// ListArchivedShards returns the shards of which this broker has an archive.
+func (b *Broker) ListArchivedShards() (ids []wire.ShardID) {
+	for id, archives := range b.archives {
+		if len(archives) > 0 {
+			ids = append(ids, wire.ShardID(id))
+		}
+	}
+	return ids
+}
+
+// VisitArchiveUsage is VisitUsage for a shard's archives. Only the first reachable survivor of a generation passes samples,
+// so that the brokers together count one replica.
+func (b *Broker) VisitArchiveUsage(id wire.ShardID, visit func(sample topic.UsageSample)) {
+	isReachable := func(node wire.NodeID) bool { return node == b.self || b.links.GetPeer(node) != nil }
+	for _, archived := range b.archives[id] {
+		if index := slices.IndexFunc(archived.survivors, isReachable); index < 0 || archived.survivors[index] == b.self {
+			archived.state.VisitUsage(visit)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package broker
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const archivedMessageBytes = 1 << 20
+
+// newArchiveFixture re-creates a shard whose topics "old" and "new" have a message each, at the ages of 40 and 10 s.
+// Broker 1 survives as a member, and broker 2 without a replica.
+func newArchiveFixture(t *testing.T) *fixture {
+	f := newFixture(t, 1, Config{})
+	f.addBroker()
+	// Zeros would take no memory after an erasure.
+	content := bytes.Repeat([]byte{1}, archivedMessageBytes)
+	f.send(f.gateway, f.routes[0].Leader, f.makeProposal("old", content))
+	f.run(30 * time.Second)
+	f.send(f.gateway, f.routes[0].Leader, f.makeProposal("new", content))
+	f.recreateShard([]wire.NodeID{1, 2}, 1, 3, 4)
+	f.publishTable()
+	return f
+}
+
+// checkArchives requires that both survivors serve and hold the messages of the expected topics only.
+func (f *fixture) checkArchives(expected map[string]bool) {
+	f.t.Helper()
+	for index, n := range f.brokers[:2] {
+		for _, name := range []string{"old", "new"} {
+			result := n.broker.findState(0, 1).Read([]byte(name), wire.Position{}, 1, false, nil)
+			if isServed := len(result.Contents) > 0; isServed != expected[name] || !isServed && result.Gap == wire.GapNone {
+				f.t.Errorf("broker %d serves %d messages of %q with the gap %q, expected a message: %t", index+1, len(result.Contents), name, result.Gap, expected[name])
+			}
+		}
+		if usedBytes := n.broker.pool.CountUsedBytes(); usedBytes/archivedMessageBytes != int64(len(expected)) {
+			f.t.Errorf("broker %d uses %d bytes, expected %d messages", index+1, usedBytes, len(expected))
+		}
+	}
+}
+
+func TestArchivedMessagesExpireOneWindowAfterTheirPublish(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.run(19 * time.Second)
+	f.checkArchives(map[string]bool{"old": true, "new": true})
+	f.run(15 * time.Second)
+	f.checkArchives(map[string]bool{"new": true})
+}
+
+func TestRetentionRuleCoversArchives(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.table.RetentionPolicy = wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "new", Retention: wire.MinRuleRetention}}}
+	f.publishTable()
+	f.run(2 * time.Second)
+	f.checkArchives(map[string]bool{"old": true})
+}
+
+func TestPurgeAndUsageCoverArchives(t *testing.T) {
+	f := newArchiveFixture(t)
+	checkUsage := func(expectedCount int64) {
+		t.Helper()
+		var usedBytes int64
+		for _, n := range f.brokers[:2] {
+			n.broker.VisitArchiveUsage(0, func(sample topic.UsageSample) { usedBytes += sample.ByteCount })
+		}
+		if usedBytes/archivedMessageBytes != expectedCount {
+			t.Errorf("the usage is %d bytes, expected one replica of %d messages", usedBytes, expectedCount)
+		}
+	}
+	checkUsage(2)
+	generation, holderNames := f.brokers[0].broker.DescribeRecreation(0)
+	if generation != 2 || len(holderNames) != 2 {
+		t.Fatalf("DescribeRecreation(0) = %d, %q, expected generation 2 and both survivors", generation, holderNames)
+	}
+	for _, n := range f.brokers[:2] {
+		n.Call(func() { n.broker.PurgeArchives(0, generation, []byte("old")) })
+	}
+	f.run(time.Second)
+	f.checkArchives(map[string]bool{"new": true})
+	checkUsage(1)
+}
