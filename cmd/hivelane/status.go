@@ -50,9 +50,17 @@ warning. Without --wait, the exit code is 0 whatever the health.`,
 		var status *control.Status
 		var err error
 		if *shouldWait {
+			var nameError error
 			status, err = waitForStatus(command, admin, *timeout, func(status *control.Status) string {
-				return cmp.Or(describeAbsentNode(status, *names), describeUnsettled(status))
+				var nodeNames []string
+				if nodeNames, nameError = expandHostNames(status, *names, false); nameError != nil {
+					return ""
+				}
+				return cmp.Or(describeAbsentNode(status, nodeNames), describeUnsettled(status))
 			})
+			if nameError != nil {
+				return nameError
+			}
 		} else {
 			status, err = fetchStatus(command.Context(), admin)
 		}
@@ -143,7 +151,7 @@ func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Durat
 
 // describeAbsentNode returns "" if all the named nodes are running and linked.
 func describeAbsentNode(status *control.Status, names []string) string {
-	for _, name := range expandHostNames(status, names, false) {
+	for _, name := range names {
 		index := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == name })
 		if index < 0 {
 			return fmt.Sprintf("node %q has not joined", name)
