@@ -43,6 +43,8 @@ type Config struct {
 	ExplicitSettings wire.Cluster
 	// RepairDelay overrides control.Options.RepairDelay unless it is zero.
 	RepairDelay time.Duration
+	// HostServesClients is set if any node of this node's host does.
+	HostServesClients bool
 	// IsStopping, which may be nil, gives each report its assignment.Report.IsStopping. It must not block.
 	IsStopping func() bool
 	// RPCListener and RaftListener are required on a broker. The Agent closes them.

@@ -105,7 +105,7 @@ func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Statu
 
 // CheckReady returns nil once the broker has caught up and stopping another broker is safe; otherwise
 // the error gives the reason. The verdict comes from fresh reports and lasts as long as the session. A
-// node that also serves clients stays ready, or a catalog outage would take it out of its load balancer.
+// node whose host serves clients stays ready, or a catalog outage would take it out of its load balancer.
 func (a *Agent) CheckReady(ctx context.Context) error {
 	if err := a.checkUnclaimed(); err != nil {
 		return err
@@ -113,7 +113,7 @@ func (a *Agent) CheckReady(ctx context.Context) error {
 	a.mutex.Lock()
 	current, wasReady, refusal, refusedAt := a.session, a.wasReady, a.readinessRefusal, a.readinessRefusedAt
 	a.mutex.Unlock()
-	if current != nil && current.isReady.Load() || wasReady && a.config.Self.Roles != wire.RoleBroker {
+	if current != nil && current.isReady.Load() || wasReady && a.config.HostServesClients {
 		return nil
 	}
 	if time.Since(refusedAt) < refusalLifetime {

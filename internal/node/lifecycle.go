@@ -56,8 +56,8 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case n.settingsError != nil && !n.config.servesClients():
-		// The broker holds its replicas as usual, and a rolling restart stops here. A node that serves
+	case n.settingsError != nil && !n.hostServesClients():
+		// The broker holds its replicas as usual, and a rolling restart stops here. A host that serves
 		// clients stays ready, or it would leave its load balancer.
 		return n.settingsError
 	case status.State == health.Isolated:

@@ -171,7 +171,7 @@ func (n *node) startAgent() (err error) {
 	agentConfig := catalog.Config{
 		Self: n.self, Bootstrap: config.Bootstrap, Join: config.Join, Cluster: config.Cluster, RepairDelay: config.RepairDelay,
 		DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), DialRaft: n.newServiceDialer(eventloop.ServiceCatalogRaft),
-		ExplicitSettings: config.ExplicitSettings, IsStopping: n.isAboutToExit, Logger: n.logger,
+		ExplicitSettings: config.ExplicitSettings, HostServesClients: n.hostServesClients(), IsStopping: n.isAboutToExit, Logger: n.logger,
 	}
 	if config.isBroker() {
 		agentConfig.DataDirectory = config.DataDirectory

@@ -48,6 +48,11 @@ func (n *node) isHostStopping() bool {
 	return n.config.Supervision != nil && n.config.Supervision.Table.IsStopping.Load()
 }
 
+// hostServesClients reports whether a load balancer may judge this node's host by the node's readiness.
+func (n *node) hostServesClients() bool {
+	return n.config.servesClients() || n.config.Supervision != nil && n.config.Supervision.Table.ServesClients.Load()
+}
+
 // isAboutToExit is catalog.Config.IsStopping.
 func (n *node) isAboutToExit() bool {
 	supervision := n.config.Supervision

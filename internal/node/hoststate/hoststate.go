@@ -70,6 +70,8 @@ type Table struct {
 	Nodes [MaxNodeCount]Node
 	// The supervisor writes the other fields.
 	NodeCount atomic.Uint32
+	// ServesClients is set before the first child starts, if any node has a gateway's role.
+	ServesClients atomic.Bool
 	// TickCount grows while the supervisor works.
 	TickCount  atomic.Uint64
 	IsStopping atomic.Bool

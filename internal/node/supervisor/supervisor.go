@@ -277,6 +277,9 @@ func (s *supervisor) prepareChildren() error {
 			}
 			return files
 		}
+		if n.plan.servesClients() {
+			s.table.ServesClients.Store(true)
+		}
 		s.nodes = append(s.nodes, n)
 	}
 	if s.ports.admin.file == nil {
