@@ -7,6 +7,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // Free memory and the sums of the ledger are local, so they decide before the append and never in Apply.
@@ -36,6 +37,9 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
+		if !s.admitPinVisits(command) {
+			return refusal{status: wire.StatusBusy}
+		}
 	} else if s.hasBackloggedMember() {
 		return refusal{status: wire.StatusBusy}
 	}
@@ -48,6 +52,9 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	}
 	demand := s.state.EstimateDemand(command)
 	heldBytes := s.estimateHeldBytes(demand.Principal)
+	if isReserveLow && pool.IsHeavy(heldBytes) {
+		demand.ByteCount += demand.ExemptBytes
+	}
 	if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged {
 		return refused
 	}
@@ -58,7 +65,7 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 		pool.Used += unseenBytes
 		mustWait = !pending.Admits(s.pendingBytes, commandBytes) || addsMessage && (isReserveLow || !pool.Admits(heldBytes, demand.ByteCount))
 	}
-	if mustWait {
+	if mustWait || demand.ByteCount == 0 && !s.state.ReserveRemoval(command, b.clock.Now) {
 		return refusal{status: wire.StatusBusy}
 	}
 	return refusal{}
@@ -86,6 +93,13 @@ func (b *Broker) chargeFilterFeed(f *filterFeed, byteCount int64) {
 
 func (b *Broker) admitFilterFeed(f *filterFeed, request *wire.ChargedFilterFeed) refusal {
 	pool, heldBytes := b.getClientPool(), b.memory.ledger.Estimate(f.account)
+	if !b.filters.costs.CanAdd(f.account, f.filter) {
+		principal := fairshare.DecodePrincipal(request.Principal)
+		b.recordRefusal(principal, wire.StatusSubjectQuota, false)
+		b.memory.detail = fmt.Appendf(b.memory.detail[:0], "%s has too many patterns of \"+\" in filters of more than %d levels: they may have %d levels in total",
+			principal, filter.MaxFreeLevelCount, filter.MaxCostLevelCount)
+		return refusal{status: wire.StatusSubjectQuota, detail: b.memory.detail}
+	}
 	// A failover ends only the feeds of a principal that causes the shortage.
 	if len(request.Principal) == 0 || !request.IsNew && !pool.IsHeavy(heldBytes) {
 		return refusal{}

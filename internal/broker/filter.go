@@ -52,6 +52,7 @@ type filterShard struct {
 
 type filterTable struct {
 	trie  filter.Trie[*filterFeed]
+	costs filter.CostAccount[fairshare.Key]
 	byKey map[filterFeedKey]*filterFeed
 	// feeds is in order of watermarkAt, and drops a removed feed at its turn.
 	feeds fifo.Queue[*filterFeed]
@@ -177,6 +178,7 @@ func (s *shard) addToFilterFeed(f *filterFeed) {
 	if len(f.shards) == 0 {
 		b.filters.byKey[f.filterFeedKey] = f
 		b.filters.trie.Add(f.filter, f)
+		b.filters.costs.CountFilter(f.account, f.filter, 1)
 		b.chargeFilterFeed(f, f.countBytes())
 		b.scheduleWatermark(f)
 	}
@@ -206,6 +208,7 @@ func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
 		f.shards = nil
 		delete(b.filters.byKey, f.filterFeedKey)
 		b.filters.trie.Remove(f.filter, f)
+		b.filters.costs.CountFilter(f.account, f.filter, -1)
 		b.chargeFilterFeed(f, -f.countBytes())
 	}
 	return true

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/topic"
@@ -53,6 +55,9 @@ type memoryAccount struct {
 	scarcePeerCount int
 	// residentBytes is the pool's size at the last call of Config.LimitHeap.
 	residentBytes int64
+
+	// pinVisitsPaidAt is the time at which the token bucket of admitPinVisits is full again.
+	pinVisitsPaidAt time.Duration
 
 	refusals fairshare.Refusals
 	eviction evictionRequest

@@ -78,7 +78,7 @@ func (b *Broker) handleRelayedResult(_ link.Session, body []byte) error {
 		return err
 	}
 	if origin := b.links.GetPeer(relayed.Origin); origin != nil {
-		sendResult(origin, &relayed.Result)
+		sendResult(origin, b.limitResult(origin, &relayed.Result))
 	}
 	return nil
 }

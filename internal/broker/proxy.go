@@ -93,10 +93,10 @@ func (b *Broker) handleProxiedPropose(proxy link.Session, body []byte) error {
 
 // relayResult asks all other members to pass on a result, since it is not known which has a link to origin.
 func (s *shard) relayResult(origin wire.NodeID, result *wire.Result) {
-	relayed := wire.RelayedResult{Origin: origin, Result: *result}
 	for _, member := range s.group.GetRecord().Members {
 		if peer := s.broker.links.GetPeer(member.Node); peer != nil && member.Node != s.broker.self {
-			peer.Commit(relayed.Append(peer.Buffer(len(result.Value))), stream.Immediate)
+			relayed := wire.RelayedResult{Origin: origin, Result: *s.broker.limitResult(peer, result)}
+			peer.Commit(relayed.Append(peer.Buffer(len(relayed.Result.Value))), stream.Immediate)
 		}
 	}
 }

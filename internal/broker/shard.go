@@ -60,6 +60,9 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	if s.state.GetVersion() == wire.InitialShardVersion {
 		s.checkInitialEntry(entry)
 	}
+	if wire.CommandKind(entry.Command[0]) == wire.CommandRecord {
+		s.limitRetainedValue(entry, acknowledge)
+	}
 	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
 	s.endHistory.recordEnd(s.broker.clock.Now, s.state.GetEndOffset())
 	if s.pendingBytes > 0 {
@@ -87,7 +90,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		s.completePastEnd(entry.Command, result)
 		origin := s.broker.links.GetPeer(entry.Origin)
 		if origin != nil {
-			sendResult(origin, result)
+			sendResult(origin, s.broker.limitResult(origin, result))
 		}
 		if origin == nil || s.broker.isReportedSlowBy(origin) {
 			s.relayResult(entry.Origin, result)

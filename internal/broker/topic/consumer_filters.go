@@ -31,6 +31,8 @@ type consumerFilterSet struct {
 	filters []*consumerFilter
 	// forgottenOffset is the offset from which no forgotten topic had a message.
 	forgottenOffset uint64
+	// costs is derived from the records, by their owners.
+	costs filter.CostAccount[string]
 }
 
 func (s *consumerFilterSet) find(pattern string) (index int, found bool) {
@@ -45,11 +47,13 @@ func (s *consumerFilterSet) prepareFilter(pattern string) *consumerFilter {
 	return &consumerFilter{text: unique.Make(pattern), forgottenOffset: s.forgottenOffset}
 }
 
-// countRecord counts a record of f, which may be nil. sign is 1 for an addition and -1 for a removal.
-func (s *consumerFilterSet) countRecord(f *consumerFilter, sign int) {
+// countRecord counts a record that has a filter. sign is 1 for an addition and -1 for a removal.
+func (s *consumerFilterSet) countRecord(record *keyedRecord, sign int) {
+	f := record.filter
 	if f == nil {
 		return
 	}
+	s.costs.CountFilter(record.owner, f.getText(), sign)
 	f.recordCount += sign
 	switch index, found := s.find(f.getText()); {
 	case !found:
@@ -65,6 +69,9 @@ func (s *Shard) selectRecordFilter(previous *keyedRecord, command *wire.RecordCo
 	case previous != nil && previous.filter != nil:
 		return previous.filter, previous.forgottenRedeliveryOffset
 	case len(command.Filter) == 0 || filter.Validate(string(command.Filter)) != nil:
+		return nil, 0
+	case s.GetVersion() >= wire.VersionFilterCosts && !s.records.filters.costs.CanAdd(string(command.Owner), string(command.Filter)):
+		// The record works without it, with less exact gaps.
 		return nil, 0
 	}
 	return s.records.filters.prepareFilter(string(command.Filter)), s.records.filters.forgottenOffset
@@ -185,7 +192,7 @@ func (s *Shard) readConsumerFilter(r *wire.Reader) error {
 	record := set.queue[index]
 	record.filter, record.forgottenRedeliveryOffset = set.filters.prepareFilter(pattern), redeliveryOffset
 	record.filter.forgottenOffset = forgottenOffset
-	set.filters.countRecord(record.filter, 1)
+	set.filters.countRecord(record, 1)
 	set.charge(record.owner, decodeOwner([]byte(record.owner)), usage{bytes: consumerFilterBytes})
 	return nil
 }

@@ -2,6 +2,7 @@ package topic
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -12,12 +13,17 @@ import (
 // limit can still update its sessions.
 const recordGrowthStepBytes = 1 << 10
 
+// removalReservationTimeout ends a reservation whose removal was lost, or refused in apply.
+const removalReservationTimeout = 100 * time.Millisecond
+
 // Demand is what a command would add to a shard's memory.
 type Demand struct {
 	// Principal aliases the command.
 	Principal fairshare.Principal
 	// ByteCount is 0 for a read, a removal, a renewal or a duplicate.
 	ByteCount int64
+	// ExemptBytes is the growth of a record that ByteCount omits.
+	ExemptBytes int64
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
 	// IsNewLease means that the command would create a consumer group's lease record.
@@ -57,11 +63,50 @@ func (s *Shard) estimatePublishBytes(publish *wire.PublishCommand) int64 {
 	if publish.Flags&wire.PublishRetain == 0 {
 		return byteCount
 	}
-	// Retained messages may never expire, so refusing their removal could make the refusals permanent.
-	if _, stored := s.retained.find(publish.Topic); stored != nil && !hasPayload(publish.Content) {
+	if s.findExemptRemoval(publish) != nil {
 		return 0
 	}
 	return byteCount + countRetainedBytes(publish.Topic, publish.Content)
+}
+
+// findExemptRemoval returns the retained message that publish removes, if no limit may refuse that. Retained messages
+// may never expire, so the refusals could otherwise be permanent. A removal is stored with its headers, which must
+// therefore be no larger than what it frees.
+func (s *Shard) findExemptRemoval(publish *wire.PublishCommand) *retainedEntry {
+	var content wire.Content
+	if publish.Flags&wire.PublishRetain == 0 || content.Decode(publish.Content) != nil || len(content.Payload) > 0 {
+		return nil
+	}
+	if _, stored := s.retained.find(publish.Topic); stored != nil && int64(len(content.Headers)) <= countRetainedBytes(stored.Topic, stored.Content) {
+		return stored
+	}
+	return nil
+}
+
+// ReserveRemoval returns false if command is an exempt removal of a message whose removal was admitted shortly before
+// now, which is the leader's clock. Only the first of them frees anything, so the others wait until it is applied.
+func (s *Shard) ReserveRemoval(command []byte, now time.Duration) bool {
+	var publish wire.PublishCommand
+	if wire.CommandKind(command[0]) != wire.CommandPublish || publish.Decode(command) != nil {
+		return true
+	}
+	if stored := s.findExemptRemoval(&publish); stored != nil {
+		if now < stored.reservedUntil {
+			return false
+		}
+		stored.reservedUntil = now + removalReservationTimeout
+	}
+	return true
+}
+
+// EstimatePinVisits returns the number of topics that a record command would visit to create a filter's pin.
+func (s *Shard) EstimatePinVisits(command []byte) int {
+	var record wire.RecordCommand
+	if record.Decode(command) != nil || record.Operation != wire.RecordPin || s.CountTopics() > maxPinVisitCount ||
+		s.estimateRecordBytes(&record) == 0 || !s.filterPins.canAdd(string(record.Key)) {
+		return 0
+	}
+	return s.CountTopics()
 }
 
 func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
@@ -70,6 +115,10 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 		return Demand{}
 	}
 	demand := Demand{Principal: decodeOwner(command.Owner), ByteCount: s.estimateRecordBytes(command)}
+	isWrite := command.Operation == wire.RecordPut || command.Operation == wire.RecordSwap
+	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {
+		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
+	}
 	isLease := bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix))
 	demand.IsNewLease = isLease && demand.ByteCount > 0 && s.records.byKey[string(command.Key)] == nil
 	if demand.IsNewLease {

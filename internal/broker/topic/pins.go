@@ -45,6 +45,8 @@ type filterPinSet struct {
 	// pins is sorted by filter.
 	pins []*filterPin
 	trie filter.Trie[*filterPin]
+	// costs is derived from the pins, by their owners.
+	costs filter.CostAccount[string]
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
 	// matches is scratch space.
@@ -54,6 +56,7 @@ type filterPinSet struct {
 
 // chargePin charges for a pin if sign is 1, and releases it if sign is -1.
 func (s *filterPinSet) chargePin(pin *filterPin, sign int64) {
+	s.costs.CountFilter(pin.owner, pin.filter, int(sign))
 	s.charge(pin.owner, decodeOwner([]byte(pin.owner)), usage{sign, sign * countPinBytes(pin.filter)})
 }
 
@@ -114,7 +117,8 @@ func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.S
 		return wire.StatusInvalid
 	case !set.canAdd(pattern):
 		return wire.StatusMemoryLimit
-	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit):
+	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit),
+		s.GetVersion() >= wire.VersionFilterCosts && !set.costs.CanAdd(owner, pattern):
 		return wire.StatusSubjectQuota
 	default:
 		set.add(index, &filterPin{filter: pattern, owner: owner, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})

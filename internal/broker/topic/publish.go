@@ -84,6 +84,9 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 		removedOffset, _ := s.removals.findRemovedOffset(publish.Topic)
 		hasQuota = s.store.RecountQuota(chain, len(publish.Content), removedOffset)
 	}
+	if !hasQuota && s.GetVersion() >= wire.VersionExemptRemoval {
+		return s.findExemptRemoval(publish) != nil
+	}
 	return hasQuota && (publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(s.makeRetainedEntry(publish, wire.Position{})))
 }
 

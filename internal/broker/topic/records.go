@@ -90,7 +90,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
 	s.countGroupRecord(record, 1)
-	s.filters.countRecord(record.filter, 1)
+	s.filters.countRecord(record, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
 
@@ -101,7 +101,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
 	s.countGroupRecord(record, -1)
-	s.filters.countRecord(record.filter, -1)
+	s.filters.countRecord(record, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
 		s.byKey, s.queue = nil, nil
@@ -137,9 +137,13 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 			// A subscription without its pin only has less exact gaps.
 			s.applyPin(command.ConvertToPin())
 		}
-		return status, head, s.retained.encodeOne(read.Topic)
+		readStatus, _, value := s.retained.encodeResult(head, s.retained.listOne(read.Topic))
+		if readStatus != wire.StatusAcknowledged {
+			status = readStatus
+		}
+		return status, head, value
 	case wire.RecordListRetained:
-		return wire.StatusAcknowledged, wire.Position{}, s.retained.listMatches(command.Key, command.Value).Append(nil)
+		return s.retained.encodeResult(wire.Position{}, s.retained.listMatches(command.Key, command.Value))
 	case wire.RecordListRetainedBefore:
 		return s.listRetainedBefore(command.ConvertToListRetained())
 	case wire.RecordFindPastEnd:

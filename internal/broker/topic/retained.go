@@ -21,6 +21,8 @@ type retainedEntry struct {
 	expiresAt time.Duration
 	// principal is charged if the content has no publisher.
 	principal fairshare.Key
+	// reservedUntil is local to a leader, and is not part of the state; see Shard.ReserveRemoval.
+	reservedUntil time.Duration
 }
 
 // makeRetainedEntry returns an entry that aliases publish.
@@ -38,6 +40,8 @@ type retainedSet struct {
 	messages []*retainedEntry
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
+	// maxValueBytes, unless 0, is the argument of Shard.LimitRetainedValue.
+	maxValueBytes int
 	// usageAccount charges each message to its publisher.
 	usageAccount
 }
@@ -131,10 +135,27 @@ func (s *retainedSet) releaseSpareCapacity() {
 	}
 }
 
-func (s *retainedSet) encodeOne(name []byte) []byte {
-	_, message := s.find(name)
-	if message == nil {
-		return nil
+// LimitRetainedValue makes the next reads of retained messages answer wire.StatusBusy instead of copying more than
+// limitBytes. The limit is local, and changes no state.
+func (s *Shard) LimitRetainedValue(limitBytes int) { s.retained.maxValueBytes = limitBytes }
+
+// encodeResult returns the result of a successful read.
+func (s *retainedSet) encodeResult(position wire.Position, list *wire.RetainedList) (wire.Status, wire.Position, []byte) {
+	byteCount := 0
+	for _, message := range list.Messages {
+		byteCount += len(message.Topic) + len(message.Content)
 	}
-	return (&wire.RetainedList{Messages: []wire.RetainedMessage{message.RetainedMessage}}).Append(nil)
+	if s.maxValueBytes > 0 && byteCount > s.maxValueBytes {
+		return wire.StatusBusy, wire.Position{}, nil
+	}
+	return wire.StatusAcknowledged, position, list.Append(nil)
+}
+
+// listOne returns a list with the topic's retained message, if it has one.
+func (s *retainedSet) listOne(name []byte) *wire.RetainedList {
+	list := new(wire.RetainedList)
+	if _, message := s.find(name); message != nil {
+		list.Messages = append(list.Messages, message.RetainedMessage)
+	}
+	return list
 }

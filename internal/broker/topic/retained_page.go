@@ -73,7 +73,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 		}
 	}
 	list.Messages = preceding
-	return wire.StatusAcknowledged, cursor.ConvertToPosition(), list.Append(nil)
+	return s.retained.encodeResult(cursor.ConvertToPosition(), list)
 }
 
 // skipRemoved returns the first offset from offset on at which a reader of the stream gets the topic's messages. A retention

@@ -1,0 +1,34 @@
+package topic_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+func TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot(t *testing.T) {
+	const levelCount = 256
+	const shapeCount = filter.MaxCostLevelCount / levelCount
+	for version, expected := range map[int]wire.Status{wire.VersionFilterCosts - 1: wire.StatusAcknowledged, wire.VersionFilterCosts: wire.StatusSubjectQuota} {
+		f := newFixtureOfVersion(t, topic.Config{}, version)
+		pinFilter := func(owner string, wildcardIndex int) wire.Status {
+			text := strings.Repeat("a/", wildcardIndex) + "+" + strings.Repeat("/a", levelCount-1-wildcardIndex)
+			status, _, _ := f.Apply(f.now, wire.PinCommand{Filter: []byte(text), Owner: []byte(owner), Lifetime: time.Hour}.Append(nil))
+			return status
+		}
+		for index := range shapeCount {
+			checkEqual(t, "status within the limit", pinFilter("mqtt/heavy", index), wire.StatusAcknowledged)
+		}
+		if err := f.Restore(f.AppendSnapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
+		checkEqual(t, "status above the limit", pinFilter("mqtt/heavy", shapeCount), expected)
+		checkEqual(t, "status of another owner", pinFilter("mqtt/light", shapeCount+1), wire.StatusAcknowledged)
+		f.advance(3 * time.Hour)
+		checkEqual(t, "status after the expiry", pinFilter("mqtt/heavy", shapeCount), wire.StatusAcknowledged)
+	}
+}
