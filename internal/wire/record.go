@@ -66,7 +66,39 @@ const (
 	// For TimeToLiveMillis, RecordGetOrStart then returns its cursor instead of the stream's start, and never that of
 	// an earlier eviction. It needs VersionLeaseEviction.
 	RecordEvictLease
+	// RecordGetWithAge is a RecordGet whose value, if there is a record, starts with the milliseconds of log time since
+	// the write of Value, in 8 bytes. It needs VersionRecordAge.
+	RecordGetWithAge
 )
+
+const (
+	// VersionRecordAge adds RecordGetWithAge.
+	VersionRecordAge = 5
+	// VersionWillFence adds WillFenced.
+	VersionWillFence = 5
+)
+
+// WillFenced is a flag of RecordCommand.WillFlags. A WillFence then follows the Content in Value.
+const WillFenced PublishFlags = 1 << 7
+
+// WillFence makes a will a publish of Producer, so that its topic accepts no counter up to Counter afterwards.
+type WillFence struct{ Producer, Counter uint64 }
+
+// Append appends the fence.
+func (f WillFence) Append(buffer []byte) []byte {
+	return AppendUint64(AppendUint64(buffer, f.Producer), f.Counter)
+}
+
+// SplitWillFence separates the Value of a will with WillFenced. The fence is zero if value has no room for one.
+func SplitWillFence(value []byte) (content []byte, fence WillFence) {
+	const fenceBytes = 16
+	contentBytes := len(value) - fenceBytes
+	if contentBytes < 0 || new(Content).Decode(value[:contentBytes]) != nil {
+		return value, WillFence{}
+	}
+	r := NewReader(value[contentBytes:])
+	return value[:contentBytes], WillFence{Producer: r.ReadUint64(), Counter: r.ReadUint64()}
+}
 
 // RecordCommand operates on a keyed record of the shard to which it is proposed. Keys are independent
 // of topic names; each user of records has its own key prefix.

@@ -153,6 +153,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return s.applyPin(command.ConvertToPin()), wire.Position{}, nil
 	case wire.RecordEvictLease:
 		return s.evictLease(&command), wire.Position{}, nil
+	case wire.RecordGetWithAge:
+		return s.getRecordWithAge(command.Key)
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
@@ -176,6 +178,9 @@ func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
 	lastOperation := wire.RecordPin
 	if s.GetVersion() >= wire.VersionLeaseEviction {
 		lastOperation = wire.RecordEvictLease
+	}
+	if s.GetVersion() >= wire.VersionRecordAge {
+		lastOperation = wire.RecordGetWithAge
 	}
 	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
@@ -275,12 +280,16 @@ func (s *Shard) expireRecord(record *keyedRecord) {
 		return
 	}
 	s.records.replace(record, &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime})
+	encoded, flags, fence := s.splitWill(record)
 	var content wire.Content
-	_ = content.Decode(record.value) // isValidRecord has decoded it.
+	_ = content.Decode(encoded) // isValidRecord or splitWill has decoded it.
 	content.UnixMicro += (s.now - record.writtenAt).Microseconds()
 	publish := wire.PublishCommand{Topic: record.willTopic, Content: content.Append(nil)}
 	if s.retained.hasQuota(s.makeRetainedEntry(&publish, wire.Position{})) {
-		publish.Flags = record.willFlags
+		publish.Flags = flags
+	}
+	if s.publishFencedWill(publish, fence) {
+		return
 	}
 	if slot, topic := s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish)); topic != nil {
 		s.appendMessage(slot, topic, &publish)

@@ -28,3 +28,23 @@ func (s *Shard) BuildWillCancellations(subjects []string, maxCount int) (command
 	}
 	return commands
 }
+
+// splitWill returns the encoded Content of a will, its publish flags, and its fence, which may be zero.
+func (s *Shard) splitWill(record *keyedRecord) ([]byte, wire.PublishFlags, wire.WillFence) {
+	if record.willFlags&wire.WillFenced == 0 || s.GetVersion() < wire.VersionWillFence {
+		return record.value, record.willFlags, wire.WillFence{}
+	}
+	content, fence := wire.SplitWillFence(record.value)
+	return content, record.willFlags &^ wire.WillFenced, fence
+}
+
+// publishFencedWill reports whether it has stored will as a publish of the fence's producer. That fails if a later
+// connection has published on the topic, which is a fence as well, or if the topic is at its quota.
+func (s *Shard) publishFencedWill(will wire.PublishCommand, fence wire.WillFence) bool {
+	if fence.Counter == 0 {
+		return false
+	}
+	will.Producer, will.Counter = fence.Producer, fence.Counter
+	status, _ := s.applyPublish(will.Append(nil))
+	return status == wire.StatusAcknowledged
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -55,3 +56,12 @@ func acceptSocket(listener int) (int, netip.AddrPort, error) {
 func countBacklog(int) int { return 0 }
 
 func configureClientListener(int) error { return nil }
+
+// measureRequestAge returns 0, because macOS does not report the time of a socket's last write.
+func measureRequestAge(int) time.Duration { return 0 }
+
+func isEstablished(descriptor int) bool {
+	const stateEstablished = 4 // TCPS_ESTABLISHED of netinet/tcp_fsm.h
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	return err != nil || info.State == stateEstablished
+}

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"errors"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -74,4 +75,19 @@ func configureClientListener(descriptor int) error {
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes),
 		enableKeepAlive(descriptor, unix.TCP_KEEPIDLE),
 	)
+}
+
+// measureRequestAge returns the time since this end sent the last part of the TCP, TLS or WebSocket handshake, which
+// a client awaits before its request. For TCP, the kernel's time is that of the client's answer, a round trip later.
+func measureRequestAge(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_sent)*time.Millisecond + time.Duration(info.Rtt)*time.Microsecond
+}
+
+func isEstablished(descriptor int) bool {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || info.State == unix.BPF_TCP_ESTABLISHED
 }

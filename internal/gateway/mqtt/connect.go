@@ -30,9 +30,12 @@ type handshake struct {
 	// willContent is nil without a will.
 	willContent *wire.Content
 
-	// noticedOwner is the last connection that was asked to release the session by releaseDeadline.
-	noticedOwner    uint64
-	releaseDeadline time.Duration
+	// predecessor is the last connection that the handshake has found to be earlier than its own.
+	predecessor connectionID
+	// noticedOwner is the last connection that was asked, at noticedAt, to release the session. Its releaseTimeout
+	// counts from releasableSince, which is stream.Never while the notice is not stored.
+	noticedOwner               uint64
+	noticedAt, releasableSince time.Duration
 }
 
 func (c *connection) handleConnect(body []byte) *packet.Error {
@@ -135,9 +138,17 @@ func (h *handshake) abort(operation string, status wire.Status) {
 	h.continueClosing()
 }
 
-func (h *handshake) accept() {
+func (h *handshake) activate() {
 	// MQTT allows one and a half times the keepalive.
 	if h.IsClosed() || !h.Activate(h.keepAlive*3/2, 0) {
+		h.abort("accept the connection", wire.StatusRetry)
+		return
+	}
+	h.cancelEarlierWills(h.accept)
+}
+
+func (h *handshake) accept() {
+	if h.IsClosed() {
 		h.abort("accept the connection", wire.StatusRetry)
 		return
 	}

@@ -160,8 +160,8 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 	if hasExpiry {
 		c.setSessionExpiry(expiry.Integer)
 	}
-	c.Conn.Close()
 	c.Release()
+	c.closeAfterWillCancellation()
 	return true, nil
 }
 
@@ -206,6 +206,7 @@ func (c *connection) HandleDrain() {
 func (c *connection) HandleClose(error) {
 	c.Release()
 	c.stopSubscriptions()
+	c.dropPendingRequests()
 	c.outbox.freeBacklogContents()
 	statistics := &c.server.statistics
 	if c.phase == phaseConnected {

@@ -87,7 +87,15 @@ func (p *publisher) sendAttempts() {
 	p.isSending = false
 	if deadline := p.producer.GetDeadline(); deadline < p.timerAt {
 		p.timerAt = deadline
-		s.timers.Add(deadline, p.handleTimer)
+		s.timers.Add(deadline, c.bindWeakly((*connection).handlePublisherTimers))
+	}
+}
+
+func (c *connection) handlePublisherTimers() {
+	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+		if next != nil {
+			next.handleTimer()
+		}
 	}
 }
 

@@ -85,6 +85,7 @@ func (s *Server) GetStatistics() Statistics { return s.statistics }
 // Accept is the stream.Acceptor for MQTT connections.
 func (s *Server) Accept(conn stream.Conn) stream.Handler {
 	c := &connection{server: s}
+	c.session.openedAt = s.clock.Now - stream.GetRequestAge(conn)
 	c.subscriber.Sink = c
 	s.gateway.Register(&c.Client, conn, c)
 	return c
@@ -124,6 +125,17 @@ func (s *Server) schedule(delay time.Duration, task func()) {
 func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
 	const granularity = 20 * time.Millisecond
 	s.timers.Add((s.clock.Now + interval - time.Duration(s.random.Int64N(int64(interval/4)))).Truncate(granularity), task)
+}
+
+// bindWeakly returns a task that calls method unless the session has been released. A long timer needs that, because
+// it would otherwise keep the memory of a closed connection, for which nobody is charged.
+func (c *connection) bindWeakly(method func(c *connection)) func() {
+	s, token := c.server, c.session.token
+	return func() {
+		if target := s.connections[token]; target != nil {
+			method(target)
+		}
+	}
 }
 
 // drawID returns a random value that is not zero.

@@ -41,6 +41,8 @@ type session struct {
 	token    uint64
 	producer uint64
 	version  wire.RecordVersion
+	// openedAt precedes the time at which the client sent its CONNECT. An earlier connection may publish until fencedUntil.
+	openedAt, fencedUntil time.Duration
 	// writtenAt is the start of the last successful write.
 	writtenAt time.Duration
 	// waiters are called after the next write, which starts once no other is in flight.
@@ -104,20 +106,21 @@ func (c *connection) checkSessionLease() {
 }
 
 func (c *connection) scheduleSessionSave() {
+	c.server.schedulePeriodic(c.server.getSaveInterval(), c.bindWeakly((*connection).maintainSession))
+}
+
+func (c *connection) maintainSession() {
 	s := c.server
-	interval := s.getSaveInterval()
-	s.schedulePeriodic(interval, func() {
-		c.checkSessionLease()
-		if c.IsClosed() {
-			return
-		}
-		c.trimInFlight()
-		if c.session.changeCount > 0 && c.getStateLifetime() > 0 || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*interval {
-			c.saveSessionLazily()
-		}
-		c.renewPins()
-		c.scheduleSessionSave()
-	})
+	c.checkSessionLease()
+	if c.IsClosed() {
+		return
+	}
+	c.trimInFlight()
+	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*s.getSaveInterval() {
+		c.saveSessionLazily()
+	}
+	c.renewPins()
+	c.scheduleSessionSave()
 }
 
 // countCursorChange notes that the saved cursors are behind.
@@ -204,14 +207,7 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	s, state := c.server, &c.session
 	timeToLive := c.getStateLifetime() + s.getSessionLease()
 	if isReleased {
-		// Without an expiry, the record stays only to pass its producer to the next connection.
-		timeToLive = c.getStateLifetime()
-		if timeToLive == 0 {
-			timeToLive = leaseMargin
-		}
-		if c.will.isPending && !c.will.isDelayed {
-			timeToLive = max(timeToLive, c.getWillLease())
-		}
+		timeToLive = c.getReleasedTimeToLive()
 	}
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,

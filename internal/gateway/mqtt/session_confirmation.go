@@ -76,6 +76,20 @@ func (c *connection) hasPendingRequests() bool {
 	return q != nil && (len(q.waiting) > 0 || q.pendingCount > 0 || slices.ContainsFunc(q.batch, func(next *request) bool { return !next.isDone() }))
 }
 
+// dropPendingRequests frees the requests of a closed connection, whose release can take as long as an outage.
+func (c *connection) dropPendingRequests() {
+	if !c.hasPendingRequests() {
+		return
+	}
+	c.session.confirmation.hasReadConnack = false
+	if q := c.requests; q != nil {
+		q.waiting, q.batch, q.lookups, q.applied = nil, nil, nil, nil
+	}
+	if deferred := c.subscriptions.deferred; deferred != nil {
+		*deferred = deferredRequests{}
+	}
+}
+
 // updateConfirmation precedes each save.
 func (c *connection) updateConfirmation() {
 	if state := &c.session.confirmation; state.isPending && c.canConfirmSession() {

@@ -3,6 +3,7 @@ package mqtt
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -32,6 +33,13 @@ type sessionRecord struct {
 	ownerNode wire.NodeID
 	// lastCounter is in the range of counters of the latest connection.
 	producer, lastCounter uint64
+	// connectionAge (extended) is the age of that connection at the write. An earlier one may publish for
+	// fenceDuration (extended) after the write.
+	connectionAge, fenceDuration time.Duration
+	// expiry (extended) is set if the session ends before its record: it counts from the write.
+	expiry time.Duration
+	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
+	earlierWills []willReference
 	// willToken is 0 if no will is pending.
 	willToken uint64
 	willShard wire.ShardID
@@ -76,9 +84,14 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}
+	record.connectionAge, record.fenceDuration = c.getAge(), max(c.session.fencedUntil-c.server.clock.Now, 0)
+	if isReleased && c.getReleasedTimeToLive() > c.session.expiry {
+		record.expiry = c.session.expiry
+	}
+	record.earlierWills = c.will.earlier
 	if c.will.isPending {
 		record.willToken, record.willShard = c.session.token, c.will.shard
-		if !c.will.isDiscarded && c.phase != phaseRefused {
+		if !c.will.isDiscarded && !c.isWillRefused() {
 			record.isWillImmediate, record.isWillDelayed = c.getWillDelay() == 0, c.getWillDelay() > 0
 		}
 	}
@@ -139,11 +152,23 @@ func (r *sessionRecord) encode() []byte {
 
 // appendExtension appends the fields with which extendedSessionFormat starts.
 func (r *sessionRecord) appendExtension(buffer []byte) []byte {
-	return wire.AppendBool(wire.AppendBool(buffer, r.isUnconfirmed), r.needsSubscribe)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, r.isUnconfirmed), r.needsSubscribe)
+	for _, duration := range [...]time.Duration{r.connectionAge, r.fenceDuration, r.expiry} {
+		buffer = wire.AppendUint64(buffer, uint64(duration))
+	}
+	buffer = append(buffer, byte(len(r.earlierWills)))
+	for _, earlier := range r.earlierWills {
+		buffer = wire.AppendUint16(wire.AppendUint64(buffer, earlier.token), uint16(earlier.shard))
+	}
+	return buffer
 }
 
 func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	r.isExtended, r.isUnconfirmed, r.needsSubscribe = true, reader.ReadBool(), reader.ReadBool()
+	r.connectionAge, r.fenceDuration, r.expiry = time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64())
+	for range reader.ReadUint8() {
+		r.earlierWills = append(r.earlierWills, willReference{token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16())})
+	}
 }
 
 // decodeSessionRecord returns nil unless value is a record of a known format.

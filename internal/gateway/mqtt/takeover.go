@@ -3,6 +3,7 @@ package mqtt
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -13,6 +14,11 @@ const (
 	// its latest cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
 	releaseTimeout      = 250 * time.Millisecond
 	releasePollInterval = 5 * time.Millisecond
+	// The timeout starts up to maxReleaseExtension later if a failover delays the notice, or delays a read of the
+	// record by more than slowReadDuration.
+	maxReleaseExtension = time.Second
+	slowReadDuration    = releaseTimeout / 2
+	unknownAge          = time.Duration(-1)
 	// unlinkedReleaseTimeout applies instead if this gateway has lost its link with the previous one. That one is probably
 	// hung, and its clients have used up most of failover.MaxPause. If only the link is broken, this still suffices to save.
 	unlinkedReleaseTimeout = disconnectReadDelay + 10*time.Millisecond
@@ -37,7 +43,7 @@ func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionReco
 	h.session.version = version
 	h.swapSession(false, func(answer result) {
 		if answer.status == wire.StatusConflict {
-			h.prepareTakeover(answer)
+			h.prepareTakeover(answer, unknownAge)
 			return
 		}
 		if !answer.isAcknowledged() {
@@ -45,36 +51,70 @@ func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionReco
 			return
 		}
 		h.session.isOwned = true
+		if stored == nil && h.getAge() > maxConnectAge {
+			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
+			return
+		}
 		if stored != nil && stored.owner != h.noticedOwner {
-			h.server.sendTakeoverNotice(stored)
+			h.server.sendTakeoverNotice(stored, func() {})
 		}
 		h.storeWill()
 	})
 }
 
-// prepareTakeover lets the previous owner save its state, and then settles its will. The will comes
-// before the claim, because the claim overwrites the only reference to it.
-func (h *handshake) prepareTakeover(current result) {
+// prepareTakeover lets the previous owner save its state, and then settles its will. recordAge is unknownAge
+// unless current comes from a wire.RecordGetWithAge.
+func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	stored := decodeSessionRecord(current.value)
 	switch {
 	case h.IsClosed():
 		h.abort("claim the session", wire.StatusRetry)
+		return
 	case stored == nil:
+		h.will.earlier = nil
 		h.claimSession(current.getVersion(), nil)
-	case h.needsRelease(stored) && h.awaitRelease(stored):
-	case stored.willToken == 0:
-		h.claimSession(current.getVersion(), stored)
-	default:
-		// A delayed will is due when its session ends (MQTT-3.1.2-8).
-		isDue := stored.isWillImmediate || stored.isWillDelayed && h.cleanStart
-		h.endWill(stored.willShard, stored.willToken, isDue, func(status wire.Status) {
-			if status == wire.StatusAcknowledged {
-				h.claimSession(current.getVersion(), stored)
-			} else {
-				h.abort("settle the previous will", status)
-			}
-		})
+		return
 	}
+	mayBeSuperseded := h.mayBeSuperseded(stored, max(recordAge, 0))
+	switch {
+	case stored.isExtended && recordAge == unknownAge && (mayBeSuperseded || stored.expiry > 0):
+		h.readSession(true)
+		return
+	case mayBeSuperseded:
+		h.abort("claim the session from a later connection", wire.StatusConflict)
+		return
+	}
+	h.predecessor = stored.getConnectionID()
+	if h.needsRelease(stored) && h.awaitRelease(stored) {
+		return
+	}
+	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
+	stored.isResumable = stored.isResumable && !isExpired
+	h.settleStoredWills(stored, h.cleanStart || isExpired, func() { h.claimSession(current.getVersion(), stored) })
+}
+
+// readSession continues with prepareTakeover. Only a cluster with an extended record can read its age.
+func (h *handshake) readSession(readsAge bool) {
+	s, command := h.server, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}
+	if readsAge {
+		command.Operation = wire.RecordGetWithAge
+	}
+	startedAt := s.clock.Now
+	s.proposeRecord(h.session.shard, command, func(answer result) {
+		if !answer.isAcknowledged() {
+			h.abort("read the session", answer.status)
+			return
+		}
+		if s.clock.Now-startedAt > slowReadDuration {
+			// The owner's save has probably met the same failover.
+			h.releasableSince = max(h.releasableSince, s.clock.Now)
+		}
+		recordAge := unknownAge
+		if r := wire.NewReader(answer.value); readsAge && r.HasMore() {
+			recordAge, answer.value = time.Duration(r.ReadUint64())*time.Millisecond, r.ReadRest()
+		}
+		h.prepareTakeover(answer, recordAge)
+	})
 }
 
 // needsRelease reports whether the owner of stored knows something that the record may lack: its latest
@@ -85,27 +125,24 @@ func (h *handshake) needsRelease(stored *sessionRecord) bool {
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.
 func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
-	s, timeout := h.server, releaseTimeout
-	if s.gateway.Routes.IsBrokerUnlinked(stored.ownerNode) {
-		timeout = unlinkedReleaseTimeout
-	}
-	if stored.owner != h.noticedOwner {
-		h.noticedOwner, h.releaseDeadline = stored.owner, s.clock.Now+timeout
-		s.sendTakeoverNotice(stored)
-	}
-	remaining := h.releaseDeadline - s.clock.Now
-	if remaining <= 0 {
-		return false
-	}
-	s.schedule(min(remaining, releasePollInterval+max(timeout-remaining, 0)), func() {
-		s.proposeRecord(h.session.shard, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}, func(answer result) {
-			if answer.isAcknowledged() {
-				h.prepareTakeover(answer)
-			} else {
-				h.abort("read the session", answer.status)
+	s, owner := h.server, stored.owner
+	if owner != h.noticedOwner {
+		h.noticedOwner, h.noticedAt, h.releasableSince = owner, s.clock.Now, stream.Never
+		s.sendTakeoverNotice(stored, func() {
+			if h.noticedOwner == owner {
+				h.releasableSince = s.clock.Now
 			}
 		})
-	})
+	}
+	deadline := min(h.releasableSince, h.noticedAt+maxReleaseExtension) + releaseTimeout
+	if s.gateway.Routes.IsBrokerUnlinked(stored.ownerNode) {
+		deadline = h.noticedAt + unlinkedReleaseTimeout
+	}
+	if s.clock.Now >= deadline {
+		return false
+	}
+	delay := min(releasePollInterval+s.clock.Now-h.noticedAt, releaseTimeout/2, deadline-s.clock.Now)
+	s.schedule(delay, func() { h.readSession(stored.isExtended) })
 	return true
 }
 
@@ -114,6 +151,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.session.producer, h.inbox.lastCounter = h.server.drawID(), 0
 	if stored != nil && stored.lastCounter < maxInheritedCounter {
 		h.session.producer, h.inbox.lastCounter = stored.producer, stored.lastCounter|(countersPerConnection-1)
+		h.inheritFence(stored)
 	}
 	h.inbox.lastCounter++
 
@@ -150,19 +188,21 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 func formatNoticeTopic(node wire.NodeID) []byte { return []byte("$hivelane/takeover/" + node.String()) }
 
 // sendTakeoverNotice asks the owner of a session to close. If the notice is lost, the owner finds out
-// at its next save.
-func (s *Server) sendTakeoverNotice(stored *sessionRecord) {
+// at its next save. It calls done once the notice is stored or has failed.
+func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 	switch {
 	case stored.owner == 0:
+		done()
 	case stored.ownerNode == s.gateway.Self.ID:
 		s.closeReplacedConnection(stored.owner)
+		done()
 	default:
 		content := wire.Content{UnixMicro: s.clock.UnixMicro, Payload: wire.AppendUint64(nil, stored.owner)}
 		notice := wire.PublishCommand{
 			Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 			Topic: formatNoticeTopic(stored.ownerNode), Content: content.Append(nil),
 		}
-		s.propose(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), func(result) {})
+		s.propose(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), func(result) { done() })
 	}
 }
 
@@ -182,6 +222,10 @@ func (s *Server) closeReplacedConnection(token uint64) {
 }
 
 func (c *connection) closeAfterTakeover() {
+	if c.will.isCancelling {
+		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
+		c.saveSession(func(bool) {})
+	}
 	if !c.IsClosed() {
 		c.server.statistics.TakeoverCount++
 		c.disconnect(packet.NewError(packet.ReasonSessionTakenOver, "another connection uses the same client ID"))

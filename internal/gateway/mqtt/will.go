@@ -28,7 +28,11 @@ type will struct {
 	// isDiscarded is set once the will must not be published, and isCancelling until the shard knows that.
 	isDiscarded, isCancelling bool
 	// isDelayed is set once the will only waits for its delay.
-	isDelayed       bool
+	isDelayed bool
+	// replacesEarlier is set once the handshake cancels a delayed will. This one then stands even without a CONNACK.
+	replacesEarlier bool
+	// earlier are the delayed wills that the handshake has yet to cancel.
+	earlier         []willReference
 	version         wire.RecordVersion
 	delay           time.Duration
 	renewalInterval time.Duration
@@ -87,17 +91,23 @@ func (c *connection) getWillLease() time.Duration {
 func (h *handshake) storeWill() {
 	content := h.willContent
 	if content == nil {
-		h.accept()
+		h.activate()
 		return
 	}
 	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
-	h.server.proposeRecord(h.will.shard, wire.RecordCommand{
+	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
-	}, func(answer result) {
+	}
+	if h.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionWillFence {
+		// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
+		fence := wire.WillFence{Producer: h.session.producer, Counter: h.inbox.lastCounter | (countersPerConnection - 1)}
+		command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
+	}
+	h.server.proposeRecord(h.will.shard, command, func(answer result) {
 		h.will.version = answer.getVersion()
 		if answer.isAcknowledged() {
-			h.accept()
+			h.activate()
 		} else {
 			h.abort("store the will", answer.status)
 		}
@@ -106,7 +116,7 @@ func (h *handshake) storeWill() {
 
 func (c *connection) scheduleWillRenewal() {
 	if c.will.isPending && !c.IsClosed() {
-		c.server.schedulePeriodic(c.will.renewalInterval, c.renewWill)
+		c.server.schedulePeriodic(c.will.renewalInterval, c.bindWeakly((*connection).renewWill))
 	}
 }
 
@@ -180,7 +190,7 @@ func (c *connection) settleWill(done func()) {
 	switch {
 	case !c.will.isPending || !c.session.isOwned || c.will.isDiscarded:
 		done()
-	case c.phase == phaseRefused:
+	case c.isWillRefused():
 		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
 	default:
 		renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillDelay()}
@@ -198,10 +208,26 @@ func (c *connection) discardWill() {
 		return
 	}
 	c.will.isDiscarded, c.will.isCancelling = true, true
+	// A drain waits for the cancellation, even while the connection is neither open nor closing.
+	c.server.statistics.ClosingCount++
 	c.cancelWill(c.server.clock.Now+outageTimeout, func() {
 		c.will.isCancelling = false
+		c.server.statistics.ClosingCount--
+		if c.IsClosed() {
+			c.Conn.Close()
+		}
 		c.continueClosing()
 	})
+}
+
+// closeAfterWillCancellation follows a DISCONNECT. The close is its only acknowledgment, so a gateway's death after
+// it must not publish the will.
+func (c *connection) closeAfterWillCancellation() {
+	if c.will.isCancelling {
+		c.server.schedule(willLeaseSlack, c.bindWeakly(func(c *connection) { c.Conn.Close() }))
+	} else {
+		c.Conn.Close()
+	}
 }
 
 func (c *connection) cancelWill(deadline time.Duration, done func()) {

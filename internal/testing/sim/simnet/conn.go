@@ -32,6 +32,8 @@ type conn struct {
 	window  congestionWindow
 	// isFromClient marks the server's end of a client's connection.
 	isFromClient bool
+	// dialedAt is the World's time at which the dial began.
+	dialedAt time.Duration
 
 	// queue holds the bytes that the kernel has not accepted.
 	queue        []byte
@@ -118,6 +120,12 @@ func (c *conn) Close() {
 }
 
 func (c *conn) GetRemoteAddress() string { return c.peer.process.Address }
+
+// GetRequestAge implements stream.RequestAgeReporter.
+func (c *conn) GetRequestAge() time.Duration { return c.process.world.now - c.dialedAt }
+
+// HasPeerClosed implements stream.RequestAgeReporter.
+func (c *conn) HasPeerClosed() bool { return c.hasReceivedEnd }
 
 func (c *conn) hasInput() bool {
 	hasBytesToOffer := c.arrivedBytes > c.offeredBytes || c.mustOfferAgain && c.arrivedBytes > 0

@@ -165,7 +165,7 @@ func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fa
 		case server == nil || server.getAcceptor(isClient) == nil:
 			p.Call(func() { fail(errRefused) })
 		default:
-			local, remote := &conn{process: p}, &conn{isFromClient: isClient, process: server}
+			local, remote := &conn{process: p}, &conn{isFromClient: isClient, process: server, dialedAt: w.now - roundTrip}
 			local.peer, remote.peer = remote, local
 			local.isRing = w.shareHost(p.Address, address)
 			remote.isRing = local.isRing

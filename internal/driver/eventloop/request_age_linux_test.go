@@ -1,0 +1,32 @@
+package eventloop
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+func TestUnreadRequestHasAnAgeAndShowsItsClose(t *testing.T) {
+	runWithEachStack(t, func(t *testing.T, loop *Loop, stack protocolStack) {
+		var server *conn
+		client := stack.connect(t, loop, func(accepted stream.Conn) stream.Handler {
+			server = accepted.(*conn)
+			server.SetReadPaused(true)
+			return &testHandler{}
+		})
+		waitUntil(t, loop, func() bool { return server != nil })
+		sentAt := time.Now()
+		sendBytes(t, client, "request")
+		waitUntil(t, loop, func() bool { return time.Since(sentAt) > 100*time.Millisecond })
+		callOnLoop(t, loop, func() {
+			// The kernel counts in ticks of at most 10 ms.
+			minAge := time.Since(sentAt) - 10*time.Millisecond
+			if age := server.GetRequestAge(); age < minAge || server.HasPeerClosed() {
+				t.Errorf("age = %s and HasPeerClosed = %t, expected at least %s and false", age, server.HasPeerClosed(), minAge)
+			}
+		})
+		requireNoError(t, client.Close())
+		waitUntil(t, loop, func() bool { return server.HasPeerClosed() })
+	})
+}

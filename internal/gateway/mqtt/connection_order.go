@@ -1,0 +1,81 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+)
+
+// A CONNECT can wait in the network, in a paused gateway or for its shard, while its client gives up and connects
+// elsewhere. It must not take the session from that later connection, whose publishes its own would then follow. So
+// a handshake compares its age with that of the record's latest connection. Ages need no synchronized clocks.
+
+const (
+	// orderTolerance covers the time between the measurements of two ages. A client that replaces a connection
+	// sooner than that has closed it.
+	orderTolerance = 50 * time.Millisecond
+	// ageResolution is twice the longest tick of the kernel's clock.
+	ageResolution = 20 * time.Millisecond
+	// maxUncomparedAge applies to a closed connection if the record has no age.
+	maxUncomparedAge = 500 * time.Millisecond
+	// maxConnectAge applies without a record. That of a later connection would have stayed for leaseMargin.
+	maxConnectAge = leaseMargin - 3*time.Second
+)
+
+// connectionID identifies one of a session's connections, also after its release.
+type connectionID struct{ producer, counterRange uint64 }
+
+func (r *sessionRecord) getConnectionID() connectionID {
+	return connectionID{r.producer, r.lastCounter / countersPerConnection}
+}
+
+// getAge returns an upper bound of the time since the client sent its CONNECT.
+func (c *connection) getAge() time.Duration { return c.server.clock.Now - c.session.openedAt }
+
+// mayBeSuperseded reports whether the latest connection of stored may be later than this one. recordAge is a
+// lower bound of the time since stored was written.
+func (h *handshake) mayBeSuperseded(stored *sessionRecord, recordAge time.Duration) bool {
+	if stored.getConnectionID() == h.predecessor {
+		return false
+	}
+	age, hasPeerClosed := h.getAge(), stream.HasPeerClosed(h.Conn)
+	storedAge := stored.connectionAge + recordAge
+	switch {
+	case hasPeerClosed && stored.owner != 0:
+		// A proxy can hide any delay, and no client waits for this connection.
+		return true
+	case !stored.isExtended:
+		return hasPeerClosed && age > maxUncomparedAge
+	case hasPeerClosed && age > orderTolerance:
+		return storedAge < age+ageResolution
+	default:
+		return storedAge < age-orderTolerance
+	}
+}
+
+// inheritFence keeps the record, and with it the producer, for as long as an earlier connection may publish. One
+// without a final save may be in a paused gateway, and stops only when its lease ends.
+func (h *handshake) inheritFence(stored *sessionRecord) {
+	h.session.fencedUntil = h.server.clock.Now + stored.fenceDuration
+	if stored.owner != 0 {
+		h.session.fencedUntil = h.server.clock.Now + h.server.getSessionLease()
+	}
+}
+
+// getReleasedTimeToLive returns how long the record stays after the release. Beyond getStateLifetime, it only passes
+// the producer and the will to the next connection.
+func (c *connection) getReleasedTimeToLive() time.Duration {
+	timeToLive := c.getStateLifetime()
+	// The earlier format cannot say that its session ends before the record does.
+	if timeToLive == 0 || c.server.writesExtendedSessions() {
+		timeToLive = max(timeToLive, leaseMargin, c.session.fencedUntil-c.server.clock.Now)
+		if c.will.isPending {
+			// The will's shard counts no time while it has no leader.
+			timeToLive = max(timeToLive, c.getWillDelay()+leaseMargin)
+		}
+	}
+	if c.will.isPending && !c.will.isDelayed {
+		timeToLive = max(timeToLive, c.getWillLease())
+	}
+	return timeToLive
+}

@@ -1,0 +1,135 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestLateConnectReplacesNoLaterConnection(t *testing.T) {
+	for _, test := range []struct {
+		name string
+		// The client gives up after timeout, and its close arrives if isCloseSent.
+		timeout     time.Duration
+		isCloseSent bool
+		// absence, if not 0, is the time from the end of the later connection to the end of the pause.
+		absence   time.Duration
+		clockStep time.Duration
+	}{
+		{name: "close arrives", timeout: time.Second, isCloseSent: true},
+		{name: "close arrives at once", timeout: time.Millisecond, isCloseSent: true},
+		{name: "close is lost", timeout: 200 * time.Millisecond},
+		{name: "wall clock steps", timeout: 200 * time.Millisecond, clockStep: time.Hour},
+		{name: "later connection has ended", timeout: time.Millisecond, isCloseSent: true, absence: 100 * time.Millisecond},
+		{name: "later session has expired", timeout: 200 * time.Millisecond, absence: 5 * time.Second},
+		{name: "later record has expired", timeout: 200 * time.Millisecond, absence: 20 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				c := newCluster(t, seed, gateway.Config{})
+				rider := c.connect(1, "rider")
+				rider.subscribe("trip")
+				c.gateways[0].Pause()
+				c.gateways[0].StepWallClock(test.clockStep)
+				abandoned := c.dial(0)
+				abandoned.send(makeConnect("driver", withSession(1), withWill("trip", 0)))
+				abandoned.send(&packets.Publish{Topic: "trip", Payload: []byte("accepted"), QoS: 1, PacketID: 1})
+				if c.run(test.timeout); test.isCloseSent {
+					abandoned.process.Call(abandoned.conn.Close)
+				}
+				driver := c.connect(1, "driver", withSession(1))
+				driver.publish("trip", "accepted", "completed")
+				if c.run(100 * time.Millisecond); test.absence > 0 {
+					driver.closeSocket()
+				}
+				c.run(test.absence)
+				c.gateways[0].Resume()
+				c.run(20 * time.Second)
+				rider.expectPayloads("accepted", "completed")
+				checkEqual(t, "later connection is closed", driver.isClosed, test.absence > 0)
+				abandoned.expectPlainClose()
+			}
+		})
+	}
+}
+
+func TestDelayedConnectReplacesAnEarlierConnection(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	earlier := c.connect(1, "driver")
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Pause()
+	c.world.Schedule(200*time.Millisecond, c.gateways[0].Resume)
+	c.connect(0, "driver")
+	earlier.expectDisconnect(packets.DisconnectSessionTakenOver)
+}
+
+func TestPublishOfAPausedGatewayDoesNotFollowTheWill(t *testing.T) {
+	for name, publishWill := range map[string]func(c *cluster){
+		"lease ends":        func(c *cluster) { c.run(17 * time.Second) },
+		"client reconnects": func(c *cluster) { c.connect(1, "driver") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				c := newCluster(t, seed, gateway.Config{})
+				dispatch, driver := c.connect(1, "dispatch"), c.connect(0, "driver", withWill("status", 0))
+				dispatch.subscribe("status")
+				c.gateways[0].Pause()
+				driver.send(&packets.Publish{Topic: "status", Payload: []byte("online"), QoS: 1, PacketID: 1})
+				driver.closeSocket()
+				publishWill(c)
+				c.gateways[0].Resume()
+				c.run(20 * time.Second)
+				dispatch.expectPayloads("offline")
+			}
+		})
+	}
+}
+
+func TestPublishOfAPausedGatewayDoesNotFollowAReturnAfterAnAbsence(t *testing.T) {
+	for _, expirySeconds := range []uint32{0, 5} {
+		for _, visitCount := range []int{1, 2} {
+			t.Run(fmt.Sprintf("expiry=%d,visits=%d", expirySeconds, visitCount), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(expirySeconds))
+				rider.subscribe("trip")
+				driver.publish("trip", "1")
+				c.gateways[0].Pause()
+				driver.send(&packets.Publish{Topic: "trip", Payload: []byte("2"), QoS: 1, PacketID: 2})
+				for range visitCount {
+					visitor, _ := c.tryConnect(1, "driver", withSession(expirySeconds))
+					visitor.subscribe("offers")
+					visitor.closeSocket()
+				}
+				c.run(20 * time.Second)
+				// The record has outlived the session.
+				c.connect(1, "driver", withSession(expirySeconds)).publish("trip", "3")
+				c.gateways[0].Resume()
+				c.run(10 * time.Second)
+				rider.expectPayloads("1", "3")
+			})
+		}
+	}
+}
+
+func TestResumeInAFailoverWaitsForTheRelease(t *testing.T) {
+	for brokerIndex := range 3 {
+		for shard := range wire.ShardID(testShardCount) {
+			c := newCluster(t, 1, gateway.Config{})
+			clientID := findClientID(shard, "")
+			rider, driver := c.connect(0, clientID, withSession(30)), c.connect(1, "driver")
+			rider.trySubscribe(nil, packets.SubOptions{Topic: "trip"})
+			driver.publish("trip", "received")
+			rider.expectPayloads("received")
+			rider.process.PowerOff()
+			driver.publish("trip", "missed")
+			c.run(100 * time.Millisecond)
+			c.brokers[brokerIndex].Pause()
+			c.resume(1, clientID, withSession(30)).expectPayloads("missed")
+		}
+	}
+}
