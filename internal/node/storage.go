@@ -24,7 +24,7 @@ const concurrentPurgeCount = 8
 
 func (n *node) newStorage(topology *admin.Topology) *admin.Storage {
 	return &admin.Storage{
-		Topology: topology, ReadUsage: n.readUsage, Purge: n.purgeShards, DescribeKey: n.describePrincipalKey,
+		Topology: topology, ReadUsage: n.readUsage, Purge: n.purgeShards, PurgeArchives: n.purgeArchives, DescribeKey: n.describePrincipalKey,
 		CheckPurge: func() error {
 			return nil
 		},
@@ -56,15 +56,29 @@ func (n *node) readUsage(ctx context.Context, request admin.UsageRequest) (*admi
 	if err != nil {
 		return nil, err
 	}
+	ledCount := len(ids)
+	err = n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker != nil {
+			ids = append(ids, e.Broker.ListArchivedShards()...)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
 	usage, prefixes, principals := new(admin.Usage), admin.UsageTable[string]{}, admin.UsageTable[fairshare.Key]{}
-	for _, id := range ids {
+	for index, id := range ids {
 		var samples []topic.UsageSample
+		addSample := func(sample topic.UsageSample) {
+			sample.Topic, sample.Principal.Subject = slices.Clone(sample.Topic), slices.Clone(sample.Principal.Subject)
+			samples = append(samples, sample)
+		}
 		var isHeld bool
 		err := n.callEngine(ctx, func(e *engine.Engine) {
-			isHeld = e.Broker.VisitUsage(id, func(sample topic.UsageSample) {
-				sample.Topic, sample.Principal.Subject = slices.Clone(sample.Topic), slices.Clone(sample.Principal.Subject)
-				samples = append(samples, sample)
-			})
+			if index < ledCount {
+				isHeld = e.Broker.VisitUsage(id, addSample)
+			} else {
+				e.Broker.VisitArchiveUsage(id, addSample)
+			}
 		})
 		if err != nil {
 			return nil, err
@@ -142,8 +156,9 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 		}
 		purges.Go(func() error {
 			status, purgedBytes := wire.StatusAcknowledged, int64(0)
+			var recreation shardRecreation
 			if filter.HasWildcard(request.Filter) || wire.FindShard([]byte(request.Filter), shardCount) == id {
-				status, purgedBytes = n.purgeShard(ctx, id, request.Filter)
+				status, purgedBytes, recreation = n.purgeShard(ctx, id, request.Filter)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -151,6 +166,10 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 			switch status {
 			case wire.StatusAcknowledged:
 				progress.DoneShards = append(progress.DoneShards, id)
+				if recreation.generation != 0 {
+					progress.RecreatedShards = append(progress.RecreatedShards, admin.RecreatedShard{Shard: id, Generation: recreation.generation})
+					progress.HolderNames = append(progress.HolderNames, recreation.holderNames...)
+				}
 			case wire.StatusTopicQuota:
 				progress.Refusal = fmt.Sprintf("shard %d has had too many purges within the retention window; use a filter that covers earlier ones", id)
 			default:
@@ -159,6 +178,8 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 		})
 	}
 	_ = purges.Wait() // No task returns an error.
+	slices.Sort(progress.HolderNames)
+	progress.HolderNames = slices.Compact(progress.HolderNames)
 	if progress.PurgedBytes > 0 {
 		// Retained messages are on the heap, which an idle broker would collect only minutes later.
 		debug.FreeOSMemory()
@@ -166,28 +187,58 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 	return progress, nil
 }
 
-func (n *node) purgeShard(ctx context.Context, id wire.ShardID, pattern string) (status wire.Status, purgedBytes int64) {
+// purgeArchives enters the event loop once per shard, so that messages pass in between.
+func (n *node) purgeArchives(ctx context.Context, request admin.ArchivePurgeRequest) (*admin.ArchivePurgeResult, error) {
+	result := &admin.ArchivePurgeResult{PurgedBytes: map[wire.ShardID]int64{}}
+	for _, recreated := range request.Shards {
+		var purgedBytes int64
+		err := n.callEngine(ctx, func(e *engine.Engine) {
+			if e.Broker != nil {
+				purgedBytes = e.Broker.PurgeArchives(recreated.Shard, recreated.Generation, []byte(request.Filter))
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		if purgedBytes > 0 {
+			result.PurgedBytes[recreated.Shard] += purgedBytes
+		}
+	}
+	return result, nil
+}
+
+// shardRecreation is the result of broker.Broker.DescribeRecreation.
+type shardRecreation struct {
+	generation  wire.Generation
+	holderNames []string
+}
+
+func (n *node) purgeShard(ctx context.Context, id wire.ShardID, pattern string) (status wire.Status, purgedBytes int64, recreation shardRecreation) {
 	type answer struct {
-		status wire.Status
+		status     wire.Status
+		recreation shardRecreation
 		wire.PurgeResult
 	}
 	for firstSlot := uint32(0); ; {
 		answers, command := make(chan answer, 1), wire.PurgeCommand{FirstSlot: firstSlot, Filter: []byte(pattern)}
 		err := n.callEngine(ctx, func(e *engine.Engine) {
-			e.Broker.ProposePurge(id, &command, func(status wire.Status, result wire.PurgeResult) { answers <- answer{status, result} })
+			generation, holderNames := e.Broker.DescribeRecreation(id)
+			e.Broker.ProposePurge(id, &command, func(status wire.Status, result wire.PurgeResult) {
+				answers <- answer{status, shardRecreation{generation, holderNames}, result}
+			})
 		})
 		if err != nil {
-			return wire.StatusRetry, purgedBytes
+			return wire.StatusRetry, purgedBytes, recreation
 		}
 		select {
 		case received := <-answers:
 			purgedBytes += received.PurgedBytes
 			if received.status != wire.StatusAcknowledged || received.NextSlot == 0 {
-				return received.status, purgedBytes
+				return received.status, purgedBytes, received.recreation
 			}
 			firstSlot = received.NextSlot
 		case <-time.After(failover.MaxPause):
-			return wire.StatusRetry, purgedBytes
+			return wire.StatusRetry, purgedBytes, recreation
 		}
 	}
 }

@@ -4,6 +4,9 @@ package wire
 // It adds the zero ranges of BackfillReply.
 const VersionCompleteErasure = 4
 
+// VersionPurgeKeepsTopics ends the early expiry of a purge's idle topics, which gave their subscribers false gaps.
+const VersionPurgeKeepsTopics = 5
+
 // PurgeCommand removes the stored and the retained messages of the topics that match Filter.
 type PurgeCommand struct {
 	// FirstSlot is 0, or the NextSlot of the previous result.

@@ -24,7 +24,9 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 		}
 		result.PurgedBytes = s.releasePurged(command.Filter)
 	}
-	result.NextSlot = s.shortenIdleTopics(command.Filter, int(command.FirstSlot))
+	if s.version < wire.VersionPurgeKeepsTopics {
+		result.NextSlot = s.shortenIdleTopics(command.Filter, int(command.FirstSlot))
+	}
 	return wire.StatusAcknowledged, result
 }
 

@@ -141,8 +141,21 @@ func TestPurgeFreesInterleavedMessagesRetainedMessagesAndTheQuota(t *testing.T) 
 	f.publish("flood/1", flood)
 }
 
-func TestPurgeShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
+func TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages(t *testing.T) {
 	f := newFixture(t, topic.Config{})
+	for _, name := range []string{"offers/subscribed", "offers/pinned"} {
+		f.Apply(0, wire.AppendTouchCommand(nil, []byte(name)))
+	}
+	f.Apply(0, wire.PinCommand{Filter: []byte("offers/pinned"), Lifetime: time.Hour}.Append(nil))
+	f.purge("offers/#")
+	f.advance(testRetention)
+	checkEqual(t, "CountTopics() after the window", f.CountTopics(), 2)
+	f.advance(time.Hour - 2*testRetention)
+	checkEqual(t, "CountTopics() before the pin ends", f.CountTopics(), 1)
+}
+
+func TestPurgeOfThePreviousVersionShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
+	f := newFixtureOfVersion(t, topic.Config{}, wire.VersionPurgeKeepsTopics-1)
 	for index := range 20_000 {
 		f.Apply(0, wire.AppendTouchCommand(nil, fmt.Append(nil, "reply/", index)))
 	}

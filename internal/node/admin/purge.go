@@ -37,6 +37,9 @@ func (r PurgeRequest) Validate() error { return filter.Validate(r.Filter) }
 type PurgeProgress struct {
 	DoneShards  []wire.ShardID `json:"done_shards"`
 	PurgedBytes int64          `json:"purged_bytes"`
+	// RecreatedShards are among DoneShards. HolderNames are the brokers that may have their earlier generations.
+	RecreatedShards []RecreatedShard `json:"recreated_shards,omitempty"`
+	HolderNames     []string         `json:"holder_names,omitempty"`
 	// Refusal says why a shard cannot be purged now.
 	Refusal string `json:"refusal,omitempty"`
 }
@@ -64,6 +67,8 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 	}
 	report := &PurgeReport{Filter: request.Filter}
 	request.DoneShards = nil
+	archiveRequest := ArchivePurgeRequest{Filter: request.Filter}
+	var holderNames []string
 	for progressAt := time.Now(); ; {
 		answers, shardCount, err := callBrokers[PurgeProgress](ctx, s.Topology, PurgePath, request)
 		for _, progress := range answers {
@@ -71,6 +76,7 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 				request.DoneShards, progressAt = append(request.DoneShards, progress.DoneShards...), time.Now()
 			}
 			report.PurgedBytes += progress.PurgedBytes
+			archiveRequest.Shards, holderNames = append(archiveRequest.Shards, progress.RecreatedShards...), append(holderNames, progress.HolderNames...)
 			if progress.Refusal != "" {
 				err = errors.New(progress.Refusal)
 			}
@@ -79,7 +85,11 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 		slices.Sort(request.DoneShards)
 		request.DoneShards = slices.Compact(request.DoneShards)
 		if err == nil && len(request.DoneShards) == shardCount {
-			return report, waitForCaches(ctx)
+			var archivedBytes int64
+			if archivedBytes, err = s.purgeArchives(ctx, archiveRequest, holderNames); err == nil {
+				report.PurgedBytes += archivedBytes
+				return report, waitForCaches(ctx)
+			}
 		}
 		if err == nil && time.Since(progressAt) > purgeStallTimeout {
 			err = fmt.Errorf("%d shards have no leader that answers; repeat the command once they are available", shardCount-len(request.DoneShards))

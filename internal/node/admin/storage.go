@@ -20,6 +20,8 @@ type Storage struct {
 	// ReadUsage and Purge act on the shards that this node leads.
 	ReadUsage func(ctx context.Context, request UsageRequest) (*Usage, error)
 	Purge     func(ctx context.Context, request PurgeRequest) (*PurgeProgress, error)
+	// PurgeArchives acts on the earlier generations that this node holds.
+	PurgeArchives func(ctx context.Context, request ArchivePurgeRequest) (*ArchivePurgeResult, error)
 	// CheckPurge fails unless every node can apply a purge.
 	CheckPurge func() error
 	// DescribeKey names a principal whose subject no broker knows.
@@ -30,6 +32,7 @@ type Storage struct {
 func (s *Storage) AddPeerRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+UsagePath, newRequestHandler(s.ReadUsage))
 	mux.Handle("POST "+PurgePath, newRequestHandler(s.Purge))
+	mux.Handle("POST "+archivePurgePath, newRequestHandler(s.PurgeArchives))
 }
 
 func (s *Storage) addAdminRoutes(mux *http.ServeMux) {
