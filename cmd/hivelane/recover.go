@@ -75,6 +75,10 @@ func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
 		fmt.Fprintf(output, "  %d shards stay unavailable until these brokers return or are named too: %s\n",
 			result.BlockedShardCount, strings.Join(result.BlockingNodes, ", "))
 	}
+	if policies := result.Policies; policies != nil {
+		fmt.Fprintf(output, "The catalog keeps %d bans and %d retention rules, the newest that a reachable node has. If none of those nodes ran "+
+			"at the last change, check 'hivelane bans' and 'hivelane retention list' afterwards.\n", policies.BanCount, policies.RetentionRuleCount)
+	}
 }
 
 func askConfirmation(command *cobra.Command) error {

@@ -72,6 +72,8 @@ type Agent struct {
 	// connectSignal ends the backoff between sessions, reportSignal requests a report, and saveSignal
 	// requests a write of the state summary.
 	connectSignal, reportSignal, saveSignal wakeup.Signal
+	// urgentSaveSignal ends the saveInterval of the state summary.
+	urgentSaveSignal wakeup.Signal
 	// historySignal requests a write of history.
 	historySignal wakeup.Signal
 	// diskSignal reports a new diskError to superviseDisk.
@@ -84,6 +86,8 @@ type Agent struct {
 	savedHistory savedHistory
 
 	projectedMemoryBytes atomic.Int64
+	// savedVersion is that of the state whose summary this process has last saved.
+	savedVersion atomic.Uint64
 	// hasStopClaim is the claim of ReserveStop.
 	hasStopClaim       atomic.Bool
 	retentionPolicy    atomic.Pointer[wire.RetentionPolicy]
@@ -125,6 +129,8 @@ type Agent struct {
 	// bans is the newest list that the node has seen. applyBans may be nil.
 	bans      control.BanList
 	applyBans func(subjects []string)
+	// offeredPolicies has the newest that gateways have offered since the last state.
+	offeredPolicies policies
 	// stoppedGateways has the senders of the latest stop notices, the oldest first.
 	stoppedGateways []wire.NodeID
 	// peerAddresses maps a data directory to the address at which its broker has been seen. It is needed
@@ -156,23 +162,24 @@ type Agent struct {
 
 func newAgent(config Config) *Agent {
 	a := &Agent{
-		config:        config,
-		logger:        config.Logger,
-		isBroker:      config.Self.Roles.Has(wire.RoleBroker),
-		seeds:         removeDuplicates(slices.Concat(config.Bootstrap, config.Join)),
-		startedAt:     time.Now(),
-		failed:        make(chan error, 1),
-		discovered:    make(chan struct{}),
-		connectSignal: wakeup.NewSignal(),
-		reportSignal:  wakeup.NewSignal(),
-		saveSignal:    wakeup.NewSignal(),
-		historySignal: wakeup.NewSignal(),
-		diskSignal:    wakeup.NewSignal(),
-		peerAddresses: map[uint64]string{},
-		routes:        routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
-		arrivals:      map[string]time.Time{},
-		callers:       map[string]time.Time{},
-		connectError:  errors.New("the node is starting"),
+		config:           config,
+		logger:           config.Logger,
+		isBroker:         config.Self.Roles.Has(wire.RoleBroker),
+		seeds:            removeDuplicates(slices.Concat(config.Bootstrap, config.Join)),
+		startedAt:        time.Now(),
+		failed:           make(chan error, 1),
+		discovered:       make(chan struct{}),
+		connectSignal:    wakeup.NewSignal(),
+		reportSignal:     wakeup.NewSignal(),
+		saveSignal:       wakeup.NewSignal(),
+		urgentSaveSignal: wakeup.NewSignal(),
+		historySignal:    wakeup.NewSignal(),
+		diskSignal:       wakeup.NewSignal(),
+		peerAddresses:    map[uint64]string{},
+		routes:           routeTable{relays: map[string]string{}, searchedAt: map[string]time.Time{}},
+		arrivals:         map[string]time.Time{},
+		callers:          map[string]time.Time{},
+		connectError:     errors.New("the node is starting"),
 	}
 	a.markDiscovered = sync.OnceFunc(func() { close(a.discovered) })
 	a.ctx, a.cancel = context.WithCancel(context.Background())
@@ -189,8 +196,8 @@ func Start(config Config) (*Agent, error) {
 	if a.isBroker {
 		a.goroutines.Go(func() { a.acceptConnections(config.RPCListener, a.serveRequest) })
 		a.goroutines.Go(func() { a.acceptConnections(config.RaftListener, a.serveRaft) })
-		a.goroutines.Go(func() { a.saveOnSignal(a.saveSignal, a.saveState) })
-		a.goroutines.Go(func() { a.saveOnSignal(a.historySignal, a.saveHistory) })
+		a.goroutines.Go(func() { a.saveOnSignal(a.saveSignal, a.urgentSaveSignal, a.saveState) })
+		a.goroutines.Go(func() { a.saveOnSignal(a.historySignal, nil, a.saveHistory) })
 		a.goroutines.Go(a.superviseDisk)
 		a.goroutines.Go(a.runCalls)
 	}
@@ -342,7 +349,7 @@ func (a *Agent) acceptState(state *control.State) error {
 	if previous != nil && state.Version <= previous.Version {
 		return nil
 	}
-	a.state = state
+	a.state, a.offeredPolicies = state, policies{}
 	a.adoptBans(&state.Bans)
 	a.retentionPolicy.Store(&state.RetentionPolicy)
 	a.raiseFinalizedVersion(state.FinalizedVersion)
@@ -351,30 +358,20 @@ func (a *Agent) acceptState(state *control.State) error {
 		clear(a.peerAddresses)
 		a.saveSignal.Notify()
 	}
-	// A host reads the saved state to decide whether it may start without this broker.
-	if previous != nil && a.isDraining(previous) != a.isDraining(state) {
+	if previous != nil && hasSummaryChanged(previous, state) {
 		a.saveSignal.Notify()
+		if previous.DirectoryVersion == state.DirectoryVersion {
+			a.urgentSaveSignal.Notify()
+		}
 	}
 	a.markDiscovered()
 	return nil
 }
 
-func (a *Agent) isDraining(state *control.State) bool {
-	broker, _ := state.FindBroker(a.config.Self.Name)
-	return broker.Draining
-}
-
 // saveInterval spaces the writes of one file, as while many brokers join.
 const saveInterval = time.Second
 
-func (a *Agent) saveState() error {
-	if state := a.getState(); state != nil {
-		return a.dataDirectory.saveState(state)
-	}
-	return nil
-}
-
-func (a *Agent) saveOnSignal(signal wakeup.Signal, save func() error) {
+func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() error) {
 	for {
 		select {
 		case <-signal:
@@ -389,6 +386,6 @@ func (a *Agent) saveOnSignal(signal wakeup.Signal, save func() error) {
 		if err := save(); err != nil {
 			a.recordDiskFailure(err)
 		}
-		wakeup.Wait(a.ctx, saveInterval, nil)
+		wakeup.Wait(a.ctx, saveInterval, urgentSignal)
 	}
 }

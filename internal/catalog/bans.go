@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -34,9 +36,13 @@ func (a *Agent) AttachBanListener(applyBans func(subjects []string)) {
 
 // adoptBans ignores a list that is nil or not newer. The caller holds the mutex.
 func (a *Agent) adoptBans(bans *control.BanList) {
-	if bans == nil || bans.Version <= a.bans.Version {
-		return
+	if bans != nil && bans.Version > a.bans.Version {
+		a.setBans(bans)
 	}
+}
+
+// setBans runs under the mutex.
+func (a *Agent) setBans(bans *control.BanList) {
 	a.bans = *bans
 	a.saveSignal.Notify()
 	if a.applyBans != nil {
@@ -87,6 +93,23 @@ func (l *leader) changeBan(q query) (*BanResponse, error) {
 		current.sendSignal.Notify()
 	}
 	return response, nil
+}
+
+// checkBanVersion returns nil if this leader's list may replace a gateway's of the given version, which may be nil. A higher one
+// means that this leader has been deposed, or that the catalog was restored from copies of its directories.
+func (l *leader) checkBanVersion(gatewayName string, version *uint64) error {
+	if version == nil || *version <= l.node.fsm.getState().Bans.Version {
+		return nil
+	}
+	if err := waitForFuture(l.ctx, l.node.raft.VerifyLeader()); err != nil {
+		return fmt.Errorf("%w: %w", errNoLeader, err)
+	}
+	l.agent.logger.Warn("replacing a gateway's newer bans; the catalog was restored from a copy", "gateway", gatewayName)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.history.AddEvent(time.Now(), problem.Warning, "%s had newer bans than the catalog, whose data directories were restored from copies; "+
+		"check `hivelane bans` and `hivelane retention list`", gatewayName)
+	return nil
 }
 
 // IsBanned reports whether the newest list that this node has seen bans subject.

@@ -165,12 +165,16 @@ type stateSummary struct {
 }
 
 func (d *dataDirectory) saveState(state *control.State) error {
-	summary := stateSummary{State: *state}
+	summary := stateSummary{State: *state, Generation: findHighestGeneration(state)}
 	summary.State.Shards, summary.State.Predecessors = nil, nil
-	for index := range state.Shards {
-		summary.Generation = max(summary.Generation, state.Shards[index].Generation)
-	}
 	return d.writeFile(stateFileName, summary)
+}
+
+func findHighestGeneration(state *control.State) (highest wire.Generation) {
+	for index := range state.Shards {
+		highest = max(highest, state.Shards[index].Generation)
+	}
+	return highest
 }
 
 // loadState returns nil if no state has been saved.

@@ -39,6 +39,8 @@ type description struct {
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// Bans is set if it is more recent than the requester's.
 	Bans *control.BanList `json:"bans,omitempty"`
+	// PolicyVersions is set while the broker knows no leader. It asks a gateway for newer policies.
+	PolicyVersions *policyVersions `json:"policy_versions,omitempty"`
 	// Upgrade is set if the request has NeedsUpgradeReport.
 	Upgrade assignment.UpgradeReport `json:"upgrade,omitzero"`
 }
@@ -62,6 +64,10 @@ func (a *Agent) buildDescription(message *request) description {
 		answer.LeaderAddress = a.session.leaderAddress
 	case message.Sender.DirectoryID != 0 && message.StateVersion == 0:
 		answer.PeerAddresses = maps.Clone(a.peerAddresses)
+	}
+	if answer.LeaderAddress == "" {
+		newest := a.getNewestPolicies()
+		answer.PolicyVersions = &policyVersions{Bans: newest.Bans.Version, Retention: newest.Retention.Version}
 	}
 	if directory := a.directory; directory.Version > message.DirectoryVersion {
 		answer.Directory = &directory
@@ -180,9 +186,13 @@ func (a *Agent) discoverLeader() (string, error) {
 	replies := a.describePeers(a.ctx, addresses, func(result *reply[description]) bool {
 		return result.body.LeaderAddress != "" || needsAnyMember && a.isOtherMember(result)
 	})
-	if !isNew && !a.hasOtherMember(replies) && a.checkSeeds(replies) != nil {
+	switch {
+	case isNew || a.hasOtherMember(replies):
+	case a.checkSeeds(replies) != nil:
 		// The seeds may have founded a second cluster, while the first runs on brokers outside the sample.
 		replies = append(replies, a.describePeers(a.ctx, a.listPeerAddresses(), a.isOtherMember)...)
+	case !a.isBroker:
+		replies = append(replies, a.describePeers(a.ctx, sampleValues(a.listPeerAddresses(), offerProbeCount), a.isOtherMember)...)
 	}
 	if isFounder && !a.hasOtherMember(replies) && slices.ContainsFunc(replies, func(result reply[description]) bool {
 		return result.address == a.seeds[0] && result.sender.Node.ID == a.config.Self.ID
@@ -226,6 +236,9 @@ func (a *Agent) discoverLeader() (string, error) {
 		if result.body.LeaderAddress != "" {
 			return result.body.LeaderAddress, nil
 		}
+	}
+	if !a.isBroker {
+		a.offerPolicies(replies)
 	}
 	return "", errors.Join(append([]error{errNoLeader}, failures...)...)
 }

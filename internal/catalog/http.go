@@ -51,6 +51,14 @@ type RecoverResponse struct {
 	Nodes   []string `json:"nodes"`
 	Applied bool     `json:"applied"`
 	control.LossImpact
+	// Policies is set for a rebuild of the catalog.
+	Policies *PolicyCounts `json:"policies,omitempty"`
+}
+
+// PolicyCounts describes the bans and retention rules with which a rebuilt catalog starts.
+type PolicyCounts struct {
+	BanCount           int `json:"ban_count"`
+	RetentionRuleCount int `json:"retention_rule_count"`
 }
 
 // badRequestError is a fault in the HTTP request itself.

@@ -44,6 +44,9 @@ type leader struct {
 	// sharedHistory is an immutable copy of history, or nil.
 	sharedHistory atomic.Pointer[control.History]
 
+	// summaryVersion is that of this leader's last change for which hasSummaryChanged holds.
+	summaryVersion atomic.Uint64
+
 	// statusMutex guards the encoded answer to operationCachedStatus, and is held while that is refreshed.
 	statusMutex     sync.Mutex
 	encodedStatus   json.RawMessage
@@ -187,6 +190,9 @@ func (l *leader) commit(plan func(now time.Duration, state *control.State) (*con
 		}
 		l.cancel()
 		return false, fmt.Errorf("%w: the change may or may not have been committed: %w", errNoLeader, err)
+	}
+	if hasSummaryChanged(state, l.node.fsm.getState()) {
+		l.summaryVersion.Store(change.Version)
 	}
 	l.reportChange(state, change)
 	l.notifySessions()

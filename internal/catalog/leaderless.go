@@ -24,6 +24,9 @@ type inspection struct {
 	State      []byte              `json:"state,omitempty"`
 	IsSummary  bool                `json:"is_summary,omitempty"`
 	NodeReport *control.NodeReport `json:"node_report,omitempty"`
+	// Policies is set if the request has NeedsPolicies. IsStarting is set until the broker has run for offerDelay.
+	Policies   policies `json:"policies,omitzero"`
+	IsStarting bool     `json:"is_starting,omitempty"`
 }
 
 func (a *Agent) buildInspection(message *request) (*inspection, error) {
@@ -43,7 +46,11 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 	if state == nil && message.StateVersion == 0 {
 		state, answer.IsSummary = a.savedState, true
 	}
+	if message.NeedsPolicies {
+		answer.Policies = a.getNewestPolicies()
+	}
 	a.mutex.Unlock()
+	answer.IsStarting = a.getNow() < offerDelay
 	answer.NodeReport = a.nodeReport.Load()
 	answer.HasLeader = currentLeader != nil && currentLeader.buildView(nil).HasCatalogQuorum()
 	if answer.Report, err = encodeGob(report); err == nil && state != nil && state.Version > message.StateVersion {
@@ -70,10 +77,12 @@ type clusterInspection struct {
 	state     *control.State
 	isSummary bool
 	replies   []reply[inspection]
+	// policies are the newest of any reply, and may be older than the state's.
+	policies policies
 }
 
 // inspectBrokers inspects every broker that this node or the most recent state knows of.
-func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64) (*clusterInspection, error) {
+func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsPolicies bool) (*clusterInspection, error) {
 	result := &clusterInspection{state: a.getState()}
 	var asked []string
 	addresses := append(a.listPeerAddresses(), a.config.Self.Address)
@@ -81,7 +90,7 @@ func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64) (*clus
 		addresses = append(addresses, a.seeds...)
 	}
 	for len(addresses) > 0 {
-		message := request{Kind: kindInspect, PromisedEpoch: promisedEpoch}
+		message := request{Kind: kindInspect, PromisedEpoch: promisedEpoch, NeedsPolicies: needsPolicies}
 		if result.state != nil && !result.isSummary {
 			message.StateVersion = result.state.Version
 		}
@@ -108,6 +117,7 @@ func (s *clusterInspection) addReply(answer reply[inspection]) error {
 		return nil //nolint:nilerr // A broker without an answer counts as unreachable.
 	}
 	s.replies = append(s.replies, answer)
+	s.policies.adoptNewer(answer.body.Policies)
 	if answer.body.State == nil {
 		return nil
 	}
@@ -143,7 +153,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 			return status, nil
 		}
 	}
-	result, err := a.inspectBrokers(ctx, 0)
+	result, err := a.inspectBrokers(ctx, 0, q.Operation == operationRebuild)
 	if err != nil {
 		return nil, err
 	}
@@ -232,15 +242,20 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 	if err != nil {
 		return nil, err
 	}
+	if !slices.ContainsFunc(result.replies, func(answer reply[inspection]) bool { return !answer.body.IsStarting }) {
+		return nil, fmt.Errorf("the brokers have just started, and gateways may still send them newer bans and retention rules: %w", control.ErrRetry)
+	}
 	view, err := result.buildView(state)
 	if err != nil {
 		return nil, err
 	}
-	answer := &RecoverResponse{Nodes: q.Names, LossImpact: view.EstimateLossImpact()}
+	answer := &RecoverResponse{Nodes: q.Names, LossImpact: view.EstimateLossImpact(), Policies: countPolicies(state)}
 	if q.DryRun {
 		return answer, nil
 	}
-	if result, err = a.inspectBrokers(ctx, epoch); err == nil {
+	knownPolicies := result.policies
+	if result, err = a.inspectBrokers(ctx, epoch, true); err == nil {
+		result.policies.adoptNewer(knownPolicies)
 		state, err = result.planRebuild(epoch, q.Names)
 	}
 	if err != nil {
@@ -256,7 +271,7 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 		return nil, err
 	}
 	a.logger.Warn("rebuilt the catalog", "epoch", epoch, "lost_brokers", q.Names)
-	answer.Applied = true
+	answer.Applied, answer.Policies = true, countPolicies(state)
 	return answer, nil
 }
 
@@ -290,5 +305,12 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 	if err := view.CheckUnlinked(lostNames...); err != nil {
 		return nil, err
 	}
-	return s.state.Rebuild(epoch, lostNames)
+	base, newest := *s.state, getStatePolicies(s.state)
+	newest.adoptNewer(s.policies)
+	base.Bans, base.RetentionPolicy = newest.Bans, newest.Retention
+	return base.Rebuild(epoch, lostNames)
+}
+
+func countPolicies(state *control.State) *PolicyCounts {
+	return &PolicyCounts{BanCount: len(state.Bans.Subjects), RetentionRuleCount: len(state.RetentionPolicy.Rules)}
 }

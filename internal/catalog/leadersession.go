@@ -21,6 +21,9 @@ type leaderSession struct {
 	cancel     context.CancelFunc
 	// answeredPoll is the highest poll number in the broker's reports.
 	answeredPoll uint64
+	// savedVersion is the latest nodeMessage.SavedVersion. canSave is set if the broker reports it, and its disk works.
+	savedVersion uint64
+	canSave      bool
 	// settingsError is the result of CheckSettings for the node.
 	settingsError error
 	// nodeReport is nil until the node has sent one.
@@ -38,8 +41,8 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 	var err error
 	if current.isBroker {
 		err = l.registerBroker(message.Registration)
-	} else {
-		err = l.checkGatewayName(message.Registration)
+	} else if err = l.checkGatewayName(message.Registration); err == nil {
+		err = l.checkBanVersion(current.info.Name, message.BanVersion)
 	}
 	if err != nil {
 		l.agent.respond(conn, nil, err)
@@ -72,7 +75,7 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		}
 		report = mergeReport(report, &received)
 		report.Node = current.info.ID
-		if current.isBroker && !l.handleReport(current, report, &received) {
+		if current.isBroker && !l.handleReport(current, report, &received, message.Sender.MaxVersion) {
 			return
 		}
 		current.sendSignal.Notify()
@@ -146,7 +149,7 @@ func (l *leader) removeSession(current *leaderSession) {
 }
 
 // handleReport returns false if the session or its broker has been replaced, or declared lost.
-func (l *leader) handleReport(current *leaderSession, report assignment.Report, message *nodeMessage) bool {
+func (l *leader) handleReport(current *leaderSession, report assignment.Report, message *nodeMessage, peerVersion int) bool {
 	broker, _ := l.node.fsm.getState().FindBroker(current.info.Name)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -159,6 +162,7 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 		l.planSignal.Notify()
 	}
 	l.controller.HandleVoterDigest(current.info.ID, message.VoterDigest)
+	current.savedVersion, current.canSave = message.SavedVersion, peerVersion >= versionSavedState && report.DiskError == ""
 	if message.PollNumber > current.answeredPoll {
 		current.answeredPoll = message.PollNumber
 		l.pollSignal.Notify()
@@ -184,9 +188,8 @@ func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream
 			if message.Updates, version, err = l.node.fsm.getUpdatesAfter(version); err != nil {
 				return
 			}
-		} else if banVersion != nil {
-			bans := l.node.fsm.getState().Bans
-			message.Bans, banVersion = selectNewerBans(bans, *banVersion), &bans.Version
+		} else if bans := l.node.fsm.getState().Bans; banVersion != nil && bans.Version != *banVersion {
+			message.Bans, banVersion = &bans, &bans.Version
 		}
 		if policy := l.node.fsm.getState().RetentionPolicy; !current.isBroker && policy.Version > policyVersion {
 			message.RetentionPolicy, policyVersion = &policy, policy.Version

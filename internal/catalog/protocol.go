@@ -80,6 +80,8 @@ type request struct {
 	Query            query                `json:"query,omitzero"`
 	// PromisedEpoch makes a kindInspect also abandon every earlier epoch in favor of the sender's rebuild.
 	PromisedEpoch uint64 `json:"promised_epoch,omitempty"`
+	// NeedsPolicies makes a kindInspect also return the broker's newest policies.
+	NeedsPolicies bool `json:"needs_policies,omitempty"`
 	// VoterID is the data directory that a kindRaft must reach.
 	VoterID uint64 `json:"voter_id,omitempty"`
 	// Relay is set for kindRelay.
@@ -281,7 +283,7 @@ type leaderMessage struct {
 	Updates [][]byte
 	// PollNumber, when it increases, asks for a report that is built after this message has arrived.
 	PollNumber uint64
-	// Bans is set for a gateway whose list is outdated.
+	// Bans is set for a gateway whose list differs, and replaces that list.
 	Bans *control.BanList
 	// RetentionPolicy is set for a gateway, in the first message of a session and after each change.
 	RetentionPolicy *wire.RetentionPolicy
@@ -297,6 +299,8 @@ type nodeMessage struct {
 	PollNumber uint64
 	// VoterDigest identifies the configuration in the broker's Raft log.
 	VoterDigest uint64
+	// SavedVersion is that of the state whose summary the broker has last saved.
+	SavedVersion uint64
 	// Report.Replicas has only the new and changed replicas.
 	Report        assignment.Report
 	RemovedShards []wire.ShardID

@@ -209,12 +209,18 @@ func (a *Agent) findReachableBroker(ctx context.Context) (string, error) {
 func (l *leader) answerQuery(q query) (any, error) {
 	switch q.Operation {
 	case operationDrain, operationUndrain, operationRemove:
+		defer l.waitForSaves()
 		return nil, l.changeBrokers(q)
 	case operationFinalize:
+		defer l.waitForSaves()
 		return nil, l.finalize()
 	case operationBan, operationUnban:
+		defer l.waitForSaves()
 		return l.changeBan(q)
 	case operationRetention:
+		if q.RetentionRule.Filter != "" {
+			defer l.waitForSaves()
+		}
 		return l.changeRetention(q.RetentionRule)
 	case operationListBans:
 		return l.node.fsm.getState().Bans, nil

@@ -91,6 +91,9 @@ func (a *Agent) serveRequest(conn net.Conn, message *request) {
 		a.handleAnnouncement(message.Sender.Node.Address, message.Term)
 	case kind == kindStopNotice:
 		a.handleStopNotice(message.Sender.Node.ID)
+	case kind == kindOffer:
+		a.serveOffer(conn)
+		return
 	case kind == kindRelay:
 		a.serveRelay(conn, message.Relay)
 		return

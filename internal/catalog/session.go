@@ -199,9 +199,11 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 		if err != nil {
 			return err
 		}
-		a.mutex.Lock()
-		a.adoptBans(message.Bans)
-		a.mutex.Unlock()
+		if message.Bans != nil {
+			a.mutex.Lock()
+			a.setBans(message.Bans)
+			a.mutex.Unlock()
+		}
 		current.receivedAt.Store(int64(a.getNow()))
 		if message.ProjectedMemoryBytes > 0 {
 			a.projectedMemoryBytes.Store(message.ProjectedMemoryBytes)
@@ -240,7 +242,7 @@ func (a *Agent) sendReports(current *session, stream *messageStream, history *co
 		}
 		a.handleUnlinkedBrokers(current, report.UnlinkedBrokers)
 		message := diffReports(previous, report)
-		message.PollNumber = pollNumber
+		message.PollNumber, message.SavedVersion = pollNumber, a.savedVersion.Load()
 		message.History, history = history, nil
 		if node := a.getRaftNode(); node != nil {
 			message.VoterDigest = control.DigestVoters(node.listVoters())

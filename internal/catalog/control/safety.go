@@ -146,7 +146,8 @@ func (v *View) EstimateLossImpact() LossImpact {
 			}
 		}
 		switch {
-		case goneCount == 0:
+		// The shards of a saved summary have no members, since all of them are gone.
+		case goneCount == 0 && len(shard.Members) > 0:
 		case hasElectable:
 			impact.RepairedShardCount++
 		case len(blockingNames) > 0:
