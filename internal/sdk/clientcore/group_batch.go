@@ -48,6 +48,8 @@ type GroupBatch struct {
 	Messages  []wire.GroupMessage
 	join      *groupJoin
 	startedAt time.Duration
+	// noticeClusterID is set, instead of join, in the notice that the cluster has been replaced by that one.
+	noticeClusterID uint64
 }
 
 func getOrderKey(message *wire.GroupMessage) int32 {
@@ -120,6 +122,9 @@ func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch
 	if !s.isSent || g.isLeaving || g.runningCount > 0 && !j.acceptsResults {
 		return false
 	}
+	if g.needsClusterNotice {
+		return c.takeClusterNotice(s, batch)
+	}
 	*batch = GroupBatch{Messages: batch.Messages[:0], join: j, startedAt: now}
 	j.fillBatch(batch, maxCount)
 	if len(batch.Messages) == 0 {
@@ -162,11 +167,11 @@ func (j *groupJoin) fillBatch(batch *GroupBatch, maxCount int) {
 }
 
 // CanReportFailure reports whether the batch's gateway repeats a failed batch while the member stays.
-func (b *GroupBatch) CanReportFailure() bool { return b.join.acceptsResults }
+func (b *GroupBatch) CanReportFailure() bool { return b.join != nil && b.join.acceptsResults }
 
 // IsBatchCurrent reports whether the batch's messages still belong to the member.
 func (c *Core) IsBatchCurrent(s *Subscription, batch *GroupBatch) bool {
-	return s.isSent && batch.join == s.group.join
+	return s.isSent && (batch.join == s.group.join || batch.join == nil)
 }
 
 // FinishBatch records the outcome of a batch. retryDelay applies to wire.GroupFailed, and 0 selects the gateway's
@@ -178,6 +183,10 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 		invariant.Panicf("a batch of group %q finishes with runningCount=0", g.request.Name)
 	}
 	g.runningCount--
+	if j == nil {
+		c.finishClusterNotice(s, batch, outcome)
+		return true
+	}
 	if !c.IsBatchCurrent(s, batch) {
 		c.SetPaused(s, g.runningCount > 0)
 		return true

@@ -18,6 +18,9 @@ type groupState struct {
 	// runningCount counts the batches between TakeBatch and FinishBatch, including those of an earlier join.
 	runningCount int
 	isLeaving    bool
+	// clusterID is that of the last join. needsClusterNotice lasts from a change of it until the handler has had the notice.
+	clusterID          uint64
+	needsClusterNotice bool
 }
 
 func newGroupJoin() *groupJoin {
@@ -119,5 +122,6 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 		s.isConfirmed = true
 		c.config.HandleEvent(Event{Kind: EventSubscribed, Context: s.context})
 	}
+	c.recordCluster(s)
 	return nil
 }
