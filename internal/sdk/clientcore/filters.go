@@ -151,6 +151,10 @@ func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) 
 
 // WriteCheckpoint is SaveCheckpoint without a subscription. With wire.DeletionCursors, it deletes the checkpoint.
 func (c *Core) WriteCheckpoint(pattern, name string, cursors wire.Spans, context any) error {
+	if c.egress == nil && c.isRoleAbsent(wire.RoleEgress) {
+		return cmp.Or(c.closeErr, errNoEgressRole)
+	}
+	c.neededRoles |= wire.RoleEgress
 	if c.egress == nil {
 		return cmp.Or(c.closeErr, ErrDisconnected)
 	}

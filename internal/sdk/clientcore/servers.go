@@ -120,19 +120,23 @@ func (c *Core) computeDialInterval(now time.Duration, pendingCount int) time.Dur
 	return interval << min(pendingCount, 8)
 }
 
+var errNoEgressRole error = &StatusError{Status: wire.StatusWrongRole, Detail: "no listed server has the egress role"}
+
+// isRoleAbsent reports whether every listed server is known to lack role.
+func (c *Core) isRoleAbsent(role wire.Roles) bool {
+	return c.selector.matchAll(func(candidate *server) bool { return candidate.roles != 0 && !candidate.roles.Has(role) })
+}
+
 // failUnavailableRoles ends the requests for a role that no listed server has.
 func (c *Core) failUnavailableRoles(now time.Duration) {
-	isAbsent := func(role wire.Roles) bool {
-		return c.neededRoles.Has(role) &&
-			c.selector.matchAll(func(candidate *server) bool { return candidate.roles != 0 && !candidate.roles.Has(role) })
-	}
+	isAbsent := func(role wire.Roles) bool { return c.neededRoles.Has(role) && c.isRoleAbsent(role) }
 	if isAbsent(wire.RoleIngress) {
 		c.neededRoles &^= wire.RoleIngress
 		c.producer.AbandonAll(now, &StatusError{Status: wire.StatusWrongRole, Detail: "no listed server has the ingress role"})
 	}
 	if isAbsent(wire.RoleEgress) {
 		c.neededRoles &^= wire.RoleEgress
-		c.endAllSubscriptions(&StatusError{Status: wire.StatusWrongRole, Detail: "no listed server has the egress role"})
+		c.endAllSubscriptions(errNoEgressRole)
 	}
 }
 
@@ -153,6 +157,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	selected.err, c.selector.lastErr = nil, nil
 	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
+	c.producer.SetShardCount(c.shardCount)
 	connection.state, connection.startedAt = stateEstablished, now
 	c.assignRoles()
 	connection.finishEarlyResume()

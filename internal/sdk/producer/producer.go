@@ -79,7 +79,10 @@ type Producer struct {
 	delayed, delayedAfterBusy timer.Queue[uint64]
 	nextExpiryScan            time.Duration
 	window                    attemptWindow
+	bypass                    bypass
 	backlog                   backlogMeter
+	// abandoned is indexed by counter.
+	abandoned map[uint64]abandonedPublish
 }
 
 // New returns an empty Producer.
@@ -104,6 +107,10 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 	entry := newPublish(request, counter)
 	entry.deadline = now + min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
 	entry.firstSentAt, entry.isAmbiguous = now-request.RetryAge, request.RetryAge > 0
+	if entry.isAmbiguous {
+		p.adoptAbandoned(entry)
+	}
+	p.bypass.hasCandidate = true
 	p.nextExpiryScan = min(p.nextExpiryScan, p.getSendDeadline(entry))
 	p.bufferedBytes += entry.countBytes()
 	p.backlog.addedBytes += entry.countBytes()
@@ -142,7 +149,7 @@ func (p *Producer) GetLowestCounter() uint64 {
 
 // HasAttempt reports whether a publish waits for TakeAttempt.
 func (p *Producer) HasAttempt() bool {
-	return p.ready.head != nil && (!p.config.IsRemote || p.window.canSend())
+	return p.ready.head != nil && (!p.config.IsRemote || p.window.canSend() || p.bypass.isDue)
 }
 
 // TakeAttempt fills frame, except SentAtMillis, with the next attempt and reports whether there was
@@ -170,6 +177,7 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 		entry.unansweredCount++
 		entry.isInFlight = true
 		p.window.addAttempt(entry)
+		p.bypass.recordAttempt(now)
 		frame.Attempt = entry.attempt
 		frame.Topic, frame.Headers, frame.Payload = entry.splitData()
 
@@ -187,6 +195,9 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 // HandleResult processes the answer to an attempt. It ignores answers for resolved publishes.
 func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	entry := p.byCounter.find(result.Counter)
+	if entry == nil {
+		p.countLateAnswer(result.Counter)
+	}
 	if entry == nil || entry.unansweredCount == 0 {
 		return
 	}
@@ -194,12 +205,13 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	entry.status = result.Status
 	if result.Attempt == entry.attempt {
 		p.window.releaseAttempts(entry)
+		p.bypass.recordAnswer(now)
 	}
 	// A status that this build does not know promises nothing.
 	hadNoEffect := result.Status.IsTransient() || result.Status.IsRefusal()
 	entry.isAmbiguous = entry.isAmbiguous || !hadNoEffect
-	// While another attempt is unanswered, it can still be acknowledged.
-	isFinal := entry.unansweredCount == 0 && (result.Status.IsRefusal() || result.Status == wire.StatusUnknown)
+	// While another attempt is unanswered, it can still be acknowledged. So can a retry that has had none of its own.
+	isFinal := entry.unansweredCount == 0 && entry.windowOffset != 0 && (result.Status.IsRefusal() || result.Status == wire.StatusUnknown)
 	topic := entry.topic
 	if result.Status == wire.StatusAcknowledged {
 		p.window.recordAcknowledgment(now, entry)
@@ -254,6 +266,8 @@ func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire
 func (p *Producer) HandleDisconnect() {
 	p.clearBackoffs()
 	p.window.resetConnectionState()
+	p.bypass.recordAnswer(0)
+	p.abandoned = nil
 	for link := p.unresolved.head; link != nil; link = link.next {
 		entry := link.owner
 		entry.isAmbiguous, entry.unansweredCount = entry.mayHaveEffect(), 0
@@ -294,6 +308,9 @@ func (p *Producer) Poll(now time.Duration) {
 	}
 	if now >= p.nextExpiryScan {
 		p.expirePublishes(now)
+	}
+	if now >= p.getBypassTime() {
+		p.prepareBypass(now)
 	}
 }
 
@@ -342,7 +359,7 @@ func (p *Producer) GetDeadline() time.Duration {
 	if p.unresolved.head == nil {
 		return stream.Never
 	}
-	deadline := min(p.nextExpiryScan, p.delayed.GetDeadline(), p.getBusyRetryTime())
+	deadline := min(p.nextExpiryScan, p.delayed.GetDeadline(), p.getBusyRetryTime(), p.getBypassTime())
 	if p.window.nextBatchAt != 0 && p.ready.head != nil {
 		deadline = min(deadline, p.window.nextBatchAt)
 	}
@@ -387,6 +404,7 @@ func (p *Producer) resolve(now time.Duration, entry *publish, position wire.Posi
 		outcome.Kind, outcome.Position = Acknowledged, position
 	} else if entry.mayHaveEffect() {
 		outcome.Kind, request.RetryAge = Unknown, max(now-entry.firstSentAt, 1)
+		p.recordAbandoned(entry)
 	}
 	p.config.HandleOutcome(outcome)
 	releasePublish(entry)
