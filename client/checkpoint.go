@@ -30,6 +30,8 @@ type checkpointWriter struct {
 	lock        chan struct{}
 	saved       *subscription.FilterCursor
 	refreshedAt time.Time
+	// unanswered receives the result of a save whose context has ended, or is nil.
+	unanswered chan error
 }
 
 // SaveCheckpoint stores what Cursor would return in the checkpoint of WithCheckpoint, and waits until
@@ -58,9 +60,10 @@ func (c *Conn) DeleteCheckpoint(ctx context.Context, filter, name string) error 
 	err := cmp.Or(filters.Validate(filter), wire.ValidateCheckpointName(name))
 	if err == nil {
 		err = repeatCheckpointWrite(ctx, func() error {
-			return c.writeCheckpoint(ctx, func(result chan error) error {
+			_, err := c.writeCheckpoint(ctx, func(result chan error) error {
 				return c.core.WriteCheckpoint(filter, name, wire.DeletionCursors, result)
 			})
+			return err
 		})
 	}
 	if err != nil {
@@ -76,16 +79,18 @@ func (s *Subscription) saveCursor(ctx context.Context, cursor *subscription.Filt
 	return nil
 }
 
-// repeatCheckpointWrite calls attempt until it succeeds, is refused, or ctx ends.
+// repeatCheckpointWrite calls attempt until it succeeds, is refused for another cause than an outage, or ctx ends.
 func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
-	for {
+	// The first repetition is immediate, since it may confirm a write that other saves can invalidate.
+	for delay := time.Duration(0); ; delay = checkpointRetryDelay {
 		err := attempt()
 		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
-		if isTransient := errors.Is(err, clientcore.ErrDisconnected) || isStatus && !statusErr.Status.IsRefusal(); !isTransient {
+		isOutage := errors.Is(err, clientcore.ErrDisconnected) || errors.Is(err, ErrUnavailable)
+		if isTransient := isOutage || isStatus && !statusErr.Status.IsRefusal(); !isTransient {
 			return err
 		}
 		select {
-		case <-time.After(checkpointRetryDelay):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), err)
 		}
@@ -114,24 +119,35 @@ func (s *Subscription) attemptSave(ctx context.Context, cursor *subscription.Fil
 	return nil
 }
 
-func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans) error {
-	return s.conn.writeCheckpoint(ctx, func(result chan error) error { return s.conn.core.SaveCheckpoint(s.state, cursors, result) })
+// sendCursors has one save at a time on the connection. A gateway takes a save that arrives after its answer to
+// the previous one for a confirmation, by a client that is still there.
+func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans) (err error) {
+	w := s.progress.checkpoint
+	if w.unanswered != nil {
+		select {
+		case <-w.unanswered: //nolint:errcheck // The next save has all cursors, since w.saved is nil.
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	w.unanswered, err = s.conn.writeCheckpoint(ctx, func(result chan error) error { return s.conn.core.SaveCheckpoint(s.state, cursors, result) })
+	return err
 }
 
-// writeCheckpoint calls send under Conn.mutex and waits for the result.
-func (c *Conn) writeCheckpoint(ctx context.Context, send func(result chan error) error) error {
+// writeCheckpoint calls send under Conn.mutex and waits for the result. If ctx ends first, unanswered will get it.
+func (c *Conn) writeCheckpoint(ctx context.Context, send func(result chan error) error) (unanswered chan error, err error) {
 	result := make(chan error, 1)
 	c.mutex.Lock()
-	err := send(result)
+	err = send(result)
 	c.pollAndUnlock()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	select {
 	case err = <-result:
-		return err
+		return nil, err
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return result, context.Cause(ctx)
 	}
 }
 

@@ -80,6 +80,9 @@ func (f *fixture) handlePropose(peer link.Session, body []byte) error {
 	var propose wire.Propose
 	var command wire.PublishCommand
 	if err := propose.Decode(bytes.Clone(body)); err != nil || wire.CommandKind(propose.Command[0]) != wire.CommandPublish {
+		if record := new(wire.RecordCommand); err == nil && record.Decode(propose.Command) == nil && record.Operation == wire.RecordGetRetained {
+			peer.Send(&wire.Result{Cookie: propose.Cookie, Position: f.getHead()})
+		}
 		return err
 	}
 	err := command.Decode(propose.Command)

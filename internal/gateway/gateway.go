@@ -121,7 +121,7 @@ func New(dependencies Dependencies, config Config) *Gateway {
 // GetConfig returns the limits, with their defaults applied.
 func (g *Gateway) GetConfig() Config { return g.config }
 
-// GetMaxRequestBytes returns the size limit of an authenticated client's request, in either protocol.
+// GetMaxRequestBytes returns the size limit of an authenticated MQTT client's packet.
 func (g *Gateway) GetMaxRequestBytes() int {
 	return g.config.MaxPayloadBytes + wire.MaxClientBodyBytes - wire.MaxPayloadBytes
 }

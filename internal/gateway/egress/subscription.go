@@ -122,6 +122,7 @@ func (s *Subscription) GetCursor() wire.Position { return s.cursor }
 
 // Subscribe adds a subscription, which may be confirmed and served before the call returns. The
 // caller has checked the topic name, the permission and its limit. An error means a malformed request.
+// With wire.StartLatest, request.After is the topic's head. Without a sequence, that of the feed is used.
 func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) error {
 	switch {
 	case request.Start > wire.StartLatest:
@@ -134,6 +135,8 @@ func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) erro
 	var cursor wire.Position
 	if request.Start == wire.StartAfter {
 		cursor = request.After
+	} else if request.Start == wire.StartLatest && request.After.Sequence > 0 {
+		cursor = wire.Position{Epoch: request.After.Epoch, Sequence: request.After.Sequence - 1}
 	}
 	t := e.topics.byName[string(request.Topic)]
 	isNewTopic := t == nil

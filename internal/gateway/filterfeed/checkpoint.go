@@ -1,10 +1,7 @@
 package filterfeed
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
@@ -29,7 +26,7 @@ func makeCheckpointKey(principal, filter, name []byte) []byte {
 	return append([]byte(wire.CheckpointPrefix), digest[:]...)
 }
 
-// proposeRecord answers backpressure as StatusBusy, since both of its callers repeat failures.
+// proposeRecord answers backpressure as StatusBusy, since failures are repeated.
 func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command wire.Command) {
 	tag := ingress.Tag{Counter: uint64(shard)}
 	feeds.command = command.Append(feeds.command[:0])
@@ -156,95 +153,3 @@ func (l *checkpointLoad) startShard(start wire.Span) {
 	s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(s.prepareCursorSpan(start))})
 	s.catchUp(index)
 }
-
-// checkpointSave collects the results of one SaveCheckpoint.
-type checkpointSave struct {
-	pendingCount int
-	status       wire.Status
-	detail       string
-	done         func(status wire.Status, detail string)
-}
-
-// SaveCheckpoint stores or deletes cursors for an encoded principal, whose permission the caller has checked.
-// Unless it returns an error, it calls done once, possibly before it returns. A delayed write can
-// move a cursor back, which repeats messages and skips none.
-func (feeds *Feeds) SaveCheckpoint(principal []byte, request *wire.SaveCheckpoint, done func(status wire.Status, detail string)) *RequestError {
-	if len(request.Checkpoint) == 0 {
-		return newInvalidError(errors.New("the checkpoint name is empty"))
-	}
-	cursors, isDeletion := request.Cursors, bytes.Equal(request.Cursors, wire.DeletionCursors)
-	if isDeletion {
-		cursors = nil
-	}
-	if err := feeds.validateCursors(request.Filter, request.Checkpoint, cursors); err != nil {
-		return newInvalidError(err)
-	}
-	// The extra count keeps an immediate result from completing the save early.
-	save := &checkpointSave{pendingCount: 1, done: done}
-	command := wire.RecordCommand{
-		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
-		Key:   makeCheckpointKey(principal, request.Filter, request.Checkpoint),
-		Owner: append([]byte("checkpoint/"), principal...), MaxOwnedCount: maxCheckpointCount, Filter: feeds.GetRecordFilter(string(request.Filter)),
-	}
-	for shard := 0; isDeletion && shard < feeds.shardCount; shard++ {
-		save.pendingCount++
-		feeds.proposeRecord(save, wire.ShardID(shard), &wire.RecordCommand{Operation: wire.RecordDelete, Key: command.Key})
-	}
-	for span := range cursors.All() {
-		save.pendingCount++
-		command.Value = wire.Spans(command.Value[:0]).Add(span)
-		feeds.proposeRecord(save, span.Shard, &command)
-	}
-	if isDeletion {
-		save.pendingCount++
-		feeds.proposeNameRecord(save, command.Key, wire.RecordCommand{Operation: wire.RecordDelete})
-	} else {
-		feeds.saveName(principal, request, command.Key)
-	}
-	save.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
-	return nil
-}
-
-// ignoredResult is the ingress.Sink of a command whose failure needs no action.
-type ignoredResult struct{}
-
-// HandleResult implements ingress.Sink.
-func (ignoredResult) HandleResult(ingress.Tag, wire.Status, wire.Position, []byte) {}
-
-// ResumeProposals implements ingress.Sink.
-func (ignoredResult) ResumeProposals() {}
-
-// saveName stores the record by which operators find a checkpoint. A save does not wait for it, since the
-// record's shard may be outside the subscriber's partition. The next save repeats it.
-func (feeds *Feeds) saveName(principal []byte, request *wire.SaveCheckpoint, key []byte) {
-	name := wire.ConsumerName{
-		Name: string(request.Checkpoint), Filter: string(request.Filter), Subject: string(fairshare.DecodePrincipal(principal).Subject),
-	}
-	feeds.proposeNameRecord(ignoredResult{}, key, wire.RecordCommand{
-		Operation: wire.RecordPut, TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()), Value: name.Append(nil),
-		Owner: append([]byte(wire.CheckpointNamePrefix), principal...), MaxOwnedCount: maxCheckpointCount,
-	})
-}
-
-// proposeNameRecord proposes command for the name record of the checkpoint whose cursors have the key cursorKey.
-func (feeds *Feeds) proposeNameRecord(sink ingress.Sink, cursorKey []byte, command wire.RecordCommand) {
-	command.Key = append([]byte(wire.CheckpointNamePrefix), cursorKey[len(wire.CheckpointPrefix):]...)
-	feeds.proposeRecord(sink, wire.FindShard(command.Key, feeds.shardCount), &command)
-}
-
-// HandleResult implements ingress.Sink.
-func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.Position, detail []byte) {
-	if status > s.status {
-		s.status, s.detail = status, string(detail)
-	}
-	s.pendingCount--
-	if s.pendingCount == 0 {
-		if s.status == wire.StatusSubjectQuota && s.detail == "" {
-			s.detail = fmt.Sprintf("it has %d checkpoints, or its share of a shard's records", maxCheckpointCount)
-		}
-		s.done(s.status, s.detail)
-	}
-}
-
-// ResumeProposals implements ingress.Sink.
-func (s *checkpointSave) ResumeProposals() {}

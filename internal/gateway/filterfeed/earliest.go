@@ -15,7 +15,7 @@ type earliestLoad struct {
 }
 
 func (s *Subscription) loadEarliestCursors() {
-	// The extra count keeps the sink from being called during Subscribe.
+	// The extra count keeps an immediate result from confirming early.
 	l := &earliestLoad{subscription: s, pendingCount: 1}
 	s.earliest = l
 	s.feed.tier.schedule(0, func() {
@@ -63,8 +63,7 @@ func (l *earliestLoad) HandleResult(tag ingress.Tag, status wire.Status, positio
 		l.starts = make([]wire.ShardCursor, len(s.cursors))
 	}
 	l.starts[s.feed.partition.GetShardIndex(shard)] = wire.ConvertToShardCursor(position)
-	// Ingress must not be called by its own call.
-	s.feed.tier.schedule(0, l.finishRead)
+	l.finishRead()
 }
 
 // ResumeProposals implements ingress.Sink.

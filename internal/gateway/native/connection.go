@@ -34,6 +34,8 @@ type connection struct {
 	producer   uint64
 	lastPongAt time.Duration
 	filters    *filterSet
+	// headLookups is indexed by subscription ID, and usually nil.
+	headLookups map[uint32]*headLookup
 	// reportedBacklogs are those of the last ping.
 	reportedBacklogs []gateway.SubscriptionInfo
 	// nameBytes is the length of the subscribed and reported topics and filters.
@@ -93,7 +95,8 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 
 func (c *connection) splitFrame(data []byte) (frameType wire.Type, body []byte, frameBytes int, err error) {
 	if c.IsActive() {
-		return wire.SplitFrame(data, c.gateway.GetMaxRequestBytes())
+		// A client does not know --max-payload, so a larger publish must get a refusal and not end the connection.
+		return wire.SplitFrame(data, wire.MaxClientBodyBytes)
 	}
 	if wire.Type(data[0]) != wire.TypeHello {
 		return 0, nil, 0, fmt.Errorf("the connection starts with %.16q, expected a hello frame of the Hivelane protocol", data)

@@ -26,6 +26,7 @@ type filterSet struct {
 	// blocked wait for the send queue to drain.
 	blocked   fifo.Queue[*filterSink]
 	saveCount int
+	saves     filterfeed.SaveHistory
 	// cursorCount is the sum over byID.
 	cursorCount int
 	// memberBytes is what the members of consumer groups buffer.
@@ -47,7 +48,7 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 	// The request costs work for every shard.
 	c.Yield()
 	filters := c.getFilters()
-	if filters.byID[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil {
+	if filters.byID[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil || c.headLookups[request.ID] != nil {
 		return fmt.Errorf("subscription ID %d is in use", request.ID)
 	}
 	refusal := c.CheckFilter(request.Filter, len(filters.byID), len(filters.byID)+c.subscriber.CountSubscriptions())
@@ -93,7 +94,7 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 		answer(refusal.Status, refusal.Detail)
 	} else if filters.saveCount > maxCheckpointSaveCount {
 		answer(wire.StatusBusy, "")
-	} else if failure := c.gateway.Filters.SaveCheckpoint(c.AppendPrincipal(nil), &request, answer); failure != nil {
+	} else if failure := c.gateway.Filters.SaveCheckpoint(&filters.saves, c.AppendPrincipal(nil), &request, answer); failure != nil {
 		answer(failure.Status, failure.Detail)
 	}
 	return nil

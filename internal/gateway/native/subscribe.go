@@ -1,6 +1,8 @@
 package native
 
 import (
+	"fmt"
+
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
@@ -12,23 +14,47 @@ func (c *connection) handleSubscribe(body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
-	refusal := c.CheckSubscribe(request.Topic, c.subscriber.CountSubscriptions())
+	isIDInUse := c.headLookups[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil
+	switch {
+	case !c.admitSubscribe(&request):
+	case isIDInUse:
+		c.rejectSubscribe(request.ID, fmt.Errorf("subscription ID %d is in use", request.ID))
+	case request.Start == wire.StartLatest:
+		c.startHeadLookup(&request)
+	default:
+		c.subscribeTopic(&request)
+	}
+	return nil
+}
+
+// admitSubscribe answers a request that it refuses.
+func (c *connection) admitSubscribe(request *wire.Subscribe) bool {
+	refusal := c.CheckSubscribe(request.Topic, c.subscriber.CountSubscriptions()+len(c.headLookups))
 	if refusal == nil {
 		refusal = c.CheckUsage(gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Topic)})
 	}
 	if refusal != nil {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
-	} else if err := c.gateway.Egress.Subscribe(&c.subscriber, &request); err != nil {
-		// The failure names only the ID, so no subscription with that ID may continue.
-		c.unsubscribeTopic(request.ID)
-		c.sendSubscribeFailure(request.ID, wire.StatusInvalid, err.Error())
+	}
+	return refusal == nil
+}
+
+func (c *connection) subscribeTopic(request *wire.Subscribe) {
+	if err := c.gateway.Egress.Subscribe(&c.subscriber, request); err != nil {
+		c.rejectSubscribe(request.ID, err)
 	} else {
 		c.nameBytes += len(request.Topic)
 	}
-	return nil
+}
+
+// rejectSubscribe names only the ID in its failure, so no subscription with that ID may continue.
+func (c *connection) rejectSubscribe(id uint32, cause error) {
+	c.unsubscribeTopic(id)
+	c.sendSubscribeFailure(id, wire.StatusInvalid, cause.Error())
 }
 
 func (c *connection) unsubscribeTopic(id uint32) {
+	c.removeHeadLookup(id)
 	if subscription := c.subscriber.FindSubscription(id); subscription != nil {
 		c.nameBytes -= len(subscription.GetTopic())
 		c.gateway.Egress.Unsubscribe(&c.subscriber, id)

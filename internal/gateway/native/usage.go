@@ -4,7 +4,7 @@ import "github.com/hivelane/hivelane/internal/gateway"
 
 // MeasureUsage implements gateway.Protocol.
 func (c *connection) MeasureUsage() gateway.Usage {
-	usage := gateway.Usage{SubscriptionCount: c.subscriber.CountSubscriptions(), SubscriptionBytes: c.nameBytes}
+	usage := gateway.Usage{SubscriptionCount: c.subscriber.CountSubscriptions() + len(c.headLookups), SubscriptionBytes: c.nameBytes}
 	if !c.IsClosed() {
 		usage.MessageBytes = len(c.rejected) * rejectedCounterBytes
 	}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const checkpointFilter, checkpointName = "trip/#", "dispatch"
+
+// checkpointClient uses the checkpoint through one gateway.
+type checkpointClient struct {
+	*client
+	messageEnds []wire.Spans
+	results     []error
+}
+
+func (s *Simulation) addCheckpointClient(gateway *node) *checkpointClient {
+	c := &checkpointClient{client: &client{sim: s, process: s.world.StartProcess("consumer")}}
+	c.sockets.process, c.process.Machine = c.process, c.client
+	c.core = clientcore.New(clientcore.Config{Driver: &c.sockets, Random: s.random, Servers: listAddresses(gateway), HandleEvent: func(event clientcore.Event) {
+		switch event.Kind {
+		case clientcore.EventMessage:
+			c.messageEnds = append(c.messageEnds, wire.Spans(nil).Add(wire.MakeEmptySpan(event.Span.Shard, event.Span.GetEnd())))
+		case clientcore.EventCheckpointSaved:
+			c.results = append(c.results, event.Err)
+		}
+	}})
+	c.process.Call(func() {})
+	s.runFor(200 * time.Millisecond)
+	return c
+}
+
+// readMessageEnds returns the cursor after each message that follows the checkpoint.
+func (c *checkpointClient) readMessageEnds() []wire.Spans {
+	var state *clientcore.Subscription
+	c.messageEnds = nil
+	c.process.Call(func() {
+		state, _ = c.core.SubscribeFilter(checkpointFilter, wire.StartEarliest, checkpointName, cursors.NewFilterCursor(wire.AllShards), c)
+	})
+	c.sim.runFor(500 * time.Millisecond)
+	c.process.Call(func() { c.core.Unsubscribe(state) })
+	return c.messageEnds
+}
+
+func (c *checkpointClient) sendWrite(spans wire.Spans) {
+	c.results = nil
+	c.process.Call(func() { _ = c.core.WriteCheckpoint(checkpointFilter, checkpointName, spans, nil) })
+	c.sim.runFor(100 * time.Millisecond)
+}
+
+// mustWrite repeats the write once, as the SDK would.
+func (c *checkpointClient) mustWrite(spans wire.Spans) {
+	for range 2 {
+		if c.sendWrite(spans); len(c.results) == 1 && c.results[0] == nil {
+			return
+		}
+	}
+	c.sim.abortf("results of the repeated write = %v, expected a success", c.results)
+}
+
+func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		const messageCount = 4
+		for range messageCount {
+			s.mustPublish(s.clients[0], "trip/1")
+		}
+		pausedGateway, current := s.getGateway(0), s.addCheckpointClient(s.getGateway(1))
+		ends := current.readMessageEnds()
+		for _, test := range []struct {
+			name          string
+			late, later   wire.Spans
+			expectedCount int
+		}{
+			{"save after a save", ends[1], ends[2], 1},
+			{"save after a deletion", ends[1], wire.DeletionCursors, messageCount},
+			{"deletion after a save", wire.DeletionCursors, ends[2], 1},
+		} {
+			earlier := s.addCheckpointClient(pausedGateway)
+			// This moves the previous case's cursor back, which a client that is still there may do.
+			earlier.mustWrite(ends[0])
+			if count := len(current.readMessageEnds()); count != messageCount-1 {
+				s.abortf("%s: %d messages follow the first save, expected %d", test.name, count, messageCount-1)
+			}
+			pausedGateway.process.Pause()
+			earlier.sendWrite(test.late)
+			current.mustWrite(test.later)
+			pausedGateway.process.Resume()
+			s.runFor(2 * time.Second)
+			if count := len(current.readMessageEnds()); count != test.expectedCount {
+				s.abortf("%s: %d messages follow the checkpoint, expected %d", test.name, count, test.expectedCount)
+			}
+		}
+	})
+}
