@@ -55,7 +55,7 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if isReserveLow && pool.IsHeavy(heldBytes) {
 		demand.ByteCount += demand.ExemptBytes
 	}
-	if refused := b.admitDemand(pool, demand, heldBytes, !isPublish); refused.status != wire.StatusAcknowledged {
+	if refused := b.admitDemand(pool, demand, heldBytes, !isPublish || demand.IsTakeoverNotice); refused.status != wire.StatusAcknowledged {
 		return refused
 	}
 	// In a broker that stays full, a command that adds no message, such as a deletion or a session, must not wait.

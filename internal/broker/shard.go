@@ -49,6 +49,8 @@ type shard struct {
 	comparison              comparison
 	// lastUpgrade is the latest one that this replica has appended.
 	lastUpgrade proposedUpgrade
+	// proposedStartUnixMicro is getStartUnixMicro at the last wire.CommandSetWallClock of this term, or 0.
+	proposedStartUnixMicro int64
 	// inheritanceTerm is the term in which this replica last started an inheritance.
 	inheritanceTerm uint64
 	// nextEvictionAt is a log time before which no lease record is abandoned.

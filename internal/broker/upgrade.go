@@ -10,6 +10,7 @@ import (
 // it has learned of a finalized version is applied by a shard of that version.
 func (s *shard) propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
 	s.proposeUpgrade()
+	s.proposeWallClock()
 	status := s.group.Propose(origin, cookie, command, isControl)
 	if status == wire.StatusAcknowledged {
 		s.addPendingBytes(int64(len(command)))

@@ -51,6 +51,8 @@ const (
 	CommandSetRetention
 	// CommandSetVersion is followed by a peer protocol version in 2 bytes, to which it raises the shard's version.
 	CommandSetVersion
+	// CommandSetWallClock is followed by the leader's Unix time in microseconds, in 8 bytes.
+	CommandSetWallClock
 )
 
 // IsTouch reports whether k is either kind of touch.

@@ -78,26 +78,34 @@ const (
 	VersionWillFence = 5
 )
 
+// TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.
+const TakeoverTopicPrefix = "$hivelane/takeover/"
+
 // WillFenced is a flag of RecordCommand.WillFlags. A WillFence then follows the Content in Value.
 const WillFenced PublishFlags = 1 << 7
 
 // WillFence makes a will a publish of Producer, so that its topic accepts no counter up to Counter afterwards.
-type WillFence struct{ Producer, Counter uint64 }
+type WillFence struct {
+	Producer, Counter uint64
+	// Session is equal for all wills of a client. A session that has ended gets a new Producer, so the creation of
+	// a will publishes those of its Session with another one.
+	Session uint64
+}
 
 // Append appends the fence.
 func (f WillFence) Append(buffer []byte) []byte {
-	return AppendUint64(AppendUint64(buffer, f.Producer), f.Counter)
+	return AppendUint64(AppendUint64(AppendUint64(buffer, f.Producer), f.Counter), f.Session)
 }
 
 // SplitWillFence separates the Value of a will with WillFenced. The fence is zero if value has no room for one.
 func SplitWillFence(value []byte) (content []byte, fence WillFence) {
-	const fenceBytes = 16
+	const fenceBytes = 24
 	contentBytes := len(value) - fenceBytes
 	if contentBytes < 0 || new(Content).Decode(value[:contentBytes]) != nil {
 		return value, WillFence{}
 	}
 	r := NewReader(value[contentBytes:])
-	return value[:contentBytes], WillFence{Producer: r.ReadUint64(), Counter: r.ReadUint64()}
+	return value[:contentBytes], WillFence{Producer: r.ReadUint64(), Counter: r.ReadUint64(), Session: r.ReadUint64()}
 }
 
 // RecordCommand operates on a keyed record of the shard to which it is proposed. Keys are independent
@@ -118,7 +126,7 @@ type RecordCommand struct {
 	MaxOwnedCount uint32
 	// WillTopic, a topic of the same shard, makes the record a will: when it expires, Value, an encoded
 	// Content, is published there once with WillFlags and with its timestamp advanced by the record's
-	// age. An empty record stays for some minutes, so that a delayed RecordSwap cannot create it again.
+	// age. An empty record stays for as long as a delayed RecordSwap could create it again.
 	WillTopic []byte
 	WillFlags PublishFlags
 	// Filter, from VersionConsumerFilters on, says that the record holds a cursor of that filter. A written record

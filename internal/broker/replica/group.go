@@ -25,6 +25,11 @@ type StateMachine interface {
 	CanLead(node wire.NodeID) bool
 }
 
+// NoOpBuilder is a StateMachine that chooses a new leader's first command, which is otherwise a tick.
+type NoOpBuilder interface {
+	BuildNoOp() []byte
+}
+
 type role uint8
 
 const (

@@ -59,7 +59,11 @@ func (g *Group) becomeLeader() {
 	g.set.statistics.LeaderCount++
 	g.set.logger.Debug("leader elected", "shard", g.shard, "term", g.term)
 	g.set.reschedule(g, stream.Never)
-	g.appendEntry(0, 0, wire.TickCommand)
+	noOp := wire.TickCommand
+	if builder, canBuild := g.machine.(NoOpBuilder); canBuild {
+		noOp = builder.BuildNoOp()
+	}
+	g.appendEntry(0, 0, noOp)
 	g.updateFollowers()
 }
 

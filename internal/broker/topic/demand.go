@@ -26,6 +26,8 @@ type Demand struct {
 	ExemptBytes int64
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
+	// IsTakeoverNotice means that a publish closes a replaced MQTT connection.
+	IsTakeoverNotice bool
 	// IsNewLease means that the command would create a consumer group's lease record.
 	IsNewLease bool
 	// OwnedLeaseCount is set with IsNewLease. It counts the lease records that the command's owner has on the shard.
@@ -38,7 +40,10 @@ func (s *Shard) EstimateDemand(command []byte) Demand {
 	var record wire.RecordCommand
 	switch kind := wire.CommandKind(command[0]); {
 	case kind == wire.CommandPublish && publish.Decode(command) == nil:
-		return Demand{Principal: decodePublishPrincipal(&publish), ByteCount: s.estimatePublishBytes(&publish), IsRetry: publish.RetryAgeMillis > 0}
+		return Demand{
+			Principal: decodePublishPrincipal(&publish), ByteCount: s.estimatePublishBytes(&publish), IsRetry: publish.RetryAgeMillis > 0,
+			IsTakeoverNotice: bytes.HasPrefix(publish.Topic, []byte(wire.TakeoverTopicPrefix)),
+		}
 	case kind == wire.CommandRecord && record.Decode(command) == nil:
 		return s.estimateRecordDemand(&record)
 	}

@@ -80,6 +80,8 @@ type recordSet struct {
 	lastVersion uint64
 	leaseCount  int
 	filters     consumerFilterSet
+	// willsBySession has the pending wills with a wire.WillFence, in no order.
+	willsBySession map[uint64][]*keyedRecord
 	usageAccount
 }
 
@@ -90,6 +92,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
 	s.countGroupRecord(record, 1)
+	s.indexWill(record)
 	s.filters.countRecord(record, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
@@ -101,10 +104,11 @@ func (s *recordSet) remove(record *keyedRecord) {
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
 	s.countGroupRecord(record, -1)
+	s.unindexWill(record)
 	s.filters.countRecord(record, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
-		s.byKey, s.queue = nil, nil
+		s.byKey, s.queue, s.willsBySession = nil, nil, nil
 	}
 }
 
@@ -239,6 +243,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			return wire.StatusSubjectQuota
 		}
 		s.records.replace(record, written)
+		s.publishWillsOfEndedSessions(written)
 	default:
 		return wire.StatusConflict
 	}
@@ -273,25 +278,10 @@ func (s *Shard) GetTickAlignment() time.Duration {
 	return recordTickInterval
 }
 
-// expireRecord publishes a will even above the topic's quota: its sender can no longer be refused.
 func (s *Shard) expireRecord(record *keyedRecord) {
 	if len(record.willTopic) == 0 {
 		s.records.remove(record)
-		return
-	}
-	s.records.replace(record, &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime})
-	encoded, flags, fence := s.splitWill(record)
-	var content wire.Content
-	_ = content.Decode(encoded) // isValidRecord or splitWill has decoded it.
-	content.UnixMicro += (s.now - record.writtenAt).Microseconds()
-	publish := wire.PublishCommand{Topic: record.willTopic, Content: content.Append(nil)}
-	if s.retained.hasQuota(s.makeRetainedEntry(&publish, wire.Position{})) {
-		publish.Flags = flags
-	}
-	if s.publishFencedWill(publish, fence) {
-		return
-	}
-	if slot, topic := s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish)); topic != nil {
-		s.appendMessage(slot, topic, &publish)
+	} else {
+		s.publishWill(record)
 	}
 }

@@ -168,7 +168,7 @@ func (s *Shard) readRetained(r *wire.Reader) error {
 	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: readTime(r), principal: readPrincipal(r)}
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
 	_, used := getRetainedUsage(&message)
-	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, retainedLimit) {
+	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, s.getWillRetainedLimit()) {
 		return newSnapshotError("retained message of topic %q with %d bytes is invalid or above the quota", message.Topic, len(message.Content))
 	}
 	s.retained.put(message)

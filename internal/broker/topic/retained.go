@@ -95,6 +95,10 @@ func (s *retainedSet) find(name []byte) (index int, message *retainedEntry) {
 }
 
 func (s *retainedSet) hasQuota(message retainedEntry) bool {
+	return s.isWithinQuota(message, retainedLimit)
+}
+
+func (s *retainedSet) isWithinQuota(message retainedEntry, limit usage) bool {
 	_, stored := s.find(message.Topic)
 	previousPublisher, previous := getRetainedUsage(stored)
 	publisher, added := getRetainedUsage(&message)
@@ -102,7 +106,7 @@ func (s *retainedSet) hasQuota(message retainedEntry) bool {
 	if publisher == previousPublisher {
 		added = growth
 	}
-	return s.isWithinLimit(growth, retainedLimit) && s.isWithinShare(publisher, added, retainedLimit)
+	return s.isWithinLimit(growth, limit) && s.isWithinShare(publisher, added, limit)
 }
 
 func (s *retainedSet) put(message retainedEntry) {

@@ -87,6 +87,8 @@ type Shard struct {
 	streamChargeBytes int64
 	// recordChargeBytes is the sum of the charges for topics and producers.
 	recordChargeBytes int64
+	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
+	startUnixMicro int64
 }
 
 // New returns an empty shard of wire.InitialShardVersion.
@@ -145,6 +147,9 @@ func (s *Shard) GetQuotaBytes() int64 { return int64(s.store.GetQuotaBytes()) }
 // version of a record.
 func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status, position wire.Position, value []byte) {
 	s.now = max(s.now, logTime)
+	if len(command) > 0 && wire.CommandKind(command[0]) == wire.CommandSetWallClock {
+		status = s.applyWallClock(command)
+	}
 	if s.now >= s.deadline {
 		s.expire()
 	}
@@ -172,6 +177,7 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		status = s.applyInherit(command)
 	case wire.CommandUpgrade, wire.CommandSetVersion:
 		status = s.applyVersion(command)
+	case wire.CommandSetWallClock: // It has been applied above.
 	case wire.CommandTick, wire.CommandConfiguration:
 		status = wire.StatusAcknowledged
 	default:

@@ -1,7 +1,9 @@
 package topic
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -29,17 +31,99 @@ func (s *Shard) BuildWillCancellations(subjects []string, maxCount int) (command
 	return commands
 }
 
-// splitWill returns the encoded Content of a will, its publish flags, and its fence, which may be zero.
-func (s *Shard) splitWill(record *keyedRecord) ([]byte, wire.PublishFlags, wire.WillFence) {
-	if record.willFlags&wire.WillFenced == 0 || s.GetVersion() < wire.VersionWillFence {
-		return record.value, record.willFlags, wire.WillFence{}
+// willCreationLifetime outlasts any copy of the command that has created a will with a fence: its retries, its wait
+// in a gateway, and its time on a link.
+const willCreationLifetime = 15*time.Second + wire.MaxTransitAge + wire.MaxLinkAge
+
+// splitWill returns the encoded Content of a will and its fence, which may be zero.
+func (r *keyedRecord) splitWill() ([]byte, wire.WillFence) {
+	if r.willFlags&wire.WillFenced == 0 || len(r.willTopic) == 0 {
+		return r.value, wire.WillFence{}
 	}
-	content, fence := wire.SplitWillFence(record.value)
-	return content, record.willFlags &^ wire.WillFenced, fence
+	return wire.SplitWillFence(r.value)
+}
+
+func (s *recordSet) indexWill(record *keyedRecord) {
+	if _, fence := record.splitWill(); fence.Session != 0 {
+		if s.willsBySession == nil {
+			s.willsBySession = make(map[uint64][]*keyedRecord)
+		}
+		s.willsBySession[fence.Session] = append(s.willsBySession[fence.Session], record)
+	}
+}
+
+func (s *recordSet) unindexWill(record *keyedRecord) {
+	if _, fence := record.splitWill(); fence.Session != 0 {
+		s.willsBySession[fence.Session] = slices.DeleteFunc(s.willsBySession[fence.Session], func(next *keyedRecord) bool { return next == record })
+		if len(s.willsBySession[fence.Session]) == 0 {
+			delete(s.willsBySession, fence.Session)
+		}
+	}
+}
+
+// publishWillsOfEndedSessions follows the write of a record. A will outlives its session's record, which has the only
+// reference to it, if its own shard has had an outage. It must still precede the messages of the client's next session.
+func (s *Shard) publishWillsOfEndedSessions(written *keyedRecord) {
+	_, fence := written.splitWill()
+	if fence.Session == 0 || s.GetVersion() < wire.VersionWillFence {
+		return
+	}
+	wills := slices.SortedFunc(slices.Values(s.records.willsBySession[fence.Session]), func(a, b *keyedRecord) int {
+		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.key, b.key))
+	})
+	for _, will := range wills {
+		if _, earlier := will.splitWill(); earlier.Producer != fence.Producer {
+			s.publishWill(will)
+		}
+	}
+}
+
+// getWillRetainedLimit has a reserve above retainedLimit, since a will can no longer be refused.
+func (s *Shard) getWillRetainedLimit() usage {
+	if s.GetVersion() < wire.VersionWillFence {
+		return retainedLimit
+	}
+	return retainedLimit.add(usage{retainedLimit.count / 8, retainedLimit.bytes / 8})
+}
+
+// publishWill ends a pending will. It publishes even above the topic's quota.
+func (s *Shard) publishWill(record *keyedRecord) {
+	encoded, flags, fence := record.value, record.willFlags, wire.WillFence{}
+	if s.GetVersion() >= wire.VersionWillFence {
+		encoded, fence = record.splitWill()
+		flags &^= wire.WillFenced
+	}
+	ended := &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime}
+	if fence.Counter != 0 {
+		// The answer to the command that has ended the will still needs the record.
+		ended.expiresAt = max(record.writtenAt+willCreationLifetime, s.now+time.Second)
+	}
+	s.records.replace(record, ended)
+
+	var content wire.Content
+	_ = content.Decode(encoded) // isValidRecord or splitWill has decoded it.
+	content.UnixMicro += (s.now - record.writtenAt).Microseconds()
+	if s.startUnixMicro != 0 {
+		content.UnixMicro = max(content.UnixMicro, s.startUnixMicro+s.now.Microseconds())
+	}
+	publish := wire.PublishCommand{Topic: record.willTopic, Content: content.Append(nil)}
+	switch {
+	case s.retained.isWithinQuota(s.makeRetainedEntry(&publish, wire.Position{}), s.getWillRetainedLimit()):
+		publish.Flags = flags
+	case flags&wire.PublishRetain != 0 && s.GetVersion() >= wire.VersionWillFence:
+		// The previous retained message is no longer the topic's state.
+		s.retained.put(retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: publish.Topic}})
+	}
+	if s.publishFencedWill(publish, fence) {
+		return
+	}
+	if slot, topic := s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish)); topic != nil {
+		s.appendMessage(slot, topic, &publish)
+	}
 }
 
 // publishFencedWill reports whether it has stored will as a publish of the fence's producer. That fails if a later
-// connection has published on the topic, which is a fence as well, or if the topic is at its quota.
+// connection has published on the topic, which is a fence as well, or if the will is above a quota.
 func (s *Shard) publishFencedWill(will wire.PublishCommand, fence wire.WillFence) bool {
 	if fence.Counter == 0 {
 		return false

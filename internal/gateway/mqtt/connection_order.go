@@ -73,6 +73,9 @@ func (c *connection) getReleasedTimeToLive() time.Duration {
 			// The will's shard counts no time while it has no leader.
 			timeToLive = max(timeToLive, c.getWillDelay()+leaseMargin)
 		}
+		if c.will.isUnsettled && c.phase == phaseConnected {
+			timeToLive = max(timeToLive, c.server.gateway.GetConfig().MaxSessionExpiry)
+		}
 	}
 	if c.will.isPending && !c.will.isDelayed {
 		timeToLive = max(timeToLive, c.getWillLease())

@@ -26,6 +26,8 @@ type result struct {
 	status   wire.Status
 	position wire.Position
 	value    []byte
+	// hasUnansweredCopy means that an earlier copy of the command may have taken effect, or still may.
+	hasUnansweredCopy bool
 }
 
 // getVersion applies to a command on a keyed record.
@@ -46,14 +48,18 @@ func (r result) isTransient() bool {
 	return r.status == wire.StatusRetry || r.status.IsTransient() || r.status == wire.StatusUnavailable || r.status == wire.StatusMemoryLimit
 }
 
+// isOutage reports whether the shard has not answered.
+func (r result) isOutage() bool { return r.isTransient() && r.status != wire.StatusMemoryLimit }
+
 // proposal repeats an idempotent command until it has a final answer or times out.
 type proposal struct {
-	server       *Server
-	shard        wire.ShardID
-	command      []byte
-	deadline     time.Duration
-	failureCount int
-	done         func(answer result)
+	server            *Server
+	shard             wire.ShardID
+	command           []byte
+	deadline          time.Duration
+	failureCount      int
+	hasUnansweredCopy bool
+	done              func(answer result)
 }
 
 // propose calls done once, from Poll.
@@ -86,6 +92,15 @@ func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.Comma
 	s.propose(shard, command.Append(nil), handleAnswer)
 }
 
+// resend does nothing long after the deadline, as after a pause of the gateway, so that the age of any copy is bounded.
+func (p *proposal) resend() {
+	if p.server.clock.Now > p.deadline+proposalTimeout {
+		p.done(result{status: wire.StatusTooOld, hasUnansweredCopy: p.hasUnansweredCopy})
+	} else {
+		p.send()
+	}
+}
+
 func (p *proposal) send() {
 	if !p.server.gateway.Ingress.Propose(p, ingress.Tag{}, p.shard, p.command) {
 		p.HandleResult(ingress.Tag{}, wire.StatusBusy, wire.Position{}, nil)
@@ -95,12 +110,13 @@ func (p *proposal) send() {
 // HandleResult implements ingress.Sink.
 func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	s := p.server
+	p.hasUnansweredCopy = p.hasUnansweredCopy || status == wire.StatusRetry
 	if (status == wire.StatusRetry || status.IsTransient()) && s.clock.Now < p.deadline {
-		s.schedule(timer.ComputeBackoff(minRetryDelay, maxRetryDelay, p.failureCount, s.random.Uint64()), p.send)
+		s.schedule(timer.ComputeBackoff(minRetryDelay, maxRetryDelay, p.failureCount, s.random.Uint64()), p.resend)
 		p.failureCount++
 		return
 	}
-	answer := result{status, position, bytes.Clone(value)}
+	answer := result{status, position, bytes.Clone(value), p.hasUnansweredCopy}
 	s.schedule(0, func() { p.done(answer) })
 }
 

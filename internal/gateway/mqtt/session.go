@@ -116,7 +116,9 @@ func (c *connection) maintainSession() {
 		return
 	}
 	c.trimInFlight()
-	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*s.getSaveInterval() {
+	isRenewalDue := s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*s.getSaveInterval()
+	// Without notices, only a save finds out about a takeover.
+	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || isRenewalDue || s.mayMissNotices() && s.gateway.Routes.GetLeader(c.session.shard) != nil {
 		c.saveSessionLazily()
 	}
 	c.renewPins()

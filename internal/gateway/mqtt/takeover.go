@@ -24,6 +24,9 @@ const (
 	unlinkedReleaseTimeout = disconnectReadDelay + 10*time.Millisecond
 	// disconnectReadDelay lets a replaced connection with a will read a DISCONNECT that the next CONNECT overtook.
 	disconnectReadDelay = 20 * time.Millisecond
+	// noticePublisher is charged for all takeover notices, which limits what they take of the brokers' reserve.
+	noticePublisher     = "$hivelane"
+	noticeRetryInterval = time.Second
 	// maxClockOffset is the assumed difference between the wall clocks of two gateways.
 	maxClockOffset = time.Second
 	// maxForgottenConnectionCount is the number of a session's connections that an inherited record may lack.
@@ -185,10 +188,12 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 }
 
 // formatNoticeTopic returns the reserved topic on which a gateway learns of takeovers.
-func formatNoticeTopic(node wire.NodeID) []byte { return []byte("$hivelane/takeover/" + node.String()) }
+func formatNoticeTopic(node wire.NodeID) []byte {
+	return []byte(wire.TakeoverTopicPrefix + node.String())
+}
 
 // sendTakeoverNotice asks the owner of a session to close. If the notice is lost, the owner finds out
-// at its next save. It calls done once the notice is stored or has failed.
+// at its next save. It calls done once the notice is stored or its first attempt has failed.
 func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 	switch {
 	case stored.owner == 0:
@@ -197,13 +202,28 @@ func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 		s.closeReplacedConnection(stored.owner)
 		done()
 	default:
-		content := wire.Content{UnixMicro: s.clock.UnixMicro, Payload: wire.AppendUint64(nil, stored.owner)}
+		content := wire.Content{UnixMicro: s.clock.UnixMicro, Publisher: []byte(noticePublisher), Payload: wire.AppendUint64(nil, stored.owner)}
 		notice := wire.PublishCommand{
 			Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 			Topic: formatNoticeTopic(stored.ownerNode), Content: content.Append(nil),
 		}
-		s.propose(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), func(result) { done() })
+		s.proposeNotice(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), s.clock.Now+savesPerRenewal*s.getSaveInterval(), done)
 	}
+}
+
+// proposeNotice repeats a failed notice until deadline, by which the owner has saved.
+func (s *Server) proposeNotice(shard wire.ShardID, command []byte, deadline time.Duration, done func()) {
+	s.propose(shard, command, func(answer result) {
+		done()
+		if !answer.isAcknowledged() && s.clock.Now < deadline {
+			s.schedulePeriodic(noticeRetryInterval, func() { s.proposeNotice(shard, command, deadline, func() {}) })
+		}
+	})
+}
+
+// mayMissNotices reports whether the shard of this gateway's takeover notices is unavailable.
+func (s *Server) mayMissNotices() bool {
+	return s.gateway.Routes.GetLeader(s.gateway.Ingress.FindShard(formatNoticeTopic(s.gateway.Self.ID))) == nil
 }
 
 func (s *Server) closeReplacedConnection(token uint64) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -29,6 +31,10 @@ type will struct {
 	isDiscarded, isCancelling bool
 	// isDelayed is set once the will only waits for its delay.
 	isDelayed bool
+	// isCreatedOnce means that no copy of the creation is on its way.
+	isCreatedOnce bool
+	// isUnsettled means that an outage has kept the closed connection from ending or scheduling the will.
+	isUnsettled bool
 	// replacesEarlier is set once the handshake cancels a delayed will. This one then stands even without a CONNACK.
 	replacesEarlier bool
 	// earlier are the delayed wills that the handshake has yet to cancel.
@@ -94,6 +100,12 @@ func (h *handshake) storeWill() {
 		h.activate()
 		return
 	}
+	if h.server.clock.Now-h.session.writtenAt > leaseSlack {
+		// After such a pause the record may have expired, and this will would publish that of the next session.
+		h.will.isPending = false
+		h.abort("store the will", wire.StatusTooOld)
+		return
+	}
 	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
@@ -101,11 +113,14 @@ func (h *handshake) storeWill() {
 	}
 	if h.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionWillFence {
 		// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
-		fence := wire.WillFence{Producer: h.session.producer, Counter: h.inbox.lastCounter | (countersPerConnection - 1)}
+		fence := wire.WillFence{
+			Producer: h.session.producer, Counter: h.inbox.lastCounter | (countersPerConnection - 1), Session: h.BindProducer(xxhash.Sum64String(h.clientID)),
+		}
 		command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
 	}
 	h.server.proposeRecord(h.will.shard, command, func(answer result) {
-		h.will.version = answer.getVersion()
+		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
+		h.will.isPending = h.will.isPending && (answer.isAcknowledged() || answer.hasUnansweredCopy)
 		if answer.isAcknowledged() {
 			h.activate()
 		} else {
@@ -179,10 +194,14 @@ func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done 
 		})
 		return
 	}
-	// An empty record, unlike a deletion, also stops a creation that is still on its way.
-	s.proposeRecord(shard, wire.RecordCommand{
+	s.proposeRecord(shard, c.buildWillCancellation(token), finish)
+}
+
+// buildWillCancellation writes an empty record which, unlike a deletion, also stops a creation that is still on its way.
+func (c *connection) buildWillCancellation(token uint64) wire.RecordCommand {
+	return wire.RecordCommand{
 		Operation: wire.RecordPut, Key: formatWillKey(token), Owner: c.getRecordOwner(), TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
-	}, finish)
+	}
 }
 
 // settleWill ends or schedules the will of a closed connection.
@@ -197,6 +216,7 @@ func (c *connection) settleWill(done func()) {
 		renewal.send(c.will.version, func(answer result) {
 			c.will.isDelayed = renewal.timeToLive > 0
 			c.will.isPending = c.will.isDelayed || !answer.isAcknowledged()
+			c.will.isUnsettled = answer.isOutage()
 			done()
 		})
 	}
@@ -230,14 +250,34 @@ func (c *connection) closeAfterWillCancellation() {
 	}
 }
 
+// cancelWill calls done once the will is cancelled, or at deadline.
 func (c *connection) cancelWill(deadline time.Duration, done func()) {
-	s := c.server
-	c.endWill(c.will.shard, c.session.token, false, func(status wire.Status) {
-		c.will.isPending = status != wire.StatusAcknowledged
+	s, command := c.server, c.buildWillCancellation(c.session.token)
+	if c.will.isCreatedOnce {
+		// Clients that share a will topic would otherwise fill its shard with the empty records of short connections.
+		command = wire.RecordCommand{Operation: wire.RecordDelete, Key: command.Key}
+	}
+	s.proposeRecord(c.will.shard, command, func(answer result) {
+		c.will.isPending = !answer.isAcknowledged()
 		if c.will.isPending && s.clock.Now < deadline {
 			s.schedule(maxRetryDelay, func() { c.cancelWill(deadline, done) })
-		} else {
-			done()
+			return
 		}
+		if c.will.isUnsettled = answer.isOutage(); c.will.isUnsettled {
+			s.repeatWillCancellation(c.will.shard, command)
+		}
+		done()
+	})
+}
+
+// repeatWillCancellation has no deadline, because a will's lease stands still for as long as its shard does.
+// It keeps no connection, and an unavailable shard gets no new wills.
+func (s *Server) repeatWillCancellation(shard wire.ShardID, command wire.RecordCommand) {
+	s.schedule(willLeaseSlack/5, func() {
+		s.proposeRecord(shard, command, func(answer result) {
+			if answer.isOutage() {
+				s.repeatWillCancellation(shard, command)
+			}
+		})
 	})
 }

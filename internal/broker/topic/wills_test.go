@@ -1,0 +1,61 @@
+package topic_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestRetainedWillReplacesTheStateOfAFullShard(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	const statusCount = 4
+	for index := range statusCount {
+		f.tryPublish(fmt.Sprint("status/", index), wire.PublishRetain, encodeContent("online"))
+	}
+	index := 0
+	for _, payloadBytes := range []int{1 << 19, 1 << 10, 1} {
+		for status := wire.StatusAcknowledged; status == wire.StatusAcknowledged; index++ {
+			content := encodeContent(strings.Repeat("x", payloadBytes))
+			publish := wire.PublishCommand{PublishHeader: wire.PublishHeader{Counter: 1, Flags: wire.PublishRetain}, Topic: fmt.Append(nil, "fill/", index), Content: content}
+			status, _, _ = f.Apply(f.now, publish.Append(nil))
+		}
+	}
+	// The reserve holds two of these wills.
+	offline := strings.Repeat("offline", 120_000)
+	for index := range statusCount {
+		name := fmt.Append(nil, "status/", index)
+		f.operate(wire.RecordCommand{
+			Operation: wire.RecordSwap, Key: name, TimeToLiveMillis: 1000, WillTopic: name, WillFlags: wire.PublishRetain, Value: encodeContent(offline),
+		}, wire.StatusAcknowledged)
+	}
+	f.advance(2 * time.Second)
+	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+	for index, expected := range [statusCount]bool{true, true, false, false} {
+		_, value := f.operate(wire.RecordCommand{Operation: wire.RecordGetRetained, Key: fmt.Append(nil, "status/", index)}, wire.StatusAcknowledged)
+		checkEqual(t, "the will is retained", strings.Contains(value, "offline"), expected)
+		checkEqual(t, "the earlier message is retained", strings.Contains(value, "online"), false)
+	}
+}
+
+func TestRestoredShardStampsAndOrdersWills(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	createWill := func(key string, producer uint64) {
+		fence := wire.WillFence{Producer: producer, Counter: 9, Session: 1}
+		f.operate(wire.RecordCommand{
+			Operation: wire.RecordSwap, Key: []byte(key), TimeToLiveMillis: 60_000, WillTopic: []byte("status"), WillFlags: wire.WillFenced, Value: fence.Append(encodeContent(key)),
+		}, wire.StatusAcknowledged)
+	}
+	createWill("first", 1)
+	f.Apply(f.now, wire.AppendWallClockCommand(nil, 7_000_000))
+	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+	f.advance(time.Second)
+	createWill("second", 2)
+	checkEqual(t, "message count", len(f.messages), 1)
+	var content wire.Content
+	checkEqual(t, "Decode error", content.Decode(f.messages[0].Content), nil)
+	checkEqual(t, "will", fmt.Sprint(string(content.Payload), " ", content.UnixMicro), "first 8000000")
+}

@@ -1,0 +1,162 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// willCluster has a client ID whose session is on the first three of six brokers, and a will topic on the others.
+type willCluster struct {
+	*cluster
+	clientID, topic string
+	// dispatch subscribes to topic.
+	dispatch *client
+}
+
+func newWillCluster(t *testing.T) *willCluster {
+	c := &willCluster{cluster: newClusterWithBrokers(t, 1, gateway.Config{}, 6), clientID: findClientID(0, ""), topic: findTopic("status/", 3)}
+	c.dispatch = c.connect(1, findClientID(0, "dispatch"))
+	c.dispatch.subscribe(c.topic)
+	return c
+}
+
+// interruptWillShard takes its majority for duration from now.
+func (c *willCluster) interruptWillShard(duration time.Duration) {
+	for _, broker := range c.brokers[4:] {
+		broker.Pause()
+		c.world.Schedule(duration, broker.Resume)
+	}
+}
+
+func TestWillAfterAnOutageHasItsFullMessageExpiry(t *testing.T) {
+	for name, act := range map[string]func(c *willCluster, driver *client){
+		"outage while connected": func(c *willCluster, driver *client) {
+			c.interruptWillShard(20 * time.Second)
+			c.run(25 * time.Second)
+			driver.closeSocket()
+		},
+		"outage during the delay": func(c *willCluster, driver *client) {
+			driver.closeSocket()
+			c.interruptWillShard(20 * time.Second)
+			c.run(20 * time.Second)
+		},
+		"outage as the delay ends": func(c *willCluster, driver *client) {
+			driver.closeSocket()
+			c.run(2800 * time.Millisecond)
+			c.brokers[3].PowerOff()
+			c.interruptWillShard(20 * time.Second)
+			c.run(20 * time.Second)
+		},
+		"all brokers pause": func(c *willCluster, driver *client) {
+			driver.closeSocket()
+			for _, n := range append(c.brokers, c.gateways...) {
+				n.Pause()
+				c.world.Schedule(20*time.Second, n.Resume)
+			}
+			c.run(20 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newWillCluster(t)
+			driver := c.dial(0)
+			// Paho's codec omits a will's Message Expiry Interval. Here it is 10 s, the delay 3 s, and the session expiry 60 s.
+			body := fmt.Sprintf("\x00\x04MQTT\x05\x0c\x00\x00\x05\x11\x00\x00\x00\x3c\x00%c%s\x0a\x18\x00\x00\x00\x03\x02\x00\x00\x00\x0a\x00%c%s\x00\x07offline",
+				len(c.clientID), c.clientID, len(c.topic), c.topic)
+			_, _ = fmt.Fprintf(driver, "\x10%c%s", len(body), body)
+			checkEqual(t, "CONNACK reason", expect[*packets.Connack](driver).ReasonCode, 0)
+			act(c, driver)
+			c.dispatch.expectPayloads("offline")
+		})
+	}
+}
+
+func TestWillPrecedesTheNextSessionAfterAnOutage(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		outage          time.Duration
+		isGatewayKilled bool
+		hasNextWill     bool
+	}{
+		{name: "socket closes", outage: 40 * time.Second},
+		{name: "gateway dies", outage: 5 * time.Minute, isGatewayKilled: true, hasNextWill: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newWillCluster(t)
+			driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+			c.interruptWillShard(test.outage)
+			if c.run(time.Second); test.isGatewayKilled {
+				c.gateways[0].Kill()
+			} else {
+				driver.closeSocket()
+			}
+			c.run(test.outage + time.Second)
+			var options []connectOption
+			if test.hasNextWill {
+				options = append(options, withWill(c.topic, 0))
+			}
+			c.connect(1, c.clientID, options...).publish(c.topic, "online")
+			c.run(20 * time.Second)
+			c.dispatch.expectPayloads("offline", "online")
+		})
+	}
+}
+
+func TestWillPrecedesAConnectionRightAfterItsSessionsEnd(t *testing.T) {
+	for absence := 3 * time.Second; absence < 3100*time.Millisecond; absence += 20 * time.Millisecond {
+		c := newWillCluster(t)
+		c.connect(0, c.clientID, withSession(3), withWill(c.topic, 3)).process.Kill()
+		c.run(absence + 10*time.Millisecond)
+		c.connect(1, c.clientID, withSession(3)).publish(c.topic, "online")
+		c.dispatch.expectPayloads("offline", "online")
+	}
+}
+
+func TestDisconnectInALongOutageCancelsTheWill(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+	c.interruptWillShard(5 * time.Minute)
+	c.run(5 * time.Second)
+	driver.send(new(packets.Disconnect))
+	c.run(6 * time.Minute)
+	c.dispatch.expectPayloads()
+}
+
+func TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable(t *testing.T) {
+	// The owner of an idle session saves it every 15 s or more, and checks it every 3 s.
+	for outage, timeout := range map[time.Duration]time.Duration{4200 * time.Millisecond: 3 * time.Second, time.Minute: 4 * time.Second} {
+		c := newWillCluster(t)
+		for wire.FindShard([]byte("$hivelane/takeover/"+c.gateways[0].engine.Gateway.Self.ID.String()), testShardCount) != 3 {
+			c.gateways[0].Kill()
+			c.gateways[0] = c.startGateway(c.gateways[0].Address)
+			c.run(time.Second)
+		}
+		c.interruptWillShard(outage)
+		c.run(4 * time.Second)
+		replaced := c.connect(0, c.clientID)
+		c.connect(1, c.clientID)
+		c.run(timeout)
+		checkEqual(t, fmt.Sprint("closed in an outage of ", outage), replaced.isClosed, true)
+	}
+}
+
+func TestEndedWillsDoNotFillTheirShard(t *testing.T) {
+	n := newSingleNode(gateway.Config{})
+	// A shard has 50,000 records, and these connections take less than a minute.
+	for index := range 51_000 {
+		conn := n.open()
+		conn.handler.HandleData(encodePackets(makeConnect("sensor", withWill("offline", 0))))
+		n.run(200 * time.Microsecond)
+		if len(conn.written) < 4 || conn.written[3] != 0 {
+			t.Fatalf("connection %d received %x, expected a successful CONNACK", index, conn.written)
+		}
+		conn.handler.HandleData(encodePackets(new(packets.Disconnect)))
+		conn.handler.HandleClose(nil)
+		n.run(200 * time.Microsecond)
+	}
+}
