@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -66,6 +67,8 @@ type dataDirectory struct {
 	lock *flock.Flock
 	// disk runs every write.
 	disk *raftstore.Disk
+	// savedIdentity is the one that the next process would load.
+	savedIdentity atomic.Pointer[identity]
 }
 
 // newID returns a random ID that is not zero.
@@ -90,6 +93,7 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	}
 	loaded, err := directory.loadIdentity(name)
 	if err == nil {
+		directory.savedIdentity.Store(new(loaded))
 		loaded.StartCount++
 		if saveError := directory.saveIdentity(loaded); loaded.Cluster.ID == 0 {
 			err = saveError
@@ -148,7 +152,11 @@ func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 }
 
 func (d *dataDirectory) saveIdentity(value identity) error {
-	return d.writeFile(identityFileName, value)
+	err := d.writeFile(identityFileName, value)
+	if err == nil {
+		d.savedIdentity.Store(&value)
+	}
+	return err
 }
 
 // getRaftPath names the Raft storage after the voter and the epoch, so that no other one can open it.

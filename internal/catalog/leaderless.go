@@ -16,7 +16,9 @@ import (
 // inspection is a broker's answer to kindInspect.
 type inspection struct {
 	StartCount uint64 `json:"start_count"`
-	HasLeader  bool   `json:"has_leader"`
+	// FormerDirectoryID is that field of the broker's identity.
+	FormerDirectoryID uint64 `json:"former_directory_id,omitempty"`
+	HasLeader         bool   `json:"has_leader"`
 	// Report is a gob-encoded assignment.Report.
 	Report []byte `json:"report"`
 	// State is an encoded update, set if the broker's state is more recent than the requester's.
@@ -42,7 +44,7 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 		return nil, err
 	}
 	a.mutex.Lock()
-	state, currentLeader, answer := a.state, a.leader, &inspection{StartCount: a.identity.StartCount}
+	state, currentLeader, answer := a.state, a.leader, &inspection{StartCount: a.identity.StartCount, FormerDirectoryID: a.identity.FormerDirectoryID}
 	if state == nil && message.StateVersion == 0 {
 		state, answer.IsSummary = a.savedState, true
 	}
@@ -285,7 +287,8 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 		isRunning, isGone := false, broker.Lost
 		for _, answer := range s.replies {
 			isRunning = isRunning || answer.sender.Node.ID == broker.Info.ID
-			isGone = isGone || control.Incarnation{DirectoryID: answer.sender.DirectoryID, StartCount: answer.body.StartCount}.IsSuccessorOf(broker.Incarnation)
+			process := control.Registration{DirectoryID: answer.sender.DirectoryID, FormerDirectoryID: answer.body.FormerDirectoryID, StartCount: answer.body.StartCount}
+			isGone = isGone || answer.sender.Node.ID != broker.Info.ID && process.IsSuccessorOf(broker.Incarnation)
 		}
 		isNamed := slices.Contains(lostNames, broker.Info.Name)
 		if isRunning && isNamed {

@@ -103,7 +103,8 @@ func (l *leader) checkGatewayName(registration control.Registration) error {
 func (l *leader) registerBroker(registration control.Registration) error {
 	info := registration.Info
 	// A broker on record must not wait behind a slow commit, during which it would count as silent.
-	if broker, _ := l.node.fsm.getState().FindBroker(info.Name); broker.Info.ID == info.ID && !broker.Lost {
+	broker, _ := l.node.fsm.getState().FindBroker(info.Name)
+	if broker.Info.ID == info.ID && !broker.Lost && broker.Incarnation == registration.GetIncarnation() {
 		return nil
 	}
 	// A broker that its peers cannot dial would receive replicas that never catch up.

@@ -41,7 +41,9 @@ type session struct {
 	term          uint64
 	ctx           context.Context
 	cancel        context.CancelFunc
-	pollNumber    atomic.Uint64
+	// incarnation is the one that the session has registered.
+	incarnation control.Incarnation
+	pollNumber  atomic.Uint64
 	// isReady records that the leader has found this broker ready during the session.
 	isReady atomic.Bool
 	// receivedAt is Agent.getNow at the leader's latest message.
@@ -131,10 +133,8 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	current.ctx, current.cancel = context.WithCancel(a.ctx)
 	defer current.cancel()
 	a.mutex.Lock()
-	message.Registration = control.Registration{
-		Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
-		FormerDirectoryID: a.identity.FormerDirectoryID,
-	}
+	message.Registration = a.buildRegistration()
+	current.incarnation = message.Registration.GetIncarnation()
 	if !retryingSince.IsZero() {
 		message.Registration.RetryDuration = time.Since(retryingSince)
 	}
@@ -177,6 +177,30 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	a.session = nil
 	a.mutex.Unlock()
 	return true, fmt.Errorf("%w: the session with %s has ended: %w", errNoLeader, address, errors.Join(err, <-sendResult))
+}
+
+// buildRegistration describes a broker by what its directory holds, so that the next process there proves it gone even if
+// the disk has taken no write. The caller holds mutex.
+func (a *Agent) buildRegistration() control.Registration {
+	registration := control.Registration{
+		Info: a.config.Self, DirectoryID: a.identity.DirectoryID, StartCount: a.identity.StartCount, WasRegistered: a.wasRegistered,
+		FormerDirectoryID: a.identity.FormerDirectoryID,
+	}
+	if a.isBroker {
+		saved := a.dataDirectory.savedIdentity.Load()
+		registration.IsStartUnsaved = saved.StartCount < a.identity.StartCount
+		if saved.DirectoryID == a.identity.FormerDirectoryID {
+			registration.DirectoryID = saved.DirectoryID
+		}
+	}
+	return registration
+}
+
+func (a *Agent) isRegistrationCurrent(current *session) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	registration := a.buildRegistration()
+	return registration.GetIncarnation() == current.incarnation
 }
 
 // dialSession verifies the route first, since a broken one would hold the request for registrationTimeout.
@@ -235,6 +259,9 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 func (a *Agent) sendReports(current *session, stream *messageStream, history *control.History) error {
 	var previous assignment.Report
 	for interval := minReportInterval; ; {
+		if !a.isRegistrationCurrent(current) {
+			return errors.New("the broker has saved its start, and registers again")
+		}
 		pollNumber := current.pollNumber.Load()
 		report, err := a.syncBroker(current.ctx)
 		if err != nil {

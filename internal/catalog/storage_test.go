@@ -1,12 +1,15 @@
 package catalog
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
@@ -124,6 +127,58 @@ func TestDamagedStorageMakesANewVoterThatStillProvesItsPredecessorGone(t *testin
 			if damaged.getIdentity().DirectoryID == directoryID {
 				t.Error("the damaged voter kept its ID")
 			}
+		})
+	}
+}
+
+// startOnFailedDisk starts the broker through a path that is too long for any file but its identity and its lock.
+func (n *testNode) startOnFailedDisk() {
+	t, directory := n.cluster.t, n.config.DataDirectory
+	path := t.TempDir()
+	remainingLength := func() int { return unix.PathMax - len(path) - len("//"+identityFileName+"\x00") }
+	for remainingLength() > 200 {
+		path = filepath.Join(path, strings.Repeat("d", 100))
+	}
+	checkNoError(t, os.MkdirAll(path, 0o700))
+	n.config.DataDirectory = filepath.Join(path, strings.Repeat("l", remainingLength()))
+	checkNoError(t, os.Symlink(directory, n.config.DataDirectory))
+	n.start()
+	n.config.DataDirectory = directory
+	n.waitForStatus(func(status *control.Status) bool { return status.Settled && len(listFailedDisks(status)) == 1 })
+}
+
+func TestStartOnAFailedDiskLeavesItsSuccessorAProof(t *testing.T) {
+	c := startTestCluster(t, 3)
+	broker, before := c.brokers[1], c.brokers[1].getIdentity()
+	for range 2 {
+		broker.kill()
+		broker.startOnFailedDisk()
+		if saved := broker.dataDirectory.savedIdentity.Load(); saved.StartCount != before.StartCount {
+			t.Fatalf("the saved StartCount is %d, expected the write to fail", saved.StartCount)
+		}
+	}
+	// Every shard loses two replicas, so it is re-created only if both processes are proved gone.
+	broker.kill()
+	c.brokers[2].kill()
+	c.startAll(c.brokers[1:])
+	broker.waitForVoters("broker-0", "broker-1", "broker-2")
+	if actual := broker.getIdentity().DirectoryID; actual != before.DirectoryID {
+		t.Errorf("DirectoryID = %x, expected %x, since the directory is no copy", actual, before.DirectoryID)
+	}
+}
+
+func TestBrokerRegistersAgainOnceItHasSavedItsStart(t *testing.T) {
+	broker := startTestCluster(t, 3).brokers[1]
+	own := broker.getIdentity()
+	unsaved := own
+	unsaved.StartCount--
+	for _, saved := range []identity{unsaved, own} {
+		broker.dataDirectory.savedIdentity.Store(&saved)
+		waitUntil(t, func() error {
+			if record, _ := broker.getState().FindBroker(own.Name); record.StartCount != saved.StartCount {
+				return fmt.Errorf("the record has StartCount %d, expected %d", record.StartCount, saved.StartCount)
+			}
+			return nil
 		})
 	}
 }

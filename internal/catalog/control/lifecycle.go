@@ -22,6 +22,8 @@ type Registration struct {
 	Info        wire.NodeInfo
 	DirectoryID uint64
 	StartCount  uint64
+	// IsStartUnsaved is set while the directory holds a lower StartCount, so that its next process can have this one's.
+	IsStartUnsaved bool
 	// FormerDirectoryID is the ID that the same directory had until its Raft storage was damaged, or 0.
 	FormerDirectoryID uint64
 	// WasRegistered is set if the catalog has accepted this process before.
@@ -30,8 +32,16 @@ type Registration struct {
 	RetryDuration time.Duration
 }
 
-// isSuccessorOf is Incarnation.IsSuccessorOf under either ID of the process's directory.
-func (r *Registration) isSuccessorOf(other Incarnation) bool {
+// GetIncarnation returns the record that the directory's next process succeeds.
+func (r *Registration) GetIncarnation() Incarnation {
+	if r.IsStartUnsaved {
+		return Incarnation{DirectoryID: r.DirectoryID, StartCount: r.StartCount - 1}
+	}
+	return Incarnation{DirectoryID: r.DirectoryID, StartCount: r.StartCount}
+}
+
+// IsSuccessorOf is Incarnation.IsSuccessorOf under either ID of the process's directory.
+func (r *Registration) IsSuccessorOf(other Incarnation) bool {
 	return Incarnation{r.DirectoryID, r.StartCount}.IsSuccessorOf(other) ||
 		r.FormerDirectoryID != 0 && Incarnation{r.FormerDirectoryID, r.StartCount}.IsSuccessorOf(other)
 }
@@ -45,6 +55,12 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	switch {
 	case exists && previous.Info.ID == info.ID && previous.Lost:
 		return nil, fmt.Errorf("broker %q was declared lost by `hivelane recover`; restart it to join as a new process", info.Name)
+	case exists && previous.Info.ID == info.ID && previous.Incarnation != registration.GetIncarnation():
+		// The process has saved its start since it registered.
+		change := state.newChange()
+		previous.Incarnation = registration.GetIncarnation()
+		change.Brokers = []Broker{previous}
+		return change, nil
 	case exists && previous.Info.ID == info.ID:
 		// This is not contact yet: it would make the previous session's report count as current.
 		return nil, nil
@@ -56,8 +72,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	}
 
 	change := state.newChange()
-	incarnation := Incarnation{DirectoryID: registration.DirectoryID, StartCount: registration.StartCount}
-	change.Brokers = []Broker{{Incarnation: incarnation, Info: info, Draining: previous.Draining}}
+	change.Brokers = []Broker{{Incarnation: registration.GetIncarnation(), Info: info, Draining: previous.Draining}}
 	predecessors := state.Predecessors
 	if exists {
 		replaced := Predecessor{Incarnation: previous.Incarnation, Node: previous.Info.ID, Name: info.Name, Gone: previous.Lost}
@@ -67,7 +82,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 		if predecessor.Name != info.Name {
 			continue
 		}
-		if !predecessor.Gone && registration.isSuccessorOf(predecessor.Incarnation) {
+		if !predecessor.Gone && registration.IsSuccessorOf(predecessor.Incarnation) {
 			predecessor.Gone, change.HasLoss = true, true
 		}
 		change.Predecessors = append(change.Predecessors, predecessor)
@@ -92,7 +107,7 @@ func (c *Controller) checkConflicts(now time.Duration, state *State, registratio
 			}
 			return fmt.Errorf("the address %s is in use by the running broker %q; check --advertise", info.Address, broker.Info.Name)
 		}
-		isSuccessor := registration.isSuccessorOf(broker.Incarnation)
+		isSuccessor := registration.IsSuccessorOf(broker.Incarnation)
 		if isLive || !hasSameAddress && !isSuccessor && c.getSilence(broker.Info.ID) < c.options.RepairDelay {
 			return fmt.Errorf("broker %q at %s may still be running: %w", broker.Info.Name, broker.Info.Address, ErrRetry)
 		}
