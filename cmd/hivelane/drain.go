@@ -48,13 +48,14 @@ func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain {NODE | HOST}...",
 		Short: "Move all replicas away from brokers",
-		Long: `Move all replicas away from the named brokers, or from those of the named hosts, and wait until they hold none.
+		Long: `Move all replicas away from the named brokers, or from those of the named hosts, and wait until they hold none
+and have no vote in the catalog.
 
 A broker stays drained across restarts, until 'hivelane undrain'. Interrupting this command does not
 stop the move. A plain restart needs no drain: see 'hivelane safe-to-stop'.`,
 		Example: "  hivelane drain broker-4",
 	}
-	shouldWait := command.Flags().Bool("wait", true, "wait until the brokers hold no replica")
+	shouldWait := command.Flags().Bool("wait", true, "wait until the brokers hold no replica and no catalog vote")
 	timeout := addWaitTimeoutFlag(command)
 	return configureBrokerChange(command, catalog.DrainPath, func(admin *adminFlags, names []string) (string, error) {
 		if !*shouldWait {
@@ -77,6 +78,11 @@ func describeUndrained(status *control.Status, names []string) string {
 	}
 	if replicaCount > 0 {
 		return fmt.Sprintf("%d replicas remain", replicaCount)
+	}
+	for _, name := range names {
+		if slices.Contains(status.Catalog.Voters, name) {
+			return fmt.Sprintf("%s still votes in the catalog, until another broker with a working disk can", name)
+		}
 	}
 	return ""
 }

@@ -298,7 +298,7 @@ func (l *leader) transferLeadership() {
 	l.mutex.Lock()
 	index := slices.IndexFunc(state.Brokers, func(broker control.Broker) bool {
 		isOtherVoter := broker.DirectoryID != l.node.identity.DirectoryID && slices.Contains(voters, broker.DirectoryID)
-		return isOtherVoter && !broker.Draining && !broker.Down && l.sessions[broker.Info.ID] != nil && !l.controller.IsStopping(broker.Info.ID)
+		return isOtherVoter && !broker.Draining && !broker.Down && l.sessions[broker.Info.ID] != nil && l.controller.CanLead(l.agent.getNow(), broker.Info.ID)
 	})
 	l.mutex.Unlock()
 	if index < 0 {

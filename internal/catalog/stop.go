@@ -41,6 +41,16 @@ func (a *Agent) ReserveStop(ctx context.Context) error {
 	return a.claimStop(ctx, a.queryLeader, a.hasStopClaim.Store, a.config.Self.Name)
 }
 
+// IsDrainedVoter reports whether this broker is drained and still has a vote in the catalog.
+func (a *Agent) IsDrainedVoter() bool {
+	state, node := a.getState(), a.getRaftNode()
+	if state == nil || node == nil {
+		return false
+	}
+	broker, _ := state.FindBroker(a.config.Self.Name)
+	return broker.Draining && slices.Contains(node.listVoters(), node.identity.DirectoryID)
+}
+
 // ReserveBrokerStop is ReserveStop on behalf of a hung broker. The caller has set that broker's claim, in case it resumes.
 func (a *Agent) ReserveBrokerStop(ctx context.Context, name string) error {
 	return a.reserveStop(ctx, a.queryLeader, name)

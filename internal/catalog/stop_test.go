@@ -101,3 +101,16 @@ func TestOnlyOneOfTwoConcurrentStopsIsAdmitted(t *testing.T) {
 		t.Fatalf("claimStop = %v and isStopping = %t, expected a refusal and no claim", err, delayed.isStopping())
 	}
 }
+
+func TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker(t *testing.T) {
+	c := newTestCluster(t, 1)
+	founder := c.brokers[0]
+	founder.config.Cluster.ReplicaCount = 1
+	founder.start()
+	other := c.newNode("other", wire.RoleBroker).start()
+	other.waitUntilReady()
+	other.runQuery(query{Operation: operationDrain, Names: []string{"broker-0"}})
+	other.waitForVoters("other")
+	founder.kill()
+	other.runQuery(query{Operation: operationRemove, Names: []string{"broker-0"}})
+}

@@ -86,8 +86,11 @@ func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Co
 }
 
 // canSkipSafeStop reports whether waiting would save no message: the broker has no replica, as before the first
-// placement, or the cluster keeps no second one.
+// placement, or the cluster keeps no second one. A drained broker may never return, so it does not take a vote with it.
 func (n *node) canSkipSafeStop(ctx context.Context) bool {
+	if n.agent.IsDrainedVoter() {
+		return false
+	}
 	// The node has joined, so this call does not wait.
 	cluster, _, err := n.agent.WaitForCluster(ctx)
 	if err == nil && n.config.stopsWithoutAdmission(cluster.ReplicaCount) {

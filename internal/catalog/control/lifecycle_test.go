@@ -219,6 +219,11 @@ func TestVotersConverge(t *testing.T) {
 		{"a partitioned leader replaces a dead voter", "a1d b1 c1p d1 e1", []uint64{1, 2, 3}, []uint64{2, 4, 5}},
 		{"a leader that has not registered waits", "a1d b1 c1d d1 e1", []uint64{1, 2, 3}, []uint64{1, 2, 3}},
 		{"the only voter drains", "a1r b1 c1 d1", []uint64{1}, []uint64{2, 3, 4}},
+		{"the only voter drains with one other machine", "a1r b1", []uint64{1}, []uint64{2}},
+		{"the only voter keeps its vote without another", "a1r b1d", []uint64{1}, []uint64{1}},
+		{"drained voters leave although two others remain", "a1 b1 c1d d1r e1r", []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3}},
+		{"drained voters leave a majority behind", "a1 b1d c1d d1r e1r", []uint64{1, 2, 3, 4, 5}, []uint64{1}},
+		{"a drained voter's sibling replaces it beside a dead one", "a1d b1 c1 c1r", []uint64{1, 2, 4}, []uint64{2, 3}},
 		{"voters spread over new zones", "a1 b1 c1 d1 e1 f2 g2 h3", []uint64{1, 2, 3, 4, 5}, []uint64{4, 5, 6, 7, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

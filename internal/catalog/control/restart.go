@@ -10,8 +10,8 @@ import (
 // IsLive reports whether the view has a current report of the broker process.
 func (v *View) IsLive(node wire.NodeID) bool { return v.nodes[node].isLive }
 
-// IsStopping reports whether the latest report of the broker process has announced its exit.
-func (c *Controller) IsStopping(node wire.NodeID) bool {
+// isStopping reports whether the latest report of the broker process has announced its exit.
+func (c *Controller) isStopping(node wire.NodeID) bool {
 	o := c.observations[node]
 	return o != nil && o.report.IsStopping
 }

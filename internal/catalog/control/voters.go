@@ -8,7 +8,7 @@ import (
 )
 
 // The catalog has minVoterCount voters, or maxVoterCount when there are enough machines. It has four
-// after the loss of one of five without a spare machine, and one while it has fewer than three machines.
+// after the loss of one of five without a spare machine, and one while it has fewer than three machines. A drain can leave two.
 const (
 	minVoterCount = 3
 	maxVoterCount = 5
@@ -71,8 +71,7 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	candidateCount := 0
 	for index := range state.Brokers {
 		broker := &state.Brokers[index]
-		isUsable := c.isLive(now, broker.Info.ID) && !c.hasFailedDisk(now, broker.Info.ID) && !c.IsStopping(broker.Info.ID) &&
-			!slices.Contains(unusable, broker.DirectoryID)
+		isUsable := c.isLive(now, broker.Info.ID) && c.CanLead(now, broker.Info.ID) && !slices.Contains(unusable, broker.DirectoryID)
 		if broker.isExcluded() || machines[broker.Info.Machine] || !isUsable {
 			continue
 		}
@@ -85,6 +84,9 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 
 	switch {
 	case len(kept)+candidateCount < minVoterCount:
+		if areAllLive {
+			return c.planDrainedVoterChange(state, len(kept), dead, best)
+		}
 	case len(dead) > 0:
 		return VoterChange{DirectoryID: dead[0], IsRemoval: true}, true
 	case len(surplus) > 0 && len(kept) > 0 && areAllLive:
@@ -101,6 +103,34 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 		}
 	}
 	return VoterChange{}, false
+}
+
+// planDrainedVoterChange takes the votes from drained brokers although fewer than minVoterCount others can have one, because
+// their machines are about to be discarded. best is the next candidate, or nil. All voters but dead are live.
+func (c *Controller) planDrainedVoterChange(state *State, keptCount int, dead []uint64, best *Broker) (VoterChange, bool) {
+	index := slices.IndexFunc(c.voters, func(voter uint64) bool {
+		broker := state.FindBrokerByDirectory(voter)
+		return broker != nil && broker.Draining
+	})
+	if index < 0 || keptCount == 0 && best == nil {
+		return VoterChange{}, false
+	}
+	drained := VoterChange{DirectoryID: c.voters[index], IsRemoval: true}
+	keepsMajority := isMajority(len(c.voters)-len(dead)-1, len(c.voters)-1)
+	switch {
+	case slices.Contains(dead, drained.DirectoryID):
+		return drained, true
+	case len(dead) > 0 && (best != nil || !keepsMajority):
+		return VoterChange{DirectoryID: dead[0], IsRemoval: true}, true
+	case best != nil:
+		return VoterChange{DirectoryID: best.DirectoryID}, true
+	}
+	return drained, true
+}
+
+// CanLead reports whether the broker process, if it is a voter, may be given the catalog's leadership.
+func (c *Controller) CanLead(now time.Duration, node wire.NodeID) bool {
+	return !c.hasFailedDisk(now, node) && !c.isStopping(node)
 }
 
 // FindBrokerByDirectory returns the broker that uses the data directory, or nil.
