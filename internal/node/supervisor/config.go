@@ -49,6 +49,8 @@ type Config struct {
 
 	// Nodes is set by Resolve, with the brokers first.
 	Nodes []NodePlan
+	// layoutError is set by Resolve if it has ignored a damaged layout.
+	layoutError error
 }
 
 // NodePlan is the identity of one node of a host.

@@ -117,12 +117,20 @@ func (c *Config) selectBrokers(brokers []savedBroker, count int) ([]savedBroker,
 	return kept, nil
 }
 
-// loadLayout returns the saved layout with the brokers to adopt. At the first start, those include the
+// loadLayout returns the saved layout with the brokers to adopt. Without a readable layout, those include the
 // data directory itself and its subdirectories.
 func (c *Config) loadLayout() (saved layout, err error) {
 	path := c.resolvePath(layoutFileName)
 	var candidates []string
-	switch content, err := textfile.Read(path); {
+	content, err := textfile.Read(path)
+	if err == nil {
+		err = decodeLayout(content, &saved)
+	}
+	if err != nil && saved.FormatVersion <= layoutFormatVersion && !errors.Is(err, fs.ErrNotExist) {
+		// The host's replicas stay unavailable until its brokers run, so damage must not keep it down.
+		c.layoutError, saved, err = fmt.Errorf("%s: %w", path, err), layout{}, fs.ErrNotExist
+	}
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		candidates = []string{"."}
 		entries, _ := os.ReadDir(c.Node.DataDirectory) // A directory that is absent holds no broker.
@@ -130,11 +138,7 @@ func (c *Config) loadLayout() (saved layout, err error) {
 			candidates = append(candidates, entry.Name())
 		}
 	case err != nil:
-		return layout{}, err
-	default:
-		if err := decodeLayout(content, &saved); err != nil {
-			return layout{}, fmt.Errorf("%s: %w; delete it to adopt the brokers in that directory again", path, err)
-		}
+		return layout{}, fmt.Errorf("%s: %w; delete it to adopt the brokers in that directory again", path, err)
 	}
 	for _, candidate := range candidates {
 		if owner, err := catalog.InspectDataDirectory(c.resolvePath(candidate)); err == nil {
@@ -241,7 +245,8 @@ func (c *Config) saveLayout() error {
 	if err = os.MkdirAll(c.Node.DataDirectory, 0o700); err == nil {
 		err = renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(c.Node.DataDirectory))
 	}
-	if err != nil {
+	// The disk that has damaged the layout may take no write. The next start then adopts the brokers again.
+	if err != nil && c.layoutError == nil {
 		return fmt.Errorf("save the host's nodes in --data-dir: %w", err)
 	}
 	return nil

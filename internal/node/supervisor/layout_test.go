@@ -71,6 +71,18 @@ func TestLayoutIsKeptUntilBrokersAreDrained(t *testing.T) {
 	expectNodes(t, newConfig(directory, 0, 0), "m-1:node-1 m-2:node-2")
 }
 
+func TestDamagedLayoutIsRebuilt(t *testing.T) {
+	for _, content := range []string{"", "{}", `{"format_version":1,"node_cou`, `{"format_version":1}`} {
+		directory := t.TempDir()
+		writeBrokerDirectory(t, GetNodeDirectory(directory, 0), "earlier-0", "m", false)
+		requireSuccess(t, os.WriteFile(filepath.Join(directory, layoutFileName), []byte(content), 0o600))
+		expectNodes(t, newConfig(directory, 2, 1), "earlier-0:node-0 m-1:")
+		repaired := newConfig(directory, 0, 1)
+		expectNodes(t, repaired, "earlier-0:node-0 m-1:")
+		requireSuccess(t, repaired.layoutError)
+	}
+}
+
 func TestBrokersAreAdopted(t *testing.T) {
 	root := t.TempDir()
 	directory := filepath.Join(root, "host")

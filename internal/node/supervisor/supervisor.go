@@ -80,6 +80,9 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 	if err := s.ports.bind(config); err != nil {
 		return err
 	}
+	if config.layoutError != nil {
+		s.logger.Error("the saved list of nodes is damaged; adopting the brokers in --data-dir and --adopt", "error", config.layoutError)
+	}
 	if err := config.saveLayout(); err != nil {
 		return err
 	}
