@@ -69,6 +69,10 @@ rebuilds a catalog that has lost the majority of its voters; every unreachable b
 func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
 	fmt.Fprintf(output, "Without the replicas of %s:\n", strings.Join(result.Nodes, ", "))
 	fmt.Fprintf(output, "  %d shards keep their majority and lose nothing\n", result.RepairedShardCount)
+	if result.IncompleteShardCount > 0 {
+		fmt.Fprintf(output, "  %d shards keep their majority, but no reachable replica has copied all stored messages, so they may lose acknowledged ones\n",
+			result.IncompleteShardCount)
+	}
 	fmt.Fprintf(output, "  %d shards are re-created and may lose acknowledged messages; %d of them have no surviving replica\n",
 		result.RecreatedShardCount, result.ErasedShardCount)
 	if result.BlockedShardCount > 0 {

@@ -13,7 +13,7 @@ import (
 // the inheritance of a later generation.
 type archive struct {
 	*shard
-	// commitIndex is 0 if the replica was a learner without state.
+	// commitIndex is 0 if the replica was a learner without state, or once a later one on this broker has inherited.
 	commitIndex uint64
 	// archivedAt is in the node's running time, like the log time that it continues.
 	archivedAt time.Duration
@@ -57,6 +57,22 @@ func (b *Broker) maintainArchives(id int) {
 	}
 }
 
+// releaseInheritedState frees the archives' part of what this replica has inherited, which the broker would otherwise hold twice.
+// It returns false while the replica still inherits.
+func (s *shard) releaseInheritedState() (isDone bool) {
+	if s.broker.shards[s.id] != s {
+		return true
+	}
+	if s.state.IsInheriting() {
+		return false
+	}
+	for _, archived := range s.broker.archives[s.id] {
+		archived.commitIndex = 0
+		archived.state.ReleaseInheritance()
+	}
+	return true
+}
+
 // findState returns the current or archived state of a shard's generation, or nil.
 func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.Shard {
 	if s := b.findShard(id, generation); s != nil {
@@ -68,6 +84,15 @@ func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.S
 		}
 	}
 	return nil
+}
+
+// listLaterArchives returns a shard's archives of the generations after generation, oldest first.
+func (b *Broker) listLaterArchives(id wire.ShardID, generation wire.Generation) []*archive {
+	archives := b.archives[id]
+	for len(archives) > 0 && archives[0].generation <= generation {
+		archives = archives[1:]
+	}
+	return archives
 }
 
 // listEndedReplicas returns a shard's archives, oldest first, and a fenced replica that the next table may archive.

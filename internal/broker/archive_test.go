@@ -82,3 +82,23 @@ func TestPurgeAndUsageCoverArchives(t *testing.T) {
 	f.checkArchives(map[string]bool{"new": true})
 	checkUsage(1)
 }
+
+func TestResumeReadsTheArchiveOfEachLaterGeneration(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	for range 2 {
+		f.publish("trip", 10)
+		f.recreateShard([]wire.NodeID{1}, 1, 2, 3)
+		f.publishTable()
+	}
+	f.publish("trip", 10)
+	f.publish("trip", 10)
+	f.send(f.gateway, 1, &wire.Fetch{After: wire.Position{Epoch: wire.MakeEpoch(1, 1), Sequence: 1}, MaxBytes: 1000, AcceptLoss: true, Topic: []byte("trip")})
+	f.expectEvents("fetched status=0 gap=lost after=0 count=1")
+
+	survivor := f.brokers[0].broker
+	end := wire.ShardCursor{Generation: 1, Offset: survivor.findState(0, 1).GetEndOffset()}
+	result := survivor.scanShard(&wire.Scan{Cursor: end, AcceptLoss: true, Filter: []byte("#")}, nil)
+	if result.Range.Generation != 2 || result.Gap != wire.GapLost || len(result.Messages) == 0 {
+		t.Fatalf("the scan has the range %+v and the gap %q, expected a loss and the message of generation 2", result.Range, result.Gap)
+	}
+}

@@ -64,6 +64,9 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 	s.group.SetTickAlignment(s.state.GetTickAlignment())
 	b.shards[id] = s
 	b.statistics.ReplicaCount++
+	if record.Inherits && len(b.archives[id]) > 0 {
+		b.inheritances.heirs = append(b.inheritances.heirs, s)
+	}
 	s.HandleGroupChange()
 	return s
 }
@@ -114,7 +117,8 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 		}
 		replica := s.group.BuildReport()
 		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.state.CountMissingBytes()
-		replica.IsDiverged = s.comparison.isDiverged
+		replica.IsDiverged, replica.IsInheriting = s.comparison.isDiverged, s.state.IsInheriting()
+		replica.HasLostMessages = s.state.HasLostMessages()
 		report.Replicas = append(report.Replicas, replica)
 		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())
 	}

@@ -25,6 +25,8 @@ const (
 	maxBackfillShardCount = 8
 	// backfillRetryDelay spaces the attempts while a possible source is unreachable or lagging.
 	backfillRetryDelay = 100 * time.Millisecond
+	// maxReplyHoldDuration ends the wait of a replica that has stopped following the log.
+	maxReplyHoldDuration = 2 * time.Second
 )
 
 // backfill copies the stored messages that a snapshot left out.
@@ -46,7 +48,10 @@ type backfillTask struct {
 	request wire.BackfillRequest
 	sentAt  time.Duration
 	isProbe bool
-	members []wire.Member
+	// heldReply awaits this replica's application of its purges, until heldUntil.
+	heldReply *wire.BackfillReply
+	heldUntil time.Duration
+	members   []wire.Member
 	// The members that were asked for request: those that lack all of it, and those that cannot tell yet.
 	lacking, deferred []wire.NodeID
 }
@@ -144,6 +149,11 @@ func (f *backfill) measureSourceLoad(source link.Session, now time.Duration) (lo
 // continueBackfill sends the requests that the window and the rate limit allow, and returns the next deadline.
 func (b *Broker) continueBackfill() time.Duration {
 	f, now := &b.backfill, b.clock.Now
+	for _, task := range f.tasks {
+		if task.heldReply != nil {
+			b.storeReply(task, task.heldReply)
+		}
+	}
 	for len(f.shards)+len(f.tasks) > 0 {
 		if now < f.nextRequestAt {
 			return f.nextRequestAt
@@ -184,7 +194,7 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 	if missing != task.request.RetentionRange || !slices.Equal(members, task.members) {
 		task.request.RetentionRange, task.members, task.lacking, task.deferred = missing, members, nil, nil
 	}
-	task.source = nil
+	task.source, task.heldReply = nil, nil
 	var source link.Session
 	lowestLoad, start := stream.Never, b.random.IntN(len(members))
 	trusted := s.listTrustedSources(members, missing.Offset, task.lacking)
@@ -207,7 +217,9 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 	}
 	// The catalog deletes a member only once it is dead or no backfill needs it.
 	if isLost {
-		b.logger.Error("stored messages are lost", "shard", s.id, "offset", missing.Offset, "length_bytes", missing.Length)
+		if !s.state.HasLostMessages() {
+			b.logger.Error("stored messages are lost", "shard", s.id, "offset", missing.Offset, "missing_bytes", s.state.CountMissingBytes())
+		}
 		s.state.AbandonRange(missing.Offset, int64(missing.Length))
 	}
 	return isLost
@@ -218,6 +230,7 @@ func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
 	task.source, task.sentAt = source, b.clock.Now
 	s := task.shard
 	task.request = wire.BackfillRequest{RetentionRange: task.request.RetentionRange, PurgeCount: s.state.CountRemovals()}
+	task.request.CanHoldReply = source.GetVersion() >= wire.VersionHeldBackfillReply && s.isLive()
 	isSnapshotSource := source.GetInfo().ID == s.comparison.snapshotSource.Node && slices.Contains(task.members, s.comparison.snapshotSource)
 	if !isSnapshotSource && source.GetVersion() >= wire.VersionStateDigest {
 		task.request.Digest, task.request.RequiresDigest = s.comparison.latest, s.expectsComparison()
@@ -238,7 +251,8 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 		// An expired range is not lost: the requester has yet to apply the entry that expired it.
 		isApplyPending := request.Offset < s.state.GetStartOffset() || s.state.GetEndOffset() < request.Offset+uint64(request.Length)
 		// The requester would serve the erased contents of a purge that it has not applied.
-		isPurgePending := request.PurgeCount < s.state.CountRemovals()
+		reply.PurgeCount = s.state.CountRemovals()
+		isPurgePending := request.PurgeCount < reply.PurgeCount && !request.CanHoldReply
 		reply.IsLagging = (isApplyPending || isPurgePending) && !s.group.GetRecord().Fenced
 		if !isPurgePending {
 			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), maxBackfillRequestBytes))
@@ -261,21 +275,37 @@ func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 		return err
 	}
 	for _, task := range b.backfill.tasks {
-		if task.source != peer || task.request.RetentionRange != reply.RetentionRange {
+		if task.source != peer || task.heldReply != nil || task.request.RetentionRange != reply.RetentionRange {
 			continue
 		}
-		task.source = nil
 		switch {
-		case b.shards[task.shard.id] != task.shard:
 		case len(reply.Data) > 0:
-			task.shard.state.WriteRaw(reply.DataOffset, reply.Data, reply.ZeroBytesBefore, reply.ZeroBytesAfter)
-			b.statistics.BackfilledBytes += uint64(len(reply.Data))
 			b.backfill.window.recordReply(b.clock.Now, b.clock.Now-task.sentAt, int64(len(reply.Data)), task.isProbe)
+			task.heldUntil = b.clock.Now + maxReplyHoldDuration
+			b.storeReply(task, &reply)
 		case reply.IsLagging:
-			task.deferred = append(task.deferred, peer.GetInfo().ID)
+			task.source, task.deferred = nil, append(task.deferred, peer.GetInfo().ID)
 		default:
-			task.lacking = append(task.lacking, peer.GetInfo().ID)
+			task.source, task.lacking = nil, append(task.lacking, peer.GetInfo().ID)
 		}
 	}
 	return nil
+}
+
+// storeReply completes a task's request, unless the source has erased for a purge that this replica has yet to apply.
+// Retention rules can advance more often than once per round trip, so another request would find the same.
+func (b *Broker) storeReply(task *backfillTask, reply *wire.BackfillReply) {
+	switch s := task.shard; {
+	case b.shards[s.id] != s:
+	case reply.PurgeCount <= s.state.CountRemovals():
+		s.state.WriteRaw(reply.DataOffset, reply.Data, reply.ZeroBytesBefore, reply.ZeroBytesAfter)
+		b.statistics.BackfilledBytes += uint64(len(reply.Data))
+	case b.clock.Now < task.heldUntil:
+		if task.heldReply == nil {
+			held := *reply
+			held.Data, task.heldReply = slices.Clone(reply.Data), &held
+		}
+		return
+	}
+	task.source, task.heldReply = nil, nil
 }

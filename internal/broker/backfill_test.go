@@ -53,3 +53,37 @@ func TestBackfillWaitsForItsOwnExpiryOfARangeThatExpiredOnTheSources(t *testing.
 		t.Fatal("the backfill continues after the range has expired")
 	}
 }
+
+// The source is one purge ahead of every request, as it is if retention rules advance more often than once per round trip.
+func TestBackfillHoldsAReplyUntilItHasAppliedTheSourcesPurge(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.publish("trip", 1000)
+	added := f.addMemberWithoutBackfill()
+	purge := func(nodes ...*testNode) {
+		for _, n := range nodes {
+			n.Call(func() { n.broker.shards[0].state.Apply(0, (&wire.PurgeCommand{Filter: []byte("other")}).Append(nil)) })
+		}
+	}
+	purge(f.brokers[:3]...)
+	added.broker.config.MemoryLimitBytes = f.brokers[0].broker.config.MemoryLimitBytes
+	if f.run(time.Second); added.broker.GetStatistics().MissingBytes == 0 {
+		t.Fatal("the replica has stored a range from after a purge that it has not applied")
+	}
+	purge(f.brokers...)
+	if f.run(time.Second); added.broker.GetStatistics().MissingBytes > 0 {
+		t.Fatal("the range is still missing, expected the held reply to be stored")
+	}
+}
+
+func TestReplicaReportsMessagesThatNoMemberHas(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.publish("trip", 1000)
+	added := f.addMemberWithoutBackfill()
+	f.table.Shards[0].Members = makeMembers(4)
+	f.publishTable()
+	added.broker.config.MemoryLimitBytes = f.brokers[0].broker.config.MemoryLimitBytes
+	f.run(time.Second)
+	if replica := added.broker.BuildReport().Replicas[0]; !replica.HasLostMessages {
+		t.Fatalf("replica = %+v, expected HasLostMessages", replica)
+	}
+}

@@ -56,6 +56,14 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 			return
 		}
 	}
+	if isOfEarlierGeneration && request.AcceptLoss {
+		for _, archived := range b.listLaterArchives(id, generation) {
+			if result := b.readTopic(&archived.state, request.Topic, request.After, maxBytes, true); len(result.Contents) > 0 {
+				sendFetchResult(peer, request, &result)
+				return
+			}
+		}
+	}
 	if s == nil || !s.group.HasState() || isOfEarlierGeneration && !request.AcceptLoss {
 		sendFetchStatus(peer, request, wire.FetchNotHere)
 		return

@@ -16,7 +16,8 @@ const (
 	// that they do not delay the other shards on its links. A part counts as minPendingPartBytes at least.
 	maxPendingInheritanceBytes = 2 << 20
 	minPendingPartBytes        = 1 << 10
-	// survivorTimeout is how long a shard stays unavailable for a survivor that its leader cannot reach.
+	// survivorTimeout is how long a shard stays unavailable for a survivor that its leader cannot reach, counted
+	// from the election or from the last part that it has sent.
 	survivorTimeout = 30 * time.Second
 	// minUnreplicatedArchiveLifetime covers an election and survivorTimeout, however short the retention.
 	minUnreplicatedArchiveLifetime = 2 * survivorTimeout
@@ -24,7 +25,7 @@ const (
 
 // inheritance is a leader's attempt to copy the retained messages and the records of an earlier generation
 // into its log. It asks every survivor what it holds, and then the most advanced one for its state, one part
-// at a time. An attempt that fails starts over.
+// at a time. An attempt starts over if that state is no longer available.
 type inheritance struct {
 	shard *shard
 	term  uint64
@@ -46,6 +47,8 @@ type inheritance struct {
 type inheritances struct {
 	attempts      []*inheritance
 	lastRequestID uint64
+	// heirs are the inheriting replicas of whose shards this broker has an archive.
+	heirs []*shard
 }
 
 // startInheritance starts an attempt if this replica leads a shard that needs one.
@@ -69,6 +72,9 @@ func (a *inheritance) isObsolete() bool {
 
 // continueInheritances asks for no wake-up: the replies, the commits and the link's ticks run Poll.
 func (b *Broker) continueInheritances() {
+	if len(b.inheritances.heirs) > 0 {
+		b.inheritances.heirs = slices.DeleteFunc(b.inheritances.heirs, (*shard).releaseInheritedState)
+	}
 	if len(b.inheritances.attempts) == 0 {
 		return
 	}
@@ -76,7 +82,7 @@ func (b *Broker) continueInheritances() {
 	pendingBytes := 0
 	for _, attempt := range b.inheritances.attempts {
 		if attempt.peer != nil && attempt.peer.IsClosed() {
-			attempt.restart()
+			attempt.peer = nil // The next session repeats the request.
 		}
 		if attempt.peer == nil && attempt.shard.group.GetCommitIndex() >= attempt.pendingIndex {
 			attempt.pendingBytes = 0
@@ -100,9 +106,7 @@ func (a *inheritance) advance() {
 			return
 		}
 	}
-	// A process that is no longer in the directory has been replaced.
-	canReturn := slices.ContainsFunc(b.links.GetDirectory().Brokers, func(broker wire.NodeInfo) bool { return slices.Contains(a.unasked, broker.ID) })
-	if canReturn && b.clock.Now < a.timeoutAt {
+	if a.mayWaitFor(a.unasked...) {
 		return
 	}
 	if len(a.unasked) > 0 {
@@ -112,11 +116,19 @@ func (a *inheritance) advance() {
 	switch peer := b.links.GetPeer(a.source); {
 	case a.source == 0:
 		a.proposePart(&wire.InheritCommand{IsLast: true})
-	case peer == nil:
-		a.restart()
-	default:
+	case peer != nil:
 		a.sendRequest(peer, a.offer.NextEntry, inheritancePartBytes)
+	case !a.mayWaitFor(a.source):
+		a.restart()
 	}
+}
+
+// mayWaitFor reports whether one of the unreachable survivors can still return in time. A process that is no longer in
+// the directory has been replaced.
+func (a *inheritance) mayWaitFor(survivors ...wire.NodeID) bool {
+	b := a.shard.broker
+	return b.clock.Now < a.timeoutAt &&
+		slices.ContainsFunc(b.links.GetDirectory().Brokers, func(broker wire.NodeInfo) bool { return slices.Contains(survivors, broker.ID) })
 }
 
 func (a *inheritance) sendRequest(peer link.Session, firstEntry, maxBytes uint32) {
@@ -160,7 +172,7 @@ func (b *Broker) handleInheritanceReply(peer link.Session, body []byte) error {
 		// The source's archive has expired.
 		a.restart()
 	default:
-		a.offer = reply
+		a.offer, a.timeoutAt = reply, b.clock.Now+survivorTimeout
 		a.proposePart(&part)
 	}
 	return nil
@@ -173,6 +185,8 @@ func (b *Broker) handleInheritanceRequest(peer link.Session, body []byte) error 
 	}
 	reply := wire.InheritanceReply{ID: request.ID}
 	if source := b.findInheritanceSource(request.Shard, request.Generation); source != nil {
+		// A copy can take longer than the archive's lifetime.
+		source.expiresAt = max(source.expiresAt, b.clock.Now+minUnreplicatedArchiveLifetime)
 		part, nextEntry := source.state.BuildInheritance(int(request.FirstEntry), min(int(request.MaxBytes), inheritancePartBytes))
 		reply.Generation, reply.CommitIndex, reply.NextEntry, reply.Part = source.generation, source.commitIndex, uint32(nextEntry), part
 	}

@@ -113,3 +113,65 @@ func TestInheritanceSurvivesTheDeathOfItsLeader(t *testing.T) {
 	f.publishTable()
 	f.checkInheritedCount(recordCount, 2, 3)
 }
+
+func TestReplicaReportsItsInheritance(t *testing.T) {
+	f := newLaggingFixture(t)
+	f.recreateShard([]wire.NodeID{2}, 1, 3, 4)
+	f.brokers[1].Pause()
+	f.publishTable()
+	isInheriting := func() bool { return f.brokers[0].broker.BuildReport().Replicas[0].IsInheriting }
+	if !isInheriting() {
+		t.Fatal("IsInheriting = false while the survivor is paused")
+	}
+	f.brokers[1].Resume()
+	if f.run(5 * time.Second); isInheriting() {
+		t.Fatal("IsInheriting = true after the survivor has resumed")
+	}
+}
+
+func TestInheritanceOutlastsShortPausesOfItsSourceBeyondTheArchivesLifetime(t *testing.T) {
+	const recordCount = 100
+	f := newFixture(t, 1, Config{})
+	f.addBroker()
+	for index := range recordCount {
+		f.putRecord(fmt.Sprint(index), inheritancePartBytes/2)
+	}
+	f.recreateShard([]wire.NodeID{2}, 4, 1, 3)
+	leader, source := f.brokers[3], f.brokers[1]
+	var pausedAtBytes int64
+	var pauseAfterSomeParts func()
+	pauseAfterSomeParts = func() {
+		s := leader.broker.shards[0]
+		if s == nil || s.state.CountMemoryBytes() < pausedAtBytes+10*inheritancePartBytes {
+			f.world.Schedule(100*time.Microsecond, pauseAfterSomeParts)
+			return
+		}
+		pausedAtBytes = s.state.CountMemoryBytes()
+		source.Pause()
+		f.world.Schedule(20*time.Second, func() {
+			source.Resume()
+			if pausedAtBytes < 40*inheritancePartBytes {
+				pauseAfterSomeParts()
+			}
+		})
+	}
+	pauseAfterSomeParts()
+	f.publishTable()
+	f.world.RunUntil(2*time.Minute, func() bool { return !leader.broker.shards[0].state.IsInheriting() })
+	f.run(time.Second)
+	f.checkInheritedCount(recordCount, 4, 1, 3)
+}
+
+func TestSurvivorHoldsTheInheritedStateOnce(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.putRecord("session", 100_000)
+	ledger := &f.brokers[0].broker.memory.ledger
+	f.run(time.Second)
+	expected := ledger.TableBytes
+	f.recreateShard([]wire.NodeID{1}, 1, 2, 3)
+	f.publishTable()
+	f.checkInheritedCount(1, 1, 2, 3)
+	if ledger.TableBytes != expected {
+		t.Fatalf("TableBytes = %d, expected %d as before the re-creation", ledger.TableBytes, expected)
+	}
+}

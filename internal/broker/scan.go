@@ -49,6 +49,15 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 			return result
 		}
 	}
+	if cursor.Generation != 0 && request.AcceptLoss {
+		for _, archived := range b.listLaterArchives(request.Shard, cursor.Generation) {
+			if offset, _ := archived.state.FindEarliestOffset(request.Filter); offset < archived.state.GetEndOffset() {
+				result := b.scanState(&archived.state, wire.ShardCursor{Generation: archived.generation, Offset: offset}, request)
+				result.Gap = wire.GapLost
+				return result
+			}
+		}
+	}
 	switch {
 	case !hasState || cursor.Generation > s.generation:
 	case cursor.Generation == s.generation:

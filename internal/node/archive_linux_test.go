@@ -35,7 +35,7 @@ func TestPurgeRemovesTheMessagesThatSurvivedARecreation(t *testing.T) {
 	}
 	waitUntil(t, "the shard has a new generation", func() bool {
 		position, err := conn.Publish(ctx, "other", nil)
-		return err == nil && wire.GetGeneration(wire.Position(position)) > wire.GetGeneration(wire.Position(first))
+		return err == nil && wire.GetGeneration(position) > wire.GetGeneration(first)
 	})
 
 	waitUntil(t, "the usage counts the surviving messages", func() bool {

@@ -77,26 +77,33 @@ func (s *RetentionRange) read(r *Reader) {
 	s.Shard, s.Generation, s.Offset, s.Length = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64(), r.ReadUint32()
 }
 
+// VersionHeldBackfillReply adds BackfillRequest.CanHoldReply and BackfillReply.PurgeCount.
+const VersionHeldBackfillReply = 5
+
 // BackfillRequest asks a replica for a range. It is answered unless the session ends.
 type BackfillRequest struct {
 	RetentionRange
 	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0 and last.
 	PurgeCount uint32
-	// Digest is the latest one of the sender's replica. It is not encoded if it is zero, and needs a session of VersionStateDigest.
+	// Digest is the latest one of the sender's replica. Unless it is zero, it needs a session of VersionStateDigest.
 	Digest StateDigest
 	// RequiresDigest means that the receiver must not serve the range before it has a digest of the same index.
 	RequiresDigest bool
+	// CanHoldReply means that the sender waits until it has applied BackfillReply.PurgeCount purges. It needs a session
+	// of VersionHeldBackfillReply.
+	CanHoldReply bool
 }
 
 // Append appends the frame.
 func (f *BackfillRequest) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeBackfillRequest)
 	buffer = f.append(buffer)
-	if f.PurgeCount != 0 || f.Digest.Index != 0 {
+	isExtended := f.Digest.Index != 0 || f.CanHoldReply
+	if f.PurgeCount != 0 || isExtended {
 		buffer = AppendUint32(buffer, f.PurgeCount)
 	}
-	if f.Digest.Index != 0 {
-		buffer = AppendBool(f.Digest.append(buffer), f.RequiresDigest)
+	if isExtended {
+		buffer = AppendBool(AppendBool(f.Digest.append(buffer), f.RequiresDigest), f.CanHoldReply)
 	}
 	return EndFrame(buffer, start)
 }
@@ -104,13 +111,13 @@ func (f *BackfillRequest) Append(buffer []byte) []byte {
 // Decode parses the frame's body.
 func (f *BackfillRequest) Decode(body []byte) error {
 	r := NewReader(body)
+	*f = BackfillRequest{}
 	f.read(&r)
-	f.PurgeCount, f.Digest, f.RequiresDigest = 0, StateDigest{}, false
 	if r.HasMore() {
 		f.PurgeCount = r.ReadUint32()
 	}
 	if r.HasMore() {
-		f.Digest, f.RequiresDigest = readStateDigest(&r), r.ReadBool()
+		f.Digest, f.RequiresDigest, f.CanHoldReply = readStateDigest(&r), r.ReadBool(), r.ReadBool()
 	}
 	return r.Finish("backfill request frame")
 }
@@ -127,6 +134,8 @@ type BackfillReply struct {
 	// ZeroBytesBefore and ZeroBytesAfter are the lengths of the ranges of zeros that adjoin Data in the stream.
 	// They need a session of VersionCompleteErasure.
 	ZeroBytesBefore, ZeroBytesAfter uint64
+	// PurgeCount is the number of purges that may have erased parts of Data. It needs a session of VersionHeldBackfillReply.
+	PurgeCount uint32
 	// Data is last, so an encoder may call Begin, append the data and call EndFrame.
 	Data []byte
 }
@@ -138,6 +147,9 @@ func (f *BackfillReply) Begin(buffer []byte, version int) (extended []byte, star
 	if version >= VersionCompleteErasure {
 		buffer = AppendUint64(AppendUint64(buffer, f.ZeroBytesBefore), f.ZeroBytesAfter)
 	}
+	if version >= VersionHeldBackfillReply {
+		buffer = AppendUint32(buffer, f.PurgeCount)
+	}
 	return buffer, start
 }
 
@@ -146,9 +158,12 @@ func (f *BackfillReply) Decode(body []byte, version int) error {
 	r := NewReader(body)
 	f.read(&r)
 	f.IsLagging, f.DataOffset = r.ReadBool(), r.ReadUint64()
-	f.ZeroBytesBefore, f.ZeroBytesAfter = 0, 0
+	f.ZeroBytesBefore, f.ZeroBytesAfter, f.PurgeCount = 0, 0, 0
 	if version >= VersionCompleteErasure {
 		f.ZeroBytesBefore, f.ZeroBytesAfter = r.ReadUint64(), r.ReadUint64()
+	}
+	if version >= VersionHeldBackfillReply {
+		f.PurgeCount = r.ReadUint32()
 	}
 	f.Data = r.ReadRest()
 	return r.Finish("backfill reply frame")

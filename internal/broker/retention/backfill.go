@@ -56,6 +56,11 @@ func (s *Store) HasHoleAfter(offset uint64) bool {
 	return len(s.holes) > 0 && s.holes[len(s.holes)-1].end > offset
 }
 
+// HasAbandonedRange reports whether the stream has a range that no replica had.
+func (s *Store) HasAbandonedRange() bool {
+	return slices.ContainsFunc(s.holes, func(next hole) bool { return next.isAbandoned })
+}
+
 // CountMissingBytes returns the size of the ranges that await backfill.
 func (s *Store) CountMissingBytes() (missingBytes int64) {
 	for _, next := range s.holes {

@@ -27,3 +27,8 @@ func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {
 	s.addPurgeRule(pattern, len(s.removals.rules)+1)
 	return s.releasePurged(pattern)
 }
+
+// ReleaseInheritance frees the retained messages and the records of an archived shard.
+func (s *Shard) ReleaseInheritance() {
+	s.clearRecordsAndRetained()
+}

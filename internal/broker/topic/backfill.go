@@ -47,6 +47,9 @@ func (s *Shard) WriteRaw(offset uint64, data []byte, zeroBytesBefore, zeroBytesA
 // AbandonRange stops counting a range that no replica has as missing. Reads still report it.
 func (s *Shard) AbandonRange(offset uint64, length int64) { s.store.AbandonRange(offset, length) }
 
+// HasLostMessages reports whether a range of AbandonRange has yet to expire.
+func (s *Shard) HasLostMessages() bool { return s.store.HasAbandonedRange() }
+
 // FindHeldRange returns the last contiguous part of a range that AppendRaw can serve, or heldLength 0.
 func (s *Shard) FindHeldRange(offset uint64, length int64) (heldOffset uint64, heldLength int64) {
 	return s.store.FindHeldRange(offset, length)

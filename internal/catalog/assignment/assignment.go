@@ -51,8 +51,8 @@ type Shard struct {
 	TargetVersion uint64 `json:"target_version"`
 	// Fenced orders every member to refuse this generation permanently. Fenced replicas serve reads.
 	Fenced bool `json:"fenced,omitempty"`
-	// Survivors are the brokers that were fenced in the previous generation. They serve its messages
-	// until the retention window has passed.
+	// Survivors are the brokers that were fenced in the previous generation, and that one's survivors if it was still
+	// inheriting. They serve its messages until the retention window has passed.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
 	// Inherits means that the generation starts with the retained messages and the records of its most
 	// advanced survivor. Only a finalized cluster sets it.
@@ -119,6 +119,10 @@ type ReplicaReport struct {
 	Fenced bool            `json:"fenced,omitempty"`
 	// IsDiverged is set if the replica's state differed from its leader's at their last comparison. The previous release never sets it.
 	IsDiverged bool `json:"diverged,omitempty"`
+	// IsInheriting is set until the replica has all that its generation inherits. The previous release never sets it.
+	IsInheriting bool `json:"inheriting,omitempty"`
+	// HasLostMessages is set while the retention window has messages that the backfill found on no member.
+	HasLostMessages bool `json:"lost_messages,omitempty"`
 	// RetainedBytes is the size of the retention window, of which MissingBytes await backfill.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	MissingBytes  int64 `json:"missing_bytes,omitempty"`

@@ -28,6 +28,9 @@ func (v *View) isComplete(id wire.ShardID, leader *assignment.ReplicaReport, mem
 
 func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
 	shard, leader := &v.state.Shards[id], v.findLeader(id)
+	if v.isInheriting(id) {
+		return shardHealth{view: v, leader: leader}
+	}
 	if leader == nil {
 		leader = v.inferLeader(id)
 		return shardHealth{view: v, leader: leader, isAvailable: leader != nil}
@@ -66,7 +69,7 @@ func (v *View) findInconclusiveShard() bool {
 	for id := range v.state.iterateShardIDs() {
 		shard := &v.state.Shards[id]
 		health := v.getShardHealth(id)
-		if health.isFullyReplicated || shard.Fenced {
+		if health.isFullyReplicated || shard.Fenced || v.isInheriting(id) {
 			continue
 		}
 		liveCount := countMatches(shard.Members, func(member wire.Member) bool { return v.nodes[member.Node].isLive })

@@ -72,12 +72,13 @@ type StopVerdict struct {
 func (v *View) CheckStop(names []string) *StopVerdict {
 	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
 	isStopped := func(broker *Broker) bool { return isNamed(broker) || v.nodes[broker.Info.ID].isStopping }
-	quorumLossCount, dataLossCount := 0, 0
+	quorumLossCount, dataLossCount, inheritingCount := 0, 0, 0
 	for id := range v.state.iterateShardIDs() {
 		health := v.getShardHealth(id)
 		losesQuorum, losesData := health.view.checkShardStop(id, health.leader, isNamed, isStopped)
 		quorumLossCount += countIf(losesQuorum)
 		dataLossCount += countIf(losesData)
+		inheritingCount += countIf(v.hasNeededSurvivor(id, isNamed))
 	}
 	verdict := &StopVerdict{Nodes: names, Reasons: []string{}, Warnings: v.listStopWarnings(names)}
 	if quorumLossCount > 0 {
@@ -85,6 +86,9 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 	}
 	if dataLossCount > 0 {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d shards would lose their last complete copy of the stored messages", dataLossCount))
+	}
+	if inheritingCount > 0 {
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d re-created shards have yet to copy retained messages and sessions from there", inheritingCount))
 	}
 	if liveCount := v.countLiveVoters(isStopped); len(v.voters) > 0 && !isMajority(liveCount, len(v.voters)) {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the catalog would have %d of its %d voters running", liveCount, len(v.voters)))
@@ -119,6 +123,8 @@ func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport,
 type LossImpact struct {
 	// RepairedShardCount counts the shards that keep a quorum and lose nothing.
 	RepairedShardCount int `json:"repaired_shard_count"`
+	// IncompleteShardCount counts the shards that keep a quorum, and lose their last complete copy of the stored messages.
+	IncompleteShardCount int `json:"incomplete_shard_count"`
 	// RecreatedShardCount counts the shards that get a new generation: their subscribers receive a gap
 	// notice, and acknowledged messages that no survivor knows to be committed are lost.
 	RecreatedShardCount int `json:"recreated_shard_count"`
@@ -145,11 +151,14 @@ func (v *View) EstimateLossImpact() LossImpact {
 				hasElectable = hasElectable || hasQuorum(shard, replica, func(voter wire.Member) bool { return v.nodes[voter.Node].isLive })
 			}
 		}
+		hasCompleteCopy := slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.hasAllMessages(id, member) })
 		switch {
 		// The shards of a saved summary have no members, since all of them are gone.
 		case goneCount == 0 && len(shard.Members) > 0:
-		case hasElectable:
+		case hasElectable && hasCompleteCopy:
 			impact.RepairedShardCount++
+		case hasElectable:
+			impact.IncompleteShardCount++
 		case len(blockingNames) > 0:
 			impact.BlockedShardCount++
 			impact.BlockingNodes = append(impact.BlockingNodes, blockingNames...)

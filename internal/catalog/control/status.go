@@ -131,6 +131,12 @@ func (v *View) BuildStatus() *Status {
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
 		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && memory.isCopyBlocked(id, health))
 		status.MovingShardCount += countIf(health.isMoving)
+		for _, survivor := range v.listNeededSurvivors(id) {
+			// An archive that is still needed counts as a replica, so that a drain waits for it.
+			isMember := slices.ContainsFunc(state.Shards[id].Members, func(member wire.Member) bool { return member.Node == survivor })
+			index := v.nodes[survivor].brokerIndex
+			status.Nodes[index].ReplicaCount += countIf(!isMember && state.Brokers[index].Info.ID == survivor)
+		}
 		for _, member := range state.Shards[id].Members {
 			node := v.nodes[member.Node]
 			status.Nodes[node.brokerIndex].ReplicaCount += countIf(state.Brokers[node.brokerIndex].Info.ID == member.Node)
@@ -154,6 +160,7 @@ func (v *View) BuildStatus() *Status {
 		len(v.describeStoppingBrokers(nil)) == 0
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	v.describeDivergence(status)
+	v.describeLostMessages(status)
 	if len(linkedNames) > 0 {
 		status.Add(problem.New(problem.BrokerUnreported, "other nodes have links to %s, from which the catalog has no report; "+
 			"check the log and the peer port's network there", strings.Join(linkedNames, ", ")))
@@ -281,7 +288,7 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 				"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
 	} else if status.UnavailableShardCount > 0 {
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
-			"%d shards are unavailable until they elect a leader or are re-created", status.UnavailableShardCount)
+			"%d shards are unavailable until they elect a leader, or are re-created and have copied their survivors' state", status.UnavailableShardCount)
 	}
 	if status.NoRoomShardCount > 0 {
 		addProblem(problem.NoRoom, status.NoRoomShardCount,
@@ -343,4 +350,19 @@ func (v *View) BuildTopicStatus(topic string) *TopicStatus {
 		}
 	}
 	return status
+}
+
+// describeLostMessages adds a problem to status if a shard has lost stored messages although it kept its majority.
+func (v *View) describeLostMessages(status *Status) {
+	shardCount := 0
+	for id := range v.state.iterateShardIDs() {
+		shardCount += countIf(slices.ContainsFunc(v.state.Shards[id].Members, func(member wire.Member) bool {
+			replica := v.findLiveReplica(id, member)
+			return replica != nil && replica.HasLostMessages
+		}))
+	}
+	if shardCount > 0 {
+		status.Add(problem.New(problem.MessagesLost, "%d shards lost their last complete replica during a repair, and with it stored messages; "+
+			"subscribers that miss some get a gap notice", shardCount).WithMagnitude("repair", shardCount))
+	}
 }

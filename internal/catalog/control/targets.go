@@ -303,6 +303,11 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 			shard.Survivors = append(shard.Survivors, member.Node)
 		}
 	}
+	for _, survivor := range v.listNeededSurvivors(id) {
+		if !slices.Contains(shard.Survivors, survivor) {
+			shard.Survivors = append(shard.Survivors, survivor)
+		}
+	}
 	shard.Inherits = len(shard.Survivors) > 0
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 }

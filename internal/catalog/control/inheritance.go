@@ -1,0 +1,36 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// isInheriting reports whether the shard may still need the archives of its survivors: no member has reported the end of
+// the inheritance. That end is permanent, so the age of a report does not matter.
+func (v *View) isInheriting(id wire.ShardID) bool {
+	shard := &v.state.Shards[id]
+	return shard.Inherits && !slices.ContainsFunc(shard.Members, func(member wire.Member) bool {
+		replica := v.findReplica(id, member)
+		return replica != nil && len(replica.Voters) > 0 && !replica.IsInheriting
+	})
+}
+
+// listNeededSurvivors returns the survivors from which the shard may still inherit, unless they were restarted or declared lost.
+func (v *View) listNeededSurvivors(id wire.ShardID) []wire.NodeID {
+	if !v.isInheriting(id) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(v.state.Shards[id].Survivors), func(survivor wire.NodeID) bool {
+		node, exists := v.nodes[survivor]
+		return !exists || node.isGone
+	})
+}
+
+// hasNeededSurvivor reports whether the shard may still inherit from a broker that satisfies isNamed.
+func (v *View) hasNeededSurvivor(id wire.ShardID, isNamed func(*Broker) bool) bool {
+	return slices.ContainsFunc(v.listNeededSurvivors(id), func(survivor wire.NodeID) bool {
+		broker := &v.state.Brokers[v.nodes[survivor].brokerIndex]
+		return broker.Info.ID == survivor && isNamed(broker)
+	})
+}

@@ -1,0 +1,81 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+)
+
+func (c *testCluster) editReplicas(edit func(broker *testBroker, replica *assignment.ReplicaReport)) {
+	c.editReport = func(broker *testBroker, report *assignment.Report) {
+		for index := range report.Replicas {
+			edit(broker, &report.Replicas[index])
+		}
+	}
+}
+
+func (c *testCluster) restartTogether(brokers ...*testBroker) {
+	c.kill(brokers...)
+	for _, broker := range brokers {
+		c.start(broker)
+	}
+	c.run(10 * time.Second)
+}
+
+// newInheritingCluster returns shards that inherit from broker 0 until editReport is cleared. Its drain has moved all replicas away.
+func newInheritingCluster(t *testing.T) *testCluster {
+	c := newTestCluster(t, 3, 3)
+	c.editReplicas(func(_ *testBroker, replica *assignment.ReplicaReport) {
+		replica.IsInheriting = c.state.Shards[replica.Shard].Inherits
+	})
+	c.restartTogether(c.brokers[1:]...)
+	checkEqual(t, "re-created shards", c.countRecreatedShards(), testShardCount)
+	c.addBroker()
+	c.run(time.Second)
+	c.commit(c.state.SetDraining([]string{c.brokers[0].Info.Name}, true))
+	c.run(10 * time.Second)
+	checkEqual(t, "shards on the survivor", c.countShardsOn(1, c.brokers[0]), 0)
+	return c
+}
+
+func TestInheritingShardIsUnavailableAndKeepsItsSurvivor(t *testing.T) {
+	c := newInheritingCluster(t)
+	survivor, names := c.brokers[0], []string{c.brokers[0].Info.Name}
+	checkEqual(t, "UnavailableShardCount", c.getStatus().UnavailableShardCount, testShardCount)
+	checkEqual(t, "Settled", c.getStatus().Settled, false)
+	checkEqual(t, "Safe", c.getView().CheckStop(names).Safe, false)
+	checkEqual(t, "State", c.getNodeStatus(survivor).State, NodeDraining)
+
+	c.editReport = nil
+	c.settle()
+	checkEqual(t, "Safe after the inheritance", c.getView().CheckStop(names).Safe, true)
+	checkEqual(t, "State after the inheritance", c.getNodeStatus(survivor).State, NodeDrained)
+}
+
+func TestRecreationDuringAnInheritanceKeepsTheEarlierSurvivor(t *testing.T) {
+	c := newInheritingCluster(t)
+	previous := c.state.Shards[0].Generation
+	c.restartTogether(c.brokers[1:3]...)
+	if shard := c.state.Shards[0]; shard.Generation == previous || !slices.Contains(shard.Survivors, c.brokers[0].Info.ID) {
+		t.Fatalf("shard = %+v, expected a generation after %d with broker 0 among the survivors", shard, previous)
+	}
+}
+
+func TestLossOfTheLastCompleteCopyIsPredictedAndReported(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	c.editReplicas(func(_ *testBroker, replica *assignment.ReplicaReport) { replica.MissingBytes = 1 })
+	c.kill(c.brokers[0])
+	c.run(5 * time.Second)
+	c.commit(c.controller.DeclareLost(c.now, c.state, []string{c.brokers[0].Info.Name}))
+	impact := c.getView().EstimateLossImpact()
+	checkEqual(t, "RepairedShardCount", impact.RepairedShardCount, 0)
+	checkEqual(t, "IncompleteShardCount", impact.IncompleteShardCount, testShardCount)
+
+	c.editReplicas(func(_ *testBroker, replica *assignment.ReplicaReport) { replica.HasLostMessages = true })
+	c.run(2 * time.Second)
+	isLoss := func(listed problem.Problem) bool { return listed.Reason == problem.MessagesLost }
+	checkEqual(t, "the status lists the loss", slices.ContainsFunc(c.getStatus().ProblemDetails, isLoss), true)
+}
