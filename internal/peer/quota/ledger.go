@@ -23,6 +23,8 @@ type entry struct {
 	subject  string
 	members  []member
 	hasTimer bool
+	// publishes and bytes have all reported usage, whose debt a new member takes over.
+	publishes, bytes bucket
 }
 
 // Ledger is a broker's side of the quotas. It has an entry for each connected subject that it coordinates.
@@ -65,10 +67,13 @@ func (l *Ledger) handleReport(peer link.Session, body []byte) error {
 		l.bySubject[e.subject] = e
 		l.rotation.Push(e)
 	}
+	now := l.clock.Now
 	reporter := slices.IndexFunc(e.members, func(m member) bool { return m.gateway == peer })
 	if reporter < 0 {
-		reporter, e.members = len(e.members), append(e.members, member{gateway: peer})
+		reporter, e.members = len(e.members), append(e.members, member{gateway: peer, publishTime: e.publishes.getDebt(now), byteTime: e.bytes.getDebt(now)})
 	}
+	e.publishes.take(now, report.PublishTime)
+	e.bytes.take(now, report.ByteTime)
 	e.members[reporter].connectionCount = report.ConnectionCount
 	for index := range e.members {
 		if index != reporter {

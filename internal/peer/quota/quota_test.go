@@ -122,3 +122,24 @@ func TestReconnectingDoesNotRefillTheBucket(t *testing.T) {
 		}
 	}
 }
+
+func TestDebtReachesEveryLaterGateway(t *testing.T) {
+	const gatewayCount, debt = 4, 100 * time.Second
+	f := newFixture(t, gatewayCount)
+	first, startedAt := f.connect(0, 0)[0], f.Gateways[0].Clock.Now
+	f.RunOn(f.Gateways[0].Process, func() {
+		first.ChargePublish(int(debt/time.Millisecond), 0, 1000)
+		first.RemoveConnection()
+	})
+	for index := 1; index < gatewayCount; index++ {
+		f.RunFor(2 * time.Second)
+		q := f.connect(0, index)[index]
+		f.RunFor(4 * syncInterval)
+		f.RunOn(f.Gateways[index].Process, func() {
+			if delay, expected := q.GetDelay(), debt-burstDuration-(f.Gateways[0].Clock.Now-startedAt); (delay - expected).Abs() > time.Second {
+				t.Errorf("gateway %d has a delay of %s, expected %s", index, delay, expected)
+			}
+			q.RemoveConnection()
+		})
+	}
+}

@@ -42,6 +42,18 @@ type bucket struct {
 
 func (b *bucket) take(now, amount time.Duration) { b.fullAt = max(b.fullAt, now) + amount }
 
+// getDebt returns the time until the bucket is full.
+func (b *bucket) getDebt(now time.Duration) time.Duration { return max(b.fullAt-now, 0) }
+
+// takeRemote takes what the coordinator reports. Its first update has the subject's whole debt, which includes
+// whatever this gateway reported in an earlier membership.
+func (b *bucket) takeRemote(now, amount time.Duration, isFirstUpdate bool) {
+	if isFirstUpdate {
+		amount = max(amount+min(b.unreported, b.getDebt(now))-b.getDebt(now), 0)
+	}
+	b.take(now, amount)
+}
+
 // charge takes count events at rate per second. A rate of 0 is unlimited.
 func (b *bucket) charge(now time.Duration, count int, rate int64) {
 	if rate > 0 {
@@ -66,10 +78,10 @@ type Quota struct {
 	connectionCount  int
 	waiting          []admission
 
-	// coordinator is nil while no broker is linked. The next two fields are from its last update.
+	// coordinator is nil while no broker is linked. The next three fields are from its last update.
 	coordinator          link.Session
 	otherConnectionCount int
-	isShared             bool
+	isShared, hasUpdate  bool
 	hasTimer, isRemoved  bool
 }
 
@@ -162,7 +174,7 @@ func (t *Table) checkCoordinator(q *Quota) {
 	t.rotation.Push(q)
 	if selected := t.selectCoordinator(q.subject); selected != q.coordinator {
 		q.sendUsage(wire.QuotaUsage{})
-		q.coordinator, q.otherConnectionCount, q.isShared = selected, 0, false
+		q.coordinator, q.otherConnectionCount, q.isShared, q.hasUpdate = selected, 0, false, false
 		q.sendReport(t.drawRequest())
 	}
 }
@@ -182,8 +194,9 @@ func (t *Table) handleUpdate(peer link.Session, body []byte) error {
 		return nil
 	}
 	q.otherConnectionCount, q.isShared = int(update.ConnectionCount), update.GatewayCount > 0
-	q.publishes.take(t.clock.Now, update.PublishTime)
-	q.bytes.take(t.clock.Now, update.ByteTime)
+	q.publishes.takeRemote(t.clock.Now, update.PublishTime, !q.hasUpdate)
+	q.bytes.takeRemote(t.clock.Now, update.ByteTime, !q.hasUpdate)
+	q.hasUpdate = true
 	q.decideAdmissions(update.Request)
 	q.scheduleSync()
 	return nil
