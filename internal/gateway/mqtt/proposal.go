@@ -18,6 +18,10 @@ const (
 	// outageTimeout is how long a request of an open connection waits for an unavailable shard. The
 	// connection may not be read meanwhile, so without a limit, that of a vanished client would stay.
 	outageTimeout = 2 * time.Minute
+	// Results wait for their tasks, and a link is read regardless. While they have maxAnswerBytes, a result with more
+	// than maxSmallValueBytes is dropped and read again.
+	maxAnswerBytes     = 8 << 20
+	maxSmallValueBytes = 4 << 10
 )
 
 // result is the answer to a proposal. A status that is neither an acknowledgment nor a conflict
@@ -110,6 +114,10 @@ func (p *proposal) send() {
 // HandleResult implements ingress.Sink.
 func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	s := p.server
+	if len(value) > maxSmallValueBytes && s.answerBytes > maxAnswerBytes {
+		// Only reads and conflicts have large values, so the command can be repeated.
+		status, position, value = wire.StatusBusy, wire.Position{}, nil
+	}
 	p.hasUnansweredCopy = p.hasUnansweredCopy || status == wire.StatusRetry
 	if (status == wire.StatusRetry || status.IsTransient()) && s.clock.Now < p.deadline {
 		s.schedule(timer.ComputeBackoff(minRetryDelay, maxRetryDelay, p.failureCount, s.random.Uint64()), p.resend)
@@ -117,7 +125,11 @@ func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire
 		return
 	}
 	answer := result{status, position, bytes.Clone(value), p.hasUnansweredCopy}
-	s.schedule(0, func() { p.done(answer) })
+	s.answerBytes += len(value)
+	s.schedule(0, func() {
+		s.answerBytes -= len(answer.value)
+		p.done(answer)
+	})
 }
 
 // ResumeProposals implements ingress.Sink. The proposal waits for its own timer.

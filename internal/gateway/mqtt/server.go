@@ -55,6 +55,10 @@ type Server struct {
 	connections map[uint64]*connection
 	notices     noticeSink
 
+	// pinTurns has the connections that pin a filter, and answerBytes counts the values of the results in tasks.
+	pinTurns    pinTurns
+	answerBytes int
+
 	// backlogContent is the last result of copyBacklogContent.
 	backlogContent []byte
 

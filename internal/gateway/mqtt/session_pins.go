@@ -3,6 +3,7 @@ package mqtt
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -53,6 +54,52 @@ type pinQueue struct {
 	waiting         []*subscription
 	nextCursorIndex int
 	pendingCount    int
+	// hasTurn is set while the connection pins a filter, and isWaitingForTurn while it is in pinTurns.waiting.
+	hasTurn, isWaitingForTurn bool
+}
+
+const (
+	// A filter's pin is a command on every shard, so only maxPinTurnCount of a gateway's connections write one at a time.
+	// The commands of a thousand would fill the window in which everybody's publishes wait.
+	maxPinTurnCount = 8
+	// Beyond maxPinWaiterCount, a connection tries again when it renews its pins.
+	maxPinWaiterCount = 4096
+)
+
+type pinTurns struct {
+	count   int
+	waiting fifo.Queue[*connection]
+}
+
+// requestPinTurn returns false if the connection must wait, or cannot have a turn.
+func (c *connection) requestPinTurn() bool {
+	turns, queue := &c.server.pinTurns, c.session.pins
+	switch {
+	case queue.hasTurn || queue.isWaitingForTurn:
+	case turns.count < maxPinTurnCount:
+		turns.count++
+		queue.hasTurn = true
+	case turns.waiting.Len() < maxPinWaiterCount:
+		turns.waiting.Push(c)
+		queue.isWaitingForTurn = true
+	}
+	return queue.hasTurn
+}
+
+// endPinTurn passes the connection's turn, if it has one, to the one that has waited longest.
+func (c *connection) endPinTurn() {
+	turns, queue := &c.server.pinTurns, c.session.pins
+	if !queue.hasTurn {
+		return
+	}
+	queue.hasTurn = false
+	if turns.waiting.Len() == 0 {
+		turns.count--
+		return
+	}
+	next := turns.waiting.Pop()
+	next.session.pins.hasTurn, next.session.pins.isWaitingForTurn = true, false
+	c.server.schedule(0, next.continuePins)
 }
 
 func (c *connection) pinSubscription(target *subscription) {
@@ -80,10 +127,23 @@ func (c *connection) getPinTarget(target *subscription) (pattern string, shardCo
 // continuePins goes on after the connection has closed.
 func (c *connection) continuePins() {
 	s, queue := c.server, c.session.pins
+	if queue == nil || queue.isWaitingForTurn {
+		return
+	}
 	for len(queue.waiting) > 0 && queue.pendingCount < maxLookupCount {
 		target := queue.waiting[0]
 		pattern, shardCount := c.getPinTarget(target)
+		if queue.nextCursorIndex < shardCount && filter.HasWildcard(pattern) && !c.requestPinTurn() {
+			if queue.isWaitingForTurn {
+				return
+			}
+			target.isPinned, queue.nextCursorIndex = false, shardCount
+		}
 		if queue.nextCursorIndex >= shardCount {
+			if queue.hasTurn && queue.pendingCount > 0 {
+				return
+			}
+			c.endPinTurn()
 			target.isPinQueued, queue.waiting, queue.nextCursorIndex = false, queue.waiting[1:], 0
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,17 +38,19 @@ func (*singleNode) Offload(work, done func()) {
 	done()
 }
 
-func newSingleNode(config gateway.Config) *singleNode {
+func newSingleNode(config gateway.Config) *singleNode { return newShardedSingleNode(config, 1) }
+
+func newShardedSingleNode(config gateway.Config, shardCount int) *singleNode {
 	n := &singleNode{}
 	n.scheduler = scheduler.New(&n.clock, func() time.Duration { return n.clock.Now })
 	self := wire.NodeInfo{ID: 1, Name: "node", Roles: wire.RoleBroker | wire.RoleIngress | wire.RoleEgress}
 	members := []wire.Member{{ID: 1, Node: 1}}
 	table := assignment.Table{
 		Version: 1, Directory: wire.Directory{Version: 1, Brokers: []wire.NodeInfo{self}},
-		Shards: []assignment.Shard{{Generation: 1, Founders: members, Members: members, Target: members}},
+		Shards: slices.Repeat([]assignment.Shard{{Generation: 1, Founders: members, Members: members, Target: members}}, shardCount),
 	}
 	n.engine = engine.New(engine.Config{
-		Self: self, Cluster: wire.Cluster{ID: 1, ShardCount: 1, ReplicaCount: 1, Retention: testRetention}, Directory: table.Directory,
+		Self: self, Cluster: wire.Cluster{ID: 1, ShardCount: shardCount, ReplicaCount: 1, Retention: testRetention}, Directory: table.Directory,
 		Clock: &n.clock, Network: n, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true},
 		Gateway: config,
 	})
