@@ -40,13 +40,14 @@ type node struct {
 
 // cluster is three brokers and two gateways in a simulated network, with a fixed placement.
 type cluster struct {
-	t        testing.TB
-	world    *simnet.World
-	random   *rand.Rand
-	table    assignment.Table
-	config   gateway.Config
-	brokers  []*node
-	gateways []*node
+	t         testing.TB
+	world     *simnet.World
+	random    *rand.Rand
+	table     assignment.Table
+	config    gateway.Config
+	retention time.Duration
+	brokers   []*node
+	gateways  []*node
 	// clientCount gives each client its own address.
 	clientCount int
 }
@@ -57,8 +58,12 @@ func newCluster(t testing.TB, seed uint64, config gateway.Config) *cluster {
 
 // newClusterWithBrokers puts shard N on the brokers N to N+2.
 func newClusterWithBrokers(t testing.TB, seed uint64, config gateway.Config, brokerCount int) *cluster {
+	return newClusterWithRetention(t, seed, config, brokerCount, testRetention)
+}
+
+func newClusterWithRetention(t testing.TB, seed uint64, config gateway.Config, brokerCount int, retention time.Duration) *cluster {
 	random := rand.New(rand.NewPCG(seed, 1))
-	c := &cluster{t: t, world: simnet.NewWorld(random), random: random, config: config, table: assignment.Table{Version: 1}}
+	c := &cluster{t: t, world: simnet.NewWorld(random), random: random, config: config, retention: retention, table: assignment.Table{Version: 1}}
 	c.world.Conditions.SplitProbability = 0.2
 	directory := &c.table.Directory
 	for index := range brokerCount {
@@ -86,7 +91,7 @@ func newClusterWithBrokers(t testing.TB, seed uint64, config gateway.Config, bro
 func (c *cluster) startNode(info wire.NodeInfo) *node {
 	process := c.world.StartProcess(info.Address)
 	started := engine.New(engine.Config{
-		Self: info, Cluster: wire.Cluster{ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: testRetention},
+		Self: info, Cluster: wire.Cluster{ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: c.retention},
 		Directory: c.table.Directory, Clock: &process.Clock, Network: process, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes}, Gateway: c.config,
 	})

@@ -31,8 +31,8 @@ type receipt struct {
 	// position (extended) is set with isPublished.
 	position    wire.Position
 	isPublished bool
-	// isOrphaned means that the client has got Session Present = 0 since. It has then either discarded the
-	// publish, or repeats it with the DUP flag.
+	// isOrphaned means that the client may have discarded the publish, as after Session Present = 0. If not, it
+	// repeats it with the DUP flag.
 	isOrphaned bool
 	// isUnresolved means that this connection's producer has the publish.
 	isUnresolved bool
@@ -173,6 +173,18 @@ func (c *connection) resolveReceipt(resolved *receipt, outcome *producer.Outcome
 	isNeverAccepted := outcome.Status == wire.StatusUnknown || outcome.Status == wire.StatusTopicQuota
 	if outcome.Kind == producer.Refused || outcome.Kind == producer.Unknown && isNeverAccepted {
 		c.removeReceipt(resolved)
+	}
+	if resolved.isPublished && c.getStateLifetime() > 0 && !c.inbox.hasOutcomeTimer {
+		c.inbox.hasOutcomeTimer = true
+		c.server.schedule(minSaveInterval, c.saveReceiptOutcomes)
+	}
+}
+
+// saveReceiptOutcomes saves if a PUBREL is late, because the shard forgets a publish sooner than the session does.
+func (c *connection) saveReceiptOutcomes() {
+	c.inbox.hasOutcomeTimer = false
+	if slices.ContainsFunc(c.inbox.receipts, func(next *receipt) bool { return next.isPublished }) {
+		c.saveSessionLazily()
 	}
 }
 

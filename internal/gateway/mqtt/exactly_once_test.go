@@ -117,3 +117,29 @@ func TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter(t *testing.T) {
 	c.repeatPublishes(clientID, unanswered)
 	rider.expectPayloads("first", "second")
 }
+
+func TestQoS2RepetitionIsRecognizedWithAnInheritedSession(t *testing.T) {
+	c := newWillCluster(t)
+	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	c.storeWithoutAnswer(fare)
+	c.recreateShards(0)
+	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
+}
+
+func TestPublishesWithAndWithoutACounterKeepTheirOrder(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID)
+	c.brokers[3].Pause()
+	var expected []string
+	for index := range 20 {
+		expected = append(expected, fmt.Sprint(index))
+		request := &packets.Publish{Topic: c.topic, Payload: []byte(expected[index]), QoS: 1, PacketID: driver.takePacketID()}
+		if index%2 == 0 {
+			request.Properties = makeUser("producer_id", "meter", "counter", fmt.Sprint(index+1))
+		}
+		driver.send(request)
+	}
+	c.run(100 * time.Millisecond)
+	c.brokers[3].Kill()
+	c.dispatch.expectPayloads(expected...)
+}

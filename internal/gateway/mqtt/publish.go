@@ -50,6 +50,8 @@ type inbox struct {
 	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
 	isEnding, isAbandoning bool
 	isThrottled            bool
+	// hasOutcomeTimer is set while saveReceiptOutcomes is scheduled.
+	hasOutcomeTimer bool
 }
 
 func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.countUnresolved() > 0 }

@@ -58,6 +58,8 @@ type session struct {
 	shard                          wire.ShardID
 	wasPersistent, isLost          bool
 	isOwned, isWriting, isReleased bool
+	// isRecordLost means that isOwned has ended without a later connection, which would have settled the will.
+	isRecordLost bool
 }
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
@@ -188,14 +190,21 @@ func (c *connection) writeSession() {
 	}
 	c.swapSession(state.isReleased, func(answer result) {
 		if answer.status == wire.StatusConflict {
-			if stored := decodeSessionRecord(answer.value); stored != nil && stored.owner == state.token {
+			stored := decodeSessionRecord(answer.value)
+			if stored != nil && stored.owner == state.token {
 				// An earlier write that timed out took effect after all.
 				state.version, state.waiters = answer.getVersion(), append(waiters, state.waiters...)
 				c.writeSession()
 				return
 			}
-			state.isOwned = false
-			c.server.closeReplacedConnection(state.token)
+			isLater := stored != nil && stored.producer == state.producer && stored.lastCounter > c.inbox.lastCounter
+			state.isOwned, state.isRecordLost = false, stored == nil || answer.getVersion().IsInherited() && !isLater
+			if state.isRecordLost {
+				c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session's record has been lost"))
+				c.abandonPublishes()
+			} else {
+				c.server.closeReplacedConnection(state.token)
+			}
 		}
 		if !answer.isAcknowledged() {
 			state.changeCount++

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -39,8 +40,12 @@ func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionReco
 	if stored != nil && version.IsInherited() {
 		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
 		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
-		// A receipt may have been released, and would hide the next publish with its packet identifier.
-		stored.receipts = nil
+		// A receipt may have been released, and its message may be lost. So it only lends its counter to a publish with
+		// the DUP flag and its digest.
+		stored.receipts = slices.DeleteFunc(stored.receipts, func(next *receipt) bool { return next.digest == 0 })
+		for _, inherited := range stored.receipts {
+			inherited.isOrphaned, inherited.isPublished = true, false
+		}
 	}
 	h.adoptSession(stored)
 	h.session.version = version
@@ -168,7 +173,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	if isContinued {
 		h.inbox.receipts = stored.receipts
 		for _, adopted := range stored.receipts {
-			adopted.isOrphaned = !h.isSessionPresent
+			adopted.isOrphaned = adopted.isOrphaned || !h.isSessionPresent
 		}
 	}
 	if isResumed {
@@ -242,10 +247,6 @@ func (s *Server) closeReplacedConnection(token uint64) {
 }
 
 func (c *connection) closeAfterTakeover() {
-	if c.will.isCancelling {
-		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
-		c.saveSession(func(bool) {})
-	}
 	if !c.IsClosed() {
 		c.server.statistics.TakeoverCount++
 		c.disconnect(packet.NewError(packet.ReasonSessionTakenOver, "another connection uses the same client ID"))

@@ -16,6 +16,8 @@ const (
 	maxWillRenewalInterval = 10 * time.Second
 	// willLeaseSlack lets a renewal outlast a failover.
 	willLeaseSlack = proposalTimeout
+	// slowCancellationDelay is well within releaseTimeout, and spares a normal DISCONNECT a second save.
+	slowCancellationDelay = 10 * time.Millisecond
 	// cancelledWillLifetime outlasts any copy of the command that creates the will.
 	cancelledWillLifetime = time.Minute
 )
@@ -207,7 +209,7 @@ func (c *connection) buildWillCancellation(token uint64) wire.RecordCommand {
 // settleWill ends or schedules the will of a closed connection.
 func (c *connection) settleWill(done func()) {
 	switch {
-	case !c.will.isPending || !c.session.isOwned || c.will.isDiscarded:
+	case !c.will.isPending || !c.session.isOwned && !c.session.isRecordLost || c.will.isDiscarded:
 		done()
 	case c.isWillRefused():
 		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
@@ -230,6 +232,12 @@ func (c *connection) discardWill() {
 	c.will.isDiscarded, c.will.isCancelling = true, true
 	// A drain waits for the cancellation, even while the connection is neither open nor closing.
 	c.server.statistics.ClosingCount++
+	c.server.schedule(slowCancellationDelay, func() {
+		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
+		if c.will.isCancelling {
+			c.saveSession(func(bool) {})
+		}
+	})
 	c.cancelWill(c.server.clock.Now+outageTimeout, func() {
 		c.will.isCancelling = false
 		c.server.statistics.ClosingCount--

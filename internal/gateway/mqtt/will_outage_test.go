@@ -19,8 +19,10 @@ type willCluster struct {
 	dispatch *client
 }
 
-func newWillCluster(t *testing.T) *willCluster {
-	c := &willCluster{cluster: newClusterWithBrokers(t, 1, gateway.Config{}, 6), clientID: findClientID(0, ""), topic: findTopic("status/", 3)}
+func newWillCluster(t *testing.T) *willCluster { return newWillClusterWithRetention(t, testRetention) }
+
+func newWillClusterWithRetention(t *testing.T, retention time.Duration) *willCluster {
+	c := &willCluster{cluster: newClusterWithRetention(t, 1, gateway.Config{}, 6, retention), clientID: findClientID(0, ""), topic: findTopic("status/", 3)}
 	c.dispatch = c.connect(1, findClientID(0, "dispatch"))
 	c.dispatch.subscribe(c.topic)
 	return c
