@@ -85,6 +85,13 @@ type groupWorker struct {
 // runWorkers runs one worker on the caller's goroutine, so that the caller can recover from a serial handler's panic.
 func (u *groupConsumer) runWorkers(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
+	// Every worker may be in a call when ctx ends.
+	context.AfterFunc(ctx, func() {
+		c := u.member.conn
+		c.mutex.Lock()
+		c.core.DrainMember(u.member.state)
+		c.pollAndUnlock()
+	})
 	runWorker := func() {
 		defer stop()
 		w := groupWorker{groupConsumer: u}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,7 @@ func TestConsumerGroups(t *testing.T) {
 	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
 	f.conn = f.connect(ctx, t)
 	t.Run("a rolling deploy repeats nothing", func(t *testing.T) { testRollingDeploy(ctx, t, f) })
+	t.Run("a leaving member frees its idle shards", func(t *testing.T) { testLeaveDuringACall(ctx, t, f) })
 	t.Run("a hung handler loses its share", func(t *testing.T) { testHungHandler(ctx, t, f) })
 	t.Run("a failing command gives a dead letter", func(t *testing.T) { testFailingCommand(ctx, t, f) })
 	t.Run("exit code 75 repeats a batch", func(t *testing.T) { testRetryExitCode(ctx, t, f) })
@@ -223,5 +225,42 @@ func TestGroupFlagsAreValidated(t *testing.T) {
 		if exitCode, _, stderr := executeInProcess(t, append([]string{"sub", "--server", "no-port", "--exec", "cat"}, arguments...)...); exitCode != exitUsage || !strings.Contains(stderr, "group") {
 			t.Errorf("%q: exit code %d with %q, expected a usage error about the group", arguments, exitCode, stderr)
 		}
+	}
+}
+
+func testLeaveDuringACall(ctx context.Context, t *testing.T, f *groupFixture) {
+	const topicCount = 20
+	leavingContext, leave := context.WithCancel(ctx)
+	defer leave()
+	callContext, endCall := context.WithTimeout(ctx, 15*time.Second)
+	defer endCall()
+	var workers errgroup.Group
+	leaving, started := f.join(ctx, t, "leave/+"), make(chan struct{})
+	workers.Go(func() error {
+		return leaving.Consume(leavingContext, func(client.GroupMessage, *client.GapError) error {
+			close(started)
+			<-callContext.Done()
+			return nil
+		})
+	})
+	f.publish(ctx, t, "leave/slow", "slow")
+	<-started
+	for topic := range topicCount {
+		f.publish(ctx, t, fmt.Sprint("leave/", topic), "fast")
+	}
+	staying := f.join(ctx, t, "leave/+", client.WithMessageLimit(topicCount))
+	leave()
+	err := staying.Consume(callContext, func(message client.GroupMessage, _ *client.GapError) error {
+		if string(message.Payload) != "fast" {
+			t.Errorf("the other member got %q, expected no repetition", message.Payload)
+		}
+		return nil
+	})
+	if err != nil || callContext.Err() != nil {
+		t.Errorf("the other member ended with %v, expected it to get %d messages while the call runs", cmp.Or(err, callContext.Err()), topicCount)
+	}
+	endCall()
+	if err := workers.Wait(); err != nil {
+		t.Error(err)
 	}
 }

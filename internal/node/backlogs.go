@@ -55,8 +55,11 @@ func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Gene
 		return
 	}
 	m.pending = topic.BacklogQuery{Offset: convertToOffset(group.DecodeLeaseCursor(value)), GroupID: m.consumer.ID}
+	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
+		m.pending.Offset = offset
+	}
 	redelivered := wire.NewReader(state.GetRecordValue(wire.GroupRedeliveryPrefix + m.consumer.ID))
-	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition()))}
+	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
 }
 
 func (m *backlogMeasurement) finishShard(state *topic.Shard) {

@@ -126,12 +126,14 @@ type GroupEvent struct {
 	ID   uint32
 	// AcceptsResults is absent from the frames of the previous release, which accepts only GroupAcknowledgment.
 	AcceptsResults bool
+	// AcceptsDrain is absent from the frames of a gateway that ignores LeaveGroup.IsDrain.
+	AcceptsDrain bool
 }
 
 // Append appends the frame.
 func (f *GroupEvent) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, f.Type)
-	return EndFrame(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), start)
+	return EndFrame(AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), f.AcceptsDrain), start)
 }
 
 // Decode parses the frame's body.
@@ -139,6 +141,7 @@ func (f *GroupEvent) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID = r.ReadUint32()
 	f.AcceptsResults = r.HasMore() && r.ReadBool()
+	f.AcceptsDrain = r.HasMore() && r.ReadBool()
 	return r.Finish("group event frame")
 }
 
@@ -224,18 +227,21 @@ type LeaveGroup struct {
 	ID uint32
 	// HasFailed counts a failed attempt for those messages, as the end of the connection does.
 	HasFailed bool
+	// IsDrain only announces the leave, and has no answer: each shard moves once its deliveries have results.
+	IsDrain bool
 }
 
 // Append appends the frame.
 func (f *LeaveGroup) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeLeaveGroup)
-	return EndFrame(AppendBool(AppendUint32(buffer, f.ID), f.HasFailed), start)
+	return EndFrame(AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.HasFailed), f.IsDrain), start)
 }
 
 // Decode parses the frame's body.
 func (f *LeaveGroup) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.HasFailed = r.ReadUint32(), r.ReadBool()
+	f.IsDrain = r.HasMore() && r.ReadBool()
 	return r.Finish("leave group frame")
 }
 

@@ -5,4 +5,6 @@ const (
 	VersionExemptRemoval = 5
 	// VersionFilterCosts limits the work that an owner's pins and stored filters add to the match of a topic.
 	VersionFilterCosts = 5
+	// VersionUnusedCursors makes an eviction keep the cursor of a group that has acknowledged nothing on the shard.
+	VersionUnusedCursors = 5
 )

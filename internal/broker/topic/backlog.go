@@ -12,6 +12,9 @@ const (
 	// search among the topic's messages costs backlogSearchCost.
 	backlogStepCost   = 2048
 	backlogSearchCost = 32
+	// Dead letters are read in pages of deadLetterPageBytes, each of which costs deadLetterPageCost.
+	deadLetterPageBytes = 32 << 10
+	deadLetterPageCost  = 256
 )
 
 // BacklogQuery asks for the stored messages of one filter that start at or after Offset.
@@ -19,14 +22,20 @@ type BacklogQuery struct {
 	Offset uint64
 	// GroupID is the consumer group whose redeliveries count, or empty.
 	GroupID string
+	// DeadLetterGroupID, unless empty, omits the dead letters of other groups.
+	DeadLetterGroupID string
 
 	// MessageCount is the answer. DescribeOldest has the rest of it.
 	MessageCount uint64
 	oldestOffset uint64
+	// nextSlot follows the last topic that was counted. Its messages from unreadCursor to unreadHead have yet to be
+	// checked for DeadLetterGroupID.
+	nextSlot                 int
+	unreadCursor, unreadHead wire.Position
 }
 
 // MeasureBacklogs adds some topics, from firstSlot on, to the queries whose filters match them. It returns the
-// firstSlot of the next call, or -1 after the last topic. Its cost follows the topics and not their messages.
+// firstSlot of the next call, or -1 after the last topic. Its cost follows the topics and the dead letters.
 func (s *Shard) MeasureBacklogs(queries *filter.Trie[*BacklogQuery], firstSlot int) (nextSlot int) {
 	var matches []*BacklogQuery
 	slot := s.topics.used.FindNext(firstSlot)
@@ -35,13 +44,37 @@ func (s *Shard) MeasureBacklogs(queries *filter.Trie[*BacklogQuery], firstSlot i
 		if record := s.topics.get(slot); record.chain.Sequence > 0 {
 			name := s.topics.getName(slot, record)
 			matches = queries.AppendMatches(matches[:0], name)
-			cost += len(matches) + backlogSearchCost*s.addTopicToBacklogs(name, record, matches)
+			cost += len(matches) + backlogSearchCost*s.addTopicToBacklogs(slot, name, record, matches)
+			for _, query := range matches {
+				for ; query.unreadCursor.Before(query.unreadHead); cost += deadLetterPageCost {
+					if cost >= 2*backlogStepCost {
+						return slot
+					}
+					s.subtractOtherDeadLetters(name, query)
+				}
+			}
 		}
 	}
 	return slot
 }
 
-func (s *Shard) addTopicToBacklogs(name []byte, record *topicRecord, queries []*BacklogQuery) (searchCount int) {
+// subtractOtherDeadLetters checks the next page of the topic that query has counted last.
+func (s *Shard) subtractOtherDeadLetters(name []byte, query *BacklogQuery) {
+	page := s.Read(name, query.unreadCursor, deadLetterPageBytes, true, nil)
+	if len(page.Contents) == 0 || page.Head.Epoch != query.unreadHead.Epoch {
+		query.unreadCursor = query.unreadHead
+		return
+	}
+	query.unreadCursor = page.Cursor
+	for _, content := range page.Contents {
+		query.unreadCursor.Sequence++
+		if !query.unreadHead.Before(query.unreadCursor) && wire.IsDeadLetterOfOtherGroup(content, query.DeadLetterGroupID) {
+			query.MessageCount--
+		}
+	}
+}
+
+func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, queries []*BacklogQuery) (searchCount int) {
 	groupID, _ := wire.SplitRedeliveryTopic(name)
 	removedOffset, _ := s.removals.findRemovedOffset(name)
 	// Abandoned consumers are all behind the oldest message, so they share one search.
@@ -49,7 +82,7 @@ func (s *Shard) addTopicToBacklogs(name []byte, record *topicRecord, queries []*
 	var found bool
 	for _, query := range queries {
 		minOffset := max(query.Offset, removedOffset, s.GetStartOffset())
-		if minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID {
+		if slot < query.nextSlot || minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID {
 			continue
 		}
 		if searchCount == 0 || minOffset != searchedOffset {
@@ -64,6 +97,10 @@ func (s *Shard) addTopicToBacklogs(name []byte, record *topicRecord, queries []*
 			query.oldestOffset = offset
 		}
 		query.MessageCount += record.chain.Sequence - sequence + 1
+		query.nextSlot = slot + 1
+		if query.DeadLetterGroupID != "" {
+			query.unreadCursor, query.unreadHead = s.makePosition(record.creation, sequence-1), s.getHead(record)
+		}
 	}
 	return searchCount
 }

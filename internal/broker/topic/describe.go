@@ -30,7 +30,7 @@ func (s *Shard) Describe(name []byte, maxMessageCount int) (description Descript
 	description.Head = s.getHead(record)
 	var stored BacklogQuery
 	if record.chain.Sequence > 0 {
-		s.addTopicToBacklogs(name, record, []*BacklogQuery{&stored})
+		s.addTopicToBacklogs(0, name, record, []*BacklogQuery{&stored})
 	}
 	if stored.MessageCount == 0 {
 		return description

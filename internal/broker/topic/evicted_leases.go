@@ -54,8 +54,14 @@ func (s *Shard) listEvictedCursors(bucket *keyedRecord) iter.Seq[evictedCursor] 
 }
 
 func (s *Shard) findEvictedOffset(leaseKey []byte) (offset uint64, found bool) {
-	keyHash := xxhash.Sum64(leaseKey)
-	for cursor := range s.listEvictedCursors(s.findRecord(makeEvictedBucketKey(keyHash))) {
+	s.findRecord(makeEvictedBucketKey(xxhash.Sum64(leaseKey))) // This removes an expired bucket, as all replicas must.
+	return s.GetEvictedOffset(string(leaseKey))
+}
+
+// GetEvictedOffset returns the cursor that the eviction of a lease has kept. It changes no state.
+func (s *Shard) GetEvictedOffset(leaseKey string) (offset uint64, found bool) {
+	keyHash := xxhash.Sum64String(leaseKey)
+	for cursor := range s.listEvictedCursors(s.records.byKey[string(makeEvictedBucketKey(keyHash))]) {
 		if cursor.keyHash == keyHash {
 			return cursor.offset, cursor.offset > s.GetStartOffset()
 		}
@@ -83,7 +89,9 @@ func (s *Shard) evictLease(command *wire.RecordCommand) wire.Status {
 		}
 	}
 	usage, lifetime := wire.DecodeLeaseUsage(s.GetRecordValue(string(command.Key))), time.Duration(command.TimeToLiveMillis)*time.Millisecond
-	if lifetime > 0 && !usage.IsUnused && usage.Cursor.Generation == s.config.Generation && usage.Cursor.Offset > 0 {
+	// A group that has acknowledged nothing may have started after messages that are still stored.
+	needsCursor := !usage.IsUnused || s.GetVersion() >= wire.VersionUnusedCursors && usage.Cursor.Offset > s.GetStartOffset()
+	if lifetime > 0 && needsCursor && usage.Cursor.Generation == s.config.Generation && usage.Cursor.Offset > 0 {
 		addCursor(evictedCursor{keyHash: keyHash, offset: usage.Cursor.Offset, expiresAt: s.now + lifetime})
 	}
 	switch {

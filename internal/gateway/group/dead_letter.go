@@ -26,10 +26,6 @@ const (
 	reasonTooLarge = "too_large"
 )
 
-func (t *Groups) isDeliveryVersionFinalized() bool {
-	return t.config.Routes.GetFinalizedVersion() >= wire.VersionGroupDelivery
-}
-
 func (l *lease) needsPermit() bool {
 	return l.isAtLastAttempt() && !l.failure.hasEvidence() && l.failure.duration >= permitInterval
 }
@@ -113,6 +109,7 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 		Add(wire.OriginalPositionHeader, position.String()).
 		Add(deadLetterHeaderPrefix+"reason", reason).
 		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher)).
+		Add(wire.DeadLetterGroupHeader, m.group.id).
 		Add(attemptsHeader, strconv.Itoa(int(l.failure.count)))
 	for name, value := range content.Headers.All() {
 		// A reader would take a publisher's own header with the prefix for the gateway's. The origin is that of the message alone.
@@ -127,19 +124,11 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 	content.Publisher = fairshare.DecodePrincipal([]byte(m.request.Principal)).Subject
 	// Each holder of the lease derives the same producer, so the shard drops a second copy. The cursor tells a
 	// redelivery from its original, as the position does not.
-	cursor := l.queue.getHead().end.ConvertToPosition()
+	identity := wire.AppendPosition(append([]byte(m.group.id), topic...), l.queue.getHead().end.ConvertToPosition())
+	// The name includes the message's topic, so that permissions and topic quotas can follow it.
 	return wire.PublishCommand{
-		Producer:      xxhash.Sum64(wire.AppendPosition(append([]byte(m.group.id), topic...), cursor)),
+		Producer:      xxhash.Sum64(wire.AppendUint64(identity, uint64(l.failure.startUnixMicro))),
 		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
-		Topic:         m.selectDeadLetterTopic(topic), Content: content.Append(nil),
+		Topic:         slices.Concat(m.deadLetterTopic, []byte("/"), topic), Content: content.Append(nil),
 	}
-}
-
-// selectDeadLetterTopic includes the message's topic, so that permissions and topic quotas can follow it. Until the
-// cluster is finalized, readers may subscribe only to the previous release's topic.
-func (m *Member) selectDeadLetterTopic(topic []byte) []byte {
-	if !m.tier.isDeliveryVersionFinalized() {
-		return m.deadLetterTopic
-	}
-	return slices.Concat(m.deadLetterTopic, []byte("/"), topic)
 }

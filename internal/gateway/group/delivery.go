@@ -173,6 +173,9 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	if outcome == Refused || outcome == TooLarge {
 		return outcome
 	}
+	if l.failure != nil && l.inFlightCount == 0 {
+		l.failure.sizeRefusalCount = 0
+	}
 	m.isExclusive = outcome == Sent && l.needsExclusiveAttempt()
 	if l.inFlightCount == 0 {
 		l.oldestSequence = message.Sequence

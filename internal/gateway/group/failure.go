@@ -83,10 +83,13 @@ type failure struct {
 	countAtOffer uint16
 	// hasBorrowerFailed means that a member has failed on the message after such an offer.
 	hasBorrowerFailed bool
-	// sizeRefusalCount is the number of members for which the message was too large.
+	// sizeRefusalCount is the number of consecutive members for which the message was too large.
 	sizeRefusalCount uint16
 	// deadLetterEnd is the cursor after the message once it is to become a dead letter.
 	deadLetterEnd wire.ShardCursor
+	// startUnixMicro tells this series of failures from one of the same message before a seek or a deletion. A gateway
+	// of the previous release resets it to 0.
+	startUnixMicro int64
 }
 
 func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
@@ -144,7 +147,7 @@ func (m *Member) addFailingShard(shard wire.ShardID) {
 
 func (l *lease) ensureFailure(end wire.ShardCursor) *failure {
 	if !l.isRetry(end) {
-		l.failure = &failure{retryEnd: end}
+		l.failure = &failure{retryEnd: end, startUnixMicro: l.member.tier.config.Clock.UnixMicro}
 	}
 	return l.failure
 }
@@ -258,7 +261,7 @@ func (l *lease) resetFailure() {
 	if f == nil {
 		return
 	}
-	next := failure{retryEnd: f.retryEnd, count: f.count}
+	next := failure{retryEnd: f.retryEnd, count: f.count, startUnixMicro: f.startUnixMicro}
 	if f.count > l.member.getSerialRetryThreshold() {
 		// The message had failed as a serial retry too, so the cause was temporary, and the others need no serial retry.
 		next.count = 1

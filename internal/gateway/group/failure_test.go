@@ -68,8 +68,8 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 		finalizedVersion int
 		expected         string
 	}{
-		{"finalized", "job/1", wire.VersionGroupDelivery, "dead-letter/work/job/1"},
-		{"not finalized", "job/1", wire.VersionGroupDelivery - 1, "dead-letter/work"},
+		{"finalized", "job/1", wire.PeerProtocolVersion, "dead-letter/work/job/1"},
+		{"not finalized", "job/1", wire.MinPeerProtocolVersion, "dead-letter/work/job/1"},
 		{"long topic", longTopic, wire.VersionGroupDelivery, "dead-letter/work/" + longTopic},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -90,7 +90,8 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 				}
 			}
 			h.checkEqual("headers", headers, []string{
-				"dead-letter-topic=" + test.topic, "dead-letter-reason=failed", "dead-letter-publisher=phone", "dead-letter-attempts=5", "trace=7",
+				"dead-letter-topic=" + test.topic, "dead-letter-reason=failed", "dead-letter-publisher=phone",
+				"dead-letter-group=" + workGroupID, "dead-letter-attempts=5", "trace=7",
 			})
 		})
 	}

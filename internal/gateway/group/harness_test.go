@@ -161,6 +161,8 @@ type worker struct {
 	isValid func(payload string) bool
 	// mayFail permits HandleGroupFailure.
 	mayFail bool
+	// maxPayloadBytes, unless 0, makes larger messages group.TooLarge.
+	maxPayloadBytes int
 }
 
 func (h *harness) joinGroup(pattern, name string) *worker {
@@ -205,6 +207,9 @@ func (w *worker) DeliverGroupMessage(message *wire.GroupMessage) group.Outcome {
 	copied := receivedMessage{GroupMessage: *message}
 	copied.Topic, copied.Content = slices.Clone(message.Topic), slices.Clone(message.Content)
 	_ = copied.content.Decode(copied.Content) // A gap has no content.
+	if w.maxPayloadBytes > 0 && len(copied.content.Payload) > w.maxPayloadBytes {
+		return group.TooLarge
+	}
 	w.received = append(w.received, copied)
 	if w.isValid != nil {
 		outcome := wire.GroupFailed

@@ -53,7 +53,8 @@ func (r *leaseRecord) encode() []byte {
 	buffer = append(buffer, byte(f.evidence), byte(f.kind), f.kindChangeCount)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, f.wasReportedSingly), r.isOffered)
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.crashCount), f.reportedCount)
-	return wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
+	buffer = wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
+	return wire.AppendUint64(buffer, uint64(f.startUnixMicro))
 }
 
 // decodeLease leaves absent fields zero.
@@ -77,6 +78,7 @@ func decodeLease(value []byte) leaseRecord {
 	record.isOffered = r.ReadBool()
 	f.crashCount, f.reportedCount = r.ReadUint16(), r.ReadUint16()
 	f.failedEnd, f.hasBorrowerFailed = wire.ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
+	f.startUnixMicro = int64(r.ReadUint64())
 	record.failure = new(f)
 	return record
 }

@@ -19,9 +19,6 @@ const (
 
 // listOtherMembers returns the IDs of the members that can borrow a shard, cyclically from the one after m.
 func (m *Member) listOtherMembers() (ids []uint64) {
-	if !m.tier.isDeliveryVersionFinalized() {
-		return nil
-	}
 	entries := m.group.record.entries
 	ownIndex := slices.IndexFunc(entries, func(listed memberEntry) bool { return listed.id == m.id })
 	for offset := range entries {
@@ -55,6 +52,10 @@ func (l *lease) selectBorrower() uint64 {
 // handleOversizeHead passes on a message that the sink cannot take. The last member makes it a dead letter.
 func (l *lease) handleOversizeHead() {
 	f, others := l.ensureFailure(l.queue.getHead().end), l.member.listOtherMembers()
+	if !l.isBorrowed {
+		// An earlier offer has ended without a refusal: its borrower has failed, has left, or has missed the notice.
+		f.sizeRefusalCount = 0
+	}
 	if int(f.sizeRefusalCount) >= min(len(others), maxSizeRefusalCount) {
 		l.publishDeadLetter(reasonTooLarge)
 		return

@@ -81,6 +81,19 @@ func (o *operation) changeShards(changeShard func(shard wire.ShardID, shardDone 
 	o.tier.visitShards(operatorPrincipal, func(shard wire.ShardID) { changeShard(shard, shardDone) }, nil)
 }
 
+// requireGroup calls done if the group exists or was evicted, and fails otherwise.
+func (o *operation) requireGroup(done func()) {
+	o.propose(o.shard, buildRead(wire.RecordGet, o.key), func(membership result) {
+		o.propose(o.shard, buildRead(wire.RecordGet, []byte(wire.GroupTombstonesKey)), func(tombstones result) {
+			if membership.isAbsent() && !wire.GroupTombstones(tombstones.value).Contains(o.id) {
+				o.finish(errNoGroup)
+				return
+			}
+			done()
+		})
+	})
+}
+
 // waitUntilVacant sets vacantVersion and calls done, or fails if the group keeps a live member. A holder would
 // overwrite a change of its lease.
 func (o *operation) waitUntilVacant(done func()) {

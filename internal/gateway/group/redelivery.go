@@ -65,7 +65,7 @@ func (t *Groups) Redeliver(pattern, name string, done func(report RedeliveryRepo
 		subscription.Close()
 		done(r.report, err)
 	})
-	r.changeShards(r.startRead, func() { r.finish(nil) })
+	r.requireGroup(func() { r.changeShards(r.startRead, func() { r.finish(nil) }) })
 }
 
 func (r *redelivery) makeCursorKey() []byte { return []byte(wire.GroupRedeliveryPrefix + r.id) }
@@ -170,7 +170,7 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 func (r *redelivery) copyDeadLetter(deadLetter *wire.FilterMessage) {
 	topic, content := r.restoreMessage(deadLetter)
 	// Groups with one name and different filters share their dead-letter topics.
-	if wire.ValidateTopic(topic) != nil || !filter.Match([]byte(r.filter), topic) {
+	if wire.ValidateTopic(topic) != nil || !filter.Match([]byte(r.filter), topic) || wire.IsDeadLetterOfOtherGroup(deadLetter.Content, r.id) {
 		return
 	}
 	// A repeated operation derives the same producer, so the shard drops a second copy.

@@ -117,6 +117,10 @@ func (c *connection) handleLeaveGroup(body []byte) error {
 	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {
 		c.Yield()
+		if frame.IsDrain {
+			sink.member.Drain(nil)
+			return nil
+		}
 		reason := group.Left
 		if frame.HasFailed {
 			reason = group.Failed
@@ -135,7 +139,7 @@ func (k *memberSink) close() {
 
 func (k *memberSink) sendEvent(frameType wire.Type) {
 	if c := k.connection; !c.IsClosed() {
-		c.Conn.Commit((&wire.GroupEvent{Type: frameType, ID: k.id, AcceptsResults: true}).Append(c.Conn.Buffer(0)), stream.Normal)
+		c.Conn.Commit((&wire.GroupEvent{Type: frameType, ID: k.id, AcceptsResults: true, AcceptsDrain: true}).Append(c.Conn.Buffer(0)), stream.Normal)
 	}
 }
 

@@ -40,6 +40,7 @@ type groupJoin struct {
 	unsent         wire.GroupResult
 	unsentSince    time.Duration
 	acceptsResults bool
+	acceptsDrain   bool
 }
 
 // GroupBatch is the input of one call of a handler. It can be reused after FinishBatch.

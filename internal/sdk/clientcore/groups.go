@@ -68,6 +68,15 @@ func (c *Core) sendCredit(s *Subscription) {
 	}
 }
 
+// DrainMember precedes the LeaveGroup of a member that takes no further batch. The shards that are in none of its
+// running batches then move at once.
+func (c *Core) DrainMember(s *Subscription) {
+	if g := s.group; s.isSent && g.join.acceptsDrain && g.runningCount > 0 && !g.isLeaving {
+		c.FlushResults(s)
+		c.egress.control = (&wire.LeaveGroup{ID: s.id, IsDrain: true}).Append(c.egress.control)
+	}
+}
+
 // LeaveGroup ends a member with an EventSubscriptionEnded, once its acknowledgments are committed or its
 // connection has ended. hasFailed counts a failed attempt for its unacknowledged messages.
 func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
@@ -116,7 +125,7 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 		return err
 	}
 	s.failureCount = 0
-	s.group.join.acceptsResults = frame.AcceptsResults
+	s.group.join.acceptsResults, s.group.join.acceptsDrain = frame.AcceptsResults, frame.AcceptsDrain
 	c.sendCredit(s)
 	if !s.isConfirmed {
 		s.isConfirmed = true

@@ -1,0 +1,32 @@
+package topic_test
+
+import (
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+func TestDeadLettersAreCountedByTheirGroupInSteps(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	for index := range 3000 {
+		content := wire.Content{Payload: make([]byte, 1000)}
+		if groupID := []string{"first", "first", "second", ""}[index%4]; groupID != "" {
+			content.Headers = content.Headers.Add(wire.DeadLetterGroupHeader, groupID)
+		}
+		f.publish([]string{"dead-letter/work/a", "dead-letter/work/b", "dead-letter/work/c"}[index%3], content.Append(nil))
+	}
+	first, second, reader := &topic.BacklogQuery{DeadLetterGroupID: "first"}, &topic.BacklogQuery{DeadLetterGroupID: "second"}, &topic.BacklogQuery{}
+	var queries filter.Trie[*topic.BacklogQuery]
+	for _, query := range []*topic.BacklogQuery{first, second, reader} {
+		queries.Add("dead-letter/work/#", query)
+	}
+	stepCount := 0
+	for slot := 0; slot >= 0; slot = f.MeasureBacklogs(&queries, slot) {
+		stepCount++
+	}
+	// A dead letter that names no group counts for each.
+	checkEqual(t, "counts", [3]uint64{first.MessageCount, second.MessageCount, reader.MessageCount}, [3]uint64{2250, 1500, 3000})
+	checkEqual(t, "a topic takes several steps", stepCount > 6, true)
+}

@@ -1,0 +1,103 @@
+package group_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// causeDeadLetter gives the failing workers a message that they give up.
+func (h *harness) causeDeadLetter() {
+	h.publish(0, "poison")
+	h.publish(1, "valid")
+	h.runFor(2 * time.Second)
+}
+
+func TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, w := h.startDeadLetterReader(), h.startFailingWorker()
+	h.causeDeadLetter()
+	reader.finishBatch(wire.GroupAcknowledged, reader.expectBatch("poison#1")...)
+	w.closeMember(group.Left)
+	h.checkEqual("error", h.seekGroup(time.Hour), nil)
+	w = h.startFailingWorker()
+	for _, message := range w.takeBatch() {
+		w.finishBatch(wire.GroupFailed, message)
+	}
+	for range 10 {
+		h.publish(1, "valid")
+		h.runFor(500 * time.Millisecond)
+	}
+	reader.expectBatch("poison#1")
+}
+
+func TestRetryOfALargeMessageMakesNoDeadLetterWhileAMemberAcceptsItsSize(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, small, large := h.startDeadLetterReader(), h.startWorker(), h.startWorker()
+	small.maxPayloadBytes, large.maxPayloadBytes = 1, 5
+	attemptCounts := make(map[string]int)
+	large.isValid = func(payload string) bool {
+		attemptCounts[payload]++
+		return attemptCounts[payload] > 2
+	}
+	for shard := range shardCount {
+		h.publish(shard, findTopic(shard)[len("job/"):]+"xx")
+	}
+	h.runFor(10 * time.Second)
+	reader.expectBatch("")
+	for payload, count := range attemptCounts {
+		h.checkEqual("attempts of "+payload, count, 3)
+	}
+	h.checkEqual("handled messages", len(attemptCounts), shardCount)
+	for shard := range shardCount {
+		h.publish(shard, "too large")
+	}
+	h.runFor(time.Second)
+	h.checkEqual("dead letters that no member accepts", len(reader.takeBatch()), shardCount)
+}
+
+func TestRedeliveryToAnAbsentGroupFails(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.joinGroup("job/#", "work").isValid = func(payload string) bool { return payload == "valid" }
+	h.causeDeadLetter()
+	_, err := h.redeliverDeadLetters()
+	h.checkEqual("error", err, "there is no such group")
+}
+
+func TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, w := h.startDeadLetterReader(), h.startWorker()
+	w.isValid = func(string) bool { return true }
+	h.joinGroup("job/#", "work").isValid = func(payload string) bool { return payload == "valid" }
+	h.causeDeadLetter()
+	reader.expectBatch("poison#1")
+	w.expectBatch("poison#1 valid#1")
+	report, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[0 <nil>]")
+	w.expectBatch("")
+}
+
+func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
+	h := newHarnessWithMemoryLimit(t, time.Hour, 0, 4<<20)
+	h.publish(0, "older")
+	w := &worker{harness: h}
+	h.runOnGateway(func() {
+		w.member, _ = h.gateway.Groups.Join(w, group.JoinRequest{
+			Filter: "job/+", Name: "work", Principal: "service", Client: 1, StartsAtEnd: true,
+			Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		})
+	})
+	h.runFor(300 * time.Millisecond)
+	w.closeMember(group.Left)
+	for round := 0; round < 80 && h.countRecords(wire.GroupLeasePrefix+workGroupID) > 0; round++ {
+		h.abandonGroups(10)
+	}
+	h.checkEqual("leases", h.countRecords(wire.GroupLeasePrefix+workGroupID), 0)
+	h.publish(0, "next")
+	w = h.startWorker()
+	h.runFor(time.Second)
+	w.finishBatch(wire.GroupAcknowledged, w.takeBatch()...)
+	w.expectBatch("next#1")
+}

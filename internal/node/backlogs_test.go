@@ -1,0 +1,44 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+func TestBacklogOfAnEvictedGroupStartsAtItsCursor(t *testing.T) {
+	state := topic.New(topic.Config{Generation: 1, Retention: time.Minute, Pool: retention.NewPool(false)})
+	applyCommand := func(command []byte) wire.Position {
+		t.Helper()
+		status, position, _ := state.Apply(0, command)
+		if status != wire.StatusAcknowledged {
+			t.Fatalf("status = %q, expected an acknowledgment", status)
+		}
+		return position
+	}
+	publishMessage := func(counter uint64) {
+		applyCommand((&wire.PublishCommand{PublishHeader: wire.PublishHeader{Counter: counter}, Topic: []byte("job"), Content: new(wire.Content).Append(nil)}).Append(nil))
+	}
+	applyCommand(wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
+	publishMessage(1)
+	consumer := admin.Consumer{ID: "id", Name: "work", Filter: "job"}
+	key, cursor := []byte(wire.GroupLeasePrefix+consumer.ID), wire.ShardCursor{Generation: 1, Offset: state.GetEndOffset()}
+	// A lease record starts with its holder, its revision and its cursor.
+	lease := wire.AppendPosition(wire.AppendPosition(wire.AppendUint64(nil, 0), wire.Position{}), cursor.ConvertToPosition())
+	version := applyCommand((&wire.RecordCommand{Operation: wire.RecordPut, Key: key, Value: lease}).Append(nil))
+	applyCommand((&wire.RecordCommand{Operation: wire.RecordEvictLease, Key: key, Expected: wire.RecordVersion(version), TimeToLiveMillis: 60_000}).Append(nil))
+	publishMessage(2)
+
+	var queries filter.Trie[*topic.BacklogQuery]
+	measurement := newBacklogMeasurement(&consumer, &queries)
+	measurement.startShard(state, 1)
+	state.MeasureBacklogs(&queries, 0)
+	if count := measurement.pending.MessageCount; count != 1 {
+		t.Errorf("%d messages are pending, expected only the one after the cursor", count)
+	}
+}
