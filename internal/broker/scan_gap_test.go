@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -100,4 +101,35 @@ func TestGapReceiptCoversOnlyTheRemovalsBeforeItsNotice(t *testing.T) {
 	if expected := []wire.GapReason{wire.GapPurged, wire.GapNone, wire.GapPurged}; !slices.Equal(gaps, expected) {
 		t.Errorf("gaps without the receipt, with it, and after another purge = %v, expected %v", gaps, expected)
 	}
+}
+
+// A step of the search visits 65,536 topics. The rule advances between any two steps, as it does in a shard so large
+// that the search takes longer than the rule's interval.
+func TestSearchForARemovedMatchEndsWhileARuleAdvances(t *testing.T) {
+	state, now := newPurgedShard(), time.Duration(0)
+	for index := range 70_000 {
+		state.publish(fmt.Sprint("trip/", index), 1)
+	}
+	policy := wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "+/location", Retention: wire.MinRuleRetention}}}
+	state.Apply(0, policy.Append(nil))
+	request := wire.Scan{Cursor: wire.ShardCursor{Generation: 1, Offset: state.GetEndOffset()}, Filter: []byte("rider/+")}
+	start := request.Cursor
+	const samplesPerRetention, scanCount = 10, 30
+	for step := range 2*samplesPerRetention + scanCount {
+		state.publish("driver/location", 1)
+		now += wire.MinRuleRetention / samplesPerRetention
+		state.advanceTime(now)
+		for state.NeedsErasure() {
+			state.ContinueErasure(topic.ErasureStepBytes)
+		}
+		if step < 2*samplesPerRetention {
+			continue
+		}
+		result := new(Broker).scanState(state.Shard, request.Cursor, &request)
+		if result.Status != wire.FetchServed || result.Gap != wire.GapNone {
+			t.Fatalf("the scan gives %+v, expected no gap", result)
+		}
+		request.Cursor, request.Check = result.Range.GetEnd(), result.Check
+	}
+	knownbug.Expect(t, "K31", request.Cursor == start, "%d scans have moved the cursor from %v to %v", scanCount, start, request.Cursor)
 }

@@ -97,7 +97,10 @@ func (n *node) canSkipSafeStop(ctx context.Context) bool {
 		return true
 	}
 	replicaCount := 0
-	err = n.callEngine(ctx, func(e *engine.Engine) { replicaCount = e.Broker.GetStatistics().ReplicaCount })
+	err = n.callEngine(ctx, func(e *engine.Engine) {
+		// A re-created shard may still inherit from an archive.
+		replicaCount = e.Broker.GetStatistics().ReplicaCount + len(e.Broker.ListArchivedShards())
+	})
 	return err == nil && replicaCount == 0
 }
 

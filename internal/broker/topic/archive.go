@@ -28,7 +28,8 @@ func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {
 	return s.releasePurged(pattern)
 }
 
-// ReleaseInheritance frees the retained messages and the records of an archived shard.
+// ReleaseInheritance frees the retained messages, the records and the producers of an archived shard.
 func (s *Shard) ReleaseInheritance() {
 	s.clearRecordsAndRetained()
+	s.clearProducers()
 }

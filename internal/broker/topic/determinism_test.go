@@ -52,7 +52,7 @@ func (g *commandGenerator) drawContent() []byte {
 func (g *commandGenerator) drawRecordCommand() []byte {
 	operations := []wire.RecordOperation{
 		wire.RecordPut, wire.RecordPut, wire.RecordPut, wire.RecordSwap, wire.RecordRenew, wire.RecordDelete, wire.RecordGet,
-		wire.RecordGetOrStart, wire.RecordGetOrStart, wire.RecordEvictLease,
+		wire.RecordGetOrStart, wire.RecordGetOrStart, wire.RecordEvictLease, wire.RecordGetWithAge,
 	}
 	command := wire.RecordCommand{Operation: operations[g.random.IntN(len(operations))], Request: g.random.Uint64N(50)}
 	command.Key = g.drawText([]string{"will/1", "will/2", "will/3", "will/4", wire.GroupLeasePrefix + "g", wire.GroupLeasePrefix + "h"})
@@ -68,6 +68,10 @@ func (g *commandGenerator) drawRecordCommand() []byte {
 	if bytes.HasPrefix(command.Key, []byte("will/")) {
 		command.WillTopic, command.Value = g.drawText(determinismTopics), g.drawContent()
 		command.WillFlags = wire.PublishRetain * wire.PublishFlags(g.random.IntN(2))
+		if g.reference.GetVersion() >= wire.VersionWillFence && g.random.IntN(2) == 0 {
+			fence := wire.WillFence{Producer: g.random.Uint64N(3), Counter: g.counter + 1, Session: g.random.Uint64N(3)}
+			command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
+		}
 	}
 	return command.Append(nil)
 }
@@ -121,6 +125,10 @@ func (g *commandGenerator) drawCommand() []byte {
 		return (&wire.RecordCommand{Operation: wire.RecordListRetained, Key: g.drawText(determinismFilters)}).Append(nil)
 	case draw < 86:
 		return wire.FindPastEndCommand{Age: time.Second}.Append(nil)
+	case draw < 87:
+		return wire.AppendWallClockCommand(nil, 1e15+g.random.Int64N(1e9))
+	case draw < 88:
+		return wire.AppendComparisonCommand(nil, wire.StateDigest{})
 	case draw < 92:
 		return wire.TickCommand
 	}
@@ -170,6 +178,9 @@ func (c *replicaComparison) applyCommand(logTime time.Duration, command []byte) 
 		status, position, value := shard.Apply(logTime, command)
 		if !bytes.Equal(shard.AppendSnapshot(nil), c.snapshot) {
 			c.t.Fatalf("replica %d has another snapshot after the command %.40x at %s", index, command, logTime)
+		}
+		if shard.ComputeDigest() != reference.ComputeDigest() {
+			c.t.Fatalf("replica %d has another digest after the command %.40x at %s", index, command, logTime)
 		}
 		// The caller repeats a read that is answered "busy". Earlier versions keep the results of the previous release.
 		isExempt := status == wire.StatusBusy && shard.CountMissingBytes() > 0 || shard.GetVersion() < wire.PeerProtocolVersion

@@ -12,8 +12,15 @@ import (
 // one, which arrive as CommandInherit entries. Until the last of them, its leader appends no publish and
 // no record command, and no record expires. So an inherited value never replaces a newer one.
 //
-// An inherited entry is a retained message or, after all of those, a record. Its times are relative to the
+// The inherited entries are the retained messages, the records and then the producers. Their times are relative to the
 // state's log time, since each generation's log time starts at 0.
+
+// The first byte of an inherited entry.
+const (
+	inheritedRetained = iota
+	inheritedRecord
+	inheritedProducer
+)
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
 const minInheritedWillLease = 5 * time.Second
@@ -33,18 +40,24 @@ func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
 // once it has maxBytes. The caller must not call Apply between two parts.
 func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
 	messageCount := len(s.retained.messages)
-	entryCount := messageCount + len(s.records.queue)
+	firstProducerEntry := messageCount + len(s.records.queue)
+	entryCount := firstProducerEntry
+	// Only a finalized cluster has a shard of this version, so the later generation has it too.
+	if s.version >= wire.VersionInheritedProducers && s.producers.used.Count() > 0 {
+		entryCount += s.producers.used.Limit()
+	}
 	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
-		isRecord := nextEntry >= messageCount
-		part.Entries = wire.AppendBool(part.Entries, isRecord)
-		if isRecord {
+		switch slot := nextEntry - firstProducerEntry; {
+		case nextEntry < messageCount:
+			message := s.retained.messages[nextEntry]
+			part.Entries = appendTime(message.Append(append(part.Entries, inheritedRetained)), shiftExpiry(message.expiresAt, -s.now))
+			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
+		case slot < 0:
 			record := *s.records.queue[nextEntry-messageCount]
 			record.shiftTimes(-s.now)
-			part.Entries = record.append(part.Entries)
-		} else {
-			message := s.retained.messages[nextEntry]
-			part.Entries = appendTime(message.Append(part.Entries), shiftExpiry(message.expiresAt, -s.now))
-			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
+			part.Entries = record.append(append(part.Entries, inheritedRecord))
+		case s.producers.used.Contains(slot):
+			part.Entries = s.appendInheritedProducer(append(part.Entries, inheritedProducer), slot)
 		}
 	}
 	part.IsFirst, part.IsLast = firstEntry == 0, nextEntry >= entryCount
@@ -67,6 +80,9 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	}
 	if part.IsFirst {
 		s.clearRecordsAndRetained()
+		if s.version >= wire.VersionInheritedProducers {
+			s.clearProducers()
+		}
 	}
 	status := wire.StatusAcknowledged
 	for r := wire.NewReader(part.Entries); r.HasMore() && status == wire.StatusAcknowledged; {
@@ -83,7 +99,11 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 }
 
 func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
-	if isRecord := r.ReadBool(); isRecord {
+	kind := r.ReadUint8()
+	if kind == inheritedProducer && s.version >= wire.VersionInheritedProducers {
+		return s.inheritProducer(r)
+	}
+	if kind != inheritedRetained {
 		record, isValid := readKeyedRecord(r)
 		if isValid {
 			record.shiftTimes(s.now)

@@ -76,10 +76,42 @@ func TestInheritanceStartsOverAndEndsOnceOnEveryReplica(t *testing.T) {
 	checkEqual(t, "Restore error", learner.Restore(f.AppendSnapshot(nil)), nil)
 	for _, replica := range []*fixture{f, learner} {
 		replica.applyAll(commands[1:], wire.StatusAcknowledged)
+		replica.counter = source.counter // The producer's record is inherited too.
 		replica.tryPublish("kept/1", wire.PublishRetain, encodeContent(""))
 		checkEqual(t, "Restore error", replica.Restore(replica.AppendSnapshot(nil)), nil)
 		replica.applyAll(commands, wire.StatusConflict)
 		replica.checkRetained("[kept/0 kept/2]")
 	}
 	checkEqual(t, "equal snapshots", bytes.Equal(f.AppendSnapshot(nil), learner.AppendSnapshot(nil)), true)
+}
+
+func TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations(t *testing.T) {
+	source := newFixture(t, topic.Config{})
+	headers := []wire.PublishHeader{{Counter: 7, LowestCounter: 7, Flags: wire.PublishFingerprint}, {Counter: 1}, {Counter: 3}}
+	names, positions := []string{"keyed", "counted", "counted"}, []wire.Position{}
+	for index, header := range headers {
+		_, position := source.send(names[index], header, nil)
+		positions = append(positions, position)
+	}
+	for generation := range wire.Generation(2) {
+		f := &fixture{t: t}
+		f.Shard = topic.New(topic.Config{
+			Generation: testGeneration + 1 + generation, Retention: testRetention, Pool: source.pool, Recreated: true, Inherits: true, Observer: f,
+		})
+		f.pool = source.pool
+		f.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
+		f.applyAll(source.listInheritCommands(), wire.StatusAcknowledged)
+		checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+		for index, header := range headers {
+			status, position := f.send(names[index], header, nil)
+			checkEqual(t, "status", status, wire.StatusAcknowledged)
+			checkEqual(t, "position", position, positions[index])
+		}
+		checkEqual(t, "stored messages", len(f.messages), 0)
+		source = f
+	}
+	_, position := source.send("counted", wire.PublishHeader{Counter: 4}, nil)
+	checkEqual(t, "generation of the next publish", wire.GetGeneration(position), testGeneration+2)
+	source.advance(time.Hour)
+	checkEqual(t, "CountChargedTableBytes()", source.CountChargedTableBytes(), 0)
 }

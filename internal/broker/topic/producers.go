@@ -78,6 +78,8 @@ type producerTable struct {
 	table[producerRecord]
 	sweep        sweep
 	historyBytes int64
+	// inheritedGenerations are those of the inherited runs (inherited_producers.go).
+	inheritedGenerations []wire.Generation
 }
 
 // find returns nil if there is no record.

@@ -28,7 +28,7 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		return s.compareFingerprint(producer.latest, publish.Counter)
 	case publish.Counter <= lastCounter:
 		if creation, sequence, found := s.producers.findAccepted(producer, publish.Counter); found {
-			return wire.StatusAcknowledged, s.makePosition(creation, sequence)
+			return wire.StatusAcknowledged, s.makeAcceptedPosition(creation, sequence)
 		}
 		return wire.StatusUnknown, wire.Position{}
 	case publish.RetryAgeMillis > 0 && !s.remembersAttempts(time.Duration(publish.RetryAgeMillis)*time.Millisecond):
@@ -66,7 +66,10 @@ func (s *Shard) compareFingerprint(accepted run, fingerprint uint64) (wire.Statu
 	if accepted.lastCounter != fingerprint && accepted.lastCounter != wire.UnknownFingerprint {
 		return wire.StatusConflict, wire.Position{}
 	}
-	return wire.StatusAcknowledged, s.makePosition(accepted.creation, accepted.lastSequence)
+	if accepted.length == 0 {
+		return wire.StatusUnknown, wire.Position{}
+	}
+	return wire.StatusAcknowledged, s.makeAcceptedPosition(accepted.creation, accepted.lastSequence)
 }
 
 // remembersAttempts reports whether an accepted first attempt of that age would still be on record.

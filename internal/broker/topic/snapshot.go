@@ -23,7 +23,7 @@ type snapshotSection struct {
 }
 
 // digestSnapshotSections is the format from wire.VersionStateDigest on.
-var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{historyDigestSnapshotSection, wallClockSnapshotSection})
+var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection})
 
 // snapshotSections is the format of wire.VersionConsumerFilters.
 var snapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{consumerFilterSnapshotSection})

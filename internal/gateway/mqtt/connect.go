@@ -178,6 +178,7 @@ func (h *handshake) accept() {
 		h.startSubscription(resumed)
 	}
 	h.resumeDeliveries()
+	h.renewPinsAfterAbsence()
 	h.scheduleSessionSave()
 	h.scheduleWillRenewal()
 	h.ResumeProposals()

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -48,12 +49,39 @@ func (c *connection) renewPins() {
 	}
 }
 
+// renewPinsAfterAbsence follows a resume. If this gateway died before the first save, old pins would end before the session.
+// A session that has just had a delivery, or whose gateway has died, waits for that save, which spreads a reconnect storm.
+func (c *connection) renewPinsAfterAbsence() {
+	s := c.server
+	if absence := time.Duration(s.clock.UnixMicro-c.outbox.sentUntilUnixMicro) * time.Microsecond; absence > s.getSessionLease() {
+		c.renewPins()
+	}
+}
+
+// retryPins repeats the failed pins of a closed connection, which has no renewal, and reports whether it will.
+func (c *connection) retryPins() bool {
+	s, queue := c.server, c.session.pins
+	isUnpinned := func(next *subscription) bool { return next != nil && !next.isPinned }
+	if !c.session.isReleased || c.isTakenOver || queue.retryCount == maxPinRetryCount || s.pinTurns.retryingCount == maxPinWaiterCount ||
+		!slices.ContainsFunc(c.subscriptions.byID, isUnpinned) {
+		return false
+	}
+	queue.retryCount++
+	s.pinTurns.retryingCount++
+	s.schedulePeriodic(pinRetryInterval, func() {
+		s.pinTurns.retryingCount--
+		c.renewPins()
+	})
+	return true
+}
+
 // pinQueue limits a connection's pin writes to maxLookupCount at a time.
 type pinQueue struct {
 	// The first of waiting continues at its cursor nextCursorIndex.
 	waiting         []*subscription
 	nextCursorIndex int
 	pendingCount    int
+	retryCount      int
 	// hasTurn is set while the connection pins a filter, and isWaitingForTurn while it is in pinTurns.waiting.
 	hasTurn, isWaitingForTurn bool
 }
@@ -64,11 +92,16 @@ const (
 	maxPinTurnCount = 8
 	// Beyond maxPinWaiterCount, a connection tries again when it renews its pins.
 	maxPinWaiterCount = 4096
+	// A closed connection repeats its failed pins for about as long as a subscribe waits in an outage.
+	pinRetryInterval = 5 * time.Second
+	maxPinRetryCount = int(outageTimeout / pinRetryInterval)
 )
 
 type pinTurns struct {
 	count   int
 	waiting fifo.Queue[*connection]
+	// retryingCount closed connections wait to repeat their pins. Nobody is charged for them, so maxPinWaiterCount limits it.
+	retryingCount int
 }
 
 // requestPinTurn returns false if the connection must wait, or cannot have a turn.
@@ -168,7 +201,7 @@ func (c *connection) continuePins() {
 			c.continuePins()
 		})
 	}
-	if queue.pendingCount == 0 {
+	if queue.pendingCount == 0 && !c.retryPins() {
 		c.session.pins = nil
 	}
 }

@@ -1,0 +1,81 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+const (
+	pinnedSessionSeconds = 600
+	// pinAge has used up the margin of a pin, which lasts for 1.25 times the session's expiry.
+	pinAge = pinnedSessionSeconds * time.Second * 9 / 10
+)
+
+// checkSessionContinues resumes after a second long absence without a message.
+func checkSessionContinues(c *cluster, clientID string) {
+	c.t.Helper()
+	c.run(pinAge)
+	rider := c.resume(1, clientID, withSession(pinnedSessionSeconds))
+	c.run(time.Minute)
+	checkEqual(c.t, "the connection is closed", rider.isClosed, false)
+}
+
+func TestSessionIsPinnedAfterAnOutageAtItsDisconnect(t *testing.T) {
+	// The session's shard is on the first three brokers, and the topic's on the others.
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+	clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
+	setTopicLinks := func(set func(from, to string)) {
+		for _, from := range c.brokers[3:] {
+			for _, to := range c.brokers[3:] {
+				set(from.Address, to.Address)
+			}
+		}
+	}
+	rider := c.connect(0, clientID, withSession(pinnedSessionSeconds))
+	rider.subscribe(topic)
+	rider.closeSocket()
+	c.run(pinAge)
+	setTopicLinks(c.world.Block)
+	c.run(2 * time.Second)
+	c.resume(0, clientID, withSession(pinnedSessionSeconds)).closeSocket()
+	c.run(20 * time.Second)
+	setTopicLinks(c.world.Unblock)
+	checkSessionContinues(c, clientID)
+}
+
+func TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider", withSession(pinnedSessionSeconds))
+	rider.subscribe("trip")
+	rider.closeSocket()
+	c.run(pinAge)
+	c.resume(0, "rider", withSession(pinnedSessionSeconds))
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Kill()
+	checkSessionContinues(c, "rider")
+}
+
+func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
+	// A shard has room for fewer than 1,365 filter pins.
+	const ownerCount, filterCount = 12, 128
+	c := newCluster(t, 1, gateway.Config{})
+	for owner := range ownerCount {
+		filler := c.connect(0, fmt.Sprint("filler-", owner), withSession(pinnedSessionSeconds))
+		for index := range filterCount {
+			filler.subscribe(fmt.Sprintf("filler/%d/%d/+", owner, index))
+		}
+	}
+	rider := c.connect(0, "rider", withSession(pinnedSessionSeconds))
+	rider.subscribe(strings.Repeat("trip/", 40) + "+")
+	rider.closeSocket()
+	c.connect(1, "driver").publish("other", "unrelated")
+	c.run(4 * testRetention)
+	rider = c.resume(1, "rider", withSession(pinnedSessionSeconds))
+	c.run(time.Minute)
+	knownbug.Expect(t, "K19", rider.isClosed, "a session that has missed nothing is ended: %t", rider.isClosed)
+}

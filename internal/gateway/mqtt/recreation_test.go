@@ -1,0 +1,78 @@
+package mqtt_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// repeatAcrossRecreation repeats a stored QoS 2 publish after the death of its gateway and the re-creation of shards.
+// The session is on shard 0, and the topic on shard 1. It returns the number of stored copies.
+func repeatAcrossRecreation(t *testing.T, shards ...wire.ShardID) (copyCount int) {
+	c := newCluster(t, 1, gateway.Config{})
+	clientID, topic := findClientID(0, ""), findTopic("fare/", 1)
+	rider, driver := c.connect(1, findClientID(2, ""), withPositions), c.connect(0, clientID, withSession(60))
+	rider.subscribe(topic)
+	fare := &packets.Publish{Topic: topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	driver.send(fare)
+	expect[*packets.Pubrec](driver)
+	c.gateways[0].Kill()
+	c.run(time.Second)
+	c.recreateShards(shards...)
+
+	fare.Duplicate = true
+	for isAnswered := false; !isAnswered; {
+		driver = c.resume(1, clientID, withSession(60))
+		driver.send(fare)
+		c.waitUntil("a PUBREC or a close", func() bool { return len(driver.received) > 0 || driver.isClosed })
+		isAnswered = len(driver.received) > 0
+	}
+	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+	c.run(10 * time.Second)
+	for len(rider.received) > 0 {
+		if expect[*packets.Publish](rider).Topic == topic {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard(t *testing.T) {
+	checkEqual(t, "copies", repeatAcrossRecreation(t, 1), 1)
+}
+
+func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsSessionsShard(t *testing.T) {
+	copyCount := repeatAcrossRecreation(t, 0)
+	if copyCount == 0 {
+		t.Fatal("the publish was not delivered")
+	}
+	knownbug.Expect(t, "K14", copyCount > 1, "the publish was stored %d times", copyCount)
+}
+
+func TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver, shard := c.connect(0, "driver"), wire.FindShard([]byte("state"), testShardCount)
+	retain := func(payload string) {
+		driver.send(&packets.Publish{Topic: "state", Payload: []byte(payload), Retain: true, QoS: 1, PacketID: driver.takePacketID()})
+		checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, 0)
+		c.run(time.Second)
+	}
+	retain("old")
+	// The survivor stops following before the other two acknowledge the new value.
+	c.changeShards(c.brokers[:1], fenceShard, shard)
+	retain("new")
+	c.recreateShards(shard)
+	observer := c.connect(1, "observer")
+	observer.subscribe("state")
+	payload := string(expect[*packets.Publish](observer).Payload)
+	if !slices.Contains([]string{"old", "new"}, payload) {
+		t.Fatalf("the retained payload is %q, expected one that was published", payload)
+	}
+	knownbug.Expect(t, "K9", payload == "old", "the retained payload is %q", payload)
+}
