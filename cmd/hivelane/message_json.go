@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/base64"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -46,11 +45,30 @@ func appendJSONMessage(line []byte, message *client.Message) []byte {
 	if message.Publisher != "" {
 		line = appendJSONString(append(line, `,"publisher":`...), message.Publisher)
 	}
-	prefix, suffix := `,"headers":[[`, `}`
-	for name, value := range message.Headers.All() {
-		line = append(appendJSONString(append(line, prefix...), strings.ToValidUTF8(name, "\ufffd")), ',')
-		line = appendJSONString(line, strings.ToValidUTF8(value, "\ufffd"))
-		prefix, suffix = `],[`, `]]}`
+	return append(appendJSONHeaders(line, message.Headers), '}')
+}
+
+// appendJSONHeaders appends the member headers, with those that are UTF-8. If any is not, it also appends
+// headers_base64 with all of them, which keeps their order.
+func appendJSONHeaders(line []byte, headers client.Headers) []byte {
+	prefix, suffix, hasBinaryHeader := `,"headers":[[`, ``, false
+	for name, value := range headers.All() {
+		if !utf8.ValidString(name) || !utf8.ValidString(value) {
+			hasBinaryHeader = true
+			continue
+		}
+		line = appendJSONString(append(appendJSONString(append(line, prefix...), name), ','), value)
+		prefix, suffix = `],[`, `]]`
 	}
-	return append(line, suffix...)
+	line = append(line, suffix...)
+	if !hasBinaryHeader {
+		return line
+	}
+	prefix = `,"headers_base64":[["`
+	for name, value := range headers.All() {
+		line = base64.StdEncoding.AppendEncode(append(line, prefix...), []byte(name))
+		line = base64.StdEncoding.AppendEncode(append(line, `","`...), []byte(value))
+		prefix = `"],["`
+	}
+	return append(line, `"]]`...)
 }

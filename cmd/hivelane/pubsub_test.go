@@ -67,6 +67,11 @@ func TestPubAndSub(t *testing.T) {
 	}
 	expectField(runCommand(exitSuccess, "", "sub", topic, "--after", "1:1", "--count", "1", "--json"), "type", "subscribed", "gap", "message")
 
+	runCommand(exitSuccess, "", "pub", "binary", "x", "-H", "id=\x00\xc8", "-H", "k=v", "-H", "\xff=")
+	lines = runCommand(exitSuccess, "", "sub", "binary", "--earliest", "--count", "1", "--json")
+	expectField(lines, "headers", nil, []any{[]any{"k", "v"}})
+	expectField(lines, "headers_base64", nil, []any{[]any{"aWQ=", "AMg="}, []any{"aw==", "dg=="}, []any{"/w==", ""}})
+
 	var numbers []string
 	for number := range 2 * maxPendingLineCount {
 		numbers = append(numbers, fmt.Sprint(number))
