@@ -7,11 +7,13 @@ import "github.com/hivelane/hivelane/internal/wire"
 const extraCreationSlotCount = 15
 
 // creation gives a new group a lease record on every shard, which fixes where it starts. Several members may
-// do so at once: the first write to a shard wins.
+// do so at once: the first write to a shard wins, except that a start can move back until its lease is acquired.
 type creation struct {
 	member *Member
 	// starts has the answer to each shard's read.
-	starts       []result
+	starts []result
+	// unread has the answers with a lease record that no member has acquired.
+	unread       map[wire.ShardID]result
 	pendingCount int
 }
 
@@ -21,13 +23,40 @@ func (m *Member) createLeaseRecords() {
 	}
 	m.isInitializing = true
 	m.tier.propose(m.group.shard, buildRead(wire.RecordGet, []byte(wire.GroupTombstonesKey)), &m.isRemoved, func(answer result) {
-		if wire.GroupTombstones(answer.value).Contains(m.group.id) {
+		switch {
+		case wire.GroupTombstones(answer.value).Contains(m.group.id):
 			// The group is not new, so the acquisition of each evicted lease reports a gap.
 			m.finishCreation()
-		} else {
+		case m.group.record.startsAtEnd && m.group.version.GetGeneration() > 1:
+			m.searchLeaseRecords()
+		default:
 			m.readStarts()
 		}
 	})
+}
+
+// searchLeaseRecords tells a new group from one whose membership record was lost with a re-created shard. A start at the
+// end would skip the messages of the lost leases, whose acquisition instead reports a gap.
+func (m *Member) searchLeaseRecords() {
+	c, isNew := &creation{member: m, pendingCount: m.tier.shardCount}, true
+	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
+		m.tier.propose(shard, buildRead(wire.RecordGet, m.group.leaseKey), &m.isRemoved, func(answer result) {
+			isNew = isNew && (answer.isAbsent() || isUnreadLease(answer))
+			c.countAnswer(answer, func() {
+				if isNew {
+					m.readStarts()
+				} else {
+					m.finishCreation()
+				}
+			})
+		})
+	}, nil)
+}
+
+// isUnreadLease reports whether the answer to a read is a lease record as a creation has written it.
+func isUnreadLease(answer result) bool {
+	stored := decodeLease(answer.value)
+	return answer.status == wire.StatusAcknowledged && stored.isUnused && stored.revision.IsZero()
 }
 
 func (m *Member) finishCreation() {
@@ -36,16 +65,26 @@ func (m *Member) finishCreation() {
 }
 
 func (m *Member) readStarts() {
-	c := &creation{member: m, starts: make([]result, m.tier.shardCount), pendingCount: m.tier.shardCount}
+	c := &creation{member: m, starts: make([]result, m.tier.shardCount), unread: make(map[wire.ShardID]result), pendingCount: m.tier.shardCount}
 	pattern := m.tier.config.Filters.GetRecordFilter(m.request.Filter)
 	read := (&wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: m.group.leaseKey, Filter: pattern}).Append(nil)
 	if m.group.record.startsAtEnd {
 		read = wire.FindPastEndCommand{}.Append(nil)
 	}
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
-		m.tier.propose(shard, read, &m.isRemoved, func(answer result) {
+		setStart := func(answer result) {
 			c.starts[shard] = answer
 			c.countAnswer(answer, c.writeRecords)
+		}
+		m.tier.propose(shard, read, &m.isRemoved, func(answer result) {
+			if !isUnreadLease(answer) {
+				setStart(answer)
+				return
+			}
+			// An interrupted creation may have started it at the end. No record has the prefix alone as its key.
+			c.unread[shard] = answer
+			readStart := wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: []byte(wire.GroupLeasePrefix), Filter: pattern}
+			m.tier.propose(shard, readStart.Append(nil), &m.isRemoved, setStart)
 		})
 	}, nil)
 }
@@ -69,7 +108,8 @@ func (c *creation) writeRecords() {
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		read := c.starts[shard]
 		start, isAbsent := wire.DecodeStart(shard, read.status, read.position, read.value)
-		if !isAbsent || m.isRemoved {
+		stored, isReplacement := c.unread[shard]
+		if !isAbsent || m.isRemoved || isReplacement && decodeLease(stored.value).cursor.Compare(start.GetEnd()) <= 0 {
 			return
 		}
 		record := leaseRecord{cursor: start.GetEnd(), isGapPending: read.status == wire.StatusUnknown && !hasNotice}
@@ -78,7 +118,7 @@ func (c *creation) writeRecords() {
 		record.isUnused = m.group.record.startsAtEnd || read.status == wire.StatusUnknown || record.cursor.Offset == 0
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
-		write := m.buildLeaseSwap(wire.RecordVersion{}, &record)
+		write := m.buildLeaseSwap(stored.getVersion(), &record)
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
 		m.proposeWhileListed(shard, write, func(answer result) {
 			m.tier.pacer.releaseSlots(slots)

@@ -240,6 +240,8 @@ func (g *membership) buildNextRecord() membershipRecord {
 		if len(next.entries) >= maxMemberCount {
 			m.fail(Left, wire.StatusRateLimit, fmt.Sprintf("group %q is at its limit of %d members", g.name, maxMemberCount))
 		} else {
+			// An interrupted creation has confirmed no start, so it must not make this member skip the stored messages.
+			next.startsAtEnd = next.startsAtEnd && (next.isInitialized || m.request.StartsAtEnd)
 			next.entries = append(next.entries, memberEntry{id: m.id, client: m.request.Client, node: self})
 		}
 	}
