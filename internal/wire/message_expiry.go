@@ -19,3 +19,11 @@ func (h Headers) GetMessageLifetime() (lifetime time.Duration, found bool) {
 	}
 	return 0, false
 }
+
+// HasMessageExpired reports whether the lifetime of an encoded Content has passed at unixMicro.
+func HasMessageExpired(encodedContent []byte, unixMicro int64) bool {
+	var content Content
+	_ = content.Decode(encodedContent) // Malformed content has no headers.
+	lifetime, found := content.Headers.GetMessageLifetime()
+	return found && unixMicro-content.UnixMicro >= lifetime.Microseconds()
+}
