@@ -166,6 +166,12 @@ func (c *Client) CheckUsage(added Usage) *Refusal {
 	return nil
 }
 
+// IsHeavy reports whether the client's principal, with added, is a cause of a refusal by CheckUsage.
+func (c *Client) IsHeavy(added Usage) bool {
+	m := &c.gateway.memory
+	return m.state.IsHeavy(c.account.stateBytes+added.countStateBytes()) || m.cursors.IsHeavy(c.account.cursorCount+int64(added.CursorCount))
+}
+
 // CanBuffer reports whether the protocol may keep byteCount more bytes of messages. If not, it tries again later.
 func (c *Client) CanBuffer(byteCount int) bool {
 	m, amount := &c.gateway.memory, int64(byteCount)

@@ -89,6 +89,9 @@ type JoinRequest struct {
 	// Timeout limits the time without an acknowledgment while deliveries are in flight.
 	Timeout         time.Duration
 	MaxAttemptCount uint16
+	// FindQueueProgress may be nil. It returns the last time at which the worker finished a delivery of another
+	// subscription that it had to handle before this member's. Timeout counts from then.
+	FindQueueProgress func() time.Duration
 	// StartsAtEnd makes a new group skip the messages that precede it.
 	StartsAtEnd bool
 	// LacksRecall means that Sink.RecallShards has no effect, so the worker runs every delivery that it has received.
@@ -320,6 +323,9 @@ func (m *Member) runTick() {
 	m.isTickScheduled = false
 	if m.state >= memberClosed {
 		return
+	}
+	if m.tier.getTime() >= m.getAcknowledgmentDeadline() && m.request.FindQueueProgress != nil {
+		m.progressedAt = max(m.progressedAt, m.request.FindQueueProgress())
 	}
 	if m.tier.getTime() >= m.getAcknowledgmentDeadline() {
 		m.tier.config.Logger.Warn("a group member timed out", "group", m.request.Name, "member", m.request.Label, "timeout", m.request.Timeout)

@@ -68,7 +68,7 @@ func (c *connection) getReleasedTimeToLive() time.Duration {
 	timeToLive := c.getStateLifetime()
 	// The earlier format cannot say that its session ends before the record does.
 	if timeToLive == 0 || c.server.writesExtendedSessions() {
-		timeToLive = max(timeToLive, leaseMargin, c.session.fencedUntil-c.server.clock.Now)
+		timeToLive = max(timeToLive, leaseMargin, c.session.fencedUntil-c.server.clock.Now, c.getLatePubackTimeout())
 		if c.will.isPending {
 			// The will's shard counts no time while it has no leader.
 			timeToLive = max(timeToLive, c.getWillDelay()+leaseMargin)

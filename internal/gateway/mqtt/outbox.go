@@ -28,6 +28,7 @@ type deliveryKind uint8
 
 const (
 	kindLive deliveryKind = iota
+	// kindRetained has its number in a retainedProgress in cursorBefore.Sequence, and kindGapNotice that of its pendingGap.
 	kindRetained
 	kindGapNotice
 	// kindShared has the group's delivery sequence in cursorBefore.Sequence.
@@ -51,6 +52,8 @@ type delivery struct {
 	position    wire.Position
 	// content is an encoded wire.Content.
 	content []byte
+	// replacesRetained is set if a SUBSCRIBE may have omitted the retained message for this live copy.
+	replacesRetained bool
 }
 
 func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
@@ -78,8 +81,10 @@ type outbox struct {
 	reservedUntil time.Duration
 	lastOrder     uint64
 	// exactlyOnce is nil unless the connection has had QoS 2 deliveries lately.
-	exactlyOnce    *exactlyOnceQueue
-	lastPooledID   uint16
+	exactlyOnce *exactlyOnceQueue
+	// turns is nil until the connection has a shared subscription.
+	turns          *memberTurns
+	pool           packetIDPool
 	receiveMaximum uint16
 	// isInFlightMapSmall is set while inFlight has come from spareMaps and has not grown.
 	isInFlightMapSmall bool
@@ -150,6 +155,7 @@ func (c *connection) resumeDeliveries() {
 	if c.IsClosed() {
 		return
 	}
+	c.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
 	if waiting := o.backlog; waiting != nil {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
 			waiting.byteCount -= waiting.deliveries.Pop().countBytes()
@@ -169,11 +175,12 @@ func (c *connection) resumeDeliveries() {
 	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
 	c.subscriptions.blockedFilters = slices.DeleteFunc(c.subscriptions.blockedFilters, func(blocked *subscription) bool {
 		if blocked.holdCount == 0 {
-			blocked.resume()
+			blocked.feed.Resume()
 		}
 		return blocked.holdCount == 0
 	})
 	o.isBlocked = len(c.subscriptions.blockedFilters) > 0
+	c.resumeRemainingMembers()
 }
 
 // sendDelivery returns false if the client has no room for the message.
@@ -192,18 +199,25 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
 	if message.QoS == 0 && !c.IsClosed() && c.mayRepeatAtMostOnce(next, &content) {
-		return true
+		if !next.replacesRetained || content.Flags&wire.PublishRetain == 0 || len(content.Payload) == 0 {
+			return true
+		}
+		message.Retain = true
 	}
 	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
 		return false
 	}
-	if message.QoS == 2 && c.isCompletingDeliveries {
+	if message.QoS == 2 && c.isCompletingDeliveries || !c.releasePassedReservations(next) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)
 	packetBytes := message.CountBytes(c.version)
+	isOwn := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher)
+	isDropped := isOwn || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
 	switch {
-	case options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher):
+	case isDropped && message.QoS == 2 && !c.releaseReservation(next.computeKey()):
+		return false
+	case isOwn:
 		return true
 	case verdict.isExpired:
 		return c.replaceDelivery(next, wire.GapExpired.String())
@@ -211,6 +225,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		return c.replaceDelivery(next, reasonTooLarge)
 	case message.QoS > 0:
 		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
+		if message.Duplicate && message.QoS == 2 {
+			c.retirePacketID(message.PacketID)
+		}
 		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 	}
@@ -228,6 +245,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 			c.FlushDeliveries()
 		}
 	}
+	c.outbox.turns.recordTurn(next.subscription.member)
 	if next.kind != kindGapNotice {
 		c.CountDelivery(len(next.content), func() string { return string(next.topic) })
 	}
@@ -280,7 +298,7 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 }
 
 // replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
-// unless that is too large for it as well.
+// and loses its session if that is too large for it as well.
 func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
 	if member := dropped.subscription.member; dropped.kind == kindShared && !dropped.position.IsZero() {
 		if reason == reasonTooLarge {
@@ -290,11 +308,21 @@ func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
 		}
 		member.hasExpired = true
 	}
-	if !c.sendsPositions || dropped.kind == kindRetained || dropped.position.IsZero() {
+	position := dropped.position
+	switch {
+	case position.IsZero():
+		c.beginSessionLoss(dropped.subscription, "the gap notice exceeds the client's Maximum Packet Size")
+		if dropped.kind == kindShared && !c.session.loss.isSaved {
+			return false
+		}
 		c.completeDelivery(&dropped.origin)
 		return true
+	case !c.sendsPositions, dropped.kind == kindRetained && reason != reasonTooLarge:
+		return true
+	case dropped.kind == kindRetained:
+		position = wire.Position{} // The messages continue after a later one.
 	}
-	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason, dropped.position)
+	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason, position)
 	return c.sendDelivery(&notice)
 }
 
@@ -316,30 +344,20 @@ func makeGapNotice(source origin, topic, reason string, position wire.Position) 
 
 // queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
 // that a session that outlives this connection meets the same gap.
-func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason, position wire.Position) bool {
+func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason, position wire.Position, spans wire.Spans) bool {
 	if !c.sendsPositions || c.IsClosed() {
 		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
 		return false
 	}
-	target.gapCount++
-	if target.gapCount == 1 {
-		target.cursorsBeforeGap = slices.Clone(target.cursors)
-	}
-	c.queueDelivery(makeGapNotice(origin{subscription: target, kind: kindGapNotice}, target.filter, reason.String(), position))
+	c.queueDelivery(makeGapNotice(target.addPendingGap(spans), target.filter, reason.String(), position))
 	c.server.schedule(0, c.resumeDeliveries)
 	return true
 }
 
 // completeDelivery follows a PUBACK, or the end of the transit at QoS 0.
 func (c *connection) completeDelivery(completed *origin) {
-	if target := completed.subscription; completed.kind == kindGapNotice {
-		target.gapCount--
-		if target.gapCount < 0 {
-			invariant.Panicf("subscription %q completes more gap notices than it has queued", target.filter)
-		}
-		if target.gapCount == 0 {
-			target.cursorsBeforeGap = nil
-		}
+	if completed.kind == kindGapNotice {
+		completed.subscription.removePendingGap(completed)
 		c.countCursorChange()
 	}
 }
@@ -351,6 +369,9 @@ func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
 	sent, found := c.outbox.inFlight[packetID]
 	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
 		return err
+	}
+	if t := c.outbox.turns; t != nil {
+		t.acknowledgedOrder, t.acknowledgedAt = sent.order, c.server.clock.Now
 	}
 	if request.Type == packet.TypePubrec && !reason.IsFailure() {
 		sent.stage = stageAwaitsRelease

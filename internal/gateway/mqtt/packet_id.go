@@ -18,12 +18,9 @@ import (
 // gateway derives the same one. All other deliveries draw from a pool, and each save lists the ones in
 // flight. Only a pooled QoS 1 delivery after the last save of a dead gateway is repeated with a new identifier.
 const (
-	// The pool is 1 to pooledIDCount, and the ranges follow it.
-	pooledIDCount = 1<<15 - 1
-	idRangeCount  = 4
-	idRangeSize   = 1 << 13
-	// unsavedIDCount is how many pooled identifiers a dead gateway is assumed to have used after its last save.
-	unsavedIDCount = 10_000
+	// The ranges follow the pool.
+	idRangeCount = 4
+	idRangeSize  = 1 << 13
 	// maxReservedIDCount keeps a part of the pool free.
 	maxReservedIDCount = 2 * maxInFlightCount
 	// reservationLifetime frees the identifiers of messages that are never repeated, such as expired ones.
@@ -50,8 +47,10 @@ type sentDelivery struct {
 	// order increases with each delivery of the connection.
 	order uint64
 	stage deliveryStage
-	// isRepeated is set if an earlier connection may have sent the PUBLISH.
-	isRepeated bool
+	// needsSecondRelease is set for a repeated QoS 2 delivery whose identifier could not be retired.
+	needsSecondRelease bool
+	// source is set at QoS 2 until the release.
+	source *deliverySource
 }
 
 // deliveryKey names a delivery across connections.
@@ -62,6 +61,8 @@ type savedPacketID struct {
 	key      deliveryKey
 	packetID uint16
 	stage    deliveryStage
+	// source (extended) may be nil.
+	source *deliverySource
 }
 
 func (d *delivery) computeKey() deliveryKey {
@@ -101,9 +102,8 @@ func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 		if base := next.subscription.idBase; base != 0 && next.kind == kindLive && qos == 1 {
 			packetID = base&^(idRangeSize-1) | (base+uint16(next.position.Sequence))&(idRangeSize-1)
 		}
-		for packetID == 0 || o.isInFlight(packetID) {
-			o.lastPooledID = o.lastPooledID%pooledIDCount + 1
-			packetID = o.lastPooledID
+		if packetID == 0 || o.isInFlight(packetID) {
+			packetID = o.drawPooledID()
 		}
 	}
 	if o.inFlight == nil {
@@ -111,9 +111,9 @@ func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 	}
 	o.isInFlightMapSmall = o.isInFlightMapSmall && len(o.inFlight) < maxSmallMapEntryCount
 	o.lastOrder++
-	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback, isRepeated: isRepeated}
+	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback}
 	if qos == 2 {
-		sent.stage = stageAwaitsPubrec
+		sent.stage, sent.source = stageAwaitsPubrec, next.computeSource()
 	}
 	o.inFlight[packetID] = sent
 	return packetID, isRepeated
@@ -136,7 +136,7 @@ func (o *outbox) isInFlight(packetID uint16) bool {
 // listPacketIDs returns the deliveries in flight, in the order in which they were sent.
 func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 	for packetID, sent := range o.inFlight {
-		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage})
+		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage, sent.source})
 	}
 	slices.SortFunc(saved, func(a, b savedPacketID) int {
 		return cmp.Compare(o.inFlight[a.packetID].order, o.inFlight[b.packetID].order)
@@ -146,10 +146,7 @@ func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 
 // reservePacketIDs continues the identifiers of a stored session.
 func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
-	o.lastPooledID = stored.lastPooledID
-	if stored.owner != 0 {
-		o.lastPooledID = (o.lastPooledID + unsavedIDCount) % pooledIDCount
-	}
+	o.pool.retiredIDs = stored.retiredIDs
 	if len(stored.packetIDs) == 0 {
 		return
 	}
@@ -158,7 +155,7 @@ func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 	// If there are too many, the oldest are the least likely to be repeated.
 	for index, saved := range stored.packetIDs {
 		o.lastOrder++
-		restored := sentDelivery{key: saved.key, order: o.lastOrder, stage: saved.stage}
+		restored := sentDelivery{key: saved.key, order: o.lastOrder, stage: saved.stage, source: saved.source}
 		// A filter's gap notices are all equal, so only one keeps its identifier.
 		_, isReserved := o.reservedIDs[saved.key]
 		switch {
@@ -171,6 +168,9 @@ func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 		}
 		o.inFlight[saved.packetID] = restored
 	}
+	if reservations := o.listReservations(stored); reservations != nil {
+		o.ensureExactlyOnceQueue().reservations = reservations
+	}
 }
 
 // trimInFlight runs periodically. It frees old reservations, and the memory of an empty map.
@@ -179,6 +179,9 @@ func (c *connection) trimInFlight() {
 	switch {
 	case len(o.reservedIDs) == 0:
 		o.reservedIDs = nil
+		if o.exactlyOnce != nil {
+			o.exactlyOnce.reservations = nil
+		}
 	case o.isBlocked || o.hasBacklog() || c.server.gateway.Routes.GetStatistics().LeaderlessShardCount > 0:
 		o.reservedUntil = now + reservationLifetime // The repetitions may still come.
 	case now >= o.reservedUntil:

@@ -33,6 +33,22 @@ type exactlyOnceQueue struct {
 	heldBytes int
 	// heldCount counts those at QoS 2.
 	heldCount int
+	// reservations are in the order of their deliveries. Some may have been repeated since.
+	reservations []reservation
+}
+
+func (o *outbox) ensureExactlyOnceQueue() *exactlyOnceQueue {
+	if o.exactlyOnce == nil {
+		o.exactlyOnce = new(exactlyOnceQueue)
+	}
+	return o.exactlyOnce
+}
+
+func (c *connection) freeHeldBytes(queue *exactlyOnceQueue, byteCount int) {
+	if queue.heldBytes >= maxHeldBytes {
+		c.server.schedule(0, c.resumeDeliveries)
+	}
+	queue.heldBytes -= byteCount
 }
 
 // isFull accepts a nil receiver.
@@ -67,10 +83,7 @@ func (o *outbox) getHeldBytes() int {
 // holdDelivery writes message after the next save.
 func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 	o := &c.outbox
-	if o.exactlyOnce == nil {
-		o.exactlyOnce = new(exactlyOnceQueue)
-	}
-	queue, qos := o.exactlyOnce, message.QoS
+	queue, qos := o.ensureExactlyOnceQueue(), message.QoS
 	encoded := message.Append(make([]byte, 0, message.CountBytes(c.version)), c.version)
 	held := unreleasedDelivery{packetID: message.PacketID, order: o.lastOrder}
 	queue.heldBytes += len(encoded)
@@ -78,10 +91,7 @@ func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 		queue.heldCount++
 	}
 	c.requireSavedSession(func() {
-		if queue.heldBytes >= maxHeldBytes {
-			c.server.schedule(0, c.resumeDeliveries)
-		}
-		queue.heldBytes -= len(encoded)
+		c.freeHeldBytes(queue, len(encoded))
 		if qos == 2 {
 			queue.heldCount--
 			held.startBytes = o.writtenBytes
@@ -135,13 +145,12 @@ func (o *outbox) findFirstAwaitingPuback() uint64 {
 // releaseDelivery lets the saved cursor pass a delivery, and then sends its PUBREL.
 func (c *connection) releaseDelivery(packetID uint16) {
 	sent := c.outbox.inFlight[packetID]
-	sent.origin, sent.stage = origin{}, stageAwaitsPubcomp
+	sent.origin, sent.source, sent.stage = origin{}, nil, stageAwaitsPubcomp
 	c.outbox.inFlight[packetID] = sent
 	c.requireSavedSession(func() {
 		c.sendPubrel(packetID)
-		// libmosquitto 2.0 stores a repeated PUBLISH a second time, and would deliver that copy in place of the next
-		// message with packetID. A second PUBREL removes it. Other clients only answer with another PUBCOMP.
-		if sent.isRepeated {
+		// libmosquitto then delivers its second copy, and frees it. Other clients only answer with another PUBCOMP.
+		if sent.needsSecondRelease {
 			c.sendPubrel(packetID)
 		}
 	})

@@ -17,9 +17,26 @@ type retainedScan struct {
 // queueRetained omits a message after the cursor, which arrives as a live one and so in order.
 func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
-		if !target.cursors[0].precedes(sessionCursor(message.Position)) {
+		if position := sessionCursor(message.Position); target.cursors[0].precedes(position) {
+			target.omittedRetained = new(position)
+		} else {
 			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
 		}
+	}
+}
+
+// isRetainedOmittedAfter reports whether the live copy of an omitted retained message follows cursors.
+func (s *subscription) isRetainedOmittedAfter(cursors []sessionCursor) bool {
+	return s.omittedRetained != nil && cursors[0].precedes(*s.omittedRetained)
+}
+
+// skipGap moves a topic's cursor to end, and reads its retained message again if the gap has taken the live copy.
+func (c *connection) skipGap(target *subscription, end sessionCursor) {
+	wasOmitted := target.isRetainedOmittedAfter(target.cursors)
+	target.cursors[0] = end
+	if wasOmitted && !target.isRetainedOmittedAfter(target.cursors) {
+		c.addRetainedScan(target)
+		c.server.schedule(0, c.resumeDeliveries)
 	}
 }
 

@@ -20,26 +20,40 @@ type sessionLoss struct {
 	gapUnixMicro int64
 	// isCatchingUp is set by each offer of a message from before gapUnixMicro, and by a check at which messages wait.
 	isCatchingUp bool
+	// isSaved is set once no connection can resume the session. Only then may a group pass its gap.
+	isSaved bool
 }
 
 // reportGap returns false if the cursors must stay, so that a session that outlives this connection meets the same gap.
-func (c *connection) reportGap(target *subscription, reason wire.GapReason, position wire.Position) bool {
+// A topic's gap has a position, and that of a filter has spans.
+func (c *connection) reportGap(target *subscription, reason wire.GapReason, position wire.Position, spans wire.Spans) bool {
 	switch {
 	case c.IsClosed():
 		return false
 	case c.sendsPositions:
-		return c.queueGapNotice(target, reason, position)
-	case c.session.loss == nil:
-		clock := c.server.clock
-		c.session.loss = &sessionLoss{
-			err:      packet.NewError(packet.ReasonUnspecified, "the session has ended, because it may have missed messages of %q (%s)", target.filter, reason),
-			deadline: clock.Now + maxFinalDeliveryDuration, gapUnixMicro: clock.UnixMicro,
-		}
-		// No save from now on is resumable, so the client learns of the gap however the connection ends.
-		c.endSession()
-		c.server.schedule(failover.MaxPause, c.checkFinalDeliveries)
+		return c.queueGapNotice(target, reason, position, spans)
 	}
+	c.beginSessionLoss(target, reason.String())
 	return true
+}
+
+// beginSessionLoss ends the session of a client that cannot get a gap notice, after its final deliveries.
+func (c *connection) beginSessionLoss(target *subscription, cause string) {
+	if c.session.loss != nil {
+		return
+	}
+	clock := c.server.clock
+	c.session.loss = &sessionLoss{
+		err:      packet.NewError(packet.ReasonUnspecified, "the session has ended, because it may have missed messages of %q (%s)", target.filter, cause),
+		deadline: clock.Now + maxFinalDeliveryDuration, gapUnixMicro: clock.UnixMicro,
+	}
+	// No save from now on is resumable, so the client learns of the gap however the connection ends.
+	c.endSession()
+	c.requireSavedSession(func() {
+		c.session.loss.isSaved = true
+		c.server.schedule(0, c.resumeDeliveries)
+	})
+	c.server.schedule(failover.MaxPause, c.checkFinalDeliveries)
 }
 
 // recordOffer takes each message for the client, even one for which it has no room. It accepts a nil receiver.

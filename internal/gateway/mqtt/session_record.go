@@ -51,9 +51,13 @@ type sessionRecord struct {
 	isUnconfirmed, needsSubscribe bool
 	receipts                      []*receipt
 
+	// lastPooledID is in the latest connection's block of packet identifiers.
+	lastPooledID uint16
+
 	// The other fields are set only if isResumable.
-	isResumable              bool
-	lastPooledID             uint16
+	isResumable bool
+	// retiredIDs (extended) is that of the packetIDPool.
+	retiredIDs               []uint16
 	packetIDs                []savedPacketID
 	sentUntilUnixMicro       int64
 	atMostOnceUntilUnixMicro int64
@@ -95,10 +99,11 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 			record.isWillImmediate, record.isWillDelayed = c.getWillDelay() == 0, c.getWillDelay() > 0
 		}
 	}
+	record.lastPooledID = c.outbox.pool.getSavedID(isReleased)
 	if record.isResumable {
 		c.settleTransit()
 		record.subscriptions = c.listAcknowledgedCursors()
-		record.lastPooledID, record.packetIDs = c.outbox.lastPooledID, c.outbox.listPacketIDs()
+		record.retiredIDs, record.packetIDs = c.outbox.pool.retiredIDs, c.outbox.listPacketIDs()
 		record.sentUntilUnixMicro, record.atMostOnceUntilUnixMicro = c.outbox.sentUntilUnixMicro, c.outbox.atMostOnceUntilUnixMicro
 	}
 	return record
@@ -128,12 +133,18 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
 		buffer = append(buffer, byte(saved.stage))
 	}
+	if r.isExtended {
+		buffer = r.appendDeliveryExtension(buffer)
+	}
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
 		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained), uint32(len(saved.cursors)))
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
+		}
+		if r.isExtended {
+			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
 		}
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
@@ -171,6 +182,32 @@ func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	}
 }
 
+// appendDeliveryExtension appends the fields that follow packetIDs in extendedSessionFormat.
+func (r *sessionRecord) appendDeliveryExtension(buffer []byte) []byte {
+	for _, saved := range r.packetIDs {
+		buffer = wire.AppendBool(buffer, saved.source != nil)
+		if source := saved.source; source != nil {
+			buffer = wire.AppendPosition(wire.AppendUint64(wire.AppendUint64(buffer, source.filterHash), source.topicHash), source.position)
+		}
+	}
+	buffer = wire.AppendUint16(buffer, uint16(len(r.retiredIDs)))
+	for _, packetID := range r.retiredIDs {
+		buffer = wire.AppendUint16(buffer, packetID)
+	}
+	return buffer
+}
+
+func (r *sessionRecord) readDeliveryExtension(reader *wire.Reader) {
+	for index := range r.packetIDs {
+		if reader.ReadBool() {
+			r.packetIDs[index].source = &deliverySource{filterHash: reader.ReadUint64(), topicHash: reader.ReadUint64(), position: reader.ReadPosition()}
+		}
+	}
+	for range reader.ReadUint16() {
+		r.retiredIDs = append(r.retiredIDs, reader.ReadUint16())
+	}
+}
+
 // decodeSessionRecord returns nil unless value is a record of a known format.
 func decodeSessionRecord(value []byte) *sessionRecord {
 	r := wire.NewReader(value)
@@ -196,12 +233,18 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		}
 		record.packetIDs = append(record.packetIDs, saved)
 	}
+	if record.isExtended {
+		record.readDeliveryExtension(&r)
+	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
 		saved := &subscription{
 			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
 		}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, sessionCursor(r.ReadPosition()))
+		}
+		if record.isExtended {
+			saved.retainedProgress = decodeRetainedProgress(r.ReadBytes32())
 		}
 		if format >= sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {

@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,14 +58,21 @@ type sharedMember struct {
 	isOversize bool
 	// hasExpired is set if its Message Expiry Interval has passed.
 	hasExpired bool
+	// turn is that of the member's last delivery, and isWaiting is set while memberTurns.waiting lists it.
+	turn      uint64
+	isWaiting bool
 }
 
 func (c *connection) joinGroup(joined *subscription) *packet.Error {
 	name, pattern := splitShared(joined.filter)
 	sink := &sharedMember{subscription: joined, connection: c}
+	if c.outbox.turns == nil {
+		c.outbox.turns = new(memberTurns)
+	}
 	member, refusal := c.JoinGroup(sink, group.JoinRequest{
 		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true, LacksRecall: true,
 		Timeout: time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond, MaxAttemptCount: c.memberLimits.maxAttemptCount,
+		FindQueueProgress: sink.findQueueProgress,
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
@@ -95,13 +101,15 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	source := origin{subscription: s, kind: kindShared, cursorBefore: sessionCursor{Sequence: message.Sequence}}
 	next := delivery{origin: source, topic: message.Topic, position: message.Position, content: message.Content}
 	switch {
-	case s.holdCount > 0 || s.handleConfirmation != nil || c.outbox.hasBacklog() || c.IsClosed():
+	case s.holdCount > 0 || s.handleConfirmation != nil || c.outbox.hasBacklog() && !m.precedesOrdinaryDeliveries() || c.IsClosed():
 		return m.block()
 	case message.Gap == wire.GapNone:
 	case c.sendsPositions:
 		next = makeGapNotice(source, s.filter, message.Gap.String(), wire.Position{})
 	default:
-		c.reportGap(s, message.Gap, wire.Position{})
+		if c.beginSessionLoss(s, message.Gap.String()); !c.session.loss.isSaved {
+			return m.block()
+		}
 		return group.Completed
 	}
 	lastOrder := c.outbox.lastOrder
@@ -132,33 +140,15 @@ func (m *sharedMember) ReportOversizeMessage(topic string, position wire.Positio
 	if c := m.connection; c.sendsPositions && !c.IsClosed() {
 		// The notice has no sequence, so its PUBACK acknowledges nothing in the group.
 		c.queueDelivery(makeGapNotice(origin{subscription: m.subscription, kind: kindShared}, topic, reasonTooLarge, position))
+		m.waitForBacklog()
 		c.server.schedule(0, c.resumeDeliveries)
-	}
-}
-
-func (m *sharedMember) block() group.Outcome {
-	c := m.connection
-	if !slices.Contains(c.subscriptions.blockedFilters, m.subscription) {
-		c.subscriptions.blockedFilters = append(c.subscriptions.blockedFilters, m.subscription)
-	}
-	c.outbox.isBlocked = true
-	return group.Refused
-}
-
-// resume continues a subscription that is in blockedFilters. A member sends at once and may block again,
-// so it must not run while that list is being changed.
-func (s *subscription) resume() {
-	if s.member != nil {
-		s.connection.server.schedule(0, s.member.Resume)
-	} else {
-		s.feed.Resume()
 	}
 }
 
 // acknowledge follows the PUBACK of a kindShared delivery.
 func (m *sharedMember) acknowledge(acknowledged *origin) {
 	m.Acknowledge(acknowledged.cursorBefore.Sequence, acknowledged.cursorBefore.Sequence)
-	m.Resume()
+	m.resumeInTurn()
 }
 
 // expediteAcknowledgments follows a read. Paho leaves Nagle's algorithm on, so it holds a PUBACK until TCP has
@@ -176,7 +166,7 @@ func (m *sharedMember) requestRetry(failed *origin, delay time.Duration) {
 		Outcome: wire.GroupFailed, FirstSequence: sequence, LastSequence: sequence,
 		DelayMillis: uint32(delay.Milliseconds()), StartedSequence: sequence, IsSingle: true,
 	})
-	m.Resume()
+	m.resumeInTurn()
 }
 
 func (m *sharedMember) appendProperties(properties packet.Properties) packet.Properties {

@@ -39,9 +39,8 @@ func (c *cluster) storeMessage(topic string, content wire.Content) {
 	checkEqual(c.t, "status", sink.statuses[0], wire.StatusAcknowledged)
 }
 
-// publishNatively makes one publish on a new connection of the native protocol.
-func (c *cluster) publishNatively(topic, payload string, headers wire.Headers) wire.Status {
-	c.t.Helper()
+// connectNatively returns a connection of the native protocol to gateway 1, after its Welcome.
+func (c *cluster) connectNatively() *client {
 	target := c.gateways[1]
 	target.AcceptClient = target.engine.AcceptClient
 	defer func() { target.AcceptClient = target.engine.MQTT.Accept }()
@@ -50,8 +49,14 @@ func (c *cluster) publishNatively(topic, payload string, headers wire.Headers) w
 	_, _ = native.Write((&wire.Hello{Version: wire.ClientProtocolVersion, KeepaliveMillis: 60_000, Producer: c.random.Uint64()}).Append(nil))
 	c.run(100 * time.Millisecond)
 	native.rawReceived = nil
+	return native
+}
+
+func (c *cluster) publishNatively(topic, payload string, headers wire.Headers) wire.Status {
+	c.t.Helper()
+	native := c.connectNatively()
 	publish := wire.Publish{
-		PublishHeader: wire.PublishHeader{Counter: 1}, SentAtMillis: uint32(target.Clock.Now.Milliseconds()),
+		PublishHeader: wire.PublishHeader{Counter: 1}, SentAtMillis: uint32(c.gateways[1].Clock.Now.Milliseconds()),
 		Topic: []byte(topic), Headers: headers, Payload: []byte(payload),
 	}
 	_, _ = native.Write(publish.Append(nil))

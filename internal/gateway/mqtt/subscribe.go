@@ -215,7 +215,7 @@ func (q *requestQueue) applyBatch() {
 		isWholeDeferred := q.sendsPositions && next.hasEntry(entryUnavailable)
 		for _, applied := range next.entries {
 			switch {
-			case applied.state == entryDone:
+			case applied.state == entryDone, q.IsClosed():
 			case applied.state == entryUnavailable || isWholeDeferred:
 				q.ensureDeferredRequests().addEntry(applied)
 			default:
@@ -263,6 +263,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	// The save precedes the retained message, which a gateway's death must not lose.
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained = true
+		existing.resetRetainedProgress()
 	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
 	granted.target = existing
@@ -285,7 +286,7 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	}
 	refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions()))
 	if refusal == nil {
-		refusal = translateRefusal(q.CheckUsage(estimateUsage(created, q.server.gateway.Cluster.ShardCount)))
+		refusal = q.checkSubscriptionUsage(created)
 	}
 	switch {
 	case refusal != nil:
@@ -304,6 +305,16 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	}
 	q.addSubscription(created)
 	return created, nil
+}
+
+// checkSubscriptionUsage closes the connection if other clients have filled the gateway. A retry on another one can succeed.
+func (q *requestQueue) checkSubscriptionUsage(created *subscription) *packet.Error {
+	usage := estimateUsage(created, q.server.gateway.Cluster.ShardCount)
+	refusal := translateRefusal(q.CheckUsage(usage))
+	if refusal != nil && !q.IsHeavy(usage) {
+		q.disconnect(&packet.Error{Reason: packet.ReasonServerUnavailable, Detail: refusal.Detail})
+	}
+	return refusal
 }
 
 func (q *requestQueue) countConfirmation() {

@@ -42,15 +42,17 @@ type subscription struct {
 	connection *connection
 	filter     string
 	// id is the index in subscriptionSet.byID, and the ID at egress.
-	id       uint32
-	gapCount int32
+	id uint32
 	// feed is set for a filter.
 	feed *filterfeed.Subscription
 	// member is set for a shared subscription, which has no cursors.
-	member *sharedMember
-	// cursorsBeforeGap are saved instead of cursors until gapCount notices have been acknowledged.
-	cursorsBeforeGap []sessionCursor
+	member      *sharedMember
+	pendingGaps pendingGaps
+	// retainedProgress is nil unless a persistent session's wildcard has retained messages to acknowledge.
+	retainedProgress *retainedProgress
 	gapReceipts      gapReceipts
+	// omittedRetained is nil, or the position of a topic's retained message that a SUBSCRIBE left to its live copy.
+	omittedRetained *sessionCursor
 	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
 	// QoS 0 messages up to those positions have arrived.
 	arrivedUntil map[wire.ShardID]sessionCursor
@@ -70,6 +72,8 @@ type subscriptionSet struct {
 	// deferred is nil unless a SUBSCRIBE waits for an unavailable shard.
 	deferred   *deferredRequests
 	savedBytes int32
+	// progressBytes is the sum over the subscriptions' retainedProgress.
+	progressBytes int32
 	// memberBytes is what the shared subscriptions buffer. filterCount includes their memberCount.
 	memberBytes              int32
 	filterCount, memberCount int16
@@ -119,6 +123,7 @@ func (c *connection) addSubscription(added *subscription) {
 		}
 	}
 	set.savedBytes += countSavedBytes(added.filter, len(added.cursors))
+	set.progressBytes += added.retainedProgress.getByteCount()
 	set.usedIDRanges |= getIDRangeBit(added.idBase)
 	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
 	if readsAllShards(added.filter) {
@@ -151,7 +156,8 @@ func (c *connection) removeSubscription(removed *subscription) {
 		c.server.gateway.Egress.Unsubscribe(&c.subscriber, removed.id)
 	}
 	c.cancelRetainedScan(removed)
-	removed.isRemoved, removed.cursors, removed.cursorsBeforeGap = true, nil, nil
+	removed.resetRetainedProgress()
+	removed.isRemoved, removed.cursors = true, nil
 	if removed.handleConfirmation != nil {
 		c.server.schedule(0, removed.handleConfirmation)
 	}
@@ -210,7 +216,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	if opened.hasRetainedScan {
 		start = wire.StartRetained
 	}
-	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter)}
+	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter), Retained: opened.retainedProgress.encodeLastTopics()}
 	for shard, cursor := range opened.cursors {
 		if cursor != (sessionCursor{}) {
 			request.Cursors = request.Cursors.Add(opened.gapReceipts.attachTo(c.server.convertToSpan(wire.ShardID(shard), cursor)))
@@ -247,11 +253,9 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		if original == nil || original.handleConfirmation != nil {
 			continue
 		}
-		cursors := original.cursors
-		if original.gapCount > 0 {
-			cursors = original.cursorsBeforeGap
-		}
-		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase, cursors: slices.Clone(cursors)}
+		cursors := slices.Clone(original.cursors)
+		original.pendingGaps.rewindCursors(cursors)
+		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase, cursors: cursors}
 		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
 	}
 	for unacknowledged := range c.outbox.listUnacknowledged {
@@ -265,6 +269,12 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 			}
 		}
 	}
+	for id, saved := range copies {
+		if saved != nil && c.subscriptions.byID[id].isRetainedOmittedAfter(saved.cursors) {
+			saved.lacksRetained = true
+		}
+	}
+	c.saveRetainedProgress(copies)
 	c.recordArrivals(copies)
 	receiptCount := 0
 	for id, saved := range copies {
@@ -288,9 +298,13 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 		topic:  s.name, position: wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, content: content,
 	}
 	next.cursorAfter = sessionCursor(next.position)
+	next.replacesRetained = target.omittedRetained != nil && *target.omittedRetained == next.cursorAfter
 	c.session.loss.recordOffer(content)
 	if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.outbox.isBlocked = true
+		if c.outbox.turns != nil {
+			c.outbox.turns.isTopicWaiting = true
+		}
 		return false
 	}
 	target.cursors[0] = next.cursorAfter
@@ -300,8 +314,8 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 
 // ReportGap implements egress.Sink.
 func (c *connection) ReportGap(source *egress.Subscription, reason wire.GapReason) {
-	if target := c.subscriptions.byID[source.GetID()]; c.reportGap(target, reason, source.GetCursor()) {
-		target.cursors[0] = sessionCursor(source.GetCursor())
+	if target := c.subscriptions.byID[source.GetID()]; c.reportGap(target, reason, source.GetCursor(), nil) {
+		c.skipGap(target, sessionCursor(source.GetCursor()))
 	}
 }
 
@@ -344,10 +358,10 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	before := convertShardCursor(span.GetStart())
 	next := delivery{
 		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: convertShardCursor(span.GetEnd()),
-		topic: message.Topic, position: message.Position, content: message.Content,
+		topic: message.Topic, position: message.Position, content: message.Content, replacesRetained: s.hasRetainedScan,
 	}
 	if message.IsRetained() {
-		next.kind = kindRetained
+		next.kind, next.cursorBefore = kindRetained, sessionCursor{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
 	}
 	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.queueDelivery(next)
@@ -360,7 +374,7 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 // HandleFilterProgress implements filterfeed.Sink.
 func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	c := s.connection
-	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.reportGap(s, progress.Gap, wire.Position{})) {
+	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.reportGap(s, progress.Gap, wire.Position{}, progress.Spans)) {
 		return false
 	}
 	if progress.Kind == wire.ProgressRetainedEnd {

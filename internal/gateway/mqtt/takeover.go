@@ -164,6 +164,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.inbox.lastCounter++
 
 	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
+	h.outbox.pool = continuePool(stored, h.session.token)
 	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
 	isResumed := isContinued && stored.isResumable && h.checkPermissions(stored.subscriptions) == nil
 	h.isSessionPresent = isResumed && !stored.isUnconfirmed

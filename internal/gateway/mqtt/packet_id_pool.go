@@ -1,0 +1,90 @@
+package mqtt
+
+import (
+	"slices"
+	"time"
+)
+
+// A client can acknowledge a delivery on its next connection, even after a clean start. So each connection draws from
+// its own block of the pool, which its first save names. No number of deliveries and no death of a gateway then lets
+// the next three connections that draw an identifier use one of this block.
+const (
+	// The pool is 1 to pooledIDCount. A block has twice maxInFlightCount, so that a free identifier is near.
+	pooledIDCount = 1<<15 - 1
+	idBlockSize   = 1 << 13
+	// idBlockStride selects the preceding block, since the previous release counts upward through all of them.
+	idBlockStride = pooledIDCount + 1 - idBlockSize
+	// idOffsetStride keeps the fourth connection from starting where the first did, if no save has seen their deliveries.
+	idOffsetStride = 509
+	// maxRetiredIDCount keeps their list in a session record within 2 KiB.
+	maxRetiredIDCount = 1024
+)
+
+// packetIDPool is a connection's position in the pool.
+type packetIDPool struct {
+	// retiredIDs is sorted, and has an identifier once for each repetition of its QoS 2 delivery.
+	retiredIDs []uint16
+	// lastID names the block, and the last identifier in it. inheritedID is that of the previous connection.
+	lastID, inheritedID uint16
+	isUsed              bool
+}
+
+func advanceInBlock(packetID, count uint16) uint16 {
+	return packetID&^(idBlockSize-1) | (packetID+count)&(idBlockSize-1)
+}
+
+// continuePool starts after the previous connection of stored. Without one, the connection's token is a random start.
+func continuePool(stored *sessionRecord, token uint64) packetIDPool {
+	inheritedID := uint16(token>>1) & pooledIDCount
+	if stored != nil {
+		inheritedID = stored.lastPooledID
+	}
+	return packetIDPool{lastID: advanceInBlock((inheritedID+idBlockStride)&pooledIDCount, idOffsetStride), inheritedID: inheritedID}
+}
+
+// getSavedID gives an unused block to the next connection, so that failed handshakes use up none.
+func (p *packetIDPool) getSavedID(isReleased bool) uint16 {
+	if isReleased && !p.isUsed {
+		return p.inheritedID
+	}
+	return p.lastID
+}
+
+// drawPooledID leaves the block only if the reservations of earlier connections have filled it.
+func (o *outbox) drawPooledID() uint16 {
+	p := &o.pool
+	p.isUsed = true
+	for attemptCount := 1; ; attemptCount++ {
+		p.lastID = advanceInBlock(p.lastID, 1)
+		if _, isRetired := slices.BinarySearch(p.retiredIDs, p.lastID); p.lastID != 0 && !isRetired && !o.isInFlight(p.lastID) {
+			return p.lastID
+		}
+		if attemptCount%idBlockSize == 0 {
+			p.lastID = (p.lastID + idBlockStride) & pooledIDCount
+		}
+	}
+}
+
+// retirePacketID keeps the session from using the identifier of a repeated QoS 2 delivery again. libmosquitto 2.0
+// stores each repetition, and would deliver that copy in place of the next message with packetID. It also counts the
+// copies against its Receive Maximum, of which the deliveries in flight and their repetitions need half. Beyond that
+// limit, or if the record cannot store the identifier, a second PUBREL frees the copy instead.
+func (c *connection) retirePacketID(packetID uint16) {
+	p := &c.outbox.pool
+	if !c.server.writesExtendedSessions() || len(p.retiredIDs) >= min(int(c.outbox.receiveMaximum)/2-1, maxRetiredIDCount) {
+		sent := c.outbox.inFlight[packetID]
+		sent.needsSecondRelease = true
+		c.outbox.inFlight[packetID] = sent
+		return
+	}
+	index, _ := slices.BinarySearch(p.retiredIDs, packetID)
+	p.retiredIDs = slices.Insert(p.retiredIDs, index, packetID)
+}
+
+// getLatePubackTimeout returns how long after the close a member's call may end with a PUBACK on another connection.
+func (c *connection) getLatePubackTimeout() time.Duration {
+	if !c.memberLimits.hasJoined || c.hasDisconnectedNormally {
+		return 0
+	}
+	return time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond
+}

@@ -1,0 +1,60 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+func TestShortConnectionsReceiveAllRetainedMessages(t *testing.T) {
+	const topicCount, countPerConnection = 100, 10
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			pricing := c.connect(1, "pricing")
+			for index := range topicCount {
+				pricing.tryPublish(packets.Publish{Topic: fmt.Sprint("price/", index), Payload: []byte("12"), Retain: true})
+			}
+			rider := c.connect(0, "rider", withSession(60))
+			rider.subscribe("price/+")
+			topics := map[string]bool{}
+			for connectionIndex := range topicCount / countPerConnection {
+				for range countPerConnection {
+					message := expect[*packets.Publish](rider)
+					topics[message.Topic] = true
+					rider.send(&packets.Puback{PacketID: message.PacketID})
+				}
+				// A periodic save follows.
+				c.run(testRetention / 10)
+				interrupt(c, rider)
+				if c.gateways[0].IsDead() {
+					c.gateways[0] = c.startGateway(fmt.Sprint("replacement-", connectionIndex))
+					c.run(time.Second)
+				}
+				rider = c.resume(0, "rider", withSession(60))
+			}
+			checkEqual(t, "topics", len(topics), topicCount)
+			rider.expectPayloads()
+		})
+	}
+}
+
+func TestSubscribeRestartsTheRetainedMessagesOfAResumedSession(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	for _, topic := range []string{"price/1", "price/2"} {
+		c.connect(1, "pricing").tryPublish(packets.Publish{Topic: topic, Payload: []byte("x"), Retain: true})
+	}
+	rider := c.connect(0, "rider", withSession(60))
+	rider.subscribe("price/+")
+	rider.send(&packets.Puback{PacketID: expect[*packets.Publish](rider).PacketID})
+	rider.closeSocket()
+	rider = c.resume(0, "rider", withSession(60))
+	expect[*packets.Publish](rider)
+	rider.subscribe("price/+")
+	c.gateways[0].Kill()
+	checkEqual(t, "retained messages", c.resume(1, "rider", withSession(60)).collectRetained(), "xx")
+}
