@@ -8,10 +8,10 @@ Found by an independent model tester. In 5 of 40 groups, the member got 178 of t
 
 **Cause.** Without its membership record the group looked new, so each lost lease started at the end of its shard.
 
-**Fix.** If the membership record's shard has ever been re-created, a creation at the end first reads the lease records. One that a member has acquired shows that the group exists.
+**Fix.** A creation at the end first reads the lease records. One that a member has acquired shows that the group exists.
 This covers clean sessions too. Starting every resumed session at the oldest message was rejected, since it would return the backlog of a deleted group.
 If every shard has lost its records, the group is new, and the member's session is lost as well.
 
 **Scripts.** `resumed_member_misses_loss.py` and its control hold.
 
-**Cost.** One more read per shard for such a creation.
+**Cost.** One more read per shard when an MQTT client creates a group.

@@ -27,7 +27,7 @@ func (m *Member) createLeaseRecords() {
 		case wire.GroupTombstones(answer.value).Contains(m.group.id):
 			// The group is not new, so the acquisition of each evicted lease reports a gap.
 			m.finishCreation()
-		case m.group.record.startsAtEnd && m.group.version.GetGeneration() > 1:
+		case m.group.record.startsAtEnd:
 			m.searchLeaseRecords()
 		default:
 			m.readStarts()
