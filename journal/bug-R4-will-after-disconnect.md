@@ -9,7 +9,7 @@ Found by an independent model tester's checker, once after a gateway was killed 
 ## Causes and fixes
 
 - The gateway closed the connection at once and cancelled the will afterwards. The close is the only acknowledgment of a DISCONNECT, so it now follows the cancellation.
-- While the cancellation waited, the record still said that the will was due, and the next connection published it. A replaced connection now saves that it is discarded.
+- While the cancellation waited, the record still said that the will was due, and the next connection published it. The connection now saves that it is discarded if the cancellation takes 10 ms.
 
 A gateway that dies before it has stored the cancellation, or closes before the DISCONNECT arrives, cannot be told from a network that has lost that packet. The
 checker cannot exclude the latter, which a drain makes likely, so its cases in a rolling restart are not traced.

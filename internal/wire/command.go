@@ -71,9 +71,12 @@ const (
 	// PublishFingerprint marks the only publish of its producer on the topic, whose Counter is a hash of the
 	// message. If the shard has accepted another hash, it answers StatusConflict. The flag is not part of a Content.
 	PublishFingerprint
+	// PublishRemembered makes the shard keep the publish's position for the retention window, for a lookup after
+	// MaxRetryAge. The flag is not part of a Content, and has no effect before VersionRemembered.
+	PublishRemembered
 
 	// PublishFlagsMask has all defined flags.
-	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint
+	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint | PublishRemembered
 )
 
 const (
@@ -81,6 +84,8 @@ const (
 	VersionFingerprint = 4
 	// UnknownFingerprint is the Counter of such a publish before VersionFingerprint. Every hash matches it.
 	UnknownFingerprint = 1
+	// VersionRemembered adds PublishRemembered.
+	VersionRemembered = 5
 )
 
 // PublishHeader holds the fields that make a publish idempotent and ordered.

@@ -45,7 +45,7 @@ func (k producerKey) hash() uint32 {
 // run is a series of accepted publishes whose counters and sequences are both consecutive.
 type run struct {
 	lastCounter, lastSequence uint64
-	// expiresAt follows the last publish by producerLifetime.
+	// expiresAt follows the last publish by producerLifetime or more.
 	expiresAt        time.Duration
 	creation, length uint32
 }

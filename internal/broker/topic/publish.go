@@ -52,13 +52,25 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		s.chargeRecord(principal, producerChargeBytes)
 		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
 	}
-	accepted := run{publish.Counter, record.chain.Sequence + 1, s.now + producerLifetime, record.creation, 1}
+	accepted := run{publish.Counter, record.chain.Sequence + 1, s.computeRunExpiry(producer, publish.Flags), record.creation, 1}
 	previousBytes := s.producers.countProducerBytes(producer)
 	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)
 	if growthBytes := s.producers.countProducerBytes(producer) - previousBytes; growthBytes != 0 {
 		s.chargeRecord(fairshare.Principal{Key: producer.principal}, growthBytes)
 	}
 	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// computeRunExpiry returns the expiry of the producer's next run. Expiries never decrease, because a record ends with its latest run.
+func (s *Shard) computeRunExpiry(producer *producerRecord, flags wire.PublishFlags) time.Duration {
+	if s.GetVersion() < wire.VersionRemembered {
+		return s.now + producerLifetime
+	}
+	lifetime := producerLifetime
+	if flags&wire.PublishRemembered != 0 {
+		lifetime = max(lifetime, s.config.Retention)
+	}
+	return max(s.now+lifetime, producer.latest.expiresAt)
 }
 
 // compareFingerprint answers a publish with wire.PublishFingerprint whose producer has an accepted one.

@@ -48,7 +48,7 @@ func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
 	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic}
 	addRetryAge(&command.PublishHeader, p.TransitAge)
 	content := &wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
-	content.Flags &^= wire.PublishFingerprint
+	content.Flags &^= wire.PublishFingerprint | wire.PublishRemembered
 	return content.Append(command.Append(buffer))
 }
 

@@ -220,6 +220,9 @@ func (c *connection) addPublish(target *publisher, message *producer.Request, ac
 	isExactlyOnce := ack != nil && ack.qos == 2
 	if isExactlyOnce && target == c.inbox.own {
 		c.reuseEarlierCounter(ack.packetID, message)
+		if c.getStateLifetime() > wire.MaxRetryAge {
+			message.Flags |= wire.PublishRemembered
+		}
 	}
 	if _, err := target.producer.Add(c.server.clock.Now, message); errors.Is(err, producer.ErrCounterInUse) {
 		return false

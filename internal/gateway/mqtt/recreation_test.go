@@ -48,11 +48,11 @@ func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard(t *testing.T
 }
 
 func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsSessionsShard(t *testing.T) {
-	copyCount := repeatAcrossRecreation(t, 0)
-	if copyCount == 0 {
-		t.Fatal("the publish was not delivered")
-	}
-	knownbug.Expect(t, "K14", copyCount > 1, "the publish was stored %d times", copyCount)
+	checkEqual(t, "copies", repeatAcrossRecreation(t, 0), 1)
+}
+
+func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards(t *testing.T) {
+	checkEqual(t, "copies", repeatAcrossRecreation(t, 0, 1), 1)
 }
 
 func TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt(t *testing.T) {

@@ -62,6 +62,14 @@ func (c *willCluster) repeatAndCountCopies(request *packets.Publish) int {
 	return len(c.dispatch.received)
 }
 
+func TestQoS2RepetitionIsRecognizedWithinTheRetentionWindow(t *testing.T) {
+	c := newWillClusterWithRetention(t, 10*time.Minute)
+	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	c.storeWithoutAnswer(fare)
+	c.run(9 * time.Minute)
+	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
+}
+
 func TestAnsweredQoS2PublishIsRecognizedAfterTheRetentionWindow(t *testing.T) {
 	c := newWillCluster(t)
 	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
