@@ -2,17 +2,14 @@ package mqtt
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// A resumed session reads again from its saved cursors, but must not repeat a QoS 0 message (MQTT 4.3.1).
+// A resumed session reads again from its saved cursors, but must not repeat a QoS 0 message (MQTT 4.3.1). After a
+// gateway's death, it cannot know which of those after the last save have arrived. It then repeats them, to lose none.
 
-// mayRepeatAtMostOnce reports whether a previous connection delivered the message, or may have before its
-// gateway died. A client with positions has asked to miss nothing, and recognizes a repetition.
-func (c *connection) mayRepeatAtMostOnce(next *delivery, content *wire.Content) bool {
-	source := next.subscription
-	isResumed := source.sentUntilUnixMicro != 0 || source.arrivedUntil != nil
-	if !isResumed || next.kind != kindLive || c.sendsPositions {
-		return false
-	}
-	return content.UnixMicro <= c.outbox.atMostOnceUntilUnixMicro || !source.arrivedUntil[next.cursorIndex].precedes(next.cursorAfter)
+// hasArrivedAtMostOnce reports whether a previous connection is known to have delivered the message. A client with
+// positions has asked to miss nothing, and recognizes a repetition.
+func (c *connection) hasArrivedAtMostOnce(next *delivery) bool {
+	arrivedUntil, found := next.subscription.arrivedUntil[next.cursorIndex]
+	return found && next.kind == kindLive && !c.sendsPositions && !arrivedUntil.precedes(next.cursorAfter)
 }
 
 // recordArrivals sets arrivedUntil in copies, the subscriptions to save, which are indexed by ID and may be nil.

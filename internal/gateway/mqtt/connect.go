@@ -19,11 +19,10 @@ const maxClientIDBytes = 1024
 // the session (takeover.go), and stores the will.
 type handshake struct {
 	*connection
-	clientID           string
-	isIDAssigned       bool
-	cleanStart         bool
-	keepAlive          time.Duration
-	startedAtUnixMicro int64
+	clientID     string
+	isIDAssigned bool
+	cleanStart   bool
+	keepAlive    time.Duration
 	// isExpiryCapped means that the CONNACK must state the session expiry.
 	isExpiryCapped   bool
 	isSessionPresent bool
@@ -48,7 +47,7 @@ func (c *connection) handleConnect(body []byte) *packet.Error {
 	}
 	h := &handshake{
 		connection: c, clientID: string(request.ClientID), cleanStart: request.CleanStart,
-		keepAlive: time.Duration(request.KeepAliveSeconds) * time.Second, startedAtUnixMicro: c.server.clock.UnixMicro,
+		keepAlive: time.Duration(request.KeepAliveSeconds) * time.Second,
 	}
 	if err := h.applyRequest(&request); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -43,4 +44,26 @@ func (s *Server) convertToSpan(shard wire.ShardID, saved sessionCursor) wire.Spa
 		}
 	}
 	return wire.MakeEmptySpan(shard, cursor)
+}
+
+func (c sessionCursor) isProvisional() bool { return c.Epoch>>provisionalTimeShift != 0 }
+
+func (r *sessionRecord) hasProvisionalCursor() bool {
+	return slices.ContainsFunc(r.subscriptions, func(saved *subscription) bool { return slices.ContainsFunc(saved.cursors, sessionCursor.isProvisional) })
+}
+
+// shiftProvisionalCursors translates them to a wall clock that is behind the writer's by at least clockLag. An earlier
+// start is harmless, so a negative clockLag changes nothing: it may be an outage that the record's age omits.
+func (r *sessionRecord) shiftProvisionalCursors(clockLag time.Duration) {
+	if clockLag < maxClockOffset {
+		return
+	}
+	for _, saved := range r.subscriptions {
+		for index, cursor := range saved.cursors {
+			if cursor.isProvisional() {
+				// Without its time, the cursor starts at the oldest message.
+				saved.cursors[index].Epoch -= min(uint64(clockLag/time.Second)+1, cursor.Epoch>>provisionalTimeShift) << provisionalTimeShift
+			}
+		}
+	}
 }

@@ -17,6 +17,9 @@ import (
 // maxReceiptCount is above the Receive Maximum, of which an MQTT 3.1.1 client does not learn.
 const maxReceiptCount = 4 * maxPendingAckCount
 
+// refusalLifetime exceeds the time for which a client sends new publishes without reading any answer.
+const refusalLifetime = producer.DefaultTimeout
+
 // receipt ties the packet identifier of a QoS 2 publish to its counter. A persistent session saves it
 // before the first attempt, so that another gateway repeats the publish with the same counter and the
 // shard recognizes the duplicate.
@@ -31,12 +34,16 @@ type receipt struct {
 	// position (extended) is set with isPublished.
 	position    wire.Position
 	isPublished bool
+	// refusal (extended) is the failure code of a refused publish, whose packet identifier may be free already.
+	refusal packet.Reason
 	// isOrphaned means that the client may have discarded the publish, as after Session Present = 0. If not, it
 	// repeats it with the DUP flag.
 	isOrphaned bool
 	// isUnresolved means that this connection's producer has the publish.
 	isUnresolved bool
 }
+
+func (r *receipt) isRefused() bool { return r.refusal.IsFailure() }
 
 // computeDigest hashes the parts of a PUBLISH that its repetition has too. The result is not 0.
 func computeDigest(request *packet.Publish) uint64 {
@@ -67,6 +74,8 @@ func computeDigest(request *packet.Publish) uint64 {
 func (c *connection) matchReceipt(request *packet.Publish, digest uint64) bool {
 	switch known := c.findReceipt(request.PacketID); {
 	case known == nil:
+	case known.isRefused() && (!request.Duplicate || c.version < packet.Version5):
+		c.removeReceipt(known)
 	case (known.digest == digest || known.digest == 0) && (request.Duplicate || !known.isOrphaned):
 		known.isOrphaned = false
 	case known.isUnresolved:
@@ -77,11 +86,11 @@ func (c *connection) matchReceipt(request *packet.Publish, digest uint64) bool {
 	return true
 }
 
-// hasReceiptCapacity reports whether packetID can have a receipt. At the limit, it drops the orphaned ones.
+// hasReceiptCapacity reports whether packetID can have a receipt. At the limit, it drops those that await no PUBREL.
 func (c *connection) hasReceiptCapacity(packetID uint16) bool {
 	inbox := &c.inbox
 	if len(inbox.receipts) >= maxReceiptCount {
-		inbox.receipts = slices.DeleteFunc(inbox.receipts, func(next *receipt) bool { return next.isOrphaned })
+		inbox.receipts = slices.DeleteFunc(inbox.receipts, func(next *receipt) bool { return next.isOrphaned || next.isRefused() })
 	}
 	return len(inbox.receipts) < maxReceiptCount || c.findReceipt(packetID) != nil
 }
@@ -111,14 +120,19 @@ func (c *connection) getLowestReceiptCounter() uint64 {
 	return math.MaxUint64
 }
 
-// answerRepetition reports whether a QoS 2 publish is known to be published, or is being published.
+// answerRepetition reports whether a QoS 2 publish is known to be published or refused, or is being published.
 func (c *connection) answerRepetition(packetID uint16) bool {
 	known := c.findReceipt(packetID)
-	if known != nil && known.isPublished {
-		c.inbox.acks.Push(&pendingAck{packetID: packetID, qos: 2, isDue: true, position: known.position})
-		c.sendDueAcks()
+	if known == nil || !known.isPublished && !known.isRefused() {
+		return known != nil && known.isUnresolved
 	}
-	return known != nil && (known.isPublished || known.isUnresolved)
+	ack := &pendingAck{packetID: packetID, qos: 2, isDue: true, position: known.position}
+	if known.isRefused() {
+		ack.refusal = packet.NewError(known.refusal, "the publish with packet identifier %d was refused on an earlier connection", packetID)
+	}
+	c.inbox.acks.Push(ack)
+	c.sendDueAcks()
+	return true
 }
 
 // reuseEarlierCounter makes message a retry if an earlier connection left its outcome open.
@@ -147,19 +161,49 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, dige
 	}
 	c.removeReceipt(added)
 	added = &receipt{packetID: packetID, unixMicro: c.server.clock.UnixMicro, digest: digest, isUnresolved: true}
-	inbox.receipts = append(inbox.receipts, added)
+	// A client that still publishes has read the refusals of long ago.
+	inbox.receipts = append(slices.DeleteFunc(inbox.receipts, func(next *receipt) bool {
+		return next.isRefused() && added.unixMicro-next.unixMicro > refusalLifetime.Microseconds()
+	}), added)
 	if !hasOwnCounter {
 		return added
 	}
 	added.counter = message.Counter
-	if c.getStateLifetime() > 0 && !inbox.isAwaitingSave {
-		inbox.isAwaitingSave, inbox.isSaveBatchOpen = true, true
-		c.requireSavedSession(func() {
-			inbox.isAwaitingSave = false
-			c.sendAttempts()
-		})
+	if c.getStateLifetime() > 0 && inbox.awaitedSaveCount == 0 {
+		inbox.isSaveBatchOpen = true
+		c.holdAttemptsUntilSaved()
 	}
 	return added
+}
+
+func (c *connection) holdAttemptsUntilSaved() {
+	c.inbox.awaitedSaveCount++
+	c.requireSavedSession(func() {
+		c.inbox.awaitedSaveCount--
+		c.sendAttempts()
+	})
+}
+
+// saveRefusal precedes the later publishes. If the client does not read the refusal, it repeats the publish, which
+// must not be stored after those.
+func (c *connection) saveRefusal(refused *pendingAck) {
+	if refused.receipt == nil || refused.isNamed || c.getStateLifetime() == 0 {
+		return
+	}
+	inbox, refusalCount := &c.inbox, 0
+	inbox.receipts = append(inbox.receipts, &receipt{
+		packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, digest: refused.receipt.digest, refusal: refused.refusal.Reason,
+	})
+	// A client has read all but its last maxPendingAckCount answers.
+	for _, next := range inbox.receipts {
+		if next.isRefused() {
+			refusalCount++
+		}
+	}
+	if refusalCount > maxPendingAckCount {
+		c.removeReceipt(inbox.receipts[slices.IndexFunc(inbox.receipts, (*receipt).isRefused)])
+	}
+	c.holdAttemptsUntilSaved()
 }
 
 // resolveReceipt keeps a receipt whose publish a retry can still resolve. StatusUnknown for a counter

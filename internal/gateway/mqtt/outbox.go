@@ -92,8 +92,6 @@ type outbox struct {
 	isBlocked bool
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
 	sentUntilUnixMicro int64
-	// atMostOnceUntilUnixMicro bounds those that a connection without a final save may have sent at QoS 0.
-	atMostOnceUntilUnixMicro int64
 }
 
 func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
@@ -198,7 +196,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if c.outbox.isReservedAtQoS2(next) {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
-	if message.QoS == 0 && !c.IsClosed() && c.mayRepeatAtMostOnce(next, &content) {
+	if message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next) {
 		if !next.replacesRetained || content.Flags&wire.PublishRetain == 0 || len(content.Payload) == 0 {
 			return true
 		}

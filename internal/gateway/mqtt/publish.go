@@ -43,9 +43,10 @@ type inbox struct {
 	lastLookupCounter uint64
 	// pendingReleaseCount is the number of PUBRELs that wait for a save.
 	pendingReleaseCount int
-	// isAwaitingSave holds back all attempts until the session has the latest receipts. More can join
+	// awaitedSaveCount holds back all attempts until the session has the latest receipts. More can join
 	// that save while isSaveBatchOpen.
-	isAwaitingSave, isSaveBatchOpen bool
+	awaitedSaveCount int32
+	isSaveBatchOpen  bool
 	// A publish that fails without a negative answer is repeated on the next connection, and no later one
 	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
 	isEnding, isAbandoning bool
@@ -59,7 +60,7 @@ func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.co
 // hasCapacity reports whether another publish can be accepted now.
 func (i *inbox) hasCapacity() bool {
 	isFull := i.acks.Len() >= maxPendingAckCount || i.own.isFull() || i.named.isFull()
-	return !isFull && !i.isEnding && (!i.isAwaitingSave || i.isSaveBatchOpen)
+	return !isFull && !i.isEnding && (i.awaitedSaveCount == 0 || i.isSaveBatchOpen)
 }
 
 // throttlePublishes reports whether the connection is at a rate limit or may not buffer packetBytes, and then
@@ -88,6 +89,7 @@ type pendingAck struct {
 	isNamed bool
 	// isRepetition means that the publish has the counter of an earlier connection.
 	isRepetition bool
+	isDuplicate  bool
 	position     wire.Position
 	refusal      *packet.Error
 	receipt      *receipt
@@ -246,7 +248,7 @@ func (s *Server) takeAck(request *packet.Publish) (ack *pendingAck) {
 	default:
 		ack = new(pendingAck)
 	}
-	*ack = pendingAck{packetID: request.PacketID, qos: request.QoS}
+	*ack = pendingAck{packetID: request.PacketID, qos: request.QoS, isDuplicate: request.Duplicate}
 	return ack
 }
 
@@ -280,13 +282,20 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 		cause = outcome.Err.Error()
 	}
 	failure := &packet.Error{Reason: translateStatus(outcome.Status), Detail: cause}
-	if outcome.Kind == producer.Unknown {
+	switch {
+	case ack.isNamed && ack.isDuplicate && outcome.Status == wire.StatusUnknown && c.inbox.named.isFirstAttemptAnswered:
+		// The shard has stored a later counter, so no repetition can succeed, and a close would make the client repeat for ever.
+		ack.isDue, ack.refusal = true, packet.NewError(packet.ReasonImplementationError,
+			"counter %d is below a stored one of the topic, and was not stored in the last %s", outcome.Request.Counter, wire.MaxRetryAge)
+		return
+	case outcome.Kind == producer.Unknown:
 		failure = packet.NewError(packet.ReasonUnspecified, "the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause)
-		if ack.isNamed && outcome.Status == wire.StatusUnknown {
-			failure.Reason = packet.ReasonImplementationError // A repetition with the same counter would fail again.
+		if ack.isNamed && outcome.Status == wire.StatusUnknown && c.inbox.named.isFirstAttemptAnswered {
+			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
 		}
-	} else if c.version == packet.Version5 && !isTransientReason(failure.Reason) {
+	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
 		ack.isDue, ack.refusal = true, failure
+		c.saveRefusal(ack)
 		return
 	}
 	c.sendDueAcks()

@@ -68,7 +68,7 @@ func (i *inbox) queueUnstoredPublish(request *producer.Request, ack *pendingAck)
 // renumberUnstoredPublishes adds them as new publishes. Their receipts need a save that has not begun yet.
 func (c *connection) renumberUnstoredPublishes() {
 	inbox, set := &c.inbox, c.inbox.repetitions
-	if set == nil || len(set.unstored) == 0 || inbox.isAwaitingSave || inbox.own.isSending || c.IsClosed() {
+	if set == nil || len(set.unstored) == 0 || inbox.awaitedSaveCount > 0 || inbox.own.isSending || c.IsClosed() {
 		return
 	}
 	for ; len(set.unstored) > 0 && !inbox.own.isFull(); set.unstored = set.unstored[1:] {

@@ -23,6 +23,8 @@ type publisher struct {
 	// timerAt is the earliest scheduled call of handleTimer.
 	timerAt   time.Duration
 	isSending bool
+	// isFirstAttemptAnswered means that the latest result was that of a first attempt, which has no retry age.
+	isFirstAttemptAnswered bool
 }
 
 func newPublisher(c *connection, id uint64) *publisher {
@@ -50,7 +52,7 @@ func (p *publisher) isFull() bool { return p != nil && p.producer.IsFull() }
 func (c *connection) sendAttempts() {
 	c.renumberUnstoredPublishes()
 	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
-		if next != nil && !next.isSending && !c.inbox.isAwaitingSave {
+		if next != nil && !next.isSending && c.inbox.awaitedSaveCount == 0 {
 			next.sendAttempts()
 		}
 	}
@@ -118,6 +120,7 @@ func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position w
 		status = wire.StatusBusy
 	}
 	c.CountResult(status)
+	p.isFirstAttemptAnswered = tag.Attempt == 1
 	p.producer.HandleResult(c.server.clock.Now, &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
 	if status != wire.StatusAcknowledged {
 		c.checkSessionLease()

@@ -17,7 +17,7 @@ const (
 	extendedSessionFormat  = 5
 	versionExtendedSession = 5
 	// earlierSessionFormat is only read: a record that was written before the cluster was finalized at peer
-	// protocol 3 lasts until its session expires. It has no isWillImmediate, atMostOnceUntilUnixMicro,
+	// protocol 3 lasts until its session expires. It has no isWillImmediate and the unused field after it,
 	// subscription.arrivedUntil or QoS 2.
 	earlierSessionFormat = 3
 	// maxSavedSubscriptionBytes limits the subscriptions of a persistent session, which each save writes.
@@ -38,6 +38,8 @@ type sessionRecord struct {
 	connectionAge, fenceDuration time.Duration
 	// expiry (extended) is set if the session ends before its record: it counts from the write.
 	expiry time.Duration
+	// writtenAtUnixMicro (extended) is the writer's wall clock, which the provisional cursors refer to.
+	writtenAtUnixMicro int64
 	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
 	earlierWills []willReference
 	// willToken is 0 if no will is pending.
@@ -57,11 +59,10 @@ type sessionRecord struct {
 	// The other fields are set only if isResumable.
 	isResumable bool
 	// retiredIDs (extended) is that of the packetIDPool.
-	retiredIDs               []uint16
-	packetIDs                []savedPacketID
-	sentUntilUnixMicro       int64
-	atMostOnceUntilUnixMicro int64
-	subscriptions            []*subscription
+	retiredIDs         []uint16
+	packetIDs          []savedPacketID
+	sentUntilUnixMicro int64
+	subscriptions      []*subscription
 }
 
 func (s *Server) writesExtendedSessions() bool {
@@ -81,10 +82,10 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		hasState := c.subscriptions.countSubscriptions() > 0 || slices.ContainsFunc(record.receipts, func(next *receipt) bool { return !next.isOrphaned })
 		record.isResumable, record.isUnconfirmed = record.isResumable && hasState, !record.isResumable || !hasState
 	}
-	if !record.isUnconfirmed {
-		// The next connection could not tell them from the receipts of this session.
-		record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool { return next.isOrphaned })
-	}
+	// The next connection could not tell these from the other receipts.
+	record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool {
+		return next.isOrphaned && !record.isUnconfirmed || next.isRefused() && !record.isExtended
+	})
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}
@@ -92,7 +93,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	if isReleased && c.getReleasedTimeToLive() > c.session.expiry {
 		record.expiry = c.session.expiry
 	}
-	record.earlierWills = c.will.earlier
+	record.earlierWills, record.writtenAtUnixMicro = c.will.earlier, c.server.clock.UnixMicro
 	if c.will.isPending {
 		record.willToken, record.willShard = c.session.token, c.will.shard
 		if !c.will.isDiscarded && !c.isWillRefused() {
@@ -104,7 +105,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		c.settleTransit()
 		record.subscriptions = c.listAcknowledgedCursors()
 		record.retiredIDs, record.packetIDs = c.outbox.pool.retiredIDs, c.outbox.listPacketIDs()
-		record.sentUntilUnixMicro, record.atMostOnceUntilUnixMicro = c.outbox.sentUntilUnixMicro, c.outbox.atMostOnceUntilUnixMicro
+		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
 	}
 	return record
 }
@@ -122,7 +123,7 @@ func (r *sessionRecord) encode() []byte {
 		buffer = append(buffer, sessionFormat)
 	}
 	buffer = wire.AppendBool(buffer, r.isWillImmediate)
-	buffer = wire.AppendUint64(buffer, uint64(r.atMostOnceUntilUnixMicro))
+	buffer = wire.AppendUint64(buffer, 0) // The previous release skips the QoS 0 messages up to this time.
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
@@ -156,6 +157,7 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendBool(buffer, saved.isPublished)
 		if r.isExtended {
 			buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
+			buffer = append(buffer, byte(saved.refusal))
 		}
 	}
 	return buffer
@@ -167,7 +169,7 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 	for _, duration := range [...]time.Duration{r.connectionAge, r.fenceDuration, r.expiry} {
 		buffer = wire.AppendUint64(buffer, uint64(duration))
 	}
-	buffer = append(buffer, byte(len(r.earlierWills)))
+	buffer = append(wire.AppendUint64(buffer, uint64(r.writtenAtUnixMicro)), byte(len(r.earlierWills)))
 	for _, earlier := range r.earlierWills {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, earlier.token), uint16(earlier.shard))
 	}
@@ -177,6 +179,7 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	r.isExtended, r.isUnconfirmed, r.needsSubscribe = true, reader.ReadBool(), reader.ReadBool()
 	r.connectionAge, r.fenceDuration, r.expiry = time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64())
+	r.writtenAtUnixMicro = int64(reader.ReadUint64())
 	for range reader.ReadUint8() {
 		r.earlierWills = append(r.earlierWills, willReference{token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16())})
 	}
@@ -218,7 +221,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		record.readExtension(&r)
 		fallthrough
 	case sessionFormat:
-		record.isWillImmediate, record.atMostOnceUntilUnixMicro = r.ReadBool(), int64(r.ReadUint64())
+		record.isWillImmediate, _ = r.ReadBool(), r.ReadUint64()
 	case earlierSessionFormat:
 	default:
 		return nil
@@ -260,7 +263,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	for r.HasMore() {
 		saved := &receipt{packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool()}
 		if record.isExtended {
-			saved.digest, saved.position = r.ReadUint64(), r.ReadPosition()
+			saved.digest, saved.position, saved.refusal = r.ReadUint64(), r.ReadPosition(), packet.Reason(r.ReadUint8())
 		}
 		record.receipts = append(record.receipts, saved)
 	}

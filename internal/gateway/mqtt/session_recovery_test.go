@@ -1,6 +1,8 @@
 package mqtt_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -102,6 +104,22 @@ func TestRepeatedPublishIsStoredOnce(t *testing.T) {
 	}
 }
 
+func TestQoS0MessagesFollowAResumeAfterTheGatewayDies(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/#"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
+		rider.trySubscribe(nil, packets.SubOptions{Topic: filter})
+		driver.publish("trip/42", "saved")
+		rider.expectPayloads("saved")
+		c.run(testRetention / 10)
+		c.gateways[0].Kill()
+		driver.publish("trip/42", "offline")
+		rider = c.resume(1, "rider", withSession(30))
+		driver.publish("trip/42", "live")
+		rider.expectPayloads("offline", "live")
+	}
+}
+
 func TestUnreadQoS0MessageFollowsAResume(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	rider, driver := c.connect(0, "rider", withSession(30)), c.connect(1, "driver")
@@ -127,4 +145,46 @@ func TestExpiredSessionIsReportedAfterQueuedPublishes(t *testing.T) {
 	driver.closeSocket()
 	_, answer := c.tryConnect(1, "driver", withSession(60))
 	knownbug.Expect(t, "MQTT-2b", answer.SessionPresent, "Session Present = %t", answer.SessionPresent)
+}
+
+// resumeWildcardWithLaggingClock subscribes while no replica of shard 0 answers the first gateway, and resumes on one
+// whose wall clock is behind. It returns the payloads of that shard, which include "during" if none is lost.
+func resumeWildcardWithLaggingClock(t *testing.T, sessionOutage time.Duration) (payloads []string) {
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 7)
+	clientID, topic := findClientID(3, "rider"), findTopic("trip/", 0)
+	c.gateways[1].StepWallClock(-20 * time.Second)
+	driver := c.connect(1, findClientID(3, "driver"))
+	driver.publish(topic, "before")
+	for _, broker := range c.brokers[:3] {
+		c.world.Block(broker.Address, c.gateways[0].Address)
+		c.world.Block(c.gateways[0].Address, broker.Address)
+	}
+	c.run(10 * time.Second)
+	rider := c.connect(0, clientID, withSession(600))
+	rider.subscribe("trip/+")
+	driver.publish(topic, "during")
+	rider.closeSocket()
+	for _, broker := range c.brokers[4:6] {
+		if sessionOutage > 0 {
+			broker.Pause()
+			c.world.Schedule(sessionOutage, broker.Resume)
+		}
+	}
+	c.run(30 * time.Second)
+	rider = c.resume(1, clientID, withSession(600))
+	driver.publish(topic, "after")
+	for c.run(2 * time.Second); len(rider.received) > 0; {
+		payloads = append(payloads, string(expect[*packets.Publish](rider).Payload))
+	}
+	checkEqual(t, "the last message has arrived", slices.Contains(payloads, "after"), true)
+	return payloads
+}
+
+func TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock(t *testing.T) {
+	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, 0)), "[during after]")
+}
+
+func TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage(t *testing.T) {
+	payloads := resumeWildcardWithLaggingClock(t, 20*time.Second)
+	knownbug.Expect(t, "K10b", !slices.Contains(payloads, "during"), "received %q", payloads)
 }

@@ -85,7 +85,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	}
 	mayBeSuperseded := h.mayBeSuperseded(stored, max(recordAge, 0))
 	switch {
-	case stored.isExtended && recordAge == unknownAge && (mayBeSuperseded || stored.expiry > 0):
+	case stored.isExtended && recordAge == unknownAge && (mayBeSuperseded || stored.expiry > 0 || stored.hasProvisionalCursor()):
 		h.readSession(true)
 		return
 	case mayBeSuperseded:
@@ -95,6 +95,9 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	h.predecessor = stored.getConnectionID()
 	if h.needsRelease(stored) && h.awaitRelease(stored) {
 		return
+	}
+	if stored.isExtended {
+		stored.shiftProvisionalCursors(time.UnixMicro(stored.writtenAtUnixMicro).Add(recordAge).Sub(time.UnixMicro(h.server.clock.UnixMicro)))
 	}
 	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
 	stored.isResumable = stored.isResumable && !isExpired
@@ -178,12 +181,10 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 		}
 	}
 	if isResumed {
-		h.outbox.sentUntilUnixMicro, h.outbox.atMostOnceUntilUnixMicro = stored.sentUntilUnixMicro, stored.atMostOnceUntilUnixMicro
+		h.outbox.sentUntilUnixMicro = stored.sentUntilUnixMicro
 		if stored.owner != 0 {
 			// The previous connection made no final save, so it may have sent anything until now.
 			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
-			// The client has read nothing from it since this CONNECT.
-			h.outbox.atMostOnceUntilUnixMicro = h.startedAtUnixMicro
 		}
 		for _, resumed := range stored.subscriptions {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro

@@ -1,0 +1,65 @@
+package mqtt_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
+	const largeBytes = testTopicQuotaBytes / 16
+	for _, test := range []struct {
+		qos        byte
+		hasCounter bool
+		reason     byte
+	}{{1, true, packets.PubackImplementationSpecificError}, {2, false, packets.PubrecQuotaExceeded}} {
+		t.Run(fmt.Sprint("qos=", test.qos), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			filler := c.connect(1, "filler")
+			for range 15 {
+				filler.publish("trip", string(make([]byte, largeBytes)))
+			}
+			rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(600))
+			rider.subscribe("trip")
+			send := func(number int, payload []byte, isDuplicate bool) {
+				request := &packets.Publish{Topic: "trip", Payload: payload, QoS: test.qos, PacketID: uint16(number), Duplicate: isDuplicate}
+				if test.hasCounter {
+					request.Properties = makeUser("producer_id", "driver", "counter", fmt.Sprint(number))
+				}
+				driver.send(request)
+			}
+			large := bytes.Repeat([]byte("1"), largeBytes)
+			send(1, large, false)
+			send(2, []byte("2"), false)
+			c.waitUntil("store the second publish", func() bool { return len(rider.received) > 0 })
+			c.gateways[0].Kill()
+			// The quota is free again after the window.
+			c.run(testRetention * 3 / 2)
+
+			driver = c.resume(1, "driver", withSession(600))
+			send(1, large, true)
+			send(2, []byte("2"), true)
+			send(3, []byte("3"), false)
+			for _, expected := range []byte{test.reason, 0, 0} {
+				if test.qos == 1 {
+					checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, expected)
+				} else {
+					checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, expected)
+				}
+			}
+			rider.expectPayloads("2", "3")
+			if !test.hasCounter {
+				// A client that has read the refusal may publish the same message again.
+				send(1, large, false)
+				checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+				c.run(time.Second)
+				rider.expectPayloads(string(large))
+			}
+		})
+	}
+}
