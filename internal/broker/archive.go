@@ -45,7 +45,10 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
 func (b *Broker) maintainArchives(id int) {
 	for _, archived := range b.archives[id] {
-		archived.state.AgeArchive(b.clock.GetRunningTime()-archived.archivedAt, &b.sweep.retentionPolicy)
+		// The fault that has halted the replica could recur here, and would end the process of every survivor.
+		if !archived.group.IsHalted() {
+			archived.state.AgeArchive(b.clock.GetRunningTime()-archived.archivedAt, &b.sweep.retentionPolicy)
+		}
 		archived.requestErasure()
 	}
 	if s := b.shards[id]; s != nil && s.state.IsInheriting() {

@@ -32,6 +32,9 @@ func (g *Group) applyEntries(throughIndex uint64) {
 	}
 }
 
+// IsHalted reports whether Apply has panicked, which may have left the state inconsistent.
+func (g *Group) IsHalted() bool { return g.isHalted }
+
 // haltOnPanic contains a fault of the state machine. Every replica applies the same entry, so a crash would
 // take 2f+1 brokers down together, and with them other shards that have no fault. The group is fenced at its
 // next timer and not here, since the callers still use its leadership.

@@ -40,3 +40,20 @@ func TestConsumerFilterLastsAsLongAsItsRecords(t *testing.T) {
 	expectGap("gap without a record", offset, wire.GapExpired)
 	checkEqual(t, "charges without a record", f.CountChargedTableBytes(), 0)
 }
+
+// The rule has expired another topic. Whether it has also expired a match is in the back links, which the replica lacks.
+func TestStartOfANewCursorWaitsForAMissingRange(t *testing.T) {
+	const window = time.Minute
+	f := newFixture(t, topic.Config{Retention: window})
+	f.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "+/location", Retention: wire.MinRuleRetention}}}).Append(nil))
+	f.publish("driver/location", encodeContent("expired"))
+	f.advance(2 * wire.MinRuleRetention)
+	f.publish("rider/location", encodeContent("stored"))
+	replica := newFixture(t, topic.Config{Retention: window})
+	checkEqual(t, "Restore error", replica.Restore(f.AppendSnapshot(nil)), nil)
+	read := wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: []byte("checkpoint"), Filter: []byte("rider/+")}
+	f.operate(read, wire.StatusAcknowledged)
+	replica.operate(read, wire.StatusBusy)
+	copyRange(f.Shard, replica.Shard, 0, f.CountStreamBytes())
+	replica.operate(read, wire.StatusAcknowledged)
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/bitset"
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -92,13 +93,15 @@ func (s *Subscription) deliverGapBatch() {
 		return
 	}
 	t := s.feed.tier
-	if s.mayFindGap() {
+	mayFindGap := s.mayFindGap()
+	if mayFindGap && !slices.ContainsFunc(b.gaps, func(gap heldGap) bool { return s.delayedShards.Contains(gap.shardIndex) }) {
 		b.noticeAt = min(t.clock.Now+gapLinger, b.startedAt+maxGapDelay)
 	}
 	if t.clock.Now < b.noticeAt {
 		t.schedule(b.noticeAt-t.clock.Now, s.deliverGapBatch)
 		return
 	}
+	s.recordDelayedShards(mayFindGap)
 	slices.SortFunc(b.gaps, func(first, second heldGap) int {
 		return cmp.Or(cmp.Compare(first.result.Gap, second.result.Gap), cmp.Compare(first.shardIndex, second.shardIndex))
 	})
@@ -116,6 +119,18 @@ func (s *Subscription) deliverGapBatch() {
 		b.gaps = b.gaps[count:]
 	}
 	s.gapBatch = nil
+}
+
+// recordDelayedShards precedes the notice of a batch. If other shards are still undecided, the batch's shards wait for them
+// no second time: a retention rule gives a shard that is behind a gap at each advance, so it would get one result per wait.
+func (s *Subscription) recordDelayedShards(mayFindGap bool) {
+	if !mayFindGap {
+		s.delayedShards = bitset.Set{}
+		return
+	}
+	for index := range s.gapBatch.gaps {
+		s.delayedShards.Add(s.gapBatch.gaps[index].shardIndex)
+	}
 }
 
 // deliverNotice reports whether the sink took the notice for gaps, which have one reason.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/bitset"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -98,6 +99,8 @@ type Subscription struct {
 	startup *startup
 	// gapBatch is nil unless a gap waits for its notice.
 	gapBatch *gapBatch
+	// delayedShards has the indexes of the shards whose notice has waited in vain for other shards.
+	delayedShards bitset.Set
 	catchUpState
 	lag lagEstimate
 

@@ -1,0 +1,12 @@
+# OPS-7: `purge`, rules and `usage` missed the messages that survived a re-creation
+
+- **State:** fixed
+- **Test:** `TestPurgeRemovesTheMessagesThatSurvivedARecreation` in `internal/node`
+- **Change:** See CORE-4.
+
+Found by an independent model tester.
+
+It has the cause and the fix of [CORE-4](bug-CORE-4-purge-skips-archives.md). `purge_misses_earlier_generation.py` and its control exit with 0.
+
+The report's other notes are unchanged. Once the inheritance is complete, the only survivor may stop, which ends its surviving messages with a `lost` notice. A subscription from the earliest message
+starts in the current generation.

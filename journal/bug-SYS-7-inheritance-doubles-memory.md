@@ -1,0 +1,13 @@
+# SYS-7: the survivor held its retained messages twice
+
+- **State:** fixed
+- **Test:** `TestSurvivorHoldsTheInheritedStateOnce` in `internal/broker`
+- **Change:** A survivor frees its old copy of a shard's retained messages and sessions as soon as the new generation has them. It needs no `finalize`.
+
+Found by an independent model tester.
+
+With retained messages at 59% of 512 MiB, the survivor reached 718 MiB and refused publishes. Its archives kept them for a window beside the new replicas.
+
+A broker now frees that part of an archive when its own replica of the shard has finished the inheritance. `inheritance_exceeds_memory.py` exits with 0 at a peak of 564 MiB, and its control at 562 MiB.
+
+A shard is still held twice during its own copy, and a leader copies about 32 shards at a time. So a cluster with few, full shards can double them briefly; that was not measured.
