@@ -54,7 +54,10 @@ func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Gene
 		}
 		return
 	}
-	m.pending = topic.BacklogQuery{Offset: convertToOffset(group.DecodeLeaseCursor(value)), GroupID: m.consumer.ID}
+	m.pending = topic.BacklogQuery{
+		Offset: convertToOffset(group.DecodeLeaseCursor(value)), GroupID: m.consumer.ID,
+		DeadLetterTopic: []byte(wire.FormatDeadLetterTopic(m.consumer.Name)),
+	}
 	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
 		m.pending.Offset = offset
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-func TestBacklogOfAnEvictedGroupStartsAtItsCursor(t *testing.T) {
+func TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters(t *testing.T) {
 	state := topic.New(topic.Config{Generation: 1, Retention: time.Minute, Pool: retention.NewPool(false)})
 	applyCommand := func(command []byte) wire.Position {
 		t.Helper()
@@ -21,24 +21,25 @@ func TestBacklogOfAnEvictedGroupStartsAtItsCursor(t *testing.T) {
 		}
 		return position
 	}
-	publishMessage := func(counter uint64) {
-		applyCommand((&wire.PublishCommand{PublishHeader: wire.PublishHeader{Counter: counter}, Topic: []byte("job"), Content: new(wire.Content).Append(nil)}).Append(nil))
+	publishMessage := func(counter uint64, name string) {
+		applyCommand((&wire.PublishCommand{PublishHeader: wire.PublishHeader{Counter: counter}, Topic: []byte(name), Content: new(wire.Content).Append(nil)}).Append(nil))
 	}
 	applyCommand(wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
-	publishMessage(1)
-	consumer := admin.Consumer{ID: "id", Name: "work", Filter: "job"}
+	publishMessage(1, "job")
+	consumer := admin.Consumer{ID: "id", Name: "work", Filter: "#"}
 	key, cursor := []byte(wire.GroupLeasePrefix+consumer.ID), wire.ShardCursor{Generation: 1, Offset: state.GetEndOffset()}
 	// A lease record starts with its holder, its revision and its cursor.
 	lease := wire.AppendPosition(wire.AppendPosition(wire.AppendUint64(nil, 0), wire.Position{}), cursor.ConvertToPosition())
 	version := applyCommand((&wire.RecordCommand{Operation: wire.RecordPut, Key: key, Value: lease}).Append(nil))
 	applyCommand((&wire.RecordCommand{Operation: wire.RecordEvictLease, Key: key, Expected: wire.RecordVersion(version), TimeToLiveMillis: 60_000}).Append(nil))
-	publishMessage(2)
+	publishMessage(2, "job")
+	publishMessage(3, "dead-letter/work/job")
 
 	var queries filter.Trie[*topic.BacklogQuery]
 	measurement := newBacklogMeasurement(&consumer, &queries)
 	measurement.startShard(state, 1)
 	state.MeasureBacklogs(&queries, 0)
 	if count := measurement.pending.MessageCount; count != 1 {
-		t.Errorf("%d messages are pending, expected only the one after the cursor", count)
+		t.Errorf("%d messages are pending, expected only the job after the cursor", count)
 	}
 }

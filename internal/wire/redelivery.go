@@ -57,3 +57,9 @@ func IsDeadLetterOfOtherGroup(encodedContent []byte, groupID string) bool {
 	}
 	return false
 }
+
+// IsDeadLetterTopic reports whether name is or starts with the levels of prefix, a result of FormatDeadLetterTopic.
+func IsDeadLetterTopic(name, prefix []byte) bool {
+	rest, found := bytes.CutPrefix(name, prefix)
+	return found && len(prefix) > 0 && (len(rest) == 0 || rest[0] == '/')
+}

@@ -22,6 +22,8 @@ type BacklogQuery struct {
 	Offset uint64
 	// GroupID is the consumer group whose redeliveries count, or empty.
 	GroupID string
+	// DeadLetterTopic is that of the group, which does not receive its own dead letters, or empty.
+	DeadLetterTopic []byte
 	// DeadLetterGroupID, unless empty, omits the dead letters of other groups.
 	DeadLetterGroupID string
 
@@ -82,7 +84,8 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 	var found bool
 	for _, query := range queries {
 		minOffset := max(query.Offset, removedOffset, s.GetStartOffset())
-		if slot < query.nextSlot || minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID {
+		if slot < query.nextSlot || minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID ||
+			wire.IsDeadLetterTopic(name, query.DeadLetterTopic) {
 			continue
 		}
 		if searchCount == 0 || minOffset != searchedOffset {

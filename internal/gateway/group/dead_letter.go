@@ -52,8 +52,7 @@ func (l *lease) requestPermit(done func()) {
 }
 
 func (m *Member) isOwnDeadLetter(topic []byte) bool {
-	rest, found := bytes.CutPrefix(topic, m.deadLetterTopic)
-	return found && (len(rest) == 0 || rest[0] == '/')
+	return wire.IsDeadLetterTopic(topic, m.deadLetterTopic)
 }
 
 // publishDeadLetter passes the first queued message once its dead letter is stored. A refusal delays only this shard.

@@ -70,6 +70,8 @@ type requestQueue struct {
 	lookups       []*entry
 	pendingCount  int
 	retainedBytes int
+	// keptBytes is the part of retainedBytes that the batch's entries hold.
+	keptBytes int
 	// applied are the batch's entries that it has completed.
 	applied []*entry
 }
@@ -167,6 +169,7 @@ func (q *requestQueue) startBatch() {
 	} else {
 		q.continueLookups()
 	}
+	q.UpdateUsage()
 	q.ResumeProposals()
 }
 
@@ -202,9 +205,11 @@ func (q *requestQueue) completeLookup(next *entry, answer result) {
 		next.refuse(packet.NewError(translateStatus(answer.status), "subscribe to topic %q: %s", next.Text, answer.describe()))
 	case next.head.Before(next.after):
 		next.refuse(packet.NewError(packet.ReasonImplementationError, "position %s is after the last message of topic %q", next.after, next.Text))
-	case (q.retainedBytes < maxBacklogBytes || len(answer.value) == 0) && retained.Decode(answer.value) == nil:
+	case (len(answer.value) == 0 || q.retainedBytes < maxBacklogBytes && q.CanBuffer(len(answer.value))) && retained.Decode(answer.value) == nil:
 		next.retained = &retained
 		q.retainedBytes += len(answer.value)
+		q.keptBytes += len(answer.value)
+		q.UpdateUsage()
 	}
 }
 
@@ -344,6 +349,14 @@ func (q *requestQueue) answerBatch() {
 			q.activateEntry(granted)
 		}
 	}
+	// The backlog has copied the messages.
+	for _, answered := range q.batch {
+		for _, next := range answered.entries {
+			next.retained = nil
+		}
+	}
+	q.keptBytes = 0
+	q.UpdateUsage()
 	q.resumeDeliveries()
 	q.server.schedule(0, q.startBatch)
 }

@@ -1,6 +1,7 @@
 package mqtt_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -44,5 +45,38 @@ func TestSessionsPinTheirFiltersInTurn(t *testing.T) {
 	}
 	if addedBytes := n.engine.Broker.GetOwnMemoryBytes() - initialBytes; addedBytes < sessionCount*shardCount*pinBytes {
 		t.Errorf("the broker has added %d bytes, expected %d pins of %d bytes", addedBytes, sessionCount*shardCount, pinBytes)
+	}
+}
+
+func TestRetainedMessagesThatAwaitASubscribeAreCharged(t *testing.T) {
+	const sessionCount, payloadBytes = 100, 512 << 10
+	n := newSingleNode(gateway.Config{})
+	payload := bytes.Repeat([]byte("z"), payloadBytes)
+	n.open().deliver(t, encodePackets(makeConnect("pricing"), &packets.Publish{Topic: "zones", QoS: 1, PacketID: 1, Retain: true, Payload: payload}))
+	conns := n.subscribeTogether(t, sessionCount, func(int) packets.SubOptions { return packets.SubOptions{Topic: "zones", QoS: 1} })
+	var peakBytes int64
+	n.runSteps(20*time.Second, func() { peakBytes = max(peakBytes, n.engine.Gateway.GetMemoryBytes()) })
+	if peakBytes < 2*payloadBytes {
+		t.Errorf("the gateway charged at most %d bytes, expected the messages that wait for their sessions' saves", peakBytes)
+	}
+	for index, conn := range conns {
+		if count := bytes.Count(conn.written, payload); count != 1 {
+			t.Fatalf("session %d got the retained message %d times, expected once", index, count)
+		}
+	}
+}
+
+func TestAnsweredSubscribeIsNotChargedAsABuffer(t *testing.T) {
+	n := newSingleNode(gateway.Config{})
+	conn, request := n.open(), &packets.Subscribe{PacketID: 1}
+	for index := range 100 {
+		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: fmt.Sprint("trip/", index), QoS: 1})
+	}
+	conn.deliver(t, encodePackets(makeConnect("phone"), request))
+	n.run(time.Second)
+	idleBytes := n.engine.Gateway.GetMemoryBytes()
+	conn.deliver(t, encodePackets(&packets.Pingreq{}))
+	if currentBytes := n.engine.Gateway.GetMemoryBytes(); idleBytes != currentBytes {
+		t.Errorf("an idle connection is charged %d bytes, expected the %d that it has after its next packet", idleBytes, currentBytes)
 	}
 }

@@ -28,7 +28,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() + len(o.inFlight)*trackedDeliveryBytes
 	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes)
 	if q := c.requests; q != nil {
-		usage.MessageBytes += (q.waitingEntryCount + len(q.lookups) + len(q.applied)) * pendingEntryBytes
+		usage.MessageBytes += (q.waitingEntryCount+len(q.lookups)+len(q.applied))*pendingEntryBytes + q.keptBytes
 	}
 	if o.transit != nil {
 		usage.MessageBytes += o.transit.deliveries.Len() * trackedDeliveryBytes
