@@ -17,22 +17,26 @@ import (
 var ErrEndOfRetained = errors.New("end of the retained messages")
 
 // WithRetained starts with each topic's retained message (see WithRetain), and continues with the
-// messages that follow it, with no gap, repetition or reordering, also across reconnects.
+// messages that follow it, with no gap, repetition or reordering, also across reconnects. That includes
+// those from before the call; a *GapError reports that some of them have expired.
 //
 // ErrEndOfRetained follows once, when every shard has answered. Live messages do not wait for it, and an
 // unavailable shard delays only the marker and its own topics. A retained message that is replaced while
 // they are read can be skipped; its replacement then precedes the marker. A Cursor from before the marker
 // does not resume the retained messages. A topic without wildcards is treated as a filter.
 func WithRetained() SubscribeOption {
-	return func(s *subscribeSettings) { s.setStart(wire.StartRetained); s.isFilter = true }
+	return func(s *subscribeSettings) {
+		s.setStart(wire.StartRetained)
+		s.isFilter, s.requestsSuccessors = true, true
+	}
 }
 
 // ReadRetained returns the current retained messages of a topic or filter, in order of topic name. It
 // waits for an unavailable shard until ctx ends, and never returns a part.
 func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, error) {
 	collector := retainedCollector{byTopic: make(map[string]Message), result: make(chan error, 1)}
-	reportClose := func(s *subscribeSettings) { s.reportsClose = true }
-	subscription, err := c.openSubscription(ctx, filter, []SubscribeOption{WithRetained(), WithHandler(collector.handleMessage), reportClose})
+	readOnce := func(s *subscribeSettings) { s.reportsClose, s.requestsSuccessors = true, false }
+	subscription, err := c.openSubscription(ctx, filter, []SubscribeOption{WithRetained(), WithHandler(collector.handleMessage), readOnce})
 	if err == nil {
 		defer subscription.Close()
 		select {

@@ -67,6 +67,9 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	c.mutex.Lock()
 	if settings.isFilter {
 		s.state, err = c.core.SubscribeFilter(topic, settings.start, settings.checkpoint, s.progress.cursor.Clone(), s)
+		if err == nil && settings.requestsSuccessors {
+			s.state.RequestSuccessors()
+		}
 	} else {
 		s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)
 	}

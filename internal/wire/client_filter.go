@@ -184,7 +184,7 @@ type FilterMessage struct {
 	Content []byte
 }
 
-// IsRetained reports whether the message is a retained one from before the cursor. Its Span is empty.
+// IsRetained reports whether the message is a retained one, or a successor, from before the cursor. Its Span is empty.
 // A shard's retained messages precede its other messages, and are in order of topic name.
 func (f *FilterMessage) IsRetained() bool { return f.Span.StartOffset == f.Span.EndOffset }
 
@@ -209,7 +209,7 @@ type ProgressKind uint8
 const (
 	// ProgressWatermark advances cursors over spans without a match, so that they do not expire.
 	ProgressWatermark ProgressKind = iota
-	// ProgressConfirmation is a subscription's first frame. It has the cursors that StartNext chose.
+	// ProgressConfirmation is a subscription's first frame. It has the cursors that Start chose.
 	ProgressConfirmation
 	// ProgressGap moves cursors past messages that cannot be delivered, for the reason in Gap.
 	ProgressGap
@@ -219,6 +219,9 @@ const (
 	// ProgressRetainedEnd has no spans. For each topic that has had a retained message throughout a
 	// StartRetained so far, that message or a later one precedes it.
 	ProgressRetainedEnd
+	// ProgressRetainedShardEnd moves no cursor, and needs SuccessorRequestKey. A shard's pages have ended, and
+	// ProgressRetainedEnd waits until its cursor has reached the end of the span.
+	ProgressRetainedShardEnd
 )
 
 // FilterProgress moves cursors without a message.

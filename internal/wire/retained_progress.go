@@ -3,8 +3,8 @@ package wire
 import "iter"
 
 const (
-	// MaxRetainedProgressBytes keeps a SubscribeFilter of 1,024 shards within the smallest limit on a client's frame.
-	MaxRetainedProgressBytes = 36 << 10
+	// MaxRetainedProgressBytes keeps a SubscribeFilter of MaxFilterShardCount shards within MaxClientBodyBytes.
+	MaxRetainedProgressBytes = 352 << 10
 	// RetainedProgressOverheadBytes is the size of an element of a RetainedProgress besides its topic.
 	RetainedProgressOverheadBytes = 4
 	// AfterAllTopics follows every topic name, since it is not UTF-8.

@@ -62,6 +62,9 @@ type ListRetainedCommand struct {
 	// AfterTopic is empty, or the ContinueAfter of the previous page.
 	AfterTopic []byte
 	Before     ShardCursor
+	// IncludesSuccessors adds each message's successors, and lets AfterTopic be from MakeMessageKey. A shard
+	// ignores it before VersionRetainedSuccessors.
+	IncludesSuccessors bool
 }
 
 // Append implements Command.
@@ -70,12 +73,15 @@ func (c ListRetainedCommand) Append(buffer []byte) []byte {
 		Operation: RecordListRetainedBefore, Key: c.Filter, Value: c.AfterTopic,
 		Expected: RecordVersion(c.Before.ConvertToPosition()),
 	}
+	if c.IncludesSuccessors {
+		encoded.Request = 1
+	}
 	return encoded.Append(buffer)
 }
 
 // ConvertToListRetained returns the command of a RecordListRetainedBefore.
 func (c *RecordCommand) ConvertToListRetained() ListRetainedCommand {
-	return ListRetainedCommand{Filter: c.Key, AfterTopic: c.Value, Before: ConvertToShardCursor(Position(c.Expected))}
+	return ListRetainedCommand{Filter: c.Key, AfterTopic: c.Value, Before: ConvertToShardCursor(Position(c.Expected)), IncludesSuccessors: c.Request != 0}
 }
 
 // FindPastEndCommand returns, in the Result's Position, a ShardCursor that the end of the stream had reached Age ago,

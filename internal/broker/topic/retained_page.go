@@ -73,6 +73,9 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 		}
 	}
 	list.Messages = preceding
+	if command.IncludesSuccessors && s.version >= wire.VersionRetainedSuccessors && !s.addSuccessors(list, command, firstOffset) {
+		return wire.StatusBusy, wire.Position{}, nil
+	}
 	return s.retained.encodeResult(cursor.ConvertToPosition(), list)
 }
 

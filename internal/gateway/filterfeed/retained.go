@@ -37,17 +37,26 @@ type retainedRead struct {
 	// pageEnd is the afterTopic of the next page.
 	pageEnd    []byte
 	isLastPage bool
+	// hasReportedGap is set by the first missing successor, whose notice covers the shard.
+	hasReportedGap bool
 }
 
-// startRetained holds every shard. It reads the first pages at once if they may choose the cursors.
+// startRetained holds every shard whose pages have not ended. It reads the first pages at once if they may choose the cursors.
 func (s *Subscription) startRetained(progress wire.RetainedProgress) {
 	s.startup = newStartup(s, true)
-	for index := range s.cursors {
-		s.startup.holdShard(index)
+	s.startup.readsSuccessors = progress.RequestsSuccessors()
+	keys := make([][]byte, len(s.cursors))
+	for shard, key := range progress.All() {
+		isOwnShard := int(shard) < s.feed.tier.shardCount && s.feed.partition.Contains(shard)
+		if s.start != wire.StartNext && isOwnShard && string(key) != wire.SuccessorRequestKey {
+			keys[s.feed.partition.GetShardIndex(shard)] = append([]byte{}, key...)
+		}
 	}
-	for shard, lastTopic := range progress.All() {
-		if s.start != wire.StartNext && int(shard) < s.feed.tier.shardCount && s.feed.partition.Contains(shard) {
-			s.startup.shards[s.feed.partition.GetShardIndex(shard)].retained = retainedRead{afterTopic: bytes.Clone(lastTopic), needsStreamEnd: true}
+	for index, key := range keys {
+		if end, hasEnded := wire.ParseShardEndKey(key); hasEnded {
+			s.startup.shards[index].retained.end = end
+		} else {
+			s.startup.holdShard(index).retained = retainedRead{afterTopic: key, needsStreamEnd: key != nil}
 		}
 	}
 	s.feed.tier.schedule(maxFirstPageDelay, s.startup.scheduleAdvance)
@@ -75,7 +84,7 @@ func (p *shardStartup) canReadPage() bool {
 
 func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
 	s := p.startup.subscription
-	command := wire.ListRetainedCommand{Filter: []byte(s.feed.filter), AfterTopic: p.retained.afterTopic}
+	command := wire.ListRetainedCommand{Filter: []byte(s.feed.filter), AfterTopic: p.retained.afterTopic, IncludesSuccessors: p.startup.readsSuccessors}
 	p.retained.isFirstPage = !s.isConfirmed
 	switch {
 	case p.retained.isFirstPage:
@@ -116,10 +125,10 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 // deliverPage returns false if a part of the page still waits for the sink.
 func (p *shardStartup) deliverPage() bool {
 	s, read := p.startup.subscription, &p.retained
-	statistics, span := &s.feed.tier.statistics, wire.MakeEmptySpan(p.getShard(), s.cursors[p.shardIndex].get())
+	span := wire.MakeEmptySpan(p.getShard(), s.cursors[p.shardIndex].get())
 	for ; len(read.page) > 0; read.page = read.page[1:] {
 		message := &read.page[0]
-		isAccepted := s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
+		isAccepted := p.deliverPageElement(message, span)
 		if s.isClosed {
 			return false
 		}
@@ -132,12 +141,51 @@ func (p *shardStartup) deliverPage() bool {
 			break
 		}
 		read.afterTopic = message.Topic
-		statistics.DeliveryCount++
+		if p.startup.readsSuccessors {
+			read.afterTopic = wire.MakeMessageKey(message.Topic, message.Position)
+		}
 	}
 	// The copy frees the page.
 	read.afterTopic, read.pageEnd, read.page = bytes.Clone(read.pageEnd), nil, nil
 	p.startup.chargePage(-read.pageBytes)
+	read.pageBytes = 0
 	return true
+}
+
+// deliverPageElement reports whether the sink took a message, or the notice of missing successors.
+func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wire.Span) (isAccepted bool) {
+	s, read := p.startup.subscription, &p.retained
+	statistics := &s.feed.tier.statistics
+	switch reason := message.GetGapReason(); {
+	case reason == wire.GapNone:
+		isAccepted = s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
+		if isAccepted {
+			statistics.DeliveryCount++
+		}
+	case read.hasReportedGap:
+		return true
+	default:
+		isAccepted = s.sink.HandleFilterProgress(wire.FilterProgress{Kind: wire.ProgressGap, Gap: reason, Spans: wire.Spans(nil).Add(span)})
+		if read.hasReportedGap = isAccepted; isAccepted {
+			statistics.GapCount++
+		}
+	}
+	return isAccepted
+}
+
+// deliverShardEnd lets a resume wait for the same end. A new end for each resume might never be reached by a client
+// that pauses often. It reports whether the sink took the frame, or needs none.
+func (p *shardStartup) deliverShardEnd() bool {
+	if !p.startup.readsSuccessors {
+		return true
+	}
+	s := p.startup.subscription
+	progress := wire.FilterProgress{Kind: wire.ProgressRetainedShardEnd, Spans: wire.Spans(nil).Add(wire.MakeEmptySpan(p.getShard(), p.retained.end))}
+	isAccepted := s.sink.HandleFilterProgress(progress)
+	if !isAccepted {
+		s.block()
+	}
+	return isAccepted && !s.isClosed
 }
 
 // deliverRetainedEnd follows the last page, and reports whether the sink took the end marker.

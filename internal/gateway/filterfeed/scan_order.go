@@ -28,7 +28,7 @@ const (
 	stepsPerAge   = 16
 	minCutoffStep = 100 * time.Millisecond
 
-	// The first pass waits up to maxHeadDelay for the shards that have yet to report a head or a checkpoint.
+	// The first pass waits up to maxHeadDelay for the shards that have yet to report a head, a checkpoint or their retained messages.
 	maxHeadDelay     = 500 * time.Millisecond
 	headPollInterval = 2 * time.Millisecond
 	// ageScanCostBytes is the cost of a scan of the first pass, whose result has messages only after a gap.
@@ -131,7 +131,7 @@ func (s *Subscription) finishPass() {
 func (s *Subscription) isHeadMissing() bool {
 	t := s.feed.tier
 	for index := 0; index < len(s.cursors) && t.clock.Now-s.openedAt < maxHeadDelay; index++ {
-		isUnknown := s.cursors[index].state == cursorUnset || s.feed.shards[index].generation == 0
+		isUnknown := s.cursors[index].state == cursorUnset || s.cursors[index].isHeld || s.feed.shards[index].generation == 0
 		if isUnknown && t.routes.GetLeader(s.feed.partition.GetShard(index)) != nil {
 			return true
 		}

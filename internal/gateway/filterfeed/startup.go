@@ -40,7 +40,7 @@ type startup struct {
 	// pageBytes is a moving average.
 	pageBytes int
 
-	readsRetained, isScheduled bool
+	readsRetained, readsSuccessors, isScheduled bool
 }
 
 // shardStartup has one read at a time.
@@ -140,6 +140,9 @@ func (p *shardStartup) deliverAnswer() bool {
 			return false
 		}
 		isComplete = p.retained.isLastPage
+		if isComplete && !p.deliverShardEnd() {
+			return false
+		}
 	}
 	if isComplete {
 		u.releaseShard(p.shardIndex)

@@ -19,7 +19,8 @@ type filterState struct {
 	start      wire.Start
 	checkpoint string
 	// retained is set from a wire.StartRetained to its end marker.
-	retained subscription.RetainedCursor
+	retained           subscription.RetainedCursor
+	requestsSuccessors bool
 	// provisionalShards got a provisional cursor from the confirmation at confirmedAt.
 	provisionalShards map[wire.ShardID]bool
 	confirmedAt       time.Duration
@@ -65,7 +66,10 @@ func (f *filterState) appendSubscribe(buffer []byte, s *Subscription, egress *Co
 		Filter: []byte(s.topic), Checkpoint: []byte(f.checkpoint), Cursors: f.listCursors(egress),
 	}
 	if f.retained != nil {
-		frame.Retained = f.retained.EncodeProgress()
+		if f.requestsSuccessors {
+			frame.Retained = frame.Retained.Add(0, wire.SuccessorRequestKey)
+		}
+		frame.Retained = append(frame.Retained, f.retained.EncodeProgress()...)
 	} else if s.isConfirmed {
 		// A shard that the confirmation gave no cursor must not skip what it has accepted since.
 		frame.Start = wire.StartEarliest
@@ -102,7 +106,11 @@ func (c *Core) handleFilterFrame(now time.Duration, s *Subscription, frameType w
 
 func (f *filterState) advanceToMessage(frame *wire.FilterMessage) subscription.Verdict {
 	if f.retained != nil && frame.IsRetained() {
-		return f.retained.AdvanceToRetained(frame.Span.Shard, frame.Topic)
+		key := frame.Topic
+		if f.requestsSuccessors {
+			key = wire.MakeMessageKey(frame.Topic, frame.Position)
+		}
+		return f.retained.AdvanceToRetained(frame.Span.Shard, key)
 	}
 	verdict := f.cursor.Check(frame.Span, false)
 	if verdict == subscription.Accepted {
@@ -115,6 +123,9 @@ func (f *filterState) advanceToMessage(frame *wire.FilterMessage) subscription.V
 func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *wire.FilterProgress) {
 	event := Event{Kind: EventProgress, Context: s.context, Content: frame.Spans}
 	switch {
+	case frame.Kind == wire.ProgressRetainedShardEnd:
+		s.filter.retained.FinishShards(frame.Spans)
+		return
 	case frame.Kind == wire.ProgressGap:
 		event.Kind, event.Reason = EventGap, frame.Gap
 	case frame.Kind == wire.ProgressConfirmation && !s.isConfirmed:

@@ -8,10 +8,10 @@ import (
 )
 
 // RetainedCursor tracks a filter's retained messages until their end marker. It holds each shard's last
-// topic, or wire.AfterAllTopics once the shard's live messages have begun.
+// topic or key, or at least wire.AfterAllTopics once the shard's live messages have begun.
 type RetainedCursor map[wire.ShardID]string
 
-// AdvanceToRetained processes a retained message.
+// AdvanceToRetained processes a retained message, by its topic or its wire.MakeMessageKey.
 func (c RetainedCursor) AdvanceToRetained(shard wire.ShardID, topic []byte) Verdict {
 	if string(topic) <= c[shard] {
 		return Duplicate
@@ -24,7 +24,16 @@ func (c RetainedCursor) AdvanceToRetained(shard wire.ShardID, topic []byte) Verd
 // It accepts a nil receiver.
 func (c RetainedCursor) AdvanceToLive(shard wire.ShardID) {
 	if c != nil {
-		c[shard] = wire.AfterAllTopics
+		c[shard] = max(c[shard], wire.AfterAllTopics)
+	}
+}
+
+// FinishShards processes a wire.ProgressRetainedShardEnd. It accepts a nil receiver.
+func (c RetainedCursor) FinishShards(ends wire.Spans) {
+	for span := range ends.All() {
+		if c != nil {
+			c[span.Shard] = wire.MakeShardEndKey(span.GetEnd())
+		}
 	}
 }
 
@@ -32,7 +41,7 @@ func (c RetainedCursor) AdvanceToLive(shard wire.ShardID) {
 func (c RetainedCursor) EncodeProgress() (progress wire.RetainedProgress) {
 	for _, shard := range slices.Sorted(maps.Keys(c)) {
 		maxTopicBytes := max(wire.MaxRetainedProgressBytes/len(c)-wire.RetainedProgressOverheadBytes, 0)
-		progress = progress.Add(shard, c[shard][:min(len(c[shard]), maxTopicBytes)])
+		progress = progress.Add(shard, wire.CutRetainedKey(c[shard], maxTopicBytes))
 	}
 	return progress
 }

@@ -1,0 +1,96 @@
+package topic
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// successorPage builds a page in which each retained message is followed by its topic's later messages before endOffset.
+type successorPage struct {
+	shard          *Shard
+	endOffset      uint64
+	messages       []wire.RetainedMessage
+	remainingBytes int
+}
+
+// addSuccessors extends list, and ends it earlier if it grows too large. It returns false if this replica lacks a successor.
+func (s *Shard) addSuccessors(list *wire.RetainedList, command wire.ListRetainedCommand, endOffset uint64) bool {
+	page := successorPage{shard: s, endOffset: endOffset, remainingBytes: retainedPageBytes}
+	// The topic of the previous page continues even if its retained message has been replaced since.
+	name, position, isMessageKey := wire.SplitMessageKey(command.AfterTopic)
+	if isMessageKey && isValidName(name) && filter.Match(command.Filter, name) && !page.readSuccessors(name, position) {
+		return false
+	}
+	for _, retained := range list.Messages {
+		if page.remainingBytes <= 0 {
+			break
+		}
+		page.addMessage(retained)
+		if !page.readSuccessors(retained.Topic, retained.Position) {
+			return false
+		}
+	}
+	list.Messages = page.messages
+	if page.remainingBytes <= 0 {
+		last := page.messages[len(page.messages)-1]
+		list.ContinueAfter = wire.MakeMessageKey(last.Topic, last.Position)
+	}
+	return true
+}
+
+func (p *successorPage) addMessage(message wire.RetainedMessage) {
+	p.messages = append(p.messages, message)
+	p.remainingBytes -= len(message.Topic) + len(message.Content)
+}
+
+// readSuccessors adds all of a topic's messages that follow after, or leaves no remainingBytes. It returns false if one is missing.
+func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
+	s := p.shard
+	// Within a window of the re-creation, the earlier generation's successors would still be stored.
+	if wire.GetGeneration(after) < s.config.Generation && s.now < s.config.Retention {
+		after = wire.Position{Epoch: wire.MakeEpoch(s.config.Generation, 0)}
+		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapLost))
+	}
+	_, record := s.topics.find(name)
+	if record == nil || !after.Before(s.getHead(record)) {
+		return true
+	}
+	if epoch := s.getHead(record).Epoch; after.Epoch != epoch {
+		after = wire.Position{Epoch: epoch}
+	}
+	lastSequence := p.findLastSequence(name, record, after.Sequence)
+	for after.Sequence < lastSequence && p.remainingBytes > 0 {
+		read := s.Read(name, after, p.remainingBytes, s.CountMissingBytes() == 0, nil)
+		if read.Status != ReadServed || read.Cursor == after && len(read.Contents) == 0 {
+			return false
+		}
+		if read.Cursor != after {
+			p.addMessage(wire.MakeSuccessorGap(name, read.Cursor, max(read.Gap, wire.GapExpired)))
+		}
+		after = read.Cursor
+		for _, content := range read.Contents {
+			if after.Sequence >= lastSequence || p.remainingBytes <= 0 {
+				break
+			}
+			after.Sequence++
+			p.addMessage(wire.RetainedMessage{Topic: name, Position: after, Content: bytes.Clone(content)})
+		}
+	}
+	return true
+}
+
+// findLastSequence returns that of the topic's last message before endOffset, or afterSequence if that is higher. A message
+// without an offset counts as earlier, since Read then reports it.
+func (p *successorPage) findLastSequence(name []byte, record *topicRecord, afterSequence uint64) uint64 {
+	if record.chain.GetHeadOffset() < p.endOffset {
+		return record.chain.Sequence
+	}
+	removedOffset, _ := p.shard.removals.findRemovedOffset(name)
+	return afterSequence + uint64(sort.Search(int(record.chain.Sequence-afterSequence), func(index int) bool {
+		offset, gap := p.shard.store.FindOffset(&record.chain, afterSequence+uint64(index)+1, removedOffset)
+		return gap == wire.GapNone && offset >= p.endOffset
+	}))
+}
