@@ -20,6 +20,9 @@ const (
 	checkpointRetryDelay      = 50 * time.Millisecond
 )
 
+// errSaveNeedsRepetition answers a save that restores a checkpoint or moves it back.
+var errSaveNeedsRepetition error = &clientcore.StatusError{Status: wire.StatusRetry}
+
 type checkpointWriter struct {
 	name     string
 	interval time.Duration
@@ -166,7 +169,11 @@ func (s *Subscription) startSaving() {
 			case <-ctx.Done():
 				return
 			}
-			if err := s.attemptSave(ctx, s.progress.copyCursor()); err != nil && ctx.Err() == nil {
+			err := s.attemptSave(ctx, s.progress.copyCursor())
+			if errors.Is(err, errSaveNeedsRepetition) {
+				err = s.attemptSave(ctx, s.progress.copyCursor())
+			}
+			if err != nil && ctx.Err() == nil {
 				s.conn.core.GetLogger().Warn("checkpoint not saved", "checkpoint", w.name, "filter", s.topic, "error", err)
 			}
 		}

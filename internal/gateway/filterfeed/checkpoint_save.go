@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hivelane/hivelane/internal/base/bitset"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -19,31 +20,47 @@ import (
 // reversals is answered StatusRetry, and they are applied only if the client then saves again, and their records are
 // still unchanged. A client that has left the connection does not.
 
-// maxSaveHistoryCount bounds a SaveHistory, which is emptied on overflow.
-const maxSaveHistoryCount = 1024
+// These bound the maps of a SaveHistory, each of which is emptied on overflow.
+const (
+	maxSavedCheckpointCount = 64
+	maxDeferredDigestCount  = 1024
+)
 
-// SaveHistory is what one connection has done with each checkpoint, by its key. The zero value is empty.
-type SaveHistory struct{ byKey map[string]saveRecord }
-
-type saveRecord struct {
-	hasSaved bool
-	// reversalDigest identifies the records whose reversal the last answer has deferred, or is 0.
-	reversalDigest uint64
+// SaveHistory is what one connection has done with checkpoints. The zero value is empty.
+type SaveHistory struct {
+	// savedShards has, by a checkpoint's key, the shards on which the connection has written a cursor.
+	savedShards map[string]*bitset.Set
+	// deferredDigests identifies the reversals that were answered StatusRetry, with the answerCount at that time.
+	deferredDigests map[uint64]uint64
+	answerCount     uint64
 }
 
-func (h *SaveHistory) put(key []byte, record saveRecord) {
-	if h.byKey == nil || len(h.byKey) == maxSaveHistoryCount {
-		h.byKey = make(map[string]saveRecord)
+func (h *SaveHistory) ensureSavedShards(key []byte) *bitset.Set {
+	if h.savedShards[string(key)] == nil {
+		if h.savedShards == nil || len(h.savedShards) == maxSavedCheckpointCount {
+			h.savedShards = make(map[string]*bitset.Set)
+		}
+		h.savedShards[string(key)] = new(bitset.Set)
 	}
-	h.byKey[string(key)] = record
+	return h.savedShards[string(key)]
+}
+
+func (h *SaveHistory) recordDeferral(digest uint64) {
+	if h.deferredDigests == nil || len(h.deferredDigests) == maxDeferredDigestCount {
+		h.deferredDigests = make(map[uint64]uint64)
+	}
+	h.answerCount++
+	h.deferredDigests[digest] = h.answerCount
 }
 
 // checkpointSave collects the results of one SaveCheckpoint.
 type checkpointSave struct {
 	tier    *Feeds
 	history *SaveHistory
-	// previous is the checkpoint's entry in history when the request arrived, and next that from its answer on.
-	previous, next saveRecord
+	// priorAnswerCount is history.answerCount when the request arrived.
+	priorAnswerCount uint64
+	// deferredDigest is 0 unless the answer defers reversals.
+	deferredDigest uint64
 	// command is the write of a cursor without its Expected and Value, and nameCommand that of the name record.
 	command, nameCommand wire.RecordCommand
 	// reversals wait until readCount is 0. pendingCount also counts the writes.
@@ -78,7 +95,7 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 	}
 	key := makeCheckpointKey(principal, request.Filter, request.Checkpoint)
 	// The extra counts keep an immediate result from completing the save early.
-	save := &checkpointSave{tier: feeds, history: history, previous: history.byKey[string(key)], readCount: 1, pendingCount: 1, done: done}
+	save := &checkpointSave{tier: feeds, history: history, priorAnswerCount: history.answerCount, readCount: 1, pendingCount: 1, done: done}
 	if isDeletion {
 		save.command.Operation, save.nameCommand.Operation = wire.RecordDelete, wire.RecordDelete
 		for shard := range feeds.shardCount {
@@ -117,6 +134,9 @@ func (s *checkpointSave) isDeletion() bool { return s.command.Operation == wire.
 func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	s := c.save
 	if c.isRead {
+		if status == wire.StatusAcknowledged && !s.isDeletion() {
+			s.history.ensureSavedShards(s.command.Key).Add(int(c.cursor.Shard))
+		}
 		s.HandleResult(tag, status, position, value)
 		return
 	}
@@ -141,7 +161,8 @@ func (c *cursorSave) isReversal(stored wire.Spans) bool {
 	for span := range stored.All() {
 		return span.GetEnd().Compare(c.cursor.GetEnd()) > 0
 	}
-	return c.save.previous.hasSaved
+	savedShards := c.save.history.savedShards[string(c.save.command.Key)]
+	return savedShards != nil && savedShards.Contains(int(c.cursor.Shard))
 }
 
 func (c *cursorSave) write() {
@@ -160,15 +181,19 @@ func (s *checkpointSave) finishRead() {
 	if s.readCount > 0 {
 		return
 	}
-	s.next = saveRecord{hasSaved: !s.isDeletion()}
-	if digest := s.computeReversalDigest(); digest != 0 && digest != s.previous.reversalDigest {
-		s.next = saveRecord{hasSaved: s.previous.hasSaved, reversalDigest: digest}
+	digest := s.computeReversalDigest()
+	if answerNumber, found := s.history.deferredDigests[digest]; digest != 0 && (!found || answerNumber > s.priorAnswerCount) {
+		s.deferredDigest = digest
 		s.recordStatus(wire.StatusRetry, []byte("the request deletes a stored cursor, moves one back or restores one; repeat it to confirm"))
 	} else {
+		delete(s.history.deferredDigests, digest)
 		for _, reversal := range s.reversals {
 			reversal.write()
 		}
 		s.writeName()
+		if s.isDeletion() {
+			delete(s.history.savedShards, string(s.command.Key))
+		}
 	}
 	s.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
 }
@@ -176,7 +201,7 @@ func (s *checkpointSave) finishRead() {
 // computeReversalDigest returns 0 if there is no reversal.
 func (s *checkpointSave) computeReversalDigest() (digest uint64) {
 	for _, reversal := range s.reversals {
-		encoded := wire.AppendPosition(wire.AppendUint16(nil, uint16(reversal.cursor.Shard)), wire.Position(reversal.version))
+		encoded := wire.AppendPosition(wire.AppendUint16(bytes.Clone(s.command.Key), uint16(reversal.cursor.Shard)), wire.Position(reversal.version))
 		digest += xxhash.Sum64(wire.AppendBool(encoded, s.isDeletion()))
 	}
 	return digest
@@ -210,7 +235,9 @@ func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.
 		if s.status == wire.StatusSubjectQuota && s.detail == "" {
 			s.detail = fmt.Sprintf("it has %d checkpoints, or its share of a shard's records", maxCheckpointCount)
 		}
-		s.history.put(s.command.Key, s.next)
+		if s.deferredDigest != 0 {
+			s.history.recordDeferral(s.deferredDigest)
+		}
 		s.done(s.status, s.detail)
 	}
 }

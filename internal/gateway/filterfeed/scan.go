@@ -248,6 +248,9 @@ const (
 	scanCompleted scanOutcome = iota
 	// After scanFailed, the scan asks another replica.
 	scanFailed
+	// After scanDiscarded, whose result met a full sink, the shard keeps its turn. The same shards could otherwise
+	// lose theirs in every rotation.
+	scanDiscarded
 	// After scanFoundGap, the subscription's gapBatch continues the shard.
 	scanFoundGap
 )
@@ -267,6 +270,9 @@ func (sc *scan) finish(outcome scanOutcome) {
 	}
 	switch outcome {
 	case scanFailed:
+		s.retries.Push(sc)
+	case scanDiscarded:
+		sc.round.Reset()
 		s.retries.Push(sc)
 	case scanCompleted:
 		sc.endFirstRound()
@@ -363,8 +369,12 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 			return scanFoundGap
 		}
 		s.deliverRange(index, result)
-		if !s.isClosed && cursor.get() == result.Range.GetEnd() {
+		switch {
+		case s.isClosed:
+		case cursor.get() == result.Range.GetEnd():
 			s.recordDeferral(index, result)
+		case s.isBlocked && cursor.get() == sc.requested:
+			return scanDiscarded
 		}
 	}
 	return scanCompleted

@@ -119,3 +119,22 @@ func TestFilterThatIsFasterThanItsPublishersMissesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestGroupThatIsFasterThanItsPublishersMissesNothing(t *testing.T) {
+	const publishInterval, pausedCount, messageCount, payloadBytes = 2500 * time.Microsecond, 2400, 6000, 8000
+	testScenario(t, func(config *Config) { config.ShardCount, config.Retention = 64, 12*time.Second }, func(s *Simulation) {
+		g := newGroupService(s)
+		g.maxHandlingTime, g.handler = time.Microsecond, groupHandler{batchSize: 10, minHandlingTime: 8 * publishInterval}
+		for index := range messageCount {
+			if index == pausedCount {
+				g.startWorker()
+			}
+			s.clients[0].publish(fmt.Sprint("job/", index%5000), payloadBytes, func(wire.Position, error) {})
+			s.runFor(publishInterval)
+		}
+		s.runFor(8 * time.Second)
+		if len(g.gapCounts) > 0 || len(g.finishedAt) != messageCount {
+			s.abortf("handled %d messages and got notices for %d shards, expected %d and none", len(g.finishedAt), len(g.gapCounts), messageCount)
+		}
+	})
+}
