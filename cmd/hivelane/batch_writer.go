@@ -1,14 +1,23 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"io"
+	"slices"
 	"sync"
+	"time"
 )
 
-// maxBatchBytes bounds what a batchWriter queues during one write. Above it, Write waits.
-const maxBatchBytes = 256 << 10
+const (
+	// maxBatchBytes bounds what a batchWriter queues during one write. Above it, Write waits.
+	maxBatchBytes = 256 << 10
+	// maxWriteBytes lets a slow reader show progress within a batch.
+	maxWriteBytes = 16 << 10
+)
 
-// batchWriter writes from its own goroutine: at once when it is idle, and otherwise, in one call, all
+// batchWriter writes from its own goroutine: at once when it is idle, and otherwise, in one batch, all
 // that was queued during the previous write.
 type batchWriter struct {
 	output io.Writer
@@ -33,7 +42,7 @@ func newBatchWriter(output io.Writer) *batchWriter {
 func (w *batchWriter) Write(data []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.queued) >= maxBatchBytes {
+	for len(w.queued) >= maxBatchBytes && w.err == nil {
 		w.changed.Wait()
 	}
 	if w.err != nil {
@@ -51,15 +60,18 @@ func (w *batchWriter) writeQueued() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for len(w.queued) > 0 {
-		batch, err := w.queued, w.err
+		batch := w.queued
 		w.queued, w.spare = w.spare[:0], batch
 		w.changed.Broadcast()
-		w.mutex.Unlock()
-		if err == nil {
-			_, err = w.output.Write(batch)
+		for part := range slices.Chunk(batch, maxWriteBytes) {
+			err := w.err
+			w.mutex.Unlock()
+			if err == nil {
+				_, err = w.output.Write(part)
+			}
+			w.mutex.Lock()
+			w.err, w.writtenBytes = cmp.Or(w.err, err), w.writtenBytes+int64(len(part))
 		}
-		w.mutex.Lock()
-		w.err, w.writtenBytes = err, w.writtenBytes+int64(len(batch))
 	}
 	w.isWriting = false
 	w.changed.Broadcast()
@@ -69,10 +81,29 @@ func (w *batchWriter) writeQueued() {
 func (w *batchWriter) Flush() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for target := w.queuedBytes; w.writtenBytes < target; {
+	for target := w.queuedBytes; w.writtenBytes < target && w.err == nil; {
 		w.changed.Wait()
 	}
 	return w.err
+}
+
+// failOnStall fails the writer if its output accepts none of the queued bytes for timeout. It returns then, or when ctx ends.
+func (w *batchWriter) failOnStall(ctx context.Context, timeout time.Duration) {
+	for {
+		queuedBytes, writtenBytes := w.getTotals()
+		select {
+		case <-time.After(timeout):
+		case <-ctx.Done():
+			return
+		}
+		if _, laterBytes := w.getTotals(); writtenBytes < queuedBytes && laterBytes == writtenBytes {
+			break
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.err = cmp.Or(w.err, fmt.Errorf("stdout was not read for %v after the signal; %d bytes were not written", timeout, w.queuedBytes-w.writtenBytes))
+	w.changed.Broadcast()
 }
 
 func (w *batchWriter) getTotals() (queuedBytes, writtenBytes int64) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// flushTimeout limits the wait for a handler whose write to stdout blocks.
+	// flushTimeout limits the wait for a running handler, and after a signal that for a stdout that is not read.
 	flushTimeout = 5 * time.Second
 	// maxBufferedSpan limits the range of the timestamps that wait for stdout. The SDK reports the lag of the message
 	// in the handler, so older ones in the buffer would be missing from it.
@@ -53,6 +53,8 @@ type messagePrinter struct {
 	output      *batchWriter
 	pipe        *pipeBacklog
 	diagnostics io.Writer
+	// interrupted is closed by the first signal.
+	interrupted <-chan struct{}
 
 	// mutex guards the remaining fields.
 	mutex        sync.Mutex
@@ -65,11 +67,23 @@ type messagePrinter struct {
 
 func newMessagePrinter(command *cobra.Command, options *subOptions, stop context.CancelCauseFunc) *messagePrinter {
 	output := newBatchWriter(command.OutOrStdout())
-	return &messagePrinter{options: options, stop: stop, output: output, pipe: newPipeBacklog(output), diagnostics: command.ErrOrStderr()}
+	return &messagePrinter{
+		options: options, stop: stop, output: output, pipe: newPipeBacklog(output), diagnostics: command.ErrOrStderr(),
+		interrupted: command.Context().Done(),
+	}
 }
 
 // run prints until ctx ends, and then prints how far each filter got.
 func (p *messagePrinter) run(ctx context.Context, conn *client.Conn, sources []*messageSource) error {
+	running, finish := context.WithCancel(context.WithoutCancel(ctx))
+	defer finish()
+	go func() {
+		select {
+		case <-p.interrupted:
+			p.output.failOnStall(running, flushTimeout)
+		case <-running.Done():
+		}
+	}()
 	var group sync.WaitGroup
 	for _, source := range sources {
 		group.Go(func() { p.subscribe(ctx, conn, source) })
