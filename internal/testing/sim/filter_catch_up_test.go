@@ -16,6 +16,7 @@ type bufferedReader struct {
 	state                                     *clientcore.Subscription
 	bufferLimit, bufferedCount, receivedCount int
 	isPaused                                  bool
+	confirmedCursorCount                      int
 	gapShards                                 map[wire.ShardID]bool
 }
 
@@ -33,6 +34,10 @@ func (s *Simulation) addBufferedReader(start wire.Start, bufferLimit int) *buffe
 
 func (r *bufferedReader) handleReaderEvent(event clientcore.Event) {
 	switch event.Kind {
+	case clientcore.EventSubscribed:
+		for range wire.Spans(event.Content).All() {
+			r.confirmedCursorCount++
+		}
 	case clientcore.EventMessage:
 		r.receivedCount++
 		r.bufferedCount++
@@ -135,6 +140,39 @@ func TestGroupThatIsFasterThanItsPublishersMissesNothing(t *testing.T) {
 		s.runFor(8 * time.Second)
 		if len(g.gapCounts) > 0 || len(g.finishedAt) != messageCount {
 			s.abortf("handled %d messages and got notices for %d shards, expected %d and none", len(g.finishedAt), len(g.gapCounts), messageCount)
+		}
+	})
+}
+
+func TestFilterHasACursorForAShardWithoutARoute(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount, config.BrokerCount = 16, 5 }, func(s *Simulation) {
+		topics := listTripTopics(s.config.ShardCount)
+		for _, topic := range topics {
+			s.mustPublish(s.clients[0], topic)
+		}
+		s.runFor(time.Second)
+		members := s.listMembers()
+		for _, member := range members {
+			member.process.Pause()
+		}
+		for _, gateway := range s.selectNodes(wire.RoleEgress) {
+			gateway.crash(false)
+			gateway.start()
+		}
+		reader := s.addBufferedReader(wire.StartNext, 100)
+		if !s.runUntil(20*time.Second, func() bool { return reader.confirmedCursorCount > 0 }) || reader.confirmedCursorCount != len(topics) {
+			s.abortf("the confirmation has %d cursors, expected %d", reader.confirmedCursorCount, len(topics))
+		}
+		for _, member := range members {
+			member.process.Resume()
+		}
+		s.waitUntilRepaired()
+		for _, topic := range topics {
+			s.publishUntilAcknowledged(s.clients[0], topic)
+		}
+		s.runFor(5 * time.Second)
+		if reader.receivedCount != len(topics) || len(reader.gapShards) > 0 {
+			s.abortf("received %d messages and notices for %d shards, expected %d and none", reader.receivedCount, len(reader.gapShards), len(topics))
 		}
 	})
 }
