@@ -4,7 +4,7 @@
 - **Test:** `TestRepeatedPublishIsStoredOnce` in `internal/gateway/mqtt`
 - **Known issue:** A QoS 1 publish that a client repeats after a reconnect can be stored twice, under two positions; use QoS 2 or `producer_id`. At QoS 2 that remains only if the gateway dies within 0.2 s of the publish, and the client repeats it after the retention window (3 minutes before `finalize`).
 
-From the project's earlier records. Both cases were reproduced in the simulator, with a gateway that dies between the store and its answer.
+From the project's earlier records. QoS 1 was reproduced on real processes, and both cases in the simulator, with a gateway that dies between the store and its answer.
 
 ## QoS 1: no fix is possible
 
