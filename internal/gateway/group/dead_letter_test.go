@@ -79,9 +79,8 @@ func TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName(t *testing.T
 	w.expectBatch("")
 }
 
-func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
-	h := newHarnessWithMemoryLimit(t, time.Hour, 0, 4<<20)
-	h.publish(0, "older")
+// startSharedSubscription joins as an MQTT client does.
+func (h *harness) startSharedSubscription() *worker {
 	w := &worker{harness: h}
 	h.runOnGateway(func() {
 		w.member, _ = h.gateway.Groups.Join(w, group.JoinRequest{
@@ -90,13 +89,19 @@ func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
 		})
 	})
 	h.runFor(300 * time.Millisecond)
-	w.closeMember(group.Left)
+	return w
+}
+
+func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
+	h := newHarnessWithMemoryLimit(t, time.Hour, 0, 4<<20)
+	h.publish(0, "older")
+	h.startSharedSubscription().closeMember(group.Left)
 	for round := 0; round < 80 && h.countRecords(wire.GroupLeasePrefix+workGroupID) > 0; round++ {
 		h.abandonGroups(10)
 	}
 	h.checkEqual("leases", h.countRecords(wire.GroupLeasePrefix+workGroupID), 0)
 	h.publish(0, "next")
-	w = h.startWorker()
+	w := h.startWorker()
 	h.runFor(time.Second)
 	w.finishBatch(wire.GroupAcknowledged, w.takeBatch()...)
 	w.expectBatch("next#1")

@@ -1,0 +1,61 @@
+package group_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestValidMessageOutlastsALongOutage(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	reader, w := h.startDeadLetterReader(), h.startWorker()
+	isAvailable, handledCount := false, 0
+	w.isValid = func(string) bool {
+		if isAvailable {
+			handledCount++
+		}
+		return isAvailable
+	}
+	h.publish(0, "valid")
+	h.runFor(3 * time.Minute)
+	isAvailable = true
+	h.runFor(5 * time.Second)
+	h.checkEqual("handled messages and dead letters", handledCount+len(reader.received), 1)
+	knownbug.Expect(t, "K6", handledCount == 0, "the dead letters are %v", reader.received)
+
+	_, err := h.redeliverDeadLetters()
+	h.checkEqual("handled messages and error after a redelivery", []any{handledCount, err}, "[1 <nil>]")
+}
+
+func TestSharedSubscriptionEndsWithItsLastMember(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.startSharedSubscription().closeMember(group.Left)
+	h.publish(0, "earlier")
+	w := h.startSharedSubscription()
+	h.publish(0, "later")
+	received := w.takeBatch()
+	h.checkEqual("last delivery", received[len(received)-1], "later#1")
+	knownbug.Expect(t, "K15", len(received) == 2, "a new member got %v", received)
+}
+
+func TestDrainThatTimesOutRepeatsNoCall(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	slow := h.startWorker()
+	slow.mayFail = true
+	h.publish(0, "slow")
+	slow.expectBatch("slow#1")
+	other := h.addGateway().startWorker()
+	h.runOnGateway(func() { slow.member.Drain(nil) })
+	h.runFor(19 * time.Second)
+	h.runOnGateway(h.gateway.Groups.InterruptMembers)
+	h.runFor(wire.DefaultGroupTimeout - time.Second)
+	other.expectBatch("")
+	h.publish(0, "next")
+	h.runFor(2 * time.Second)
+	received := other.takeBatch()
+	h.checkEqual("last delivery", string(received[len(received)-1].content.Payload), "next")
+	knownbug.Expect(t, "K18", len(received) == 2, "the other member got %v", received)
+}

@@ -1,0 +1,11 @@
+# K24: no limit applies per address
+
+- **State:** no bug
+- **Test:** None
+- **Change:** None.
+
+From the project's earlier records.
+
+It is a missing facility that no promise names. X17 says that new clients are closed at the connection limit while the peer and admin ports work, and X18 that a connection without a token ends after at most 20 s.
+X14 concerns principals, which a connection without a valid token does not have. Phones share the addresses of carriers and of the load balancer, so a default limit per address would refuse legitimate clients.
+[Security](../docs/security.md#what-is-not-protected) names the load balancer as the place for it.
