@@ -32,6 +32,8 @@ type conn struct {
 	isPeer            bool
 	// isReset is set once a write has found that the client is gone. Later writes discard their bytes.
 	isReset bool
+	// The socket's SO_LINGER is 0 while one of these is set.
+	resetsOnClose, resetsOnCrash bool
 
 	// readable is set while the socket may hold bytes.
 	readable bool
@@ -179,6 +181,7 @@ func (c *conn) notifyHandler() {
 // release writes what the kernel accepts, closes the socket and returns the buffers to their pools.
 func (c *conn) release() {
 	c.abandonedBytes = c.CountUnacknowledgedBytes()
+	c.SetResetOnCrash(false)
 	c.closed = true
 	c.writeUntilBlocked()
 	if c.codec != nil {

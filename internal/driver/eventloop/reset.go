@@ -39,7 +39,24 @@ func (c *conn) discardOutput() {
 // ResetOnClose implements stream.Resetter.
 func (c *conn) ResetOnClose() {
 	if !c.closed && c.ring == nil {
-		// If this fails, the connection ends in the usual way.
-		_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		c.resetsOnClose = true
+		c.updateLinger()
 	}
+}
+
+// SetResetOnCrash implements stream.CrashResetter.
+func (c *conn) SetResetOnCrash(isEnabled bool) {
+	if isEnabled != c.resetsOnCrash && !c.closed && c.codec != nil && c.codec.tls != nil && c.codec.websocket == nil {
+		c.resetsOnCrash = isEnabled
+		c.updateLinger()
+	}
+}
+
+func (c *conn) updateLinger() {
+	var linger unix.Linger
+	if c.resetsOnClose || c.resetsOnCrash {
+		linger.Onoff = 1
+	}
+	// If this fails, the connection ends in the usual way.
+	_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &linger)
 }

@@ -12,3 +12,16 @@ func ResetOnClose(conn Conn) {
 		resetter.ResetOnClose()
 	}
 }
+
+// CrashResetter is implemented by a Conn that can choose how its connection ends if the process dies.
+type CrashResetter interface {
+	// SetResetOnCrash selects a reset instead of an end without TLS's close_notify. It has no effect without TLS, or on Close.
+	SetResetOnCrash(isEnabled bool)
+}
+
+// SetResetOnCrash calls the method of that name if conn has it.
+func SetResetOnCrash(conn Conn, isEnabled bool) {
+	if resetter, canReset := conn.(CrashResetter); canReset {
+		resetter.SetResetOnCrash(isEnabled)
+	}
+}

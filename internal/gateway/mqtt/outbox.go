@@ -223,6 +223,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		return c.replaceDelivery(next, reasonTooLarge)
 	case message.QoS > 0:
 		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
+		c.updateCrashReset()
 		if message.Duplicate && message.QoS == 2 {
 			c.retirePacketID(message.PacketID)
 		}
@@ -378,6 +379,7 @@ func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
 	}
 	delete(c.outbox.inFlight, packetID)
 	c.releaseInFlightMap()
+	c.updateCrashReset()
 	c.completeDelivery(&sent.origin)
 	if sent.kind == kindShared {
 		sent.subscription.member.acknowledge(&sent.origin)

@@ -62,6 +62,7 @@ func (l stockLibrary) formatCommand(gateway *devcluster.Node, role, topic string
 // stockProcess is a running client.
 type stockProcess struct {
 	name    string
+	pid     int
 	input   io.WriteCloser
 	exited  chan struct{}
 	exitErr error
@@ -79,6 +80,7 @@ func startStockProcess(t *testing.T, arguments []string) *stockProcess {
 	requireNoError(t, err)
 	command.Stderr = t.Output()
 	requireNoError(t, command.Start())
+	p.pid = command.Process.Pid
 	go func() {
 		defer close(p.exited)
 		for scanner := bufio.NewScanner(output); scanner.Scan(); {
