@@ -206,6 +206,12 @@ func (c *connection) buildWillCancellation(token uint64) wire.RecordCommand {
 	}
 }
 
+// buildWillDeletion needs will.isCreatedOnce. Clients that share a will topic would otherwise fill its shard with the
+// empty records of short connections.
+func (c *connection) buildWillDeletion() wire.RecordCommand {
+	return wire.RecordCommand{Operation: wire.RecordDelete, Key: formatWillKey(c.session.token)}
+}
+
 // settleWill ends or schedules the will of a closed connection.
 func (c *connection) settleWill(done func()) {
 	switch {
@@ -219,6 +225,10 @@ func (c *connection) settleWill(done func()) {
 			c.will.isDelayed = renewal.timeToLive > 0
 			c.will.isPending = c.will.isDelayed || !answer.isAcknowledged()
 			c.will.isUnsettled = answer.isOutage()
+			if !c.will.isPending && c.will.isCreatedOnce {
+				// The published will has left an empty record, which only a late copy of its creation needs.
+				c.server.proposeRecord(c.will.shard, c.buildWillDeletion(), func(result) {})
+			}
 			done()
 		})
 	}
@@ -262,8 +272,7 @@ func (c *connection) closeAfterWillCancellation() {
 func (c *connection) cancelWill(deadline time.Duration, done func()) {
 	s, command := c.server, c.buildWillCancellation(c.session.token)
 	if c.will.isCreatedOnce {
-		// Clients that share a will topic would otherwise fill its shard with the empty records of short connections.
-		command = wire.RecordCommand{Operation: wire.RecordDelete, Key: command.Key}
+		command = c.buildWillDeletion()
 	}
 	s.proposeRecord(c.will.shard, command, func(answer result) {
 		c.will.isPending = !answer.isAcknowledged()

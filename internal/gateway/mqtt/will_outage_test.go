@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,18 +148,21 @@ func TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable(t *testing.T) {
 	}
 }
 
-func TestEndedWillsDoNotFillTheirShard(t *testing.T) {
-	n := newSingleNode(gateway.Config{})
-	// A shard has 50,000 records, and these connections take less than a minute.
-	for index := range 51_000 {
-		conn := n.open()
-		conn.handler.HandleData(encodePackets(makeConnect("sensor", withWill("offline", 0))))
-		n.run(200 * time.Microsecond)
-		if len(conn.written) < 4 || conn.written[3] != 0 {
-			t.Fatalf("connection %d received %x, expected a successful CONNACK", index, conn.written)
+func TestEndedWillsLeaveNoRecords(t *testing.T) {
+	for _, isNormal := range []bool{true, false} {
+		n := newSingleNode(gateway.Config{})
+		countWillRecords := func() int {
+			state, _ := n.engine.Broker.FindLedState(0)
+			return len(slices.Collect(state.ListRecords("mqtt/will/")))
 		}
-		conn.handler.HandleData(encodePackets(new(packets.Disconnect)))
+		conn := n.open()
+		conn.deliver(t, encodePackets(makeConnect("sensor", withWill("offline", 0))))
+		checkEqual(t, "records of a connected client's will", countWillRecords(), 1)
+		if isNormal {
+			conn.deliver(t, encodePackets(new(packets.Disconnect)))
+		}
 		conn.handler.HandleClose(nil)
-		n.run(200 * time.Microsecond)
+		n.run(10 * time.Millisecond)
+		checkEqual(t, fmt.Sprint("records after a close with isNormal=", isNormal), countWillRecords(), 0)
 	}
 }
