@@ -89,11 +89,14 @@ func (t *Trunks) takeOver(r *route) {
 	t.dialTrunk(r.remoteOwner, r.Slot, r.Generation+1)
 }
 
-func (t *Trunks) replaceOwner(owner *link.Peer) {
+// replaceOwner counts takeovers only if hasFailed.
+func (t *Trunks) replaceOwner(owner *link.Peer, hasFailed bool) {
 	ranking := t.rankSiblings()
 	for _, r := range t.table.routes {
 		if r.owner == owner && t.clock.Now >= r.nextTakeoverAt && t.shouldTakeOver(ranking, r) {
-			t.statistics.TakeoverCount++
+			if hasFailed {
+				t.statistics.TakeoverCount++
+			}
 			t.config.Logger.Debug("trunk taken over", "owner", owner.Info.Name, "machine", r.remoteOwner.Machine)
 			t.takeOver(r)
 		}
@@ -103,15 +106,15 @@ func (t *Trunks) replaceOwner(owner *link.Peer) {
 func (t *Trunks) replaceStalledOwners() {
 	for _, s := range t.owner.siblings {
 		if isStalled(s.peer) {
-			t.replaceOwner(s.peer)
+			t.replaceOwner(s.peer, true)
 		}
 	}
 }
 
 // replaceLostOwner does nothing just after this node's own pause, which is then the reason that the ring has ended.
-func (t *Trunks) replaceLostOwner(owner *link.Peer) {
+func (t *Trunks) replaceLostOwner(owner *link.Peer, hasFailed bool) {
 	if t.clock.Now-t.clock.ResumedAt > checkInterval {
-		t.replaceOwner(owner)
+		t.replaceOwner(owner, hasFailed)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -17,8 +18,9 @@ var errNoRing = errors.New("a frame for a trunk's owner or its sibling arrived o
 
 // sibling is a ring session. Its end invalidates its handle, so the chunks of a path never have a gap.
 type sibling struct {
-	peer   *link.Peer
-	handle wire.EndpointHandle
+	peer    *link.Peer
+	handle  wire.EndpointHandle
+	addedAt time.Duration
 }
 
 // ownerState is what a node needs to own trunks.
@@ -42,7 +44,7 @@ func (t *Trunks) handleRingFrame(frameType wire.Type, handler func(peer *link.Pe
 
 func (t *Trunks) addSibling(peer *link.Peer) {
 	t.owner.lastHandle++
-	added := sibling{peer: peer, handle: t.owner.lastHandle}
+	added := sibling{peer: peer, handle: t.owner.lastHandle, addedAt: t.clock.Now}
 	t.owner.siblings = append(t.owner.siblings, added)
 	for _, c := range t.owner.connections {
 		c.sendEndpoints()
@@ -53,11 +55,15 @@ func (t *Trunks) addSibling(peer *link.Peer) {
 }
 
 func (t *Trunks) removeSibling(peer *link.Peer) {
+	// Two nodes that dial each other at their start close one of the rings at once, which is no failure.
+	hasFailed := slices.ContainsFunc(t.owner.siblings, func(s sibling) bool {
+		return s.peer == peer && t.clock.Now-s.addedAt >= failover.BrokerLinkTimeout
+	})
 	t.owner.siblings = slices.DeleteFunc(t.owner.siblings, func(s sibling) bool { return s.peer == peer })
 	for _, c := range t.owner.connections {
 		c.sendEndpoints()
 	}
-	t.replaceLostOwner(peer)
+	t.replaceLostOwner(peer, hasFailed)
 	for _, r := range slices.Clone(t.table.routes) {
 		if r.owner == peer {
 			t.removeRoute(r, 0)

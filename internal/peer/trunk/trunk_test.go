@@ -392,3 +392,13 @@ func FuzzTrunkFrames(f *testing.F) {
 		fleet.ExpectAllDelivered()
 	})
 }
+
+func TestStartWithoutAFaultTakesNoTrunkOver(t *testing.T) {
+	for seed := range uint64(4) {
+		for _, hostCount := range []int{3, 7} {
+			if count := startFleet(t, seed, hostCount, 3, 1).sumStatistics().TakeoverCount; count > 0 {
+				t.Errorf("seed %d with %d hosts has %d takeovers, expected none", seed, hostCount, count)
+			}
+		}
+	}
+}
