@@ -19,9 +19,15 @@ const (
 	degradedMovePeriod = 10 * time.Second
 	// A gateway that paces its phones moves none in the first pacingTrialDuration, in which that may make it healthy.
 	pacingTrialDuration = 4 * time.Second
-	// A degraded or isolated gateway rejects a client for searchDuration. A client that still comes back has
-	// found no better gateway, and is admitted so that it gets its refusals and what survivors hold.
+	// A degraded gateway rejects a client for searchDuration. A client that still comes back has found no better one.
 	searchDuration = 500 * time.Millisecond
+	// An isolated gateway delivers little or nothing, so it also outwaits a degraded one and two of the SDK's redial delays.
+	// It then admits the client, so that it gets its refusals and what survivors hold.
+	isolatedSearchDuration = searchDuration + 2*time.Second
+	// A client that returns to an isolated gateway after more than its longest redial delay has had another one meanwhile,
+	// and searches again.
+	serviceSearchExpiry = 1500 * time.Millisecond
+	searchExpiry        = time.Minute
 	// maxSearchingCount bounds the record of those clients. On overflow, clients are admitted.
 	maxSearchingCount = 100_000
 	// A client whose keepalive is fast enough for maxServiceHeartbeatInterval is taken for a service.
@@ -34,12 +40,15 @@ type mover struct {
 	drainPeriod time.Duration
 	// detail tells a client that is disconnected why.
 	detail string
-	// searchingSince has the producers that were rejected. It is nil while the gateway is healthy.
-	searchingSince map[uint64]time.Duration
+	// searches has the producers that were rejected. It is nil while the gateway is healthy.
+	searches map[uint64]search
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining                   []*Client
 	startedAt, nextAt, interval time.Duration
 }
+
+// search has the times of a producer's first and latest attempt to connect.
+type search struct{ startedAt, attemptedAt time.Duration }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
 // reconnect storm, and rejects new clients. Each connection ends goAwayTimeout after its request.
@@ -53,7 +62,7 @@ func (g *Gateway) isDraining() bool { return g.Health.GetStatus().State == healt
 func (g *Gateway) handleHealthChange(status health.Status) {
 	m := &g.mover
 	if status.State == health.Healthy {
-		m.remaining, m.searchingSince = nil, nil
+		m.remaining, m.searches = nil, nil
 		return
 	}
 	m.detail = "the gateway is " + status.String()
@@ -62,8 +71,8 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 		return
 	}
 	// A node that alternates between the two states must not restart each client's search.
-	if m.searchingSince == nil {
-		m.searchingSince = make(map[uint64]time.Duration)
+	if m.searches == nil {
+		m.searches = make(map[uint64]search)
 	}
 	if status.State == health.Isolated {
 		g.startMoves(0)
@@ -138,7 +147,7 @@ func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration)
 	if c.isPhone() && c.gateway.shouldKeepPhones() {
 		return true
 	}
-	if c.gateway.shouldRejectConnection(producer) {
+	if c.gateway.shouldRejectConnection(producer, c.isService) {
 		c.rejectConnection()
 		return false
 	}
@@ -146,16 +155,22 @@ func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration)
 }
 
 // shouldRejectConnection reports whether a connecting producer should try the other gateways first.
-func (g *Gateway) shouldRejectConnection(producer uint64) bool {
-	searchingSince := g.mover.searchingSince
-	since, found := searchingSince[producer]
-	if !found {
-		if searchingSince == nil || len(searchingSince) >= maxSearchingCount {
-			return false
-		}
-		since, searchingSince[producer] = g.Clock.Now, g.Clock.Now
+func (g *Gateway) shouldRejectConnection(producer uint64, isService bool) bool {
+	searches, now, isIsolated := g.mover.searches, g.Clock.Now, g.Health.GetStatus().State == health.Isolated
+	current, found := searches[producer]
+	if !found && (searches == nil || len(searches) >= maxSearchingCount) {
+		return false
 	}
-	return g.Clock.Now-since < searchDuration
+	absence := now - current.attemptedAt
+	if !found || isIsolated && (absence > searchExpiry || isService && absence > serviceSearchExpiry) {
+		current.startedAt = now
+	}
+	current.attemptedAt = now
+	searches[producer] = current
+	if isIsolated {
+		return now-current.startedAt < isolatedSearchDuration
+	}
+	return now-current.startedAt < searchDuration
 }
 
 func (c *Client) rejectConnection() { c.Disconnect(wire.StatusBusy, c.gateway.mover.detail) }

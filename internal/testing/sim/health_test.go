@@ -224,3 +224,27 @@ func TestPreemptedBrokerYieldsOnlyWhileTheOthersAreHealthy(t *testing.T) {
 		}
 	})
 }
+
+// A degraded gateway still delivers, and an isolated one does not.
+func TestClientsPreferADegradedGatewayToAnIsolatedOne(t *testing.T) {
+	configure := func(config *Config) { config.GatewayCount, config.CombinedCount, config.ClientCount = 2, 0, 12 }
+	testScenario(t, configure, func(s *Simulation) {
+		s.subscribeToAllTopics()
+		s.startSteadyWorkload()
+		isolated, degraded := s.getGateway(0), s.getGateway(1)
+		heal := s.blockTraffic(listAddresses(isolated), listAddresses(s.listNodesExcept(isolated)...), false)
+		s.runFor(4 * time.Second)
+		for range 2 {
+			stop := s.startBottleneck(degraded, bottleneck{delay: 400 * time.Millisecond, isRamp: true})
+			s.runFor(8 * time.Second)
+			s.expectHealth(health.Status{State: health.Degraded, Reason: health.ReasonOutlier}, degraded)
+			if count := isolated.engine.Egress.GetStatistics().SubscriptionCount; count > 0 {
+				s.abortf("the isolated gateway has %d subscriptions, expected none", count)
+			}
+			stop()
+			s.runFor(40 * time.Second)
+			s.expectHealth(health.Status{}, degraded)
+		}
+		heal()
+	})
+}
