@@ -77,6 +77,19 @@ func TestClientsDisplaceNoFailureFromTheEvents(t *testing.T) {
 	checkEqual(t, "number of problems", len(f.previous.Problems), 0)
 }
 
+func TestLeaderWithoutAHistoryReportsRecreatedShards(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	c.kill(c.brokers[:2]...)
+	c.start(c.brokers[0])
+	c.start(c.brokers[1])
+	c.settle()
+	for age, expected := range map[time.Duration]bool{0: true, lossReportDuration - time.Minute: true, lossReportDuration: false} {
+		status := c.getStatus()
+		new(History).CompleteStatus(time.Unix(c.getUnixSeconds(), 0).Add(age), status, nil)
+		checkEqual(t, "the loss is listed after "+age.String(), strings.Contains(strings.Join(status.Problems, ";"), "64 shards lost"), expected)
+	}
+}
+
 func TestLeaderWithoutAHistoryWaitsForTheGateways(t *testing.T) {
 	f := newHistoryFixture(t)
 	f.History = History{}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -74,8 +75,8 @@ func (m *memoryUse) isRoomUnknown(id wire.ShardID, group []slot) bool {
 	})
 }
 
-// restoreReplicas adds the replicas that previous has on each restarted broker. If they do not all fit, as when the
-// broker is smaller than the others and they were filled without it, it takes only as many as any other broker may.
+// restoreReplicas adds the replicas that previous has on each restarted broker. If they do not all fit there or on its host,
+// as when the broker is smaller than the others and they were filled without it, it takes only as many as any other broker may.
 func (m *memoryUse) restoreReplicas(state *State, previous placement.Placement) {
 	shardsByBroker, missingBytes := make([][]wire.ShardID, len(state.Brokers)), make([]int64, len(state.Brokers))
 	for id := range state.iterateShardIDs() {
@@ -87,13 +88,60 @@ func (m *memoryUse) restoreReplicas(state *State, previous placement.Placement) 
 		}
 	}
 	for broker, shards := range shardsByBroker {
-		hasRoomForAll := missingBytes[broker] <= m.getFreeBytes(broker, assignment.RestartPercent)
+		if missingBytes[broker] <= m.getFreeBytes(broker, assignment.RestartPercent) {
+			for _, id := range shards {
+				m.addReplica(id, broker)
+			}
+			shardsByBroker[broker] = nil
+		}
+	}
+	for broker, shards := range shardsByBroker {
+		if len(shards) == 0 || m.restoreOnHost(state, broker, shards) {
+			continue
+		}
 		for _, id := range shards {
-			if hasRoomForAll || m.shardBytes[id] <= m.getFreeBytes(broker, assignment.PlacementPercent) {
+			if m.shardBytes[id] <= m.getFreeBytes(broker, assignment.PlacementPercent) {
 				m.addReplica(id, broker)
 			}
 		}
 	}
+}
+
+// restoreOnHost divides shards among the brokers of the restarted broker's host, if they all fit there. A host that restarts
+// with more cores has divided its memory limit among more brokers.
+func (m *memoryUse) restoreOnHost(state *State, restarted int, shards []wire.ShardID) bool {
+	type sibling struct {
+		broker    int
+		freeBytes int64
+		shards    []wire.ShardID
+	}
+	var siblings []*sibling
+	own := state.Brokers[restarted].Info
+	for index, broker := range state.Brokers {
+		// The nodes of one `hivelane serve` share their admin port.
+		if broker.Info.Machine == own.Machine && broker.Info.AdminAddress == own.AdminAddress && !broker.isExcluded() && m.limitBytes[index] > 0 {
+			siblings = append(siblings, &sibling{broker: index, freeBytes: m.getFreeBytes(index, assignment.RestartPercent)})
+		}
+	}
+	if len(siblings) == 0 {
+		return false
+	}
+	for _, id := range slices.SortedStableFunc(slices.Values(shards), func(a, b wire.ShardID) int { return cmp.Compare(m.shardBytes[b], m.shardBytes[a]) }) {
+		if slices.ContainsFunc(siblings, func(s *sibling) bool { return slices.Contains(m.holders[id], s.broker) }) {
+			continue
+		}
+		emptiest := slices.MaxFunc(siblings, func(a, b *sibling) int { return cmp.Compare(a.freeBytes, b.freeBytes) })
+		if emptiest.freeBytes -= m.shardBytes[id]; emptiest.freeBytes < 0 {
+			return false
+		}
+		emptiest.shards = append(emptiest.shards, id)
+	}
+	for _, s := range siblings {
+		for _, id := range s.shards {
+			m.addReplica(id, s.broker)
+		}
+	}
+	return true
 }
 
 func (m *memoryUse) buildPlacementMemory() *placement.Memory {

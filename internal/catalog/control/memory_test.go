@@ -105,6 +105,35 @@ func TestRestartedBrokerOfAFullClusterGetsItsReplicasBack(t *testing.T) {
 	}
 }
 
+func TestFullHostThatRestartsWithMoreCoresGetsItsReplicasBack(t *testing.T) {
+	for _, test := range []struct {
+		oldCount, newCount int
+		// siblingDelay is the time between the starts of the host's brokers.
+		siblingDelay time.Duration
+	}{{1, 4, 0}, {1, 4, time.Second}, {2, 3, 0}, {2, 3, time.Second}} {
+		c := newMemoryCluster(t, 3*test.oldCount, 3, 3, 77)
+		for _, machine := range []string{"machine-0", "machine-1", "machine-2"} {
+			limitPercent := int64(100 * test.oldCount / test.newCount)
+			for _, broker := range c.brokers {
+				if broker.Info.Machine == machine {
+					c.kill(broker)
+					c.limitPercents[broker] = limitPercent
+					c.start(broker)
+				}
+			}
+			for range test.newCount - test.oldCount {
+				c.run(test.siblingDelay)
+				broker := c.addBroker()
+				broker.Info.Machine, c.limitPercents[broker] = machine, limitPercent
+			}
+			c.settle()
+			if c.peakPercent > assignment.RestartPercent {
+				t.Fatalf("%+v: a broker used %d%% of its limit, expected at most %d%%", test, c.peakPercent, assignment.RestartPercent)
+			}
+		}
+	}
+}
+
 func TestBrokerThatReturnsTooSmallBlocksNoOtherRestart(t *testing.T) {
 	c := newMemoryCluster(t, 5, 5, 5, 64)
 	c.kill(c.brokers[0])

@@ -39,6 +39,8 @@ type Status struct {
 	Nodes            []NodeStatus `json:"nodes"`
 	// Events has the oldest first.
 	Events []Event `json:"events,omitempty"`
+	// recreationTimes has the Unix seconds of each re-created shard's generation, for History.CompleteStatus.
+	recreationTimes []int64
 }
 
 // CatalogStatus describes the catalog's Raft group. Leader and Voters are empty unless it is Available.
@@ -131,6 +133,9 @@ func (v *View) BuildStatus() *Status {
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
 		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && memory.isCopyBlocked(id, health))
 		status.MovingShardCount += countIf(health.isMoving)
+		if shard := &state.Shards[id]; shard.Recreated {
+			status.recreationTimes = append(status.recreationTimes, int64(shard.Generation))
+		}
 		for _, survivor := range v.listNeededSurvivors(id) {
 			// An archive that is still needed counts as a replica, so that a drain waits for it.
 			isMember := slices.ContainsFunc(state.Shards[id].Members, func(member wire.Member) bool { return member.Node == survivor })
