@@ -227,7 +227,11 @@ func (a *Agent) open() (err error) {
 	if a.savedState != nil {
 		a.directory, a.bans = a.savedState.BuildDirectory(), a.savedState.Bans
 	}
-	return nil
+	if a.dataDirectory.isCopy {
+		a.logger.Warn("the data directory is a copy; discarding its catalog data, as if it were empty", "data_directory", a.dataDirectory.path)
+		a.store = raftstore.New()
+	}
+	return a.checkOriginalStopped()
 }
 
 // WaitForCluster blocks until the node knows its cluster. It does not need a catalog leader.

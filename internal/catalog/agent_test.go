@@ -196,7 +196,7 @@ func TestOldCopyOfADataDirectoryIsANewVoter(t *testing.T) {
 	checkNoError(t, os.CopyFS(backup, os.DirFS(broker.config.DataDirectory)))
 	broker.start().waitUntilReady()
 	broker.kill()
-	broker.config.DataDirectory = backup
+	broker.restoreSnapshot(backup)
 	broker.start().waitUntilReady()
 	if broker.getIdentity().DirectoryID == directoryID {
 		t.Error("the old copy kept its voter ID")

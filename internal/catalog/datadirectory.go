@@ -59,6 +59,8 @@ type identity struct {
 	Cluster wire.Cluster `json:"cluster"`
 	// Epoch counts the rebuilds of the catalog. Each epoch is a separate Raft group.
 	Epoch uint64 `json:"epoch"`
+	// Lock is that of the directory in which the identity was saved.
+	Lock lockFingerprint `json:"lock,omitzero"`
 }
 
 // dataDirectory is a broker's locked directory. It holds no messages.
@@ -67,6 +69,8 @@ type dataDirectory struct {
 	lock *flock.Flock
 	// disk runs every write.
 	disk *raftstore.Disk
+	// isCopy is set if this process has found the identity in a copy of its directory, and so has a new DirectoryID.
+	isCopy bool
 	// savedIdentity is the one that the next process would load.
 	savedIdentity atomic.Pointer[identity]
 }
@@ -92,8 +96,16 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 		return nil, identity{}, fmt.Errorf("lock the data directory %s: %w", path, err)
 	}
 	loaded, err := directory.loadIdentity(name)
+	var fingerprint lockFingerprint
+	if err == nil {
+		fingerprint, err = readLockFingerprint(directory.lock.Path())
+	}
 	if err == nil {
 		directory.savedIdentity.Store(new(loaded))
+		if directory.isCopy = fingerprint.isCopyOf(loaded.Lock); directory.isCopy {
+			loaded.DirectoryID, loaded.FormerDirectoryID = newID(), 0
+		}
+		loaded.Lock = fingerprint
 		loaded.StartCount++
 		if saveError := directory.saveIdentity(loaded); loaded.Cluster.ID == 0 {
 			err = saveError
@@ -152,6 +164,9 @@ func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 }
 
 func (d *dataDirectory) saveIdentity(value identity) error {
+	if value.FormatVersion < getDirectoryFormat(versionLockFingerprint) {
+		value.Lock = lockFingerprint{}
+	}
 	err := d.writeFile(identityFileName, value)
 	if err == nil {
 		d.savedIdentity.Store(&value)

@@ -117,7 +117,7 @@ func TestGatewayFollowsTheBansOfARestoredCatalog(t *testing.T) {
 	}
 	gateway.waitForBans("bob")
 	broker.kill()
-	broker.config.DataDirectory = backup
+	broker.restoreSnapshot(backup)
 	broker.start()
 	gateway.waitForBans()
 	gateway.runQuery(query{Operation: operationBan, Subject: "alice"})

@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+)
+
+// copyDirectory returns a copy of the stopped broker's data directory.
+func (n *testNode) copyDirectory() string {
+	path := filepath.Join(n.cluster.t.TempDir(), "copy")
+	checkNoError(n.cluster.t, os.CopyFS(path, os.DirFS(n.config.DataDirectory)))
+	return path
+}
+
+// restoreSnapshot is like the restore of a block device, after which the lock file is the same.
+func (n *testNode) restoreSnapshot(backup string) {
+	t := n.cluster.t
+	checkNoError(t, os.Remove(filepath.Join(backup, lockFileName)))
+	entries, err := os.ReadDir(n.config.DataDirectory)
+	checkNoError(t, err)
+	for _, entry := range entries {
+		if entry.Name() != lockFileName {
+			checkNoError(t, os.RemoveAll(filepath.Join(n.config.DataDirectory, entry.Name())))
+		}
+	}
+	checkNoError(t, os.CopyFS(n.config.DataDirectory, os.DirFS(backup)))
+}
+
+func TestLockFingerprintOfACopyDiffersInBothFields(t *testing.T) {
+	saved := lockFingerprint{Inode: 1, ChangeTime: 1}
+	for current, expected := range map[lockFingerprint]bool{{1, 1}: false, {2, 1}: false, {1, 2}: false, {2, 2}: true} {
+		if actual := current.isCopyOf(saved); actual != expected || current.isCopyOf(lockFingerprint{}) {
+			t.Errorf("%+v.isCopyOf(%+v) = %t, expected %t, and false without a saved one", current, saved, actual, expected)
+		}
+	}
+}
+
+// The catalog cannot tell the stopped originals from ones that are cut off and still acknowledge publishes.
+func TestCopiesDoNotProveTheirOriginalsGone(t *testing.T) {
+	c := startTestCluster(t, 5)
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2", "broker-3", "broker-4")
+	for _, broker := range c.brokers[:2] {
+		broker.kill()
+	}
+	for _, broker := range c.brokers[:2] {
+		broker.config.DataDirectory = broker.copyDirectory()
+		broker.start()
+	}
+	for _, broker := range c.brokers[:2] {
+		broker.runQuery(query{Operation: operationListBans})
+	}
+	status := c.brokers[4].waitForStatus(func(status *control.Status) bool {
+		return status.Catalog.Available && status.Nodes[0].Reachable && status.Nodes[1].Reachable
+	})
+	for _, predecessor := range c.brokers[4].getState().Predecessors {
+		if predecessor.Gone {
+			t.Fatalf("the copy has proved %+v gone", predecessor)
+		}
+	}
+	if status.UnavailableShardCount == 0 {
+		t.Fatal("no shard is unavailable, expected those of both originals to wait for `recover`")
+	}
+	c.brokers[4].runQuery(query{Operation: operationRecover, Names: []string{"broker-0", "broker-1"}})
+	c.brokers[4].waitUntilSettled()
+}
+
+func TestCopyOfARunningBrokersDirectoryDoesNotStart(t *testing.T) {
+	original := startTestCluster(t, 3).brokers[1]
+	config := original.config
+	config.Self.Address, config.DataDirectory = "elsewhere:1", t.TempDir()
+	config.RPCListener, config.RaftListener = nil, nil
+	// Without its fingerprint, the identity is that of a block device's copy.
+	own := original.getIdentity()
+	own.Lock = lockFingerprint{}
+	directory, _, err := openDataDirectory(config.DataDirectory, own.Name)
+	checkNoError(t, err)
+	checkNoError(t, directory.saveIdentity(own))
+	checkNoError(t, directory.saveState(original.getState()))
+	directory.close()
+	// On a busy machine, the original's answer can be late.
+	waitUntil(t, func() error {
+		agent := newAgent(config)
+		defer agent.Close()
+		return matchError(agent.open(), "is running at broker-1:1")
+	})
+}
