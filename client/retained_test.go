@@ -21,7 +21,6 @@ func TestRetainedStateContinuesLive(t *testing.T) {
 	publisher, conn := connectTo(t, cluster), connectTo(t, cluster)
 	published := make(map[string]int)
 	update := func(index int) {
-		// The names are longer than those with which a subscription resumes.
 		topic := fmt.Sprintf("driver/%s%d/status", strings.Repeat("0", 30*(index%2)), index)
 		published[topic]++
 		check(t, publisher.PublishAsync(ctx, topic, fmt.Appendf(nil, "%0500d", published[topic]), nil, client.WithRetain()))

@@ -17,4 +17,4 @@ A checkpoint reads its missing cursors again at each resume, and reports `no_che
 
 **Cost.** A backlog that expires between the confirmation and its scan now gets a notice; it used to be skipped.
 
-**Scripts.** `filter_earliest_silent_skip.sh` and its control exit with 0; both had notices for 1,023 shards.
+**Scripts.** `filter_earliest_silent_skip.sh` and its control exit with 0; both had notices for 1,023 shards. The case also holds with the previous release's SDK.

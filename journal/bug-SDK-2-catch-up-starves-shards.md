@@ -19,4 +19,4 @@ instead of passes, since one shard's backlog must not delay the others. So a sha
 
 **Cost.** A shard with a short backlog now waits for older ones. The throughput of a catch-up was not measured.
 
-**Scripts.** `filter_catch_up_starves_shards.sh` and its control exit with 0. The oldest delivery was 12.9 and 12.8 s old after a pause of 12 s; the control had had 23 to 25 s.
+**Scripts.** `filter_catch_up_starves_shards.sh` and its control exit with 0. The oldest delivery was 12.9 and 12.8 s old after a pause of 12 s; the control had had 23 to 25 s. The case also holds with the previous release's SDK.

@@ -12,4 +12,4 @@ It was found by an independent model tester: with `--max-payload 64KiB`, one pub
 
 **Elsewhere.** It also fixes [STR-7](bug-STR-7-max-payload-limits-cursors.md). MQTT keeps the smaller limit, since its standard has Maximum Packet Size and a disconnect for this case.
 
-**Scripts.** `oversized_publish_reconnect_loop.sh` and its control exit with 0.
+**Scripts.** `oversized_publish_reconnect_loop.sh` and its control exit with 0. The case also holds with the previous release's SDK.

@@ -17,4 +17,4 @@ A notice from the brokers was rejected. A retention rule advances ten times per 
 
 **Cost.** If every replica has lost a message that is older than 1 s, the cache no longer hides that, and the subscriber gets a `lost` notice.
 
-**Scripts.** `purged_messages_served_from_cache.sh` and its control exit with 0.
+**Scripts.** `purged_messages_served_from_cache.sh` and its control exit with 0. The case also holds with the previous release's SDK.

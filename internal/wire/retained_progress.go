@@ -3,8 +3,6 @@ package wire
 import "iter"
 
 const (
-	// MaxRetainedProgressBytes keeps a SubscribeFilter of MaxFilterShardCount shards within MaxClientBodyBytes.
-	MaxRetainedProgressBytes = 352 << 10
 	// RetainedProgressOverheadBytes is the size of an element of a RetainedProgress besides its topic.
 	RetainedProgressOverheadBytes = 4
 	// AfterAllTopics follows every topic name, since it is not UTF-8.
@@ -14,6 +12,11 @@ const (
 // RetainedProgress is an encoded list of shards, each with a name up to which a subscriber has its
 // retained messages.
 type RetainedProgress []byte
+
+// CountSpareBytes returns how much can be added to Retained within MaxClientBodyBytes. The frame has a cursor already.
+func (f *SubscribeFilter) CountSpareBytes() int {
+	return MaxClientBodyBytes + HeaderBytes - len(f.Append(nil))
+}
 
 // Add appends a shard.
 func (p RetainedProgress) Add(shard ShardID, lastTopic string) RetainedProgress {

@@ -69,7 +69,7 @@ func (f *filterState) appendSubscribe(buffer []byte, s *Subscription, egress *Co
 		if f.requestsSuccessors {
 			frame.Retained = frame.Retained.Add(0, wire.SuccessorRequestKey)
 		}
-		frame.Retained = append(frame.Retained, f.retained.EncodeProgress()...)
+		frame.Retained = append(frame.Retained, f.retained.EncodeProgress(frame.CountSpareBytes())...)
 	} else if s.isConfirmed {
 		// A shard that the confirmation gave no cursor must not skip what it has accepted since.
 		frame.Start = wire.StartEarliest

@@ -37,11 +37,17 @@ func (c RetainedCursor) FinishShards(ends wire.Spans) {
 	}
 }
 
-// EncodeProgress cuts the names to fit a frame. A cut name precedes the whole one, so it only causes duplicates.
-func (c RetainedCursor) EncodeProgress() (progress wire.RetainedProgress) {
+// EncodeProgress cuts the names if they exceed maxBytes together. A cut name precedes the whole one, so it causes duplicates.
+func (c RetainedCursor) EncodeProgress(maxBytes int) (progress wire.RetainedProgress) {
+	totalBytes, maxNameBytes := 0, maxBytes
+	for _, name := range c {
+		totalBytes += wire.RetainedProgressOverheadBytes + len(name)
+	}
+	if totalBytes > maxBytes {
+		maxNameBytes = max(maxBytes/len(c)-wire.RetainedProgressOverheadBytes, 0)
+	}
 	for _, shard := range slices.Sorted(maps.Keys(c)) {
-		maxTopicBytes := max(wire.MaxRetainedProgressBytes/len(c)-wire.RetainedProgressOverheadBytes, 0)
-		progress = progress.Add(shard, wire.CutRetainedKey(c[shard], maxTopicBytes))
+		progress = progress.Add(shard, wire.CutRetainedKey(c[shard], maxNameBytes))
 	}
 	return progress
 }
