@@ -16,6 +16,9 @@ const (
 	// that they do not delay the other shards on its links. A part counts as minPendingPartBytes at least.
 	maxPendingInheritanceBytes = 2 << 20
 	minPendingPartBytes        = 1 << 10
+	// A survivor holds a shard twice until its copy ends. So while a leader's unfinished copies exceed 1/copiedShareDivisor
+	// of its memory limit, it continues one at a time.
+	copiedShareDivisor = 32
 	// survivorTimeout is how long a shard stays unavailable for a survivor that its leader cannot reach, counted
 	// from the election or from the last part that it has sent.
 	survivorTimeout = 30 * time.Second
@@ -79,7 +82,7 @@ func (b *Broker) continueInheritances() {
 		return
 	}
 	b.inheritances.attempts = slices.DeleteFunc(b.inheritances.attempts, (*inheritance).isObsolete)
-	pendingBytes := 0
+	pendingBytes, copiedBytes := 0, int64(0)
 	for _, attempt := range b.inheritances.attempts {
 		if attempt.peer != nil && attempt.peer.IsClosed() {
 			attempt.peer = nil // The next session repeats the request.
@@ -88,12 +91,20 @@ func (b *Broker) continueInheritances() {
 			attempt.pendingBytes = 0
 		}
 		pendingBytes += attempt.pendingBytes
+		copiedBytes += attempt.shard.state.CountChargedTableBytes()
 	}
+	isSerial, hasEarlierCopy := copiedBytes > b.config.MemoryLimitBytes/copiedShareDivisor, false
 	for _, attempt := range b.inheritances.attempts {
-		if attempt.pendingBytes == 0 && pendingBytes < maxPendingInheritanceBytes && attempt.shard.state.GetVersion() > wire.InitialShardVersion {
+		switch {
+		case attempt.pendingBytes > 0 || attempt.shard.state.GetVersion() == wire.InitialShardVersion:
+		case pendingBytes >= maxPendingInheritanceBytes || isSerial && hasEarlierCopy:
+			// The survivor is not the cause of this wait.
+			attempt.timeoutAt = b.clock.Now + survivorTimeout
+		default:
 			attempt.advance()
 			pendingBytes += attempt.pendingBytes
 		}
+		hasEarlierCopy = hasEarlierCopy || attempt.pendingBytes > 0
 	}
 }
 

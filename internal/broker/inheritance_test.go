@@ -175,3 +175,35 @@ func TestSurvivorHoldsTheInheritedStateOnce(t *testing.T) {
 		t.Fatalf("TableBytes = %d, expected %d as before the re-creation", ledger.TableBytes, expected)
 	}
 }
+
+func TestSurvivorHoldsFewShardsTwiceAtATime(t *testing.T) {
+	const shardCount, recordCount, valueBytes = 12, 20, 100_000
+	f := newFixture(t, shardCount, Config{MemoryLimitBytes: 64 << 20})
+	for id := range wire.ShardID(shardCount) {
+		for index := range recordCount {
+			command := wire.RecordCommand{Operation: wire.RecordPut, Key: fmt.Append(nil, index), Value: make([]byte, valueBytes)}
+			f.send(f.gateway, f.routes[id].Leader, &wire.Propose{Shard: id, Generation: 1, Command: command.Append(nil)})
+		}
+		f.table.Shards[id].Fenced = true
+	}
+	f.run(time.Second)
+	f.publishTable()
+	ledger := &f.brokers[0].broker.memory.ledger
+	initialBytes, peakBytes := ledger.TableBytes, int64(0)
+	for id := range f.table.Shards {
+		members := makeMembers(1, 2, 3)
+		f.table.Shards[id] = assignment.Shard{
+			Generation: 2, Recreated: true, Inherits: true, Survivors: []wire.NodeID{1}, Founders: members, Members: members, Target: members,
+		}
+	}
+	var measurePeak func()
+	measurePeak = func() {
+		peakBytes = max(peakBytes, ledger.TableBytes)
+		f.world.Schedule(200*time.Microsecond, measurePeak)
+	}
+	measurePeak()
+	f.publishTable()
+	if initialBytes < shardCount*recordCount*valueBytes || peakBytes > initialBytes*5/4 || ledger.TableBytes != initialBytes {
+		t.Fatalf("TableBytes went from %d through %d to %d, expected a peak of at most 125%%", initialBytes, peakBytes, ledger.TableBytes)
+	}
+}
