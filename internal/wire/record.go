@@ -81,6 +81,16 @@ const (
 // TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.
 const TakeoverTopicPrefix = "$hivelane/takeover/"
 
+// VersionExpiryMarks adds these flags of RecordCommand.WillFlags, for a record that is no will.
+const (
+	VersionExpiryMarks = 5
+	// RecordMarksExpiry makes the record leave a mark if it expires. A shard keeps only its latest marks, each until
+	// the key has a record again.
+	RecordMarksExpiry PublishFlags = 1 << 6
+	// RecordChecksMark makes the write of a key with a mark give StatusConflict, with the zero version.
+	RecordChecksMark PublishFlags = 1 << 5
+)
+
 // WillFenced is a flag of RecordCommand.WillFlags. A WillFence then follows the Content in Value.
 const WillFenced PublishFlags = 1 << 7
 

@@ -224,6 +224,8 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		renewed := *record
 		renewed.request, renewed.expiresAt = command.Request, expiresAt
 		s.records.replace(record, &renewed)
+	case record == nil && command.WillFlags&wire.RecordChecksMark != 0 && s.expiryMarks.find(command.Key) >= 0:
+		return wire.StatusConflict
 	case operation == wire.RecordPut || operation == wire.RecordSwap && isExpected:
 		if command.TimeToLiveMillis == 0 {
 			expiresAt = stream.Never
@@ -244,6 +246,9 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		}
 		s.records.replace(record, written)
 		s.publishWillsOfEndedSessions(written)
+		if record == nil {
+			s.expiryMarks.remove(command.Key)
+		}
 	default:
 		return wire.StatusConflict
 	}
@@ -281,6 +286,7 @@ func (s *Shard) GetTickAlignment() time.Duration {
 func (s *Shard) expireRecord(record *keyedRecord) {
 	if len(record.willTopic) == 0 {
 		s.records.remove(record)
+		s.markExpiry(record)
 	} else {
 		s.publishWill(record)
 	}

@@ -23,7 +23,9 @@ type snapshotSection struct {
 }
 
 // digestSnapshotSections is the format from wire.VersionStateDigest on.
-var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection})
+var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{
+	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection,
+})
 
 // snapshotSections is the format of wire.VersionConsumerFilters.
 var snapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{consumerFilterSnapshotSection})

@@ -59,3 +59,15 @@ func TestRestoredShardStampsAndOrdersWills(t *testing.T) {
 	checkEqual(t, "Decode error", content.Decode(f.messages[0].Content), nil)
 	checkEqual(t, "will", fmt.Sprint(string(content.Payload), " ", content.UnixMicro), "first 8000000")
 }
+
+func TestRestoredShardKeepsItsExpiryMarks(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.operate(wire.RecordCommand{Operation: wire.RecordSwap, TimeToLiveMillis: 1000, WillFlags: wire.RecordMarksExpiry}, wire.StatusAcknowledged)
+	f.advance(time.Hour)
+	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+	checked := wire.RecordCommand{Operation: wire.RecordSwap, WillFlags: wire.RecordChecksMark}
+	f.operate(checked, wire.StatusConflict)
+	f.operate(wire.RecordCommand{Operation: wire.RecordSwap, TimeToLiveMillis: 1000}, wire.StatusAcknowledged)
+	f.advance(time.Hour)
+	f.operate(checked, wire.StatusAcknowledged)
+}

@@ -29,6 +29,8 @@ type handshake struct {
 	// willContent is nil without a will.
 	willContent *wire.Content
 
+	// hasExpiryMark means that the client's last record had subscriptions, and has expired.
+	hasExpiryMark bool
 	// predecessor is the last connection that the handshake has found to be earlier than its own.
 	predecessor connectionID
 	// noticedOwner is the last connection that was asked, at noticedAt, to release the session. Its releaseTimeout

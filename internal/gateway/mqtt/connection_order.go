@@ -41,9 +41,6 @@ func (h *handshake) mayBeSuperseded(stored *sessionRecord, recordAge time.Durati
 	age, hasPeerClosed := h.getAge(), stream.HasPeerClosed(h.Conn)
 	storedAge := stored.connectionAge + recordAge
 	switch {
-	case hasPeerClosed && stored.owner != 0:
-		// A proxy can hide any delay, and no client waits for this connection.
-		return true
 	case !stored.isExtended:
 		return hasPeerClosed && age > maxUncomparedAge
 	case hasPeerClosed && age > orderTolerance:

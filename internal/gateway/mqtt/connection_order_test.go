@@ -74,12 +74,19 @@ func TestPublishOfAPausedGatewayDoesNotFollowTheWill(t *testing.T) {
 		"client reconnects": func(c *cluster) { c.connect(1, "driver") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(5) {
+			for seed := range uint64(10) {
 				c := newCluster(t, seed, gateway.Config{})
 				dispatch, driver := c.connect(1, "dispatch"), c.connect(0, "driver", withWill("status", 0))
 				dispatch.subscribe("status")
+				online := &packets.Publish{Topic: "status", Payload: []byte("online"), QoS: 1, PacketID: 1}
+				if seed >= 5 {
+					online.Properties = makeUser("producer_id", "driver", "counter", "1")
+					driver.send(online)
+					dispatch.expectPayloads("online")
+					online.Properties = makeUser("counter", "2")
+				}
 				c.gateways[0].Pause()
-				driver.send(&packets.Publish{Topic: "status", Payload: []byte("online"), QoS: 1, PacketID: 1})
+				driver.send(online)
 				driver.closeSocket()
 				publishWill(c)
 				c.gateways[0].Resume()
@@ -132,4 +139,25 @@ func TestResumeInAFailoverWaitsForTheRelease(t *testing.T) {
 			c.resume(1, clientID, withSession(30)).expectPayloads("missed")
 		}
 	}
+}
+
+func TestClientThatClosesBeforeItsConnackPublishes(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(1, "rider")
+	rider.subscribe("trip")
+	c.connect(0, "sensor")
+	c.gateways[0].Kill()
+	c.run(3 * time.Second)
+	var expected []string
+	for index := range 10 {
+		expected = append(expected, fmt.Sprint(index))
+		sensor := c.dial(1)
+		sensor.send(makeConnect("sensor"))
+		sensor.send(&packets.Publish{Topic: "trip", Payload: []byte(expected[index])})
+		sensor.send(new(packets.Disconnect))
+		c.waitUntil("dial", func() bool { return sensor.conn != nil })
+		sensor.process.Call(sensor.conn.Close)
+		c.run(10 * time.Millisecond)
+	}
+	rider.expectPayloads(expected...)
 }

@@ -21,8 +21,10 @@ type publisher struct {
 	producer   *producer.Producer
 	id         uint64
 	// timerAt is the earliest scheduled call of handleTimer.
-	timerAt   time.Duration
-	isSending bool
+	timerAt              time.Duration
+	isSending            bool
+	willCheck            willCheck
+	hasRepeatedWillCheck bool
 	// isFirstAttemptAnswered means that the latest result was that of a first attempt, which has no retry age.
 	isFirstAttemptAnswered bool
 }
@@ -67,7 +69,7 @@ func (p *publisher) sendAttempts() {
 	p.isSending = true
 	var attempt wire.Publish
 	// TakeAttempt can itself end a publish, so isAbandoning is read after it.
-	for p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
+	for !p.mustCheckWill() && p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
 		// A result is resolved permanently only once the client has seen it, which only the client knows.
 		if p == c.inbox.named {
 			attempt.LowestCounter = 0

@@ -220,9 +220,18 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	if isReleased {
 		timeToLive = c.getReleasedTimeToLive()
 	}
+	record := c.buildSessionRecord(isReleased)
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,
-		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: c.buildSessionRecord(isReleased).encode(),
+		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: record.encode(),
+	}
+	// The client of an expired session has to subscribe again too, and only the shard's mark tells it from a new one.
+	switch {
+	case !record.isExtended:
+	case record.needsSubscribe || len(record.subscriptions) > 0:
+		command.WillFlags = wire.RecordMarksExpiry
+	case record.isUnconfirmed && state.version.IsZero():
+		command.WillFlags = wire.RecordChecksMark
 	}
 	startedAt := s.clock.Now
 	s.proposeRecord(state.shard, command, func(answer result) {

@@ -133,18 +133,40 @@ func TestUnreadQoS0MessageFollowsAResume(t *testing.T) {
 	knownbug.Expect(t, "K5b", len(rider.received) == 0, "the resumed session received %d packets", len(rider.received))
 }
 
+// reconnectAfterExpiry lets a session with a subscription expire, and then otherCount others of its shard. It returns
+// Session Present after a connection that breaks in its offline queue, before the program has got the CONNACK.
+func reconnectAfterExpiry(t *testing.T, otherCount int) (isSessionPresent bool) {
+	n := newSingleNode(gateway.Config{})
+	visit := func(clientID string, request packets.Packet) (isSessionPresent bool) {
+		conn := n.open()
+		conn.deliver(t, encodePackets(makeConnect(clientID, withSession(60))))
+		conn.deliver(t, encodePackets(request))
+		conn.handler.HandleClose(nil)
+		n.run(time.Millisecond)
+		return conn.written[2] == 1
+	}
+	subscribe := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1}}}
+	publish := &packets.Publish{Topic: "location", QoS: 1, PacketID: 1}
+	visit("driver", subscribe)
+	visit("sensor", publish)
+	for index := range otherCount {
+		visit(fmt.Sprint(index), subscribe)
+	}
+	for range 2 {
+		n.run(time.Hour)
+		checkEqual(t, "Session Present after the expiry", visit("driver", publish), false)
+	}
+	checkEqual(t, "Session Present of a client that only publishes", fmt.Sprint(visit("sensor", publish), visit("sensor", publish)), "false true")
+	return visit("driver", publish)
+}
+
 func TestExpiredSessionIsReportedAfterQueuedPublishes(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	driver := c.connect(0, "driver", withSession(60))
-	driver.subscribe("offers")
-	driver.closeSocket()
-	c.run(5 * time.Minute)
-	// The library sends its offline queue before it passes the CONNACK to its program.
-	driver = c.connect(0, "driver", withSession(60))
-	driver.publish("location", "queued")
-	driver.closeSocket()
-	_, answer := c.tryConnect(1, "driver", withSession(60))
-	knownbug.Expect(t, "MQTT-2b", answer.SessionPresent, "Session Present = %t", answer.SessionPresent)
+	checkEqual(t, "Session Present", reconnectAfterExpiry(t, 10), false)
+}
+
+func TestExpiredSessionIsReportedAfterManyOthersHaveExpired(t *testing.T) {
+	isSessionPresent := reconnectAfterExpiry(t, 2048)
+	knownbug.Expect(t, "MQTT-2b", isSessionPresent, "Session Present = %t", isSessionPresent)
 }
 
 // resumeWildcardWithLaggingClock subscribes while no replica of shard 0 answers the first gateway, and resumes on one

@@ -51,6 +51,8 @@ func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionReco
 	h.session.version = version
 	h.swapSession(false, func(answer result) {
 		if answer.status == wire.StatusConflict {
+			// Only a mark conflicts with a creation that finds no record.
+			h.hasExpiryMark = h.hasExpiryMark || version.IsZero() && answer.getVersion().IsZero()
 			h.prepareTakeover(answer, unknownAge)
 			return
 		}
@@ -173,7 +175,11 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.isSessionPresent = isResumed && !stored.isUnconfirmed
 	notice := &h.session.confirmation
 	notice.isPending = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
-	notice.needsSubscribe = notice.isPending && stored != nil && (stored.needsSubscribe || !isResumed && len(stored.subscriptions) > 0)
+	hasEnded := h.hasExpiryMark
+	if stored != nil {
+		hasEnded = stored.needsSubscribe || !isResumed && len(stored.subscriptions) > 0
+	}
+	notice.needsSubscribe = notice.isPending && hasEnded
 	if isContinued {
 		h.inbox.receipts = stored.receipts
 		for _, adopted := range stored.receipts {
