@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestPublishOfAPausedGatewayDoesNotFollowTheWill` in `internal/gateway/mqtt`
-- **Change:** Once a will is published, its topic accepts no late publish of that connection, so a dead client does not stay online. It needs `finalize`. A published will leaves a producer record for 3 minutes.
+- **Change:** Once a will is published, its topic accepts no late publish of that connection, so a dead client does not stay online. Before `finalize`, a publish to that topic takes one more round trip instead, and one that is already on a link can still follow. A published will leaves a producer record for 3 minutes.
 
 Found by an independent model tester. A gateway paused for 17 s with the retained `online` unread, and stored it after the will `offline`.
 
@@ -16,7 +16,7 @@ The will's record has the session's producer and the last counter of its connect
 refuses every lower counter on the topic. A check of the lease in the gateway was rejected: it misses a will that the next connection has published
 after a short pause, which the test also shows, and a publish that is already on a link.
 
-Publishes with the client's own `producer_id` are not fenced, since the client may repeat their counters. Other topics have no order with the will.
+[VMQ-4](bug-VMQ-4-counter-after-will.md) covers the client's own `producer_id`, and the time before `finalize`. Other topics have no order with the will.
 
 ## Results
 

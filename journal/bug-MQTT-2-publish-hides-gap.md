@@ -26,5 +26,4 @@ Any packet but a SUBSCRIBE counted as proof that the program had handled the fla
 
 ## Elsewhere
 
-The report's deferred SUBSCRIBE and narrower token are covered. A session whose record has expired is covered for packets that precede the CONNACK,
-but not for later publishes: see [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md).
+The report's deferred SUBSCRIBE and narrower token are covered. [VMQ-3](bug-VMQ-3-publish-hides-expiry.md) covers a session whose record has expired.

@@ -1,17 +1,13 @@
-# MQTT-2b: a library's offline queue can hide the end of an expired session
+# MQTT-2b: a library's offline queue can hide the end of a session that expired long ago
 
 - **State:** open
-- **Test:** `TestExpiredSessionIsReportedAfterQueuedPublishes` in `internal/gateway/mqtt`
-- **Known issue:** If an MQTT session has expired, and the next connection breaks after a publish but before the program has subscribed, the following CONNACK has Session Present = 1. MQTT.js sends its offline queue before it emits `connect`, so its program then stays without subscriptions.
+- **Test:** `TestExpiredSessionIsReportedAfterManyOthersHaveExpired` in `internal/gateway/mqtt`
+- **Known issue:** If 2,048 other sessions of its shard have expired since a client's own, or the shard was re-created, a connection that breaks after a publish and before the SUBSCRIBE makes the next CONNACK have Session Present = 1. A program that reads the flag only in MQTT.js's `connect` event then stays without subscriptions; the example in docs/mqtt.md is safe.
 
-The rest of [MQTT-2](bug-MQTT-2-publish-hides-gap.md), which an independent model tester named under "Elsewhere". It was reproduced in the simulator.
+The rest of [VMQ-3](bug-VMQ-3-publish-hides-expiry.md), reproduced on a simulated node.
 
-## Why it stays
+No complete fix is possible in bounded memory. Without a trace of the session, the cluster sees a CONNECT, a CONNACK that arrived, a PUBLISH and a close. A new client that only
+publishes sends exactly the same. MQTT-3.2.2-3 requires Session Present = 1 for it, and a conforming one discards its unanswered publishes otherwise.
 
-Once the record has expired, the cluster sees a CONNECT without a session, a CONNACK that arrived, a PUBLISH and a close. A new client that only publishes sends exactly
-the same. MQTT-3.2.2-3 requires Session Present = 1 for it, and a conforming one discards its unanswered publishes otherwise, which ends QoS 2's exactly-once.
-
-Only a record of every expired session can tell them apart. No bound on its lifetime covers every absence, and each would hold one of a shard's 50,000 records, so expired
-sessions would refuse new ones. That was rejected by argument, and not built.
-
-A program is safe if it remembers the flag from the CONNACK packet itself until its SUBACK, as the example in `docs/mqtt.md` does.
+A program is safe if it remembers the flag from the CONNACK packet until its SUBACK. On real processes without the mark, the current example of `docs/mqtt.md` subscribed again, and the
+previous one did not.

@@ -19,13 +19,13 @@ The last claim of the session got the highest counters, and not the last CONNECT
   queue, a pause and a late segment. On macOS the age counts from the accept.
 - The record has the age of its latest connection at the write. The new `RecordGetWithAge` adds the log time since. It is read only if the stored age
   does not decide.
-- A connection that its client has closed replaces no open one, whatever the ages.
+- A connection that its client has closed gets no tolerance once it is 50 ms old. Refusing every closed one caused [VMQ-2](bug-VMQ-2-closed-connect-dropped.md).
 - A record stays for 15 s after its release, also with a shorter session expiry. A CONNECT that finds none must be younger than 12 s.
 
 Start times by the wall clock were rejected: G1 covers clock steps, and gateways may differ by more than the time between two connections.
 
-A proxy that delays both its own dial and the close cannot be told from a new connection, and neither can a client that replaces a connection within
-50 ms without closing it.
+A CONNECT that a proxy has delayed together with its own dial cannot be told from a new one, and neither can one that its client replaces within 50 ms
+if the gateway reads it that soon, or sees no close.
 
 ## Results
 
