@@ -27,7 +27,7 @@ const (
 )
 
 // previousClients are the previous release's pub and sub commands and a stock MQTT client. They keep one
-// stream running through an upgrade, and leave retained messages, a session, a checkpoint, retention rules and
+// stream running through an upgrade, and leave retained messages, a session, a will, a checkpoint, retention rules and
 // bans in the cluster.
 type previousClients struct {
 	*upgradeFixture
@@ -46,6 +46,7 @@ func startPreviousClients(f *upgradeFixture) *previousClients {
 	session := c.connectMQTT(f.config.MQTTServers[0], "phone", false)
 	session.subscribe("inbox", "job/+")
 	session.disconnect()
+	c.replaceWill(f.config.MQTTServers[0], "stage-0")
 	c.startStream()
 	return c
 }
@@ -133,13 +134,29 @@ func (c *previousClients) checkStoredState(stage string) {
 			c.t.Fatalf("%s: the checkpoint resumed with %q, expected %q", stage, resumed, jobs)
 		}
 		session := c.connectMQTT(server, "phone", true)
-		session.waitForMessages(append(jobs, "inbox "+payload))
+		c.replaceWill(server, payload)
+		session.waitForMessages(append(jobs, "inbox "+payload, fmt.Sprintf("inbox will of stage-%d", c.stageCount-1)))
 		session.disconnect()
 		reader := c.connectMQTT(server, "reader-"+payload, false)
 		reader.subscribe("price/+")
 		reader.waitForMessages(prices)
 		reader.disconnect()
 	}
+}
+
+// replaceWill leaves a delayed will behind. Its clean start publishes the previous one.
+func (c *previousClients) replaceWill(server, payload string) {
+	c.t.Helper()
+	conn, err := new(net.Dialer).DialContext(c.ctx, "tcp", server)
+	c.check(err)
+	defer conn.Close()
+	const delaySeconds = 600
+	_, err = paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(conn), PacketTimeout: testTimeout}).Connect(c.ctx, &paho.Connect{
+		ClientID: "driver", CleanStart: true, Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(delaySeconds))},
+		WillMessage:    &paho.WillMessage{Topic: "inbox", QoS: 1, Payload: []byte("will of " + payload)},
+		WillProperties: &paho.WillProperties{WillDelayInterval: new(uint32(delaySeconds))},
+	})
+	c.check(err)
 }
 
 // checkRulesAndBans adds a retention rule and a ban, and expects those of all stages so far on every node.
