@@ -113,11 +113,15 @@ func (b *Broker) listEndedReplicas(id wire.ShardID) []*archive {
 // holderNames are the survivors that have not been restarted, for as long as they can have archives.
 func (b *Broker) DescribeRecreation(id wire.ShardID) (generation wire.Generation, holderNames []string) {
 	s := b.shards[id]
-	if s == nil || len(s.group.GetRecord().Survivors) == 0 {
+	if s == nil {
+		return 0, nil
+	}
+	holders := s.group.GetRecord().ListArchiveHolders()
+	if len(holders) == 0 {
 		return 0, nil
 	}
 	for _, broker := range b.links.GetDirectory().Brokers {
-		if slices.Contains(s.group.GetRecord().Survivors, broker.ID) && s.group.GetLogTime() < b.getMaxArchiveLifetime() {
+		if slices.Contains(holders, broker.ID) && s.group.GetLogTime() < b.getMaxArchiveLifetime() {
 			holderNames = append(holderNames, broker.Name)
 		}
 	}

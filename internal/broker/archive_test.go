@@ -2,6 +2,7 @@ package broker
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +101,15 @@ func TestResumeReadsTheArchiveOfEachLaterGeneration(t *testing.T) {
 	result := survivor.scanShard(&wire.Scan{Cursor: end, AcceptLoss: true, Filter: []byte("#")}, nil)
 	if result.Range.Generation != 2 || result.Gap != wire.GapLost || len(result.Messages) == 0 {
 		t.Fatalf("the scan has the range %+v and the gap %q, expected a loss and the message of generation 2", result.Range, result.Gap)
+	}
+}
+
+func TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.recreateShard([]wire.NodeID{1}, 1, 3, 4)
+	f.table.Shards[0].EarlierSurvivors = []wire.NodeID{2}
+	f.publishTable()
+	if _, holderNames := f.brokers[0].broker.DescribeRecreation(0); !slices.Contains(f.routes[0].Replicas, 2) || !slices.Contains(holderNames, "node-2") {
+		t.Fatalf("the route has the replicas %v and the holders are %q, expected broker 2 in both", f.routes[0].Replicas, holderNames)
 	}
 }

@@ -38,7 +38,7 @@ func (s *shard) updateRoute() {
 
 // listReplicas returns the brokers that may hold the shard's messages, sorted.
 func (s *shard) listReplicas() []wire.NodeID {
-	nodes := slices.Clone(s.group.GetRecord().Survivors)
+	nodes := s.group.GetRecord().ListArchiveHolders()
 	for _, member := range s.group.ListMembers() {
 		nodes = append(nodes, member.Node)
 	}

@@ -2,7 +2,11 @@
 // values cross goroutines and are immutable once built.
 package assignment
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // The levels of a broker's memory use, in percent of its limit.
 const (
@@ -54,9 +58,20 @@ type Shard struct {
 	// Survivors are the brokers that were fenced in the previous generation, and that one's survivors if it was still
 	// inheriting. They serve its messages until the retention window has passed.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
+	// EarlierSurvivors may still serve messages of the generations before the previous one. Nothing is inherited from
+	// them. It needs VersionEarlierSurvivors.
+	EarlierSurvivors []wire.NodeID `json:"earlier_survivors,omitempty"`
 	// Inherits means that the generation starts with the retained messages and the records of its most
 	// advanced survivor. Only a finalized cluster sets it.
 	Inherits bool `json:"inherits,omitempty"`
+}
+
+// VersionEarlierSurvivors adds Shard.EarlierSurvivors.
+const VersionEarlierSurvivors = 5
+
+// ListArchiveHolders returns the brokers that may have messages of earlier generations, in a new slice.
+func (s *Shard) ListArchiveHolders() []wire.NodeID {
+	return slices.Concat(s.Survivors, s.EarlierSurvivors)
 }
 
 // Report is one broker's state.

@@ -2,7 +2,9 @@ package control
 
 import (
 	"slices"
+	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -21,10 +23,25 @@ func (v *View) listNeededSurvivors(id wire.ShardID) []wire.NodeID {
 	if !v.isInheriting(id) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(v.state.Shards[id].Survivors), func(survivor wire.NodeID) bool {
-		node, exists := v.nodes[survivor]
-		return !exists || node.isGone
-	})
+	return slices.DeleteFunc(slices.Clone(v.state.Shards[id].Survivors), v.hasEnded)
+}
+
+// hasEnded reports whether the process is gone, or no longer on record.
+func (v *View) hasEnded(id wire.NodeID) bool {
+	node, exists := v.nodes[id]
+	return !exists || node.isGone
+}
+
+// listEarlierSurvivors returns assignment.Shard.EarlierSurvivors for next, the generation after the shard's current one.
+func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []wire.NodeID {
+	// archivingMargin covers a survivor that got the table late. A generation is the Unix time of its start.
+	const archivingMargin = time.Minute
+	current := &v.state.Shards[id]
+	age := time.Duration(next.Generation-current.Generation) * time.Second
+	if v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors || age > v.state.Cluster.Retention+archivingMargin {
+		return nil
+	}
+	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool { return v.hasEnded(holder) || slices.Contains(next.Survivors, holder) })
 }
 
 // hasNeededSurvivor reports whether the shard may still inherit from a broker that satisfies isNamed.

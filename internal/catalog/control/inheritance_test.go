@@ -79,3 +79,16 @@ func TestLossOfTheLastCompleteCopyIsPredictedAndReported(t *testing.T) {
 	isLoss := func(listed problem.Problem) bool { return listed.Reason == problem.MessagesLost }
 	checkEqual(t, "the status lists the loss", slices.ContainsFunc(c.getStatus().ProblemDetails, isLoss), true)
 }
+
+func TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored(t *testing.T) {
+	for interval, isExpected := range map[time.Duration]bool{0: true, 2 * time.Minute: false} {
+		c := newInheritingCluster(t)
+		c.editReport = nil
+		c.settle()
+		c.run(interval)
+		c.restartTogether(c.brokers[1:3]...)
+		shard, survivor := c.state.Shards[0], c.brokers[0].Info.ID
+		checkEqual(t, "broker 0 is among Survivors", slices.Contains(shard.Survivors, survivor), false)
+		checkEqual(t, "broker 0 is among EarlierSurvivors", slices.Contains(shard.EarlierSurvivors, survivor), isExpected)
+	}
+}

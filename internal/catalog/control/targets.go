@@ -308,6 +308,6 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 			shard.Survivors = append(shard.Survivors, survivor)
 		}
 	}
-	shard.Inherits = len(shard.Survivors) > 0
+	shard.Inherits, shard.EarlierSurvivors = len(shard.Survivors) > 0, v.listEarlierSurvivors(id, &shard)
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 }
