@@ -24,9 +24,14 @@ func (b *Broker) handleUnlinkedBrokers(gateway link.Session, body []byte) error 
 func (b *Broker) sendOffers(gateway link.Session, leaders []wire.NodeID) {
 	for _, s := range b.shards {
 		if s != nil && slices.Contains(leaders, s.offer.Leader) {
-			gateway.Send(&s.offer)
+			s.sendOffer(gateway)
 		}
 	}
+}
+
+func (s *shard) sendOffer(gateway link.Session) {
+	s.isOfferSent = true
+	gateway.Send(&s.offer)
 }
 
 func (b *Broker) needsProxy(gateway link.Session, leader wire.NodeID) bool {
@@ -44,11 +49,15 @@ func (s *shard) updateOffer() {
 	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && slices.Equal(s.offer.Replicas, previous.Replicas) {
 		return
 	}
+	// A gateway keeps an offer while it lists the leader as neither slow nor unlinked, as it does between the two.
+	// So the lists do not say which gateways need the withdrawal.
+	wasOfferSent := s.isOfferSent
+	s.isOfferSent = false
 	for _, gateway := range s.broker.gateways {
 		switch {
 		case s.broker.needsProxy(gateway, s.offer.Leader):
-			gateway.Send(&s.offer)
-		case s.broker.needsProxy(gateway, previous.Leader):
+			s.sendOffer(gateway)
+		case wasOfferSent:
 			gateway.Send(&withdrawal)
 		}
 	}

@@ -34,6 +34,8 @@ type shard struct {
 	// route is the last announcement, or has no Generation.
 	route wire.Route
 	offer wire.ProxyRoute
+	// isOfferSent is set if some gateway may hold offer.
+	isOfferSent bool
 
 	// feedTags lists the shard's topics that have feeds. The sweep continues at sweepIndex.
 	feedTags   []uint32

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 )
 
@@ -93,4 +94,27 @@ func TestGatewayThatNeverReachedTheLeaderServesAndLearnsOfALostMajority(t *testi
 		members[1].process.Resume()
 		heal()
 	})
+}
+
+// The gateway gets the follower's offer while it lists the leader as slow. The follower loses the leader at offsets around
+// the end of the gateway's own session, after which the gateway briefly lists the leader as neither slow nor unlinked.
+func TestProxyWithdrawsItsOfferWhateverTheGatewayLists(t *testing.T) {
+	for offset := 900 * time.Millisecond; offset <= 1300*time.Millisecond; offset += 50 * time.Millisecond {
+		t.Run(offset.String(), func(t *testing.T) {
+			testScenario(t, nil, func(s *Simulation) {
+				members, gateway := s.listMembers(), s.getGateway(0)
+				healGateway := s.blockTraffic(listAddresses(members[0]), listAddresses(gateway), false)
+				s.runFor(offset)
+				// No election can replace the route.
+				members[2].process.Pause()
+				members[0].crash(false)
+				s.runFor(failover.MaxPause)
+				if session := gateway.engine.Routes.GetLeader(0); session != nil {
+					s.abortf("%s proposes to %s, which has no leader", gateway.info.Name, session.GetInfo().Name)
+				}
+				healGateway()
+				members[2].process.Resume()
+			})
+		})
+	}
 }
