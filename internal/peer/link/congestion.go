@@ -24,7 +24,9 @@ const (
 	// Congestion starts at minCongestedRoundTrip, where a slow host could no longer be replaced within
 	// failover.MaxPause anyway, and continues above half of it.
 	minCongestedRoundTrip = 3 * failover.SlowRoundTrip
-	// minOwnRoundTrip is what most of this node's own links must reach. They may carry little of the load.
+	// Half of either round trip must be a queue, and not the hosts' distance, which would never end.
+	minCongestedQueueDivisor = 2
+	// minOwnRoundTrip is what most of this node's own links must add to their distance. They may carry little of the load.
 	minOwnRoundTrip = failover.SlowRoundTrip / 4
 	// congestionMemory is the time constant with which a reported round trip decays.
 	congestionMemory = 2 * time.Second
@@ -102,7 +104,11 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	c.reportedMedian = findMajorityValue(c.samples)
 
 	wasCongested := c.isCongested
-	isSlow := c.reportedMedian >= minCongestedRoundTrip || c.evidence > 0 && c.reportedMedian >= minCongestedRoundTrip/2
+	limit := minCongestedRoundTrip
+	if c.evidence > 0 {
+		limit /= 2
+	}
+	isSlow := c.reportedMedian >= max(limit, m.findMedianDistance()+limit/minCongestedQueueDivisor)
 	c.evidence = accumulateEvidence(c.evidence, isSlow, tickInterval, maxCongestionEvidence)
 	// The reports of hosts that were slow one after the other overlap. This node's own round trips are current.
 	if !m.areHalfOfHostsFast() {
@@ -119,9 +125,18 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	}
 }
 
+func (m *Manager) findMedianDistance() time.Duration {
+	c := &m.congestion
+	c.samples = c.samples[:0]
+	for h := range m.listVotingHosts() {
+		c.samples = append(c.samples, h.distance)
+	}
+	return findMajorityValue(c.samples)
+}
+
 func (m *Manager) areHalfOfHostsFast() bool {
 	hostCount, fastCount := m.countVotes(func(h *host) bool {
-		return h.hasRoundTrip(m.clock.Now) && h.roundTrip < minOwnRoundTrip
+		return h.hasRoundTrip(m.clock.Now) && h.roundTrip-h.distance < minOwnRoundTrip
 	})
 	return fastCount > 0 && 2*fastCount >= hostCount
 }

@@ -85,3 +85,30 @@ func TestNodeWithFastLinksFindsNoCongestion(t *testing.T) {
 		t.Error("IsCongested() = true 1 s after one of two slow hosts has recovered, expected false")
 	}
 }
+
+func TestCongestionEndsOnADistantNetwork(t *testing.T) {
+	for _, idleDelay := range []time.Duration{90 * time.Millisecond, 180 * time.Millisecond} {
+		f := newFixture()
+		f.Conditions.Latency = idleDelay
+		nodes := f.startBrokersOn("a", "b", "c")
+		expectCongestion := func(phase string, expected bool) {
+			t.Helper()
+			for _, n := range nodes {
+				if n.manager.IsCongested() != expected {
+					t.Errorf("idleDelay=%s: %s has IsCongested() = %t %s, expected %t", idleDelay, n.Address, !expected, phase, expected)
+				}
+			}
+		}
+		f.run(5 * time.Second)
+		expectCongestion("before the queue", false)
+		// The delay rises slowly, so that no session times out.
+		for delay := time.Duration(0); delay <= 500*time.Millisecond; delay += 10 * time.Millisecond {
+			f.Conditions.Latency = idleDelay + delay
+			f.run(100 * time.Millisecond)
+		}
+		expectCongestion("with the queue", true)
+		f.Conditions.Latency = idleDelay
+		f.run(14 * time.Second)
+		expectCongestion("after the queue", false)
+	}
+}
