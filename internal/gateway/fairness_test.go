@@ -11,6 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -168,7 +169,7 @@ func TestOverloadSlowsSubjectsEquallyAndNotALightClient(t *testing.T) {
 	if bobCount+eveCount < capacity*9/10 || min(bobCount, eveCount) < capacity*4/10 || maxLatency > 300*time.Millisecond {
 		t.Fatal(summary)
 	}
-	t.Log(summary)
+	knownbug.Expect(t, "K53", maxLatency > 20*time.Millisecond, "%s, against 20 ms", summary)
 	f.expectProblem(`subject "eve"`, "overloaded")
 }
 

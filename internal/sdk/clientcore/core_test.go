@@ -123,6 +123,18 @@ func TestSecondDialWaitsLongerWithALongKeepalive(t *testing.T) {
 	}
 }
 
+func TestSecondDialFollowsAnUnansweredOneWhateverTheKeepalive(t *testing.T) {
+	for keepalive, expected := range map[time.Duration]time.Duration{
+		DefaultKeepalive: initialHedgeDelay, 10 * time.Second: raceInterval, time.Hour: raceInterval,
+	} {
+		core := New(Config{Servers: []string{"a", "b"}, Driver: nullDriver{}, Keepalive: keepalive, Random: rand.New(rand.NewPCG(1, 2))})
+		deadline := core.Poll(0)
+		if core.Poll(deadline); deadline != expected || len(core.GetConnections()) != 2 {
+			t.Errorf("keepalive %v: %d dials at %v, expected 2 at %v", keepalive, len(core.GetConnections()), deadline, expected)
+		}
+	}
+}
+
 func TestSilentServerIsLeftTwoKeepalivesAfterThePing(t *testing.T) {
 	for _, test := range []struct {
 		servers                     []string

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -62,6 +63,7 @@ func TestWindowDelaysOnlyRetriesAfterBusy(t *testing.T) {
 	}
 	h.now += maxBusyDelay
 	retries := h.expectAttempts(t, minWindowCost)
+	knownbug.Expect(t, "K61", len(retries) > 100, "%d retries at once, against 100", len(retries))
 	h.answerAttempt(retries[0], wire.StatusAcknowledged)
 	h.expectAttempts(t, 1)
 	if deadline := h.GetDeadline(); deadline != h.now+windowPeriod {

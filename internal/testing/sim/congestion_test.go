@@ -7,6 +7,7 @@ import (
 
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/testing/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -48,23 +49,31 @@ func TestZoneIsLostAndReturnsOnACongestedNetwork(t *testing.T) {
 		{200 * time.Millisecond, 3 * time.Second},
 	} {
 		t.Run(test.maxQueueingDelay.String(), func(t *testing.T) {
-			testScenario(t, func(config *Config) { configureCongestedZones(config, test.maxQueueingDelay, test.maxPause) }, func(s *Simulation) {
-				s.startPeriodicPublishes()
-				for _, n := range s.nodes {
-					if n.info.Zone == s.nodes[0].info.Zone {
-						n.crash(n.isBroker())
-					}
-				}
-				s.runFor(10 * time.Second)
-				for _, n := range s.nodes {
-					if n.isDead() {
-						n.start()
-					}
-				}
-				s.runFor(10 * time.Second)
-			})
+			testScenario(t, func(config *Config) { configureCongestedZones(config, test.maxQueueingDelay, test.maxPause) }, loseAndRestoreZone)
 		})
 	}
+}
+
+func TestLostZoneOnACongestedNetworkKeepsThePauseLimit(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) { configureCongestedZones(config, 200*time.Millisecond, 5*failover.MaxPause) }
+	expectKnownPauseAtTimes(t, "K37", measureLongestPause(t, configure, loseAndRestoreZone))
+}
+
+func loseAndRestoreZone(s *Simulation) {
+	s.startPeriodicPublishes()
+	for _, n := range s.nodes {
+		if n.info.Zone == s.nodes[0].info.Zone {
+			n.crash(n.isBroker())
+		}
+	}
+	s.runFor(10 * time.Second)
+	for _, n := range s.nodes {
+		if n.isDead() {
+			n.start()
+		}
+	}
+	s.runFor(10 * time.Second)
 }
 
 func TestCongestedBrokerTakesNoLeadershipBack(t *testing.T) {

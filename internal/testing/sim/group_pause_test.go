@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestGroupMovesTheTopicsOfADeadGateway(t *testing.T) {
+	t.Parallel()
+	var delay time.Duration
+	measurePause(t, *firstScenarioSeed, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
+		g := newGroupService(s)
+		for index := range 2 {
+			g.startConfirmedWorker(s.getGateway(index))
+		}
+		g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
+		s.runFor(time.Second)
+		s.getGateway(0).crash(false)
+		g.workers[0].kill()
+		s.runFor(6 * time.Second)
+		g.expect(5*time.Second, 400)
+		delay = g.finish()
+	})
+	expectKnownPause(t, "K51", delay)
+}
+
+// Each run stops one shard, so one of them stops that of the group's heartbeats. Only shards with a majority get messages.
+func TestGroupContinuesWithoutTheShardOfItsHeartbeats(t *testing.T) {
+	t.Parallel()
+	const outage = 8 * time.Second
+	var longest time.Duration
+	configure := func(config *Config) { config.BrokerCount, config.ShardCount = 7, 4 }
+	for stopped := range wire.ShardID(4) {
+		measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
+			g := newGroupService(s)
+			g.timeout = wire.DefaultGroupTimeout
+			g.startConfirmedWorker()
+			s.runFor(time.Second)
+			paused := s.catalog.state.Shards[stopped].Members[:2]
+			for _, member := range paused {
+				process := s.findLiveNode(member.Node).process
+				process.Pause()
+				s.world.Schedule(outage, process.Resume)
+			}
+			s.runFor(outage / 2)
+			for index := range 40 {
+				topic := fmt.Sprint("job/", index)
+				members := s.catalog.state.Shards[wire.FindShard([]byte(topic), s.config.ShardCount)].Members
+				if !hasMemberOn(members, paused[0].Node) || !hasMemberOn(members, paused[1].Node) {
+					g.publish(topic)
+				}
+			}
+			s.runFor(outage / 2)
+			longest = max(longest, g.finish())
+		})
+	}
+	if longest > outage {
+		t.Errorf("a message took %s, expected less than the outage of %s", longest, outage)
+	}
+	expectKnownPause(t, "K32", longest)
+}

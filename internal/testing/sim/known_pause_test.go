@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+// measurePause runs one seed as testScenario does, and returns its longest pause. Every violation fails the test,
+// including a pause above Config.MaxPause, which therefore bounds how much worse a known bug may become.
+func measurePause(t *testing.T, seed uint64, configure func(config *Config), scenario func(s *Simulation)) time.Duration {
+	t.Helper()
+	var logOutput io.Writer
+	if *replaySeed != 0 {
+		seed, logOutput = *replaySeed, os.Stdout
+	}
+	config := NewDefaultConfig(seed)
+	config.ShardCount = 1
+	configure(&config)
+	result, err := runScenario(config, logOutput, func(s *Simulation) {
+		s.waitUntilRepaired()
+		s.runFor(time.Second)
+		scenario(s)
+		s.checkLiveness()
+	})
+	if err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+	return result.Report.MaxPause
+}
+
+// measureLongestPause is measurePause for the seeds of testScenario.
+func measureLongestPause(t *testing.T, configure func(config *Config), scenario func(s *Simulation)) (longest time.Duration) {
+	t.Helper()
+	for index := range *scenarioSeedCount {
+		longest = max(longest, measurePause(t, *firstScenarioSeed+index, configure, scenario))
+	}
+	return longest
+}
+
+func expectKnownPause(t *testing.T, id string, pause time.Duration) {
+	t.Helper()
+	knownbug.Expect(t, id, pause > failover.MaxPause, "a pause of %s, against the promised %s", pause, failover.MaxPause)
+}
+
+func expectKnownPauseAtTimes(t *testing.T, id string, pause time.Duration) {
+	t.Helper()
+	knownbug.ExpectAtTimes(t, id, pause > failover.MaxPause, "a pause of %s, against the promised %s", pause, failover.MaxPause)
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+// The other hosts carry the load with ease if the slow one is stopped, so this is no overload.
+func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
+	t.Parallel()
+	const hostCount, slowdown = 12, 6
+	configure := func(config *Config) {
+		config.HostCount, config.BrokerCount, config.CombinedCount = hostCount, hostCount, hostCount
+		config.GatewayCount, config.ShardCount = 0, 6*hostCount
+	}
+	profile := loadProfile{clientCount: 4 * hostCount, topicsPerClient: 30, payloadBytes: 200, canMove: true}
+	measureLatency := func(g *loadGenerator) time.Duration {
+		g.publishesPerSecond = 100
+		g.sim.runFor(2 * time.Second)
+		g.publishesPerSecond = moderateRate
+		return slices.Max(g.measureFor(6 * time.Second).deliveryLatencies)
+	}
+	budget := hostBudget
+	budget.PacketsPerSecond, budget.BytesPerSecond, budget.KibibyteCost = 4*budget.PacketsPerSecond, 4*budget.BytesPerSecond, time.Millisecond
+	t.Run("stopped", func(t *testing.T) {
+		testLoad(t, configure, profile, func(g *loadGenerator) {
+			g.sim.setHostBudgets(budget)
+			g.sim.nodes[0].process.Pause()
+			if latency := measureLatency(g); latency > failover.MaxPause {
+				g.sim.abortf("a delivery took %s, expected at most %s", latency, failover.MaxPause)
+			}
+			g.sim.nodes[0].process.Resume()
+		})
+	})
+	t.Run("slow", func(t *testing.T) {
+		testLoad(t, configure, profile, func(g *loadGenerator) {
+			slowBudget := budget
+			slowBudget.KibibyteCost *= slowdown
+			g.sim.setHostBudgets(budget)
+			g.sim.world.SetBudget(g.sim.nodes[0].info.Machine, slowBudget)
+			// The verdict of overload races with the quarantine.
+			expectKnownPauseAtTimes(t, "K35", measureLatency(g))
+		})
+	})
+}
+
+func TestNewDelayWithARisingDemandHoldsNoPhone(t *testing.T) {
+	profile := loadProfile{clientCount: 2400, topicsPerClient: 1, payloadBytes: 16, keepalive: phoneKeepalive}
+	testLoad(t, func(config *Config) { config.BrokerCount, config.GatewayCount = 6, 1 }, profile, func(g *loadGenerator) {
+		s := g.sim
+		g.publishesPerSecond = profile.clientCount / 4
+		s.runFor(5 * time.Second)
+		undo := s.startBottleneck(s.getGateway(0), bottleneck{delay: 350 * time.Millisecond})
+		g.publishesPerSecond *= 3
+		s.runFor(15 * time.Second)
+		sample := g.measureFor(5 * time.Second)
+		undo()
+		longest := slices.Max(sample.deliveryLatencies)
+		knownbug.Expect(t, "K47", longest > failover.MaxPause, "a delivery took %s, 15 s after a delay of 350 ms began", longest)
+	})
+}
+
+// The service publishes and receives 1 MB/s. TCP's window would carry ten times that at the new round trip.
+func TestServiceKeepsUpAfterItsRoundTripJumps(t *testing.T) {
+	configure := func(config *Config) { config.ShardCount, config.GatewayCount, config.Network.WindowBytes = 8, 1, 4<<20 }
+	testLoad(t, configure, loadProfile{clientCount: 1, topicsPerClient: 64, payloadBytes: 1000}, func(g *loadGenerator) {
+		g.publishesPerSecond = 1000
+		g.sim.runFor(3 * time.Second)
+		undo := g.sim.startBottleneck(g.sim.getGateway(0), bottleneck{delay: 360 * time.Millisecond, includesClients: true})
+		expectKnownPauseAtTimes(t, "K48", slices.Max(g.measureFor(10*time.Second).deliveryLatencies))
+		undo()
+	})
+}
+
+// The generator fails on a skipped sequence number, and on an acknowledged publish that is never delivered.
+func TestOverloadWithFaultsLosesNoMessage(t *testing.T) {
+	testLoad(t, configureBudgetedHosts, serviceProfile, func(g *loadGenerator) {
+		s := g.sim
+		s.setHostBudgets(hostBudget)
+		g.publishesPerSecond = 3 * budgetCapacity
+		s.runFor(4 * time.Second)
+		restart := s.crashHost(s.findLeader(0), false)
+		s.runFor(2 * time.Second)
+		restart()
+		stop := s.preemptRepeatedly(50*time.Millisecond, 150*time.Millisecond, s.nodes...)
+		s.runFor(4 * time.Second)
+		stop()
+	})
+}
+
+// The remaining zones have the capacity for the load. Each phone publishes about five times per second.
+func TestPhonesLoseAZoneBelowTheCapacity(t *testing.T) {
+	configure := func(config *Config) {
+		configureBudgetedHosts(config)
+		config.HostCount, config.ZoneCount, config.BrokerCount, config.CombinedCount = 6, 3, 18, 18
+	}
+	profile := phoneProfile
+	profile.canMove = true
+	testLoad(t, configure, profile, func(g *loadGenerator) {
+		s := g.sim
+		s.setHostBudgets(hostBudget)
+		g.publishesPerSecond = budgetCapacity / 3
+		if longest := slices.Max(g.measureFor(4 * time.Second).deliveryLatencies); longest > failover.MaxPause {
+			s.abortf("a delivery took %s without a fault, expected at most %s", longest, failover.MaxPause)
+		}
+		for _, n := range s.nodes {
+			if n.info.Zone == s.nodes[0].info.Zone {
+				n.crash(true)
+			}
+		}
+		expectKnownPauseAtTimes(t, "K41", slices.Max(g.measureFor(10*time.Second).deliveryLatencies))
+	})
+}

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The first broker's frames are still in transit when the second one becomes slow, so no majority is fast.
+func TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) {
+		config.BrokerCount, config.ShardCount, config.TopicCount, config.MaxPause = 3, 14, 28, 3*failover.MaxPause
+	}
+	expectKnownPause(t, "K38", measureLongestPause(t, configure, func(s *Simulation) {
+		s.startPeriodicPublishes()
+		for range 2 {
+			undo := s.startBottleneck(s.findLeader(0), bottleneck{delay: 3 * time.Second})
+			s.runFor(5 * time.Second)
+			undo()
+		}
+	}))
+}
+
+// The network carries an eighth of the publishes' traffic, and a subscriber on the restarted host reads one more topic from its start each second.
+func TestRestartedHostCatchesUpUnderALastingCap(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("the load takes minutes under the race detector, and the package also runs without it")
+	}
+	t.Parallel()
+	const hostCount, nodeCount, capacityDivisor, repairTimeout = 4, 8, 8, 90 * time.Second
+	configure := func(config *Config) {
+		config.HostCount, config.BrokerCount, config.CombinedCount, config.GatewayCount = hostCount, nodeCount, nodeCount, 0
+		config.ShardCount, config.TopicCount, config.ClientCount = 64, 64, nodeCount
+	}
+	var underReplicatedCount int
+	pause := measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
+		for index, topic := range s.topics {
+			s.clients[(index+1)%nodeCount].subscribeAndWait(subscribeRequest{topic: topic})
+		}
+		s.workload.isRunning = true
+		s.publishEvenly(s.clients, 250*time.Millisecond, 3000)
+		s.capAllHosts(0)
+		s.runFor(time.Second)
+		s.capAllHosts(s.world.GetTraffic().ByteCount / hostCount / capacityDivisor)
+		s.runFor(5 * time.Second)
+		restart := s.crashHost(s.nodes[hostCount-1], false)
+		s.runFor(2 * time.Second)
+		restart()
+		reader := s.newClient(s.nodes[hostCount-1].listHostNodes()...)
+		for deadline := s.world.Now() + repairTimeout; s.world.Now() < deadline; {
+			reader.subscribe(subscribeRequest{topic: chooseOne(s.random, s.topics...), start: wire.StartEarliest})
+			s.runFor(time.Second)
+			if underReplicatedCount = s.getStatus().UnderReplicatedShardCount; underReplicatedCount == 0 {
+				break
+			}
+		}
+		s.capAllHosts(0)
+	})
+	expectKnownPause(t, "K45", pause)
+	knownbug.ExpectAtTimes(t, "K28", underReplicatedCount > 0, "%d shards are under-replicated after %s", underReplicatedCount, repairTimeout)
+}
+
+// Each link carries about 100 kB/s, and no broker is slower than another. One election would end the failover.
+func TestOneElectionEndsAFailoverOnSaturatedSlowLinks(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) {
+		config.ReplicaCount, config.BrokerCount, config.MaxPayloadBytes, config.ActionInterval = 5, 6, 40_000, 10*time.Millisecond
+		config.Network.WindowBytes, config.Network.Jitter = 2<<10, 15*time.Millisecond
+		config.Network.StallProbability, config.Network.MaxStall = 0.02, 200*time.Millisecond
+	}
+	var maxElectionCount uint64
+	measureLongestPause(t, configure, func(s *Simulation) {
+		initialCount := s.countElections()
+		s.startSteadyWorkload()
+		s.runFor(4 * time.Second)
+		if leader := s.findLeader(0); leader != nil {
+			leader.process.ResetConnections(1)
+		}
+		s.workload.isRunning = false
+		s.waitUntilComplete()
+		maxElectionCount = max(maxElectionCount, s.countElections()-initialCount)
+	})
+	knownbug.ExpectAtTimes(t, "K29", maxElectionCount > 1, "%d elections after one fault", maxElectionCount)
+}
