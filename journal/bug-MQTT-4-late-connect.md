@@ -20,7 +20,7 @@ The last claim of the session got the highest counters, and not the last CONNECT
 - The record has the age of its latest connection at the write. The new `RecordGetWithAge` adds the log time since. It is read only if the stored age
   does not decide.
 - A connection that its client has closed gets no tolerance once it is 50 ms old. Refusing every closed one caused [VMQ-2](bug-VMQ-2-closed-connect-dropped.md).
-- A record stays for 15 s after its release, also with a shorter session expiry. A CONNECT that finds none must be younger than 12 s.
+- A record stays for 15 s after its release, also with a shorter session expiry. So a CONNECT must be younger than 12 s.
 
 Start times by the wall clock were rejected: G1 covers clock steps, and gateways may differ by more than the time between two connections.
 

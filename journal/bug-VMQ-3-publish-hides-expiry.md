@@ -13,7 +13,7 @@ Once the record had expired, nothing told that client from a new one that only p
 ## Fix
 
 The record of a session with subscriptions leaves a mark when it expires: 8 bytes of its key's SHA-256, outside the limit of 50,000 records. A CONNECT that asks to resume and meets
-the mark starts a session that only a SUBSCRIBE confirms. A shard keeps its last 2,048 marks; [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) is what remains.
+the mark starts a session that no publish confirms. A shard keeps its last 2,048 marks; [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) is what remains.
 
 Confirming an empty session only after a PINGREQ or an idle time was rejected. A client that publishes without a pause would lose its session at each reconnect.
 

@@ -18,7 +18,7 @@ const (
 	ageResolution = 20 * time.Millisecond
 	// maxUncomparedAge applies to a closed connection if the record has no age.
 	maxUncomparedAge = 500 * time.Millisecond
-	// maxConnectAge applies without a record. That of a later connection would have stayed for leaseMargin.
+	// Beyond maxConnectAge, the record of a later connection may have expired, since it stays only for leaseMargin.
 	maxConnectAge = leaseMargin - 3*time.Second
 )
 

@@ -161,3 +161,27 @@ func TestClientThatClosesBeforeItsConnackPublishes(t *testing.T) {
 	}
 	rider.expectPayloads(expected...)
 }
+
+func TestRefusedLateConnectAdmitsNoSecondOne(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.gateways = append(c.gateways, c.startGateway("gateway-2"))
+	c.run(time.Second)
+	rider := c.connect(2, "rider")
+	rider.subscribe("trip")
+	for index := range 2 {
+		c.gateways[index].Pause()
+		abandoned := c.dial(index)
+		abandoned.send(makeConnect("driver"))
+		abandoned.send(&packets.Publish{Topic: "trip", Payload: []byte("accepted"), QoS: 1, PacketID: 1})
+		c.run(time.Second)
+	}
+	driver := c.connect(2, "driver")
+	driver.publish("trip", "accepted", "completed")
+	driver.closeSocket()
+	c.run(17 * time.Second)
+	for _, paused := range c.gateways[:2] {
+		paused.Resume()
+		c.run(3 * time.Second)
+	}
+	rider.expectPayloads("accepted", "completed")
+}

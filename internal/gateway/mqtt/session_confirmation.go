@@ -15,6 +15,9 @@ import (
 // pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
 const pipelinedReadDelay = 20 * time.Millisecond
 
+// maxQueuedPublishDuration is the assumed time in which a library sends the publishes that it has queued offline.
+const maxQueuedPublishDuration = 15 * time.Minute
+
 // confirmation is the evidence that a client has handled Session Present = 0.
 type confirmation struct {
 	// pipelinedUntil is set if a packet arrived before the CONNACK. Packets up to that time may precede the CONNACK too.
@@ -22,11 +25,12 @@ type confirmation struct {
 	// connackBytes is outbox.writtenBytes after the CONNACK.
 	connackBytes uint16
 	isPending    bool
-	// needsSubscribe is set if a session with subscriptions has ended. No other packet is evidence then: a library
+	// needsSubscribe is set if a session with subscriptions has ended. A publish is no evidence then: a library
 	// can send its queued publishes before it passes the CONNACK to its program.
 	needsSubscribe bool
-	// hasReadConnack is set by a packet that followed the CONNACK, and hasSubscribed by any SUBSCRIBE.
-	hasReadConnack, hasSubscribed bool
+	// hasReadConnack is set by a packet that followed the CONNACK, and hasHandledConnack by a SUBSCRIBE or by the end of that queue.
+	hasReadConnack, hasHandledConnack bool
+	lastPacketType                    packet.Type
 }
 
 // recordConfirmingPacket takes each valid packet after the CONNECT.
@@ -35,13 +39,15 @@ func (c *connection) recordConfirmingPacket(packetType packet.Type) {
 	if !state.isPending {
 		return
 	}
-	state.hasSubscribed = state.hasSubscribed || packetType == packet.TypeSubscribe
-	if state.hasReadConnack || c.mayPrecedeConnack(packetType) {
-		return
-	}
-	state.hasReadConnack = true
+	wasConfirmable := c.canConfirmSession()
+	state.hasReadConnack = state.hasReadConnack || !c.mayPrecedeConnack(packetType)
+	// A second PINGREQ in a row shows that the client has read all answers, and has no more publishes queued.
+	isIdle := packetType == packet.TypePingreq && state.lastPacketType == packet.TypePingreq
+	hasLeftQueue := isIdle || packetType == packet.TypeDisconnect || c.getAge() > maxQueuedPublishDuration
+	state.hasHandledConnack = state.hasHandledConnack || packetType == packet.TypeSubscribe || state.hasReadConnack && hasLeftQueue
+	state.lastPacketType = packetType
 	// A pending SUBSCRIBE has its own save.
-	if c.canConfirmSession() {
+	if !wasConfirmable && c.canConfirmSession() {
 		c.saveSessionLazily()
 	}
 }
@@ -64,7 +70,7 @@ func (c *connection) limitPipelinedInput() {
 // canConfirmSession waits for the client's requests, since a client that resumes does not repeat its SUBSCRIBE.
 func (c *connection) canConfirmSession() bool {
 	state := &c.session.confirmation
-	return state.hasReadConnack && (state.hasSubscribed || !state.needsSubscribe) && !c.hasPendingRequests()
+	return state.hasReadConnack && (state.hasHandledConnack || !state.needsSubscribe) && !c.hasPendingRequests()
 }
 
 // hasPendingRequests reports whether the session lacks the effect of a SUBSCRIBE or an UNSUBSCRIBE that has been read.

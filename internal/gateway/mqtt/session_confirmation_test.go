@@ -89,6 +89,32 @@ func TestGapIsReportedUntilTheClientSubscribes(t *testing.T) {
 	}
 }
 
+func TestClientThatNoLongerSubscribesGetsItsSessionBack(t *testing.T) {
+	for name, act := range map[string]func(c *cluster, driver *client){
+		"DISCONNECT": func(_ *cluster, driver *client) { driver.send(new(packets.Disconnect)) },
+		"idle": func(_ *cluster, driver *client) {
+			for range 2 {
+				driver.send(new(packets.Pingreq))
+				expect[*packets.Pingresp](driver)
+			}
+		},
+		"long connection": func(c *cluster, driver *client) {
+			c.run(16 * time.Minute)
+			driver.publish("location", "2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			c.resumeAfterGap(func(*client) {}).expectPlainClose()
+			driver := c.connect(0, "driver", withSession(600))
+			driver.publish("location", "1")
+			act(c, driver)
+			driver.closeSocket()
+			c.resume(1, "driver", withSession(600))
+		})
+	}
+}
+
 func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	dispatch := c.connect(1, "dispatch")

@@ -80,6 +80,9 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	case h.IsClosed():
 		h.abort("claim the session", wire.StatusRetry)
 		return
+	case h.getAge() > maxConnectAge:
+		h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
+		return
 	case stored == nil:
 		h.will.earlier = nil
 		h.claimSession(current.getVersion(), nil)
