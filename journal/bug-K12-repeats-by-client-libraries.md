@@ -1,23 +1,19 @@
 # K12: Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries
 
 - **State:** open
-- **Test:** `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect` (expected failure), `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestRepeatedQoS2DeliveryReachesLibmosquittoOnce` and `TestCopiesOfRepetitionsStayBelowTheReceiveMaximum` in `internal/gateway/mqtt`
-- **Known issue:** Paho stores a QoS 2 publish twice if its PUBCOMP is lost (Python: and a reconnect fails), also with Mosquitto. After `finalize`, libmosquitto no longer repeats a delivery after a broken connection, until its session has had 9 repetitions in MQTT 5, or 1,024 in MQTT 3.1.1.
+- **Test:** `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect` and `TestLibmosquittoReceivesOnceAfterALostPubrec` (expected failures), and `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease`, in `internal/gateway/mqtt`
+- **Known issue:** Paho stores a QoS 2 publish twice if its PUBCOMP is lost (Python: and a reconnect fails), also with Mosquitto. libmosquitto repeats a QoS 2 delivery whose connection broke before its PUBREL; the gateway makes it do so, because the library would otherwise lose a later message.
 
-From the project's earlier records. An independent model tester showed that the repeated delivery came from the gateway: it showed in 3 of 3 runs, and in 0 of 3 with Mosquitto 2.0.11.
+From the project's earlier records. An independent model tester showed that the repeated delivery needs the gateway's second PUBREL: it showed in 3 of 3 runs, and in 0 of 3 with Mosquitto 2.0.11.
 
-**libmosquitto: fixed within a limit.** It stores each repeated PUBLISH again, and delivers one copy per PUBREL. The gateway sent a second PUBREL, so that the copy would not replace a later message with that identifier.
-Now session format 5 lists the identifier, and the session never uses it again. That also covers two repetitions of one delivery.
-The copies still count against the library's Receive Maximum of 20, at which it exits. So beyond the limit, and before `finalize`, the second PUBREL remains: a repeated message does less harm than a stopped client.
-The list costs up to 2 KiB in each save.
+**libmosquitto** stores each repeated PUBLISH again, and delivers one copy per PUBREL. A copy without its PUBREL stays for the life of the process.
 
-`TestQoS2DeliveryResumesAtItsStage` expected both PUBRELs and now expects one. `TestStockClientsReceiveQoS2OnceThroughAGatewaysDeath` no longer ignores libmosquitto's repeats.
+**Failed attempt.** The gateway sent one PUBREL, and the session never used that identifier again, for up to 9 repetitions in MQTT 5. `client_library_faults.py` then held.
+But the copies outlive any record of the server, which gave a lost message ([VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md)) and a stopped client ([VMQ-5](bug-VMQ-5-copies-exceed-receive-maximum.md)). It was undone.
+The PUBLISH must be repeated, since the server cannot tell a lost PUBREC from a lost PUBLISH, and no packet discards a copy. So the copy is delivered now, or later in place of another message.
+
+**Fixed: the stale copy after two breaks in one delivery.** Session format 5 counts a delivery's repetitions, and each has a PUBREL, also when the PUBRELs are repeated. That needs `finalize`.
+A copy still stays if the connection breaks between the answers to those PUBRELs, or if the session ends before them.
 
 **Paho: no fix.** It repeats the PUBLISH after its PUBREL. A correct client sends the same bytes for a second, equal message that reuses the identifier and whose first copy was lost, and dropping that would lose it.
-
-| Case of `client_library_faults.py`, one run each | Hivelane | Mosquitto 2.0.11 |
-|---|---|---|
-| `libmosquitto-repeat` | Holds | Holds |
-| `paho-twice` | Stored twice | Stored twice |
-
-The controls hold. Paho Go was not run.
+`client_library_faults.py` (`paho-twice`) shows it with Hivelane and with Mosquitto 2.0.11, one run each; the controls hold. Paho Go was not run.

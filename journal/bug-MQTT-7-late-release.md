@@ -16,4 +16,4 @@ Repeating the expired PUBLISH, as MQTT-4.3.3-7 suggests, was rejected: a phone t
 
 **Scripts.** `expired_qos2_released_late.py` and its control hold: `unlock` at 2 s and `lock` at 5 s.
 
-**Cost.** A session record has 1 more byte for each delivery in flight, and 32 for each unreleased one at QoS 2.
+**Cost.** A session record has 2 more bytes for each delivery in flight, and 32 for each unreleased one at QoS 2.

@@ -224,9 +224,6 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case message.QoS > 0:
 		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
 		c.updateCrashReset()
-		if message.Duplicate && message.QoS == 2 {
-			c.retirePacketID(message.PacketID)
-		}
 		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 	}

@@ -23,6 +23,8 @@ const (
 	idRangeSize  = 1 << 13
 	// maxReservedIDCount keeps a part of the pool free.
 	maxReservedIDCount = 2 * maxInFlightCount
+	// maxRepetitionCount is libmosquitto's Receive Maximum, which limits its copies of a delivery.
+	maxRepetitionCount = 20
 	// reservationLifetime frees the identifiers of messages that are never repeated, such as expired ones.
 	reservationLifetime = time.Minute
 )
@@ -47,8 +49,8 @@ type sentDelivery struct {
 	// order increases with each delivery of the connection.
 	order uint64
 	stage deliveryStage
-	// needsSecondRelease is set for a repeated QoS 2 delivery whose identifier could not be retired.
-	needsSecondRelease bool
+	// repetitionCount is the number of later connections that may have sent the PUBLISH of a QoS 2 delivery again.
+	repetitionCount uint8
 	// source is set at QoS 2 until the release.
 	source *deliverySource
 }
@@ -61,8 +63,9 @@ type savedPacketID struct {
 	key      deliveryKey
 	packetID uint16
 	stage    deliveryStage
-	// source (extended) may be nil.
-	source *deliverySource
+	// repetitionCount and source, which may be nil, are extended.
+	repetitionCount uint8
+	source          *deliverySource
 }
 
 func (d *delivery) computeKey() deliveryKey {
@@ -114,6 +117,9 @@ func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback}
 	if qos == 2 {
 		sent.stage, sent.source = stageAwaitsPubrec, next.computeSource()
+		if isRepeated {
+			sent.repetitionCount = min(o.inFlight[packetID].repetitionCount+1, maxRepetitionCount)
+		}
 	}
 	o.inFlight[packetID] = sent
 	return packetID, isRepeated
@@ -136,7 +142,7 @@ func (o *outbox) isInFlight(packetID uint16) bool {
 // listPacketIDs returns the deliveries in flight, in the order in which they were sent.
 func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 	for packetID, sent := range o.inFlight {
-		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage, sent.source})
+		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage, sent.repetitionCount, sent.source})
 	}
 	slices.SortFunc(saved, func(a, b savedPacketID) int {
 		return cmp.Compare(o.inFlight[a.packetID].order, o.inFlight[b.packetID].order)
@@ -146,7 +152,6 @@ func (o *outbox) listPacketIDs() (saved []savedPacketID) {
 
 // reservePacketIDs continues the identifiers of a stored session.
 func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
-	o.pool.retiredIDs = stored.retiredIDs
 	if len(stored.packetIDs) == 0 {
 		return
 	}
@@ -155,7 +160,7 @@ func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 	// If there are too many, the oldest are the least likely to be repeated.
 	for index, saved := range stored.packetIDs {
 		o.lastOrder++
-		restored := sentDelivery{key: saved.key, order: o.lastOrder, stage: saved.stage, source: saved.source}
+		restored := sentDelivery{key: saved.key, order: o.lastOrder, stage: saved.stage, repetitionCount: saved.repetitionCount, source: saved.source}
 		// A filter's gap notices are all equal, so only one keeps its identifier.
 		_, isReserved := o.reservedIDs[saved.key]
 		switch {

@@ -1,9 +1,6 @@
 package mqtt
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A client can acknowledge a delivery on its next connection, even after a clean start. So each connection draws from
 // its own block of the pool, which its first save names. No number of deliveries and no death of a gateway then lets
@@ -16,14 +13,10 @@ const (
 	idBlockStride = pooledIDCount + 1 - idBlockSize
 	// idOffsetStride keeps the fourth connection from starting where the first did, if no save has seen their deliveries.
 	idOffsetStride = 509
-	// maxRetiredIDCount keeps their list in a session record within 2 KiB.
-	maxRetiredIDCount = 1024
 )
 
 // packetIDPool is a connection's position in the pool.
 type packetIDPool struct {
-	// retiredIDs is sorted, and has an identifier once for each repetition of its QoS 2 delivery.
-	retiredIDs []uint16
 	// lastID names the block, and the last identifier in it. inheritedID is that of the previous connection.
 	lastID, inheritedID uint16
 	isUsed              bool
@@ -56,29 +49,13 @@ func (o *outbox) drawPooledID() uint16 {
 	p.isUsed = true
 	for attemptCount := 1; ; attemptCount++ {
 		p.lastID = advanceInBlock(p.lastID, 1)
-		if _, isRetired := slices.BinarySearch(p.retiredIDs, p.lastID); p.lastID != 0 && !isRetired && !o.isInFlight(p.lastID) {
+		if p.lastID != 0 && !o.isInFlight(p.lastID) {
 			return p.lastID
 		}
 		if attemptCount%idBlockSize == 0 {
 			p.lastID = (p.lastID + idBlockStride) & pooledIDCount
 		}
 	}
-}
-
-// retirePacketID keeps the session from using the identifier of a repeated QoS 2 delivery again. libmosquitto 2.0
-// stores each repetition, and would deliver that copy in place of the next message with packetID. It also counts the
-// copies against its Receive Maximum, of which the deliveries in flight and their repetitions need half. Beyond that
-// limit, or if the record cannot store the identifier, a second PUBREL frees the copy instead.
-func (c *connection) retirePacketID(packetID uint16) {
-	p := &c.outbox.pool
-	if !c.server.writesExtendedSessions() || len(p.retiredIDs) >= min(int(c.outbox.receiveMaximum)/2-1, maxRetiredIDCount) {
-		sent := c.outbox.inFlight[packetID]
-		sent.needsSecondRelease = true
-		c.outbox.inFlight[packetID] = sent
-		return
-	}
-	index, _ := slices.BinarySearch(p.retiredIDs, packetID)
-	p.retiredIDs = slices.Insert(p.retiredIDs, index, packetID)
 }
 
 // getLatePubackTimeout returns how long after the close a member's call may end with a PUBACK on another connection.

@@ -147,26 +147,24 @@ func (c *connection) releaseDelivery(packetID uint16) {
 	sent := c.outbox.inFlight[packetID]
 	sent.origin, sent.source, sent.stage = origin{}, nil, stageAwaitsPubcomp
 	c.outbox.inFlight[packetID] = sent
-	c.requireSavedSession(func() {
-		c.sendPubrel(packetID)
-		// libmosquitto then delivers its second copy, and frees it. Other clients only answer with another PUBCOMP.
-		if sent.needsSecondRelease {
-			c.sendPubrel(packetID)
-		}
-	})
+	c.requireSavedSession(func() { c.sendPubrels(packetID, sent.repetitionCount) })
 }
 
 // repeatReleases follows the CONNACK of a resumed session.
 func (c *connection) repeatReleases() {
 	for _, saved := range c.outbox.listPacketIDs() {
 		if saved.stage == stageAwaitsPubcomp {
-			c.sendPubrel(saved.packetID)
+			c.sendPubrels(saved.packetID, saved.repetitionCount)
 		}
 	}
 }
 
-func (c *connection) sendPubrel(packetID uint16) {
-	c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: packetID}, "", stream.Normal)
+// sendPubrels sends one PUBREL for each PUBLISH. libmosquitto 2.0 stores every repetition, and would deliver such a copy
+// in place of a later message with packetID, even in another session. Other clients only answer with more PUBCOMPs.
+func (c *connection) sendPubrels(packetID uint16, repetitionCount uint8) {
+	for range 1 + int(repetitionCount) {
+		c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: packetID}, "", stream.Normal)
+	}
 }
 
 // closeAfterExactlyOnceDeliveries lets a drain complete the QoS 2 deliveries first. libmosquitto 2.0 discards a

@@ -48,8 +48,11 @@ func TestQoS2DeliveryResumesAtItsStage(t *testing.T) {
 		checkEqual(t, "repeated PUBLISH", expect[*packets.Publish](rider).String(), sent.String())
 		rider.send(&packets.Pubcomp{PacketID: released.PacketID})
 		rider.send(&packets.Pubrec{PacketID: sent.PacketID})
-		checkEqual(t, "identifier of the PUBREL", expect[*packets.Pubrel](rider).PacketID, sent.PacketID)
-		rider.send(&packets.Pubcomp{PacketID: sent.PacketID})
+		// Each of the two PUBLISH packets has its PUBREL.
+		for range 2 {
+			checkEqual(t, "identifier of the PUBREL", expect[*packets.Pubrel](rider).PacketID, sent.PacketID)
+			rider.send(&packets.Pubcomp{PacketID: sent.PacketID})
+		}
 		rider.expectPayloads()
 		c.resume(1, "rider", withSession(300)).expectPayloads()
 	})

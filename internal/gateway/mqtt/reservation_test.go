@@ -2,8 +2,6 @@ package mqtt_test
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -91,61 +89,33 @@ func TestQoS2DeliveryOfARemovedSubscriptionIsReleasedBeforeLaterMessages(t *test
 	checkEqual(t, "messages", fmt.Sprint(*delivered), "[unlock lock]")
 }
 
-// The client keeps a copy of each repetition, and the later messages use every identifier of the pool again.
-func TestRepeatedQoS2DeliveryReachesLibmosquittoOnce(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
-	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
-	driver.publishAtQoS2("trip", "repeated")
-	stored := map[uint16][]string{}
-	for range 2 {
-		packetID := expect[*packets.Publish](rider).PacketID
-		stored[packetID] = append(stored[packetID], "repeated")
-		rider.closeSocket()
-		rider = c.resume(1, "rider", withSession(300))
-	}
-	delivered := rider.deliverAtRelease(stored)
-	c.run(time.Second)
-	checkEqual(t, "messages", fmt.Sprint(*delivered), "[repeated]")
-
-	const roundCount, messageCount = 4, 8200
-	driver.handlePacket = func(received packets.Packet) {
-		if pubrec, isPubrec := received.(*packets.Pubrec); isPubrec {
-			driver.send(&packets.Pubrel{PacketID: pubrec.PacketID})
+// libmosquitto keeps a copy of each repetition beyond its session. The copy would replace a later message with that
+// identifier, and count against the client's Receive Maximum.
+func TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease(t *testing.T) {
+	for _, repetitionCount := range []int{1, 3} {
+		for _, arePubrelsLost := range []bool{false, true} {
+			t.Run(fmt.Sprint(repetitionCount, "/arePubrelsLost=", arePubrelsLost), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider := c.connect(0, "rider", withSession(300))
+				rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
+				c.connect(1, "driver").publishAtQoS2("trip", "repeated")
+				packetID := expect[*packets.Publish](rider).PacketID
+				stored := map[uint16][]string{packetID: {"repeated"}}
+				for range repetitionCount {
+					rider.closeSocket()
+					rider = c.resume(1, "rider", withSession(300))
+					checkEqual(t, "packet identifier", expect[*packets.Publish](rider).PacketID, packetID)
+					stored[packetID] = append(stored[packetID], "repeated")
+				}
+				rider.send(&packets.Pubrec{PacketID: packetID})
+				if arePubrelsLost {
+					expect[*packets.Pubrel](rider)
+					rider = c.resume(0, "rider", withSession(300))
+				}
+				rider.deliverAtRelease(stored)
+				c.run(time.Second)
+				checkEqual(t, "remaining copies", len(stored[packetID]), 0)
+			})
 		}
 	}
-	for range roundCount {
-		rider.closeSocket()
-		rider = c.resume(1, "rider", withSession(300))
-		delivered = rider.deliverAtRelease(stored)
-		for range messageCount {
-			driver.send(&packets.Publish{Topic: "trip", Payload: []byte("new"), QoS: 2, PacketID: driver.takePacketID()})
-			if driver.lastPacketID%500 == 0 {
-				c.run(100 * time.Millisecond)
-			}
-		}
-		c.run(time.Second)
-		checkEqual(t, "message count", len(*delivered), messageCount)
-		checkEqual(t, "index of a stale copy", slices.Index(*delivered, "repeated"), -1)
-	}
-}
-
-// libmosquitto exits once its copies and the deliveries in flight exceed its Receive Maximum.
-func TestCopiesOfRepetitionsStayBelowTheReceiveMaximum(t *testing.T) {
-	const receiveMaximum = 20
-	c := newCluster(t, 1, gateway.Config{})
-	options := []connectOption{withSession(300), withReceiveMaximum(receiveMaximum)}
-	rider, driver := c.connect(0, "rider", options...), c.connect(1, "driver")
-	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
-	stored := map[uint16][]string{}
-	for range receiveMaximum {
-		rider.handlePacket = nil
-		driver.publishAtQoS2("trip", "repeated")
-		stored[expect[*packets.Publish](rider).PacketID] = []string{"repeated"}
-		rider.closeSocket()
-		rider = c.resume(1, "rider", options...)
-		rider.deliverAtRelease(stored)
-		c.run(100 * time.Millisecond)
-	}
-	checkEqual(t, "copies", len(slices.Concat(slices.Collect(maps.Values(stored))...)), receiveMaximum/2-1)
 }

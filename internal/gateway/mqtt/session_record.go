@@ -57,9 +57,7 @@ type sessionRecord struct {
 	lastPooledID uint16
 
 	// The other fields are set only if isResumable.
-	isResumable bool
-	// retiredIDs (extended) is that of the packetIDPool.
-	retiredIDs         []uint16
+	isResumable        bool
 	packetIDs          []savedPacketID
 	sentUntilUnixMicro int64
 	subscriptions      []*subscription
@@ -104,7 +102,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	if record.isResumable {
 		c.settleTransit()
 		record.subscriptions = c.listAcknowledgedCursors()
-		record.retiredIDs, record.packetIDs = c.outbox.pool.retiredIDs, c.outbox.listPacketIDs()
+		record.packetIDs = c.outbox.listPacketIDs()
 		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
 	}
 	return record
@@ -188,26 +186,20 @@ func (r *sessionRecord) readExtension(reader *wire.Reader) {
 // appendDeliveryExtension appends the fields that follow packetIDs in extendedSessionFormat.
 func (r *sessionRecord) appendDeliveryExtension(buffer []byte) []byte {
 	for _, saved := range r.packetIDs {
-		buffer = wire.AppendBool(buffer, saved.source != nil)
+		buffer = wire.AppendBool(append(buffer, saved.repetitionCount), saved.source != nil)
 		if source := saved.source; source != nil {
 			buffer = wire.AppendPosition(wire.AppendUint64(wire.AppendUint64(buffer, source.filterHash), source.topicHash), source.position)
 		}
-	}
-	buffer = wire.AppendUint16(buffer, uint16(len(r.retiredIDs)))
-	for _, packetID := range r.retiredIDs {
-		buffer = wire.AppendUint16(buffer, packetID)
 	}
 	return buffer
 }
 
 func (r *sessionRecord) readDeliveryExtension(reader *wire.Reader) {
 	for index := range r.packetIDs {
+		r.packetIDs[index].repetitionCount = reader.ReadUint8()
 		if reader.ReadBool() {
 			r.packetIDs[index].source = &deliverySource{filterHash: reader.ReadUint64(), topicHash: reader.ReadUint64(), position: reader.ReadPosition()}
 		}
-	}
-	for range reader.ReadUint16() {
-		r.retiredIDs = append(r.retiredIDs, reader.ReadUint16())
 	}
 }
 

@@ -120,7 +120,11 @@ func receiveThroughBreak(t *testing.T, proxy *faultProxy, version string, pid *a
 func TestLibmosquittoReceivesOnceAfterALostPubrec(t *testing.T) {
 	t.Parallel()
 	for _, version := range []string{"3.1.1", "5"} {
-		checkEqual(t, "messages in MQTT "+version, receiveThroughBreak(t, &faultProxy{packetType: packet.TypePubrec}, version, new(atomic.Int64)), "[1 2]")
+		messages := receiveThroughBreak(t, &faultProxy{packetType: packet.TypePubrec}, version, new(atomic.Int64))
+		if messages != "[1 1 2]" {
+			checkEqual(t, "messages in MQTT "+version, messages, "[1 2]")
+		}
+		knownbug.Expect(t, "K12", messages == "[1 1 2]", "mosquitto_sub printed %s in MQTT %s", messages, version)
 	}
 }
 
