@@ -40,6 +40,8 @@ type connection struct {
 	tokenDigest [sha256.Size]byte
 	// requestStartedAt is the time at which the first byte of the latest request was read.
 	acceptedAt, requestStartedAt time.Duration
+	// acceptDelay is how long the connection had waited in the accept queue, which can outlive a host's nodes.
+	acceptDelay time.Duration
 	// producer and lastCounter name the publishes without an idempotency key.
 	producer, lastCounter uint64
 	// scannedBytes is the length of the input that is known to contain no end of a header.
@@ -53,7 +55,7 @@ type connection struct {
 
 // Accept is the stream.Acceptor for HTTP connections.
 func (s *Server) Accept(conn stream.Conn) stream.Handler {
-	c := &connection{server: s, producer: rand.Uint64(), acceptedAt: s.Gateway.Clock.Now}
+	c := &connection{server: s, producer: rand.Uint64(), acceptedAt: s.Gateway.Clock.Now, acceptDelay: stream.GetRequestAge(conn)}
 	c.socket = lingeringConn{Conn: conn, post: s.Post}
 	s.Gateway.Register(&c.Client, &c.socket, c)
 	return c

@@ -55,6 +55,10 @@ func (c *connection) checkRequestAge(clock *stream.Clock, handshakeTimeout time.
 		return newFailure(http.StatusServiceUnavailable,
 			"the gateway was paused for more than %s, and the request may be that old", stream.MinLongPause)
 	}
+	if c.acceptDelay >= stream.MinLongPause {
+		return newFailure(http.StatusServiceUnavailable,
+			"the connection has waited for a gateway for more than %s, and the request may be that old", stream.MinLongPause)
+	}
 	if c.request.idempotencyKey != "" && clock.Now-c.requestStartedAt > maxRequestAge {
 		return newFailure(http.StatusServiceUnavailable,
 			"the request has an Idempotency-Key, and began more than %s ago", maxRequestAge)

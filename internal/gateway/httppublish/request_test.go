@@ -144,6 +144,15 @@ func TestRequestThatMayBeOldIsRefused(t *testing.T) {
 	}
 }
 
+func TestRequestThatWaitedForARestartedNodeIsRefused(t *testing.T) {
+	for acceptDelay, expected := range map[time.Duration]bool{stream.MinLongPause - time.Second: false, stream.MinLongPause: true} {
+		c := connection{request: &request{}, acceptDelay: acceptDelay}
+		if isRefused := c.checkRequestAge(&stream.Clock{}, 10*time.Second) != nil; isRefused != expected {
+			t.Errorf("after %s in the accept queue, isRefused = %t, expected %t", acceptDelay, isRefused, expected)
+		}
+	}
+}
+
 func BenchmarkParseHeader(b *testing.B) {
 	data := []byte(formatRequest("trip/42", "", "User-Agent: curl/8", "Content-Type: application/json", "Idempotency-Key: 1"))
 	for b.Loop() {
