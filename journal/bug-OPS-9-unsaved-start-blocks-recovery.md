@@ -23,9 +23,7 @@ Space reserved for the count was rejected, because it would not help on a read-o
 
 ## Elsewhere
 
-Both follow from the code, and were not run:
-
-- A broker with damaged Raft storage draws a new ID. While that is unsaved, it now registers under the ID on disk.
-- `recover --catalog` ignored such a broker's former ID, and demanded that it be named as lost. It now uses the same proof as a registration.
+- A broker with damaged Raft storage draws a new ID. While that is unsaved, it now registers under the ID on disk ([SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md)).
+- `recover --catalog` ignored such a broker's former ID, and demanded that it be named as lost. It now uses the same proof as a registration. This follows from the code, and was not run.
 
 `full_disk_start_blocks_recovery.py`, `full_disk_start_blocks_recreation.sh` and their controls exit with 0.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -101,8 +100,8 @@ func (l *leader) checkBanVersion(gatewayName string, version *uint64) error {
 	if version == nil || *version <= l.node.fsm.getState().Bans.Version {
 		return nil
 	}
-	if err := waitForFuture(l.ctx, l.node.raft.VerifyLeader()); err != nil {
-		return fmt.Errorf("%w: %w", errNoLeader, err)
+	if err := l.confirmLeadership(); err != nil {
+		return err
 	}
 	l.agent.logger.Warn("replacing a gateway's newer bans; the catalog was restored from a copy", "gateway", gatewayName)
 	l.mutex.Lock()

@@ -123,3 +123,31 @@ func TestGatewayFollowsTheBansOfARestoredCatalog(t *testing.T) {
 	gateway.runQuery(query{Operation: operationBan, Subject: "alice"})
 	gateway.waitForBans("alice")
 }
+
+// A leader that has lost its voters leads until its lease ends, as a deposed one does after a pause.
+func TestLeaderWithoutAMajorityConfirmsNothing(t *testing.T) {
+	c := startTestCluster(t, 3)
+	var current *leader
+	waitUntil(t, func() error {
+		node, others := c.splitByLeadership()
+		node.mutex.Lock()
+		current = node.leader
+		node.mutex.Unlock()
+		if current == nil {
+			return errNoLeader
+		}
+		for _, other := range others {
+			other.kill()
+		}
+		return nil
+	})
+	for _, q := range []query{
+		{Operation: operationRetention, RetentionRule: wire.RetentionRule{Filter: "trip/#"}},
+		{Operation: operationUnban, Subject: "eve"},
+		{Operation: operationListBans},
+	} {
+		if _, err := current.answerQuery(q); !errors.Is(err, errNoLeader) {
+			t.Errorf("%s returned %v, expected %v", q.Operation, err, errNoLeader)
+		}
+	}
+}

@@ -205,8 +205,24 @@ func (a *Agent) findReachableBroker(ctx context.Context) (string, error) {
 	return "", fmt.Errorf("%w, and none of the %d known brokers answers node %q", errNoLeader, len(known), a.config.Self.Name)
 }
 
+// confirmLeadership commits an entry, after which the state has every change that any leader has confirmed before the call.
+// Raft's VerifyLeader would also count the answers to heartbeats from before a pause.
+func (l *leader) confirmLeadership() error {
+	if err := waitForFuture(l.ctx, l.node.raft.Barrier(raftCallTimeout)); err != nil {
+		return fmt.Errorf("%w: %w", errNoLeader, err)
+	}
+	return nil
+}
+
 // answerQuery runs a query on the leader.
 func (l *leader) answerQuery(q query) (any, error) {
+	// These are answered from the brokers' reports, which a deposed leader lacks. The others may read only the state.
+	reportOperations := []operation{operationStatus, operationCachedStatus, operationTopic, operationReady, operationSafeToStop}
+	if !slices.Contains(reportOperations, q.Operation) {
+		if err := l.confirmLeadership(); err != nil {
+			return nil, err
+		}
+	}
 	switch q.Operation {
 	case operationDrain, operationUndrain, operationRemove:
 		defer l.waitForSaves()

@@ -182,3 +182,17 @@ func TestBrokerRegistersAgainOnceItHasSavedItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestUnsavedVoterIDIsNotRegistered(t *testing.T) {
+	saved := identity{DirectoryID: 1, StartCount: 4}
+	register := func(directoryID uint64) control.Registration {
+		a := newAgent(Config{Self: wire.NodeInfo{Roles: wire.RoleBroker}})
+		a.dataDirectory, a.identity = new(dataDirectory), identity{DirectoryID: directoryID, FormerDirectoryID: saved.DirectoryID, StartCount: 5}
+		a.dataDirectory.savedIdentity.Store(&saved)
+		return a.buildRegistration()
+	}
+	// Each process finds the damage again, and draws another ID.
+	if first, second := register(2), register(3); !second.IsSuccessorOf(first.GetIncarnation()) {
+		t.Errorf("%+v does not prove %+v gone", second, first)
+	}
+}
