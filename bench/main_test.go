@@ -119,7 +119,7 @@ func TestTargets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if _, err := exec.LookPath(name); name == "mosquitto" && err != nil {
+			if _, err := exec.LookPath(name); name == "mosquitto" && err != nil && os.Getenv("CI") == "" {
 				t.Skip(err)
 			}
 			checkDeliveries(t, runForReport(t, 0, append([]string{"run", writeFile(t, smallWorkload)}, flags...)...))
