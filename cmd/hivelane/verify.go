@@ -74,6 +74,7 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	flags.IntVar(&f.workload.PayloadBytes, "payload-bytes", 200, "size of each message")
 	flags.IntVar(&f.workload.RiderCount, "joiners", 8, "clients that keep subscribing, resuming and reconnecting")
 	flags.IntVar(&f.workload.GroupWorkerCount, "group-workers", 3, "members of the consumer group \"verify\" that keep being replaced; with --server, none unless given")
+	flags.IntVar(&f.workload.WillClientCount, "will-clients", 4, "MQTT clients that keep leaving wills; with any, two wildcard sessions publish expiring retained messages")
 	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of the load and the faults (default random)")
 	flags.DurationVar(&f.cluster.Retention, "retention", node.DefaultRetention, "retention window; with --server, that cluster's")
 	flags.DurationVar(&f.maxPause, "max-pause", promisedPause, "longest permitted delivery pause; 0 only measures it")
@@ -91,7 +92,7 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 		command.MarkFlagsMutuallyExclusive("server", name)
 	}
 	for _, name := range []string{
-		"record", "mqtt-server", "duration", "rate", "topics", "payload-bytes", "joiners", "group-workers", "seed", "permit-loss",
+		"record", "mqtt-server", "duration", "rate", "topics", "payload-bytes", "joiners", "group-workers", "will-clients", "seed", "permit-loss",
 		"brokers", "gateways", "hosts", "cores", "broker-cores", "replicas", "shards", "faults", "data-dir",
 	} {
 		command.MarkFlagsMutuallyExclusive("check", name)

@@ -30,6 +30,8 @@ type Checker struct {
 	publishers    map[uint32]*publisher
 	subscriptions map[uint64]*subscription
 	groupCalls    groupCalls
+	// dueWills has, by publisher, the WillDue events whose will no subscriber has received.
+	dueWills      map[uint32]Event
 	latencyMicros *hdrhistogram.Histogram
 	report        Report
 }
@@ -43,6 +45,7 @@ func NewChecker(limits Limits) *Checker {
 		publishers:    map[uint32]*publisher{},
 		subscriptions: map[uint64]*subscription{},
 		groupCalls:    groupCalls{running: map[string]Event{}, overlaps: map[uint64]string{}},
+		dueWills:      map[uint32]Event{},
 		latencyMicros: hdrhistogram.New(1, maxLatency.Microseconds(), 2),
 	}
 }
@@ -55,6 +58,10 @@ func (c *Checker) Add(event *Event) {
 		c.startPublish(event)
 	case Acknowledged, Refused, Unknown:
 		c.endPublish(event)
+	case WillSent:
+		c.startWill(event)
+	case WillDue:
+		c.expectWill(event)
 	case Subscribed:
 		c.startSubscription(event)
 	case Confirmed, Delivered, Gap, Unsubscribed, Failed:
@@ -122,6 +129,7 @@ func (c *Checker) addViolation(check Check, format string, arguments ...any) {
 func (c *Checker) visitIncomplete(visit violationFunc) {
 	c.visitUnresolvedPublishes(visit)
 	c.visitLaggingSubscriptions(visit)
+	c.visitDueWills(visit)
 }
 
 // addPause records that topic made no progress from since until now.

@@ -30,6 +30,14 @@ const (
 	Unknown Kind = "unknown"
 )
 
+// The events of an MQTT will. Both set Message, whose publisher has no other.
+const (
+	// WillSent precedes a CONNECT with a will on Topic, which may then be delivered at most once.
+	WillSent Kind = "will_sent"
+	// WillDue says that the accepted connection has ended without a DISCONNECT, so that its will must be delivered.
+	WillDue Kind = "will_due"
+)
+
 // The events of a subscription. All set Subscription, an ID that is not reused.
 const (
 	// Subscribed starts a subscription to Topic from Start; Position is the cursor of wire.StartAfter.

@@ -116,6 +116,7 @@ func (c *Checker) observeMessage(topic *topic, position wire.Position, message M
 			topic.name, message, publish.startedAt, position, topic.majorityLostAt)
 	}
 	publish.position = position
+	delete(c.dueWills, message.Publisher)
 	slot.message, slot.startedAt, slot.observedAt = message, publish.startedAt, c.now
 	if topic.head.Before(position) {
 		topic.head, topic.headStartedAt = position, publish.startedAt

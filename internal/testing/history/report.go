@@ -25,6 +25,7 @@ const (
 	CheckFalseAcknowledgment Check = "P5 acknowledged without a majority"
 	CheckPause               Check = "P5 pause"
 	CheckOutcome             Check = "P5 one outcome per publish"
+	CheckWill                Check = "will not delivered"
 	CheckOverlap             Check = "group overlap"
 	CheckDeadLetter          Check = "needless dead letter"
 	// CheckRecord reports a record that the workload cannot have produced.
@@ -63,6 +64,8 @@ type Report struct {
 	ResumeCount       int `json:"resume_count"`
 	DeliveredCount    int `json:"delivered_count"`
 	GapCount          int `json:"gap_count"`
+	// WillCount counts the wills that had to be delivered.
+	WillCount int `json:"will_count"`
 	// UncheckedCount counts deliveries of messages so old that the Checker had forgotten them.
 	UncheckedCount int `json:"unchecked_count"`
 	// Latency runs from the start of a publish to its delivery on a subscription confirmed before it.

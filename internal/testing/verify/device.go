@@ -37,7 +37,11 @@ type device struct {
 	*traffic
 	random          *rand.Rand
 	clientID, topic string
-	isPersistent    bool
+	// filter, if set, is a wildcard filter that matches only topic, and replaces it in the SUBSCRIBE.
+	filter string
+	// retainedTopic, if set, gets an expiring retained message with each publish.
+	retainedTopic string
+	isPersistent  bool
 	// subscription outlives a connection only if isPersistent; cursor outlives it in any case.
 	subscription *Subscription
 	cursor       wire.Position
@@ -96,6 +100,9 @@ func (d *device) runConnection() error {
 	defer func() {
 		if !hasSession {
 			d.subscription, d.cursor = nil, subscription.recordUnsubscribe()
+			if d.filter != "" {
+				d.cursor = wire.Position{} // Only an exact topic resumes after a position.
+			}
 		}
 	}()
 	mqtt := paho.NewClient(paho.ClientConfig{
@@ -153,7 +160,7 @@ func (d *device) buildConnect(hasSession bool) *paho.Connect {
 }
 
 func (d *device) subscribe(ctx context.Context, mqtt *paho.Client) error {
-	request := &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: d.topic, QoS: 1}}, Properties: &paho.SubscribeProperties{}}
+	request := &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: cmp.Or(d.filter, d.topic), QoS: 1}}, Properties: &paho.SubscribeProperties{}}
 	if !d.cursor.IsZero() {
 		request.Properties.User.Add("after", d.cursor.String())
 	}
@@ -177,14 +184,15 @@ func (d *device) publishUntilReconnect(mqtt *paho.Client) error {
 			return mqtt.Disconnect(&paho.Disconnect{})
 		}
 		message.Counter++
-		d.run.recorder.add(history.Event{Kind: history.Published, Topic: d.topic, Message: message, Slow: true})
-		answer, err := mqtt.Publish(d.run.operations, &paho.Publish{Topic: d.topic, QoS: 1, Payload: history.AppendPayload(nil, message, d.PayloadBytes)})
-		var position wire.Position
-		if err == nil {
-			position = parsePositionProperty(answer.Properties.User)
+		if err := d.publishMessage(mqtt, &paho.Publish{Topic: d.topic}, message); err != nil {
+			return err
 		}
-		d.run.recorder.add(history.BuildOutcome(message, position, err, answer == nil))
-		if answer == nil {
+		if d.retainedTopic == "" {
+			continue
+		}
+		message.Counter++
+		location := &paho.Publish{Topic: d.retainedTopic, Retain: true, Properties: &paho.PublishProperties{MessageExpiry: new(uint32(timerSeconds))}}
+		if err := d.publishMessage(mqtt, location, message); err != nil {
 			return err
 		}
 	}
@@ -194,6 +202,22 @@ func (d *device) publishUntilReconnect(mqtt *paho.Client) error {
 	case <-mqtt.Done():
 		return errors.New("the gateway closed the connection")
 	}
+}
+
+// publishMessage records a publish of packet with QoS 1. It fails only if the outcome is unknown.
+func (d *device) publishMessage(mqtt *paho.Client, packet *paho.Publish, message history.MessageID) error {
+	packet.QoS, packet.Payload = 1, history.AppendPayload(nil, message, d.PayloadBytes)
+	d.run.recorder.add(history.Event{Kind: history.Published, Topic: packet.Topic, Message: message, Slow: true})
+	answer, err := mqtt.Publish(d.run.operations, packet)
+	var position wire.Position
+	if err == nil {
+		position = parsePositionProperty(answer.Properties.User)
+	}
+	d.run.recorder.add(history.BuildOutcome(message, position, err, answer == nil))
+	if answer == nil {
+		return err
+	}
+	return nil
 }
 
 // parsePositionProperty returns the zero Position, which the checker rejects, if there is no valid one.

@@ -40,7 +40,9 @@ type Workload struct {
 	RiderCount int
 	// GroupWorkerCount is the number of workers that share all trips as a consumer group.
 	GroupWorkerCount int
-	Seed             uint64
+	// WillClientCount is the number of MQTT clients that keep leaving wills. It needs MQTTServers.
+	WillClientCount int
+	Seed            uint64
 }
 
 // Validate reports a value that is out of range.
@@ -56,6 +58,8 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("rider count is %d, expected at least 0", w.RiderCount)
 	case w.GroupWorkerCount < 0:
 		return fmt.Errorf("group worker count is %d, expected at least 0", w.GroupWorkerCount)
+	case w.WillClientCount < 0:
+		return fmt.Errorf("will client count is %d, expected at least 0", w.WillClientCount)
 	}
 	return nil
 }
@@ -98,6 +102,11 @@ func (r *Run) StartWorkload(ctx context.Context, workload Workload) error {
 	}
 	if workload.GroupWorkerCount > 0 {
 		if err := t.startGroup(ctx); err != nil {
+			return err
+		}
+	}
+	if workload.WillClientCount > 0 && len(r.config.MQTTServers) > 0 {
+		if err := t.startWillClients(ctx); err != nil {
 			return err
 		}
 	}
