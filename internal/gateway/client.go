@@ -189,10 +189,13 @@ func (c *Client) BindProducer(producer uint64) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
+// freeHeaderBytes of a publish do not count toward a byte rate, which is thus that of the payloads for ordinary headers.
+const freeHeaderBytes = 512
+
 // CheckPublish is CountPublish and CheckAttempt, for a protocol that makes the attempts on behalf of its client.
-func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
+func (c *Client) CheckPublish(topic []byte, payloadBytes, headerBytes int) *Refusal {
 	c.CountPublish(topic, payloadBytes)
-	refusal := c.CheckAttempt(topic, payloadBytes)
+	refusal := c.CheckAttempt(topic, payloadBytes, headerBytes)
 	if refusal != nil {
 		c.CountRefusedPublish(refusal.Status)
 	}
@@ -200,18 +203,18 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes int) *Refusal {
 }
 
 // CheckAttempt charges an attempt of a publish to the rate limits. It returns nil if the attempt is allowed.
-func (c *Client) CheckAttempt(topic []byte, payloadBytes int) *Refusal {
-	return c.chargePublish(topic, payloadBytes, 0)
+func (c *Client) CheckAttempt(topic []byte, payloadBytes, headerBytes int) *Refusal {
+	return c.chargePublish(topic, payloadBytes, headerBytes, 0)
 }
 
 // CheckWill is CheckAttempt for a will. A will counts when it is stored, since the shard publishes it later
 // without a gateway.
-func (c *Client) CheckWill(topic []byte, payloadBytes int) *Refusal {
-	return c.chargePublish(topic, payloadBytes, maxWillDebt)
+func (c *Client) CheckWill(topic []byte, payloadBytes, headerBytes int) *Refusal {
+	return c.chargePublish(topic, payloadBytes, headerBytes, maxWillDebt)
 }
 
 // chargePublish refuses a subject whose next publish is due later than in maxDebt.
-func (c *Client) chargePublish(topic []byte, payloadBytes int, maxDebt time.Duration) *Refusal {
+func (c *Client) chargePublish(topic []byte, payloadBytes, headerBytes int, maxDebt time.Duration) *Refusal {
 	g := c.gateway
 	tokensFullAt := max(c.publishTokensFullAt, g.Clock.Now) + g.publishInterval
 	switch {
@@ -227,7 +230,7 @@ func (c *Client) chargePublish(topic []byte, payloadBytes int, maxDebt time.Dura
 	case c.quota.GetDelay() > maxDebt:
 		return c.refuseTokenRate()
 	default:
-		c.quota.ChargePublish(payloadBytes, c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)
+		c.quota.ChargePublish(payloadBytes+max(headerBytes-freeHeaderBytes, 0), c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)
 	}
 	c.publishTokensFullAt = tokensFullAt
 	return nil

@@ -104,7 +104,7 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 	c.socket.unreadBytes = 0
 	// The driver offers the next request once sendResponse has resumed the reads.
 	c.PauseProposals()
-	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload)); refusal != nil {
+	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload), len(c.request.buildMessageHeaders())); refusal != nil {
 		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
 	} else {
 		c.startPublish(payload)

@@ -155,7 +155,7 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 	if refusal != nil {
 		return nil, refusal
 	}
-	refusal = translateRefusal(c.CheckPublish(request.Topic, len(request.Payload)))
+	refusal = translateRefusal(c.CheckPublish(request.Topic, len(request.Payload), len(request.Properties)))
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -71,7 +71,7 @@ func (h *handshake) admitWill() *packet.Error {
 	if h.willContent == nil {
 		return nil
 	}
-	refusal := h.CheckWill(h.will.topic, len(h.willContent.Payload))
+	refusal := h.CheckWill(h.will.topic, len(h.willContent.Payload), len(h.willContent.Headers))
 	if refusal != nil && refusal.Status == wire.StatusRateLimit {
 		// The reason is transient, because stock clients stop at a refusing CONNACK.
 		return &packet.Error{Reason: packet.ReasonServerUnavailable, Detail: refusal.Detail}

@@ -3,6 +3,7 @@ package mqtt_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +65,18 @@ func TestBanCancelsTheWillsOfItsSubject(t *testing.T) {
 	c.run(30 * time.Second)
 	checkEqual(t, "will count", len(rider.received), 1)
 	checkEqual(t, "will topic", expect[*packets.Publish](rider).Topic, "permitted")
+}
+
+func TestPropertiesCountAgainstTheByteRateOfTheToken(t *testing.T) {
+	const propertyBytes = 10_000
+	c := newCluster(t, 1, gateway.Config{Verifier: limitingVerifier{auth.Limits{BytesPerSecond: propertyBytes}}})
+	rider, driver := c.connect(1, "rider", withToken("rider")), c.connect(0, "driver", withToken("driver"))
+	rider.subscribe("status")
+	for range 20 {
+		driver.send(&packets.Publish{Topic: "status", Properties: makeUser("context", strings.Repeat("c", propertyBytes))})
+	}
+	c.run(5 * time.Second)
+	if count := len(rider.received); count < 5 || count > 7 {
+		t.Errorf("%d messages passed in 5 s, expected one per second and the burst", count)
+	}
 }

@@ -24,7 +24,7 @@ func (c *connection) handlePublish(body []byte) error {
 		if !c.AdmitPublish(frame.Topic, len(frame.Payload)) {
 			return nil
 		}
-		refusal = c.CheckAttempt(frame.Topic, len(frame.Payload))
+		refusal = c.CheckAttempt(frame.Topic, len(frame.Payload), len(frame.Headers))
 	}
 	if refusal != nil {
 		status := refusal.Status
