@@ -21,10 +21,10 @@ type publisher struct {
 	producer   *producer.Producer
 	id         uint64
 	// timerAt is the earliest scheduled call of handleTimer.
-	timerAt              time.Duration
-	isSending            bool
-	willCheck            willCheck
-	hasRepeatedWillCheck bool
+	timerAt   time.Duration
+	isSending bool
+	// unchecked are the attempts on the will's topic that wait for readWill.
+	unchecked []uncheckedAttempt
 	// isFirstAttemptAnswered means that the latest result was that of a first attempt, which has no retry age.
 	isFirstAttemptAnswered bool
 }
@@ -69,7 +69,7 @@ func (p *publisher) sendAttempts() {
 	p.isSending = true
 	var attempt wire.Publish
 	// TakeAttempt can itself end a publish, so isAbandoning is read after it.
-	for !p.mustCheckWill() && p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
+	for p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
 		// A result is resolved permanently only once the client has seen it, which only the client knows.
 		if p == c.inbox.named {
 			attempt.LowestCounter = 0
@@ -84,14 +84,22 @@ func (p *publisher) sendAttempts() {
 			Producer: p.id, PublishHeader: attempt.PublishHeader,
 			Topic: attempt.Topic, Publisher: c.GetPublisher(), Headers: attempt.Headers, Payload: attempt.Payload,
 		}
-		if !s.gateway.Ingress.Publish(p, tag, &publish) {
-			p.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
+		if p.needsWillCheck(attempt.Topic) {
+			p.forwardAfterWillCheck(tag, publish)
+		} else {
+			p.forward(tag, &publish)
 		}
 	}
 	p.isSending = false
 	if deadline := p.producer.GetDeadline(); deadline < p.timerAt {
 		p.timerAt = deadline
 		s.timers.Add(deadline, c.bindWeakly((*connection).handlePublisherTimers))
+	}
+}
+
+func (p *publisher) forward(tag ingress.Tag, publish *ingress.Publish) {
+	if !p.connection.server.gateway.Ingress.Publish(p, tag, publish) {
+		p.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
 	}
 }
 

@@ -1,6 +1,11 @@
 package mqtt
 
 import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -9,53 +14,68 @@ import (
 // counters of its producer_id on its next connection. Any other attempt on the will's topic directly follows a read that
 // has found the will pending.
 
-// willCheck is the progress of that read.
-type willCheck uint8
-
-const (
-	willCheckNone willCheck = iota
-	willCheckPending
-	// willCheckPassed lasts for one call of sendAttempts.
-	willCheckPassed
-)
-
-// mustCheckWill reports whether the attempts have to wait, and then starts the read.
-func (p *publisher) mustCheckWill() bool {
-	c := p.connection
-	if !c.will.isPending || c.will.isDiscarded || p.willCheck == willCheckPassed || !p.producer.HasAttempt() ||
-		p == c.inbox.own && c.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionWillFence || !p.hasUnresolved(c.will.topic) {
-		return false
-	}
-	if p.willCheck == willCheckNone {
-		p.willCheck = willCheckPending
-		p.readWill()
-	}
-	return true
+// uncheckedAttempt waits for that read.
+type uncheckedAttempt struct {
+	tag     ingress.Tag
+	publish ingress.Publish
+	takenAt time.Duration
 }
 
-func (p *publisher) readWill() {
+// needsWillCheck reports whether an attempt on topic has to wait for the read, or behind one that does.
+func (p *publisher) needsWillCheck(topic []byte) bool {
+	c := p.connection
+	if !bytes.Equal(topic, c.will.topic) {
+		return false
+	}
+	isFenced := p == c.inbox.own && c.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionWillFence
+	return len(p.unchecked) > 0 || c.will.isPending && !c.will.isDiscarded && !isFenced
+}
+
+// forwardAfterWillCheck copies publish.
+func (p *publisher) forwardAfterWillCheck(tag ingress.Tag, publish ingress.Publish) {
+	c := p.connection
+	publish.Topic, publish.Headers, publish.Payload = c.will.topic, slices.Clone(publish.Headers), bytes.Clone(publish.Payload)
+	p.unchecked = append(p.unchecked, uncheckedAttempt{tag, publish, c.server.clock.Now})
+	if len(p.unchecked) == 1 {
+		p.readWill(true)
+	}
+}
+
+// readWill repeats a read whose answer may have waited through a pause, but only once, so that a starved gateway still publishes.
+func (p *publisher) readWill(canRepeat bool) {
 	c, s := p.connection, p.connection.server
 	pausedTime := s.clock.PausedTime
 	s.proposeRecord(c.will.shard, wire.RecordCommand{Operation: wire.RecordGet, Key: formatWillKey(c.session.token)}, func(answer result) {
 		switch {
-		case !answer.isAcknowledged():
-			s.schedule(maxRetryDelay, func() {
-				p.willCheck = willCheckNone
-				c.sendAttempts()
-			})
-			return
-		case len(answer.value) == 0 && !c.will.isDiscarded:
+		case answer.isAcknowledged() && len(answer.value) == 0 && !c.will.isDiscarded:
+			p.unchecked = nil
 			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
 			c.abandonPublishes()
-		case s.clock.PausedTime-pausedTime > unlinkedReleaseTimeout && !p.hasRepeatedWillCheck:
-			// The answer may have waited through the pause. One repetition keeps a starved gateway publishing.
-			p.hasRepeatedWillCheck = true
-			p.readWill()
-			return
+		case answer.isAcknowledged() && s.clock.PausedTime > pausedTime && canRepeat:
+			p.readWill(false)
 		default:
-			p.willCheck = willCheckPassed
-			c.sendAttempts()
+			p.finishWillCheck(answer.status)
 		}
-		p.willCheck, p.hasRepeatedWillCheck = willCheckNone, false
 	})
+}
+
+// finishWillCheck forwards the attempts, or fails them as the will's shard, which is their own, has failed the read.
+func (p *publisher) finishWillCheck(status wire.Status) {
+	c, attempts := p.connection, p.unchecked
+	// No new attempt may pass those that remain.
+	p.unchecked, p.isSending = nil, true
+	for _, next := range attempts {
+		switch {
+		case c.inbox.isAbandoning || !p.hasUnresolved(c.will.topic):
+		case status == wire.StatusAcknowledged:
+			next.publish.TransitAge = c.server.clock.Now - next.takenAt
+			p.forward(next.tag, &next.publish)
+		case status == wire.StatusUnavailable:
+			p.HandleResult(next.tag, status, wire.Position{}, nil)
+		default:
+			p.HandleResult(next.tag, wire.StatusBusy, wire.Position{}, nil)
+		}
+	}
+	p.isSending = false
+	c.sendAttempts()
 }

@@ -166,3 +166,14 @@ func TestEndedWillsLeaveNoRecords(t *testing.T) {
 		checkEqual(t, fmt.Sprint("records after a close with isNormal=", isNormal), countWillRecords(), 0)
 	}
 }
+
+func TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic(t *testing.T) {
+	c := newWillCluster(t)
+	rider, driver := c.connect(1, findClientID(0, "rider")), c.connect(0, c.clientID, withWill(c.topic, 0))
+	rider.subscribe(findTopic("trip/", 0))
+	c.interruptWillShard(time.Minute)
+	c.run(5 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("online"), Properties: makeUser("producer_id", "driver", "counter", "1")})
+	driver.tryPublish(packets.Publish{Topic: findTopic("trip/", 0), Payload: []byte("arrived"), Properties: makeUser("counter", "2")})
+	rider.expectPayloads("arrived")
+}
