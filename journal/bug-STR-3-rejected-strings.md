@@ -20,3 +20,5 @@ The session repeated the message at each resume, so 5 to 17 of 20 later messages
 **Scripts.** `control_character_blocks_subscriber.py` and its control hold.
 
 **Cost.** An MQTT client that accepts a line feed in a user property no longer gets that property. Each delivery scans its topic once more; that was not measured.
+
+`TestObservability` published to a topic with U+009B to check that `top` quotes it. It now uses U+202E, which a topic may have and the same quoting must escape.

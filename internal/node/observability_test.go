@@ -25,8 +25,8 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
-// hotTopic would clear a terminal and run a script if it were not shown as text.
-const hotTopic = "surge/<img src=x onerror=alert(1)>\u009b2J"
+// hotTopic would reverse a terminal's line and run a script if it were not shown as text.
+const hotTopic = "surge/<img src=x onerror=alert(1)>\u202e2J"
 
 // startTraffic publishes to hotTopic, and a tenth as often to another topic, until the test ends.
 func startTraffic(t *testing.T, cluster *devcluster.Cluster) {
@@ -83,7 +83,7 @@ func TestObservability(t *testing.T) {
 			overview.Total.LeaderCount != int64(overview.ShardCount) || overview.Total.DeliveriesPerSecond == 0 {
 			t.Errorf("unexpected overview: %s", output)
 		}
-		if _, output := runCommand(t, "top", "--admin", gateway.AdminAddress); !strings.Contains(output, `alert(1)>\u009b2J`) {
+		if _, output := runCommand(t, "top", "--admin", gateway.AdminAddress); !strings.Contains(output, `alert(1)>\u202e2J`) {
 			t.Errorf("top does not show the topic with its control character escaped: %q", output)
 		}
 	})
