@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` (Paho's part is an expected failure) in `internal/gateway/mqtt`
-- **Known issue:** With TLS, Paho Python 1.6.1 stops if a write fails, and libmosquitto stops if its gateway is killed while it has an unacknowledged delivery; both also do so with Mosquitto. A libmosquitto client without such a delivery now reconnects.
+- **Known issue:** With TLS, Paho Python 1.6.1 stops if a write fails, and libmosquitto stops if its gateway is killed after it has published or while it has an unacknowledged delivery; both also do so with Mosquitto. An idle libmosquitto subscriber now reconnects.
 
 From the project's earlier records. After a SIGKILL, `mosquitto_sub` exited with "The connection was lost", and a Paho handler that wrote ended with `SSLEOFError`. Both did the same when Mosquitto 2.0.11 was killed (one run each). Paho also did after a SIGTERM of either.
 
@@ -13,7 +13,7 @@ From the project's earlier records. After a SIGKILL, `mosquitto_sub` exited with
 | FIN | Exits | Continues | Exits |
 | RST | Continues | Exits | Exits |
 
-**Partial fix** (`crash_reset.go`). Resetting every connection would move the fault to Paho's workers. So a TLS connection on the MQTT port has `SO_LINGER` 0 only while it has no delivery in flight. A normal close is unchanged.
+**Partial fix** (`crash_reset.go`). Resetting every connection would move the fault to Paho's workers. So a TLS connection on the MQTT port has `SO_LINGER` 0 only if it has subscribed and not published, and while it has no delivery in flight. A normal close is unchanged.
 Nothing that a dead server can prepare helps the last column.
 
-**Cost.** Two system calls each time such a connection goes from idle to busy and back; not measured. A Paho program that writes once before its loop reads again, with no delivery to acknowledge, now fails at that write instead of the second.
+**Cost.** Two system calls each time such a connection goes from idle to busy and back; not measured. A Paho subscriber whose first publish on the connection follows the kill, before its loop reads again, now fails at that write instead of the second. The first version did that to every publisher ([VMQ-8](bug-VMQ-8-reset-stops-paho-publisher.md)).

@@ -54,6 +54,7 @@ type connection struct {
 	isClosing bool
 	// hasDisconnectedNormally is set by a DISCONNECT without a failure code.
 	hasDisconnectedNormally bool
+	hasPublished            bool
 	memberLimits            memberLimits
 }
 
@@ -116,6 +117,7 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *packet.Error) {
 	switch request.Type {
 	case packet.TypePublish:
+		c.recordPublishing()
 		return c.handlePublish(request)
 	case packet.TypePuback, packet.TypePubrec, packet.TypePubcomp:
 		return true, c.handleAcknowledgment(request)

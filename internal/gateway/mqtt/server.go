@@ -92,7 +92,6 @@ func (s *Server) Accept(conn stream.Conn) stream.Handler {
 	c.session.openedAt = s.clock.Now - stream.GetRequestAge(conn)
 	c.subscriber.Sink = c
 	s.gateway.Register(&c.Client, conn, c)
-	c.updateCrashReset()
 	return c
 }
 

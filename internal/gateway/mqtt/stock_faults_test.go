@@ -191,6 +191,25 @@ client.connect(host, int(port))
 client.loop_forever()
 `
 
+// pahoTLSPublisher publishes, waits for the end of its input, and publishes again before it reads.
+const pahoTLSPublisher = `
+import sys, time, paho.mqtt.client as mqtt
+host, port, ca_path, token = sys.argv[1:]
+client = mqtt.Client()
+client.tls_set(ca_path)
+client.username_pw_set("token", token)
+client.connect(host, int(port))
+client.subscribe("commands", 1)
+first = client.publish("status", "x", 1)
+while not first.is_published():
+    client.loop()
+print("0", flush=True)
+sys.stdin.read()
+client.publish("status", "x", 1)
+print("2", flush=True)
+time.sleep(3600)
+`
+
 func TestStockClientsReconnectWithTLSAfterAGatewaysDeath(t *testing.T) {
 	t.Parallel()
 	listStockLibraries(t)
@@ -210,11 +229,13 @@ func TestStockClientsReconnectWithTLSAfterAGatewaysDeath(t *testing.T) {
 	listening := startStockProcess(t, []string{debianPython, "-c", pahoTLSProgram, host, port, caPath, token, "listen"})
 	working := startStockProcess(t, []string{debianPython, "-c", pahoTLSProgram, host, port, caPath, token, "work"})
 	replying := startStockProcess(t, []string{debianPython, "-c", pahoTLSProgram, host, port, caPath, token, "reply"})
-	for _, subscriber := range []*stockProcess{mosquitto, listening, working, replying} {
+	publishing := startStockProcess(t, []string{debianPython, "-c", pahoTLSPublisher, host, port, caPath, token})
+	for _, subscriber := range []*stockProcess{mosquitto, listening, working, replying, publishing} {
 		subscriber.waitForLine(t, "0")
 	}
 	requireNoError(t, gateway.Kill())
 	requireNoError(t, gateway.Start())
+	requireNoError(t, publishing.input.Close())
 	requireNoError(t, working.input.Close())
 	requireNoError(t, replying.input.Close())
 	checkEqual(t, "the gateway accepts clients", pollUntil(func() bool {
@@ -223,6 +244,7 @@ func TestStockClientsReconnectWithTLSAfterAGatewaysDeath(t *testing.T) {
 	mosquitto.waitForLine(t, "2")
 	listening.waitForLine(t, "2")
 	working.waitForLine(t, "2")
+	publishing.waitForLine(t, "2")
 
 	hasExited := false
 	checkEqual(t, "Paho has exited or continued", pollUntil(func() bool {

@@ -124,6 +124,7 @@ func (c *connection) addSubscription(added *subscription) {
 	}
 	set.savedBytes += countSavedBytes(added.filter, len(added.cursors))
 	set.progressBytes += added.retainedProgress.getByteCount()
+	c.updateCrashReset()
 	set.usedIDRanges |= getIDRangeBit(added.idBase)
 	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
 	if readsAllShards(added.filter) {
