@@ -17,3 +17,4 @@ Keeping the higher cursor was rejected, since `SaveCheckpointAt` with an earlier
 as the save of a running subscription may.
 
 **Scripts.** `checkpoint_moves_back.sh` and its control exit with 0, in one run each. That script showed the bug in only one run of three, so the evidence is the test.
+Beyond f, `random_faults` still shows repeats, on the previous release too. In both traced cases the save had begun within 40 ms before two brokers were killed, which is K9.

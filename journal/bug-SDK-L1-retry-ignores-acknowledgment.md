@@ -9,3 +9,5 @@ It was a lead of an independent model tester: 2 of 7,113 calls beyond f blocked 
 **Cause.** A retry numbered its attempts from 1 again, and took the answer to the abandoned attempt for its own. It then had no attempt to wait for, and dropped its real answer.
 
 **Fix.** The producer keeps the number and the count of an abandoned publish's unanswered attempts until they are answered or the connection ends, and a retry continues them.
+
+**Scripts.** In `random_faults` beyond f, for 240 s and with only checkpoint consumers, the previous release had 25 slow calls of `RetryPublish` among 19,023. Two runs with the fix had none among 44,687.
