@@ -64,9 +64,12 @@ type Shard struct {
 	// Inherits means that the generation starts with the retained messages and the records of its most
 	// advanced survivor. Only a finalized cluster sets it.
 	Inherits bool `json:"inherits,omitempty"`
+	// HasInherited records the end of that inheritance, which the members' reports show only while they live. It
+	// needs VersionEarlierSurvivors.
+	HasInherited bool `json:"has_inherited,omitempty"`
 }
 
-// VersionEarlierSurvivors adds Shard.EarlierSurvivors.
+// VersionEarlierSurvivors adds Shard.EarlierSurvivors and Shard.HasInherited.
 const VersionEarlierSurvivors = 5
 
 // ListArchiveHolders returns the brokers that may have messages of earlier generations, in a new slice.

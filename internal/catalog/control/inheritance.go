@@ -12,10 +12,29 @@ import (
 // the inheritance. That end is permanent, so the age of a report does not matter.
 func (v *View) isInheriting(id wire.ShardID) bool {
 	shard := &v.state.Shards[id]
-	return shard.Inherits && !slices.ContainsFunc(shard.Members, func(member wire.Member) bool {
+	return shard.Inherits && !shard.HasInherited && !slices.ContainsFunc(shard.Members, func(member wire.Member) bool {
 		replica := v.findReplica(id, member)
 		return replica != nil && len(replica.Voters) > 0 && !replica.IsInheriting
 	})
+}
+
+// isInheritanceEndUnrecorded reports whether assignment.Shard.HasInherited is due.
+func (v *View) isInheritanceEndUnrecorded(id wire.ShardID) bool {
+	shard := &v.state.Shards[id]
+	return shard.Inherits && !shard.HasInherited && v.state.GetFinalizedVersion() >= assignment.VersionEarlierSurvivors && !v.isInheriting(id)
+}
+
+// listCarriedSurvivors returns the survivors from which the next generation inherits too, because this one has not finished.
+// Their state would undo every write of a generation that has. So where no record can exclude that, a member must confirm it.
+func (v *View) listCarriedSurvivors(id wire.ShardID) []wire.NodeID {
+	isConfirmed := slices.ContainsFunc(v.state.Shards[id].Members, func(member wire.Member) bool {
+		replica := v.findReplica(id, member)
+		return replica != nil && len(replica.Voters) > 0 && replica.IsInheriting
+	})
+	if !isConfirmed && v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors {
+		return nil
+	}
+	return v.listNeededSurvivors(id)
 }
 
 // listNeededSurvivors returns the survivors from which the shard may still inherit, unless they were restarted or declared lost.

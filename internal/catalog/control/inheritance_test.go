@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func (c *testCluster) editReplicas(edit func(broker *testBroker, replica *assignment.ReplicaReport)) {
@@ -90,5 +91,31 @@ func TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored(t *testing.
 		shard, survivor := c.state.Shards[0], c.brokers[0].Info.ID
 		checkEqual(t, "broker 0 is among Survivors", slices.Contains(shard.Survivors, survivor), false)
 		checkEqual(t, "broker 0 is among EarlierSurvivors", slices.Contains(shard.EarlierSurvivors, survivor), isExpected)
+	}
+}
+
+func TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished(t *testing.T) {
+	for _, test := range []struct {
+		name                          string
+		version                       int
+		isFinished, expectedToInherit bool
+	}{
+		{"finished", wire.PeerProtocolVersion, true, false},
+		{"unfinished", wire.PeerProtocolVersion, false, true},
+		{"finished before the finalization", wire.MinPeerProtocolVersion, true, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newInheritingCluster(t)
+			c.state.FinalizedVersion = test.version
+			if test.isFinished {
+				c.editReport = nil
+				c.settle()
+			}
+			previous := c.state.Shards[0].Generation
+			c.restartTogether(c.brokers[1:]...)
+			if shard := c.state.Shards[0]; shard.Generation == previous || shard.Inherits != test.expectedToInherit {
+				t.Fatalf("shard = %+v, expected a generation after %d with Inherits=%t", shard, previous, test.expectedToInherit)
+			}
+		})
 	}
 }

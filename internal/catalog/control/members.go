@@ -11,7 +11,7 @@ import (
 // deletionInterval batches the deletions of a rebalance: each change costs every broker a new table.
 const deletionInterval = 200 * time.Millisecond
 
-// planMembers adds fences, member deletions and replacements to change. It returns the next generation of each shard
+// planMembers adds fences, ends of inheritances, member deletions and replacements to change. It returns the next generation of each shard
 // that can be re-created now.
 func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) map[wire.ShardID]wire.Generation {
 	resets := map[wire.ShardID]wire.Generation{}
@@ -30,6 +30,11 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 		case view.isQuorumImpossible(id):
 			shard.Fenced = true
 			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
+		case view.isInheritanceEndUnrecorded(id) && canDelete:
+			shard.HasInherited, c.nextDeletionUptime = true, c.uptime+deletionInterval
+			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
+		case view.isInheritanceEndUnrecorded(id):
+			c.hasNewEvidence = true
 		case len(shard.Members) == len(shard.Target):
 			// A batch limits the copies that start at once, as it does for new targets.
 			if index := view.findReplaceableMember(id); index >= 0 && canDelete && len(change.Shards) < maxBatchShardCount {
