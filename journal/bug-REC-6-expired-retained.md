@@ -8,7 +8,7 @@ Found by an independent model tester. After 20 s without a majority, `hivelane r
 
 **Cause.** A shard removes a retained message by log time, which stands still without a leader. Only the MQTT gateway also checked its age.
 
-**Fix.** The native gateway makes the same check.
+**Fix.** The delivery of retained pages makes the same check.
 
 **Elsewhere.** SDK subscribers and members get a live message whatever its interval, with the header `$message_expiry`. That is unchanged, because they are promised every message; `docs/mqtt.md` now says so.
 

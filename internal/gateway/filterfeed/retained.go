@@ -156,7 +156,12 @@ func (p *shardStartup) deliverPage() bool {
 func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wire.Span) (isAccepted bool) {
 	s, read := p.startup.subscription, &p.retained
 	statistics := &s.feed.tier.statistics
+	previousTopic, _, _ := wire.SplitMessageKey(read.afterTopic)
+	isSuccessor := bytes.Equal(previousTopic, message.Topic)
 	switch reason := message.GetGapReason(); {
+	case !isSuccessor && wire.HasMessageExpired(message.Content, s.feed.tier.clock.UnixMicro):
+		// A shard removes a retained message by log time, which stands still without a leader.
+		return true
 	case reason == wire.GapNone:
 		isAccepted = s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
 		if isAccepted {

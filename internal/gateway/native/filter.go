@@ -176,10 +176,6 @@ func (k *filterSink) checkCapacity() bool {
 
 // HandleFilterMessage implements filterfeed.Sink.
 func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
-	// A shard removes it by log time, which stands still without a leader.
-	if message.IsRetained() && wire.HasMessageExpired(message.Content, k.connection.gateway.Clock.UnixMicro) {
-		return true
-	}
 	if !k.checkCapacity() {
 		return false
 	}

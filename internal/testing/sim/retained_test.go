@@ -161,3 +161,21 @@ func TestInheritedRetainedMessageIsFollowedByALossNotice(t *testing.T) {
 		}
 	})
 }
+
+func TestMessageExpiryOmitsNoSuccessorOfARetainedMessage(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		c := s.addStateClient(time.Millisecond)
+		c.publishState("state/1", wire.PublishRetain, 1)
+		c.process.Call(func() {
+			request := producer.Request{Topic: []byte("state/1"), Headers: wire.Headers(nil).Add(wire.MessageExpiryHeader, "1")}
+			_, _ = c.core.Publish(c.process.Clock.Now, &request)
+		})
+		c.publishState("state/1", 0, 1)
+		s.runFor(3 * time.Second)
+		c.subscribeToState()
+		s.runFor(time.Second)
+		if received := c.sequences["state/1"]; !slices.Equal(received, listSequences(1, 3)) {
+			s.abortf("received the sequences %v, expected 1 to 3", received)
+		}
+	})
+}
