@@ -10,3 +10,8 @@ That fix let no closed connection replace a record's owner, even one that was ol
 is no longer covered.
 
 `unread_connack_publish.py` exits with 0 after a crash, with its control, and in three bursts. `stale_connect.py` and `stale_connect_paho.py` still exit with 0.
+
+## Cost
+
+Such connections are ordered only as far as their ages tell. Those within 50 ms of each other can be stored in either order, which two of three later bursts showed. If the gateway needs more
+than 50 ms, a closed one that is not clearly the later is dropped, without an acknowledgment. The tester once got 15 of 30 messages, with the latest, on busy CPUs; that run was not traced.

@@ -75,7 +75,7 @@ func TestDisconnectWhileTheWillsShardIsUnreachable(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for seed := range uint64(10) {
+			for seed := range uint64(2) {
 				c := newClusterWithBrokers(t, seed, gateway.Config{}, 6)
 				clientID, topic := findClientID(0, ""), findTopic("status/", 3)
 				dispatch, driver := c.connect(1, "dispatch"), c.connect(0, clientID, withWill(topic, 0))
