@@ -173,7 +173,8 @@ func (c *Controller) RemoveBrokers(now time.Duration, state *State, names []stri
 			return nil, err
 		}
 		if memberNodes[broker.Info.ID] || slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == name }) {
-			return nil, fmt.Errorf("broker %q still has replicas on record; wait until they are rebuilt on other brokers (`hivelane status --wait`)", name)
+			// The records of rebuilt replicas are deleted a moment after the status shows the repair as finished.
+			return nil, fmt.Errorf("broker %q still has replicas on record; wait until they are rebuilt on other brokers (`hivelane status --wait`): %w", name, ErrRetry)
 		}
 	}
 	change := state.newChange()

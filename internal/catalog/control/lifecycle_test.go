@@ -258,3 +258,12 @@ func TestVotersConverge(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted(t *testing.T) {
+	c := newTestCluster(t, 4, 3)
+	c.kill(c.brokers[0])
+	_, err := c.controller.RemoveBrokers(c.now, c.state, []string{"broker-0"})
+	checkEqual(t, "the refusal is transient", errors.Is(err, ErrRetry), true)
+	c.settle()
+	c.commit(c.controller.RemoveBrokers(c.now, c.state, []string{"broker-0"}))
+}
