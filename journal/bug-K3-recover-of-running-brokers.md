@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` in `internal/catalog/processtest`
-- **Known issue:** If `hivelane recover` names more than f running brokers of a group that are cut off together with a gateway, they go on acknowledging publishes that the new generation lacks. Starting block-level copies of their data directories has the same effect.
+- **Known issue:** If `hivelane recover` names more than f running brokers of a group that are cut off together with a gateway, they go on acknowledging publishes that the new generation lacks. Starting copies of their data directories has the same effect, if those are block-level copies, or were made before `finalize` without the files' times.
 
 From the project's earlier records. The test reproduces it on real processes, in three of three runs: two brokers and a gateway are cut off, `recover` declares them lost, and they acknowledge a message that
 a subscriber on the other side never gets.

@@ -142,8 +142,10 @@ type Agent struct {
 	// callers has the time of each member's latest request to a founder without a cluster, by address.
 	callers  map[string]time.Time
 	conflict clusterConflict
-	raftNode *raftNode
-	leader   *leader
+	// foreignSeedSeenAt is when another cluster last answered at a seed that is not on record.
+	foreignSeedSeenAt time.Time
+	raftNode          *raftNode
+	leader            *leader
 	// session is open, and pendingSession is being opened. At most one is set.
 	session, pendingSession *session
 	// leaderHint is the address to try before a round of discovery.

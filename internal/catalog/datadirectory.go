@@ -102,7 +102,8 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	}
 	if err == nil {
 		directory.savedIdentity.Store(new(loaded))
-		if directory.isCopy = fingerprint.isCopyOf(loaded.Lock); directory.isCopy {
+		directory.isCopy = fingerprint.isCopyOf(loaded.Lock) || loaded.Lock == lockFingerprint{} && isCopiedFile(filepath.Join(path, identityFileName))
+		if directory.isCopy {
 			loaded.DirectoryID, loaded.FormerDirectoryID = newID(), 0
 		}
 		loaded.Lock = fingerprint

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
@@ -86,4 +87,24 @@ func TestCopyOfARunningBrokersDirectoryDoesNotStart(t *testing.T) {
 		defer agent.Close()
 		return matchError(agent.open(), "is running at broker-1:1")
 	})
+}
+
+func TestCopyWithoutAFingerprintIsFoundByItsTimes(t *testing.T) {
+	path := t.TempDir()
+	identityPath := filepath.Join(path, identityFileName)
+	start := func() uint64 {
+		directory, loaded, err := openDataDirectory(path, "broker-0")
+		checkNoError(t, err)
+		directory.close()
+		return loaded.DirectoryID
+	}
+	directoryID := start()
+	if start() != directoryID {
+		t.Fatal("a restart has changed the directory's ID")
+	}
+	checkNoError(t, os.Chtimes(identityPath, time.Time{}, time.Now().Add(-time.Minute)))
+	hasBirthTime := !readBirthTime(identityPath).IsZero()
+	if isCopy := start() != directoryID; isCopy != hasBirthTime {
+		t.Errorf("isCopy = %t on a file system with hasBirthTime = %t", isCopy, hasBirthTime)
+	}
 }

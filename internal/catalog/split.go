@@ -16,7 +16,7 @@ import (
 )
 
 // Founders that have lost their data directories look like those of a new cluster, and know no other broker. So every
-// broker keeps calling the brokers on record to which it has no link, and a founder listens for such a call before it
+// broker keeps calling the brokers on record to which it has no link, and its seeds. A founder listens for such a call before it
 // creates a cluster. If no member could reach it then, the same calls later reveal the two clusters to both sides.
 
 const (
@@ -52,10 +52,16 @@ func (a *Agent) AttachLinkReporter(listUnlinked func(context.Context) ([]wire.No
 }
 
 func (a *Agent) runCalls() {
+	// seedNodes has the process that last answered at each seed, which can be another name of its address.
+	seedNodes := make([]wire.NodeID, len(a.seeds))
 	for startedAt := time.Now(); a.ctx.Err() == nil; startedAt = time.Now() {
 		var calls sync.WaitGroup
-		for _, broker := range sampleValues(a.listBrokersToCall(), callCount) {
+		unlinked := a.listBrokersToCall()
+		for _, broker := range sampleValues(unlinked, callCount) {
 			calls.Go(func() { a.callRecordedBroker(broker) })
+		}
+		for _, index := range sampleValues(a.listVacantSeeds(seedNodes, unlinked), callCount) {
+			calls.Go(func() { seedNodes[index] = a.callSeed(a.seeds[index]) })
 		}
 		calls.Wait()
 		wakeup.Wait(a.ctx, callInterval-time.Since(startedAt), nil)
@@ -75,16 +81,54 @@ func (a *Agent) listBrokersToCall() []wire.NodeInfo {
 	return slices.DeleteFunc(slices.Clone(a.directory.Brokers), func(broker wire.NodeInfo) bool { return broker.Name == a.config.Self.Name })
 }
 
-// callRecordedBroker takes the direct route. A failure on the current one would start a search through other brokers.
-func (a *Agent) callRecordedBroker(broker wire.NodeInfo) {
+// listVacantSeeds returns the indexes of the seeds that belong to no broker on record, as after the founders' removal.
+// They can stay so indefinitely, so only observers call them.
+func (a *Agent) listVacantSeeds(seedNodes []wire.NodeID, unlinked []wire.NodeInfo) (indexes []int) {
+	if !a.hasEnteredCluster.Load() || !a.IsObserver() {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index, seed := range a.seeds {
+		isKnown := slices.ContainsFunc(a.directory.Brokers, func(broker wire.NodeInfo) bool {
+			return broker.Address == seed || broker.ID == seedNodes[index] && !slices.Contains(unlinked, broker)
+		})
+		if !isKnown {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// callDirectly returns the header of any answer. A failure on the current route would start a search through other brokers.
+func (a *Agent) callDirectly(address string, record recordedBroker) header {
 	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
 	defer cancel()
-	record := recordedBroker{Name: broker.Name, Address: broker.Address, HasLeader: a.HasSession()}
 	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64, RecordedBroker: record}
-	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, directRoute, relayTarget{Address: broker.Address}, message, nil)
+	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, directRoute, relayTarget{Address: address}, message, nil)
 	if err == nil {
 		conn.Close()
-	} else if a.isForeign(sender) && record.matches(sender.Node) {
+	}
+	return sender
+}
+
+// callSeed returns the process that answers, or 0.
+func (a *Agent) callSeed(seed string) wire.NodeID {
+	sender := a.callDirectly(seed, recordedBroker{})
+	if a.isForeign(sender) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if time.Since(a.foreignSeedSeenAt) > callerLifetime {
+			a.logger.Warn("a seed belongs to another cluster", "address", seed, "other_cluster_id", fmt.Sprintf("%016x", sender.ClusterID))
+		}
+		a.foreignSeedSeenAt = time.Now()
+	}
+	return sender.Node.ID
+}
+
+func (a *Agent) callRecordedBroker(broker wire.NodeInfo) {
+	record := recordedBroker{Name: broker.Name, Address: broker.Address, HasLeader: a.HasSession()}
+	if sender := a.callDirectly(broker.Address, record); a.isForeign(sender) && record.matches(sender.Node) {
 		a.recordConflict(sender.ClusterID, false, fmt.Sprintf("brokers on record run in another cluster, %016x, so their clients and "+
 			"this cluster's do not get each other's messages; restart them with empty data directories and --join, or `hivelane remove` them", sender.ClusterID))
 	}
@@ -140,14 +184,15 @@ func (a *Agent) checkNoClusterExists(hasListened bool) error {
 	return errors.New("listening for the brokers of an existing cluster")
 }
 
-// waitForCaller reports whether a member has called within foundingDelay.
+// waitForCaller reports whether a member has called within foundingDelay. It counts steps, so that a pause of this process is no listening.
 func (a *Agent) waitForCaller() bool {
-	for deadline := time.Now().Add(foundingDelay); len(a.listCallers()) == 0; {
-		if time.Now().After(deadline) || !wakeup.Wait(a.ctx, time.Until(deadline), a.connectSignal) {
-			return false
+	const step = 100 * time.Millisecond
+	for range foundingDelay / step {
+		if len(a.listCallers()) > 0 || !wakeup.Wait(a.ctx, step, nil) {
+			break
 		}
 	}
-	return true
+	return len(a.listCallers()) > 0
 }
 
 func (a *Agent) recordConflict(clusterID uint64, isClaim bool, text string) {
@@ -171,6 +216,13 @@ func (a *Agent) getConflict() (conflict clusterConflict, isCurrent bool) {
 func (a *Agent) ListProblems() []problem.Problem {
 	if conflict, isCurrent := a.getConflict(); isCurrent {
 		return []problem.Problem{problem.New(problem.SecondCluster, "%s", conflict.text)}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if time.Since(a.foreignSeedSeenAt) <= callerLifetime {
+		// The machine may have been given to another cluster on purpose, so this is only a warning.
+		return []problem.Problem{problem.New(problem.Configuration, "--join or --bootstrap lists an address at which another cluster answers, "+
+			"whose clients do not get this one's messages; see the log, and correct the list or restart that broker with an empty data directory and --join")}
 	}
 	return nil
 }

@@ -45,6 +45,40 @@ func TestEmptyFounderJoinsTheExistingCluster(t *testing.T) {
 	founder.waitUntilReady()
 }
 
+func TestRemovedFounderJoinsTheExistingClusterOrIsReported(t *testing.T) {
+	var isCut atomic.Bool
+	founder, members := startClusterWithOneFounder(t, &isCut)
+	for _, isReachable := range []bool{true, false} {
+		founder.kill()
+		founder.eraseDirectory()
+		members[0].runQuery(query{Operation: operationRemove, Names: []string{founder.config.Self.Name}})
+		for _, member := range members {
+			waitUntil(t, func() error {
+				if _, exists := member.getState().FindBroker(founder.config.Self.Name); exists {
+					return errors.New("the founder is still on record")
+				}
+				return nil
+			})
+		}
+		isCut.Store(!isReachable)
+		cluster, _, err := founder.start().WaitForCluster(t.Context())
+		checkNoError(t, err)
+		if hasJoined := cluster.ID == members[0].getIdentity().Cluster.ID; hasJoined != isReachable {
+			t.Fatalf("hasJoined = %t, expected %t", hasJoined, isReachable)
+		}
+		if isReachable {
+			founder.waitUntilReady()
+		}
+	}
+	isCut.Store(false)
+	waitUntil(t, func() error {
+		if len(members[0].ListProblems()) == 0 {
+			return errors.New("the member lists no problem")
+		}
+		return nil
+	})
+}
+
 func TestSecondClusterIsReportedOnBothSides(t *testing.T) {
 	var isCut atomic.Bool
 	founder, members := startClusterWithOneFounder(t, &isCut)

@@ -1,0 +1,16 @@
+package catalog
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// readBirthTime returns the zero time if the file system does not record it.
+func readBirthTime(path string) time.Time {
+	var status unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}
+	}
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))
+}
