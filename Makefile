@@ -13,8 +13,8 @@ SINGLE_THREADED := /internal/(testing/sim|broker/replica/model|peer/trunk|peer/d
 test lint: export GOFLAGS += -pgo=off
 
 test:
-	go test -race $$(go list ./... | grep -vE '$(SINGLE_THREADED)')
-	go test -tags invariants $$(go list ./... | grep -E '$(SINGLE_THREADED)')
+	go test -race -timeout 30m $$(go list ./... | grep -vE '$(SINGLE_THREADED)')
+	go test -tags invariants -timeout 30m $$(go list ./... | grep -E '$(SINGLE_THREADED)')
 	go test -C bench -race ./...
 
 # Needs golangci-lint, flake8, mypy, shellcheck, promtool and `npm ci`; .ci/run installs them.

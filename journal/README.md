@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, the options with their measurements, and what failed. An entry describes the code at its time, and
 [the architecture](../docs/architecture.md) describes the present. `experiments/` has scripts that entries refer to.
 
+[bugs.md](bugs.md) lists the bugs, each of which has its own entry.
+
 ## Replication and failures
 
 | Entry | Subject | Changed later by |

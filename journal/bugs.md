@@ -1,0 +1,184 @@
+# Bugs
+
+Each bug that was known at 8b2de0e or found since. Its file has who found it, how it showed, its cause, the fix or the failed attempts, and the cost.
+The open ones are the README's [known issues](../README.md#known-issues); `TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures` keeps the lists equal.
+
+| ID | State | What happened | Tests |
+|---|---|---|---|
+| [CLI-1](bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
+| [CLI-2](bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
+| [CLI-3](bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |
+| [CLI-4](bug-CLI-4-overlapping-notices.md) | fixed | Completed QoS 2 deliveries repeat if two gap notices overlap | `TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending` |
+| [CLI-5](bug-CLI-5-refusal-reorders-qos2.md) | fixed | A refusal for memory reordered an MQTT 3.1.1 session's QoS 2 publishes | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
+| [CLI-6](bug-CLI-6-retained-will-at-quota.md) | fixed | A retained will left the old status at the retained quota | `TestRetainedWillReplacesTheStateOfAFullShard` |
+| [CLI-7](bug-CLI-7-lost-membership.md) | fixed | Beyond f, an MQTT member's group skips messages from after the recovery | `TestGroupThatLostItsMembershipRecordSkipsNoLaterMessage` |
+| [CLI-8](bug-CLI-8-retained-scan-restarts.md) | fixed | A wildcard session with short connections never finishes its retained messages | `TestShortConnectionsReceiveAllRetainedMessages` |
+| [CLI-9](bug-CLI-9-evicted-backlog.md) | fixed | `groups` reported an evicted group's acknowledged messages as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
+| [CLI-10](bug-CLI-10-sub-ignores-sigterm.md) | fixed | `sub` does not exit at SIGTERM while its stdout is blocked | `TestSubAfterASignalWaitsOnlyForAStdoutThatIsRead` |
+| [CLI-11](bug-CLI-11-answered-subscribe-charged.md) | fixed | An answered SUBSCRIBE stayed charged, so idle clients were evicted | `TestAnsweredSubscribeIsNotChargedAsABuffer` |
+| [CLI-12](bug-CLI-12-ended-wills-fill-a-shard.md) | fixed | The records of ended wills filled their shard | `TestEndedWillsLeaveNoRecords` |
+| [CLI-13](bug-CLI-13-subscribe-at-memory-limit.md) | fixed | A full gateway answers a light client's SUBSCRIBE with a final failure code | `TestSubscribeAtAFullGatewayClosesOnlyALightClient` |
+| [CLI-14](bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
+| [CORE-1](bug-CORE-1-will-divergence.md) | fixed | Replicas published a will at different log entries | `TestRestoredReplicasApplyIdentically`, `TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot`, `TestBackfillCopiesNothingFromADivergedReplica`, `TestSnapshotDiscardsTheMessagesOfADivergedReplica`, `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt` |
+| [CORE-2](bug-CORE-2-earliest-cursor.md) | fixed | An earliest filter has no cursor for unscanned shards | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
+| [CORE-3](bug-CORE-3-archive-fills-survivor.md) | fixed | The survivor of a re-creation kept a whole window beside the new generation | `TestArchivedMessagesExpireOneWindowAfterTheirPublish` |
+| [CORE-4](bug-CORE-4-purge-skips-archives.md) | fixed | A purge skipped the messages that survived a re-creation | `TestPurgeAndUsageCoverArchives`, `TestRetentionRuleCoversArchives`, `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
+| [CORE-5](bug-CORE-5-purge-ends-idle-epoch.md) | fixed | A purge ended the epoch of idle topics | `TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages` |
+| [CORE-6](bug-CORE-6-full-disk-start-blocks-recreation.md) | fixed | A start on a full disk blocks a later re-creation | `TestStartOnAFailedDiskLeavesItsSuccessorAProof` |
+| [CORE-7](bug-CORE-7-unavailable-shard-slows-catch-up.md) | fixed | One unavailable shard slowed a filter's catch-up of the others | `TestUnavailableShardDoesNotSlowACatchUpUnderARule` |
+| [DES-1](bug-DES-1-retained-page-depends-on-erasure.md) | fixed | A page of retained messages depended on how far a replica had erased | `TestRestoredReplicasApplyIdentically` |
+| [DES-2](bug-DES-2-busy-during-backfill.md) | no bug | A replica with missing ranges answers "busy" where a complete one acknowledges | `TestRestoredReplicasApplyIdentically` |
+| [DES-3](bug-DES-3-stale-pin-deadline.md) | fixed | Replicas diverged without any expiring retained message | `TestRestoredReplicasApplyIdentically` |
+| [DES-4](bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
+| [FLD-1](bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
+| [FLD-2](bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
+| [FLD-3](bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
+| [FLD-4](bug-FLD-4-binary-headers-in-json.md) | fixed | `sub --json` corrupts binary headers | `TestPubAndSub` |
+| [FLD-5](bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
+| [FLD-6](bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
+| [GRP-1](bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
+| [GRP-2](bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
+| [GRP-3](bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
+| [GRP-4](bug-GRP-4-needless-too-large.md) | fixed | One retry made a large message a dead letter | `TestRetryOfALargeMessageMakesNoDeadLetterWhileAMemberAcceptsItsSize` |
+| [GRP-5](bug-GRP-5-starved-member.md) | fixed | One group starves another on a connection, and the healthy worker is ended as hung | `TestMemberSharesTheReceiveMaximumWithOtherSubscriptions`, `TestTimeoutExcludesTheCallsOfOtherSubscriptions` |
+| [GRP-6](bug-GRP-6-redelivery-to-no-group.md) | fixed | `group redeliver` succeeded for a group that does not exist | `TestRedeliveryToAnAbsentGroupFails` |
+| [GRP-7](bug-GRP-7-leave-holds-shards.md) | fixed | A leaving member stopped all of its shards until its slowest call returned | `TestConsumerGroups` |
+| [GRP-8](bug-GRP-8-dead-letters-of-another-group.md) | fixed | A group was shown and redelivered another group's dead letters | `TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName`, `TestDeadLettersAreCountedByTheirGroupInSteps` |
+| [HIST-1](bug-HIST-1-qos2-reordering.md) | fixed | One client's QoS 2 publishes were stored out of order | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
+| [HIST-2](bug-HIST-2-checkpoint-moves-back.md) | fixed | A late save moves a checkpoint back | `TestLateCheckpointWriteUndoesNoLaterOne` |
+| [HIST-3](bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
+| [HIST-4](bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
+| [HIST-5](bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
+| [K1](bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
+| [K2](bug-K2-copies-of-isolated-brokers.md) | fixed | With copies of two isolated brokers' directories, both sides acknowledge | `TestCopiesDoNotProveTheirOriginalsGone` |
+| [K3](bug-K3-recover-of-running-brokers.md) | open | `recover` of brokers that are cut off but running loses what they still acknowledge | `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` |
+| [K4](bug-K4-libmosquitto-loses-qos2.md) | open | Libmosquitto loses a QoS 2 delivery when its connection breaks | `TestLibmosquittoKeepsAMessageWhosePubcompFails` |
+| [K5](bug-K5-qos0-skipped-after-a-resume.md) | fixed | A persistent session skipped QoS 0 messages after a gateway's death | `TestQoS0MessagesFollowAResumeAfterTheGatewayDies`, `TestQoS0IsRepeatedOnceAfterTheGatewayDies` |
+| [K5b](bug-K5b-unread-qos0.md) | open | A QoS 0 message that its client never reads is lost without a notice | `TestUnreadQoS0MessageFollowsAResume` |
+| [K6](bug-K6-valid-dead-letter.md) | open | A valid message can become a dead letter | `TestValidMessageOutlastsALongOutage` |
+| [K7](bug-K7-acknowledgment-before-work.md) | open | A group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash | `TestMessageOfACrashedMemberReachesTheNext` |
+| [K8](bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
+| [K9](bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
+| [K10](bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
+| [K10b](bug-K10b-lagging-clock-and-outage.md) | open | A lagging clock and an outage together can move the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage` |
+| [K12](bug-K12-repeats-by-client-libraries.md) | open | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect`, `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
+| [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce` |
+| [K14](bug-K14-keys-lost-in-recreation.md) | fixed | A retry was stored twice after its shard was re-created | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard` |
+| [K14b](bug-K14b-qos2-with-an-inherited-session.md) | fixed | A QoS 2 publish was stored twice after its session's shard was re-created | `TestQoS2RepetitionIsRecognizedWithAnInheritedSession`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards` |
+| [K15](bug-K15-shared-subscription-outlives-sessions.md) | open | A shared subscription outlives its last session | `TestSharedSubscriptionEndsWithItsLastMember` |
+| [K16](bug-K16-repeated-deliveries.md) | open | A QoS 0 message can repeat, and a repeated QoS 1 delivery can change its identifier | `TestQoS0DeliveryAfterTheLastSaveIsNotRepeated`, `TestWildcardDeliveryKeepsItsPacketIDAfterTheGatewayDies`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
+| [K17](bug-K17-evicted-start.md) | fixed | An evicted group that started at the end got older messages | `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` |
+| [K18](bug-K18-drain-timeout-repeats-call.md) | open | A drain that times out runs a group's call twice | `TestDrainThatTimesOutRepeatsNoCall` |
+| [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitOfPinsHasNoFalseGap`, `TestSessionIsPinnedAfterAnOutageAtItsDisconnect`, `TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume` |
+| [K20](bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
+| [K21](bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
+| [K22](bug-K22-forged-dead-letter.md) | fixed | A client can forge a dead letter, and so a redelivery | `TestClientCannotPublishADeadLetter`, `TestClientCannotMarkAMessageAsARedelivery` |
+| [K23](bug-K23-headers-outside-byte-rate.md) | fixed | `bytes_per_second` omitted the headers | `TestPropertiesCountAgainstTheByteRateOfTheToken` |
+| [K24](bug-K24-no-limit-per-address.md) | no bug | No limit applies per address |  |
+| [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
+| [K26](bug-K26-small-broker-falls-behind.md) | open | A small broker that was paused while the others filled up leaves its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
+| [K27](bug-K27-broken-link-on-a-slow-network.md) | open | A broken link on a slow network and a crash stop shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
+| [K31](bug-K31-removal-search-restarts.md) | open | A filter's search for a removed match may not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances` |
+| [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
+| [K40](bug-K40-clients-stay-on-isolated-gateway.md) | fixed | Clients move from a degraded gateway to an isolated one, and stay there | `TestClientsPreferADegradedGatewayToAnIsolatedOne` |
+| [K55](bug-K55-resident-memory.md) | no bug | Resident memory exceeds `--memory-limit` | `TestLargeResultsAreLimitedByTheSendQueue` |
+| [K56](bug-K56-first-overview-waits.md) | open | The first overview waits for a hung catalog leader | `TestFirstOverviewWaitsForAHungCatalogLeader` |
+| [K57](bug-K57-verify-omits-wills.md) | fixed | `hivelane verify` passed beside diverging replicas | `TestReplicasAgreeOnWillsAfterARestart`, `TestWillsAreChecked` |
+| [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
+| [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
+| [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
+| [MQTT-2](bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |
+| [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) | open | A library's offline queue can hide the end of a session that expired long ago | `TestExpiredSessionIsReportedAfterManyOthersHaveExpired` |
+| [MQTT-3](bug-MQTT-3-ended-session-returns.md) | fixed | An ended session returned after its gateway's death | `TestEndedSessionDoesNotReturnAfterAGatewaysDeath` |
+| [MQTT-4](bug-MQTT-4-late-connect.md) | fixed | An abandoned CONNECT took the session from a later connection | `TestLateConnectReplacesNoLaterConnection`, `TestDelayedConnectReplacesAnEarlierConnection` |
+| [MQTT-5](bug-MQTT-5-aborted-handshake-loses-will.md) | fixed | A reconnect that broke before its CONNACK cancelled both wills | `TestInterruptedResumeLosesNoWill`, `TestWillThatOutlivesItsSessionPrecedesTheNextConnection` |
+| [MQTT-6](bug-MQTT-6-mixed-qos-reordering.md) | fixed | Repeated publishes at QoS 1, 2 and 1 were stored as 1, 3, 2 | `TestRepeatedPublishesOfBothQoSKeepTheirOrder` |
+| [MQTT-7](bug-MQTT-7-late-release.md) | fixed | An expired QoS 2 message reaches the program a minute late, after the topic's next message | `TestUnrepeatedQoS2DeliveryIsReleasedBeforeLaterMessages`, `TestQoS2DeliveryOfARemovedSubscriptionIsReleasedBeforeLaterMessages` |
+| [MQTT-8](bug-MQTT-8-omitted-retained.md) | fixed | A SUBSCRIBE in a resumed session gets no retained message | `TestRetainedMessageIsSentIfItsLiveCopyHasExpired`, `TestRetainedMessageIsSentIfItsLiveCopyIsSkippedAtQoS0` |
+| [MQTT-9](bug-MQTT-9-late-release-skips-qos0.md) | fixed | A resume during a broker's failover lost QoS 0 deliveries | `TestResumeInAFailoverWaitsForTheRelease` |
+| [MQTT-10](bug-MQTT-10-publish-after-will.md) | fixed | A paused gateway stored a client's publish after its will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
+| [MQTT-11](bug-MQTT-11-publish-after-record-expiry.md) | fixed | A paused gateway stored an old publish after the client's newer one | `TestPublishOfAPausedGatewayDoesNotFollowAReturnAfterAnAbsence` |
+| [MQTT-12](bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
+| [OPS-1](bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
+| [OPS-2](bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
+| [OPS-3](bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
+| [OPS-4](bug-OPS-4-empty-founders-split-cluster.md) | fixed | Founders with empty directories create a second cluster | `TestEmptyFounderJoinsTheExistingCluster`, `TestSecondClusterIsReportedOnBothSides` |
+| [OPS-5](bug-OPS-5-one-crash-fails-every-readyz.md) | fixed | With `--broker-cores`, one crash takes every host out of the load balancer | `TestHostWithBrokerCoresStaysReadyWithoutTheCatalog` |
+| [OPS-6](bug-OPS-6-catalog-recovery-reverts-rules.md) | fixed | `recover --catalog` restores outdated retention rules, and counts no re-created shard | `TestRebuildFromASummaryKeepsConfirmedChangesAndCountsItsShards`, `TestConfirmationWaitsForTheBrokersSummaries` |
+| [OPS-7](bug-OPS-7-purge-misses-earlier-generation.md) | fixed | `purge`, rules and `usage` missed the messages that survived a re-creation | `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
+| [OPS-8](bug-OPS-8-drained-voter-takes-catalog.md) | fixed | A drained host can still be a necessary catalog voter | `TestVotersConverge`, `TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker`, `TestDrainWaitsForTheCatalogVote` |
+| [OPS-9](bug-OPS-9-unsaved-start-blocks-recovery.md) | fixed | A start on a full disk makes an intact directory an old copy | `TestStartOnAFailedDiskLeavesItsSuccessorAProof`, `TestBrokerRegistersAgainOnceItHasSavedItsStart` |
+| [OPS-10](bug-OPS-10-second-broker-never-stops.md) | fixed | A machine's second `hivelane node` broker never stops | `TestRestartDoesNotWaitForReplicasOnItsOwnMachine` |
+| [OPS-11](bug-OPS-11-remove-refused-after-repair.md) | fixed | `remove` refuses a dead host although its repair has finished | `TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted` |
+| [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
+| [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
+| [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
+| [R4](bug-R4-will-after-disconnect.md) | fixed | A will followed a DISCONNECT | `TestDisconnectWhileTheWillsShardIsUnreachable` |
+| [R5](bug-R5-missing-position.md) | fixed | An MQTT acknowledgment lacked its position | `TestRepeatedPubrecHasThePosition` |
+| [R6](bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
+| [REC-1](bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
+| [REC-2](bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
+| [REC-3](bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
+| [REC-4](bug-REC-4-will-after-disconnect-in-outage.md) | fixed | A will followed a DISCONNECT if its shard was unavailable for over 2 minutes | `TestDisconnectInALongOutageCancelsTheWill` |
+| [REC-5](bug-REC-5-takeover-notice-refused.md) | fixed | A takeover left the first connection open for 50 s if its notice was refused | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable` |
+| [REC-6](bug-REC-6-expired-retained.md) | fixed | After an outage, the SDK reads expired retained messages | `TestExpiredRetainedMessageIsNotReadAfterAnOutage` |
+| [REC-7](bug-REC-7-named-and-plain-publishes.md) | fixed | A failover reordered publishes of which only some had a counter | `TestPublishesWithAndWithoutACounterKeepTheirOrder` |
+| [REC-8](bug-REC-8-reconnect-publishes-discarded-will.md) | fixed | A reconnect in a failover published the will that a DISCONNECT had discarded | `TestDisconnectWhileTheWillsShardIsUnreachable` |
+| [REC-9](bug-REC-9-lost-record-is-no-takeover.md) | fixed | A lost session record ended its connection with "session taken over" | `TestLostSessionRecordIsNoTakeover` |
+| [REC-10](bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
+| [REC-11](bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
+| [RST-1](bug-RST-1-host-name-selects-other-host.md) | fixed | A host's name selects a node of another host | `TestExpandHostNames` |
+| [RST-2](bug-RST-2-group-in-a-new-cluster.md) | fixed | A group member is not told that its backlog is gone | `TestGroupMemberIsToldOfANewClusterBeforeItsMessages` |
+| [RST-3](bug-RST-3-catalog-recovery-reverts-bans.md) | fixed | `recover --catalog` overwrites a running gateway's bans with an older list | `TestRebuildTakesNewerPoliciesFromAGateway` |
+| [RST-4](bug-RST-4-gateway-ignores-ban-after-restore.md) | fixed | A running gateway ignores a new ban after a restore of all directories | `TestGatewayFollowsTheBansOfARestoredCatalog` |
+| [RST-5](bug-RST-5-damaged-host-json.md) | fixed | A damaged `host.json` keeps the whole host down | `TestDamagedLayoutIsRebuilt` |
+| [RST-6](bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
+| [SDK-1](bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
+| [SDK-2](bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
+| [SDK-3](bug-SDK-3-close-panics.md) | fixed | `Close` beside `Flush` panics the application | `TestEveryMethodIsSafeBesideClose` |
+| [SDK-4](bug-SDK-4-oversized-publish.md) | fixed | An oversized publish breaks each new connection | `TestPayloadLimitEndsNoConnection` |
+| [SDK-5](bug-SDK-5-purge-leaves-caches.md) | fixed | A purge leaves the gateways' caches | `TestCacheServesNoRemovedMessageAfterItsLease` |
+| [SDK-6](bug-SDK-6-delete-checkpoint-role.md) | fixed | `DeleteCheckpoint` does not dial an egress node | `TestCheckpointWriteDialsAServerWithTheEgressRole` |
+| [SDK-7](bug-SDK-7-failing-topic-fills-window.md) | fixed | A failing topic fills the shared attempt window | `TestUnansweredShardDoesNotHoldBackAnother` |
+| [SDK-8](bug-SDK-8-retained-successors.md) | fixed | `WithRetained` skips the stored messages that follow the retained one | `TestRetainedMessageIsFollowedByEveryLaterOne`, `TestExpiredSuccessorOfARetainedMessageIsAGap` |
+| [SDK-L1](bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
+| [SDK-L2](bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
+| [SDK-L3](bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
+| [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
+| [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
+| [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
+| [STR-4](bug-STR-4-forged-fencing-token.md) | fixed | A publisher chooses the fencing token that an MQTT member sees | `TestPublisherCannotSetAMembersProperties` |
+| [STR-5](bug-STR-5-unadmitted-removals.md) | fixed | Removals of retained messages bypassed admission | `TestRemovalsAboveTheShareStoreNoMoreThanTheyFree` |
+| [STR-6](bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestNewPinsVisitALimitedNumberOfTopicsAtOnce`, `TestSessionsPinTheirFiltersInTurn` |
+| [STR-7](bug-STR-7-max-payload-limits-cursors.md) | fixed | `--max-payload` also limits a filter's cursors | `TestPayloadLimitEndsNoConnection` |
+| [STR-8](bug-STR-8-rate-debt.md) | fixed | A subject's rate debt did not reach its third gateway | `TestDebtReachesEveryLaterGateway` |
+| [STR-9](bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
+| [STR-10](bug-STR-10-closed-connections-keep-memory.md) | fixed | One MQTT client's reconnect loop took a gateway above its memory limit | `TestNoTimerKeepsAReleasedConnection` |
+| [STR-11](bug-STR-11-removal-at-topic-quota.md) | fixed | A topic at its quota refused the removal of its retained message | `TestRemovalPassesAtTheTopicQuota` |
+| [SYS-1](bug-SYS-1-survivor-stops-during-inheritance.md) | fixed | The only survivor was admitted to stop before its state was copied | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor`, `TestReplicaReportsItsInheritance` |
+| [SYS-2](bug-SYS-2-second-recreation-forgets-survivor.md) | fixed | A second re-creation forgot the survivor of the first | `TestRecreationDuringAnInheritanceKeepsTheEarlierSurvivor` |
+| [SYS-3](bug-SYS-3-healthy-while-inheriting.md) | fixed | `status` was healthy while inheriting shards refused publishes | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor` |
+| [SYS-4](bug-SYS-4-pause-ends-inheritance.md) | fixed | A short pause ended a slow inheritance | `TestInheritanceOutlastsShortPausesOfItsSourceBeyondTheArchivesLifetime` |
+| [SYS-5](bug-SYS-5-loss-of-last-copy-unreported.md) | fixed | The loss of the last complete copy was neither predicted nor reported | `TestLossOfTheLastCompleteCopyIsPredictedAndReported`, `TestReplicaReportsMessagesThatNoMemberHas` |
+| [SYS-6](bug-SYS-6-loss-warning-forgotten.md) | fixed | A change of the catalog's leader erases the warning of a re-creation | `TestLeaderWithoutAHistoryReportsRecreatedShards` |
+| [SYS-7](bug-SYS-7-inheritance-doubles-memory.md) | fixed | The survivor held its retained messages twice | `TestSurvivorHoldsTheInheritedStateOnce`, `TestSurvivorHoldsFewShardsTwiceAtATime` |
+| [SYS-8](bug-SYS-8-rules-starve-backfill.md) | fixed | Retention rules starved the backfill on a link with delay | `TestBackfillHoldsAReplyUntilItHasAppliedTheSourcesPurge` |
+| [SYS-9](bug-SYS-9-more-cores-on-full-host.md) | fixed | A full host that restarts with more cores does not regain its replicas | `TestFullHostThatRestartsWithMoreCoresGetsItsReplicasBack` |
+| [SYS-10](bug-SYS-10-resume-skips-middle-generation.md) | fixed | A resume skipped the messages of a middle generation | `TestResumeReadsTheArchiveOfEachLaterGeneration` |
+| [SYS-11](bug-SYS-11-copy-evicts-running-broker.md) | fixed | A started copy of a data directory evicts the running broker | `TestCopyOfARunningBrokersDirectoryDoesNotStart`, `TestCopiesDoNotProveTheirOriginalsGone` |
+| [SYS-12](bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
+| [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
+| [VCO-1](bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
+| [VCO-2](bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
+| [VCO-3](bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
+| [VCO-4](bug-VCO-4-copies-before-finalize.md) | fixed | Before `finalize`, copies of the directories take over a cluster that is silent for a moment | `TestCopyWithoutAFingerprintIsFoundByItsTimes` |
+| [VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
+| [VMQ-2](bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |
+| [VMQ-3](bug-VMQ-3-publish-hides-expiry.md) | fixed | A PUBLISH hid the end of an expired session | `TestExpiredSessionIsReportedAfterQueuedPublishes` |
+| [VMQ-4](bug-VMQ-4-counter-after-will.md) | fixed | A publish with a counter still followed its connection's will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
+| [VMQ-5](bug-VMQ-5-copies-exceed-receive-maximum.md) | fixed | `mosquitto_sub -V 5 -q 2` exits with a protocol error after four broken connections | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
+| [VMQ-6](bug-VMQ-6-two-late-connects.md) | fixed | The refusal of one late CONNECT admitted a second | `TestRefusedLateConnectAdmitsNoSecondOne` |
+| [VMQ-7](bug-VMQ-7-session-absent-for-ever.md) | fixed | A client that no longer subscribed got Session Present = 0 for ever | `TestClientThatNoLongerSubscribesGetsItsSessionBack` |
+| [VMQ-8](bug-VMQ-8-reset-stops-paho-publisher.md) | fixed | With TLS, a Paho Python publisher dies when its gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
+| [VMQ-9](bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
+| [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
