@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 )
 
 // The other hosts carry the load with ease if the slow one is stopped, so this is no overload.
@@ -113,5 +114,40 @@ func TestPhonesLoseAZoneBelowTheCapacity(t *testing.T) {
 			}
 		}
 		expectKnownPauseAtTimes(t, "K41", slices.Max(g.measureFor(10*time.Second).deliveryLatencies))
+	})
+}
+
+// The nodes' CPUs limit the cluster, and each node loses a quarter of its time.
+func TestAdmissionIdlesNoNodeUnderStealTime(t *testing.T) {
+	configure := func(config *Config) {
+		config.BrokerCount, config.CombinedCount, config.GatewayCount, config.HostCount, config.ShardCount = 3, 3, 0, 3, 24
+	}
+	testLoad(t, configure, serviceProfile, func(g *loadGenerator) {
+		const pausedTime, meanRunningTime, maxIdleShare = 50 * time.Millisecond, 150 * time.Millisecond, 0.08
+		s, isStealing := g.sim, true
+		s.setHostBudgets(simnet.Budget{KibibyteCost: 600 * time.Microsecond, MaxReadBytes: hostBudget.MaxReadBytes})
+		g.publishesPerSecond = 2 * budgetCapacity
+		s.runFor(3 * time.Second)
+		before := g.measureFor(4 * time.Second)
+		if before.refusedCount == 0 {
+			s.abortf("%v, expected an overload", before)
+		}
+		for _, n := range s.nodes {
+			var steal func()
+			steal = func() {
+				if isStealing {
+					n.process.Pause()
+					s.world.Schedule(pausedTime, n.process.Resume)
+					s.world.Schedule(pausedTime+meanRunningTime/2+s.world.DrawDuration(meanRunningTime), steal)
+				}
+			}
+			s.world.Schedule(s.world.DrawDuration(meanRunningTime), steal)
+		}
+		s.runFor(2 * time.Second)
+		during := g.measureFor(4 * time.Second)
+		isStealing = false
+		runningShare := float64(meanRunningTime) / float64(meanRunningTime+pausedTime)
+		idleShare := 1 - float64(len(during.latencies))/float64(len(before.latencies))/runningShare
+		knownbug.ExpectAtTimes(t, "K62", idleShare > maxIdleShare, "%.0f%% of the remaining capacity is unused", 100*idleShare)
 	})
 }

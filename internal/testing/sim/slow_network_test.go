@@ -86,3 +86,26 @@ func TestOneElectionEndsAFailoverOnSaturatedSlowLinks(t *testing.T) {
 	})
 	knownbug.ExpectAtTimes(t, "K29", maxElectionCount > 1, "%d elections after one fault", maxElectionCount)
 }
+
+// All nodes lose their CPU at random, as on one saturated machine, and one broker's input is capped just below its load.
+func TestCappedBrokerOnABusyMachine(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) {
+		configureSlowBroker(config)
+		config.MaxPause = 15 * failover.MaxPause
+	}
+	expectKnownPauseAtTimes(t, "K49", measureLongestPause(t, configure, func(s *Simulation) {
+		s.startEvenLoad()
+		var stops []func()
+		for _, n := range s.nodes {
+			stops = append(stops, s.preemptRepeatedly(50*time.Millisecond+s.world.DrawDuration(200*time.Millisecond), 100*time.Millisecond, n))
+		}
+		s.runFor(2 * time.Second)
+		undo := s.startBottleneck(s.findLeader(0), bottleneck{isInput: true, bytesPerSecond: 2 * megabit})
+		s.runFor(8 * time.Second)
+		undo()
+		for _, stop := range stops {
+			stop()
+		}
+	}))
+}
