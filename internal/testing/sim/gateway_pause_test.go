@@ -75,7 +75,7 @@ func TestPauseAfterThreeSilentGatewaysInARow(t *testing.T) {
 		configureListeningPhone(4 * failover.MaxPause)(config)
 		config.GatewayCount = 5
 	}
-	expectKnownPause(t, "K44", measureLongestPause(t, configure, func(s *Simulation) {
+	expectKnownPauseAtTimes(t, "K44", measureLongestPause(t, configure, func(s *Simulation) {
 		gateways := s.selectNodes(wire.RoleEgress)
 		subscriber := s.newClient(gateways[1:]...)
 		subscriber.subscribeAndWait(subscribeRequest{topic: s.topics[0]})

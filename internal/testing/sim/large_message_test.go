@@ -46,7 +46,7 @@ func TestLargeAppendsDelayNoElectionOfAnotherShard(t *testing.T) {
 // The large messages use a sixth of a link, which takes 84 ms for one of them.
 func TestLargeMessagesDelayNoSmallTopic(t *testing.T) {
 	t.Parallel()
-	const maxLatency = 50 * time.Millisecond
+	const maxLatency = 25 * time.Millisecond
 	configure := func(config *Config) {
 		config.BrokerCount, config.ShardCount, config.TopicCount, config.MaxPause = 3, 6, 12, failover.MaxPause
 		config.Network.BytesPerSecond, config.Retention = 100*megabit, 5*time.Second
@@ -54,8 +54,8 @@ func TestLargeMessagesDelayNoSmallTopic(t *testing.T) {
 	var latency time.Duration
 	measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
 		s.startPeriodicPublishes()
-		if before := s.checker.GetReport().LatencyP99; before > maxLatency/10 {
-			s.abortf("LatencyP99=%s without large messages, expected at most %s", before, maxLatency/10)
+		if before := s.checker.GetReport().LatencyP99; before > maxLatency/5 {
+			s.abortf("LatencyP99=%s without large messages, expected at most %s", before, maxLatency/5)
 		}
 		stop := s.publishLargeMessages(s.newClient(s.getGateway(0)), 500*time.Millisecond)
 		s.runFor(4 * time.Second)

@@ -15,7 +15,7 @@ func TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained(t *testing.T)
 	configure := func(config *Config) {
 		config.BrokerCount, config.ShardCount, config.TopicCount, config.MaxPause = 3, 14, 28, 3*failover.MaxPause
 	}
-	expectKnownPause(t, "K38", measureLongestPause(t, configure, func(s *Simulation) {
+	expectKnownPauseAtTimes(t, "K38", measureLongestPause(t, configure, func(s *Simulation) {
 		s.startPeriodicPublishes()
 		for range 2 {
 			undo := s.startBottleneck(s.findLeader(0), bottleneck{delay: 3 * time.Second})

@@ -1,0 +1,17 @@
+# K43: a listening phone waits for a delayed gateway
+
+- **State:** open
+- **Test:** `TestListeningPhoneLeavesADelayedGateway` in `internal/testing/sim`
+- **Known issue:** If a gateway's traffic is delayed by over 1.1 s in both directions, its MQTT clients and listening phones pause for over 2 s.
+
+From the project's earlier records. An independent model tester measured 2.7 s for MQTT clients. These are the longest pauses of a listening phone in three simulated seeds.
+
+| Delay | Only the output | Input and output |
+|---|---|---|
+| 0.7 s | 0.70 s | 1.40 s |
+| 1.1 s | 1.10 s | 1.99 s |
+| 1.5 s | 1.50 s | 2.39 s |
+| 1.7 s | 1.70 s | 2.59 s |
+
+The gateway needs its links' timeout to learn of the fault, and its request to move then takes the delay. The client sends nothing that could find it sooner, as in [K42](bug-K42-listeners-wait-for-their-keepalive.md).
+No fix was tried. [K41](bug-K41-phones-lose-a-zone.md) has the publishing phones in a lost zone.

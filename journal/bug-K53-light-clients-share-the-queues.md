@@ -1,0 +1,11 @@
+# K53: light clients wait in an overload
+
+- **State:** open
+- **Test:** `TestOverloadSlowsSubjectsEquallyAndNotALightClient` in `internal/gateway`
+- **Known issue:** In an overload, a light client's publishes wait in the brokers' queues behind those of the heavy ones: about 0.4 s, and up to 2 s at the onset.
+
+From the project's earlier records. The light client passes the gateway within 20 ms, but its acknowledgment took 103 ms in the test. At twice the capacity of five simulated hosts, its p99 was 0.4 to 0.5 s, and its longest wait at the onset 1.5 s.
+
+**Cause.** Admission keeps a queue of 100 ms so that no broker idles, and a link is one ordered stream. A shorter queue [idled the nodes](overload.md), and priority for light clients needs a second stream per link. No further fix was tried.
+
+The fleet with 73% goodput and 131 unknown outcomes could not be run again.

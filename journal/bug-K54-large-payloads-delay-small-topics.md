@@ -1,0 +1,9 @@
+# K54: large payloads delay small topics
+
+- **State:** open
+- **Test:** `TestLargeMessagesDelayNoSmallTopic` in `internal/testing/sim`
+- **Known issue:** A large message delays the small topics that share its links, by its transmission time on each hop: about 200 ms for 1 MiB at 100 Mbit/s.
+
+From the project's earlier records. In the test, two messages of 1 MiB per second raise the p99 of twelve small topics from below 5 ms to 187 ms with the first seed, and to at least 43 ms with 30 seeds, on links of 100 Mbit/s.
+
+**Cause.** A link is one ordered stream of whole frames. A fix must split large frames and interleave other shards' frames, which changes the peer protocol and the order on which routes and the finalization rely. It was not tried.
