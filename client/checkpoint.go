@@ -20,7 +20,7 @@ const (
 	checkpointRetryDelay      = 50 * time.Millisecond
 )
 
-// errSaveNeedsRepetition answers a save that restores a checkpoint or moves it back.
+// errSaveNeedsRepetition answers a connection's first save, and one that follows another connection's.
 var errSaveNeedsRepetition error = &clientcore.StatusError{Status: wire.StatusRetry}
 
 type checkpointWriter struct {
@@ -170,7 +170,7 @@ func (s *Subscription) startSaving() {
 				return
 			}
 			err := s.attemptSave(ctx, s.progress.copyCursor())
-			if errors.Is(err, errSaveNeedsRepetition) {
+			if errors.Is(err, errSaveNeedsRepetition) && ctx.Err() == nil {
 				err = s.attemptSave(ctx, s.progress.copyCursor())
 			}
 			if err != nil && ctx.Err() == nil {

@@ -5,53 +5,15 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/hivelane/hivelane/internal/base/bitset"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A save can wait in a paused gateway or a slow network while its client saves again elsewhere. So each shard's record
-// is read, and then written on the condition that it is unchanged. A write that moves a cursor forward is always safe.
-//
-// Any other is a reversal: it moves a cursor back, deletes one, or restores one that has disappeared. A save with
-// reversals is answered StatusRetry, and they are applied only if the client then saves again, and their records are
-// still unchanged. A client that has left the connection does not.
-
-// These bound the maps of a SaveHistory, each of which is emptied on overflow.
-const (
-	maxSavedCheckpointCount = 64
-	maxDeferredDigestCount  = 1024
-)
-
-// SaveHistory is what one connection has done with checkpoints. The zero value is empty.
-type SaveHistory struct {
-	// savedShards has, by a checkpoint's key, the shards on which the connection has written a cursor.
-	savedShards map[string]*bitset.Set
-	// deferredDigests identifies the reversals that were answered StatusRetry, with the answerCount at that time.
-	deferredDigests map[uint64]uint64
-	answerCount     uint64
-}
-
-func (h *SaveHistory) ensureSavedShards(key []byte) *bitset.Set {
-	if h.savedShards[string(key)] == nil {
-		if h.savedShards == nil || len(h.savedShards) == maxSavedCheckpointCount {
-			h.savedShards = make(map[string]*bitset.Set)
-		}
-		h.savedShards[string(key)] = new(bitset.Set)
-	}
-	return h.savedShards[string(key)]
-}
-
-func (h *SaveHistory) recordDeferral(digest uint64) {
-	if h.deferredDigests == nil || len(h.deferredDigests) == maxDeferredDigestCount {
-		h.deferredDigests = make(map[uint64]uint64)
-	}
-	h.answerCount++
-	h.deferredDigests[digest] = h.answerCount
-}
+// A save can wait in a paused gateway or a slow network while its client saves or deletes elsewhere. So each shard's
+// record is read first, and written only in a version that the connection knows: one that it wrote, or one that it
+// had read before an earlier answer. Any other version is answered StatusRetry. A client that is still there repeats
+// the request, and one that has left the connection does not.
 
 // checkpointSave collects the results of one SaveCheckpoint.
 type checkpointSave struct {
@@ -59,12 +21,11 @@ type checkpointSave struct {
 	history *SaveHistory
 	// priorAnswerCount is history.answerCount when the request arrived.
 	priorAnswerCount uint64
-	// deferredDigest is 0 unless the answer defers reversals.
-	deferredDigest uint64
 	// command is the write of a cursor without its Expected and Value, and nameCommand that of the name record.
 	command, nameCommand wire.RecordCommand
-	// reversals wait until readCount is 0. pendingCount also counts the writes.
-	reversals               []*cursorSave
+	// deferred have found a version that the connection does not know.
+	deferred []*cursorSave
+	// pendingCount counts the writes, and 1 until readCount is 0.
 	readCount, pendingCount int
 	status                  wire.Status
 	detail                  string
@@ -135,7 +96,7 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 	s := c.save
 	if c.isRead {
 		if status == wire.StatusAcknowledged && !s.isDeletion() {
-			s.history.ensureSavedShards(s.command.Key).Add(int(c.cursor.Shard))
+			s.history.recordVersion(s.command.Key, c.cursor.Shard, knownVersion{version: wire.RecordVersion(position)}, 0)
 		}
 		s.HandleResult(tag, status, position, value)
 		return
@@ -144,10 +105,9 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 	switch {
 	case status != wire.StatusAcknowledged:
 		s.recordStatus(status, value)
-	case s.isDeletion() && c.version.IsZero():
-	case c.isReversal(value):
-		s.reversals = append(s.reversals, c)
-	default:
+	case !c.isVersionKnown():
+		s.deferred = append(s.deferred, c)
+	case !s.isDeletion() || !c.version.IsZero():
 		c.write()
 	}
 	s.finishRead()
@@ -156,13 +116,10 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 // ResumeProposals implements ingress.Sink.
 func (c *cursorSave) ResumeProposals() {}
 
-// isReversal takes the record's value, which is empty if there is no record.
-func (c *cursorSave) isReversal(stored wire.Spans) bool {
-	for span := range stored.All() {
-		return span.GetEnd().Compare(c.cursor.GetEnd()) > 0
-	}
-	savedShards := c.save.history.savedShards[string(c.save.command.Key)]
-	return savedShards != nil && savedShards.Contains(int(c.cursor.Shard))
+func (c *cursorSave) isVersionKnown() bool {
+	s := c.save
+	known, found := s.history.findVersion(s.command.Key, c.cursor.Shard)
+	return found && known.version == c.version && known.answerNumber <= s.priorAnswerCount && known.isForDeletion == s.isDeletion()
 }
 
 func (c *cursorSave) write() {
@@ -181,30 +138,12 @@ func (s *checkpointSave) finishRead() {
 	if s.readCount > 0 {
 		return
 	}
-	digest := s.computeReversalDigest()
-	if answerNumber, found := s.history.deferredDigests[digest]; digest != 0 && (!found || answerNumber > s.priorAnswerCount) {
-		s.deferredDigest = digest
-		s.recordStatus(wire.StatusRetry, []byte("the request deletes a stored cursor, moves one back or restores one; repeat it to confirm"))
+	if len(s.deferred) > 0 {
+		s.recordStatus(wire.StatusRetry, []byte("this connection has not used the checkpoint's current state; repeat the request to confirm it"))
 	} else {
-		delete(s.history.deferredDigests, digest)
-		for _, reversal := range s.reversals {
-			reversal.write()
-		}
 		s.writeName()
-		if s.isDeletion() {
-			delete(s.history.savedShards, string(s.command.Key))
-		}
 	}
 	s.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
-}
-
-// computeReversalDigest returns 0 if there is no reversal.
-func (s *checkpointSave) computeReversalDigest() (digest uint64) {
-	for _, reversal := range s.reversals {
-		encoded := wire.AppendPosition(wire.AppendUint16(bytes.Clone(s.command.Key), uint16(reversal.cursor.Shard)), wire.Position(reversal.version))
-		digest += xxhash.Sum64(wire.AppendBool(encoded, s.isDeletion()))
-	}
-	return digest
 }
 
 // writeName updates the record by which operators find a checkpoint. Only a deletion waits for it, since the
@@ -216,6 +155,21 @@ func (s *checkpointSave) writeName() {
 		s.pendingCount++
 	}
 	s.tier.proposeRecord(sink, wire.FindShard(s.nameCommand.Key, s.tier.shardCount), &s.nameCommand)
+}
+
+// recordAnswer lets a repetition use the versions that were deferred.
+func (s *checkpointSave) recordAnswer() {
+	h, now := s.history, s.tier.clock.Now
+	h.answerCount++
+	if len(s.deferred) == 0 {
+		if checkpoint := h.byKey[string(s.command.Key)]; checkpoint != nil {
+			checkpoint.keptUntil = 0
+		}
+	} else if h.freeCapacity(now, s.tier.shardCount) {
+		for _, c := range s.deferred {
+			h.recordVersion(s.command.Key, c.cursor.Shard, knownVersion{c.version, h.answerCount, s.isDeletion()}, now+repetitionTimeout)
+		}
+	}
 }
 
 func (s *checkpointSave) recordStatus(status wire.Status, detail []byte) {
@@ -235,9 +189,7 @@ func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.
 		if s.status == wire.StatusSubjectQuota && s.detail == "" {
 			s.detail = fmt.Sprintf("it has %d checkpoints, or its share of a shard's records", maxCheckpointCount)
 		}
-		if s.deferredDigest != 0 {
-			s.history.recordDeferral(s.deferredDigest)
-		}
+		s.recordAnswer()
 		s.done(s.status, s.detail)
 	}
 }

@@ -90,6 +90,7 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 		c.Conn.Commit(result.Append(c.Conn.Buffer(len(detail))), stream.Deferred)
 	}
 	filters.saveCount++
+	filters.saves.CursorCount = filters.cursorCount
 	if refusal := c.CheckFilter(request.Filter, 0, 0); refusal != nil {
 		answer(refusal.Status, refusal.Detail)
 	} else if filters.saveCount > maxCheckpointSaveCount {

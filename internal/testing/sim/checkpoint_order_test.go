@@ -6,6 +6,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -62,6 +63,14 @@ func (c *checkpointClient) mustWrite(spans wire.Spans) {
 	c.sim.abortf("results of the repeated write = %v, expected a success", c.results)
 }
 
+// saveCheckpoint repeats the save, as the SDK does for a connection's first.
+func (c *client) saveCheckpoint(state *clientcore.Subscription, cursor *cursors.FilterCursor) {
+	for range 2 {
+		c.process.Call(func() { _ = c.core.SaveCheckpoint(state, cursor.ListCursors(nil), nil) })
+		c.sim.runFor(100 * time.Millisecond)
+	}
+}
+
 func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
 	testScenario(t, nil, func(s *Simulation) {
 		const messageCount = 4
@@ -72,22 +81,27 @@ func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
 		ends := current.readMessageEnds()
 		for _, test := range []struct {
 			name          string
-			late, later   wire.Spans
+			first, late   wire.Spans
+			later         []wire.Spans
 			expectedCount int
 		}{
-			{"save after a save", ends[1], ends[2], 1},
-			{"save after a deletion", ends[1], wire.DeletionCursors, messageCount},
-			{"deletion after a save", wire.DeletionCursors, ends[2], 1},
+			{"save after a save", ends[0], ends[1], ends[2:3], 1},
+			{"save after a deletion", ends[0], ends[1], []wire.Spans{wire.DeletionCursors}, messageCount},
+			{"deletion after a save", ends[0], wire.DeletionCursors, ends[2:3], 1},
+			{"first save after a deletion", nil, ends[3], []wire.Spans{ends[3], wire.DeletionCursors}, messageCount},
+			{"save after a backward save", ends[0], ends[3], []wire.Spans{ends[3], ends[1]}, 2},
 		} {
 			earlier := s.addCheckpointClient(pausedGateway)
 			// This moves the previous case's cursor back, which a client that is still there may do.
-			earlier.mustWrite(ends[0])
-			if count := len(current.readMessageEnds()); count != messageCount-1 {
+			earlier.mustWrite(test.first)
+			if count := len(current.readMessageEnds()); test.first != nil && count != messageCount-1 {
 				s.abortf("%s: %d messages follow the first save, expected %d", test.name, count, messageCount-1)
 			}
 			pausedGateway.process.Pause()
 			earlier.sendWrite(test.late)
-			current.mustWrite(test.later)
+			for _, later := range test.later {
+				current.mustWrite(later)
+			}
 			pausedGateway.process.Resume()
 			s.runFor(2 * time.Second)
 			if count := len(current.readMessageEnds()); count != test.expectedCount {
@@ -95,4 +109,23 @@ func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLateRepetitionOfAFirstSaveRestoresADeletedCheckpoint(t *testing.T) {
+	var isRestored bool
+	testScenario(t, nil, func(s *Simulation) {
+		s.mustPublish(s.clients[0], "trip/1")
+		pausedGateway := s.getGateway(0)
+		earlier, current := s.addCheckpointClient(pausedGateway), s.addCheckpointClient(s.getGateway(1))
+		end := current.readMessageEnds()[0]
+		earlier.sendWrite(end)
+		pausedGateway.process.Pause()
+		earlier.sendWrite(end)
+		current.mustWrite(end)
+		current.mustWrite(wire.DeletionCursors)
+		pausedGateway.process.Resume()
+		s.runFor(2 * time.Second)
+		isRestored = len(current.readMessageEnds()) == 0
+	})
+	knownbug.Expect(t, "VSD-2b", isRestored, "the deleted checkpoint covers the message again")
 }

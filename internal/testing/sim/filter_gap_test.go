@@ -62,12 +62,10 @@ func TestFilterThatResumesAmongPurgedMessagesGetsOneNotice(t *testing.T) {
 				if read.messageCount != 1 || read.gapCount != 1 {
 					s.abortf("subscription %d with checkpoint %q: %d messages, and %d notices so far, expected 1 and 1", index, checkpoint, read.messageCount, read.gapCount)
 				}
-				reader.process.Call(func() {
-					if checkpoint != "" {
-						_ = reader.core.SaveCheckpoint(state, read.cursor.ListCursors(nil), nil)
-					}
-					reader.core.Unsubscribe(state)
-				})
+				if checkpoint != "" {
+					reader.saveCheckpoint(state, read.cursor)
+				}
+				reader.process.Call(func() { reader.core.Unsubscribe(state) })
 				s.runFor(time.Second)
 			}
 		}
@@ -82,7 +80,7 @@ func TestCheckpointBehindTheWindowHasAGapOnlyWhereItsMessageExpired(t *testing.T
 		service.deployInstances(1, wire.StartEarliest)
 		s.runFor(time.Second)
 		instance := service.instances[0]
-		instance.process.Call(func() { _ = instance.core.SaveCheckpoint(instance.state, instance.cursor.ListCursors(nil), nil) })
+		instance.saveCheckpoint(instance.state, instance.cursor)
 		s.runFor(time.Second)
 		instance.process.Kill()
 		clear(service.gapCounts)

@@ -25,7 +25,7 @@ func TestCheckpointOutlivesTheLossOfAMajority(t *testing.T) {
 		f.deployInstances(1, wire.StartEarliest)
 		waitForDelivery(s.mustPublish(s.clients[0], topic))
 		instance := f.instances[0]
-		instance.process.Call(func() { _ = instance.core.SaveCheckpoint(instance.state, instance.cursor.ListCursors(nil), nil) })
+		instance.saveCheckpoint(instance.state, instance.cursor)
 		s.runFor(time.Second)
 		f.deployInstances(0, wire.StartEarliest)
 		unread := s.mustPublish(s.clients[0], topic)
