@@ -1,9 +1,13 @@
-# K64: some cases have no test
+# K64: some cases had no test
 
-- **State:** open
+- **State:** not reproduced
 - **Test:** `TestLargeAppendsDelayNoElectionOfAnotherShard` in `internal/testing/sim`
-- **Known issue:** No test covers a PUBREC after QoS 0 deliveries over TLS. The replication model lacks f = 2 and snapshots, and the Docker and Kubernetes files have never run.
 
-From the project's earlier records. One of the gaps is closed: the test fails a leader while messages of 1 MiB on one shard fill links of 100 Mbit/s, and asserts 2 s for the topics of all shards.
+From the project's earlier records, which list gaps in coverage and no failing case. No case that has been added shows a bug.
 
-The others remain. They are gaps in coverage without a known failing case, so no test can be marked as expected to fail for them. The simulator's random runs cover f = 2 and snapshots.
+| Gap | Now |
+|---|---|
+| A large append delays another shard's election | The test fails a leader while messages of 1 MiB on one shard fill links of 100 Mbit/s, and asserts 2 s for the topics of all shards |
+| A PUBREC after QoS 0 deliveries over TLS | Not covered |
+| The replication model lacks f = 2 and snapshots | Unchanged. The simulator's random runs cover both |
+| Docker and Kubernetes | Never run; the README's limits say so |

@@ -52,7 +52,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K1](bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
 | [K2](bug-K2-copies-of-isolated-brokers.md) | fixed | With copies of two isolated brokers' directories, both sides acknowledge | `TestCopiesDoNotProveTheirOriginalsGone` |
 | [K3](bug-K3-recover-of-running-brokers.md) | open | `recover` of brokers that are cut off but running loses what they still acknowledge | `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` |
-| [K4](bug-K4-libmosquitto-loses-qos2.md) | open | Libmosquitto loses a QoS 2 delivery when its connection breaks | `TestLibmosquittoKeepsAMessageWhosePubcompFails` |
+| [K4](bug-K4-libmosquitto-loses-qos2.md) | open | libmosquitto loses a QoS 2 delivery when its connection breaks | `TestLibmosquittoKeepsAMessageWhosePubcompFails` |
 | [K5](bug-K5-qos0-skipped-after-a-resume.md) | fixed | A persistent session skipped QoS 0 messages after a gateway's death | `TestQoS0MessagesFollowAResumeAfterTheGatewayDies`, `TestQoS0IsRepeatedOnceAfterTheGatewayDies` |
 | [K5b](bug-K5b-unread-qos0.md) | open | A QoS 0 message that its client never reads is lost without a notice | `TestUnreadQoS0MessageFollowsAResume` |
 | [K6](bug-K6-valid-dead-letter.md) | open | A valid message can become a dead letter | `TestValidMessageOutlastsALongOutage` |
@@ -61,6 +61,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K9](bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
 | [K10](bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
 | [K10b](bug-K10b-lagging-clock-and-outage.md) | open | A lagging clock and an outage together can move the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage` |
+| [K11](bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
 | [K12](bug-K12-repeats-by-client-libraries.md) | open | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect`, `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
 | [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce` |
 | [K14](bug-K14-keys-lost-in-recreation.md) | fixed | A retry was stored twice after its shard was re-created | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard` |
@@ -78,13 +79,42 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
 | [K26](bug-K26-small-broker-falls-behind.md) | open | A small broker that was paused while the others filled up leaves its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
 | [K27](bug-K27-broken-link-on-a-slow-network.md) | open | A broken link on a slow network and a crash stop shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
+| [K28](bug-K28-no-catch-up-under-a-cap.md) | open | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
+| [K29](bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
+| [K30](bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
 | [K31](bug-K31-removal-search-restarts.md) | open | A filter's search for a removed match may not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances` |
+| [K32](bug-K32-group-waits-for-its-heartbeat-shard.md) | open | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats` |
 | [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
+| [K34](bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
+| [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts` |
+| [K36](bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
+| [K37](bug-K37-lost-zone-with-jitter.md) | open | A lost zone on a network with 200 ms of jitter pauses for over 2 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
+| [K38](bug-K38-second-slow-broker.md) | open | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |
+| [K39](bug-K39-delayed-gateway-and-kill.md) | not reproduced | A gateway's delay and a kill paused for 2.32 s | `TestGatewayIsDelayedAndABrokerIsKilled` |
 | [K40](bug-K40-clients-stay-on-isolated-gateway.md) | fixed | Clients move from a degraded gateway to an isolated one, and stay there | `TestClientsPreferADegradedGatewayToAnIsolatedOne` |
+| [K41](bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestPhonesLoseAZoneBelowTheCapacity` |
+| [K42](bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestListeningPhoneLeavesASilentGateway` |
+| [K43](bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
+| [K44](bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
+| [K45](bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap with a restart | `TestRestartedHostCatchesUpUnderALastingCap` |
+| [K46](bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
+| [K47](bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
+| [K48](bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps` |
+| [K49](bug-K49-pauses-on-busy-machines.md) | open | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
+| [K50](bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
+| [K51](bug-K51-dead-gateway-holds-leases.md) | open | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
+| [K52](bug-K52-refusals-after-an-overload.md) | not reproduced | Refusals continued for over 10 s after an overload | `TestOverloadKeepsTheGoodput` |
+| [K53](bug-K53-light-clients-share-the-queues.md) | open | Light clients wait in an overload | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
+| [K54](bug-K54-large-payloads-delay-small-topics.md) | open | Large payloads delay small topics | `TestLargeMessagesDelayNoSmallTopic` |
 | [K55](bug-K55-resident-memory.md) | no bug | Resident memory exceeds `--memory-limit` | `TestLargeResultsAreLimitedByTheSendQueue` |
 | [K56](bug-K56-first-overview-waits.md) | open | The first overview waits for a hung catalog leader | `TestFirstOverviewWaitsForAHungCatalogLeader` |
 | [K57](bug-K57-verify-omits-wills.md) | fixed | `hivelane verify` passed beside diverging replicas | `TestReplicasAgreeOnWillsAfterARestart`, `TestWillsAreChecked` |
+| [K59](bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
+| [K60](bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
+| [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestBackfillWindowYieldsOnlyToDelayThatItCauses`, `TestWindowDelaysOnlyRetriesAfterBusy` |
+| [K62](bug-K62-idle-nodes-under-steal-time.md) | open | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
+| [K64](bug-K64-missing-tests.md) | not reproduced | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
 | [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |

@@ -20,21 +20,28 @@ var (
 	punctuationPattern  = regexp.MustCompile(`[^\pL\pN _-]`)
 )
 
-// readPages returns the text of each Markdown file without its code blocks, by path.
-func readPages(t *testing.T, root fs.FS) map[string]string {
-	pages := map[string]string{}
-	err := fs.WalkDir(root, ".", func(pagePath string, entry fs.DirEntry, err error) error {
+// walkFiles calls visit with each of the project's files whose name ends with suffix.
+func walkFiles(root fs.FS, suffix string, visit func(filePath, text string)) error {
+	return fs.WalkDir(root, ".", func(filePath string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
 		case entry.IsDir() && slices.Contains([]string{".git", "dist", "node_modules"}, entry.Name()):
 			return fs.SkipDir
-		case path.Ext(pagePath) != ".md":
+		case !strings.HasSuffix(filePath, suffix):
 			return nil
 		}
-		text, err := fs.ReadFile(root, pagePath)
-		pages[pagePath] = codeBlockPattern.ReplaceAllString(string(text), "")
+		text, err := fs.ReadFile(root, filePath)
+		visit(filePath, string(text))
 		return err
+	})
+}
+
+// readPages returns the text of each Markdown file without its code blocks, by path.
+func readPages(t *testing.T, root fs.FS) map[string]string {
+	pages := map[string]string{}
+	err := walkFiles(root, ".md", func(pagePath, text string) {
+		pages[pagePath] = codeBlockPattern.ReplaceAllString(text, "")
 	})
 	if err != nil || pages["README.md"] == "" {
 		t.Fatalf("found %d pages with the error %v, expected README.md among them", len(pages), err)
