@@ -8,7 +8,7 @@ It was found by an independent model tester. A consumer's gateway paused, and it
 
 **Cause.** The first fix of [HIST-2](bug-HIST-2-checkpoint-moves-back.md) took every forward move, and a connection's first creation, for safe.
 
-**Fix.** A write needs a version that the connection knows, whatever its direction. Refusing a save after a stall of the gateway was rejected, since a slow network delays one too. [VSD-2b](bug-VSD-2b-late-first-save.md) remains.
+**Fix.** A write needs a version that the connection knows, whatever its direction. Refusing a save after a stall of the gateway was rejected, since a slow network delays one too. [VSD-2b](bug-VSD-2b-late-first-save.md) covers a record that was absent.
 
 **Failed attempt.** Emptying the connection's full table of versions kept many concurrent saves from ever being confirmed, which `TestManyCheckpointsAreSavedAtOnce` showed.
 

@@ -79,13 +79,17 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo) {
 	for _, kind := range consumerRecords {
 		key, found := strings.CutPrefix(record.Key, kind.prefix)
-		if !found || !kind.isName && byKey[key].ID != "" {
+		if !found {
 			continue
 		}
-		consumer := admin.Consumer{Type: kind.consumerType, ID: key}
-		if kind.consumerType == admin.ConsumerCheckpoint {
-			consumer.ID = hex.EncodeToString([]byte(key))
+		consumer, isListed := byKey[key]
+		if !isListed {
+			consumer = admin.Consumer{Type: kind.consumerType, ID: key}
+			if kind.consumerType == admin.ConsumerCheckpoint {
+				consumer.ID, consumer.LacksCursor = hex.EncodeToString([]byte(key)), true
+			}
 		}
+		consumer.LacksCursor = consumer.LacksCursor && kind.isName
 		if name := new(wire.ConsumerName); kind.isName && name.Decode(record.Value) == nil {
 			consumer.Name, consumer.Filter, consumer.Subject = name.Name, name.Filter, name.Subject
 		}

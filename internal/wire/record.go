@@ -69,6 +69,12 @@ const (
 	// RecordGetWithAge is a RecordGet whose value, if there is a record, starts with the milliseconds of log time since
 	// the write of Value, in 8 bytes. It needs VersionRecordAge.
 	RecordGetWithAge
+	// RecordGetOrFence is a RecordGet that, without a record, returns a fence: Expected if that is a valid one, and
+	// otherwise a new one. It needs VersionDeletionFence.
+	RecordGetOrFence
+	// RecordDeleteFenced removes the record and invalidates the key's fences, unless there is a record whose version is
+	// not Expected. It also drops the cursor of an evicted lease. It needs VersionDeletionFence.
+	RecordDeleteFenced
 )
 
 const (

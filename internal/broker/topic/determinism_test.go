@@ -52,13 +52,15 @@ func (g *commandGenerator) drawContent() []byte {
 func (g *commandGenerator) drawRecordCommand() []byte {
 	operations := []wire.RecordOperation{
 		wire.RecordPut, wire.RecordPut, wire.RecordPut, wire.RecordSwap, wire.RecordRenew, wire.RecordDelete, wire.RecordGet,
-		wire.RecordGetOrStart, wire.RecordGetOrStart, wire.RecordEvictLease, wire.RecordGetWithAge,
+		wire.RecordGetOrStart, wire.RecordGetOrStart, wire.RecordEvictLease, wire.RecordGetWithAge, wire.RecordGetOrFence, wire.RecordDeleteFenced,
 	}
 	command := wire.RecordCommand{Operation: operations[g.random.IntN(len(operations))], Request: g.random.Uint64N(50)}
 	command.Key = g.drawText([]string{"will/1", "will/2", "will/3", "will/4", wire.GroupLeasePrefix + "g", wire.GroupLeasePrefix + "h"})
 	command.TimeToLiveMillis = g.random.Uint64N(1 << (7 + g.random.IntN(6)))
 	if g.random.IntN(5) > 0 {
 		command.Expected = g.reference.getRecordVersion(g.reference.records.byKey[string(command.Key)])
+	} else if g.random.IntN(2) == 0 {
+		command.Expected = g.reference.makeFence(g.random.Uint64N(g.reference.records.lastVersion + 1))
 	}
 	if g.random.IntN(2) == 0 {
 		command.Filter = g.drawText(determinismFilters)

@@ -159,6 +159,14 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return s.evictLease(&command), wire.Position{}, nil
 	case wire.RecordGetWithAge:
 		return s.getRecordWithAge(command.Key)
+	case wire.RecordDeleteFenced:
+		return s.deleteFenced(&command), wire.Position{}, nil
+	case wire.RecordGetOrFence:
+		command.Operation = wire.RecordGet
+		if s.findRecord(command.Key) == nil {
+			s.updateDeadline()
+			return wire.StatusAcknowledged, wire.Position(s.findFence(&command)), nil
+		}
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {
@@ -185,6 +193,9 @@ func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
 	}
 	if s.GetVersion() >= wire.VersionRecordAge {
 		lastOperation = wire.RecordGetWithAge
+	}
+	if s.GetVersion() >= wire.VersionDeletionFence {
+		lastOperation = wire.RecordDeleteFenced
 	}
 	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
@@ -216,6 +227,12 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		return wire.StatusAcknowledged
 	}
 	isExpected := command.Expected == s.getRecordVersion(record)
+	if command.Expected.IsFence() && s.GetVersion() >= wire.VersionDeletionFence {
+		if !s.isValidFence(command.Key, command.Expected) {
+			return wire.StatusConflict
+		}
+		isExpected = record == nil
+	}
 	expiresAt := s.now + time.Duration(command.TimeToLiveMillis)*time.Millisecond
 	switch operation := command.Operation; {
 	case operation == wire.RecordDelete && (isExpected || record == nil || command.Expected.IsZero()):

@@ -88,6 +88,7 @@ type Shard struct {
 	// recordChargeBytes is the sum of the charges for topics and producers.
 	recordChargeBytes int64
 	expiryMarks       expiryMarks
+	deletions         deletionMarks
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
 }
@@ -132,7 +133,8 @@ func (s *Shard) Release() {
 func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
-		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks))
+		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
+		deletionMarkBytes*int64(len(s.deletions.marks))
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.

@@ -25,6 +25,7 @@ type snapshotSection struct {
 // digestSnapshotSections is the format from wire.VersionStateDigest on.
 var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{
 	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection,
+	deletionMarkSnapshotSection,
 })
 
 // snapshotSections is the format of wire.VersionConsumerFilters.

@@ -13,7 +13,8 @@ import (
 // A save can wait in a paused gateway or a slow network while its client saves or deletes elsewhere. So each shard's
 // record is read first, and written only in a version that the connection knows: one that it wrote, or one that it
 // had read before an earlier answer. Any other version is answered StatusRetry. A client that is still there repeats
-// the request, and one that has left the connection does not.
+// the request, and one that has left the connection does not. The version of an absent record is a fence; see
+// wire.VersionDeletionFence.
 
 // checkpointSave collects the results of one SaveCheckpoint.
 type checkpointSave struct {
@@ -66,9 +67,20 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 		save.prepareCommands(principal, request)
 	}
 	save.command.Key, save.nameCommand.Key = key, append([]byte(wire.CheckpointNamePrefix), key[len(wire.CheckpointPrefix):]...)
+	read := wire.RecordCommand{Operation: wire.RecordGet, Key: key}
+	switch {
+	case feeds.routes.GetFinalizedVersion() < wire.VersionDeletionFence:
+	case isDeletion:
+		// A deletion reads no fence, since concurrent deletions would keep invalidating each other's.
+		save.command.Operation = wire.RecordDeleteFenced
+	default:
+		read.Operation = wire.RecordGetOrFence
+	}
 	for span := range cursors.All() {
 		save.readCount++
-		feeds.proposeRecord(&cursorSave{save: save, cursor: span}, span.Shard, &wire.RecordCommand{Operation: wire.RecordGet, Key: key})
+		known, _ := history.findVersion(key, span.Shard)
+		read.Expected = known.version
+		feeds.proposeRecord(&cursorSave{save: save, cursor: span}, span.Shard, &read)
 	}
 	save.finishRead()
 	return nil
@@ -107,7 +119,9 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 		s.recordStatus(status, value)
 	case !c.isVersionKnown():
 		s.deferred = append(s.deferred, c)
-	case !s.isDeletion() || !c.version.IsZero():
+	case s.command.Operation == wire.RecordDelete && c.version.IsZero():
+		// Without a version, the deletion would be unconditional.
+	default:
 		c.write()
 	}
 	s.finishRead()

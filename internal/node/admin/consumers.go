@@ -41,6 +41,8 @@ type Consumer struct {
 	Name    string `json:"name"`
 	Filter  string `json:"filter"`
 	Subject string `json:"subject,omitempty"`
+	// LacksCursor means that the shards that have answered hold only a checkpoint's name.
+	LacksCursor bool `json:"lacks_cursor,omitempty"`
 	Backlog
 }
 
@@ -157,19 +159,30 @@ func (c *Consumers) listNames(ctx context.Context, request ConsumersRequest) (*C
 	if err != nil {
 		return nil, err
 	}
+	selectConsumers(list, request)
+	return list, nil
+}
+
+// selectConsumers merges the brokers' entries for each consumer, and keeps those that request names.
+func selectConsumers(list *ConsumerList, request ConsumersRequest) {
 	byID := make(map[string]Consumer)
 	for _, consumer := range list.Consumers {
-		if byID[consumer.ID].Name == "" {
-			byID[consumer.ID] = consumer
+		merged, found := byID[consumer.ID]
+		lacksCursor := consumer.LacksCursor && (!found || merged.LacksCursor)
+		if merged.Name == "" {
+			merged = consumer
 		}
+		merged.LacksCursor = lacksCursor
+		byID[consumer.ID] = merged
 	}
 	maps.DeleteFunc(byID, func(id string, consumer Consumer) bool {
-		return request.Name != "" && request.Name != consumer.Name && request.Name != id
+		// A delayed save can write the name of a deleted checkpoint, although the shards refuse its cursors.
+		isDeleted := consumer.LacksCursor && list.MissingShardCount == 0
+		return isDeleted || request.Name != "" && request.Name != consumer.Name && request.Name != id
 	})
 	list.Consumers = slices.SortedFunc(maps.Values(byID), func(a, b Consumer) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Filter, b.Filter), cmp.Compare(a.ID, b.ID))
 	})
-	return list, nil
 }
 
 // askBrokers concatenates the brokers' answers.

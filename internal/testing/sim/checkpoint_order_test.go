@@ -6,7 +6,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -111,8 +110,7 @@ func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
 	})
 }
 
-func TestLateRepetitionOfAFirstSaveRestoresADeletedCheckpoint(t *testing.T) {
-	var isRestored bool
+func TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint(t *testing.T) {
 	testScenario(t, nil, func(s *Simulation) {
 		s.mustPublish(s.clients[0], "trip/1")
 		pausedGateway := s.getGateway(0)
@@ -125,7 +123,12 @@ func TestLateRepetitionOfAFirstSaveRestoresADeletedCheckpoint(t *testing.T) {
 		current.mustWrite(wire.DeletionCursors)
 		pausedGateway.process.Resume()
 		s.runFor(2 * time.Second)
-		isRestored = len(current.readMessageEnds()) == 0
+		if count := len(current.readMessageEnds()); count != 1 {
+			s.abortf("%d messages follow the deleted checkpoint, expected 1", count)
+		}
+		earlier.mustWrite(end)
+		if count := len(current.readMessageEnds()); count != 0 {
+			s.abortf("%d messages follow a save that was confirmed after the deletion, expected 0", count)
+		}
 	})
-	knownbug.Expect(t, "VSD-2b", isRestored, "the deleted checkpoint covers the message again")
 }
