@@ -1,11 +1,16 @@
 # K18: a drain that times out runs a group's call twice
 
-- **State:** open
-- **Test:** `TestDrainThatTimesOutRepeatsNoCall` in `internal/gateway/group`
-- **Known issue:** A call that is still running 1 s before a gateway's `--shutdown-timeout` is repeated on another member. Set that timeout above the longest call.
+- **State:** fixed
+- **Test:** `TestCallThatOutlastsItsGatewayIsNotRepeated` in `cmd/hivelane`, and `TestLateAcknowledgmentPassesExactlyItsMessages` and `TestInterruptedBatchDelaysAllOfItsShards` in `internal/gateway/group`
+- **Change:** A call of the SDK or `sub` that outlasts its gateway's `--shutdown-timeout` is no longer repeated, and its shards continue within 500 ms of the member's next join. It needs the new SDK and gateways, and no `finalize`.
 
-From the project's earlier records.
+From the project's earlier records. On real processes, the message was delivered again after the shard had waited for 30 s.
 
-O24 requires the exit at the timeout, and the call's result can then no longer arrive. The gateway can repeat the message or drop it, and a drop would lose it whenever the call fails. W3 excludes such calls.
+**Cause.** O24 requires the exit at the timeout, and the call's result had no other way to the lease.
 
-One fix is left for SDK members and was not tried: the worker could report the result through its next gateway, with its fencing token, while the shard waits. MQTT has no way to say that.
+**Fix** (`group/late_acknowledgment.go`). The stopping gateway stores the call's fencing token in the lease. After its next join, the worker reports the token and a digest of each message, and that gateway writes them to a record on the shard.
+The lease's holder polls the record, and passes messages for as long as they match. A seek or a later failure clears the token. A count of messages was rejected, since an expiry would make it skip others.
+
+**Elsewhere.** Only the shard of the oldest message waited for the whole timeout. The other shards of a batch, or of concurrent calls, could move while their call ran. They now wait as long.
+
+[K18b](bug-K18b-unreported-call-repeats.md) has the members that send no report.

@@ -20,6 +20,8 @@ const (
 	TypeGroupCredit
 	TypeGroupResult
 	TypeGroupRecall
+	// TypeGroupLateAcknowledgment needs a GroupEvent with AcceptsLateAcknowledgments.
+	TypeGroupLateAcknowledgment
 )
 
 // VersionGroupDelivery adds the topic to the names of dead letters, and lets members lend shards to each other.
@@ -128,12 +130,15 @@ type GroupEvent struct {
 	AcceptsResults bool
 	// AcceptsDrain is absent from the frames of a gateway that ignores LeaveGroup.IsDrain.
 	AcceptsDrain bool
+	// AcceptsLateAcknowledgments is absent from the frames of the previous release.
+	AcceptsLateAcknowledgments bool
 }
 
 // Append appends the frame.
 func (f *GroupEvent) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, f.Type)
-	return EndFrame(AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), f.AcceptsDrain), start)
+	buffer = AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), f.AcceptsDrain)
+	return EndFrame(AppendBool(buffer, f.AcceptsLateAcknowledgments), start)
 }
 
 // Decode parses the frame's body.
@@ -142,6 +147,7 @@ func (f *GroupEvent) Decode(body []byte) error {
 	f.ID = r.ReadUint32()
 	f.AcceptsResults = r.HasMore() && r.ReadBool()
 	f.AcceptsDrain = r.HasMore() && r.ReadBool()
+	f.AcceptsLateAcknowledgments = r.HasMore() && r.ReadBool()
 	return r.Finish("group event frame")
 }
 

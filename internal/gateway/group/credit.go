@@ -44,6 +44,9 @@ func (c *credit) grant(batchSize, concurrency int) {
 	c.concurrency = concurrency
 }
 
+// hasParallelDeliveries reports whether the worker's calls can hold more than one message at a time.
+func (c *credit) hasParallelDeliveries() bool { return c.granted > 2 }
+
 func (c *credit) recordAcknowledgment(now time.Duration, acknowledged *delivery) {
 	latency := now - acknowledged.sentAt
 	timePerDelivery := max(latency/time.Duration(acknowledged.precedingCount+1), 1)

@@ -282,6 +282,7 @@ func (l *lease) applyResult(oldest *delivery) {
 			l.increaseBackoff()
 		} else {
 			l.setDelay(oldest.report.delay)
+			l.failure.interruptedToken = l.token
 		}
 	case deliveryReturned, deliveryPending:
 	}
@@ -323,6 +324,9 @@ func (m *Member) delayRunningCalls() {
 	now := m.tier.getTime()
 	oldestDelay := min(max(m.getAcknowledgmentDeadline()-now, 0), maxInterruptionDelay)
 	otherDelay := min(2*max(m.longestDrainWait, now-m.progressedAt), oldestDelay)
+	if m.credit.hasParallelDeliveries() {
+		otherDelay = oldestDelay
+	}
 	m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, &failureReport{delay: oldestDelay})
 	m.resolveDeliveries(1, m.getLastSequence(), deliveryInterrupted, &failureReport{delay: otherDelay})
 }

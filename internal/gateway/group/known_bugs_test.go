@@ -62,7 +62,7 @@ func TestDrainThatTimesOutRepeatsNoCall(t *testing.T) {
 	h.runFor(2 * time.Second)
 	received := other.takeBatch()
 	h.checkEqual("last delivery", string(received[len(received)-1].content.Payload), "next")
-	knownbug.Expect(t, "K18", len(received) == 2, "the other member got %v", received)
+	knownbug.Expect(t, "K18b", len(received) == 2, "the other member got %v", received)
 }
 
 // deleteGroupDuringSlowJoin throttles a gateway's output at delay after its join has written the membership record, so

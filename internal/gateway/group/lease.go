@@ -87,6 +87,9 @@ func (l *lease) setState(next leaseState) {
 		l.discardQueue()
 		l.recallDeliveries()
 	}
+	if next != leaseActive {
+		delete(l.member.lateDigests, l.shard)
+	}
 	l.state = next
 	l.epoch++
 }
@@ -100,7 +103,7 @@ func (l *lease) shouldHold() bool {
 func (l *lease) startAfterDelay() {
 	l.setState(leaseDelayed)
 	waiting := l.issueTicket()
-	l.member.tier.schedule(l.computeRemainingDelay(), func() {
+	start := func() {
 		switch {
 		case !waiting.isValid():
 		case l.needsPermit():
@@ -108,7 +111,12 @@ func (l *lease) startAfterDelay() {
 		default:
 			l.activate()
 		}
-	})
+	}
+	if t := l.member.tier; l.failure != nil && !l.failure.interruptedToken.IsZero() {
+		l.waitForInterruptedCall(t.getTime()+l.computeRemainingDelay(), start)
+	} else {
+		t.schedule(l.computeRemainingDelay(), start)
+	}
 }
 
 func (l *lease) activate() {

@@ -54,7 +54,11 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendBool(wire.AppendBool(buffer, f.wasReportedSingly), r.isOffered)
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.crashCount), f.reportedCount)
 	buffer = wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
-	return wire.AppendUint64(buffer, uint64(f.startUnixMicro))
+	buffer = wire.AppendUint64(buffer, uint64(f.startUnixMicro))
+	if !f.interruptedToken.IsZero() {
+		buffer = wire.AppendPosition(buffer, f.interruptedToken)
+	}
+	return buffer
 }
 
 // decodeLease leaves absent fields zero.
@@ -78,7 +82,7 @@ func decodeLease(value []byte) leaseRecord {
 	record.isOffered = r.ReadBool()
 	f.crashCount, f.reportedCount = r.ReadUint16(), r.ReadUint16()
 	f.failedEnd, f.hasBorrowerFailed = wire.ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
-	f.startUnixMicro = int64(r.ReadUint64())
+	f.startUnixMicro, f.interruptedToken = int64(r.ReadUint64()), r.ReadPosition()
 	record.failure = new(f)
 	return record
 }

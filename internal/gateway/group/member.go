@@ -120,6 +120,7 @@ type Member struct {
 	dispatcher
 	deliveries
 	notices
+	lateAcknowledgments
 	// removalHandlers are called in memberRemoved.
 	removalHandlers []func()
 

@@ -201,6 +201,7 @@ func (k *feedSink) HandleFilterMessage(message wire.FilterMessage) bool {
 	case (*Member)(k).isOwnDeadLetter(message.Topic):
 		// A group whose filter matches its own dead letters would fail on each a second time.
 		l.skipTo(message.Span.GetEnd())
+	case l.passIfAcknowledged(&message):
 	case !k.checkCapacity():
 		return false
 	default:

@@ -124,6 +124,8 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 		return c.handleGroupAcknowledgment(body)
 	case wire.TypeGroupResult:
 		return c.handleGroupResult(body)
+	case wire.TypeGroupLateAcknowledgment:
+		return c.handleGroupLateAcknowledgment(body)
 	case wire.TypeGroupCredit:
 		return c.handleGroupCredit(body)
 	case wire.TypeLeaveGroup:

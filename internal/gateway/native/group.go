@@ -97,6 +97,18 @@ func (c *connection) handleGroupResult(body []byte) error {
 	return nil
 }
 
+func (c *connection) handleGroupLateAcknowledgment(body []byte) error {
+	var frame wire.GroupLateAcknowledgment
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if sink := c.filters.findMember(frame.ID); sink != nil {
+		c.Yield()
+		sink.member.HandleLateAcknowledgment(&frame)
+	}
+	return nil
+}
+
 func (c *connection) handleGroupCredit(body []byte) error {
 	var frame wire.GroupCredit
 	if err := frame.Decode(body); err != nil {
@@ -139,7 +151,8 @@ func (k *memberSink) close() {
 
 func (k *memberSink) sendEvent(frameType wire.Type) {
 	if c := k.connection; !c.IsClosed() {
-		c.Conn.Commit((&wire.GroupEvent{Type: frameType, ID: k.id, AcceptsResults: true, AcceptsDrain: true}).Append(c.Conn.Buffer(0)), stream.Normal)
+		event := wire.GroupEvent{Type: frameType, ID: k.id, AcceptsResults: true, AcceptsDrain: true, AcceptsLateAcknowledgments: true}
+		c.Conn.Commit(event.Append(c.Conn.Buffer(0)), stream.Normal)
 	}
 }
 

@@ -189,6 +189,9 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 		return true
 	}
 	if !c.IsBatchCurrent(s, batch) {
+		if outcome == wire.GroupAcknowledged {
+			g.addLateAcknowledgments(batch)
+		}
 		c.SetPaused(s, g.runningCount > 0)
 		return true
 	}
@@ -204,6 +207,21 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 		c.LeaveGroup(s, true)
 	}
 	return true
+}
+
+func (g *groupState) addLateAcknowledgments(batch *GroupBatch) {
+	indexByShard := make(map[wire.ShardID]int)
+	for _, message := range batch.Messages {
+		if message.Gap != wire.GapNone {
+			continue
+		}
+		if _, found := indexByShard[message.Shard]; !found {
+			indexByShard[message.Shard] = len(g.lateAcknowledgments)
+			g.lateAcknowledgments = append(g.lateAcknowledgments, wire.GroupLateAcknowledgment{Shard: message.Shard, Token: message.Token})
+		}
+		report := &g.lateAcknowledgments[indexByShard[message.Shard]]
+		report.Digests = wire.AppendMessageDigest(report.Digests, message.Topic, message.Position)
+	}
 }
 
 func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *GroupBatch) (hasOutput bool) {

@@ -21,6 +21,8 @@ type groupState struct {
 	// clusterID is that of the last join. needsClusterNotice lasts from a change of it until the handler has had the notice.
 	clusterID          uint64
 	needsClusterNotice bool
+	// lateAcknowledgments wait for the next join. They come from the batches that were running when the last one ended.
+	lateAcknowledgments []wire.GroupLateAcknowledgment
 }
 
 func newGroupJoin() *groupJoin {
@@ -127,6 +129,13 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 	s.failureCount = 0
 	s.group.join.acceptsResults, s.group.join.acceptsDrain = frame.AcceptsResults, frame.AcceptsDrain
 	c.sendCredit(s)
+	if frame.AcceptsLateAcknowledgments {
+		for _, report := range s.group.lateAcknowledgments {
+			report.ID = s.id
+			c.egress.control = report.Append(c.egress.control)
+		}
+	}
+	s.group.lateAcknowledgments = nil
 	if !s.isConfirmed {
 		s.isConfirmed = true
 		c.config.HandleEvent(Event{Kind: EventSubscribed, Context: s.context})

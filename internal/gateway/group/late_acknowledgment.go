@@ -1,0 +1,101 @@
+package group
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A gateway that stops during a call stores the call's fencing token in the lease, with a delay. The worker reports a
+// success through its next gateway, which writes it to the group's late record on that shard: the token, and a digest of
+// each message. The next holder reads that record during the delay, and passes exactly those messages.
+
+const (
+	lateRecordPrefix = "group/late/"
+	latePollInterval = 500 * time.Millisecond
+	// lateRecordLifetime outlasts the delay.
+	lateRecordLifetime = 2 * maxInterruptionDelay
+	// lateReportOverheadBytes estimates the memory of a report's proposals besides its digests.
+	lateReportOverheadBytes = 512
+)
+
+// lateAcknowledgments is a member's state for late records.
+type lateAcknowledgments struct {
+	// lateReportBytes is the memory of the reports that are not stored yet.
+	lateReportBytes int
+	// lateDigests has, for an active lease, the digests of the next messages that are acknowledged already.
+	lateDigests map[wire.ShardID][]byte
+}
+
+func (m *Member) makeLateKey() []byte { return []byte(lateRecordPrefix + m.group.id) }
+
+// HandleLateAcknowledgment stores report if the lease of its shard waits for that call. It does not retain report.
+func (m *Member) HandleLateAcknowledgment(report *wire.GroupLateAcknowledgment) {
+	shard, token := report.Shard, report.Token
+	reportBytes := lateReportOverheadBytes + len(report.Digests)
+	// The limit admits everything that a member can have had in flight. A report beyond it is dropped.
+	limitBytes := m.tier.shardCount*lateReportOverheadBytes + maxGrantedCredit*wire.MessageDigestBytes
+	if int(shard) >= m.tier.shardCount || token.IsZero() || m.lateReportBytes+reportBytes > limitBytes {
+		return
+	}
+	m.lateReportBytes += reportBytes
+	write := wire.RecordCommand{
+		Operation: wire.RecordPut, Key: m.makeLateKey(), TimeToLiveMillis: uint64(lateRecordLifetime.Milliseconds()),
+		Value: append(wire.AppendPosition(nil, token), report.Digests...),
+	}
+	setOwner(&write, m.request.Principal)
+	finish := func(result) { m.lateReportBytes -= reportBytes }
+	m.tier.propose(shard, buildRead(wire.RecordGet, m.group.leaseKey), &m.isRemoved, func(stored result) {
+		if f := decodeLease(stored.value).failure; f != nil && f.interruptedToken == token {
+			m.tier.propose(shard, write.Append(nil), &m.isRemoved, finish)
+		} else {
+			finish(stored)
+		}
+	})
+}
+
+// waitForInterruptedCall calls done once the call is acknowledged, or else at deadline.
+func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
+	m, waiting := l.member, l.issueTicket()
+	l.propose(buildRead(wire.RecordGet, m.makeLateKey()), func(stored result) {
+		if !waiting.isValid() {
+			return
+		}
+		digests, isAcknowledged := bytes.CutPrefix(stored.value, wire.AppendPosition(nil, l.failure.interruptedToken))
+		if remaining := deadline - m.tier.getTime(); !isAcknowledged && remaining > 0 {
+			m.tier.schedule(min(remaining, latePollInterval), func() {
+				if waiting.isValid() {
+					l.waitForInterruptedCall(deadline, done)
+				}
+			})
+			return
+		}
+		if isAcknowledged {
+			if m.lateDigests == nil {
+				m.lateDigests = make(map[wire.ShardID][]byte)
+			}
+			m.lateDigests[l.shard] = digests
+		}
+		done()
+	})
+}
+
+// passIfAcknowledged reports whether message is the next one of the late record, and then moves the cursor past it.
+func (l *lease) passIfAcknowledged(message *wire.FilterMessage) bool {
+	m := l.member
+	digests, found := m.lateDigests[l.shard]
+	if !found {
+		return false
+	}
+	digests, found = bytes.CutPrefix(digests, wire.AppendMessageDigest(nil, message.Topic, message.Position))
+	// The queue can hold only a gap notice, which the cursor must not pass.
+	if !found || l.queue != nil {
+		delete(m.lateDigests, l.shard)
+		return false
+	}
+	m.lateDigests[l.shard] = digests
+	l.passEntry(message.Span.GetEnd())
+	l.skipTo(l.cursor)
+	return true
+}

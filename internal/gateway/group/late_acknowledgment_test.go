@@ -1,0 +1,66 @@
+package group_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// interruptBatch ends drained as a stopping gateway does, and returns a member on another gateway.
+func interruptBatch(drained *worker) (successor *worker) {
+	drained.mayFail = true
+	drained.runOnGateway(func() { drained.member.Drain(nil) })
+	successor = drained.addGateway().startWorker()
+	drained.runOnGateway(drained.gateway.Groups.InterruptMembers)
+	return successor
+}
+
+func TestLateAcknowledgmentPassesExactlyItsMessages(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		reportedIndexes []int
+		tokenOffset     uint64
+		// expectedAtOnce precedes the end of the delay.
+		expectedAtOnce, expectedLater string
+	}{
+		{"whole call", []int{0, 1}, 0, "c#1", ""},
+		{"first message", []int{0}, 0, "b#1 c#1", ""},
+		{"second message", []int{1}, 0, "a#1 b#1 c#1", ""},
+		{"another token", []int{0, 1}, 1, "", "a#1 b#1 c#1"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			drained := h.startWorker()
+			h.publish(0, "a", "b")
+			batch, successor := drained.expectBatch("a#1 b#1"), interruptBatch(drained)
+			h.publish(0, "c")
+			report := wire.GroupLateAcknowledgment{Token: batch[0].Token}
+			report.Token.Sequence += test.tokenOffset
+			for _, index := range test.reportedIndexes {
+				report.Digests = wire.AppendMessageDigest(report.Digests, batch[index].Topic, batch[index].Position)
+			}
+			successor.runOnGateway(func() { successor.member.HandleLateAcknowledgment(&report) })
+			h.runFor(time.Second)
+			successor.expectBatch(test.expectedAtOnce)
+			h.runFor(wire.DefaultGroupTimeout)
+			successor.expectBatch(test.expectedLater)
+			successor.closeMember(group.Left)
+			h.startWorker().expectBatch(test.expectedAtOnce + test.expectedLater)
+		})
+	}
+}
+
+func TestInterruptedBatchDelaysAllOfItsShards(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained := h.startWorker()
+	drained.grantCredit(2, 1)
+	h.publish(0, "running")
+	h.publish(1, "running")
+	successor := interruptBatch(drained)
+	h.runFor(wire.DefaultGroupTimeout - 2*time.Second)
+	successor.expectBatch("")
+	h.runFor(2 * time.Second)
+	successor.expectBatch("running#1 running#1")
+}

@@ -1,0 +1,44 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// MessageDigestBytes is the size of one element of GroupLateAcknowledgment.Digests.
+const MessageDigestBytes = 8
+
+// AppendMessageDigest appends the hash that identifies a message within its shard.
+func AppendMessageDigest(buffer, topic []byte, position Position) []byte {
+	return AppendUint64(buffer, xxhash.Sum64(append(AppendPosition(nil, position), topic...)))
+}
+
+// GroupLateAcknowledgment reports the messages of one shard in a call that has succeeded after the end of its join.
+// It has no answer, and an effect only if a stopping gateway has interrupted that call.
+type GroupLateAcknowledgment struct {
+	// ID names the current join. Token is that of the messages.
+	ID    uint32
+	Shard ShardID
+	Token Position
+	// Digests has the result of AppendMessageDigest for each message, in order.
+	Digests []byte
+}
+
+// Append appends the frame.
+func (f *GroupLateAcknowledgment) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeGroupLateAcknowledgment)
+	buffer = AppendPosition(AppendUint16(AppendUint32(buffer, f.ID), uint16(f.Shard)), f.Token)
+	return EndFrame(append(buffer, f.Digests...), start)
+}
+
+// Decode parses the frame's body. Digests aliases it.
+func (f *GroupLateAcknowledgment) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Shard, f.Token, f.Digests = r.ReadUint32(), ShardID(r.ReadUint16()), r.ReadPosition(), r.ReadRest()
+	if err := r.Finish("group late acknowledgment frame"); err != nil || len(f.Digests)%MessageDigestBytes == 0 {
+		return err
+	}
+	return fmt.Errorf("%w group late acknowledgment frame: digests have %d bytes, expected a multiple of %d",
+		ErrMalformed, len(f.Digests), MessageDigestBytes)
+}
