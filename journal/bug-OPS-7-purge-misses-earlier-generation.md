@@ -8,5 +8,4 @@ Found by an independent model tester.
 
 It has the cause and the fix of [CORE-4](bug-CORE-4-purge-skips-archives.md). `purge_misses_earlier_generation.py` and its control exit with 0.
 
-The report's other notes are unchanged. Once the inheritance is complete, the only survivor may stop, which ends its surviving messages with a `lost` notice. A subscription from the earliest message
-starts in the current generation.
+The report's other notes are [OPS-7b](bug-OPS-7b-new-readers-skip-archives.md).

@@ -116,16 +116,46 @@ func (b *Broker) DescribeRecreation(id wire.ShardID) (generation wire.Generation
 	if s == nil {
 		return 0, nil
 	}
-	holders := s.group.GetRecord().ListArchiveHolders()
-	if len(holders) == 0 {
+	if len(s.group.GetRecord().ListArchiveHolders()) == 0 {
 		return 0, nil
 	}
-	for _, broker := range b.links.GetDirectory().Brokers {
-		if slices.Contains(holders, broker.ID) && s.group.GetLogTime() < b.getMaxArchiveLifetime() {
-			holderNames = append(holderNames, broker.Name)
+	if s.group.GetLogTime() < b.getMaxArchiveLifetime() {
+		for _, holder := range s.listArchiveHolders() {
+			holderNames = append(holderNames, holder.Name)
 		}
 	}
 	return s.generation, holderNames
+}
+
+// listArchiveHolders returns the survivors of earlier generations that have not been restarted or removed.
+func (s *shard) listArchiveHolders() (holders []wire.NodeInfo) {
+	brokers := s.broker.links.GetDirectory().Brokers
+	for _, id := range s.group.GetRecord().ListArchiveHolders() {
+		if index := slices.IndexFunc(brokers, func(broker wire.NodeInfo) bool { return broker.ID == id }); index >= 0 {
+			holders = append(holders, brokers[index])
+		}
+	}
+	return holders
+}
+
+// hasArchives reports whether a survivor of an earlier generation may still store messages within the window.
+func (s *shard) hasArchives() bool {
+	return len(s.listArchiveHolders()) > 0 && s.group.GetLogTime() < s.broker.cluster.Retention
+}
+
+// buildArchiveReports returns assignment.Report.Archives.
+func (b *Broker) buildArchiveReports() (reports []assignment.ArchiveReport) {
+	for id := range b.archives {
+		for _, archived := range b.listEndedReplicas(wire.ShardID(id)) {
+			if state := &archived.state; state.HasStoredMessages() {
+				reports = append(reports, assignment.ArchiveReport{
+					Shard: archived.id, Generation: archived.generation, EndOffset: state.GetEndOffset(),
+					IsIncomplete: state.CountMissingBytes() > 0 || state.HasLostMessages(),
+				})
+			}
+		}
+	}
+	return reports
 }
 
 // PurgeArchives removes the matches of pattern from what this broker has of a shard's generations before generation. That

@@ -140,5 +140,6 @@ func (b *Broker) beginReport() assignment.Report {
 	}
 	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
+	report.Archives = b.buildArchiveReports()
 	return report
 }

@@ -68,6 +68,11 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		sendFetchStatus(peer, request, wire.FetchNotHere)
 		return
 	}
+	// The gateway's route is older than the re-creation. With the current one, it starts in the archives.
+	if request.After.IsZero() && peer.GetVersion() >= wire.VersionArchiveRoutes && s.hasArchives() {
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
+		return
+	}
 	// Only the backfill can declare a message lost: it asks members that the egress node cannot reach.
 	result := b.readTopic(&s.state, request.Topic, request.After, maxBytes, request.AcceptLoss && s.state.CountMissingBytes() == 0)
 	switch {

@@ -31,7 +31,7 @@ func (b *Broker) sendOffers(gateway link.Session, leaders []wire.NodeID) {
 
 func (s *shard) sendOffer(gateway link.Session) {
 	s.isOfferSent = true
-	gateway.Send(&s.offer)
+	gateway.Send(&wire.ProxyRoute{Route: adaptRoute(s.offer.Route, gateway)})
 }
 
 func (b *Broker) needsProxy(gateway link.Session, leader wire.NodeID) bool {
@@ -44,9 +44,12 @@ func (s *shard) updateOffer() {
 	s.offer = wire.ProxyRoute{Route: wire.Route{Shard: s.id}}
 	withdrawal := s.offer
 	if leader := s.group.GetLeader().Node; leader != 0 && !s.group.IsLeader() {
-		s.offer.Route = wire.Route{Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader, Replicas: s.listReplicas()}
+		s.offer.Route = wire.Route{
+			Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader, Replicas: s.listReplicas(), HasArchives: s.hasArchives(),
+		}
 	}
-	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && slices.Equal(s.offer.Replicas, previous.Replicas) {
+	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && s.offer.HasArchives == previous.HasArchives &&
+		slices.Equal(s.offer.Replicas, previous.Replicas) {
 		return
 	}
 	// A gateway keeps an offer while it lists the leader as neither slow nor unlinked, as it does between the two.

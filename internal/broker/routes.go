@@ -20,10 +20,10 @@ func (s *shard) updateRoute() {
 		s.route = wire.Route{}
 		return
 	}
-	route.Replicas = s.listReplicas()
+	route.Replicas, route.HasArchives = s.listReplicas(), s.hasArchives()
 
 	previous := &s.route
-	if route.Term == previous.Term && route.Leader == previous.Leader &&
+	if route.Term == previous.Term && route.Leader == previous.Leader && route.HasArchives == previous.HasArchives &&
 		slices.Equal(route.CommitPoints, previous.CommitPoints) && slices.Equal(route.Replicas, previous.Replicas) {
 		return
 	}
@@ -32,13 +32,27 @@ func (s *shard) updateRoute() {
 	}
 	s.route = route
 	for _, gateway := range s.broker.gateways {
-		gateway.Send(&s.route)
+		s.sendRoute(gateway)
 	}
+}
+
+func (s *shard) sendRoute(gateway link.Session) {
+	route := adaptRoute(s.route, gateway)
+	gateway.Send(&route)
+}
+
+// adaptRoute clears what the gateway's version cannot decode.
+func adaptRoute(route wire.Route, gateway link.Session) wire.Route {
+	route.HasArchives = route.HasArchives && gateway.GetVersion() >= wire.VersionArchiveRoutes
+	return route
 }
 
 // listReplicas returns the brokers that may hold the shard's messages, sorted.
 func (s *shard) listReplicas() []wire.NodeID {
-	nodes := s.group.GetRecord().ListArchiveHolders()
+	var nodes []wire.NodeID
+	for _, holder := range s.listArchiveHolders() {
+		nodes = append(nodes, holder.ID)
+	}
 	for _, member := range s.group.ListMembers() {
 		nodes = append(nodes, member.Node)
 	}
@@ -49,7 +63,7 @@ func (s *shard) listReplicas() []wire.NodeID {
 func (b *Broker) sendAllRoutes(gateway link.Session) {
 	for _, s := range b.shards {
 		if s != nil && s.route.Generation != 0 {
-			gateway.Send(&s.route)
+			s.sendRoute(gateway)
 		}
 	}
 }

@@ -61,6 +61,10 @@ func (s *shard) maintain() {
 		s.HandleGroupChange()
 		return
 	}
+	if s.route.HasArchives || s.offer.HasArchives {
+		s.updateRoute()
+		s.updateOffer()
+	}
 	s.failConfirmations(b.clock.Now - confirmationTimeout - 2*b.links.GetRoundTripMargin())
 	s.proposeUpgrade()
 	s.calibrateLogTime()

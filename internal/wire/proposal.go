@@ -28,7 +28,16 @@ type Route struct {
 	CommitPoints []NodeID
 	// Replicas are all brokers that may hold retained messages, including those of the previous generation.
 	Replicas []NodeID
+	// HasArchives is set while survivors may store unexpired messages of earlier generations. It needs VersionArchiveRoutes.
+	HasArchives bool
 }
+
+// VersionArchiveRoutes adds Route.HasArchives.
+const VersionArchiveRoutes = 5
+
+// FirstGeneration is the lowest generation. A read from its start continues in the oldest generation that any broker
+// stores, as a read after a loss does.
+const FirstGeneration Generation = 1
 
 // Append appends the frame.
 func (f *Route) Append(buffer []byte) []byte { return f.appendFrame(buffer, TypeRoute) }
@@ -37,7 +46,11 @@ func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
 	buffer, start := BeginFrame(buffer, frameType)
 	buffer = AppendUint64(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.Term)
 	buffer = AppendUint64(AppendUint32(buffer, f.Version), uint64(f.Leader))
-	return EndFrame(appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas), start)
+	buffer = appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas)
+	if f.HasArchives {
+		buffer = AppendBool(buffer, true)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body. It reuses the capacity of the frame's lists.
@@ -46,6 +59,7 @@ func (f *Route) Decode(body []byte) error {
 	f.Shard, f.Generation, f.Term = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64()
 	f.Version, f.Leader = r.ReadUint32(), NodeID(r.ReadUint64())
 	f.CommitPoints, f.Replicas = readIDs(&r, f.CommitPoints), readIDs(&r, f.Replicas)
+	f.HasArchives = r.HasMore() && r.ReadBool()
 	return r.Finish("route frame")
 }
 

@@ -33,3 +33,6 @@ func (s *Shard) ReleaseInheritance() {
 	s.clearRecordsAndRetained()
 	s.clearProducers()
 }
+
+// HasStoredMessages reports whether any message has neither expired nor been erased.
+func (s *Shard) HasStoredMessages() bool { return s.skipErased(s.GetStartOffset()) < s.GetEndOffset() }

@@ -106,6 +106,17 @@ type Report struct {
 	IsStopping bool `json:"stopping,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
+	// Archives is sorted by shard. The previous release reports none.
+	Archives []ArchiveReport `json:"archives,omitempty"`
+}
+
+// ArchiveReport describes a replica of an ended generation that still stores messages.
+type ArchiveReport struct {
+	Shard      wire.ShardID    `json:"shard"`
+	Generation wire.Generation `json:"generation"`
+	EndOffset  uint64          `json:"end_offset"`
+	// IsIncomplete is set if unexpired messages before EndOffset are missing.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 }
 
 // ReplicaReport is one replica's state.

@@ -63,9 +63,9 @@ func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []w
 	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool { return v.hasEnded(holder) || slices.Contains(next.Survivors, holder) })
 }
 
-// hasNeededSurvivor reports whether the shard may still inherit from a broker that satisfies isNamed.
-func (v *View) hasNeededSurvivor(id wire.ShardID, isNamed func(*Broker) bool) bool {
-	return slices.ContainsFunc(v.listNeededSurvivors(id), func(survivor wire.NodeID) bool {
+// hasNamedSurvivor reports whether one of survivors is the current process of a broker that satisfies isNamed.
+func (v *View) hasNamedSurvivor(survivors []wire.NodeID, isNamed func(*Broker) bool) bool {
+	return slices.ContainsFunc(survivors, func(survivor wire.NodeID) bool {
 		broker := &v.state.Brokers[v.nodes[survivor].brokerIndex]
 		return broker.Info.ID == survivor && isNamed(broker)
 	})

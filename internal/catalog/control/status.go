@@ -136,7 +136,9 @@ func (v *View) BuildStatus() *Status {
 		if shard := &state.Shards[id]; shard.Recreated {
 			status.recreationTimes = append(status.recreationTimes, int64(shard.Generation))
 		}
-		for _, survivor := range v.listNeededSurvivors(id) {
+		survivors := append(v.listNeededSurvivors(id), v.listLastArchiveHolders(id, func(broker *Broker) bool { return broker.Draining })...)
+		slices.Sort(survivors)
+		for _, survivor := range slices.Compact(survivors) {
 			// An archive that is still needed counts as a replica, so that a drain waits for it.
 			isMember := slices.ContainsFunc(state.Shards[id].Members, func(member wire.Member) bool { return member.Node == survivor })
 			index := v.nodes[survivor].brokerIndex

@@ -59,6 +59,9 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		if o := c.observations[id]; o != nil {
 			node.report, node.voterDigest = o.report, o.voterDigest
 			node.isStopping = node.isLive && o.report.IsStopping
+			if now-o.contactAt > state.Cluster.Retention {
+				node.report.Archives = nil // Their messages have expired since.
+			}
 		}
 		view.nodes[id] = node
 	}

@@ -28,6 +28,10 @@ const (
 // advanceCursor confirms a subscription if it can, and delivers from the cache for one turn.
 func (e *Egress) advanceCursor(s *Subscription) progress {
 	t := s.topic
+	if s.cursor.IsZero() && s.start == wire.StartEarliest && e.routes.MayHaveArchives(t.shard, wire.GetGeneration(t.head)) {
+		// The first page moves the cursor to the oldest stored message, and confirms the subscription there.
+		s.cursor = wire.Position{Epoch: wire.MakeEpoch(wire.FirstGeneration, 0)}
+	}
 	if t.isOpen {
 		if !s.isConfirmed {
 			e.resolveStart(s)

@@ -99,6 +99,7 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, posit
 	}
 	l.pendingCount--
 	if start, isAbsent := wire.DecodeStart(shard, status, position, value); isAbsent {
+		start = s.feed.tier.routes.FindOldestCursor(status, start)
 		l.absentShards = append(l.absentShards, absentShard{start: start, isTruncated: status == wire.StatusUnknown})
 		value = nil
 	}

@@ -62,7 +62,8 @@ func (l *earliestLoad) HandleResult(tag ingress.Tag, status wire.Status, positio
 	if l.starts == nil {
 		l.starts = make([]wire.ShardCursor, len(s.cursors))
 	}
-	l.starts[s.feed.partition.GetShardIndex(shard)] = wire.ConvertToShardCursor(position)
+	start := s.feed.tier.routes.FindOldestCursor(status, wire.MakeEmptySpan(shard, wire.ConvertToShardCursor(position)))
+	l.starts[s.feed.partition.GetShardIndex(shard)] = start.GetEnd()
 	l.finishRead()
 }
 
@@ -76,7 +77,7 @@ func (l *earliestLoad) chooseStart(index int) wire.Span {
 	if l.starts != nil && l.starts[index].Generation != 0 {
 		return wire.MakeEmptySpan(shard, l.starts[index])
 	}
-	return wire.Span{Shard: shard, Generation: f.tier.estimateGeneration(shard)}
+	return f.tier.routes.FindOldestCursor(wire.StatusUnknown, wire.Span{Shard: shard, Generation: f.tier.estimateGeneration(shard)})
 }
 
 // estimateGeneration is never 0. For a shard without a route it returns the lowest generation of the others, since

@@ -108,6 +108,7 @@ func (c *creation) writeRecords() {
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		read := c.starts[shard]
 		start, isAbsent := wire.DecodeStart(shard, read.status, read.position, read.value)
+		start = m.tier.config.Routes.FindOldestCursor(read.status, start)
 		stored, isReplacement := c.unread[shard]
 		if !isAbsent || m.isRemoved || isReplacement && decodeLease(stored.value).cursor.Compare(start.GetEnd()) <= 0 {
 			return

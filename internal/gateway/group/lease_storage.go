@@ -70,7 +70,7 @@ func (l *lease) acquireIfFree(stored result) {
 	}
 	l.leaseRecord, l.version = record, stored.getVersion()
 	if len(stored.value) == 0 {
-		l.cursor = wire.ConvertToShardCursor(stored.position)
+		l.cursor = m.tier.findOldestCursor(l.shard, stored)
 		// The group's creation wrote the record, so it was evicted or lost, and acknowledged messages may repeat.
 		l.isGapPending = true
 		l.version = wire.RecordVersion{}
@@ -89,6 +89,11 @@ func (l *lease) acquireIfFree(stored result) {
 	} else {
 		l.writeRecord(l.finishAcquisition)
 	}
+}
+
+// findOldestCursor takes the answer to a wire.RecordGetOrStart that has found no record.
+func (t *Groups) findOldestCursor(shard wire.ShardID, start result) wire.ShardCursor {
+	return t.config.Routes.FindOldestCursor(start.status, wire.MakeEmptySpan(shard, wire.ConvertToShardCursor(start.position))).GetEnd()
 }
 
 // createRecord acquires a lease whose record is absent, unless that is because the group was deleted.

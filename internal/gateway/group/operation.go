@@ -249,15 +249,20 @@ func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 
 // findPastCursor passes the end that a shard's stream had age before the operation started, but at least its start.
 func (o *operation) findPastCursor(shard wire.ShardID, age time.Duration, done func(cursor wire.ShardCursor)) {
-	age += o.tier.getTime() - o.startedAt
-	search := wire.FindPastEndCommand{Age: age}
+	search := wire.FindPastEndCommand{Age: age + o.tier.getTime() - o.startedAt}
+	unixSeconds := (o.tier.config.Clock.UnixMicro - search.Age.Microseconds()) / 1e6
 	o.propose(shard, search.Append(nil), func(pastEnd result) {
 		// No record has the prefix alone as its key.
 		o.propose(shard, buildRead(wire.RecordGetOrStart, []byte(wire.GroupLeasePrefix)), func(start result) {
-			if pastEnd.position.Before(start.position) {
-				pastEnd = start
+			// A generation is the Unix time of its start.
+			switch cursor := wire.ConvertToShardCursor(pastEnd.position); {
+			case age > 0 && cursor.Offset == 0 && unixSeconds <= int64(cursor.Generation):
+				done(o.tier.findOldestCursor(shard, start))
+			case pastEnd.position.Before(start.position):
+				done(wire.ConvertToShardCursor(start.position))
+			default:
+				done(cursor)
 			}
-			done(wire.ConvertToShardCursor(pastEnd.position))
 		})
 	})
 }

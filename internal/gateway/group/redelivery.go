@@ -73,7 +73,7 @@ func (r *redelivery) makeCursorKey() []byte { return []byte(wire.GroupRedelivery
 func (r *redelivery) startRead(shard wire.ShardID, done func()) {
 	r.propose(shard, wire.FindPastEndCommand{}.Append(nil), func(end result) {
 		r.propose(shard, buildRead(wire.RecordGetOrStart, r.makeCursorKey()), func(stored result) {
-			start := stored.position
+			start := r.tier.findOldestCursor(shard, stored).ConvertToPosition()
 			if reader := wire.NewReader(stored.value); reader.HasMore() {
 				start = reader.ReadPosition()
 			}

@@ -1,7 +1,7 @@
 // Package route is a gateway's view of who serves each shard. It keeps the latest route that the
 // brokers announced, resolves its nodes to link sessions, and tells ingress and egress of changes.
 //
-// A route affects speed only: a stale one costs a retry, never a wrong answer. The package is
+// A stale route costs a retry or a needless gap notice, never a message. The package is
 // sans-I/O and runs on the driver's goroutine.
 package route
 
@@ -87,6 +87,22 @@ func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(top
 // modify it, or keep its lists beyond the next change.
 func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shard] }
 
+// MayHaveArchives reports whether survivors may store messages from before a generation that a broker has named. The
+// route can be older than that broker's answer.
+func (t *Table) MayHaveArchives(shard wire.ShardID, generation wire.Generation) bool {
+	route := &t.routes[shard]
+	return route.HasArchives || route.Generation != 0 && route.Generation < generation
+}
+
+// FindOldestCursor takes the start that a wire.RecordGetOrStart has answered with status. It returns the cursor before the
+// oldest stored message, which can be in an earlier generation. The read from there reports the re-creation as a loss.
+func (t *Table) FindOldestCursor(status wire.Status, start wire.Span) wire.Span {
+	if status == wire.StatusUnknown && t.MayHaveArchives(start.Shard, start.Generation) {
+		return wire.Span{Shard: start.Shard, Generation: wire.FirstGeneration}
+	}
+	return start
+}
+
 // GetLeader returns the session that takes a shard's proposals: with its leader, or with a follower that is
 // a proxy for it, because it is on this host or the leader is unlinked or slow. It returns nil if the shard has no reachable leader.
 func (t *Table) GetLeader(shard wire.ShardID) link.Session { return t.leaders[shard] }
@@ -164,7 +180,7 @@ func mergeLeaderlessRoute(next, current *wire.Route) {
 	if next.Generation != current.Generation {
 		return
 	}
-	next.Term = current.Term
+	next.Term, next.HasArchives = current.Term, next.HasArchives || current.HasArchives
 	for _, id := range current.Replicas {
 		if !slices.Contains(next.Replicas, id) {
 			next.Replicas = append(next.Replicas, id)

@@ -1,0 +1,43 @@
+package control
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// listArchives returns the archives of a shard that a broker process has last reported, unless it has ended.
+func (v *View) listArchives(id wire.ShardID, holder wire.NodeID) []assignment.ArchiveReport {
+	if v.hasEnded(holder) {
+		return nil
+	}
+	archives := v.nodes[holder].report.Archives
+	start := sort.Search(len(archives), func(index int) bool { return archives[index].Shard >= id })
+	end := sort.Search(len(archives), func(index int) bool { return archives[index].Shard > id })
+	return archives[start:end]
+}
+
+// listLastArchiveHolders returns the survivors with archived messages of a shard that no other live broker has, apart from
+// those that satisfy isStopped. Nothing copies an archive, so they are needed until its messages expire.
+func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) bool) (lastHolders []wire.NodeID) {
+	holders := v.state.Shards[id].ListArchiveHolders()
+	for _, holder := range holders {
+		var copies []assignment.ArchiveReport
+		for _, other := range holders {
+			if node := v.nodes[other]; other != holder && node.isLive && !isStopped(&v.state.Brokers[node.brokerIndex]) {
+				copies = append(copies, v.listArchives(id, other)...)
+			}
+		}
+		isLastCopy := func(own assignment.ArchiveReport) bool {
+			return !slices.ContainsFunc(copies, func(other assignment.ArchiveReport) bool {
+				return other.Generation == own.Generation && other.EndOffset >= own.EndOffset && !other.IsIncomplete
+			})
+		}
+		if slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
+			lastHolders = append(lastHolders, holder)
+		}
+	}
+	return lastHolders
+}

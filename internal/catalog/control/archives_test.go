@@ -1,0 +1,39 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestLastCopyOfAnArchiveBlocksAStopAndADrain(t *testing.T) {
+	own := assignment.ArchiveReport{Generation: 7, EndOffset: 100}
+	for _, test := range []struct {
+		name          string
+		other         assignment.ArchiveReport
+		expectedState string
+	}{
+		{"equal copy", own, NodeDrained},
+		{"shorter copy", assignment.ArchiveReport{Generation: 7, EndOffset: 99}, NodeDraining},
+		{"incomplete copy", assignment.ArchiveReport{Generation: 7, EndOffset: 100, IsIncomplete: true}, NodeDraining},
+		{"other generation", assignment.ArchiveReport{Generation: 8, EndOffset: 100}, NodeDraining},
+		{"other shard", assignment.ArchiveReport{Shard: 1, Generation: 7, EndOffset: 100}, NodeDraining},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newInheritingCluster(t)
+			c.editReport = func(broker *testBroker, report *assignment.Report) {
+				if index := slices.Index(c.brokers[:2], broker); index >= 0 {
+					report.Archives = []assignment.ArchiveReport{own, test.other}[index : index+1]
+				}
+			}
+			c.settle()
+			c.run(time.Second)
+			c.state.Shards[0].Survivors = []wire.NodeID{c.brokers[0].Info.ID, c.brokers[1].Info.ID}
+			checkEqual(t, "Safe", c.getView().CheckStop([]string{c.brokers[0].Info.Name}).Safe, test.expectedState == NodeDrained)
+			checkEqual(t, "State", c.getNodeStatus(c.brokers[0]).State, test.expectedState)
+		})
+	}
+}

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"testing"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// eventLog records payloads and lost gaps from the first message to the payload "new".
+type eventLog []string
+
+func (l *eventLog) addEvent(payload []byte, gap *client.GapError) (isComplete bool) {
+	switch {
+	case gap == nil:
+		*l = append(*l, string(payload))
+	case len(*l) > 0:
+		*l = append(*l, gap.Reason.String())
+	}
+	return slices.Contains(*l, "new")
+}
+
+func recordEvents(t *testing.T, messages iter.Seq2[client.Message, error]) (events eventLog) {
+	for message, err := range messages {
+		gap, isGap := errors.AsType[*client.GapError](err)
+		if !isGap {
+			requireSuccess(t, err)
+		}
+		if events.addEvent(message.Payload, gap) {
+			break
+		}
+	}
+	return events
+}
+
+func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T) {
+	const topic = "rider/1"
+	cluster, ctx := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 1}), newTestContext(t)
+	gateway, brokers := cluster.FindNodes(devcluster.RoleEgress)[0], cluster.FindNodes(devcluster.RoleBroker)
+	conn, err := client.Connect(ctx, []string{gateway.ClientAddress})
+	requireSuccess(t, err)
+	defer conn.Close()
+	first, err := conn.Publish(ctx, topic, []byte("old"))
+	requireSuccess(t, err)
+	const markerBytes = 100 << 10
+	_, err = conn.Publish(ctx, "other", make([]byte, markerBytes))
+	requireSuccess(t, err)
+	waitUntil(t, "the survivor has applied every message", func() bool { return sumSeries("broker_retained_bytes", brokers[0]) >= markerBytes })
+	for _, victim := range brokers[1:] {
+		requireSuccess(t, victim.Kill())
+	}
+	for _, victim := range brokers[1:] {
+		requireSuccess(t, victim.Start())
+	}
+	waitUntil(t, "the shard has a new generation", func() bool {
+		position, err := conn.Publish(ctx, "other", nil)
+		return err == nil && wire.GetGeneration(position) > wire.GetGeneration(first)
+	})
+	_, err = conn.Publish(ctx, topic, []byte("new"))
+	requireSuccess(t, err)
+
+	checkEvents := func(name string, events eventLog) {
+		if expected := (eventLog{"old", "lost", "new"}); !slices.Equal(events, expected) {
+			t.Errorf("%s: events = %q, expected %q", name, events, expected)
+		}
+	}
+	for _, test := range []struct {
+		name, pattern string
+		option        client.SubscribeOption
+	}{
+		{"topic", topic, client.WithEarliest()},
+		{"filter", "rider/+", client.WithEarliest()},
+		{"checkpoint", "rider/+", client.WithCheckpoint("reader")},
+	} {
+		subscription, err := conn.Subscribe(ctx, test.pattern, test.option)
+		requireSuccess(t, err)
+		checkEvents(test.name, recordEvents(t, subscription.ReceiveMessages(ctx)))
+	}
+	consumeGroup := func() (events eventLog) {
+		member, err := conn.JoinGroup(ctx, "rider/+", "workers")
+		requireSuccess(t, err)
+		consumeContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		// The events show any error other than the cancellation.
+		_ = member.Consume(consumeContext, func(message client.GroupMessage, gap *client.GapError) error {
+			if events.addEvent(message.Payload, gap) {
+				cancel()
+			}
+			return nil
+		})
+		return events
+	}
+	checkEvents("new group", consumeGroup())
+	waitUntil(t, "the seek succeeds", func() bool {
+		exitCode, _ := runCommand(t, "group", "seek", "workers", "--to", "earliest", "--admin", gateway.AdminAddress)
+		return exitCode == 0
+	})
+	checkEvents("group after a seek", consumeGroup())
+
+	isSafeToStop := func(broker *devcluster.Node) bool {
+		exitCode, _ := runCommand(t, "safe-to-stop", broker.Name, "--admin", gateway.AdminAddress)
+		return exitCode == 0
+	}
+	waitUntil(t, "a restarted broker is safe to stop", func() bool { return isSafeToStop(brokers[1]) })
+	if isSafeToStop(brokers[0]) {
+		t.Error("the survivor is safe to stop, although it has the only copy of its messages")
+	}
+	if exitCode, output := runCommand(t, "purge", "#", "--yes", "--admin", gateway.AdminAddress); exitCode != 0 {
+		t.Fatalf("purge exited with %d: %s", exitCode, output)
+	}
+	waitUntil(t, "the survivor is safe to stop after the purge", func() bool { return isSafeToStop(brokers[0]) })
+}
