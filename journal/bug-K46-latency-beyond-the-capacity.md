@@ -8,3 +8,5 @@ From the project's earlier records. At twice the capacity, a backlog grows by on
 
 What must hold is checked: at three times the capacity the test keeps 90% of it as goodput, has no unknown outcome, and no failure from 10 s after the peak.
 The waits of light clients are a bug: see [K53](bug-K53-light-clients-share-the-queues.md).
+
+An independent model reviewer checked this verdict against the code and the promises, and agreed.

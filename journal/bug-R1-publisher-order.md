@@ -12,3 +12,5 @@ Found by an independent model tester's checker, for its publishers 100 and 200, 
 **Publisher 200 is no bug.** It sends HTTP requests without keys, and gives each up after 0.7 s. The checker's current rule omits those with an unknown outcome.
 With a copy of `hostcheck` that includes them, the released build showed the violation three times in three runs, each with such a predecessor. The client had
 closed that connection and sent the next request on another. Order is promised within a connection, and over HTTP only after a 200.
+
+An independent model reviewer checked the verdict on HTTP, and agreed.
