@@ -153,6 +153,20 @@ func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Requ
 	}
 }
 
+// selectRetryAge returns the RetryAgeMillis of an attempt of the session's own producer.
+//
+// A young generation answers StatusUnknown to any retry age, and still accepts an earlier copy that arrives later. A
+// session stores a QoS 2 publish again after that status, so its attempts have no age: the first copy to arrive is stored.
+func (c *connection) selectRetryAge(attempt *wire.PublishHeader) uint32 {
+	switch {
+	case attempt.Counter <= c.inbox.lastLookupCounter:
+		return wire.LookupRetryAgeMillis
+	case getPublishedQoS(attempt.Flags) == 2:
+		return 0
+	}
+	return attempt.RetryAgeMillis
+}
+
 func (c *connection) addReceipt(packetID uint16, message *producer.Request, digest uint64, hasOwnCounter bool) *receipt {
 	inbox, added := &c.inbox, c.findReceipt(packetID)
 	if message.RetryAge > 0 {

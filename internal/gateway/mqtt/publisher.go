@@ -75,9 +75,7 @@ func (p *publisher) sendAttempts() {
 			attempt.LowestCounter = 0
 		} else {
 			attempt.LowestCounter = min(attempt.LowestCounter, c.getLowestReceiptCounter())
-			if attempt.Counter <= c.inbox.lastLookupCounter {
-				attempt.RetryAgeMillis = wire.LookupRetryAgeMillis
-			}
+			attempt.RetryAgeMillis = c.selectRetryAge(&attempt.PublishHeader)
 		}
 		tag := ingress.Tag{Counter: attempt.Counter, Attempt: attempt.Attempt}
 		publish := ingress.Publish{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -53,6 +54,39 @@ func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsSessionsShard(t *testing
 
 func TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards(t *testing.T) {
 	checkEqual(t, "copies", repeatAcrossRecreation(t, 0, 1), 1)
+}
+
+// The shard's generation is too young to vouch for any retry, and the first attempt arrives after the repetition.
+func TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard(t *testing.T) {
+	// The session's shard is on the first three brokers, and the topic's on the others.
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+	clientID, topic := findClientID(0, ""), findTopic("fare/", 3)
+	c.changeShards(c.brokers, fenceShard, 3)
+	c.changeShards(c.brokers, func(shard *assignment.Shard) { shard.Generation, shard.Fenced, shard.Recreated = 2, false, true }, 3)
+	setSaveResults := func(set func(from, to string), gatewayIndex int) {
+		for _, broker := range c.brokers[:3] {
+			set(broker.Address, c.gateways[gatewayIndex].Address)
+		}
+	}
+	rider, driver := c.connect(1, findClientID(2, "")), c.connect(0, clientID, withSession(60))
+	rider.subscribe(topic)
+	driver.subscribe("offers")
+	fare := &packets.Publish{Topic: topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	setSaveResults(c.world.Block, 0)
+	driver.send(fare)
+	c.run(10 * time.Millisecond)
+	c.gateways[0].Pause()
+	setSaveResults(c.world.Unblock, 0)
+
+	driver, fare.Duplicate = c.resume(1, clientID, withSession(60)), true
+	setSaveResults(c.world.Block, 1)
+	driver.send(fare)
+	c.run(10 * time.Millisecond)
+	c.gateways[0].Resume()
+	c.run(50 * time.Millisecond)
+	setSaveResults(c.world.Unblock, 1)
+	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+	rider.expectPayloads("fare")
 }
 
 func TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt(t *testing.T) {
