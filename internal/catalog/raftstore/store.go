@@ -319,20 +319,28 @@ func (s *Store) StoreLogs(entries []*raft.Log) error {
 			return err
 		}
 	}
+	// A gap follows an installed snapshot. The library keeps the entries before it, although they may never have been
+	// committed, and as a leader would replicate them. As a raft.MonotonicLogStore, it would also drop those after the snapshot.
+	if _, lastIndex := s.getIndexRange(); len(entries) > 0 && entries[0].Index > lastIndex+1 {
+		changes = append(s.listDeletions(0, lastIndex), changes...)
+	}
 	s.writeOrExit(nil, changes...)
 	return nil
 }
 
 // DeleteRange implements raft.LogStore.
 func (s *Store) DeleteRange(firstIndex, lastIndex uint64) error {
-	var changes []change
+	s.writeOrExit(nil, s.listDeletions(firstIndex, lastIndex)...)
+	return nil
+}
+
+func (s *Store) listDeletions(firstIndex, lastIndex uint64) (changes []change) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for key := range s.buckets[logsBucket] {
 		if index := binary.BigEndian.Uint64([]byte(key)); firstIndex <= index && index <= lastIndex {
 			changes = append(changes, change{bucket: logsBucket, key: key})
 		}
 	}
-	s.mutex.Unlock()
-	s.writeOrExit(nil, changes...)
-	return nil
+	return changes
 }

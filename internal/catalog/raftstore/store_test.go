@@ -206,3 +206,15 @@ func TestDiskSurvivesPanicsAndRunsNothingBesideAHungOperation(t *testing.T) {
 		checkNoError(t, disk.Run(func() error { return nil }))
 	})
 }
+
+func TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog(t *testing.T) {
+	store := New()
+	checkNoError(t, store.StoreLog(newEntry(1)), store.StoreLog(newEntry(2)))
+	if firstIndex, _ := store.FirstIndex(); firstIndex != 1 {
+		t.Errorf("FirstIndex() = %d without a gap, expected 1", firstIndex)
+	}
+	checkNoError(t, store.StoreLog(newEntry(snapshotIndex+1)))
+	if firstIndex, _ := store.FirstIndex(); firstIndex != snapshotIndex+1 {
+		t.Errorf("FirstIndex() = %d after a gap, expected %d", firstIndex, snapshotIndex+1)
+	}
+}
