@@ -15,8 +15,7 @@ A membership record is marked as initialized only by a member that it lists.
 A sweep of pauses over a join left records behind. Each attempt of those writes now waits until the gateway's heartbeat proves that no operator can have removed its members,
 and the acquisition reads the membership record first. The operators' own commands end after 5 s without an answer, before a late answer is handled.
 
-**Limit.** Such a write that has left the gateway and arrives over 3 s later, on a link that survives that delay, still creates its record: [GRP-3b](bug-GRP-3b-delayed-creation.md).
-A tombstone on every shard would refuse it, but the previous release would read that as a lease.
+[GRP-3b](bug-GRP-3b-delayed-creation.md) covers such a write that has left the gateway and arrives late.
 
 **Scripts.** `delete_undone_by_paused_gateway.py` and its control hold.
 

@@ -1,6 +1,10 @@
 package group
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"cmp"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // extraCreationSlotCount lowers the number of new lease records in flight. All shards have about as many records,
 // so one group can make each of their hash tables grow, which takes a broker up to 0.4 ms per shard.
@@ -12,9 +16,12 @@ type creation struct {
 	member *Member
 	// starts has the answer to each shard's read.
 	starts []result
+	fences []wire.RecordVersion
 	// unread has the answers with a lease record that no member has acquired.
 	unread       map[wire.ShardID]result
 	pendingCount int
+	// isIncomplete means that a write has ended in a conflict although its shard has no lease record.
+	isIncomplete bool
 }
 
 func (m *Member) createLeaseRecords() {
@@ -66,6 +73,7 @@ func (m *Member) finishCreation() {
 
 func (m *Member) readStarts() {
 	c := &creation{member: m, starts: make([]result, m.tier.shardCount), unread: make(map[wire.ShardID]result), pendingCount: m.tier.shardCount}
+	c.fences = make([]wire.RecordVersion, m.tier.shardCount)
 	pattern := m.tier.config.Filters.GetRecordFilter(m.request.Filter)
 	read := (&wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: m.group.leaseKey, Filter: pattern}).Append(nil)
 	if m.group.record.startsAtEnd {
@@ -74,7 +82,10 @@ func (m *Member) readStarts() {
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		setStart := func(answer result) {
 			c.starts[shard] = answer
-			c.countAnswer(answer, c.writeRecords)
+			m.readFence(shard, func(fence wire.RecordVersion) {
+				c.fences[shard] = fence
+				c.countAnswer(answer, c.writeIfListed)
+			})
 		}
 		m.tier.propose(shard, read, &m.isRemoved, func(answer result) {
 			if !isUnreadLease(answer) {
@@ -100,6 +111,24 @@ func (c *creation) countAnswer(answer result, handleLast func()) {
 	}
 }
 
+func (c *creation) writeIfListed() {
+	c.member.checkListing(func(isListed bool) {
+		if isListed {
+			c.writeRecords()
+		} else {
+			c.member.tier.schedule(maxRetryDelay, c.writeIfListed)
+		}
+	})
+}
+
+func (c *creation) finishWrites() {
+	if c.isIncomplete {
+		c.member.readStarts()
+	} else {
+		c.member.finishCreation()
+	}
+}
+
 // writeRecords stores one gap notice for all the shards that have lost their first messages, since the cluster
 // cannot tell a new group from one whose records have expired or been lost.
 func (c *creation) writeRecords() {
@@ -119,11 +148,12 @@ func (c *creation) writeRecords() {
 		record.isUnused = m.group.record.startsAtEnd || read.status == wire.StatusUnknown || record.cursor.Offset == 0
 		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
-		write := m.buildLeaseSwap(stored.getVersion(), &record)
+		write := m.buildLeaseSwap(cmp.Or(stored.getVersion(), c.fences[shard]), &record)
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)
 		m.proposeWhileListed(shard, write, func(answer result) {
 			m.tier.pacer.releaseSlots(slots)
-			c.countAnswer(answer, m.finishCreation)
+			c.isIncomplete = c.isIncomplete || answer.status == wire.StatusConflict && answer.position.IsZero()
+			c.countAnswer(answer, c.finishWrites)
 		})
-	}, func() { c.countAnswer(result{}, m.finishCreation) })
+	}, func() { c.countAnswer(result{}, c.finishWrites) })
 }

@@ -5,6 +5,22 @@ import "github.com/hivelane/hivelane/internal/wire"
 // The shard refuses a write whose expected version is out of date, which fences every change of an existing record.
 // A write that creates a record has no version to compare, and would undo the deletion of its group. A deletion
 // first removes all members, so such a write is sent only while the gateway knows that its members are listed.
+// Nothing limits its time in transit, so it also has a fence (wire.VersionDeletionFence) from before that knowledge.
+
+func (t *Groups) usesFences() bool {
+	return t.config.Routes.GetFinalizedVersion() >= wire.VersionDeletionFence
+}
+
+// readFence passes the expected version for the creation of a lease record. The caller then calls checkListing.
+func (m *Member) readFence(shard wire.ShardID, done func(fence wire.RecordVersion)) {
+	if !m.tier.usesFences() {
+		done(wire.RecordVersion{})
+		return
+	}
+	// No record has the prefix alone as its key.
+	read := buildRead(wire.RecordGetOrFence, []byte(wire.GroupLeasePrefix))
+	m.tier.propose(shard, read, &m.isRemoved, func(answer result) { done(answer.getVersion()) })
+}
 
 // wasRecreatedSince reports whether a record's absence can be due to a loss of its shard rather than to a deletion.
 func (t *Groups) wasRecreatedSince(shard wire.ShardID, version wire.RecordVersion) bool {

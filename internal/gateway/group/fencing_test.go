@@ -2,10 +2,14 @@ package group_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -60,6 +64,67 @@ func TestPausedJoinDoesNotUndoADeletion(t *testing.T) {
 			h.checkEqual("error", h.deleteGroupDuringPause(paused), nil)
 			h.checkEqual("records", h.countGroupRecords(), 0)
 			h.startWorker().expectBatch("stored#1")
+		})
+	}
+}
+
+// deleteGroupDuringSlowJoin throttles a gateway's output at delay after its join has written the membership record, so
+// that its link survives and its heartbeat expires. It returns the number of records that outlast a successful deletion.
+func deleteGroupDuringSlowJoin(t *testing.T, delay time.Duration) int {
+	h := newHarness(t, 0, 0)
+	slow := h.addGateway()
+	for shard := range shardCount {
+		h.publish(shard, "stored")
+	}
+	slow.process.Call(func() {
+		_, _ = slow.gateway.Groups.Join(&worker{harness: slow, mayFail: true}, group.JoinRequest{
+			Filter: "job/+", Name: "work", Principal: "service", StartsAtEnd: true,
+			Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		})
+	})
+	h.world.RunUntil(time.Second, func() bool { return h.countRecords(wire.GroupMembersPrefix) > 0 })
+	h.runFor(delay)
+	slow.process.Output = simnet.Bottleneck{BytesPerSecond: 100, PacketBytes: 16}
+	err := h.deleteGroup()
+	if err != nil && strings.Contains(err.Error(), "connected members") {
+		return 0 // A renewal of the heartbeat has arrived in time.
+	}
+	h.checkEqual("error", err, nil)
+	slow.process.Output = simnet.Bottleneck{}
+	h.runFor(40 * time.Second)
+	recordCount := h.countGroupRecords()
+	w := h.startWorker()
+	w.grantCredit(shardCount, shardCount)
+	h.checkEqual("deliveries to a new group", w.takeBatch(), slices.Repeat([]string{"stored#1"}, shardCount))
+	return recordCount
+}
+
+func TestDelayedCreationLeavesNoRecordAfterADeletion(t *testing.T) {
+	for delay := time.Duration(0); delay < 5*time.Millisecond; delay += 100 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			if recordCount := deleteGroupDuringSlowJoin(t, delay); recordCount > 0 {
+				t.Errorf("the deleted group has %d records, expected 0", recordCount)
+			}
+		})
+	}
+}
+
+// The deletion has found the group vacant before the join, and its writes arrive after each of the join's first steps.
+func TestCreationOutlastsAConcurrentDeletion(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*time.Millisecond; delay += 100 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			h.publish(3, "stored")
+			h.world.Schedule(delay, func() {
+				for shard := range wire.ShardID(shardCount) {
+					for _, prefix := range []string{wire.GroupLeasePrefix, wire.GroupNamePrefix} {
+						deletion := wire.RecordCommand{Operation: wire.RecordDeleteFenced, Key: []byte(prefix + group.ComputeID("job/+", "work"))}
+						h.process.Call(func() { h.gateway.Ingress.Propose(h, ingress.Tag{}, shard, deletion.Append(nil)) })
+					}
+				}
+			})
+			h.startWorker().expectBatch("stored#1")
+			h.checkEqual("records", h.countGroupRecords(), shardCount+2)
 		})
 	}
 }

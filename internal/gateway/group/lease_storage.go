@@ -99,12 +99,14 @@ func (t *Groups) findOldestCursor(shard wire.ShardID, start result) wire.ShardCu
 // createRecord acquires a lease whose record is absent, unless that is because the group was deleted.
 func (l *lease) createRecord() {
 	m := l.member
-	m.checkListing(func(isListed bool) {
-		if isListed {
-			m.proposeWhileListed(l.shard, m.buildLeaseSwap(l.version, &l.leaseRecord), l.finishAcquisition)
-		} else {
-			m.tier.schedule(l.computePollDelay(), l.readRecord)
-		}
+	m.readFence(l.shard, func(fence wire.RecordVersion) {
+		m.checkListing(func(isListed bool) {
+			if isListed {
+				m.proposeWhileListed(l.shard, m.buildLeaseSwap(fence, &l.leaseRecord), l.finishAcquisition)
+			} else {
+				m.tier.schedule(l.computePollDelay(), l.readRecord)
+			}
+		})
 	})
 }
 

@@ -190,9 +190,16 @@ func (g *membership) renewName() {
 		Value:            (&wire.ConsumerName{Name: g.name, Filter: g.filter}).Append(nil),
 	}
 	setOwner(&command, g.principal)
+	if t.usesFences() {
+		command.Expected = g.version.ConvertToFence()
+	}
 	done := func(answer result) {
-		if answer.isRefused() {
+		if answer.status != wire.StatusAcknowledged {
 			g.nameRenewalAt = 0
+		}
+		if answer.status == wire.StatusConflict {
+			// The next write gives a new fence if the group still exists.
+			g.requestWrite()
 		}
 	}
 	(&proposal{tier: t, shard: g.shard, command: command.Append(nil), isAbandoned: &g.isClosed, canSend: g.isKnownToExist, done: done}).send()

@@ -125,9 +125,13 @@ func (o *operation) removeDeadGateway(record membershipRecord, version wire.Reco
 	})
 }
 
-// replaceLease reads a lease record, and proposes the command that buildCommand returns for its version, unless that is nil.
+// replaceLease reads a lease record, and proposes the command that buildCommand returns for its version or a fence, unless that is nil.
 func (o *operation) replaceLease(shard wire.ShardID, buildCommand func(version wire.RecordVersion) []byte, done func()) {
-	o.propose(shard, buildRead(wire.RecordGet, o.leaseKey), func(stored result) {
+	read := wire.RecordGet
+	if o.tier.usesFences() {
+		read = wire.RecordGetOrFence
+	}
+	o.propose(shard, buildRead(read, o.leaseKey), func(stored result) {
 		if record := decodeLease(stored.value); record.holder != 0 && convertToRevision(o.vacantVersion).Before(record.revision) {
 			o.checkForJoin(func() { o.writeLease(shard, stored.getVersion(), buildCommand, done) })
 			return
@@ -162,32 +166,46 @@ func (o *operation) writeLease(shard wire.ShardID, version wire.RecordVersion, b
 	})
 }
 
-func buildDeletion(key []byte, expected wire.RecordVersion) []byte {
-	return (&wire.RecordCommand{Operation: wire.RecordDelete, Expected: expected, Key: key}).Append(nil)
+func (t *Groups) buildDeletion(key []byte, expected wire.RecordVersion) []byte {
+	command := wire.RecordCommand{Operation: wire.RecordDelete, Expected: expected, Key: key}
+	if t.usesFences() {
+		command.Operation = wire.RecordDeleteFenced
+	}
+	return command.Append(nil)
 }
 
 // Delete removes the records of the group with the ID id, which must have no members, and calls done once.
 func (t *Groups) Delete(id string, done func(err error)) {
 	o, outcome := t.startOperation(id, done), errNoGroup
 	buildLeaseDeletion := func(version wire.RecordVersion) []byte {
-		if !version.IsZero() {
+		if !version.IsAbsent() {
 			outcome = nil
 		}
 		switch {
+		case t.usesFences():
 		case t.config.Routes.GetFinalizedVersion() >= wire.VersionLeaseEviction:
 			// This also drops the cursor of an evicted lease.
 			return (&wire.RecordCommand{Operation: wire.RecordEvictLease, Expected: version, Key: o.leaseKey}).Append(nil)
 		case version.IsZero():
 			return nil
 		}
-		return buildDeletion(o.leaseKey, version)
+		return t.buildDeletion(o.leaseKey, version)
 	}
 	// The name goes last, so that an operator can find the remains of an interrupted deletion.
-	deleteName := func(stored result) {
+	var deleteName func(stored result)
+	deleteName = func(stored result) {
 		if !stored.isAbsent() || !o.vacantVersion.IsZero() {
 			outcome = nil
 		}
-		o.propose(o.shard, buildDeletion(o.nameKey, stored.getVersion()), func(result) { o.finish(outcome) })
+		o.checkForJoin(func() {
+			o.propose(o.shard, t.buildDeletion(o.nameKey, stored.getVersion()), func(answer result) {
+				if answer.status == wire.StatusConflict {
+					o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName)
+					return
+				}
+				o.finish(outcome)
+			})
+		})
 	}
 	o.waitUntilVacant(func() {
 		o.changeShards(func(shard wire.ShardID, shardDone func()) { o.replaceLease(shard, buildLeaseDeletion, shardDone) }, func() {
@@ -217,7 +235,7 @@ func (o *operation) deleteMembership(done func()) {
 		o.checkForJoin(done)
 		return
 	}
-	o.propose(o.shard, buildDeletion(o.key, o.vacantVersion), func(answer result) {
+	o.propose(o.shard, o.tier.buildDeletion(o.key, o.vacantVersion), func(answer result) {
 		if answer.status == wire.StatusConflict {
 			o.finish(errMemberJoined)
 			return
@@ -230,20 +248,27 @@ func (o *operation) deleteMembership(done func()) {
 // ended age ago, or else to their oldest stored messages. It calls done once.
 func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 	o := t.startOperation(id, done)
-	seekShard := func(shard wire.ShardID, shardDone func()) {
+	records := make([]leaseRecord, t.shardCount)
+	findCursor := func(shard wire.ShardID, shardDone func()) {
 		o.findPastCursor(shard, age, func(cursor wire.ShardCursor) {
-			record := leaseRecord{cursor: cursor}
-			o.replaceLease(shard, func(version wire.RecordVersion) []byte {
-				return t.buildSwap(o.leaseKey, operatorPrincipal, version, record.encode())
-			}, shardDone)
+			records[shard].cursor = cursor
+			shardDone()
 		})
 	}
-	o.waitUntilVacant(func() {
-		if o.vacantVersion.IsZero() {
-			o.finish(errNoGroup)
-			return
-		}
-		o.changeShards(seekShard, func() { o.finish(nil) })
+	seekShard := func(shard wire.ShardID, shardDone func()) {
+		o.replaceLease(shard, func(version wire.RecordVersion) []byte {
+			return t.buildSwap(o.leaseKey, operatorPrincipal, version, records[shard].encode())
+		}, shardDone)
+	}
+	// The search precedes the wait for members, since a broker's samples are coarser for earlier times.
+	o.changeShards(findCursor, func() {
+		o.waitUntilVacant(func() {
+			if o.vacantVersion.IsZero() {
+				o.finish(errNoGroup)
+				return
+			}
+			o.changeShards(seekShard, func() { o.finish(nil) })
+		})
 	})
 }
 

@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,37 @@ func TestSeek(t *testing.T) {
 			h.publish(3, "next")
 			h.startWorker().expectBatch(test.expected)
 		})
+	}
+}
+
+// A long history has coarse samples at the age that the command reaches while it waits.
+func TestSeekToLatestKeepsNoBacklogAfterAWait(t *testing.T) {
+	const publishInterval, maxBacklog = 25 * time.Millisecond, 100 * time.Millisecond
+	const waitCount = 120
+	h := newHarness(t, 0, 0)
+	publishMessages := func(count int, payload string) {
+		for range count {
+			h.runFor(publishInterval - settleDuration)
+			h.publish(0, payload)
+		}
+	}
+	for interval := time.Minute; interval > publishInterval; interval -= interval / 50 {
+		h.publish(0, "earlier")
+		h.runFor(interval)
+	}
+	w, outcome := h.startWorker(), errors.New("the seek has not finished")
+	publishMessages(100, "earlier")
+	h.runOnGateway(func() { h.gateway.Groups.Seek(workGroupID, 0, func(err error) { outcome = err }) })
+	publishMessages(waitCount, "later")
+	w.closeMember(group.Left)
+	h.runFor(time.Second)
+	h.checkEqual("error", outcome, nil)
+	w = h.startWorker()
+	w.grantCredit(1000, 1)
+	received := fmt.Sprint(w.received)
+	h.checkEqual("later messages", strings.Count(received, "later"), waitCount)
+	if backlog := time.Duration(strings.Count(received, "earlier")) * publishInterval; backlog > maxBacklog {
+		t.Errorf("the group has a backlog of %v from before the seek, expected at most %v", backlog, maxBacklog)
 	}
 }
 
