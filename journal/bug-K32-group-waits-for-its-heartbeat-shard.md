@@ -1,12 +1,14 @@
 # K32: a whole group pauses while the shard of its heartbeats is unavailable
 
-- **State:** open
-- **Test:** `TestGroupContinuesWithoutTheShardOfItsHeartbeats` in `internal/testing/sim`
-- **Known issue:** If the shard that holds a consumer group's heartbeats has no majority for over 3 s, the group gets no messages from any shard until it returns.
+- **State:** fixed
+- **Test:** `TestGroupContinuesWithoutTheShardOfItsHeartbeats` in `internal/testing/sim`, and `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` in `internal/gateway/group`
+- **Change:** After `finalize`, no single shard's outage pauses a whole consumer group. A group uses two heartbeat records, of at most 16 per gateway as before, and the removal of a dead gateway's members needs both of their shards.
 
-From the project's earlier records. The test stops each of four shards in turn for 8 s, and publishes to the others after 4 s. The group handled those messages within 23 ms in three cases, and after 4.5 s in the fourth.
+From the project's earlier records. The test stops each of four shards in turn for 8 s, and publishes to the others after 4 s. In one case the group handled those messages after 4.5 s; now it takes at most 25 ms.
 
-**Cause.** A gateway delivers only while its heartbeat record is valid, since the others take over its leases once that record has expired.
-Without a majority it cannot tell the shard's outage from its own isolation. Delivering anyway would let two members handle one topic at once, which is a wrong answer.
+**Cause.** A gateway delivers only while its heartbeat record is valid, since the others take over its leases once that record has expired. It cannot tell the shard's outage from its own isolation.
 
-A fix needs heartbeats on several shards and a takeover that checks a majority of them, which changes the protocol of leases. It was not tried.
+**Fix** (`group/heartbeat.go`). It keeps records on two shards. Either lets it deliver, and a removal needs the absence of both since its last write of the membership record. So no member is removed while it may deliver.
+The previous release checks only the first record, so the second counts only after `finalize`.
+
+**Limit.** The group still pauses if both shards have lost their majorities. A majority of three was rejected, since it pauses for any two of them.

@@ -7,6 +7,9 @@
 From the project's earlier records. An independent model tester measured 3.56 s on real processes, and the test 2.8 s.
 
 **Cause.** The others take over only when the gateway's heartbeat record has expired, after 3 s. A reset connection does not prove that the gateway has stopped delivering, so an earlier takeover could give one topic to two members.
-The 3 s outlast a failover of the record's shard. With a timeout below 2 s, such a failover could instead pause every group whose heartbeats are there ([K32](bug-K32-group-waits-for-its-heartbeat-shard.md)). No fix was tried.
+A worker that survives reconnects, and its topics move within 100 ms of that.
 
-The record's other case, a shard that continued 49 s after a drain had timed out, was not run again. [K18](bug-K18-drain-timeout-repeats-call.md) is about that drain.
+**Failed attempt.** A timeout of 1.5 s, with renewals every 250 ms, cut the test's pause to 1.5 s. But a gateway that was paused for 2 s then lost its member, and another member got all four messages whose calls were still running.
+`TestMemberKeepsItsLeasesWithOneHeartbeatRecord` shows that. No other node can tell such a pause from a machine's death, so the timeout stays, as W6 states it.
+
+The record's other case, a shard that continued 49 s after a drain had timed out, is [K18](bug-K18-drain-timeout-repeats-call.md).

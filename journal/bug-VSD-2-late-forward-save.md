@@ -13,3 +13,5 @@ It was found by an independent model tester. A consumer's gateway paused, and it
 **Failed attempt.** Emptying the connection's full table of versions kept many concurrent saves from ever being confirmed, which `TestManyCheckpointsAreSavedAtOnce` showed.
 
 **Scripts.** The tester's cases `late_save_undoes_delete` and `late_save_undoes_rewind`, and their controls, exit with 0.
+
+**Changed tests.** Three simulator tests and its runaway client sent a first save only once. They now repeat it, as both SDKs do.

@@ -5,6 +5,9 @@ import "time"
 // VersionGroupHeartbeats is the version from which every gateway keeps a heartbeat record for its group members.
 const VersionGroupHeartbeats = 4
 
+// VersionSpareHeartbeat is the version from which no gateway removes a member that has either of two heartbeat records.
+const VersionSpareHeartbeat = 5
+
 // VersionLeaseEviction is the version from which every gateway writes its leases several times per retention window.
 const VersionLeaseEviction = 4
 

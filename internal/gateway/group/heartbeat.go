@@ -16,6 +16,9 @@ import (
 // A gateway whose record has expired creates it again, and delivers only after it has then written the membership
 // record. That write changes its entries' write counts, which cancels any removal that an earlier probe has started.
 //
+// A group uses the records on two shards, so that it outlasts the outage of one. Either lets a gateway deliver, and a
+// removal needs the absence of both. Before wire.VersionSpareHeartbeat, only the first lets it deliver.
+//
 // Before wire.VersionGroupHeartbeats, gateways of the previous release keep no heartbeat record and watch the write
 // counts. So each heartbeat also writes the membership record, and a removal also needs an unchanged write count.
 const (
@@ -26,6 +29,7 @@ const (
 	// heartbeatShardCount is the number of shards that have heartbeat records, and so a format. Groups share the
 	// records, so that an idle group costs no renewal. With a single shard, its outage would pause every group.
 	heartbeatShardCount = 16
+	heartbeatsPerGroup  = 2
 	// At every heartbeatsPerRead heartbeats, a gateway reads the membership records in case it has missed a notice.
 	heartbeatsPerRead = 4
 	// recordRenewalInterval keeps the membership record and the name record of a group with members from expiring.
@@ -55,28 +59,55 @@ type heartbeat struct {
 type observation struct {
 	writeCount uint32
 	changedAt  time.Duration
-	// hasExpired means that the heartbeat record of the member's gateway was absent at this writeCount.
-	hasExpired bool
+	// wasAbsent says, for each of the group's heartbeats, that the member's gateway had no record at this writeCount.
+	wasAbsent [heartbeatsPerGroup]bool
 }
+
+func (o observation) hasExpired() bool { return !slices.Contains(o.wasAbsent[:], false) }
 
 func makeHeartbeatKey(node wire.NodeID) []byte {
 	return wire.AppendUint64([]byte(wire.GroupHeartbeatPrefix), uint64(node))
 }
 
-func (k *groupKeys) getHeartbeatShard() wire.ShardID { return k.shard % heartbeatShardCount }
+// listHeartbeatShards repeats the shard of a cluster that has only one.
+func (t *Groups) listHeartbeatShards(keys *groupKeys) (shards [heartbeatsPerGroup]wire.ShardID) {
+	for index := range shards {
+		shards[index] = wire.ShardID((int(keys.shard) + index) % min(heartbeatShardCount, t.shardCount))
+	}
+	return shards
+}
 
 func (t *Groups) usesOnlyHeartbeatRecords() bool {
 	return t.config.Routes.GetFinalizedVersion() >= wire.VersionGroupHeartbeats
 }
 
 func (t *Groups) attachHeartbeat(g *membership) {
-	shard := g.getHeartbeatShard()
-	if t.heartbeats[shard] == nil {
-		t.heartbeats[shard] = &heartbeat{tier: t, shard: shard, answeredAt: t.getTime()}
-		t.schedule(0, t.heartbeats[shard].runTick)
+	for index, shard := range t.listHeartbeatShards(&g.groupKeys) {
+		if t.heartbeats[shard] == nil {
+			t.heartbeats[shard] = &heartbeat{tier: t, shard: shard, answeredAt: t.getTime()}
+			t.schedule(0, t.heartbeats[shard].runTick)
+		}
+		h := t.heartbeats[shard]
+		if !slices.Contains(g.heartbeats[:], h) {
+			h.memberships = append(h.memberships, g)
+		}
+		g.heartbeats[index] = h
 	}
-	g.heartbeat = t.heartbeats[shard]
-	g.heartbeat.memberships = append(g.heartbeat.memberships, g)
+}
+
+// hasHeartbeatRecord waits up to one tick for a new heartbeat, so that one write of the membership record confirms both.
+func (g *membership) hasHeartbeatRecord() bool {
+	hasRecord := func(h *heartbeat) bool { return !h.firstVersion.IsZero() }
+	isStarting := func(h *heartbeat) bool { return !hasRecord(h) && h.tickCount <= 1 }
+	return slices.ContainsFunc(g.listValidatingHeartbeats(), hasRecord) && !slices.ContainsFunc(g.listValidatingHeartbeats(), isStarting)
+}
+
+// listValidatingHeartbeats returns the heartbeats whose records every gateway checks before a removal.
+func (g *membership) listValidatingHeartbeats() []*heartbeat {
+	if g.tier.config.Routes.GetFinalizedVersion() < wire.VersionSpareHeartbeat {
+		return g.heartbeats[:1]
+	}
+	return g.heartbeats[:]
 }
 
 func (h *heartbeat) runTick() {
@@ -92,6 +123,9 @@ func (h *heartbeat) runTick() {
 	h.renewRecord()
 	h.probeSuccessors()
 	for _, g := range h.memberships {
+		if h != g.heartbeats[0] {
+			continue
+		}
 		g.subscribeToNotices()
 		// A membership without members has yet to remove its last entries.
 		if !t.usesOnlyHeartbeatRecords() || len(g.members) == 0 || t.getTime()-g.writtenAt >= recordRenewalInterval {
@@ -149,13 +183,16 @@ func (h *heartbeat) handleRenewal(sentAt time.Duration, answer result) {
 
 // extendValidity follows an acknowledged renewal or write.
 func (g *membership) extendValidity() {
-	h := g.heartbeat
-	if h.firstVersion.IsZero() || h.firstVersion != g.confirmedHeartbeat {
-		g.requestWrite()
-		return
-	}
 	hadExpired := g.validUntil <= g.tier.getTime()
-	g.validUntil = h.renewedAt + heartbeatTimeout
+	for index, h := range g.listValidatingHeartbeats() {
+		switch {
+		case h.firstVersion.IsZero():
+		case h.firstVersion != g.confirmedHeartbeats[index]:
+			g.requestWrite()
+		default:
+			g.validUntil = max(g.validUntil, h.renewedAt+heartbeatTimeout)
+		}
+	}
 	if !g.tier.usesOnlyHeartbeatRecords() {
 		g.validUntil = min(g.validUntil, g.writtenAt+heartbeatTimeout)
 	}
@@ -166,13 +203,13 @@ func (g *membership) extendValidity() {
 	}
 }
 
-// findSuccessor returns the next gateway of the ring whose heartbeat is not known to have expired, or this one.
-func (g *membership) findSuccessor() wire.NodeID {
-	self := g.tier.config.Self
+// findSuccessor returns the next gateway of the ring whose record on the shard of h is not known to have expired, or this one.
+func (g *membership) findSuccessor(h *heartbeat) wire.NodeID {
+	self, index := g.tier.config.Self, slices.Index(g.heartbeats[:], h)
 	successor := self
 	for _, entry := range g.record.entries {
 		// The unsigned distances wrap around, so that self is the furthest.
-		if entry.node-self-1 < successor-self-1 && !g.observations[entry.id].hasExpired {
+		if entry.node-self-1 < successor-self-1 && !g.observations[entry.id].wasAbsent[index] {
 			successor = entry.node
 		}
 	}
@@ -194,7 +231,7 @@ func (h *heartbeat) probeSuccessors() {
 	h.hasFoundExpiry = false
 	bySuccessor := make(map[wire.NodeID][]probedGroup)
 	for _, g := range h.memberships {
-		if successor := g.findSuccessor(); successor != t.config.Self {
+		if successor := g.findSuccessor(h); successor != t.config.Self {
 			bySuccessor[successor] = append(bySuccessor[successor], probedGroup{g, g.record.entries})
 		}
 	}
@@ -221,16 +258,16 @@ func (h *heartbeat) canJudgeOthers() bool {
 func (h *heartbeat) expireGateway(node wire.NodeID, groups []probedGroup) {
 	for _, g := range groups {
 		for _, entry := range g.entries {
-			if entry.node == node && g.expireEntry(entry) {
+			if entry.node == node && g.expireEntry(entry, h) {
 				h.hasFoundExpiry = true
 			}
 		}
 	}
 }
 
-// expireEntry reports whether it has started the removal of a member, whose gateway had no heartbeat record after
-// it had written probed.
-func (g *membership) expireEntry(probed memberEntry) bool {
+// expireEntry reports whether it has recorded that a member's gateway had no record on the shard of h after it had
+// written probed. The last such absence starts the member's removal.
+func (g *membership) expireEntry(probed memberEntry, h *heartbeat) bool {
 	t := g.tier
 	observed, found := g.observations[probed.id]
 	if !found || observed.writeCount != probed.writeCount {
@@ -239,9 +276,13 @@ func (g *membership) expireEntry(probed memberEntry) bool {
 	if !t.usesOnlyHeartbeatRecords() && t.getTime()-observed.changedAt <= heartbeatTimeout {
 		return false
 	}
-	observed.hasExpired = true
+	for index, candidate := range g.heartbeats {
+		observed.wasAbsent[index] = observed.wasAbsent[index] || candidate == h
+	}
 	g.observations[probed.id] = observed
-	g.requestWrite()
+	if observed.hasExpired() {
+		g.requestWrite()
+	}
 	return true
 }
 

@@ -28,9 +28,9 @@ type membership struct {
 	assignment []uint64
 	// observations has each entry of record, by member ID.
 	observations map[uint64]observation
-	heartbeat    *heartbeat
-	// confirmedHeartbeat is the heartbeat's firstVersion when the last acknowledged write was sent.
-	confirmedHeartbeat wire.RecordVersion
+	heartbeats   [heartbeatsPerGroup]*heartbeat
+	// confirmedHeartbeats has each heartbeat's firstVersion when the last acknowledged write was sent.
+	confirmedHeartbeats [heartbeatsPerGroup]wire.RecordVersion
 	// validUntil is the time up to which no other gateway can have removed the members for a missing heartbeat.
 	validUntil time.Duration
 	// readAt is when the last read was sent, and writtenAt the last acknowledged write.
@@ -89,7 +89,7 @@ func (g *membership) getReadDelay() time.Duration {
 // synchronize starts the requested write or read. A write also reads, by its result or by its conflict.
 func (g *membership) synchronize() {
 	// The other gateways would at once remove an entry that has no heartbeat record.
-	canWrite := !g.heartbeat.firstVersion.IsZero() || len(g.members) == 0
+	canWrite := g.hasHeartbeatRecord() || len(g.members) == 0
 	switch {
 	case g.isBusy || g.isClosed:
 	case g.needsWrite && canWrite:
@@ -121,7 +121,10 @@ func (g *membership) readRecord() {
 func (g *membership) writeRecord() {
 	g.isBusy = true
 	g.needsRead, g.needsWrite = false, false
-	heartbeatVersion := g.heartbeat.firstVersion
+	var heartbeatVersions [heartbeatsPerGroup]wire.RecordVersion
+	for index, h := range g.heartbeats {
+		heartbeatVersions[index] = h.firstVersion
+	}
 	t, next, sentAt := g.tier, g.buildNextRecord(), g.tier.getTime()
 	if g.version.IsZero() && len(next.entries) == 0 && !g.hasLostRecord {
 		// Only a join creates a group. The members that remain belong to a deleted one.
@@ -137,7 +140,7 @@ func (g *membership) writeRecord() {
 		switch answer.status {
 		case wire.StatusAcknowledged:
 			g.writtenAt = sentAt
-			g.confirmedHeartbeat = heartbeatVersion
+			g.confirmedHeartbeats = heartbeatVersions
 			g.completeWrite(next, answer.getVersion())
 		case wire.StatusConflict:
 			g.adoptRecord(decodeMembership(answer.value), answer.getVersion())
@@ -233,7 +236,7 @@ func (g *membership) buildNextRecord() membershipRecord {
 		case index >= 0:
 			entry.writeCount++
 			entry.isLeaving = g.members[index].isLeaving()
-		case entry.node == self, g.observations[entry.id].hasExpired:
+		case entry.node == self, g.observations[entry.id].hasExpired():
 			continue
 		}
 		next.entries = append(next.entries, entry)

@@ -112,15 +112,27 @@ func (o *operation) waitUntilVacant(done func()) {
 // does so once all the group's gateways are dead.
 func (o *operation) removeDeadGateway(record membershipRecord, version wire.RecordVersion, retry func()) {
 	t, node := o.tier, record.entries[0].node
-	o.propose(o.getHeartbeatShard(), buildRead(wire.RecordGet, makeHeartbeatKey(node)), func(answer result) {
+	shards := t.listHeartbeatShards(&o.groupKeys)
+	o.checkAbsence(shards[:], makeHeartbeatKey(node), func(isAbsent bool) {
 		switch {
-		case answer.isAbsent() && t.usesOnlyHeartbeatRecords():
+		case isAbsent && t.usesOnlyHeartbeatRecords():
 			record.removeGateway(node)
 			o.propose(o.shard, t.buildSwap(o.key, operatorPrincipal, version, record.encode()), func(result) { retry() })
 		case t.getTime()-o.startedAt < memberExitTimeout:
 			t.schedule(maxRetryDelay, retry)
 		default:
 			o.finish(fmt.Errorf("the group has %d connected members; stop its workers first", len(record.entries)))
+		}
+	})
+}
+
+// checkAbsence reports whether none of shards has a record with key.
+func (o *operation) checkAbsence(shards []wire.ShardID, key []byte, done func(isAbsent bool)) {
+	o.propose(shards[0], buildRead(wire.RecordGet, key), func(answer result) {
+		if answer.isAbsent() && len(shards) > 1 {
+			o.checkAbsence(shards[1:], key, done)
+		} else {
+			done(answer.isAbsent())
 		}
 	})
 }

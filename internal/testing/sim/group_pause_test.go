@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -57,8 +58,7 @@ func TestGroupContinuesWithoutTheShardOfItsHeartbeats(t *testing.T) {
 			longest = max(longest, g.finish())
 		})
 	}
-	if longest > outage {
-		t.Errorf("a message took %s, expected less than the outage of %s", longest, outage)
+	if longest > failover.MaxPause {
+		t.Errorf("a message took %s, expected at most %s", longest, failover.MaxPause)
 	}
-	expectKnownPause(t, "K32", longest)
 }

@@ -53,6 +53,12 @@ type runawayRead struct{}
 // runawaySubscribe is the context of a subscription that ends as soon as it is confirmed.
 type runawaySubscribe struct{ state *clientcore.Subscription }
 
+// runawaySave is the context of a new checkpoint's save, which the gateway applies only when it is repeated.
+type runawaySave struct {
+	name         string
+	isRepetition bool
+}
+
 // runawayFilterUse is the context of a filter that stays open.
 type runawayFilterUse struct{ isAnswered bool }
 
@@ -114,11 +120,7 @@ func (r *runaway) sendRequest() (storedBytes int, err error) {
 		_, err = r.core.SubscribeFilter(pattern, wire.StartNext, "", cursors.NewFilterCursor(wire.Partition{Count: 1}), new(runawayFilterUse))
 		return 2 * len(pattern), err
 	case RunawayCheckpoints:
-		var spans wire.Spans
-		for shard := range r.sim.config.ShardCount {
-			spans = spans.Add(wire.Span{Shard: wire.ShardID(shard), Generation: 1})
-		}
-		return 300 * r.sim.config.ShardCount, r.core.WriteCheckpoint(runawayFilter, fmt.Sprint(r.serialNumber), spans, nil)
+		return 300 * r.sim.config.ShardCount, r.sendSave(runawaySave{name: fmt.Sprint(r.serialNumber)})
 	case RunawayRetained:
 		request.Topic, request.Flags = fmt.Append(nil, "runaway/", r.serialNumber), wire.PublishRetain
 	case RunawayMessages:
@@ -126,6 +128,14 @@ func (r *runaway) sendRequest() (storedBytes int, err error) {
 	request.Payload = bytes.Repeat([]byte{'x'}, 1+r.sim.random.IntN(runawayStepBytes/2))
 	_, err = r.core.Publish(r.process.Clock.Now, &request)
 	return len(request.Payload), err
+}
+
+func (r *runaway) sendSave(save runawaySave) error {
+	var spans wire.Spans
+	for shard := range r.sim.config.ShardCount {
+		spans = spans.Add(wire.Span{Shard: wire.ShardID(shard), Generation: 1})
+	}
+	return r.core.WriteCheckpoint(runawayFilter, save.name, spans, save)
 }
 
 func (r *runaway) handleRunawayEvent(event clientcore.Event) {
@@ -142,6 +152,13 @@ func (r *runaway) handleRunawayEvent(event clientcore.Event) {
 		if event.Kind == clientcore.EventSubscribed || event.Err != nil {
 			r.pendingCount--
 		}
+	case runawaySave:
+		needsRepetition := !context.isRepetition && errors.Is(event.Err, &clientcore.StatusError{Status: wire.StatusRetry})
+		r.process.Call(func() {
+			if !needsRepetition || r.sendSave(runawaySave{name: context.name, isRepetition: true}) != nil {
+				r.pendingCount--
+			}
+		})
 	case *runawayFilterUse:
 		if !context.isAnswered {
 			context.isAnswered = true
