@@ -1,13 +1,21 @@
-# K10b: a lagging clock and an outage together can move the start of a wildcard
+# K10b: a lagging clock and an outage together moved the start of a wildcard
 
-- **State:** open
-- **Test:** `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage` in `internal/gateway/mqtt`
-- **Known issue:** A wildcard session can skip one shard's messages if no replica of that shard answered its SUBSCRIBE, its own shard then has an outage of over 3 s, and it resumes on a gateway whose clock is over 3 s behind.
+- **State:** fixed
+- **Test:** `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave` in `internal/gateway/mqtt`
+- **Change:** A wildcard session that resumes before a silent shard has answered skips no message under any clock error or outage. It needs `finalize`. If every broker of the session's shard has restarted meanwhile, the silent shard starts at its oldest message, with a gap if earlier ones have expired.
 
-The rest of [K10](bug-K10-wildcard-start-by-wall-clock.md), found while fixing it, and reproduced in the simulator.
+The rest of [K10](bug-K10-wildcard-start-by-wall-clock.md), found while fixing it. It was reproduced in the simulator, and not on real processes, which share one clock here.
 
-The start needs an upper bound of the time since the SUBSCRIBE. The wall clock and the log time of the session's shard each give that time unless they have their own fault, and the
-fix takes the larger. With both faults, no node has measured it.
+## Cause
 
-Starting every such cursor at the oldest message would lose nothing. It was rejected by argument: each of those resumes would replay a window of old messages, and usually report a false
-gap, which ends the session of a client without positions.
+The start needs an upper bound of the time since the SUBSCRIBE. The wall clock and the log time of the session's shard each give that time unless they have their own fault, and K10 took the
+larger. With both faults it was too small. A step of the first gateway's clock between the SUBSCRIBE and its save had the same effect alone.
+
+## Fix
+
+`cursor_clock.go`: the record has the monotonic clocks of its shard's brokers, which each gateway knows from their heartbeats. They count through a pause and never step, and a node ID names one
+process. If none of those brokers is left, the cursor loses its time. A connection ignores the steps of its own wall clock.
+
+## Cost
+
+16 bytes per replica in a record with a provisional cursor. The resume no longer reads the record's age.

@@ -45,6 +45,8 @@ type session struct {
 	openedAt, fencedUntil time.Duration
 	// writtenAt is the start of the last successful write.
 	writtenAt time.Duration
+	// startUnixMicro is getCursorTime at a monotonic time of 0, or 0 before its first call.
+	startUnixMicro int64
 	// waiters are called after the next write, which starts once no other is in flight.
 	waiters []func(isSaved bool)
 	// loss is set once a gap has ended the session, and pins while pins are being written.

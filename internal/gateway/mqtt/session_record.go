@@ -38,8 +38,9 @@ type sessionRecord struct {
 	connectionAge, fenceDuration time.Duration
 	// expiry (extended) is set if the session ends before its record: it counts from the write.
 	expiry time.Duration
-	// writtenAtUnixMicro (extended) is the writer's wall clock, which the provisional cursors refer to.
+	// writtenAtUnixMicro (extended) is the writer's getCursorTime. It and clockReadings are set only with a provisional cursor.
 	writtenAtUnixMicro int64
+	clockReadings      []clockReading
 	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
 	earlierWills []willReference
 	// willToken is 0 if no will is pending.
@@ -104,6 +105,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		record.subscriptions = c.listAcknowledgedCursors()
 		record.packetIDs = c.outbox.listPacketIDs()
 		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
+		c.recordClocks(record)
 	}
 	return record
 }
@@ -171,6 +173,10 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 	for _, earlier := range r.earlierWills {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, earlier.token), uint16(earlier.shard))
 	}
+	buffer = append(buffer, byte(len(r.clockReadings)))
+	for _, reading := range r.clockReadings {
+		buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(reading.node)), uint64(reading.clock))
+	}
 	return buffer
 }
 
@@ -180,6 +186,9 @@ func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	r.writtenAtUnixMicro = int64(reader.ReadUint64())
 	for range reader.ReadUint8() {
 		r.earlierWills = append(r.earlierWills, willReference{token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16())})
+	}
+	for range reader.ReadUint8() {
+		r.clockReadings = append(r.clockReadings, clockReading{node: wire.NodeID(reader.ReadUint64()), clock: time.Duration(reader.ReadUint64())})
 	}
 }
 

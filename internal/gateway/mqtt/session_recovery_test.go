@@ -11,6 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestLostSessionRecordIsNoTakeover(t *testing.T) {
@@ -130,7 +131,9 @@ func TestUnreadQoS0MessageFollowsAResume(t *testing.T) {
 	rider.process.Kill()
 	rider = c.resume(1, "rider", withSession(30))
 	c.run(time.Second)
-	knownbug.Expect(t, "K5b", len(rider.received) == 0, "the resumed session received %d packets", len(rider.received))
+	driver.publish("trip", "later")
+	payload := string(expect[*packets.Publish](rider).Payload)
+	knownbug.Expect(t, "K5b", payload == "later", "the resumed session starts with %q", payload)
 }
 
 // reconnectAfterExpiry lets a session with a subscription expire, and then otherCount others of its shard. It returns
@@ -169,9 +172,19 @@ func TestExpiredSessionIsReportedAfterManyOthersHaveExpired(t *testing.T) {
 	knownbug.Expect(t, "MQTT-2b", isSessionPresent, "Session Present = %t", isSessionPresent)
 }
 
+// clockFaults are the faults of resumeWildcardWithLaggingClock.
+type clockFaults struct {
+	// sessionOutage stops the log time of the session's shard.
+	sessionOutage time.Duration
+	// writerStep moves the first gateway's wall clock between the SUBSCRIBE and the last save.
+	writerStep time.Duration
+	// replacesBrokers moves the session's shard to other brokers, and kills the previous ones.
+	replacesBrokers bool
+}
+
 // resumeWildcardWithLaggingClock subscribes while no replica of shard 0 answers the first gateway, and resumes on one
 // whose wall clock is behind. It returns the payloads of that shard, which include "during" if none is lost.
-func resumeWildcardWithLaggingClock(t *testing.T, sessionOutage time.Duration) (payloads []string) {
+func resumeWildcardWithLaggingClock(t *testing.T, faults clockFaults) (payloads []string) {
 	c := newClusterWithBrokers(t, 1, gateway.Config{}, 7)
 	clientID, topic := findClientID(3, "rider"), findTopic("trip/", 0)
 	c.gateways[1].StepWallClock(-20 * time.Second)
@@ -185,15 +198,26 @@ func resumeWildcardWithLaggingClock(t *testing.T, sessionOutage time.Duration) (
 	rider := c.connect(0, clientID, withSession(600))
 	rider.subscribe("trip/+")
 	driver.publish(topic, "during")
+	c.gateways[0].StepWallClock(faults.writerStep)
 	rider.closeSocket()
 	for _, broker := range c.brokers[4:6] {
-		if sessionOutage > 0 {
+		if faults.sessionOutage > 0 {
 			broker.Pause()
-			c.world.Schedule(sessionOutage, broker.Resume)
+			c.world.Schedule(faults.sessionOutage, broker.Resume)
+		}
+	}
+	if faults.replacesBrokers {
+		members := []wire.Member{{ID: 101, Node: 1}, {ID: 102, Node: 2}, {ID: 103, Node: 7}}
+		c.changeShards(c.brokers, fenceShard, 3)
+		c.changeShards(c.brokers, func(shard *assignment.Shard) {
+			*shard = assignment.Shard{Generation: 2, Founders: members, Members: members, Target: members, Recreated: true, Inherits: true, Survivors: []wire.NodeID{4}}
+		}, 3)
+		for _, broker := range c.brokers[3:6] {
+			broker.Kill()
 		}
 	}
 	c.run(30 * time.Second)
-	rider = c.resume(1, clientID, withSession(600))
+	rider, driver = c.resume(1, clientID, withSession(600)), c.connect(1, findClientID(3, "driver"))
 	driver.publish(topic, "after")
 	for c.run(2 * time.Second); len(rider.received) > 0; {
 		payloads = append(payloads, string(expect[*packets.Publish](rider).Payload))
@@ -203,10 +227,17 @@ func resumeWildcardWithLaggingClock(t *testing.T, sessionOutage time.Duration) (
 }
 
 func TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock(t *testing.T) {
-	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, 0)), "[during after]")
+	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{})), "[during after]")
 }
 
 func TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage(t *testing.T) {
-	payloads := resumeWildcardWithLaggingClock(t, 20*time.Second)
-	knownbug.Expect(t, "K10b", !slices.Contains(payloads, "during"), "received %q", payloads)
+	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{sessionOutage: 20 * time.Second})), "[during after]")
+}
+
+func TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock(t *testing.T) {
+	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{writerStep: -20 * time.Second})), "[during after]")
+}
+
+func TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave(t *testing.T) {
+	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{replacesBrokers: true})), "[before during after]")
 }

@@ -66,6 +66,8 @@ type stockProcess struct {
 	input   io.WriteCloser
 	exited  chan struct{}
 	exitErr error
+	// errorOutput may be read once exited is closed.
+	errorOutput strings.Builder
 	// mutex guards lines, the output so far.
 	mutex sync.Mutex
 	lines []string
@@ -78,7 +80,7 @@ func startStockProcess(t *testing.T, arguments []string) *stockProcess {
 	requireNoError(t, err)
 	p.input, err = command.StdinPipe()
 	requireNoError(t, err)
-	command.Stderr = t.Output()
+	command.Stderr = io.MultiWriter(t.Output(), &p.errorOutput)
 	requireNoError(t, command.Start())
 	p.pid = command.Process.Pid
 	go func() {

@@ -257,6 +257,9 @@ func TestStockClientsReconnectWithTLSAfterAGatewaysDeath(t *testing.T) {
 		defer replying.mutex.Unlock()
 		return hasExited || slices.Contains(replying.lines, "2")
 	}), true)
+	if hasExited && !strings.Contains(replying.errorOutput.String(), "ssl.SSL") {
+		t.Fatalf("Paho Python has exited with %q, expected an SSL error", replying.errorOutput.String())
+	}
 	// Its second write fails only if the answer to its first has arrived.
 	knownbug.ExpectAtTimes(t, "K33", hasExited, "Paho Python has exited after a failed write: %t", hasExited)
 }

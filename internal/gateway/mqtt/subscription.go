@@ -220,7 +220,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter), Retained: opened.retainedProgress.encodeLastTopics()}
 	for shard, cursor := range opened.cursors {
 		if cursor != (sessionCursor{}) {
-			request.Cursors = request.Cursors.Add(opened.gapReceipts.attachTo(c.server.convertToSpan(wire.ShardID(shard), cursor)))
+			request.Cursors = request.Cursors.Add(opened.gapReceipts.attachTo(c.convertToSpan(wire.ShardID(shard), cursor)))
 		}
 	}
 	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.AppendPrincipal(nil)), &request)
@@ -334,7 +334,7 @@ func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status
 }
 
 func (s *subscription) advanceCursor(span wire.Span) {
-	s.cursors[span.Shard] = s.connection.server.convertToCursor(span)
+	s.cursors[span.Shard] = s.connection.convertToCursor(span)
 	s.gapReceipts.recordSpan(span)
 }
 

@@ -90,7 +90,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	}
 	mayBeSuperseded := h.mayBeSuperseded(stored, max(recordAge, 0))
 	switch {
-	case stored.isExtended && recordAge == unknownAge && (mayBeSuperseded || stored.expiry > 0 || stored.hasProvisionalCursor()):
+	case stored.isExtended && recordAge == unknownAge && (mayBeSuperseded || stored.expiry > 0):
 		h.readSession(true)
 		return
 	case mayBeSuperseded:
@@ -101,9 +101,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	if h.needsRelease(stored) && h.awaitRelease(stored) {
 		return
 	}
-	if stored.isExtended {
-		stored.shiftProvisionalCursors(time.UnixMicro(stored.writtenAtUnixMicro).Add(recordAge).Sub(time.UnixMicro(h.server.clock.UnixMicro)))
-	}
+	h.shiftProvisionalCursors(stored)
 	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
 	stored.isResumable = stored.isResumable && !isExpired
 	h.settleStoredWills(stored, h.cleanStart || isExpired, func() { h.claimSession(current.getVersion(), stored) })

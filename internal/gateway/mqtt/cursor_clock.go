@@ -1,0 +1,72 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A provisional cursor needs an upper bound of its age on any gateway. Wall clocks differ and step, and log time omits
+// outages. So the record also has the monotonic clocks of its shard's brokers, which the next gateway compares with their heartbeats.
+
+// maxClockReadingCount covers the replicas of a shard at f = 2.
+const maxClockReadingCount = 5
+
+// clockReading is a lower bound of a broker's monotonic clock at the write of a record.
+type clockReading struct {
+	node  wire.NodeID
+	clock time.Duration
+}
+
+// getCursorTime returns the wall clock without its steps since the connection's first call.
+func (c *connection) getCursorTime() time.Time {
+	clock := c.server.clock
+	if c.session.startUnixMicro == 0 {
+		c.session.startUnixMicro = clock.UnixMicro - clock.Now.Microseconds()
+	}
+	return time.UnixMicro(c.session.startUnixMicro).Add(clock.Now)
+}
+
+// recordClocks sets the clocks of a record that has a provisional cursor.
+func (c *connection) recordClocks(record *sessionRecord) {
+	if !record.isExtended || !record.hasProvisionalCursor() {
+		return
+	}
+	record.writtenAtUnixMicro = c.getCursorTime().UnixMicro()
+	for _, node := range c.server.gateway.Routes.GetRoute(c.session.shard).Replicas {
+		if lower, _, found := c.server.gateway.Links.GetClockBounds(node); found && len(record.clockReadings) < maxClockReadingCount {
+			record.clockReadings = append(record.clockReadings, clockReading{node, lower})
+		}
+	}
+}
+
+// measureClockLag returns an upper bound of how far this connection's getCursorTime is behind that of the writer of
+// stored. It returns stream.Never if none of the record's brokers is linked, as after a restart of each.
+func (c *connection) measureClockLag(stored *sessionRecord) time.Duration {
+	clockLag := stream.Never
+	for _, reading := range stored.clockReadings {
+		if _, upper, found := c.server.gateway.Links.GetClockBounds(reading.node); found {
+			clockLag = min(clockLag, time.UnixMicro(stored.writtenAtUnixMicro).Add(upper-reading.clock).Sub(c.getCursorTime()))
+		}
+	}
+	return clockLag
+}
+
+// shiftProvisionalCursors translates those of stored to this connection's getCursorTime. It only moves them back,
+// since an earlier start loses nothing.
+func (c *connection) shiftProvisionalCursors(stored *sessionRecord) {
+	if !stored.isExtended || !stored.hasProvisionalCursor() {
+		return
+	}
+	clockLag := c.measureClockLag(stored)
+	if clockLag < maxClockOffset {
+		return
+	}
+	for _, saved := range stored.subscriptions {
+		for index, cursor := range saved.cursors {
+			// Without its time, a provisional cursor starts at the oldest message. Any other cursor has no time.
+			saved.cursors[index].Epoch -= min(uint64(clockLag/time.Second)+1, cursor.Epoch>>provisionalTimeShift) << provisionalTimeShift
+		}
+	}
+}

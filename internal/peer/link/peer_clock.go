@@ -1,0 +1,22 @@
+package link
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// GetClockBounds returns the range of a node's stream.Clock.Now at this moment, from its latest heartbeat.
+// found is false unless the node is this one, or has sent a heartbeat in its current session.
+func (m *Manager) GetClockBounds(id wire.NodeID) (lower, upper time.Duration, found bool) {
+	now := m.clock.Now
+	if id == m.config.Self.ID {
+		return now, now, true
+	}
+	peer := m.peers[id]
+	if peer == nil || peer.liveness.peerClockAt == 0 {
+		return 0, 0, false
+	}
+	state := &peer.liveness
+	return state.peerClock + now - state.peerClockAt, state.peerClock + now - state.echoedAt, true
+}
