@@ -1,13 +1,18 @@
 # MQTT-2b: a library's offline queue can hide the end of a session that expired long ago
 
 - **State:** open
-- **Test:** `TestExpiredSessionIsReportedAfterManyOthersHaveExpired` in `internal/gateway/mqtt`
-- **Known issue:** If 2,048 other sessions of its shard have expired since a client's own, or the shard was re-created, a connection that breaks after a publish and before the SUBSCRIBE makes the next CONNACK have Session Present = 1. A program that reads the flag only in MQTT.js's `connect` event then stays without subscriptions; the example in docs/mqtt.md is safe.
+- **Test:** `TestExpiredSessionIsReportedAfterManyOthersHaveExpired` and `TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes` (expected failures), and `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard`, in `internal/gateway/mqtt`
+- **Known issue:** If 2,048 other sessions of its shard have expired since a client's own, or the shard has lost all of its replicas, a connection that breaks after a publish and before the SUBSCRIBE makes the next CONNACK have Session Present = 1. A program that reads the flag only in MQTT.js's `connect` event then stays without subscriptions; the example in docs/mqtt.md is safe.
 
 The rest of [VMQ-3](bug-VMQ-3-publish-hides-expiry.md), reproduced on a simulated node.
 
 No complete fix is possible in bounded memory. Without a trace of the session, the cluster sees a CONNECT, a CONNACK that arrived, a PUBLISH and a close. A new client that only
 publishes sends exactly the same. MQTT-3.2.2-3 requires Session Present = 1 for it, and a conforming one discards its unanswered publishes otherwise.
+
+**Fixed:** a re-created shard now inherits its survivor's marks. It needs `finalize`.
+
+**Tried and undone:** a shard without a survivor took every key for marked, for one session expiry. The lost session was then reported. But a new client that only publishes
+got Session Present = 0 at each reconnect too, which after a restart of the whole cluster would hold on every shard for 2 hours.
 
 A program is safe if it remembers the flag from the CONNACK packet until its SUBACK. On real processes without the mark, the current example of `docs/mqtt.md` subscribed again, and the
 previous one did not.

@@ -71,12 +71,11 @@ const (
 	// PublishFingerprint marks the only publish of its producer on the topic, whose Counter is a hash of the
 	// message. If the shard has accepted another hash, it answers StatusConflict. The flag is not part of a Content.
 	PublishFingerprint
-	// PublishRemembered makes the shard keep the publish's position for the retention window, for a lookup after
-	// MaxRetryAge. The flag is not part of a Content, and has no effect before VersionRemembered.
-	PublishRemembered
+	// publishRemembered is set only in an encoded PublishCommand, in which RememberedSeconds then follows the topic.
+	publishRemembered
 
-	// PublishFlagsMask has all defined flags.
-	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint | PublishRemembered
+	// PublishFlagsMask has all flags of a client.
+	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint
 )
 
 const (
@@ -84,7 +83,7 @@ const (
 	VersionFingerprint = 4
 	// UnknownFingerprint is the Counter of such a publish before VersionFingerprint. Every hash matches it.
 	UnknownFingerprint = 1
-	// VersionRemembered adds PublishRemembered.
+	// VersionRemembered adds PublishCommand.RememberedSeconds and RecordSettlePublishes.
 	VersionRemembered = 5
 )
 
@@ -127,6 +126,9 @@ type PublishCommand struct {
 	Producer uint64
 	PublishHeader
 	Topic []byte
+	// RememberedSeconds, if not 0, makes the shard keep the publish's position for that long, for a lookup after
+	// MaxRetryAge. It needs VersionRemembered.
+	RememberedSeconds uint32
 	// Content is an encoded Content. It is last, so an encoder may leave it empty and append it.
 	Content []byte
 }
@@ -134,7 +136,11 @@ type PublishCommand struct {
 // Append appends the command with its kind.
 func (c *PublishCommand) Append(buffer []byte) []byte {
 	buffer = c.append(AppendUint64(append(buffer, byte(CommandPublish)), c.Producer))
-	return append(AppendBytes16(buffer, c.Topic), c.Content...)
+	if c.RememberedSeconds == 0 {
+		return append(AppendBytes16(buffer, c.Topic), c.Content...)
+	}
+	buffer[len(buffer)-1] |= byte(publishRemembered)
+	return append(AppendUint32(AppendBytes16(buffer, c.Topic), c.RememberedSeconds), c.Content...)
 }
 
 // Decode parses a command, including its kind. Each replica calls it for each message, so it checks
@@ -146,10 +152,23 @@ func (c *PublishCommand) Decode(command []byte) error {
 			c.Producer = binary.LittleEndian.Uint64(command[1:])
 			c.load((*[publishHeaderBytes]byte)(command[9:]))
 			c.Topic, c.Content = command[topicOffset:contentOffset:contentOffset], command[contentOffset:len(command):len(command)]
+			if c.RememberedSeconds = 0; c.Flags&publishRemembered != 0 {
+				return c.cutRememberedSeconds()
+			}
 			return nil
 		}
 	}
 	return newTruncationError("publish command", len(command))
+}
+
+// cutRememberedSeconds takes that field from the start of Content.
+func (c *PublishCommand) cutRememberedSeconds() error {
+	r := NewReader(c.Content)
+	c.Flags, c.RememberedSeconds, c.Content = c.Flags&^publishRemembered, r.ReadUint32(), r.ReadRest()
+	if c.RememberedSeconds == 0 {
+		return fmt.Errorf("%w publish command: RememberedSeconds is 0 or truncated, expected a positive value", ErrMalformed)
+	}
+	return nil
 }
 
 // TickCommand is an encoded CommandTick. It must not be modified.

@@ -75,6 +75,8 @@ const (
 	// RecordDeleteFenced removes the record and invalidates the key's fences, unless there is a record whose version is
 	// not Expected. It also drops the cursor of an evicted lease. It needs VersionDeletionFence.
 	RecordDeleteFenced
+	// RecordSettlePublishes encodes a SettlePublishesCommand. It needs VersionRemembered.
+	RecordSettlePublishes
 )
 
 const (
@@ -82,6 +84,8 @@ const (
 	VersionRecordAge = 5
 	// VersionWillFence adds WillFenced.
 	VersionWillFence = 5
+	// From VersionOverflowPin on, a RecordPin that has no room keeps the shard's topic records instead.
+	VersionOverflowPin = 5
 )
 
 // TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.

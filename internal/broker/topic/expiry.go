@@ -47,8 +47,7 @@ func (s *Shard) scheduleSweep(progress *sweep, lifetime time.Duration, phase uin
 // expire discards messages before topics, so that a stored message's topic slot is always in use.
 func (s *Shard) expire() {
 	s.expireMessages()
-	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime,
-		func(slot int) time.Duration { return s.topics.get(slot).expiresAt }, s.expireTopic)
+	s.sweepTable(&s.topics.sweep, &s.topics.used, s.topicLifetime, s.getTopicExpiry, s.expireTopic)
 	if s.sweepTable(&s.producers.sweep, &s.producers.used, producerLifetime,
 		func(slot int) time.Duration { return s.producers.get(slot).latest.expiresAt },
 		s.expireProducer) {

@@ -31,6 +31,27 @@ func (s *Shard) markExpiry(record *keyedRecord) {
 	s.expiryMarks = append(s.expiryMarks, hashMarkedKey([]byte(record.key)))
 }
 
+// append appends the entry that follows the last record of an inheritance.
+func (m expiryMarks) append(buffer []byte) []byte {
+	buffer = wire.AppendUint16(buffer, uint16(len(m)))
+	for _, mark := range m {
+		buffer = wire.AppendUint64(buffer, mark)
+	}
+	return buffer
+}
+
+func (s *Shard) inheritMarks(r *wire.Reader) (isValid bool) {
+	marks := make(expiryMarks, r.ReadUint16())
+	for index := range marks {
+		marks[index] = r.ReadUint64()
+	}
+	if isTruncated(r) || len(marks) > maxExpiryMarkCount {
+		return false
+	}
+	s.expiryMarks = marks
+	return true
+}
+
 // find returns the index of the mark of key, or -1.
 func (m expiryMarks) find(key []byte) int {
 	if len(m) == 0 {

@@ -12,7 +12,7 @@ import (
 // one, which arrive as CommandInherit entries. Until the last of them, its leader appends no publish and
 // no record command, and no record expires. So an inherited value never replaces a newer one.
 //
-// The inherited entries are the retained messages, the records and then the producers. Their times are relative to the
+// The inherited entries are the retained messages, the records, the expiry marks and then the producers. Their times are relative to the
 // state's log time, since each generation's log time starts at 0.
 
 // The first byte of an inherited entry.
@@ -20,6 +20,7 @@ const (
 	inheritedRetained = iota
 	inheritedRecord
 	inheritedProducer
+	inheritedMarks
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -40,7 +41,11 @@ func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
 // once it has maxBytes. The caller must not call Apply between two parts.
 func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
 	messageCount := len(s.retained.messages)
-	firstProducerEntry := messageCount + len(s.records.queue)
+	marksEntry := messageCount + len(s.records.queue)
+	firstProducerEntry := marksEntry
+	if len(s.expiryMarks) > 0 {
+		firstProducerEntry++
+	}
 	entryCount := firstProducerEntry
 	// Only a finalized cluster has a shard of this version, so the later generation has it too.
 	if s.version >= wire.VersionInheritedProducers && s.producers.used.Count() > 0 {
@@ -52,10 +57,12 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 			message := s.retained.messages[nextEntry]
 			part.Entries = appendTime(message.Append(append(part.Entries, inheritedRetained)), shiftExpiry(message.expiresAt, -s.now))
 			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
-		case slot < 0:
+		case nextEntry < marksEntry:
 			record := *s.records.queue[nextEntry-messageCount]
 			record.shiftTimes(-s.now)
 			part.Entries = record.append(append(part.Entries, inheritedRecord))
+		case slot < 0:
+			part.Entries = s.expiryMarks.append(append(part.Entries, inheritedMarks))
 		case s.producers.used.Contains(slot):
 			part.Entries = s.appendInheritedProducer(append(part.Entries, inheritedProducer), slot)
 		}
@@ -80,6 +87,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	}
 	if part.IsFirst {
 		s.clearRecordsAndRetained()
+		s.expiryMarks = nil
 		if s.version >= wire.VersionInheritedProducers {
 			s.clearProducers()
 		}
@@ -102,6 +110,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	kind := r.ReadUint8()
 	if kind == inheritedProducer && s.version >= wire.VersionInheritedProducers {
 		return s.inheritProducer(r)
+	}
+	if kind == inheritedMarks && s.version >= wire.VersionExpiryMarks {
+		return s.inheritMarks(r)
 	}
 	if kind != inheritedRetained {
 		record, isValid := readKeyedRecord(r)

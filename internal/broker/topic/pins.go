@@ -116,9 +116,12 @@ func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.S
 	case filter.Validate(pattern) != nil:
 		return wire.StatusInvalid
 	case !set.canAdd(pattern):
+		s.extendOverflowPin(expiresAt)
 		return wire.StatusMemoryLimit
-	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit),
-		s.GetVersion() >= wire.VersionFilterCosts && !set.costs.CanAdd(owner, pattern):
+	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit):
+		s.extendOverflowPin(expiresAt)
+		return wire.StatusSubjectQuota
+	case s.GetVersion() >= wire.VersionFilterCosts && !set.costs.CanAdd(owner, pattern):
 		return wire.StatusSubjectQuota
 	default:
 		set.add(index, &filterPin{filter: pattern, owner: owner, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})

@@ -52,7 +52,7 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		s.chargeRecord(principal, producerChargeBytes)
 		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
 	}
-	accepted := run{publish.Counter, record.chain.Sequence + 1, s.computeRunExpiry(producer, publish.Flags), record.creation, 1}
+	accepted := run{publish.Counter, record.chain.Sequence + 1, s.computeRunExpiry(producer, publish.RememberedSeconds), record.creation, 1}
 	previousBytes := s.producers.countProducerBytes(producer)
 	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)
 	if growthBytes := s.producers.countProducerBytes(producer) - previousBytes; growthBytes != 0 {
@@ -62,15 +62,26 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 }
 
 // computeRunExpiry returns the expiry of the producer's next run. Expiries never decrease, because a record ends with its latest run.
-func (s *Shard) computeRunExpiry(producer *producerRecord, flags wire.PublishFlags) time.Duration {
+func (s *Shard) computeRunExpiry(producer *producerRecord, rememberedSeconds uint32) time.Duration {
 	if s.GetVersion() < wire.VersionRemembered {
 		return s.now + producerLifetime
 	}
-	lifetime := producerLifetime
-	if flags&wire.PublishRemembered != 0 {
-		lifetime = max(lifetime, s.config.Retention)
+	return max(s.now+max(producerLifetime, time.Duration(rememberedSeconds)*time.Second), producer.latest.expiresAt)
+}
+
+// settlePublishes needs no earlier sweep, since a table is swept at least once per producerLifetime.
+func (s *Shard) settlePublishes(command wire.SettlePublishesCommand) {
+	key := producerKey{command.Producer, command.TopicHash}
+	producer := s.producers.find(key, key.hash())
+	if producer == nil || producer.latest.lastCounter > command.LastCounter {
+		return
 	}
-	return max(s.now+lifetime, producer.latest.expiresAt)
+	expiresAt := s.now + max(producerLifetime, s.config.Retention)
+	producer.latest.expiresAt = min(producer.latest.expiresAt, expiresAt)
+	runs := s.producers.getHistory(producer)
+	for index := range runs {
+		runs[index].expiresAt = min(runs[index].expiresAt, expiresAt)
+	}
 }
 
 // compareFingerprint answers a publish with wire.PublishFingerprint whose producer has an accepted one.

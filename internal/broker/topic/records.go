@@ -159,6 +159,9 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return s.evictLease(&command), wire.Position{}, nil
 	case wire.RecordGetWithAge:
 		return s.getRecordWithAge(command.Key)
+	case wire.RecordSettlePublishes:
+		s.settlePublishes(command.ConvertToSettlePublishes())
+		return wire.StatusAcknowledged, wire.Position{}, nil
 	case wire.RecordDeleteFenced:
 		return s.deleteFenced(&command), wire.Position{}, nil
 	case wire.RecordGetOrFence:
@@ -196,6 +199,9 @@ func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
 	}
 	if s.GetVersion() >= wire.VersionDeletionFence {
 		lastOperation = wire.RecordDeleteFenced
+	}
+	if s.GetVersion() >= wire.VersionRemembered {
+		lastOperation = wire.RecordSettlePublishes
 	}
 	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)

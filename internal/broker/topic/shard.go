@@ -88,6 +88,7 @@ type Shard struct {
 	// recordChargeBytes is the sum of the charges for topics and producers.
 	recordChargeBytes int64
 	expiryMarks       expiryMarks
+	overflowPin       overflowPin
 	deletions         deletionMarks
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64

@@ -24,7 +24,7 @@ type snapshotSection struct {
 
 // digestSnapshotSections is the format from wire.VersionStateDigest on.
 var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{
-	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection,
+	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection, overflowPinSnapshotSection,
 	deletionMarkSnapshotSection,
 })
 

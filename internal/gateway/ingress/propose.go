@@ -21,6 +21,8 @@ type Publish struct {
 	Publisher []byte
 	Headers   wire.Headers
 	Payload   []byte
+	// RememberedSeconds is that of wire.PublishCommand.
+	RememberedSeconds uint32
 }
 
 func (p *Publish) validate() error {
@@ -45,10 +47,10 @@ func (p *Publish) countVariableBytes() int {
 }
 
 func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
-	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic}
+	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, RememberedSeconds: p.RememberedSeconds}
 	addRetryAge(&command.PublishHeader, p.TransitAge)
 	content := &wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
-	content.Flags &^= wire.PublishFingerprint | wire.PublishRemembered
+	content.Flags &^= wire.PublishFingerprint
 	return content.Append(command.Append(buffer))
 }
 

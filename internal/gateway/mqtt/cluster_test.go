@@ -46,8 +46,10 @@ type cluster struct {
 	table     assignment.Table
 	config    gateway.Config
 	retention time.Duration
-	brokers   []*node
-	gateways  []*node
+	// brokerMemoryBytes is 0 for the default limit.
+	brokerMemoryBytes int64
+	brokers           []*node
+	gateways          []*node
 	// clientCount gives each client its own address.
 	clientCount int
 }
@@ -61,9 +63,12 @@ func newClusterWithBrokers(t testing.TB, seed uint64, config gateway.Config, bro
 	return newClusterWithRetention(t, seed, config, brokerCount, testRetention)
 }
 
-func newClusterWithRetention(t testing.TB, seed uint64, config gateway.Config, brokerCount int, retention time.Duration) *cluster {
+func newClusterWithRetention(t testing.TB, seed uint64, config gateway.Config, brokerCount int, retention time.Duration, options ...func(*cluster)) *cluster {
 	random := rand.New(rand.NewPCG(seed, 1))
 	c := &cluster{t: t, world: simnet.NewWorld(random), random: random, config: config, retention: retention, table: assignment.Table{Version: 1}}
+	for _, option := range options {
+		option(c)
+	}
 	c.world.Conditions.SplitProbability = 0.2
 	directory := &c.table.Directory
 	for index := range brokerCount {
@@ -93,7 +98,7 @@ func (c *cluster) startNode(info wire.NodeInfo) *node {
 	started := engine.New(engine.Config{
 		Self: info, Cluster: wire.Cluster{ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: c.retention},
 		Directory: c.table.Directory, Clock: &process.Clock, Network: process, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-		Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes}, Gateway: c.config,
+		Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes, MemoryLimitBytes: c.brokerMemoryBytes}, Gateway: c.config,
 	})
 	process.Machine, process.AcceptPeer = started, started.AcceptPeer
 	return &node{process, started}

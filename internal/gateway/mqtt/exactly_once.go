@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -153,18 +154,27 @@ func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Requ
 	}
 }
 
-// selectRetryAge returns the RetryAgeMillis of an attempt of the session's own producer.
+// omitRetryAge reports whether it has removed the age from a QoS 2 retry of the session's own producer.
 //
 // A young generation answers StatusUnknown to any retry age, and still accepts an earlier copy that arrives later. A
-// session stores a QoS 2 publish again after that status, so its attempts have no age: the first copy to arrive is stored.
-func (c *connection) selectRetryAge(attempt *wire.PublishHeader) uint32 {
-	switch {
-	case attempt.Counter <= c.inbox.lastLookupCounter:
-		return wire.LookupRetryAgeMillis
-	case getPublishedQoS(attempt.Flags) == 2:
-		return 0
+// session stores a QoS 2 publish again after that status, so its retries have no age: the first copy to arrive is stored.
+func omitRetryAge(attempt *wire.PublishHeader) bool {
+	if attempt.RetryAgeMillis == 0 || attempt.RetryAgeMillis == wire.LookupRetryAgeMillis {
+		return false
 	}
-	return attempt.RetryAgeMillis
+	attempt.RetryAgeMillis = 0
+	return true
+}
+
+// retrySink receives the results of the retries without an age.
+type retrySink struct{ *publisher }
+
+// HandleResult implements ingress.Sink. A retry waits for memory, as one with an age does, since a refusal cannot resolve it.
+func (s retrySink) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
+	if status == wire.StatusMemoryLimit || status == wire.StatusSubjectQuota {
+		status = wire.StatusBusy
+	}
+	s.publisher.HandleResult(tag, status, position, detail)
 }
 
 func (c *connection) addReceipt(packetID uint16, message *producer.Request, digest uint64, hasOwnCounter bool) *receipt {

@@ -121,7 +121,7 @@ func TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter(t *testing.T) {
 func TestQoS2RepetitionIsRecognizedWithAnInheritedSession(t *testing.T) {
 	c := newWillCluster(t)
 	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
-	c.storeWithoutAnswer(fare)
+	c.storeWithoutAnswer(fare, 3600)
 	c.recreateShards(0)
 	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
 }

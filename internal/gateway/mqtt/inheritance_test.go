@@ -39,6 +39,12 @@ func (c *cluster) recreateShards(shards ...wire.ShardID) {
 	}, shards...)
 }
 
+// recreateEmptyShard starts a second generation without a survivor.
+func (c *cluster) recreateEmptyShard(id wire.ShardID) {
+	c.changeShards(c.brokers, fenceShard, id)
+	c.changeShards(c.brokers, func(shard *assignment.Shard) { shard.Generation, shard.Fenced, shard.Recreated = 2, false, true }, id)
+}
+
 func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	sleeper := c.connect(0, "sleeper", withSession(60), withPositions)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
+
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
@@ -60,7 +62,8 @@ func TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume(t *testing.T) {
 	checkSessionContinues(c, "rider")
 }
 
-func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
+// resumeWithoutPin reports whether a session that has missed nothing is ended, after topicCount other topics of one shard have expired.
+func resumeWithoutPin(t *testing.T, topicCount int) (isEnded bool) {
 	// A shard has room for fewer than 1,365 filter pins.
 	const ownerCount, filterCount = 12, 128
 	c := newCluster(t, 1, gateway.Config{})
@@ -73,9 +76,29 @@ func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
 	rider := c.connect(0, "rider", withSession(pinnedSessionSeconds))
 	rider.subscribe(strings.Repeat("trip/", 40) + "+")
 	rider.closeSocket()
-	c.connect(1, "driver").publish("other", "unrelated")
+	driver := c.connect(1, "driver")
+	for index := range topicCount {
+		driver.send(&packets.Publish{Topic: findTopic(fmt.Sprint("other/", index, "/"), 0)})
+	}
 	c.run(4 * testRetention)
 	rider = c.resume(1, "rider", withSession(pinnedSessionSeconds))
 	c.run(time.Minute)
-	knownbug.Expect(t, "K19", rider.isClosed, "a session that has missed nothing is ended: %t", rider.isClosed)
+	if isEnded = rider.isClosed; !isEnded {
+		// A message that it does miss must end the session.
+		rider.closeSocket()
+		driver.publish(strings.Repeat("trip/", 40)+"42", "missed")
+		c.run(4 * testRetention)
+		c.resume(1, "rider", withSession(pinnedSessionSeconds)).expectPlainClose()
+	}
+	c.connect(1, "rider", withSession(pinnedSessionSeconds))
+	return isEnded
+}
+
+func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
+	checkEqual(t, "the session is ended", resumeWithoutPin(t, 1), false)
+}
+
+func TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap(t *testing.T) {
+	isEnded := resumeWithoutPin(t, 5000)
+	knownbug.Expect(t, "K19", isEnded, "a session that has missed nothing is ended: %t", isEnded)
 }

@@ -37,6 +37,8 @@ type inbox struct {
 
 	// receipts are the QoS 2 publishes that await their PUBREL, in order of counter.
 	receipts []*receipt
+	// rememberedTopics are the topics whose shards keep a QoS 2 publish for the session's expiry.
+	rememberedTopics []rememberedTopic
 	// repetitions is nil unless a repeated QoS 2 publish is unresolved.
 	repetitions *repetitionSet
 	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
@@ -222,9 +224,7 @@ func (c *connection) addPublish(target *publisher, message *producer.Request, ac
 	isExactlyOnce := ack != nil && ack.qos == 2
 	if isExactlyOnce && target == c.inbox.own {
 		c.reuseEarlierCounter(ack.packetID, message)
-		if c.getStateLifetime() > wire.MaxRetryAge {
-			message.Flags |= wire.PublishRemembered
-		}
+		c.addRememberedTopic(message)
 	}
 	if _, err := target.producer.Add(c.server.clock.Now, message); errors.Is(err, producer.ErrCounterInUse) {
 		return false

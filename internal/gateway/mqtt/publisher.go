@@ -75,7 +75,9 @@ func (p *publisher) sendAttempts() {
 			attempt.LowestCounter = 0
 		} else {
 			attempt.LowestCounter = min(attempt.LowestCounter, c.getLowestReceiptCounter())
-			attempt.RetryAgeMillis = c.selectRetryAge(&attempt.PublishHeader)
+			if attempt.Counter <= c.inbox.lastLookupCounter {
+				attempt.RetryAgeMillis = wire.LookupRetryAgeMillis
+			}
 		}
 		tag := ingress.Tag{Counter: attempt.Counter, Attempt: attempt.Attempt}
 		publish := ingress.Publish{
@@ -96,7 +98,14 @@ func (p *publisher) sendAttempts() {
 }
 
 func (p *publisher) forward(tag ingress.Tag, publish *ingress.Publish) {
-	if !p.connection.server.gateway.Ingress.Publish(p, tag, publish) {
+	c, sink := p.connection, ingress.Sink(p)
+	if p == c.inbox.own && getPublishedQoS(publish.Flags) == 2 {
+		publish.RememberedSeconds = c.getRememberedSeconds()
+		if omitRetryAge(&publish.PublishHeader) {
+			sink = retrySink{p}
+		}
+	}
+	if !c.server.gateway.Ingress.Publish(sink, tag, publish) {
 		p.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
-	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -61,8 +60,7 @@ func TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard(t *testing.T) {
 	// The session's shard is on the first three brokers, and the topic's on the others.
 	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
 	clientID, topic := findClientID(0, ""), findTopic("fare/", 3)
-	c.changeShards(c.brokers, fenceShard, 3)
-	c.changeShards(c.brokers, func(shard *assignment.Shard) { shard.Generation, shard.Fenced, shard.Recreated = 2, false, true }, 3)
+	c.recreateEmptyShard(3)
 	setSaveResults := func(set func(from, to string), gatewayIndex int) {
 		for _, broker := range c.brokers[:3] {
 			set(broker.Address, c.gateways[gatewayIndex].Address)
@@ -87,6 +85,35 @@ func TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard(t *testing.T) {
 	setSaveResults(c.world.Unblock, 1)
 	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
 	rider.expectPayloads("fare")
+}
+
+// reconnectAfterSessionEnd returns Session Present after endSession, which acts on shard 0, and a connection that breaks after a publish.
+func reconnectAfterSessionEnd(t *testing.T, endSession func(c *cluster)) (isSessionPresent bool) {
+	c := newCluster(t, 1, gateway.Config{})
+	clientID := findClientID(0, "driver")
+	driver := c.connect(0, clientID, withSession(60))
+	driver.subscribe("offers")
+	driver.closeSocket()
+	endSession(c)
+	driver = c.connect(0, clientID, withSession(60))
+	driver.publish("location", "queued")
+	driver.closeSocket()
+	_, answer := c.tryConnect(0, clientID, withSession(60))
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	return answer.SessionPresent
+}
+
+func TestExpiredSessionIsReportedAfterTheRecreationOfItsShard(t *testing.T) {
+	checkEqual(t, "Session Present", reconnectAfterSessionEnd(t, func(c *cluster) {
+		c.run(2 * time.Minute)
+		c.recreateShards(0)
+		c.recreateShards(0)
+	}), false)
+}
+
+func TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes(t *testing.T) {
+	isSessionPresent := reconnectAfterSessionEnd(t, func(c *cluster) { c.recreateEmptyShard(0) })
+	knownbug.Expect(t, "MQTT-2b", isSessionPresent, "Session Present = %t", isSessionPresent)
 }
 
 func TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt(t *testing.T) {

@@ -11,6 +11,31 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 )
 
+func TestUnresolvedQoS2RepetitionWaitsForBrokerMemory(t *testing.T) {
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 6, 20*time.Second, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
+	clientID, filler := findClientID(0, ""), c.connect(1, findClientID(0, "filler"))
+	driver := c.connect(0, clientID, withSession(600))
+	driver.subscribe("offers")
+	for _, broker := range c.brokers[3:] {
+		c.world.Block(c.gateways[0].Address, broker.Address)
+	}
+	fare := &packets.Publish{Topic: findTopic("fare/", 3), Payload: make([]byte, 512<<10), QoS: 2, PacketID: 1}
+	driver.send(fare)
+	c.run(50 * time.Millisecond)
+	c.gateways[0].PowerOff()
+	for index, reason := 0, byte(0); reason == 0; index++ {
+		if filler.tryPublish(packets.Publish{Topic: findTopic(fmt.Sprint(index, "/"), 3), Payload: fare.Payload}).ReasonCode != 0 {
+			// Each connection has its own share of the memory.
+			filler = c.connect(1, findClientID(0, fmt.Sprint("filler", index)))
+			reason = filler.tryPublish(packets.Publish{Topic: findTopic(fmt.Sprint(index, "/"), 3), Payload: fare.Payload}).ReasonCode
+		}
+	}
+	driver, fare.Duplicate = c.resume(1, clientID, withSession(600)), true
+	driver.send(fare)
+	c.run(20 * time.Second)
+	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+}
+
 func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
 	const largeBytes = testTopicQuotaBytes / 16
 	for _, test := range []struct {

@@ -235,10 +235,11 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	case record.isUnconfirmed && state.version.IsZero():
 		command.WillFlags = wire.RecordChecksMark
 	}
-	startedAt := s.clock.Now
+	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()
 	s.proposeRecord(state.shard, command, func(answer result) {
 		if answer.isAcknowledged() {
 			state.version, state.writtenAt = answer.getVersion(), startedAt
+			c.settleRememberedTopics(settledCounter, isReleased)
 		}
 		done(answer)
 	})

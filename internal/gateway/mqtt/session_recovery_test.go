@@ -18,8 +18,7 @@ func TestLostSessionRecordIsNoTakeover(t *testing.T) {
 	for name, loseRecord := range map[string]func(c *cluster, connect func()){
 		"no survivor": func(c *cluster, connect func()) {
 			connect()
-			c.changeShards(c.brokers, fenceShard, 0)
-			c.changeShards(c.brokers, func(shard *assignment.Shard) { shard.Generation, shard.Fenced, shard.Recreated = 2, false, true }, 0)
+			c.recreateEmptyShard(0)
 		},
 		"stale survivor": func(c *cluster, connect func()) {
 			connect()
@@ -40,8 +39,8 @@ func TestLostSessionRecordIsNoTakeover(t *testing.T) {
 }
 
 // storeWithoutAnswer kills the first gateway once its client's publish is stored, before the result reaches it.
-func (c *willCluster) storeWithoutAnswer(request *packets.Publish) {
-	driver := c.connect(0, c.clientID, withSession(3600))
+func (c *willCluster) storeWithoutAnswer(request *packets.Publish, expirySeconds uint32) {
+	driver := c.connect(0, c.clientID, withSession(expirySeconds))
 	driver.subscribe("offers")
 	for _, broker := range c.brokers[3:] {
 		c.world.Block(broker.Address, c.gateways[0].Address)
@@ -68,7 +67,7 @@ func (c *willCluster) repeatAndCountCopies(request *packets.Publish) int {
 func TestQoS2RepetitionIsRecognizedWithinTheRetentionWindow(t *testing.T) {
 	c := newWillClusterWithRetention(t, 10*time.Minute)
 	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
-	c.storeWithoutAnswer(fare)
+	c.storeWithoutAnswer(fare, 3600)
 	c.run(9 * time.Minute)
 	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
 }
@@ -85,6 +84,31 @@ func TestAnsweredQoS2PublishIsRecognizedAfterTheRetentionWindow(t *testing.T) {
 	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
 }
 
+func TestQoS2RepetitionIsRecognizedUntilTheSessionExpires(t *testing.T) {
+	c := newWillCluster(t)
+	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	c.storeWithoutAnswer(fare, 3600)
+	c.run(10 * time.Minute)
+	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
+}
+
+func TestSavedQoS2OutcomesFreeTheirProducerRecords(t *testing.T) {
+	countRemainingBytes := func(expirySeconds uint32) int64 {
+		n := newSingleNode(gateway.Config{})
+		conn := n.open()
+		conn.deliver(t, encodePackets(makeConnect("driver", withSession(expirySeconds))))
+		for index := range 1000 {
+			conn.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprint("fare/", index), QoS: 2, PacketID: 1}))
+			conn.deliver(t, encodePackets(&packets.Pubrel{PacketID: 1}))
+		}
+		conn.deliver(t, encodePackets(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}}))
+		conn.handler.HandleClose(nil)
+		n.run(10 * time.Minute)
+		return n.engine.Broker.GetStatistics().MemoryBytes
+	}
+	checkEqual(t, "MemoryBytes with a long session", countRemainingBytes(3600), countRemainingBytes(1))
+}
+
 func TestRepeatedPublishIsStoredOnce(t *testing.T) {
 	for _, test := range []struct {
 		name      string
@@ -92,12 +116,17 @@ func TestRepeatedPublishIsStoredOnce(t *testing.T) {
 		interrupt func(c *willCluster)
 	}{
 		{"QoS 1", 1, func(*willCluster) {}},
-		{"QoS 2 after the window", 2, func(c *willCluster) { c.run(10 * time.Minute) }},
+		{"QoS 2 after a broken connection has extended the session", 2, func(c *willCluster) {
+			for range 4 {
+				c.resume(1, c.clientID, withSession(100)).closeSocket()
+				c.run(90 * time.Second)
+			}
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newWillCluster(t)
 			fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: test.qos, PacketID: 1}
-			c.storeWithoutAnswer(fare)
+			c.storeWithoutAnswer(fare, 100)
 			test.interrupt(c)
 			copyCount := c.repeatAndCountCopies(fare)
 			knownbug.Expect(t, "K13", copyCount == 1, "the repetition was stored %d more times", copyCount)

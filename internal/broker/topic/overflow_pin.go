@@ -1,0 +1,50 @@
+package topic
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxOverflowTopicCount is the size of the topic table up to which an overflowPin applies. Their records take about
+// as much memory as the filter pins.
+const maxOverflowTopicCount = 4096
+
+// overflowPin stands for all filters whose pins had no room. It keeps the record of every topic whose messages have
+// expired, and those tell any filter whether it has missed one (erased_range.go).
+type overflowPin struct {
+	// lifetime is the longest of the refused pins, and expiresAt the end of the last.
+	lifetime, expiresAt time.Duration
+}
+
+// extendOverflowPin follows the refusal of a filter's pin that would last until expiresAt.
+func (s *Shard) extendOverflowPin(expiresAt time.Duration) {
+	if s.GetVersion() < wire.VersionOverflowPin {
+		return
+	}
+	pin := &s.overflowPin
+	if pin.expiresAt <= s.now {
+		pin.lifetime = 0
+	}
+	pin.lifetime, pin.expiresAt = max(pin.lifetime, expiresAt-s.now), max(pin.expiresAt, expiresAt)
+}
+
+// getTopicExpiry returns the log time from which a sweep removes the topic in slot.
+func (s *Shard) getTopicExpiry(slot int) time.Duration {
+	record, pin := s.topics.get(slot), s.overflowPin
+	if record.chain.Sequence == 0 || s.CountTopics() > maxOverflowTopicCount {
+		return record.expiresAt
+	}
+	return max(record.expiresAt, min(record.expiresAt+pin.lifetime, pin.expiresAt))
+}
+
+var overflowPinSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte {
+		return appendTime(appendTime(buffer, s.overflowPin.lifetime), s.overflowPin.expiresAt)
+	},
+	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
+		s.overflowPin = overflowPin{lifetime: readTime(r), expiresAt: readTime(r)}
+		return 0, nil
+	},
+	findEntry: func(*Shard, int) int { return -1 },
+}
