@@ -49,6 +49,9 @@ func (m *sharedMember) precedesOrdinaryDeliveries() bool {
 // waitForBacklog keeps the member's next delivery behind what is in the backlog now.
 func (m *sharedMember) waitForBacklog() { m.turn = math.MaxUint64 }
 
+// endBacklogWait follows the member's last delivery from the backlog.
+func (m *sharedMember) endBacklogWait() { m.turn = m.connection.outbox.turns.lastTurn }
+
 func (m *sharedMember) block() group.Outcome {
 	o := &m.connection.outbox
 	if !m.isWaiting {

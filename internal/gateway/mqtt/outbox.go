@@ -3,7 +3,6 @@ package mqtt
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -59,11 +58,13 @@ type delivery struct {
 func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
 
 // backlog holds the deliveries that egress could not repeat cheaply, until the client has room for them.
-// A topic's live messages never enter it: they are refused, and wait behind their cursor.
+// A topic's live messages enter it only behind those of a wildcard. Otherwise they are refused, and wait behind their cursor.
 type backlog struct {
 	deliveries fifo.Queue[*delivery]
 	byteCount  int
-	scans      []*retainedScan
+	// filterBytes is the part of byteCount from wildcards, and topicBytes that of the topics' live messages.
+	filterBytes, topicBytes int
+	scans                   []*retainedScan
 }
 
 // outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
@@ -143,7 +144,7 @@ func (c *connection) queueDelivery(next delivery) {
 	next.topic, next.content = bytes.Clone(next.topic), c.server.copyBacklogContent(next.content)
 	waiting := c.outbox.ensureBacklog()
 	waiting.deliveries.Push(&next)
-	waiting.byteCount += next.countBytes()
+	waiting.chargeDelivery(&next, 1)
 	c.UpdateUsage()
 }
 
@@ -156,7 +157,11 @@ func (c *connection) resumeDeliveries() {
 	c.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
 	if waiting := o.backlog; waiting != nil {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
-			waiting.byteCount -= waiting.deliveries.Pop().countBytes()
+			sent := waiting.deliveries.Pop()
+			waiting.chargeDelivery(sent, -1)
+			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
+				source.member.endBacklogWait()
+			}
 		}
 		if (waiting.deliveries.Len() == 0) != (waiting.byteCount == 0) {
 			invariant.Panicf("the backlog has %d deliveries and byteCount=%d", waiting.deliveries.Len(), waiting.byteCount)
@@ -167,16 +172,14 @@ func (c *connection) resumeDeliveries() {
 		}
 	}
 	c.UpdateUsage()
+	if o.isBlocked && o.hasBacklog() {
+		c.resumeBacklogShares()
+	}
 	if !o.isBlocked || o.hasBacklog() || o.isWindowFull() {
 		return
 	}
 	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
-	c.subscriptions.blockedFilters = slices.DeleteFunc(c.subscriptions.blockedFilters, func(blocked *subscription) bool {
-		if blocked.holdCount == 0 {
-			blocked.feed.Resume()
-		}
-		return blocked.holdCount == 0
-	})
+	c.resumeFilters()
 	o.isBlocked = len(c.subscriptions.blockedFilters) > 0
 	c.resumeRemainingMembers()
 }

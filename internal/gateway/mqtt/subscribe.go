@@ -371,7 +371,7 @@ func (q *requestQueue) sendReasons(answered *request) {
 	for _, next := range answered.entries {
 		answer.Reasons = append(answer.Reasons, next.reason)
 		if q.sendsPositions && !next.isUnsubscribe {
-			answer.Properties = q.server.appendPosition(answer.Properties, next.start)
+			answer.Properties = q.server.appendPosition(answer.Properties, q.findAnnouncedStart(next))
 		}
 	}
 	q.sendAnswer(&answer, detail, stream.Normal)

@@ -43,6 +43,8 @@ type subscription struct {
 	filter     string
 	// id is the index in subscriptionSet.byID, and the ID at egress.
 	id uint32
+	// backlogBytes is the size of its deliveries in the backlog.
+	backlogBytes int32
 	// feed is set for a filter.
 	feed *filterfeed.Subscription
 	// member is set for a shared subscription, which has no cursors.
@@ -301,7 +303,9 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 	next.cursorAfter = sessionCursor(next.position)
 	next.replacesRetained = target.omittedRetained != nil && *target.omittedRetained == next.cursorAfter
 	c.session.loss.recordOffer(content)
-	if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+	if target.holdCount == 0 && c.outbox.backlog.acceptsTopics() && !c.IsClosed() {
+		c.queueDelivery(next)
+	} else if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.outbox.isBlocked = true
 		if c.outbox.turns != nil {
 			c.outbox.turns.isTopicWaiting = true
@@ -342,7 +346,7 @@ func (s *subscription) advanceCursor(span wire.Span) {
 // egress, so its messages wait in the backlog while the client's window is full.
 func (s *subscription) checkCapacity() bool {
 	c := s.connection
-	if s.holdCount == 0 && !c.IsClosed() && c.outbox.getBacklogBytes() < maxBacklogBytes {
+	if s.holdCount == 0 && !c.IsClosed() && s.hasBacklogCapacity() {
 		return true
 	}
 	c.subscriptions.blockedFilters, c.outbox.isBlocked = append(c.subscriptions.blockedFilters, s), true

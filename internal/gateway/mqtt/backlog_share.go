@@ -1,0 +1,70 @@
+package mqtt
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The backlog precedes all other deliveries, and a wildcard can keep it from ever being empty. So each of the
+// connection's other subscriptions can then add a share of its own, and is resumed once that has been sent.
+
+const (
+	// backlogShareBytes is the share of one wildcard, and that of all topics together.
+	backlogShareBytes = maxBacklogBytes / 8
+	// From maxSharedBacklogBytes on, no share is granted. A few of the largest messages do not reach it.
+	maxSharedBacklogBytes = 4 * wire.MaxPayloadBytes
+)
+
+// chargeDelivery counts a delivery that is queued if sign is 1, and one that is removed if sign is -1.
+func (b *backlog) chargeDelivery(queued *delivery, sign int) {
+	byteCount := sign * queued.countBytes()
+	b.byteCount += byteCount
+	queued.subscription.backlogBytes += int32(byteCount)
+	switch {
+	case queued.subscription.feed != nil:
+		b.filterBytes += byteCount
+	case queued.kind == kindLive:
+		b.topicBytes += byteCount
+	}
+}
+
+// acceptsTopics accepts a nil receiver. Without a wildcard's messages the backlog drains, and a topic waits for that.
+func (b *backlog) acceptsTopics() bool {
+	return b != nil && b.filterBytes > 0 && b.topicBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes
+}
+
+// hasBacklogCapacity reports whether a wildcard may queue another frame.
+func (s *subscription) hasBacklogCapacity() bool {
+	byteCount := s.connection.outbox.getBacklogBytes()
+	return byteCount < maxBacklogBytes || s.backlogBytes < backlogShareBytes && byteCount < maxSharedBacklogBytes && s.connection.CanBuffer(backlogShareBytes)
+}
+
+// resumeFilters resumes the blocked wildcards that have nothing left in the backlog.
+func (c *connection) resumeFilters() {
+	c.subscriptions.blockedFilters = slices.DeleteFunc(c.subscriptions.blockedFilters, func(blocked *subscription) bool {
+		canResume := blocked.holdCount == 0 && blocked.backlogBytes == 0 && blocked.hasBacklogCapacity()
+		if canResume {
+			blocked.feed.Resume()
+		}
+		return canResume
+	})
+}
+
+// resumeBacklogShares is the resume of a blocked connection that still has a backlog.
+func (c *connection) resumeBacklogShares() {
+	if waiting := c.outbox.backlog; waiting.topicBytes == 0 && waiting.acceptsTopics() {
+		c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
+	}
+	c.resumeFilters()
+}
+
+// findAnnouncedStart returns the position in a SUBACK. For a repeated SUBSCRIBE, it precedes the topic's queued messages.
+func (c *connection) findAnnouncedStart(granted *entry) wire.Position {
+	for index := 0; !granted.start.IsZero() && granted.target.backlogBytes > 0 && index < c.outbox.backlog.deliveries.Len(); index++ {
+		if queued := c.outbox.backlog.deliveries.Get(index); queued.subscription == granted.target && queued.kind == kindLive {
+			return wire.Position(queued.cursorBefore)
+		}
+	}
+	return granted.start
+}

@@ -1,0 +1,71 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+// The client stays backlogCount messages behind on one subscription, which is within the window.
+func TestBacklogOfOneSubscriptionStarvesNoOther(t *testing.T) {
+	// The gateway queues at most 256 KiB of one wildcard, which is 128 of these messages.
+	const payloadBytes, maxDeliveryCount = 2 << 10, 150
+	for _, backlogCount := range []int{50, 400} {
+		for _, filters := range [][2]string{{"bulk/+", "alarm/1"}, {"bulk/+", "alarm/+"}, {"bulk/1", "alarm/+"}, {"bulk/1", "alarm/1"}} {
+			t.Run(fmt.Sprint(backlogCount, filters), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				monitor, sensor := c.connect(0, "monitor", withSession(600), withReceiveMaximum(1)), c.connect(1, "sensor")
+				monitor.subscribe(filters[0])
+				monitor.subscribe(filters[1])
+				payload := string(make([]byte, payloadBytes))
+				for range backlogCount {
+					sensor.publish("bulk/1", payload)
+				}
+				sensor.publish("alarm/1", "1", "2", "3")
+				var alarms []string
+				for range maxDeliveryCount {
+					message := expect[*packets.Publish](monitor)
+					if message.Topic == "alarm/1" {
+						alarms = append(alarms, string(message.Payload))
+					}
+					monitor.send(&packets.Puback{PacketID: message.PacketID})
+					sensor.publish("bulk/1", payload)
+					c.run(50 * time.Millisecond)
+				}
+				checkEqual(t, "alarms", fmt.Sprint(alarms), "[1 2 3]")
+			})
+		}
+	}
+}
+
+func TestTopicMessagesBehindAWildcardsBacklogFollowAResume(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withSession(600), withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk/+")
+	monitor.subscribe("alarm")
+	sensor.publish("bulk/1", "a", "b", "c")
+	c.run(time.Second)
+	sensor.publish("alarm", "1", "2")
+	c.run(time.Second)
+	monitor.closeSocket()
+	monitor = c.resume(1, "monitor", withSession(600), withReceiveMaximum(1))
+	checkEqual(t, "deliveries", fmt.Sprint(monitor.handleSerially(5, time.Millisecond)), "map[alarm:2 bulk/1:3]")
+	monitor.expectPayloads()
+}
+
+func TestRepeatedSubscribeAnnouncesAPositionBeforeItsQueuedMessages(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withPositions, withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk/+")
+	start := getUser(monitor.subscribe("alarm").Properties, "position")
+	sensor.publish("bulk/1", "a", "b")
+	expect[*packets.Publish](monitor)
+	c.run(time.Second)
+	sensor.publish("alarm", "1")
+	c.run(time.Second)
+	checkEqual(t, "position", getUser(monitor.subscribe("alarm").Properties, "position"), start)
+}
