@@ -71,10 +71,8 @@ const (
 	// PublishFingerprint marks the only publish of its producer on the topic, whose Counter is a hash of the
 	// message. If the shard has accepted another hash, it answers StatusConflict. The flag is not part of a Content.
 	PublishFingerprint
-	// publishRemembered is set only in an encoded PublishCommand, in which RememberedSeconds then follows the topic.
-	publishRemembered
 
-	// PublishFlagsMask has all flags of a client.
+	// PublishFlagsMask has all defined flags.
 	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint
 )
 
@@ -83,7 +81,7 @@ const (
 	VersionFingerprint = 4
 	// UnknownFingerprint is the Counter of such a publish before VersionFingerprint. Every hash matches it.
 	UnknownFingerprint = 1
-	// VersionRemembered adds PublishCommand.RememberedSeconds and RecordSettlePublishes.
+	// VersionRemembered adds PublishExtension and RecordSettlePublishes.
 	VersionRemembered = 5
 )
 
@@ -126,9 +124,7 @@ type PublishCommand struct {
 	Producer uint64
 	PublishHeader
 	Topic []byte
-	// RememberedSeconds, if not 0, makes the shard keep the publish's position for that long, for a lookup after
-	// MaxRetryAge. It needs VersionRemembered.
-	RememberedSeconds uint32
+	PublishExtension
 	// Content is an encoded Content. It is last, so an encoder may leave it empty and append it.
 	Content []byte
 }
@@ -136,11 +132,10 @@ type PublishCommand struct {
 // Append appends the command with its kind.
 func (c *PublishCommand) Append(buffer []byte) []byte {
 	buffer = c.append(AppendUint64(append(buffer, byte(CommandPublish)), c.Producer))
-	if c.RememberedSeconds == 0 {
-		return append(AppendBytes16(buffer, c.Topic), c.Content...)
+	if c.PublishExtension != (PublishExtension{}) {
+		buffer = c.appendExtension(buffer)
 	}
-	buffer[len(buffer)-1] |= byte(publishRemembered)
-	return append(AppendUint32(AppendBytes16(buffer, c.Topic), c.RememberedSeconds), c.Content...)
+	return append(AppendBytes16(buffer, c.Topic), c.Content...)
 }
 
 // Decode parses a command, including its kind. Each replica calls it for each message, so it checks
@@ -148,27 +143,18 @@ func (c *PublishCommand) Append(buffer []byte) []byte {
 func (c *PublishCommand) Decode(command []byte) error {
 	const topicOffset = 1 + 8 + publishHeaderBytes + 2
 	if len(command) >= topicOffset {
-		if contentOffset := topicOffset + int(binary.LittleEndian.Uint16(command[topicOffset-2:])); contentOffset <= len(command) {
-			c.Producer = binary.LittleEndian.Uint64(command[1:])
-			c.load((*[publishHeaderBytes]byte)(command[9:]))
+		c.Producer, c.PublishExtension = binary.LittleEndian.Uint64(command[1:]), PublishExtension{}
+		c.load((*[publishHeaderBytes]byte)(command[9:]))
+		topicBytes := int(binary.LittleEndian.Uint16(command[topicOffset-2:]))
+		if topicBytes == publishExtensionEscape {
+			return c.decodeExtended(command[topicOffset:])
+		}
+		if contentOffset := topicOffset + topicBytes; contentOffset <= len(command) {
 			c.Topic, c.Content = command[topicOffset:contentOffset:contentOffset], command[contentOffset:len(command):len(command)]
-			if c.RememberedSeconds = 0; c.Flags&publishRemembered != 0 {
-				return c.cutRememberedSeconds()
-			}
 			return nil
 		}
 	}
 	return newTruncationError("publish command", len(command))
-}
-
-// cutRememberedSeconds takes that field from the start of Content.
-func (c *PublishCommand) cutRememberedSeconds() error {
-	r := NewReader(c.Content)
-	c.Flags, c.RememberedSeconds, c.Content = c.Flags&^publishRemembered, r.ReadUint32(), r.ReadRest()
-	if c.RememberedSeconds == 0 {
-		return fmt.Errorf("%w publish command: RememberedSeconds is 0 or truncated, expected a positive value", ErrMalformed)
-	}
-	return nil
 }
 
 // TickCommand is an encoded CommandTick. It must not be modified.

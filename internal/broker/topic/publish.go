@@ -18,6 +18,7 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	target.compute(&publish)
 	producer := s.producers.find(target.key, target.producerHash)
 	slot, record := s.topics.findHashed(publish.Topic, target.nameHash)
+	fenceKey := producerKey{publish.Fence.Producer, target.key.topicHash}
 
 	var lastCounter uint64
 	if producer != nil {
@@ -31,6 +32,8 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 			return wire.StatusAcknowledged, s.makeAcceptedPosition(creation, sequence)
 		}
 		return wire.StatusUnknown, wire.Position{}
+	case publish.Fence.LastCounter != 0 && s.getLastCounter(fenceKey) >= publish.Fence.LastCounter:
+		return wire.StatusTooOld, wire.Position{}
 	case publish.RetryAgeMillis > 0 && !s.remembersAttempts(time.Duration(publish.RetryAgeMillis)*time.Millisecond):
 		return wire.StatusUnknown, wire.Position{}
 	case publish.PreviousCounter > lastCounter:
@@ -46,19 +49,50 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
 	if producer == nil {
-		producer = s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), target.key)
-		principal := decodePublishPrincipal(&publish)
-		producer.principal = principal.Key
-		s.chargeRecord(principal, producerChargeBytes)
-		s.scheduleSweep(&s.producers.sweep, producerLifetime, target.key.topicHash)
+		producer = s.addProducer(target.key, &publish)
 	}
 	accepted := run{publish.Counter, record.chain.Sequence + 1, s.computeRunExpiry(producer, publish.RememberedSeconds), record.creation, 1}
+	s.recordRun(producer, accepted, min(publish.LowestCounter, publish.Counter))
+	if publish.Fence.FirstCounter != 0 {
+		s.raiseFence(fenceKey, &publish)
+	}
+	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// addProducer charges the record to the principal of publish.
+func (s *Shard) addProducer(key producerKey, publish *wire.PublishCommand) *producerRecord {
+	producer, principal := s.producers.add(s.config.Pool, s.producers.used.FindFirstClear(), key), decodePublishPrincipal(publish)
+	producer.principal = principal.Key
+	s.chargeRecord(principal, producerChargeBytes)
+	s.scheduleSweep(&s.producers.sweep, producerLifetime, key.topicHash)
+	return producer
+}
+
+func (s *Shard) recordRun(producer *producerRecord, accepted run, lowestCounter uint64) {
 	previousBytes := s.producers.countProducerBytes(producer)
-	s.producers.recordAccepted(producer, accepted, min(publish.LowestCounter, publish.Counter), s.now)
+	s.producers.recordAccepted(producer, accepted, lowestCounter, s.now)
 	if growthBytes := s.producers.countProducerBytes(producer) - previousBytes; growthBytes != 0 {
 		s.chargeRecord(fairshare.Principal{Key: producer.principal}, growthBytes)
 	}
-	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// getLastCounter returns 0 if key has no record.
+func (s *Shard) getLastCounter(key producerKey) uint64 {
+	if producer := s.producers.find(key, key.hash()); producer != nil {
+		return producer.latest.lastCounter
+	}
+	return 0
+}
+
+// raiseFence gives the producer of an accepted publish's fence a run without positions. It can move the other records.
+func (s *Shard) raiseFence(key producerKey, publish *wire.PublishCommand) {
+	producer := s.producers.find(key, key.hash())
+	if producer == nil && !s.producers.isFull() {
+		producer = s.addProducer(key, publish)
+	}
+	if producer != nil && producer.latest.lastCounter < publish.Fence.FirstCounter {
+		s.recordRun(producer, run{lastCounter: publish.Fence.FirstCounter, expiresAt: s.computeRunExpiry(producer, 0)}, 0)
+	}
 }
 
 // computeRunExpiry returns the expiry of the producer's next run. Expiries never decrease, because a record ends with its latest run.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -29,4 +31,14 @@ func TestUnreadRequestHasAnAgeAndShowsItsClose(t *testing.T) {
 		requireNoError(t, client.Close())
 		waitUntil(t, loop, func() bool { return server.HasPeerClosed() })
 	})
+}
+
+func TestRepeatedSynAckBoundsTheRoundTripWithoutASample(t *testing.T) {
+	for info, expected := range map[unix.TCPInfo]time.Duration{
+		{}: 0, {Rtt: 2000, Total_retrans: 2}: 2 * time.Millisecond, {Total_retrans: 1}: 3 * time.Second, {Total_retrans: 2}: 7 * time.Second,
+	} {
+		if actual := boundHandshakeRoundTrip(&info); actual != expected {
+			t.Errorf("round trip = %s with Rtt=%d and Total_retrans=%d, expected %s", actual, info.Rtt, info.Total_retrans, expected)
+		}
+	}
 }

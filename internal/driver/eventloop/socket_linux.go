@@ -84,7 +84,17 @@ func measureRequestAge(descriptor int) time.Duration {
 	if err != nil {
 		return 0
 	}
-	return time.Duration(info.Last_data_sent)*time.Millisecond + time.Duration(info.Rtt)*time.Microsecond
+	return time.Duration(info.Last_data_sent)*time.Millisecond + boundHandshakeRoundTrip(info)
+}
+
+// boundHandshakeRoundTrip covers a SYN-ACK that was repeated, after which the kernel has no sample without TCP timestamps.
+// It repeats one after 1, 3, 7 and so on seconds, so the client's answer preceded the next of those times.
+func boundHandshakeRoundTrip(info *unix.TCPInfo) time.Duration {
+	const maxRepetitionCount = 8
+	if info.Rtt == 0 && info.Total_retrans > 0 {
+		return time.Second<<(min(info.Total_retrans, maxRepetitionCount)+1) - time.Second
+	}
+	return time.Duration(info.Rtt) * time.Microsecond
 }
 
 func isEstablished(descriptor int) bool {

@@ -21,8 +21,7 @@ type Publish struct {
 	Publisher []byte
 	Headers   wire.Headers
 	Payload   []byte
-	// RememberedSeconds is that of wire.PublishCommand.
-	RememberedSeconds uint32
+	wire.PublishExtension
 }
 
 func (p *Publish) validate() error {
@@ -47,7 +46,7 @@ func (p *Publish) countVariableBytes() int {
 }
 
 func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
-	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, RememberedSeconds: p.RememberedSeconds}
+	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, PublishExtension: p.PublishExtension}
 	addRetryAge(&command.PublishHeader, p.TransitAge)
 	content := &wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
 	content.Flags &^= wire.PublishFingerprint

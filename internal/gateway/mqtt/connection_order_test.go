@@ -123,6 +123,35 @@ func TestPublishOfAPausedGatewayDoesNotFollowAReturnAfterAnAbsence(t *testing.T)
 	}
 }
 
+func TestPublishOfAPausedGatewayDoesNotFollowOneOfAnotherProducer(t *testing.T) {
+	makePublish := func(producerID, counter string) packets.Publish {
+		request := packets.Publish{Topic: "trip", Payload: []byte(counter), QoS: 1, PacketID: 9}
+		if producerID != "" {
+			request.Properties = makeUser("producer_id", producerID, "counter", counter)
+		}
+		return request
+	}
+	for _, producerIDs := range [][2]string{{"", "b"}, {"a", ""}, {"a", "b"}} {
+		t.Run(fmt.Sprintf("%q", producerIDs), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			rider, driver := c.connect(1, "rider"), c.connect(0, "driver")
+			rider.subscribe("trip")
+			driver.tryPublish(makePublish(producerIDs[0], "1"))
+			c.gateways[0].Pause()
+			driver.send(new(makePublish(producerIDs[0], "2")))
+			// The gateway reads that publish before its takeover notice.
+			for _, broker := range c.brokers {
+				c.world.Block(broker.Address, c.gateways[0].Address)
+				c.world.Schedule(100*time.Millisecond, func() { c.world.Unblock(broker.Address, c.gateways[0].Address) })
+			}
+			c.connect(1, "driver").tryPublish(makePublish(producerIDs[1], "3"))
+			c.gateways[0].Resume()
+			c.run(10 * time.Second)
+			rider.expectPayloads("1", "3")
+		})
+	}
+}
+
 func TestResumeInAFailoverWaitsForTheRelease(t *testing.T) {
 	for brokerIndex := range 3 {
 		for shard := range wire.ShardID(testShardCount) {

@@ -18,9 +18,6 @@ import (
 // maxReceiptCount is above the Receive Maximum, of which an MQTT 3.1.1 client does not learn.
 const maxReceiptCount = 4 * maxPendingAckCount
 
-// refusalLifetime exceeds the time for which a client sends new publishes without reading any answer.
-const refusalLifetime = producer.DefaultTimeout
-
 // receipt ties the packet identifier of a QoS 2 publish to its counter. A persistent session saves it
 // before the first attempt, so that another gateway repeats the publish with the same counter and the
 // shard recognizes the duplicate.
@@ -40,6 +37,10 @@ type receipt struct {
 	// isOrphaned means that the client may have discarded the publish, as after Session Present = 0. If not, it
 	// repeats it with the DUP flag.
 	isOrphaned bool
+	// isInherited (extended) keeps an orphaned receipt in the record: its shard was re-created, and its client was not told to discard it.
+	isInherited bool
+	// isLocal keeps a refusal out of the record (refusals.go).
+	isLocal bool
 	// isUnresolved means that this connection's producer has the publish.
 	isUnresolved bool
 }
@@ -78,7 +79,7 @@ func (c *connection) matchReceipt(request *packet.Publish, digest uint64) bool {
 	case known.isRefused() && (!request.Duplicate || c.version < packet.Version5):
 		c.removeReceipt(known)
 	case (known.digest == digest || known.digest == 0) && (request.Duplicate || !known.isOrphaned):
-		known.isOrphaned = false
+		known.isOrphaned, known.isInherited = false, false
 	case known.isUnresolved:
 		return false
 	default:
@@ -127,13 +128,30 @@ func (c *connection) answerRepetition(packetID uint16) bool {
 	if known == nil || !known.isPublished && !known.isRefused() {
 		return known != nil && known.isUnresolved
 	}
-	ack := &pendingAck{packetID: packetID, qos: 2, isDue: true, position: known.position}
+	c.answerFromReceipt(known, 2)
+	return true
+}
+
+func (c *connection) answerFromReceipt(known *receipt, qos uint8) {
+	ack := &pendingAck{packetID: known.packetID, qos: qos, isDue: true, position: known.position}
 	if known.isRefused() {
-		ack.refusal = packet.NewError(known.refusal, "the publish with packet identifier %d was refused on an earlier connection", packetID)
+		ack.refusal = packet.NewError(known.refusal, "the publish with packet identifier %d was refused on an earlier connection", known.packetID)
 	}
 	c.inbox.acks.Push(ack)
 	c.sendDueAcks()
-	return true
+}
+
+// dropOldReceipts follows a new publish. A client that still publishes has read the refusals of long ago, and has
+// sent the repetitions with which its connection began.
+func (c *connection) dropOldReceipts() (hasChangedRecord bool) {
+	unixMicro, age := c.server.clock.UnixMicro, c.getAge()
+	c.inbox.receipts = slices.DeleteFunc(c.inbox.receipts, func(next *receipt) bool {
+		isOldRefusal := next.isRefused() && age > refusalLifetime && unixMicro-next.unixMicro > refusalLifetime.Microseconds()
+		isDropped := isOldRefusal || next.isInherited && age > maxQueuedPublishDuration
+		hasChangedRecord = hasChangedRecord || isDropped && !next.isLocal
+		return isDropped
+	})
+	return hasChangedRecord
 }
 
 // reuseEarlierCounter makes message a retry if an earlier connection left its outcome open.
@@ -185,10 +203,8 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, dige
 	}
 	c.removeReceipt(added)
 	added = &receipt{packetID: packetID, unixMicro: c.server.clock.UnixMicro, digest: digest, isUnresolved: true}
-	// A client that still publishes has read the refusals of long ago.
-	inbox.receipts = append(slices.DeleteFunc(inbox.receipts, func(next *receipt) bool {
-		return next.isRefused() && added.unixMicro-next.unixMicro > refusalLifetime.Microseconds()
-	}), added)
+	c.dropOldReceipts()
+	inbox.receipts = append(inbox.receipts, added)
 	if !hasOwnCounter {
 		return added
 	}
@@ -206,28 +222,6 @@ func (c *connection) holdAttemptsUntilSaved() {
 		c.inbox.awaitedSaveCount--
 		c.sendAttempts()
 	})
-}
-
-// saveRefusal precedes the later publishes. If the client does not read the refusal, it repeats the publish, which
-// must not be stored after those.
-func (c *connection) saveRefusal(refused *pendingAck) {
-	if refused.receipt == nil || refused.isNamed || c.getStateLifetime() == 0 {
-		return
-	}
-	inbox, refusalCount := &c.inbox, 0
-	inbox.receipts = append(inbox.receipts, &receipt{
-		packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, digest: refused.receipt.digest, refusal: refused.refusal.Reason,
-	})
-	// A client has read all but its last maxPendingAckCount answers.
-	for _, next := range inbox.receipts {
-		if next.isRefused() {
-			refusalCount++
-		}
-	}
-	if refusalCount > maxPendingAckCount {
-		c.removeReceipt(inbox.receipts[slices.IndexFunc(inbox.receipts, (*receipt).isRefused)])
-	}
-	c.holdAttemptsUntilSaved()
 }
 
 // resolveReceipt keeps a receipt whose publish a retry can still resolve. StatusUnknown for a counter

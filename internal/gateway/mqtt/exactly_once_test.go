@@ -126,6 +126,27 @@ func TestQoS2RepetitionIsRecognizedWithAnInheritedSession(t *testing.T) {
 	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
 }
 
+func TestInheritedReceiptOutlastsABrokenConnection(t *testing.T) {
+	c := newWillCluster(t)
+	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	c.storeWithoutAnswer(fare, 3600)
+	c.recreateShards(0)
+	c.resume(1, c.clientID, withSession(3600)).closeSocket()
+	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
+}
+
+func TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow(t *testing.T) {
+	for expirySeconds, properties := range map[uint32]*packets.Properties{120: nil, 3600: makeUser("producer_id", "meter", "counter", "1")} {
+		t.Run(fmt.Sprint(expirySeconds), func(t *testing.T) {
+			c := newWillClusterWithRetention(t, 10*time.Minute)
+			fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1, Properties: properties}
+			c.storeWithoutAnswer(fare, expirySeconds)
+			c.run(215 * time.Second)
+			checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
+		})
+	}
+}
+
 func TestPublishesWithAndWithoutACounterKeepTheirOrder(t *testing.T) {
 	c := newWillCluster(t)
 	driver := c.connect(0, c.clientID)

@@ -116,6 +116,9 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 		c.refreshToken(&request)
 		return true, nil
 	}
+	if request.QoS == 1 && len(c.inbox.receipts) > 0 && c.repeatQoS1Refusal(&request) {
+		return true, nil
+	}
 	var digest uint64
 	if request.QoS == 2 {
 		digest = computeDigest(&request)
@@ -235,6 +238,9 @@ func (c *connection) addPublish(target *publisher, message *producer.Request, ac
 			c.inbox.addRepetition(message.Topic)
 		}
 	}
+	if isExactlyOnce || target == c.inbox.named {
+		c.saveLocalRefusals()
+	}
 	return true
 }
 
@@ -295,7 +301,7 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 		}
 	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
 		ack.isDue, ack.refusal = true, failure
-		c.saveRefusal(ack)
+		c.saveRefusal(ack, &outcome.Request)
 		return
 	}
 	c.sendDueAcks()

@@ -99,15 +99,30 @@ func (p *publisher) sendAttempts() {
 
 func (p *publisher) forward(tag ingress.Tag, publish *ingress.Publish) {
 	c, sink := p.connection, ingress.Sink(p)
-	if p == c.inbox.own && getPublishedQoS(publish.Flags) == 2 {
-		publish.RememberedSeconds = c.getRememberedSeconds()
-		if omitRetryAge(&publish.PublishHeader) {
-			sink = retrySink{p}
-		}
+	if c.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionRemembered {
+		publish.PublishExtension = p.buildExtension(publish.Flags)
+	}
+	if p == c.inbox.own && getPublishedQoS(publish.Flags) == 2 && omitRetryAge(&publish.PublishHeader) {
+		sink = retrySink{p}
 	}
 	if !c.server.gateway.Ingress.Publish(sink, tag, publish) {
 		p.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
 	}
+}
+
+func (p *publisher) buildExtension(flags wire.PublishFlags) (extension wire.PublishExtension) {
+	c := p.connection
+	if getPublishedQoS(flags) == 2 {
+		extension.RememberedSeconds = c.getRememberedSeconds()
+	}
+	if p == c.inbox.named {
+		// The shard keeps the position of each of these, since only the client knows which it may repeat.
+		extension.RememberedSeconds = min(extension.RememberedSeconds, uint32(c.server.gateway.Cluster.Retention/time.Second))
+		extension.Fence = wire.ConnectionFence{
+			Producer: c.session.producer, FirstCounter: c.inbox.lastCounter &^ (countersPerConnection - 1), LastCounter: c.inbox.lastCounter | (countersPerConnection - 1),
+		}
+	}
+	return extension
 }
 
 func (c *connection) handlePublisherTimers() {

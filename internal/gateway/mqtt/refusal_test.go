@@ -88,3 +88,43 @@ func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor(t *testing.T) {
+	const largeBytes = testTopicQuotaBytes / 16
+	for name, test := range map[string]struct {
+		successor packets.Publish
+		delay     time.Duration
+	}{
+		"pipelined at QoS 2": {packets.Publish{QoS: 2}, 0},
+		"later at QoS 2":     {packets.Publish{QoS: 2}, time.Second},
+		"with a counter":     {packets.Publish{QoS: 1, Properties: makeUser("producer_id", "driver", "counter", "1")}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			filler := c.connect(1, "filler")
+			for range 15 {
+				filler.publish("trip", string(make([]byte, largeBytes)))
+			}
+			rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(600))
+			rider.subscribe("trip")
+			refused, successor := packets.Publish{Topic: "trip", Payload: bytes.Repeat([]byte("1"), largeBytes), QoS: 1, PacketID: 1}, test.successor
+			successor.Topic, successor.Payload, successor.PacketID = "trip", []byte("2"), 2
+			driver.send(&refused)
+			c.run(test.delay)
+			driver.send(&successor)
+			c.waitUntil("store the successor", func() bool { return len(rider.received) > 0 })
+			c.gateways[0].Kill()
+			c.run(testRetention * 3 / 2)
+
+			driver, refused.Duplicate = c.resume(1, "driver", withSession(600)), true
+			driver.send(&refused)
+			checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, packets.PubackQuotaExceeded)
+			rider.expectPayloads("2")
+			// Without the DUP flag it is a new publish, and so is the repetition of that.
+			for _, refused.Duplicate = range []bool{false, true} {
+				driver.send(&refused)
+				checkEqual(t, "PUBACK reason of a new publish", expect[*packets.Puback](driver).ReasonCode, 0)
+			}
+		})
+	}
+}

@@ -30,7 +30,8 @@ type confirmation struct {
 	needsSubscribe bool
 	// hasReadConnack is set by a packet that followed the CONNACK, and hasHandledConnack by a SUBSCRIBE or by the end of that queue.
 	hasReadConnack, hasHandledConnack bool
-	lastPacketType                    packet.Type
+	// followsIdlePing is set by a PINGREQ whose PINGRESP follows the answers to all publishes, until the next packet.
+	followsIdlePing bool
 }
 
 // recordConfirmingPacket takes each valid packet after the CONNECT.
@@ -41,11 +42,12 @@ func (c *connection) recordConfirmingPacket(packetType packet.Type) {
 	}
 	wasConfirmable := c.canConfirmSession()
 	state.hasReadConnack = state.hasReadConnack || !c.mayPrecedeConnack(packetType)
-	// A second PINGREQ in a row shows that the client has read all answers, and has no more publishes queued.
-	isIdle := packetType == packet.TypePingreq && state.lastPacketType == packet.TypePingreq
-	hasLeftQueue := isIdle || packetType == packet.TypeDisconnect || c.getAge() > maxQueuedPublishDuration
+	// A second PINGREQ in a row shows that the client has read all earlier answers, and has no more publishes queued.
+	// A library that awaits an answer is still in its queue, whatever it sends.
+	isPing, isAnswered := packetType == packet.TypePingreq, c.inbox.acks.Len() == 0 && c.inbox.pendingReleaseCount == 0
+	hasLeftQueue := isPing && state.followsIdlePing || packetType == packet.TypeDisconnect && isAnswered || c.getAge() > maxQueuedPublishDuration
 	state.hasHandledConnack = state.hasHandledConnack || packetType == packet.TypeSubscribe || state.hasReadConnack && hasLeftQueue
-	state.lastPacketType = packetType
+	state.followsIdlePing = isPing && isAnswered
 	// A pending SUBSCRIBE has its own save.
 	if !wasConfirmable && c.canConfirmSession() {
 		c.saveSessionLazily()

@@ -149,6 +149,27 @@ func TestPingBehindAWaitingSubscribeConfirmsNoSession(t *testing.T) {
 	c.connect(1, clientID, withSession(60))
 }
 
+func TestPacketsBehindAnUnansweredPublishHideNoGap(t *testing.T) {
+	for name, requests := range map[string][]packets.Packet{"PINGREQs": {new(packets.Pingreq), new(packets.Pingreq)}, "DISCONNECT": {new(packets.Disconnect)}} {
+		t.Run(name, func(t *testing.T) {
+			c := newWillCluster(t)
+			driver := c.connect(0, c.clientID, withSession(60))
+			driver.subscribe("offers")
+			driver.closeSocket()
+			c.run(2 * time.Minute)
+			c.interruptWillShard(10 * time.Second)
+			driver = c.connect(0, c.clientID, withSession(60))
+			driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1})
+			for _, request := range requests {
+				c.run(time.Second)
+				driver.send(request)
+			}
+			c.run(15 * time.Second)
+			c.connect(1, c.clientID, withSession(60))
+		})
+	}
+}
+
 func TestEndedSessionDoesNotReturnAfterAGatewaysDeath(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	fare := &packets.Publish{Topic: "fares", Payload: []byte("12"), QoS: 2, PacketID: 1}

@@ -81,9 +81,10 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		hasState := c.subscriptions.countSubscriptions() > 0 || slices.ContainsFunc(record.receipts, func(next *receipt) bool { return !next.isOrphaned })
 		record.isResumable, record.isUnconfirmed = record.isResumable && hasState, !record.isResumable || !hasState
 	}
-	// The next connection could not tell these from the other receipts.
+	// The next connection could not tell these from the other receipts, or does not need them.
 	record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool {
-		return next.isOrphaned && !record.isUnconfirmed || next.isRefused() && !record.isExtended
+		isMarked := record.isUnconfirmed || next.isInherited && record.isExtended
+		return next.isOrphaned && !isMarked || next.isRefused() && !record.isExtended || next.isLocal
 	})
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
@@ -157,7 +158,7 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendBool(buffer, saved.isPublished)
 		if r.isExtended {
 			buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
-			buffer = append(buffer, byte(saved.refusal))
+			buffer = wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited)
 		}
 	}
 	return buffer
@@ -265,6 +266,8 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		saved := &receipt{packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool()}
 		if record.isExtended {
 			saved.digest, saved.position, saved.refusal = r.ReadUint64(), r.ReadPosition(), packet.Reason(r.ReadUint8())
+			saved.isInherited = r.ReadBool()
+			saved.isOrphaned = saved.isInherited
 		}
 		record.receipts = append(record.receipts, saved)
 	}

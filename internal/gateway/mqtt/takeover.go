@@ -44,7 +44,7 @@ func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionReco
 		// the DUP flag and its digest.
 		stored.receipts = slices.DeleteFunc(stored.receipts, func(next *receipt) bool { return next.digest == 0 })
 		for _, inherited := range stored.receipts {
-			inherited.isOrphaned, inherited.isPublished = true, false
+			inherited.isInherited, inherited.isOrphaned, inherited.isPublished = true, true, false
 		}
 	}
 	h.adoptSession(stored)

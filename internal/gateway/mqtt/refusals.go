@@ -1,0 +1,78 @@
+package mqtt
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
+)
+
+// A client that does not read a refusal repeats that publish and the later ones. One at QoS 2 or with a counter is not
+// stored again, so the refused publish must not be stored either: it would follow them. A session therefore keeps each
+// refusal as a receipt, and saves it before such a publish. One at QoS 1 stays local until then, so QoS 1 alone costs no save.
+
+// refusalLifetime exceeds the time for which a client sends new publishes without reading any answer.
+const refusalLifetime = producer.DefaultTimeout
+
+// computeQoS1Digest needs only what an outcome has, so that no accepted QoS 1 publish is hashed.
+func computeQoS1Digest(topic, payload []byte) uint64 {
+	return computeDigest(&packet.Publish{Topic: topic, Payload: payload})
+}
+
+// saveRefusal precedes the later attempts.
+func (c *connection) saveRefusal(refused *pendingAck, request *producer.Request) {
+	if refused.isNamed || c.getStateLifetime() == 0 {
+		return
+	}
+	added := &receipt{packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, refusal: refused.refusal.Reason, isLocal: true}
+	if refused.receipt != nil {
+		added.digest = refused.receipt.digest
+	} else {
+		added.digest = computeQoS1Digest(request.Topic, request.Payload)
+	}
+	inbox, refusalCount, hasSuccessor := &c.inbox, 0, false
+	inbox.receipts = append(inbox.receipts, added)
+	for _, next := range inbox.receipts {
+		hasSuccessor = hasSuccessor || next.isUnresolved
+		if next.isRefused() {
+			refusalCount++
+		}
+	}
+	// A client has read all but its last maxPendingAckCount answers.
+	if refusalCount > maxPendingAckCount {
+		c.removeReceipt(inbox.receipts[slices.IndexFunc(inbox.receipts, (*receipt).isRefused)])
+	}
+	if refused.qos == 2 || hasSuccessor {
+		c.saveLocalRefusals()
+	}
+}
+
+// saveLocalRefusals precedes the attempts of a publish at QoS 2 or with a counter.
+func (c *connection) saveLocalRefusals() {
+	needsSave := false
+	for _, next := range c.inbox.receipts {
+		needsSave, next.isLocal = needsSave || next.isLocal, false
+	}
+	if needsSave {
+		c.holdAttemptsUntilSaved()
+	}
+}
+
+// repeatQoS1Refusal reports whether request repeats a refused publish, and then answers it.
+func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
+	known, needsSave := c.findReceipt(request.PacketID), false
+	switch {
+	case known == nil || !known.isRefused():
+	case request.Duplicate && c.version == packet.Version5 && known.digest == computeQoS1Digest(request.Topic, request.Payload):
+		c.answerFromReceipt(known, 1)
+		return true
+	default:
+		c.removeReceipt(known)
+		needsSave = !known.isLocal
+	}
+	// A saved refusal must not answer the repetition of a new publish with its packet identifier.
+	if !request.Duplicate && c.dropOldReceipts() || needsSave {
+		c.holdAttemptsUntilSaved()
+	}
+	return false
+}

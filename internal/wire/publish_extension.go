@@ -1,0 +1,37 @@
+package wire
+
+import "fmt"
+
+// publishExtensionEscape is no valid size of a topic. In its place, a PublishExtension and then the topic follow.
+const publishExtensionEscape = 1<<16 - 1
+
+// PublishExtension has the fields of a PublishCommand that only a gateway sets. It is zero before VersionRemembered.
+type PublishExtension struct {
+	// RememberedSeconds makes the shard keep the publish's position for that long, for a lookup after MaxRetryAge.
+	RememberedSeconds uint32
+	Fence             ConnectionFence
+}
+
+// ConnectionFence orders a publish with those of its client's other connections, which may have other producers. Each
+// connection has its own range of the counters of Producer. The zero value is no fence.
+//
+// The shard answers StatusTooOld if Producer has reached LastCounter on the topic. Otherwise it raises Producer to FirstCounter.
+type ConnectionFence struct {
+	Producer, FirstCounter, LastCounter uint64
+}
+
+func (e *PublishExtension) appendExtension(buffer []byte) []byte {
+	buffer = AppendUint32(AppendUint16(buffer, publishExtensionEscape), e.RememberedSeconds)
+	return AppendUint64(AppendUint64(AppendUint64(buffer, e.Fence.Producer), e.Fence.FirstCounter), e.Fence.LastCounter)
+}
+
+// decodeExtended parses what follows publishExtensionEscape.
+func (c *PublishCommand) decodeExtended(rest []byte) error {
+	r := NewReader(rest)
+	c.RememberedSeconds, c.Fence = r.ReadUint32(), ConnectionFence{Producer: r.ReadUint64(), FirstCounter: r.ReadUint64(), LastCounter: r.ReadUint64()}
+	c.Topic, c.Content = r.ReadBytes16(), r.ReadRest()
+	if c.PublishExtension == (PublishExtension{}) {
+		return fmt.Errorf("%w publish command: its extension is zero or truncated", ErrMalformed)
+	}
+	return r.Finish("publish command")
+}
