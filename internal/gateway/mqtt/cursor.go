@@ -46,8 +46,11 @@ func (c *connection) convertToSpan(shard wire.ShardID, saved sessionCursor) wire
 	return wire.MakeEmptySpan(shard, cursor)
 }
 
-func (c sessionCursor) isProvisional() bool { return c.Epoch>>provisionalTimeShift != 0 }
+// hasProvisionalCursor is false for a topic, whose epoch always has an upper half.
+func (s *subscription) hasProvisionalCursor() bool {
+	return readsAllShards(s.filter) && slices.ContainsFunc(s.cursors, func(cursor sessionCursor) bool { return cursor.Epoch>>provisionalTimeShift != 0 })
+}
 
 func (r *sessionRecord) hasProvisionalCursor() bool {
-	return slices.ContainsFunc(r.subscriptions, func(saved *subscription) bool { return slices.ContainsFunc(saved.cursors, sessionCursor.isProvisional) })
+	return slices.ContainsFunc(r.subscriptions, (*subscription).hasProvisionalCursor)
 }

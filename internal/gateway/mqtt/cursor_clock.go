@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -53,6 +54,12 @@ func (c *connection) measureClockLag(stored *sessionRecord) time.Duration {
 	return clockLag
 }
 
+// awaitsClockReading reports whether a broker of stored is linked, and the link is too new to have had a heartbeat.
+func (c *connection) awaitsClockReading(stored *sessionRecord) bool {
+	isLinked := func(reading clockReading) bool { return c.server.gateway.Links.GetPeer(reading.node) != nil }
+	return slices.ContainsFunc(stored.clockReadings, isLinked) && c.measureClockLag(stored) == stream.Never
+}
+
 // shiftProvisionalCursors translates those of stored to this connection's getCursorTime. It only moves them back,
 // since an earlier start loses nothing.
 func (c *connection) shiftProvisionalCursors(stored *sessionRecord) {
@@ -64,6 +71,9 @@ func (c *connection) shiftProvisionalCursors(stored *sessionRecord) {
 		return
 	}
 	for _, saved := range stored.subscriptions {
+		if !saved.hasProvisionalCursor() {
+			continue
+		}
 		for index, cursor := range saved.cursors {
 			// Without its time, a provisional cursor starts at the oldest message. Any other cursor has no time.
 			saved.cursors[index].Epoch -= min(uint64(clockLag/time.Second)+1, cursor.Epoch>>provisionalTimeShift) << provisionalTimeShift

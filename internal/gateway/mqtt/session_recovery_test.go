@@ -270,3 +270,16 @@ func TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock(t *testing.T)
 func TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave(t *testing.T) {
 	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{replacesBrokers: true})), "[before during after]")
 }
+
+func TestTopicResumesOnAGatewayWithALaggingClock(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.gateways[1].StepWallClock(-20 * time.Second)
+	rider, driver := c.connect(0, "rider", withSession(600)), c.connect(0, "driver")
+	rider.subscribe("trip")
+	driver.publish("trip", "received")
+	rider.expectPayloads("received")
+	rider.closeSocket()
+	driver.publish("trip", "offline")
+	c.resume(1, "rider", withSession(600)).expectPayloads("offline")
+	c.resume(0, "rider", withSession(600))
+}

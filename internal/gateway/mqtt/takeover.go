@@ -96,6 +96,9 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	case mayBeSuperseded:
 		h.abort("claim the session from a later connection", wire.StatusConflict)
 		return
+	case h.awaitsClockReading(stored):
+		h.server.schedule(releaseTimeout/2, func() { h.readSession(true) })
+		return
 	}
 	h.predecessor = stored.getConnectionID()
 	if h.needsRelease(stored) && h.awaitRelease(stored) {
