@@ -12,6 +12,7 @@ import (
 )
 
 func TestLateConnectReplacesNoLaterConnection(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name string
 		// The client gives up after timeout, and its close arrives if isCloseSent.
@@ -69,6 +70,7 @@ func TestDelayedConnectReplacesAnEarlierConnection(t *testing.T) {
 }
 
 func TestPublishOfAPausedGatewayDoesNotFollowTheWill(t *testing.T) {
+	t.Parallel()
 	for name, publishWill := range map[string]func(c *cluster){
 		"lease ends":        func(c *cluster) { c.run(17 * time.Second) },
 		"client reconnects": func(c *cluster) { c.connect(1, "driver") },

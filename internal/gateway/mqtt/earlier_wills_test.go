@@ -10,6 +10,7 @@ import (
 )
 
 func TestInterruptedResumeLosesNoWill(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name      string
 		interrupt func(c *cluster, driver *client)
@@ -64,6 +65,7 @@ func TestWillThatOutlivesItsSessionPrecedesTheNextConnection(t *testing.T) {
 }
 
 func TestDisconnectWhileTheWillsShardIsUnreachable(t *testing.T) {
+	t.Parallel()
 	for name, act := range map[string]func(c *cluster, driver *client, clientID string){
 		"gateway dies after its close": func(c *cluster, driver *client, _ string) {
 			driver.expectPlainClose()

@@ -94,6 +94,7 @@ func TestRepeatedPublishesOfBothQoSKeepTheirOrder(t *testing.T) {
 
 // The first publish is too old for its counter and gets a new one, while the second may keep its own.
 func TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
 	clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
 	driver := c.connect(0, clientID, withSession(600))
@@ -136,6 +137,7 @@ func TestInheritedReceiptOutlastsABrokenConnection(t *testing.T) {
 }
 
 func TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow(t *testing.T) {
+	t.Parallel()
 	for expirySeconds, properties := range map[uint32]*packets.Properties{120: nil, 3600: makeUser("producer_id", "meter", "counter", "1")} {
 		t.Run(fmt.Sprint(expirySeconds), func(t *testing.T) {
 			c := newWillClusterWithRetention(t, 10*time.Minute)

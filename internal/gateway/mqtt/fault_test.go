@@ -146,6 +146,7 @@ func (c *cluster) injectFault(clients []*stockClient) {
 // TestSessionsSurviveFaults checks that subscribers miss nothing, that the log and the subscribers at
 // QoS 2 have each QoS 2 publish once, and that each QoS 1 publish is in order. The monitor reads the log afterwards.
 func TestSessionsSurviveFaults(t *testing.T) {
+	t.Parallel()
 	const messageCount = 400
 	topics := []string{"trip/qos1", "trip/qos2", "trip/qos2b"}
 	for seed := range uint64(*seedCount) {

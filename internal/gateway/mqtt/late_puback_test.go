@@ -32,6 +32,7 @@ func TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage(t *testing.T) {
 }
 
 func TestNextConnectionsNeverUseAnUnacknowledgedPacketID(t *testing.T) {
+	t.Parallel()
 	const messageCount = 35_000
 	for _, test := range []struct {
 		name    string

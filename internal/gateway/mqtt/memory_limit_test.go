@@ -10,6 +10,7 @@ import (
 )
 
 func TestSubscribeAtAFullGatewayClosesOnlyALightClient(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, gateway.Config{MemoryLimitBytes: 1})
 	makeFilters := func(first, count int) (filters []packets.SubOptions) {
 		for index := range count {

@@ -28,6 +28,7 @@ func checkSessionContinues(c *cluster, clientID string) {
 }
 
 func TestSessionIsPinnedAfterAnOutageAtItsDisconnect(t *testing.T) {
+	t.Parallel()
 	// The session's shard is on the first three brokers, and the topic's on the others.
 	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
 	clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
@@ -51,6 +52,7 @@ func TestSessionIsPinnedAfterAnOutageAtItsDisconnect(t *testing.T) {
 }
 
 func TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, gateway.Config{})
 	rider := c.connect(0, "rider", withSession(pinnedSessionSeconds))
 	rider.subscribe("trip")
@@ -95,10 +97,12 @@ func resumeWithoutPin(t *testing.T, topicCount int) (isEnded bool) {
 }
 
 func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
+	t.Parallel()
 	checkEqual(t, "the session is ended", resumeWithoutPin(t, 1), false)
 }
 
 func TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap(t *testing.T) {
+	t.Parallel()
 	isEnded := resumeWithoutPin(t, 5000)
 	knownbug.Expect(t, "K19", isEnded, "a session that has missed nothing is ended: %t", isEnded)
 }

@@ -14,6 +14,7 @@ import (
 )
 
 func TestOversizeGapNoticeEndsTheSession(t *testing.T) {
+	t.Parallel()
 	topic := "trip/" + strings.Repeat("x", 60)
 	for _, filter := range []string{topic, topic + "/#", "$share/g/" + topic} {
 		for name, missed := range map[string]string{"behind the window": "missed", "too large": strings.Repeat("x", 200)} {
@@ -78,6 +79,7 @@ func (c *client) collectRetained() (payloads string) {
 }
 
 func TestRetainedMessageIsSentIfItsLiveCopyHasExpired(t *testing.T) {
+	t.Parallel()
 	for name, isInterrupted := range map[string]bool{"same connection": false, "next connection": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})

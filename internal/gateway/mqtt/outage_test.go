@@ -49,6 +49,7 @@ func TestPublishesWaitOutAnOutageInOrder(t *testing.T) {
 }
 
 func TestQoS2RepetitionIsRecognizedAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	const expirySeconds = 3600
 	for _, test := range []struct{ outage, absence time.Duration }{
 		{outage: 150 * time.Second}, {absence: 170 * time.Second}, {outage: 10 * time.Minute, absence: 170 * time.Second},

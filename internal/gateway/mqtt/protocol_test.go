@@ -128,6 +128,7 @@ func TestNoLocalSkipsOwnMessages(t *testing.T) {
 }
 
 func TestRetainedMessagePrecedesLiveMessages(t *testing.T) {
+	t.Parallel()
 	for _, filter := range []string{"price/1", "price/+"} {
 		c := newCluster(t, 1, gateway.Config{})
 		pricing := c.connect(0, "pricing")

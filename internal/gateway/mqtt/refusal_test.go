@@ -12,6 +12,7 @@ import (
 )
 
 func TestUnresolvedQoS2RepetitionWaitsForBrokerMemory(t *testing.T) {
+	t.Parallel()
 	c := newClusterWithRetention(t, 1, gateway.Config{}, 6, 20*time.Second, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
 	clientID, filler := findClientID(0, ""), c.connect(1, findClientID(0, "filler"))
 	driver := c.connect(0, clientID, withSession(600))
@@ -37,6 +38,7 @@ func TestUnresolvedQoS2RepetitionWaitsForBrokerMemory(t *testing.T) {
 }
 
 func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
+	t.Parallel()
 	const largeBytes = testTopicQuotaBytes / 16
 	for _, test := range []struct {
 		qos        byte
@@ -90,6 +92,7 @@ func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
 }
 
 func TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor(t *testing.T) {
+	t.Parallel()
 	const largeBytes = testTopicQuotaBytes / 16
 	for name, test := range map[string]struct {
 		successor packets.Publish

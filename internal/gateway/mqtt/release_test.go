@@ -78,6 +78,7 @@ func TestQoS2ReleaseWaitsForEarlierQoS1Deliveries(t *testing.T) {
 }
 
 func TestQoS2IdentifierOfAnExpiredMessageIsReleased(t *testing.T) {
+	t.Parallel()
 	runAtQoS2(t, func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
 		driver.send(&packets.Publish{Topic: "trip/42", QoS: 2, PacketID: 1, Properties: &packets.Properties{MessageExpiry: new(uint32(1))}})
 		packetID := expect[*packets.Publish](rider).PacketID

@@ -171,6 +171,7 @@ func TestRetainedMessageIsRepeatedAfterTheGatewayDies(t *testing.T) {
 }
 
 func TestQoS0DeliveriesThatDidNotArriveFollowTheResume(t *testing.T) {
+	t.Parallel()
 	for _, filter := range []string{"trip/42", "trip/#"} {
 		// The larger count exceeds what a connection keeps in transit.
 		for _, count := range []int{3, 9000} {

@@ -45,6 +45,7 @@ func (c *client) deliverAtRelease(stored map[uint16][]string) *[]string {
 }
 
 func TestUnrepeatedQoS2DeliveryIsReleasedBeforeLaterMessages(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name    string
 		message packets.Publish

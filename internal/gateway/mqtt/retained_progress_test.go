@@ -11,6 +11,7 @@ import (
 )
 
 func TestShortConnectionsReceiveAllRetainedMessages(t *testing.T) {
+	t.Parallel()
 	const topicCount, countPerConnection = 100, 10
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {

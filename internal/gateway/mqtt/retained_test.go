@@ -57,6 +57,7 @@ func (c *client) retain(topic, payload string) {
 }
 
 func TestRetainedMessagesContinueLiveWithoutGapOrRepetition(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name                     string
 		topicCount, payloadBytes int

@@ -61,6 +61,7 @@ func (c *cluster) connectPipelined(request packets.Packet) {
 }
 
 func TestGapIsReportedUntilTheClientSubscribes(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(c *cluster){
 		"no connection for a minute": func(c *cluster) { c.run(time.Minute) },
 		"pipelined PUBLISH":          func(c *cluster) { c.connectPipelined(&packets.Publish{Topic: "location"}) },
@@ -90,6 +91,7 @@ func TestGapIsReportedUntilTheClientSubscribes(t *testing.T) {
 }
 
 func TestClientThatNoLongerSubscribesGetsItsSessionBack(t *testing.T) {
+	t.Parallel()
 	for name, act := range map[string]func(c *cluster, driver *client){
 		"DISCONNECT": func(_ *cluster, driver *client) { driver.send(new(packets.Disconnect)) },
 		"idle": func(_ *cluster, driver *client) {
@@ -150,6 +152,7 @@ func TestPingBehindAWaitingSubscribeConfirmsNoSession(t *testing.T) {
 }
 
 func TestPacketsBehindAnUnansweredPublishHideNoGap(t *testing.T) {
+	t.Parallel()
 	for name, requests := range map[string][]packets.Packet{"PINGREQs": {new(packets.Pingreq), new(packets.Pingreq)}, "DISCONNECT": {new(packets.Disconnect)}} {
 		t.Run(name, func(t *testing.T) {
 			c := newWillCluster(t)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestSessionOutlastsTheWindowWithIdleTopics(t *testing.T) {
+	t.Parallel()
 	for _, filter := range []string{"trip/42", "trip/+"} {
 		for name, interrupt := range map[string]func(c *cluster, rider *client){
 			"socket closes": func(_ *cluster, rider *client) { rider.closeSocket() },
@@ -44,6 +45,7 @@ func TestSessionOutlastsTheWindowWithIdleTopics(t *testing.T) {
 }
 
 func TestGapEndsTheSessionAfterItsRemainingMessages(t *testing.T) {
+	t.Parallel()
 	for _, filter := range []string{"trip/42", "trip/+"} {
 		c := newCluster(t, 1, gateway.Config{})
 		rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")

@@ -65,6 +65,7 @@ func (c *willCluster) repeatAndCountCopies(request *packets.Publish) int {
 }
 
 func TestQoS2RepetitionIsRecognizedWithinTheRetentionWindow(t *testing.T) {
+	t.Parallel()
 	c := newWillClusterWithRetention(t, 10*time.Minute)
 	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
 	c.storeWithoutAnswer(fare, 3600)
@@ -73,6 +74,7 @@ func TestQoS2RepetitionIsRecognizedWithinTheRetentionWindow(t *testing.T) {
 }
 
 func TestAnsweredQoS2PublishIsRecognizedAfterTheRetentionWindow(t *testing.T) {
+	t.Parallel()
 	c := newWillCluster(t)
 	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
 	driver := c.connect(0, c.clientID, withSession(3600))
@@ -85,6 +87,7 @@ func TestAnsweredQoS2PublishIsRecognizedAfterTheRetentionWindow(t *testing.T) {
 }
 
 func TestQoS2RepetitionIsRecognizedUntilTheSessionExpires(t *testing.T) {
+	t.Parallel()
 	c := newWillCluster(t)
 	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
 	c.storeWithoutAnswer(fare, 3600)
@@ -93,6 +96,7 @@ func TestQoS2RepetitionIsRecognizedUntilTheSessionExpires(t *testing.T) {
 }
 
 func TestSavedQoS2OutcomesFreeTheirProducerRecords(t *testing.T) {
+	t.Parallel()
 	countRemainingBytes := func(expirySeconds uint32) int64 {
 		n := newSingleNode(gateway.Config{})
 		conn := n.open()
@@ -110,6 +114,7 @@ func TestSavedQoS2OutcomesFreeTheirProducerRecords(t *testing.T) {
 }
 
 func TestRepeatedPublishIsStoredOnce(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name      string
 		qos       byte
@@ -193,10 +198,12 @@ func reconnectAfterExpiry(t *testing.T, otherCount int) (isSessionPresent bool) 
 }
 
 func TestExpiredSessionIsReportedAfterQueuedPublishes(t *testing.T) {
+	t.Parallel()
 	checkEqual(t, "Session Present", reconnectAfterExpiry(t, 10), false)
 }
 
 func TestExpiredSessionIsReportedAfterManyOthersHaveExpired(t *testing.T) {
+	t.Parallel()
 	isSessionPresent := reconnectAfterExpiry(t, 2048)
 	knownbug.Expect(t, "MQTT-2b", isSessionPresent, "Session Present = %t", isSessionPresent)
 }

@@ -46,6 +46,7 @@ func TestSessionResumesOnAnotherGateway(t *testing.T) {
 }
 
 func TestSessionEnds(t *testing.T) {
+	t.Parallel()
 	const limit = 3 * testRetention
 	c := newCluster(t, 1, gateway.Config{MaxSessionExpiry: limit})
 	rider, answer := c.tryConnect(0, "rider", withSession(3600))
@@ -110,6 +111,7 @@ func TestGapEndsTheSessionOrRepeatsItsNotice(t *testing.T) {
 }
 
 func TestWill(t *testing.T) {
+	t.Parallel()
 	reconnect := func(c *cluster) { c.tryConnect(1, "driver", withSession(60)) }
 	for _, test := range []struct {
 		name         string
@@ -264,6 +266,7 @@ func TestQoS2RepetitionIsRecognizedAfterLaterPublishes(t *testing.T) {
 }
 
 func TestOneSubjectCannotUseUpAShardsRecords(t *testing.T) {
+	t.Parallel()
 	verifier := &subjectVerifier{}
 	c := newCluster(t, 1, gateway.Config{Verifier: verifier})
 	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }

@@ -220,6 +220,7 @@ func TestDrainWaitsForTheAcknowledgmentOfASharedMessage(t *testing.T) {
 }
 
 func TestShareOfAMemberThatStopsReadingMoves(t *testing.T) {
+	t.Parallel()
 	for qos := range byte(2) {
 		c := newCluster(t, 1, gateway.Config{})
 		hung, healthy, publisher := c.connect(0, "hung"), c.connect(1, "healthy"), c.connect(0, "publisher")

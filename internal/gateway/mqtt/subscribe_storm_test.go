@@ -49,6 +49,7 @@ func TestSessionsPinTheirFiltersInTurn(t *testing.T) {
 }
 
 func TestRetainedMessagesThatAwaitASubscribeAreCharged(t *testing.T) {
+	t.Parallel()
 	const sessionCount, payloadBytes = 100, 512 << 10
 	n := newSingleNode(gateway.Config{})
 	payload := bytes.Repeat([]byte("z"), payloadBytes)

@@ -12,6 +12,7 @@ import (
 
 // The client stays backlogCount messages behind on one subscription, which is within the window.
 func TestBacklogOfOneSubscriptionStarvesNoOther(t *testing.T) {
+	t.Parallel()
 	// The gateway queues at most 256 KiB of one wildcard, which is 128 of these messages.
 	const payloadBytes, maxDeliveryCount = 2 << 10, 150
 	for _, backlogCount := range []int{50, 400} {

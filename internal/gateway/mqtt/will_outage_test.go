@@ -38,6 +38,7 @@ func (c *willCluster) interruptWillShard(duration time.Duration) {
 }
 
 func TestWillAfterAnOutageHasItsFullMessageExpiry(t *testing.T) {
+	t.Parallel()
 	for name, act := range map[string]func(c *willCluster, driver *client){
 		"outage while connected": func(c *willCluster, driver *client) {
 			c.interruptWillShard(20 * time.Second)
@@ -80,6 +81,7 @@ func TestWillAfterAnOutageHasItsFullMessageExpiry(t *testing.T) {
 }
 
 func TestWillPrecedesTheNextSessionAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name            string
 		outage          time.Duration
@@ -121,6 +123,7 @@ func TestWillPrecedesAConnectionRightAfterItsSessionsEnd(t *testing.T) {
 }
 
 func TestDisconnectInALongOutageCancelsTheWill(t *testing.T) {
+	t.Parallel()
 	c := newWillCluster(t)
 	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
 	c.interruptWillShard(5 * time.Minute)
