@@ -70,7 +70,7 @@ death. libmosquitto stores a repeated PUBLISH a second time and counts both agai
 | Save before the PUBLISH | `TestSessionsSurviveFaults`, 4 of 10 seeds |
 | Save before the PUBREL | The same, 9 of 10 |
 | Wait for earlier QoS 1 deliveries | `TestQoS2ReleaseWaitsForEarlierQoS1Deliveries` |
-| A PUBREC completes the QoS 0 deliveries before it | Nothing: it matters only with TLS or WebSocket framing, which the simulator lacks |
+| A PUBREC completes the QoS 0 deliveries before it | `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming`, whose socket counts the records as the kernel would |
 
 ### libmosquitto's second copies
 

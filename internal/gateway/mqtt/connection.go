@@ -48,6 +48,8 @@ type connection struct {
 	closeReason packet.Reason
 	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
+	// isSkippingPackets is set by skipUnreadPackets, and hasSkippedPacket by a packet since its last call.
+	isSkippingPackets, hasSkippedPacket bool
 	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts.
 	isCompletingDeliveries bool
 	// isClosing is set from HandleClose until the release of the session begins.
@@ -102,6 +104,10 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 	request, packetBytes, err := packet.Split(data, limitBytes)
 	if packetBytes == 0 {
 		return 0, err
+	}
+	if c.isSkippingPackets {
+		c.skipPacket(request)
+		return packetBytes, nil
 	}
 	isHandled, err := c.handlePacket(request)
 	if err == nil && c.phase == phaseConnected {

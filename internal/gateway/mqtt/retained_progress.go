@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/bitset"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -27,6 +28,8 @@ type retainedProgress struct {
 	byteCount   int32
 	// isFull is set once sent lacks a delivery, and so can take no later one.
 	isFull bool
+	// endedShards have had wire.AfterAllTopics added to sent.
+	endedShards bitset.Set
 }
 
 type shardTopic struct {
@@ -78,25 +81,49 @@ func decodeRetainedProgress(encoded wire.RetainedProgress) *retainedProgress {
 	return p
 }
 
-// recordRetainedDelivery returns the number of a wildcard's retained message. Only the extended format stores progress.
-func (s *subscription) recordRetainedDelivery(shard wire.ShardID, topic []byte) (number uint64) {
-	c := s.connection
-	if !c.isPersistent() || !c.server.writesExtendedSessions() && s.retainedProgress == nil {
-		return 0
+// ensureRetainedProgress returns nil if the session stores no progress. Only the extended format does.
+func (s *subscription) ensureRetainedProgress() *retainedProgress {
+	if !s.connection.isPersistent() {
+		return nil
 	}
-	if s.retainedProgress == nil {
+	if s.retainedProgress == nil && s.connection.server.writesExtendedSessions() {
 		s.retainedProgress = new(retainedProgress)
 	}
-	p, set := s.retainedProgress, &c.subscriptions
+	return s.retainedProgress
+}
+
+func (s *subscription) addSentTopic(added shardTopic) {
+	s.retainedProgress.sent.Push(added)
+	s.retainedProgress.byteCount += countProgressBytes(added.topic)
+	s.connection.subscriptions.progressBytes += countProgressBytes(added.topic)
+}
+
+// recordRetainedDelivery returns the number of a wildcard's retained message.
+func (s *subscription) recordRetainedDelivery(shard wire.ShardID, topic []byte) (number uint64) {
+	p, set := s.ensureRetainedProgress(), &s.connection.subscriptions
+	if p == nil {
+		return 0
+	}
 	number = p.firstNumber + uint64(p.sent.Len())
 	p.isFull = p.isFull || set.progressBytes >= min(maxRetainedProgressBytes, maxSavedSubscriptionBytes-set.savedBytes)
 	if !p.isFull {
-		added := shardTopic{shard, string(topic)}
-		p.sent.Push(added)
-		p.byteCount += countProgressBytes(added.topic)
-		set.progressBytes += countProgressBytes(added.topic)
+		s.addSentTopic(shardTopic{shard, string(topic)})
 	}
 	return number
+}
+
+// recordLiveDelivery ends the shard's progress if content is to be retained. A live message follows its shard's last
+// page, and a resume would list it again, since it then precedes the cursor. That end is valid even after isFull.
+func (s *subscription) recordLiveDelivery(shard wire.ShardID, encodedContent []byte) {
+	var content wire.Content
+	if !s.hasRetainedScan && s.retainedProgress == nil || content.Decode(encodedContent) != nil || content.Flags&wire.PublishRetain == 0 {
+		return
+	}
+	p, set := s.ensureRetainedProgress(), &s.connection.subscriptions
+	if p != nil && !p.endedShards.Contains(int(shard)) && set.progressBytes < maxSavedSubscriptionBytes-set.savedBytes {
+		p.endedShards.Add(int(shard))
+		s.addSentTopic(shardTopic{shard, wire.AfterAllTopics})
+	}
 }
 
 // resetRetainedProgress precedes a new scan. A delivery of the previous one can then only hold back its progress.

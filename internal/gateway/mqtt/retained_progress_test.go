@@ -59,3 +59,20 @@ func TestSubscribeRestartsTheRetainedMessagesOfAResumedSession(t *testing.T) {
 	c.gateways[0].Kill()
 	checkEqual(t, "retained messages", c.resume(1, "rider", withSession(60)).collectRetained(), "xx")
 }
+
+func TestResumedWildcardRepeatsNoLiveMessageAsRetained(t *testing.T) {
+	// The retained messages of shard 3 stay outstanding, while shard 0 delivers live ones.
+	c := newWillCluster(t)
+	c.interruptWillShard(10 * time.Second)
+	topic := findTopic("trip/", 0)
+	rider, driver := c.connect(0, c.clientID, withSession(600)), c.connect(1, findClientID(0, "driver"))
+	rider.subscribe("trip/+")
+	driver.tryPublish(packets.Publish{Topic: topic, Payload: []byte("1"), Retain: true})
+	driver.publish(topic, "2")
+	rider.expectPayloads("1", "2")
+	rider.closeSocket()
+	rider = c.resume(1, c.clientID, withSession(600))
+	c.run(15 * time.Second)
+	driver.publish(topic, "3")
+	rider.expectPayloads("3")
+}

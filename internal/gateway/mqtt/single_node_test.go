@@ -73,16 +73,17 @@ func (n *singleNode) run(duration time.Duration) {
 
 // memoryConn keeps the bytes that the server writes.
 type memoryConn struct {
-	node               *singleNode
-	handler            stream.Handler
-	written            []byte
-	isPaused, isClosed bool
+	node                *singleNode
+	handler             stream.Handler
+	written             []byte
+	isPaused, isClosed  bool
+	unacknowledgedBytes int
 }
 
 func (c *memoryConn) Buffer(int) []byte                      { return c.written }
 func (c *memoryConn) Commit(buffer []byte, _ stream.Urgency) { c.written = buffer }
 func (c *memoryConn) CountQueuedBytes() int                  { return 0 }
-func (c *memoryConn) CountUnacknowledgedBytes() int          { return 0 }
+func (c *memoryConn) CountUnacknowledgedBytes() int          { return c.unacknowledgedBytes }
 func (c *memoryConn) NotifyWhenDrained()                     {}
 func (c *memoryConn) SetReadPaused(isPaused bool)            { c.isPaused = isPaused }
 func (c *memoryConn) Close()                                 { c.isClosed = true }

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	paho311 "github.com/eclipse/paho.mqtt.golang"
+
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
@@ -29,8 +31,9 @@ type faultProxy struct {
 	// handleBreak, unless it is nil, replaces the loss of that packet. resetClient must be called once.
 	handleBreak func(forward, resetClient func())
 	// refusedCount is the number of connections to close after the break.
-	refusedCount int
-	isBroken     atomic.Bool
+	refusedCount  int
+	isBroken      atomic.Bool
+	acceptedCount atomic.Int32
 }
 
 // start returns a node that has only the proxy's MQTT address.
@@ -44,6 +47,7 @@ func (p *faultProxy) start(t *testing.T, gateway *devcluster.Node) *devcluster.N
 	})
 	running.Go(func() {
 		for clientSide, err := listener.AcceptTCP(); err == nil; clientSide, err = listener.AcceptTCP() {
+			p.acceptedCount.Add(1)
 			if p.isBroken.Load() && p.refusedCount > 0 {
 				p.refusedCount--
 				_ = clientSide.Close()
@@ -170,6 +174,33 @@ func TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect(t *testing.T) {
 		checkEqual(t, "messages", messages, "[0 1 2]")
 	}
 	knownbug.Expect(t, "K12", messages == "[0 1 1 2]", "the subscriber printed %s", messages)
+}
+
+func TestPahoGoReceivesOnceAfterALostPubrec(t *testing.T) {
+	t.Parallel()
+	gateway, proxy, payloads := startSingleNode(t), &faultProxy{packetType: packet.TypePubrec}, make(chan string, 8)
+	options := paho311.NewClientOptions().AddBroker("tcp://" + proxy.start(t, gateway).MQTTAddress).SetClientID("rider").SetCleanSession(false)
+	rider, service := paho311.NewClient(options), connectService(t, gateway)
+	defer rider.Disconnect(0)
+	waitForToken := func(token paho311.Token) {
+		receiveNext(t, token.Done())
+		requireNoError(t, token.Error())
+	}
+	waitForToken(rider.Connect())
+	waitForToken(rider.Subscribe("trip", 2, func(_ paho311.Client, message paho311.Message) { payloads <- string(message.Payload()) }))
+	for _, payload := range []string{"1", "2"} {
+		_, err := service.Publish(t.Context(), "trip", []byte(payload))
+		requireNoError(t, err)
+		checkEqual(t, "the client has reconnected", pollUntil(func() bool { return proxy.acceptedCount.Load() > 1 }), true)
+	}
+	var received string
+	for !strings.HasSuffix(received, "2") {
+		received += receiveNext(t, payloads)
+	}
+	if received != "112" {
+		checkEqual(t, "payloads", received, "12")
+	}
+	knownbug.Expect(t, "SES-9", received == "112", "the handler received %s", received)
 }
 
 // pahoTLSProgram prints each message. The roles "work" and "reply" then wait for the end of the input, and "reply" publishes.

@@ -367,6 +367,8 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	}
 	if message.IsRetained() {
 		next.kind, next.cursorBefore = kindRetained, sessionCursor{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
+	} else {
+		s.recordLiveDelivery(span.Shard, message.Content)
 	}
 	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.queueDelivery(next)

@@ -180,3 +180,19 @@ func TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic(t *testing.T) {
 	driver.tryPublish(packets.Publish{Topic: findTopic("trip/", 0), Payload: []byte("arrived"), Properties: makeUser("counter", "2")})
 	rider.expectPayloads("arrived")
 }
+
+func TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover(t *testing.T) {
+	c := newWillCluster(t)
+	willTopic := findTopic("status/", 0)
+	c.dispatch = c.connect(1, findClientID(0, "dispatch"))
+	c.dispatch.subscribe(willTopic)
+	driver := c.connect(0, c.clientID, withWill(willTopic, 0))
+	c.interruptWillShard(2 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1})
+	driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 2, Properties: makeUser("producer_id", "meter", "counter", "1")})
+	c.run(10 * time.Millisecond)
+	driver.send(new(packets.Disconnect))
+	c.connect(0, c.clientID)
+	c.run(30 * time.Second)
+	c.dispatch.expectPayloads()
+}
