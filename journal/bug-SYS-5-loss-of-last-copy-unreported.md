@@ -11,4 +11,4 @@ The estimate tested only the quorum, and a range that a backfill gave up was onl
 
 The estimate now has `incomplete_shard_count`. A replica reports a range that it has given up, and logs only the first. The loss itself is beyond f.
 
-`last_copy_lost.py` exits with 0 in both variants, as do their controls.
+`last_copy_lost.py` exits with 0 in both variants, as do their controls. The tests fail without the estimate, without the problem in `status`, and without the field of the report.

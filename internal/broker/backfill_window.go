@@ -18,8 +18,9 @@ const (
 	minBackfillWindowBytes = minBackfillRequestBytes
 	// maxBackfillWindowBytes carries 200 MB/s at a round trip of 40 ms.
 	maxBackfillWindowBytes = 8 << 20
-	// A window is divided into at least minWindowRequestCount requests, so that it uses several sources.
-	minWindowRequestCount = 4
+	// A window is divided into at least minWindowRequestCount requests, so that it uses several sources. The best
+	// recent rate exceeds the true one by up to one request per window, which would add to the queue.
+	minWindowRequestCount = 16
 
 	// Probes follow the wall clock, so that the brokers that share a bottleneck drain it together.
 	backfillProbeInterval = 2 * time.Second
@@ -34,7 +35,7 @@ const (
 var backfillPolicy = flow.Policy{
 	BaseSize: minBackfillWindowBytes, MaxSize: maxBackfillWindowBytes, QueueDelay: 10 * time.Millisecond,
 	// A longer round trip varies more.
-	RoundTripGain: 1.5, MaxRoundTrip: failover.MaxPause,
+	RoundTripGain: 1.3, MaxRoundTrip: failover.MaxPause,
 	// The limit matters when a probe is too short to drain the queue, and keeps the host from counting as slow.
 	RoundTripMemory: backfillProbeInterval, MaxRoundTripIncrease: failover.SlowRoundTrip / 4,
 	// The rate must outlast a probe.

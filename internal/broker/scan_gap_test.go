@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -131,5 +130,60 @@ func TestSearchForARemovedMatchEndsWhileARuleAdvances(t *testing.T) {
 		}
 		request.Cursor, request.Check = result.Range.GetEnd(), result.Check
 	}
-	knownbug.Expect(t, "K31", request.Cursor == start, "%d scans have moved the cursor from %v to %v", scanCount, start, request.Cursor)
+	if request.Cursor.Offset != state.GetEndOffset() {
+		t.Fatalf("%d scans have moved the cursor from %v to %v, expected offset %d", scanCount, start, request.Cursor, state.GetEndOffset())
+	}
+}
+
+// The first step visits the match's topic, and a rule or the window advances before the second.
+func TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		retention                   time.Duration
+		isMatchRemoved, isErasedNow bool
+	}{
+		{"rule keeps the match", wire.MinRuleRetention, false, true},
+		{"rule erases the match", wire.MinRuleRetention, true, true},
+		{"rule has yet to erase the match", wire.MinRuleRetention, true, false},
+		{"window keeps the match", time.Minute, false, true},
+		{"match expires", time.Minute, true, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			state, selector := newPurgedShard(), topic.Selector{Filter: []byte("rider/+")}
+			state.storeCursor(selector)
+			if test.retention < time.Minute {
+				state.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "+/location", Retention: test.retention}}}).Append(nil))
+			}
+			publishAt := func(halfRetentionCount int, names ...string) {
+				state.Apply(time.Duration(halfRetentionCount)*test.retention/2, wire.TickCommand)
+				for _, name := range names {
+					state.publish(name, 1)
+				}
+			}
+			var otherNames []string
+			for index := range 70_000 {
+				otherNames = append(otherNames, fmt.Sprint("trip/", index))
+			}
+			publishAt(0, "rider/location")
+			offset := state.GetEndOffset()
+			publishAt(0, "driver/location")
+			publishAt(1, "driver/location")
+			if test.isMatchRemoved {
+				publishAt(1, "rider/location")
+			}
+			publishAt(2, append([]string{"rider/location"}, otherNames...)...)
+
+			state.advanceTime(5 * test.retention / 4)
+			state.ContinueErasure(topic.ErasureStepBytes)
+			first := state.scanFrom(offset, selector, wire.RemovalCheck{})
+			state.advanceTime(7 * test.retention / 4)
+			if test.isErasedNow {
+				state.ContinueErasure(topic.ErasureStepBytes)
+			}
+			second := state.scanFrom(offset, selector, first.Check)
+			if !first.Check.IsPending() || second.Check.IsPending() || (second.Gap != wire.GapNone) != test.isMatchRemoved {
+				t.Fatalf("the checks are %+v and %+v with the gap %q, expected two steps and a gap: %t", first.Check, second.Check, second.Gap, test.isMatchRemoved)
+			}
+		})
+	}
 }

@@ -130,15 +130,18 @@ func (s *Store) FindOffset(chain *Chain, sequence, purgedOffset uint64) (offset 
 
 // FindLastOffsetBefore returns the offset of a topic's last message before end. It reads no message before end, so
 // those may be erased or expired. gap is wire.GapExpired if there is none, and wire.GapLost if its link is in a missing range.
-func (s *Store) FindLastOffsetBefore(chain *Chain, end uint64) (offset uint64, gap wire.GapReason) {
+// nextOffset is that of the topic's first message from end on, or EndOffset.
+func (s *Store) FindLastOffsetBefore(chain *Chain, end uint64) (offset, nextOffset uint64, gap wire.GapReason) {
 	switch messages, _, gap := s.findMessages(chain, 1, end); {
-	case gap == wire.GapNone || gap == wire.GapLost:
-		return 0, gap.Merge(wire.GapExpired)
+	case gap == wire.GapLost:
+		return 0, end, gap
 	case len(messages) == 0:
-		return chain.headOffset, wire.GapNone
+		return chain.headOffset, s.GetEndOffset(), wire.GapNone
+	case gap == wire.GapNone:
+		return 0, messages[len(messages)-1].offset, wire.GapExpired
 	default:
 		oldest := messages[len(messages)-1]
-		return oldest.offset - oldest.backDistance, wire.GapNone
+		return oldest.offset - oldest.backDistance, oldest.offset, wire.GapNone
 	}
 }
 

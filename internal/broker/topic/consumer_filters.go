@@ -147,10 +147,15 @@ func (s *Shard) checkNoMatchIsRemoved(pattern []byte) wire.Status {
 	if len(pattern) == 0 {
 		return wire.StatusAcknowledged
 	}
-	switch reason, check := s.FindRemovedMatch(Selector{Filter: pattern}, 0, 0); {
+	_, possible := s.summarizeRules(pattern, 0)
+	if possible == wire.GapNone {
+		return wire.StatusAcknowledged
+	}
+	// FindRemovedMatch would depend on this replica's searchProgress.
+	switch reason, nextSlot, _ := s.searchTopics(Selector{Filter: pattern}, 0, 0, possible); {
 	case reason == wire.GapLost && s.CountMissingBytes() > 0:
 		return wire.StatusBusy
-	case reason != wire.GapNone || check.IsPending():
+	case reason != wire.GapNone || nextSlot != wire.NoRemainingSlot:
 		return wire.StatusUnknown
 	}
 	return wire.StatusAcknowledged

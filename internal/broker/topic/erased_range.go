@@ -91,7 +91,7 @@ func (s *Shard) FindRemovedMatch(selector Selector, offset uint64, firstSlot int
 	if possible == wire.GapNone {
 		return wire.GapNone, check
 	}
-	reason, nextSlot := s.searchTopics(selector, offset, firstSlot, possible)
+	reason, nextSlot := s.continueSearch(selector, offset, firstSlot, possible)
 	if reason == wire.GapLost {
 		return reason, check
 	}
@@ -113,55 +113,57 @@ func (s *Shard) FindExpiredMatch(selector Selector, offset uint64, previous wire
 	if previous.RuleDigest == s.GetStartOffset() {
 		firstSlot = int(previous.NextSlot)
 	}
-	reason, nextSlot := s.searchTopics(selector, offset, firstSlot, wire.GapExpired)
+	reason, nextSlot := s.continueSearch(selector, offset, firstSlot, wire.GapExpired)
 	if nextSlot != wire.NoRemainingSlot {
 		check = wire.RemovalCheck{RuleDigest: s.GetStartOffset(), NextSlot: nextSlot}
 	}
 	return reason, check
 }
 
-// searchTopics is one step of FindRemovedMatch. It ends early once the reason is finalReason.
-func (s *Shard) searchTopics(selector Selector, offset uint64, firstSlot int, finalReason wire.GapReason) (reason wire.GapReason, nextSlot uint32) {
-	slot, isUndecided := s.topics.used.FindNext(firstSlot), false
+// searchTopics is one step of FindRemovedMatch. It ends early once the reason is finalReason. Without a reason, the
+// visited topics have no match in [offset, matchOffset).
+func (s *Shard) searchTopics(selector Selector, offset uint64, firstSlot int, finalReason wire.GapReason) (reason wire.GapReason, nextSlot uint32, matchOffset uint64) {
+	slot, isUndecided, matchOffset := s.topics.used.FindNext(firstSlot), false, s.GetEndOffset()
 	for visitCount := 0; slot >= 0 && reason != finalReason && visitCount < maxRemovalVisitCount; visitCount++ {
-		if removal := s.findRemovalInTopic(slot, selector, offset); removal == wire.GapLost {
+		if removal, nextOffset := s.findRemovalInTopic(slot, selector, offset); removal == wire.GapLost {
 			isUndecided = true
 		} else {
-			reason = reason.Merge(removal)
+			reason, matchOffset = reason.Merge(removal), min(matchOffset, nextOffset)
 		}
 		slot = s.topics.used.FindNext(slot + 1)
 	}
 	switch {
 	case reason == wire.GapNone && isUndecided:
-		return wire.GapLost, wire.NoRemainingSlot
+		return wire.GapLost, wire.NoRemainingSlot, offset
 	case reason == wire.GapNone && slot >= 0:
-		return reason, uint32(slot)
+		return reason, uint32(slot), matchOffset
 	}
-	return reason, wire.NoRemainingSlot
+	return reason, wire.NoRemainingSlot, matchOffset
 }
 
-// findRemovalInTopic is FindRemovedMatch for the topic in slot.
-func (s *Shard) findRemovalInTopic(slot int, selector Selector, offset uint64) wire.GapReason {
+// findRemovalInTopic is searchTopics for the topic in slot.
+func (s *Shard) findRemovalInTopic(slot int, selector Selector, offset uint64) (reason wire.GapReason, matchOffset uint64) {
 	record := s.topics.get(slot)
 	if record.chain.Sequence == 0 || record.chain.GetHeadOffset() < offset {
-		return wire.GapNone
+		return wire.GapNone, s.GetEndOffset()
 	}
 	name := s.topics.getName(slot, record)
 	if !selector.Matches(name) {
-		return wire.GapNone
+		return wire.GapNone, s.GetEndOffset()
 	}
 	removedOffset, reason := s.removals.findRemovedOffset(name)
 	if removedOffset <= s.GetStartOffset() {
 		removedOffset, reason = s.GetStartOffset(), wire.GapExpired
 	}
 	if removedOffset <= offset {
-		return wire.GapNone
+		return wire.GapNone, offset
 	}
-	switch lastOffset, gap := s.store.FindLastOffsetBefore(&record.chain, removedOffset); {
+	lastOffset, nextOffset, gap := s.store.FindLastOffsetBefore(&record.chain, removedOffset)
+	switch {
 	case gap == wire.GapLost:
-		return gap
+		return gap, offset
 	case gap == wire.GapNone && lastOffset >= offset:
-		return reason
+		return reason, offset
 	}
-	return wire.GapNone
+	return wire.GapNone, nextOffset
 }

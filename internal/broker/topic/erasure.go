@@ -115,6 +115,7 @@ func (s *Shard) eraseMessage(offset uint64) (nextOffset uint64, costBytes int) {
 	switch {
 	case message.Removal == wire.GapNone:
 	case s.erasesCompletely():
+		s.removals.rewindSearches(&message, int(stored.TopicSlot))
 		s.store.EraseMessage(&stored)
 	default:
 		s.store.EraseContent(&stored)

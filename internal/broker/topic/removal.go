@@ -40,6 +40,8 @@ type removalSet struct {
 	policyVersion uint64
 	// hasBackfilled is local, and means that removed messages may have arrived behind an erasedOffset.
 	hasBackfilled bool
+	// searches is local.
+	searches []searchProgress
 	// matches is scratch space.
 	matches []*removalRule
 }
@@ -72,8 +74,9 @@ func (s *removalSet) deleteRules(predicate func(rule *removalRule) bool) {
 	})
 }
 
-// deleteEndedRules deletes the rules that no longer advance, once their messages precede startOffset.
+// deleteEndedRules deletes the rules that no longer advance, once their messages precede startOffset, and the ended searches.
 func (s *removalSet) deleteEndedRules(startOffset uint64) {
+	s.deleteEndedSearches(startOffset)
 	s.deleteRules(func(rule *removalRule) bool { return rule.schedule.retention == 0 && rule.endOffset <= startOffset })
 }
 

@@ -42,7 +42,7 @@ func TestBackfillUsesTheFreeCapacityWithAShortQueue(t *testing.T) {
 				config.BrokerCount, config.ShardCount, config.TopicCount, config.ClientCount = 3, test.shardCount, 32, 1
 				config.Network.WindowBytes = 4 << 20
 			}
-			testScenario(t, configure, func(s *Simulation) {
+			scenario := func(s *Simulation) {
 				var removeCap func()
 				restarted := s.restartWithBackfill(byteCount, func(restarted *node) {
 					s.world.Conditions.Latency, s.world.Conditions.Jitter = test.latency, test.jitter
@@ -61,7 +61,10 @@ func TestBackfillUsesTheFreeCapacityWithAShortQueue(t *testing.T) {
 				}
 				removeCap()
 				s.world.Conditions = s.config.Network
-			})
+			}
+			testScenario(t, configure, scenario)
+			// At this seed, jitter makes the best recent rate exceed the link's.
+			t.Run("seed 49", func(t *testing.T) { testScenarioSeeds(t, 49, 49, configure, scenario) })
 		})
 	}
 }

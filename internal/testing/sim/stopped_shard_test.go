@@ -41,6 +41,9 @@ func TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp(t *testing.T) {
 			n.process.Pause()
 		}
 		stoppedCount := s.countStoppedTopics(5 * time.Second)
+		if 2*stoppedCount > len(s.topics) {
+			s.abortf("%d of %d topics accept no publish, expected at most half", stoppedCount, len(s.topics))
+		}
 		knownbug.Expect(t, "K26", stoppedCount > 0, "%d of %d topics accept no publish 5 s after one host has stopped", stoppedCount, len(s.topics))
 		for _, n := range failed {
 			n.process.Resume()
