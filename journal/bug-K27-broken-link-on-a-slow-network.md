@@ -1,15 +1,15 @@
-# K27: a broken link on a slow network and a crash stop shards
+# K27: a broken link on a slow network and a crash stopped shards
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` in `internal/testing/sim`
-- **Known issue:** If the link between two brokers breaks while their other round trips exceed 100 ms, and a third replica crashes within 30 s, the shard stops until that link works again. A replica for which no broker has room is not rebuilt.
+- **Change:** A broken link between two brokers is repaired after 2 s also if the hosts are up to 400 ms apart. It needs both brokers upgraded and no `finalize`.
 
-From the project's earlier records. In the simulator, at a round trip of 140 ms, no topic of the shard accepted a publish 5 s after the crash. Nothing is lost. It was not run on real processes.
+From the project's earlier records. In the simulator, at a round trip of 140 ms, a third replica crashed 10 s after the break, and no topic of the shard accepted a publish 5 s later. It was not run on real processes.
 
-The two remaining replicas cannot reach each other, so they are no majority. The catalog would have replaced one of them after 2 s, but waits 30 s if slow links may explain the break.
+The catalog replaces one end of a broken link after 2 s, but waits 30 s if queues may explain the break. A broker took every round trip above 100 ms for a queue. It now subtracts the host's shortest round trip,
+as the detection of congestion does. The test passes with 40 seeds.
 
-**Tried:** the short delay regardless of round trips. The test's case then passed, as did the simulator's congestion, overload and slow-node scenarios at their default seeds. It was not kept. The long delay
-exists because an overloaded fleet of 24 machines marked live brokers down ([repair-memory.md](repair-memory.md)), which the simulator evidently does not show, and no such fleet was available to check.
-A crash within the short delay would still stop the shard; only a relay for replication between brokers would cover that.
+An earlier attempt used the short delay regardless of round trips. It was not kept, because an overloaded fleet of 24 machines had marked live brokers down ([repair-memory.md](repair-memory.md)). Hosts of one region have almost no distance, so
+this fix leaves that case as it is.
 
-A replica without room is a lack of memory, as in [K26](bug-K26-small-broker-falls-behind.md).
+Until its repair, a broken link still counts as one of the f failures, as the guarantees say. A replica without room is [K26](bug-K26-small-broker-falls-behind.md).

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` in `internal/gateway/mqtt`
-- **Known issue:** If more than f replicas of a shard fail, a retained message, session, checkpoint or idempotency key can lack the writes that no survivor had applied, normally those of the last 20 ms.
+- **Known issue:** If more than f replicas of a shard fail, a retained message, session, checkpoint or idempotency key can lack the writes that the survivors cannot prove committed, normally those of the last 20 ms.
 
 From the project's earlier records. It was reproduced in the deterministic harness, and not on real processes.
 
@@ -10,7 +10,9 @@ From the project's earlier records. It was reproduced in the deterministic harne
 
 A write is acknowledged once f + 1 replicas have it in memory. If exactly those fail, no copy is left. Waiting for all replicas would stop a shard at its first failure, and the disk is off the delivery path.
 
-## Why a survivor's unapplied entries stay unused
+## A survivor's unapplied entries
 
-They would narrow the loss when the survivor has the write. But it cannot tell an entry that was committed from one that a later leader has replaced. Applying a replaced one would give a retained message a position
-that another message had, or deliver a publish whose retry was refused. Both promises hold beyond f today. This was not built.
+Those that are provably committed are now applied: [K9b](bug-K9b-committed-entries-unused.md). The others stay unused.
+
+With three replicas, a follower applies an entry as it stores it, so only a surviving leader has such entries. It cannot tell two histories apart: a follower has acknowledged the entry, or both followers
+have elected another leader and replaced it. Applying a replaced one would give a message a position that another one had. That promise holds beyond f today.

@@ -113,3 +113,13 @@ func TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge(t *testing.T) {
 		t.Fatalf("the route has the replicas %v and the holders are %q, expected broker 2 in both", f.routes[0].Replicas, holderNames)
 	}
 }
+
+func TestRestartedSurvivorLeavesTheRoute(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.brokers[1].Kill()
+	f.table.Directory = wire.Directory{Version: f.table.Directory.Version + 1, Brokers: slices.Delete(slices.Clone(f.table.Directory.Brokers), 1, 2)}
+	f.publishTable()
+	if replicas := f.routes[0].Replicas; !slices.Equal(replicas, []wire.NodeID{1, 3, 4}) {
+		t.Fatalf("the route has the replicas %v, expected only the members", replicas)
+	}
+}

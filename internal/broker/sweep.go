@@ -61,6 +61,7 @@ func (s *shard) maintain() {
 		s.HandleGroupChange()
 		return
 	}
+	// The end of a survivor or of its messages is no change of the group.
 	if s.route.HasArchives || s.offer.HasArchives {
 		s.updateRoute()
 		s.updateOffer()

@@ -31,7 +31,7 @@ func (b *Broker) hasFastLinks() bool {
 	for peer := range b.links.ListPeers() {
 		if peer.Info.Roles.Has(wire.RoleBroker) && peer.Info.Machine != machine {
 			sessionCount++
-			if peer.EstimateRoundTrip() > failover.SlowRoundTrip {
+			if peer.EstimateRoundTrip()-peer.GetDistance() > failover.SlowRoundTrip {
 				slowCount++
 			}
 		}

@@ -26,6 +26,8 @@ type election struct {
 	lostLeader wire.MemberID
 	// lostLeaderAt is when this member lost it.
 	lostLeaderAt time.Duration
+	// termLeader is the leader of the current term, once this member has been in contact with it.
+	termLeader wire.MemberID
 	// deferred is a pre-vote that arrived while this member still had a leader. It is answered when
 	// the leader is lost, since the candidate often notices the same failure a moment earlier.
 	deferred ballot
@@ -60,7 +62,7 @@ func (g *Group) enterTerm(term uint64) {
 	if term <= g.term {
 		invariant.Panicf("shard %d: term=%d does not follow term=%d", g.shard, term, g.term)
 	}
-	g.term, g.election.votedFor = term, 0
+	g.term, g.election.votedFor, g.election.termLeader = term, 0, 0
 	g.following.matchIndex = g.commitIndex
 }
 
@@ -69,7 +71,7 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 		g.election.lostLeader, g.election.lostLeaderAt = g.leader.ID, g.set.clock.Now
 	}
 	if leader.ID != 0 {
-		g.election.timeout = 0
+		g.election.timeout, g.election.termLeader = 0, leader.ID
 		g.startLeaderGrace()
 	}
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()

@@ -146,6 +146,9 @@ func (g *Group) Update(record *assignment.Shard) (isChanged bool) {
 	switch {
 	case record.Fenced:
 		g.fence()
+		if record.CommittedIndex > g.commitIndex && g.log.contains(record.CommittedIndex, record.CommittedTerm) {
+			g.commitThrough(record.CommittedIndex)
+		}
 	case isChanged && g.role == roleLeader:
 		g.updateFollowers()
 	}
@@ -172,6 +175,7 @@ func (g *Group) BuildReport() assignment.ReplicaReport {
 	if g.leader.ID == 0 {
 		report.LastTerm, report.LastIndex = g.log.lastTerm, g.log.lastIndex
 		report.FloorTerm, report.FloorIndex = g.voteFloor.term, g.voteFloor.index
+		report.LostLeader = g.election.termLeader
 	}
 	if g.role == roleLeader {
 		report.Converged = g.isConfigurationCommitted() && !latest.isJoint()

@@ -55,6 +55,10 @@ type Shard struct {
 	TargetVersion uint64 `json:"target_version"`
 	// Fenced orders every member to refuse this generation permanently. Fenced replicas serve reads.
 	Fenced bool `json:"fenced,omitempty"`
+	// CommittedTerm and CommittedIndex name the last entry that the reports before the fence prove committed, which
+	// no member may have known. They need VersionProvenCommit.
+	CommittedTerm  uint64 `json:"committed_term,omitempty"`
+	CommittedIndex uint64 `json:"committed_index,omitempty"`
 	// Survivors are the brokers that were fenced in the previous generation, and that one's survivors if it was still
 	// inheriting. They serve its messages until the retention window has passed.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
@@ -71,6 +75,9 @@ type Shard struct {
 
 // VersionEarlierSurvivors adds Shard.EarlierSurvivors and Shard.HasInherited.
 const VersionEarlierSurvivors = 5
+
+// VersionProvenCommit adds Shard.CommittedTerm and Shard.CommittedIndex.
+const VersionProvenCommit = 5
 
 // ListArchiveHolders returns the brokers that may have messages of earlier generations, in a new slice.
 func (s *Shard) ListArchiveHolders() []wire.NodeID {
@@ -133,6 +140,8 @@ type ReplicaReport struct {
 	// FloorTerm and FloorIndex are set likewise. The replica votes for no log that ends before that entry, its own included.
 	FloorTerm  uint64 `json:"floor_term,omitempty"`
 	FloorIndex uint64 `json:"floor_index,omitempty"`
+	// LostLeader is set likewise, if this replica was in contact with the leader of Term. The previous release never sets it.
+	LostLeader wire.MemberID `json:"lost_leader,omitempty"`
 	// Voters and OldVoters are the replica's latest configuration. Voters is empty on a learner that
 	// has no state yet, and OldVoters is empty unless the configuration is joint.
 	Voters    []wire.MemberID `json:"voters,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -164,6 +165,25 @@ func TestReadinessNeedsACatalogThatCanLoseAVoter(t *testing.T) {
 	checkEqual(t, "ready", c.getView().CheckReady(c.brokers[0].Info.ID), nil)
 	c.kill(c.brokers[1:]...)
 	checkEqual(t, "catalog available with only its leader", c.getStatus().Catalog.Available, false)
+}
+
+func TestFailedDiskPreventsAStopButNotReadiness(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	c.editReport = func(broker *testBroker, report *assignment.Report) {
+		if broker == c.brokers[2] {
+			report.DiskError = "no space left on device"
+		}
+	}
+	c.step()
+	voters := []uint64{c.brokers[0].DirectoryID, c.brokers[1].DirectoryID, c.brokers[2].DirectoryID}
+	c.controller.SetVoters(voters[0], voters)
+	for _, broker := range c.brokers[:2] {
+		c.controller.HandleVoterDigest(broker.Info.ID, DigestVoters(voters))
+	}
+	for _, broker := range c.brokers {
+		checkEqual(t, "ready", c.getView().CheckReady(broker.Info.ID), nil)
+	}
+	checkEqual(t, "safe to stop", c.getView().CheckRestart("broker-0").Safe, false)
 }
 
 func TestLeadershipTransferBetweenReportsIsNoOutage(t *testing.T) {

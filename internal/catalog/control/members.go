@@ -29,6 +29,7 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 		case shard.Fenced:
 		case view.isQuorumImpossible(id):
 			shard.Fenced = true
+			shard.CommittedTerm, shard.CommittedIndex = view.findProvenCommit(id)
 			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 		case view.isInheritanceEndUnrecorded(id) && canDelete:
 			shard.HasInherited, c.nextDeletionUptime = true, c.uptime+deletionInterval
@@ -112,6 +113,26 @@ func (v *View) isElectable(id wire.ShardID, candidate *assignment.ReplicaReport)
 			return hasReached(voter.LastTerm, voter.LastIndex) && hasReached(voter.FloorTerm, voter.FloorIndex)
 		}
 	})
+}
+
+// findProvenCommit returns the last entry that a quorum has stored in the entry's own term, by the reports of a shard
+// without a leader. That term's leader counts although it is gone, since the entry came from its log.
+func (v *View) findProvenCommit(id wire.ShardID) (term, index uint64) {
+	if v.state.GetFinalizedVersion() < assignment.VersionProvenCommit {
+		return 0, 0
+	}
+	shard := &v.state.Shards[id]
+	for _, member := range shard.Members {
+		// The configuration that governs an entry is known only for the last one of a log.
+		last := v.findReplica(id, member)
+		if last != nil && last.LastTerm == last.Term && last.LastIndex > index && hasQuorum(shard, last, func(voter wire.Member) bool {
+			holder := v.findReplica(id, voter)
+			return voter.ID == last.LostLeader || holder != nil && holder.Term == last.Term && holder.LastTerm == last.Term && holder.LastIndex >= last.LastIndex
+		}) {
+			term, index = last.LastTerm, last.LastIndex
+		}
+	}
+	return term, index
 }
 
 // isConverged reports whether leader has committed the shard's current target.

@@ -49,7 +49,11 @@ func (v *View) checkFailureTolerance() error {
 	if v.hasPendingTargets {
 		return errors.New("a rebalance is about to start")
 	}
-	liveCount := v.countLiveVoters(func(*Broker) bool { return false })
+	// No wait repairs a disk, and an unready host gets no clients. CheckStop refuses the next stop instead.
+	liveCount := v.countLiveVoters(func(*Broker) bool { return false }) + countMatches(v.voters, func(voter uint64) bool {
+		broker := v.state.FindBrokerByDirectory(voter)
+		return broker != nil && v.IsLive(broker.Info.ID) && !v.canVote(broker)
+	})
 	canTolerateFailure := len(v.voters) >= minVoterCount || v.state.countIncludedMachines() >= minVoterCount
 	if len(v.voters) > 0 && canTolerateFailure && !isMajority(liveCount-1, len(v.voters)) {
 		return fmt.Errorf("the catalog has %d voters, of which %d are running and up to date, so it cannot lose one", len(v.voters), liveCount)

@@ -172,6 +172,14 @@ func (m *Manager) findHost(peer *Peer) *host {
 	return h
 }
 
+// GetDistance returns the part of a round trip to a broker on another machine that is no queue, and otherwise 0.
+func (p *Peer) GetDistance() time.Duration {
+	if p.liveness.host == nil {
+		return 0
+	}
+	return min(p.liveness.host.distance, p.liveness.delay.minRoundTrip)
+}
+
 // accumulateEvidence returns the time for which a condition has held, up to limit, after one more tick.
 func accumulateEvidence(evidence time.Duration, isConditionMet bool, tickInterval, limit time.Duration) time.Duration {
 	if isConditionMet {

@@ -65,8 +65,9 @@ func TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork(t *testing.T) {
 			s.abortf("%s has left the group, whose links to it work", members[0].info.Name)
 		}
 		members[0].crash(false)
-		stoppedCount := s.countStoppedTopics(5 * time.Second)
-		knownbug.Expect(t, "K27", stoppedCount > 0, "%d of %d topics accept no publish 5 s after the crash", stoppedCount, len(s.topics))
+		if stoppedCount := s.countStoppedTopics(5 * time.Second); stoppedCount > 0 {
+			s.abortf("%d of %d topics accept no publish 5 s after the crash", stoppedCount, len(s.topics))
+		}
 		heal()
 		members[0].start()
 	})
