@@ -150,7 +150,7 @@ func (s *clusterInspection) buildView(state *control.State) (*control.View, erro
 // have been paused, so a status comes from the leader if there is one.
 func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 	isStatusQuery := q.Operation == operationStatus || q.Operation == operationCachedStatus
-	if current := a.getSession(); isStatusQuery && current != nil {
+	if current := a.getSession(); isStatusQuery && current != nil && !q.IsLeaderSuspected {
 		if status := a.fetchLeaderStatus(ctx, current.leaderAddress, q); status != nil {
 			return status, nil
 		}

@@ -55,12 +55,20 @@ type query struct {
 	Node          wire.NodeID        `json:"node,omitempty"`
 	DryRun        bool               `json:"dry_run,omitempty"`
 	RetentionRule wire.RetentionRule `json:"retention_rule,omitzero"`
+	// IsLeaderSuspected makes a broker inspect the others at once, instead of waiting for its session's leader first.
+	IsLeaderSuspected bool `json:"leader_suspected,omitempty"`
 }
 
 // GetStatus returns the cluster's status from reports built after the call. Without a catalog leader,
 // it asks the brokers directly.
 func (a *Agent) GetStatus(ctx context.Context) (*control.Status, error) {
-	return a.queryStatus(ctx, operationStatus)
+	return a.queryStatus(ctx, query{Operation: operationStatus})
+}
+
+// GetStatusFromBrokers is GetCachedStatus for a leader that may hang. It asks every broker first, and the leader only if that
+// has answered within requestTimeout.
+func (a *Agent) GetStatusFromBrokers(ctx context.Context) (*control.Status, error) {
+	return a.queryStatus(ctx, query{Operation: operationCachedStatus, IsLeaderSuspected: true})
 }
 
 // GetCachedStatus is GetStatus from the periodic reports, which are a few seconds old at most. The caller
@@ -80,7 +88,7 @@ func (a *Agent) GetCachedStatus(ctx context.Context) (*control.Status, error) {
 		lifetime = max(lifetime, time.Duration(brokerCount)*time.Second/20)
 	}
 	if a.cachedStatus == nil || time.Since(a.cachedStatusAt) > lifetime {
-		status, err := a.queryStatus(ctx, operationCachedStatus)
+		status, err := a.queryStatus(ctx, query{Operation: operationCachedStatus})
 		if err != nil {
 			return nil, err
 		}
@@ -89,9 +97,9 @@ func (a *Agent) GetCachedStatus(ctx context.Context) (*control.Status, error) {
 	return a.cachedStatus, nil
 }
 
-func (a *Agent) queryStatus(ctx context.Context, kind operation) (*control.Status, error) {
+func (a *Agent) queryStatus(ctx context.Context, q query) (*control.Status, error) {
 	status := &control.Status{}
-	if err := a.queryAnyBroker(ctx, query{Operation: kind}, status); err != nil {
+	if err := a.queryAnyBroker(ctx, q, status); err != nil {
 		return nil, err
 	}
 	// After a rebuild of the catalog, a leader of the previous release briefly reports an earlier version.
@@ -172,6 +180,9 @@ func retryQuery(ctx context.Context, send func() error, transientErrors ...error
 
 // queryAnyBroker asks the leader or, failing that, any broker.
 func (a *Agent) queryAnyBroker(ctx context.Context, q query, body any) error {
+	if q.IsLeaderSuspected {
+		return a.queryWithoutLeader(ctx, q, body)
+	}
 	if err := a.queryLeader(ctx, q, body); !errors.Is(err, errNoLeader) {
 		return err
 	}

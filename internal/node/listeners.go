@@ -124,7 +124,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	registry.MustRegister(credentialCollector{n}, consumerCollector{n})
 	config := admin.Config{
 		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Services: services,
-		GetOverview: admin.NewOverviewSource(topology), GetHealth: topology.GetHealth,
+		GetOverview: admin.NewOverviewSource(topology, n.agent.GetStatusFromBrokers), GetHealth: topology.GetHealth,
 	}
 	listener := n.adminListener
 	if n.credentials.ClientTLS != nil {

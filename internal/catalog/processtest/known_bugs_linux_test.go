@@ -7,11 +7,9 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
@@ -74,23 +72,6 @@ func TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "K3", !isDelivered, "the message that was acknowledged at %s is delivered: %t", acknowledged, isDelivered)
-}
-
-func TestFirstOverviewWaitsForAHungCatalogLeader(t *testing.T) {
-	// The dashboard shows "No data" after this time.
-	const dashboardTimeout = 2500 * time.Millisecond
-	c := startProcesses(t, devcluster.Options{Brokers: 3})
-	leader := c.FindNode(c.waitUntilSettled().Catalog.Leader)
-	// The gateway's cached status must expire, which nothing shows.
-	time.Sleep(time.Second)
-	c.check(leader.Pause())
-	startedAt := time.Now()
-	for _, err := c.FindNode("gateway-0").FetchAdminPath(c.ctx, admin.OverviewPath); err != nil; {
-		c.check(c.ctx.Err())
-		_, err = c.FindNode("gateway-0").FetchAdminPath(c.ctx, admin.OverviewPath)
-	}
-	duration := time.Since(startedAt)
-	knownbug.ExpectAtTimes(t, "K56", duration > dashboardTimeout, "the first overview took %s", duration)
 }
 
 func tryCommand(t *testing.T, arguments ...string) error {

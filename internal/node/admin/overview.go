@@ -139,8 +139,8 @@ func shareCalls[T any](compute func(context.Context) (T, error)) func(context.Co
 	}
 }
 
-// withRecentFallback returns a getStatus that falls back to its previous result. A slow call continues in the background.
-func withRecentFallback(getStatus func(context.Context) (*control.Status, error)) func(context.Context) (*control.Status, error) {
+// withRecentFallback returns a getStatus that falls back to its previous result, or else to getFromBrokers. A slow call continues in the background.
+func withRecentFallback(getStatus, getFromBrokers func(context.Context) (*control.Status, error)) func(context.Context) (*control.Status, error) {
 	type result struct {
 		status     *control.Status
 		err        error
@@ -158,7 +158,17 @@ func withRecentFallback(getStatus func(context.Context) (*control.Status, error)
 		case <-refreshed:
 		case <-time.After(statusWait):
 			if previous := latest.Load(); previous == nil || previous.err != nil || time.Since(previous.receivedAt) > maxStatusAge {
-				<-refreshed
+				inspected := make(chan struct{})
+				go func() {
+					if status, err := getFromBrokers(ctx); err == nil {
+						latest.CompareAndSwap(previous, &result{status: status, receivedAt: time.Now()})
+						close(inspected)
+					}
+				}()
+				select {
+				case <-refreshed:
+				case <-inspected:
+				}
 			}
 		}
 		current := latest.Load()
@@ -167,8 +177,20 @@ func withRecentFallback(getStatus func(context.Context) (*control.Status, error)
 }
 
 // NewOverviewSource returns a Config.GetOverview. Any number of viewers cost one call per node and window.
-func NewOverviewSource(topology *Topology) func(context.Context) (*Overview, error) {
-	getStatus := withRecentFallback(topology.getStatus)
+// getStatusFromBrokers does not wait for a hung catalog leader, and costs a call of every broker.
+func NewOverviewSource(topology *Topology, getStatusFromBrokers func(context.Context) (*control.Status, error)) func(context.Context) (*Overview, error) {
+	getStatus := withRecentFallback(topology.getStatus, func(ctx context.Context) (*control.Status, error) {
+		status, err := getStatusFromBrokers(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range status.Nodes {
+			if !node.Reachable {
+				topology.failedAddresses.Store(node.Address, true)
+			}
+		}
+		return status, nil
+	})
 	return shareCalls(func(ctx context.Context) (*Overview, error) {
 		status, err := getStatus(ctx)
 		if err != nil {

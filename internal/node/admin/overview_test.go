@@ -15,6 +15,8 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
 
+func failStatus(context.Context) (*control.Status, error) { return nil, net.ErrClosed }
+
 func TestOverviewSumsTheNodesThatAnswer(t *testing.T) {
 	serveActivity := func(name, topic string, latency time.Duration) *httptest.Server {
 		activity := &Activity{Name: name, Traffic: Traffic{DeliveriesPerSecond: 10, ConnectionCount: 2}}
@@ -39,7 +41,7 @@ func TestOverviewSumsTheNodesThatAnswer(t *testing.T) {
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
-	))
+	), failStatus)
 
 	overview, err := getOverview(t.Context())
 	if err != nil {
@@ -70,7 +72,7 @@ func TestOverviewWaitsForAHungCatalogLeaderOnlyWithoutARecentStatus(t *testing.T
 			callCount++
 			time.Sleep(electionDuration)
 			return &control.Status{ShardCount: callCount}, nil
-		}, nil))
+		}, nil), failStatus)
 		for _, step := range []struct {
 			idleTime, expectedDuration time.Duration
 			expectedShardCount         int
@@ -110,5 +112,27 @@ func TestConcurrentViewersShareOneSample(t *testing.T) {
 			synctest.Wait()
 		}
 		viewers.Wait()
+	})
+}
+
+func TestFirstOverviewWaitsForAHungCatalogLeaderOnlyInTheInspection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The dashboard shows "No data" after dashboardTimeout.
+		const inspectionDuration, dashboardTimeout = time.Second, 2500 * time.Millisecond
+		topology := NewTopology(func(context.Context) (*control.Status, error) {
+			<-t.Context().Done()
+			return nil, t.Context().Err()
+		}, func(context.Context, string) (net.Conn, error) {
+			<-t.Context().Done()
+			return nil, t.Context().Err()
+		})
+		startedAt := time.Now()
+		overview, err := NewOverviewSource(topology, func(context.Context) (*control.Status, error) {
+			time.Sleep(inspectionDuration)
+			return &control.Status{Nodes: []control.NodeStatus{{Name: "leader", Address: "leader:1"}}}, nil
+		})(t.Context())
+		if duration := time.Since(startedAt); err != nil || overview.Nodes[0].Error == "" || duration+SampleWindow > dashboardTimeout {
+			t.Errorf("getOverview() = %+v, %v after %s, expected a silent leader and time for a sample within %s", overview, err, duration, dashboardTimeout)
+		}
 	})
 }

@@ -48,7 +48,7 @@ func TestLargeClusterGetsOneRequestPerHost(t *testing.T) {
 		status.Nodes = append(status.Nodes, node)
 	}
 	var dialCount atomic.Int64
-	getOverview := NewOverviewSource(newTopology(&dialCount))
+	getOverview := NewOverviewSource(newTopology(&dialCount), failStatus)
 	expectAnswers := func(expectedCount int64) {
 		t.Helper()
 		if overview, err := getOverview(t.Context()); err != nil || overview.Total.ConnectionCount != expectedCount {

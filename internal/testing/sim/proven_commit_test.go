@@ -22,7 +22,9 @@ func TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied(t *tes
 		}
 		s.runFor(5 * time.Millisecond)
 		route := s.getGateway(0).engine.Routes.GetRoute(0)
-		crashed := slices.DeleteFunc(s.listMembers(), func(n *node) bool { return n.info.ID != route.Leader && !slices.Contains(route.CommitPoints, n.info.ID) })
+		crashed := slices.DeleteFunc(s.listMembers(), func(n *node) bool {
+			return n.info.ID != route.Leader && !slices.Contains(route.CommitPoints, n.info.ID)
+		})
 		for _, n := range crashed {
 			n.crash(false)
 		}
