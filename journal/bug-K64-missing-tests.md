@@ -1,13 +1,13 @@
 # K64: some cases had no test
 
 - **State:** not reproduced
-- **Test:** `TestLargeAppendsDelayNoElectionOfAnotherShard` in `internal/testing/sim`
+- **Test:** `TestLargeAppendsDelayNoElectionOfAnotherShard` in `internal/testing/sim`, and `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` in `internal/gateway/mqtt`
 
 From the project's earlier records, which list gaps in coverage and no failing case. No case that has been added shows a bug.
 
 | Gap | Now |
 |---|---|
 | A large append delays another shard's election | The test fails a leader while messages of 1 MiB on one shard fill links of 100 Mbit/s, and asserts 2 s for the topics of all shards |
-| A PUBREC after QoS 0 deliveries over TLS | Not covered |
+| A PUBREC after QoS 0 deliveries over TLS | The test uses an in-memory socket that counts the overhead of TLS records, and no real TLS |
 | The replication model lacks f = 2 and snapshots | Unchanged. The simulator's random runs cover both |
 | Docker and Kubernetes | Never run; the README's limits say so |

@@ -36,14 +36,17 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [FLD-4](bug-FLD-4-binary-headers-in-json.md) | fixed | `sub --json` corrupts binary headers | `TestPubAndSub` |
 | [FLD-5](bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
 | [FLD-6](bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
+| [FLD-L1](bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [GRP-1](bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
+| [GRP-3b](bug-GRP-3b-delayed-creation.md) | fixed | A write on a throttled link leaves records of a deleted group | `TestDelayedCreationLeavesNoRecordAfterADeletion`, `TestCreationOutlastsAConcurrentDeletion` |
 | [GRP-4](bug-GRP-4-needless-too-large.md) | fixed | One retry made a large message a dead letter | `TestRetryOfALargeMessageMakesNoDeadLetterWhileAMemberAcceptsItsSize` |
 | [GRP-5](bug-GRP-5-starved-member.md) | fixed | One group starves another on a connection, and the healthy worker is ended as hung | `TestMemberSharesTheReceiveMaximumWithOtherSubscriptions`, `TestTimeoutExcludesTheCallsOfOtherSubscriptions` |
 | [GRP-6](bug-GRP-6-redelivery-to-no-group.md) | fixed | `group redeliver` succeeded for a group that does not exist | `TestRedeliveryToAnAbsentGroupFails` |
 | [GRP-7](bug-GRP-7-leave-holds-shards.md) | fixed | A leaving member stopped all of its shards until its slowest call returned | `TestConsumerGroups` |
 | [GRP-8](bug-GRP-8-dead-letters-of-another-group.md) | fixed | A group was shown and redelivered another group's dead letters | `TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName`, `TestDeadLettersAreCountedByTheirGroupInSteps` |
+| [GRP-L1](bug-GRP-L1-seek-keeps-backlog.md) | fixed | `seek --to latest` keeps more than 100 ms of backlog after a wait | `TestSeekToLatestKeepsNoBacklogAfterAWait` |
 | [HIST-1](bug-HIST-1-qos2-reordering.md) | fixed | One client's QoS 2 publishes were stored out of order | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [HIST-2](bug-HIST-2-checkpoint-moves-back.md) | fixed | A late save moves a checkpoint back | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [HIST-3](bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -59,18 +62,20 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K7](bug-K7-acknowledgment-before-work.md) | open | A group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash | `TestMessageOfACrashedMemberReachesTheNext` |
 | [K8](bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
 | [K9](bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
+| [K9b](bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
 | [K10](bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
-| [K10b](bug-K10b-lagging-clock-and-outage.md) | open | A lagging clock and an outage together can move the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage` |
+| [K10b](bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
 | [K12](bug-K12-repeats-by-client-libraries.md) | open | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect`, `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
-| [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce` |
+| [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestSavedQoS2OutcomesFreeTheirProducerRecords` |
 | [K14](bug-K14-keys-lost-in-recreation.md) | fixed | A retry was stored twice after its shard was re-created | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard` |
 | [K14b](bug-K14b-qos2-with-an-inherited-session.md) | fixed | A QoS 2 publish was stored twice after its session's shard was re-created | `TestQoS2RepetitionIsRecognizedWithAnInheritedSession`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards` |
 | [K15](bug-K15-shared-subscription-outlives-sessions.md) | open | A shared subscription outlives its last session | `TestSharedSubscriptionEndsWithItsLastMember` |
 | [K16](bug-K16-repeated-deliveries.md) | open | A QoS 0 message can repeat, and a repeated QoS 1 delivery can change its identifier | `TestQoS0DeliveryAfterTheLastSaveIsNotRepeated`, `TestWildcardDeliveryKeepsItsPacketIDAfterTheGatewayDies`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [K17](bug-K17-evicted-start.md) | fixed | An evicted group that started at the end got older messages | `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` |
-| [K18](bug-K18-drain-timeout-repeats-call.md) | open | A drain that times out runs a group's call twice | `TestDrainThatTimesOutRepeatsNoCall` |
-| [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitOfPinsHasNoFalseGap`, `TestSessionIsPinnedAfterAnOutageAtItsDisconnect`, `TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume` |
+| [K18](bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
+| [K18b](bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
+| [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestSessionAtTheLimitOfPinsHasNoFalseGap`, `TestSessionIsPinnedAfterAnOutageAtItsDisconnect`, `TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume` |
 | [K20](bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
 | [K21](bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
 | [K22](bug-K22-forged-dead-letter.md) | fixed | A client can forge a dead letter, and so a redelivery | `TestClientCannotPublishADeadLetter`, `TestClientCannotMarkAMessageAsARedelivery` |
@@ -78,12 +83,12 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K24](bug-K24-no-limit-per-address.md) | no bug | No limit applies per address |  |
 | [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
 | [K26](bug-K26-small-broker-falls-behind.md) | open | A small broker that was paused while the others filled up leaves its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
-| [K27](bug-K27-broken-link-on-a-slow-network.md) | open | A broken link on a slow network and a crash stop shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
+| [K27](bug-K27-broken-link-on-a-slow-network.md) | fixed | A broken link on a slow network and a crash stopped shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
 | [K28](bug-K28-no-catch-up-under-a-cap.md) | open | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K29](bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
 | [K30](bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
-| [K31](bug-K31-removal-search-restarts.md) | open | A filter's search for a removed match may not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances` |
-| [K32](bug-K32-group-waits-for-its-heartbeat-shard.md) | open | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats` |
+| [K31](bug-K31-removal-search-restarts.md) | fixed | A filter's search for a removed match did not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances`, `TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile` |
+| [K32](bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
 | [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
 | [K34](bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
 | [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts` |
@@ -107,18 +112,19 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K53](bug-K53-light-clients-share-the-queues.md) | open | Light clients wait in an overload | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
 | [K54](bug-K54-large-payloads-delay-small-topics.md) | open | Large payloads delay small topics | `TestLargeMessagesDelayNoSmallTopic` |
 | [K55](bug-K55-resident-memory.md) | no bug | Resident memory exceeds `--memory-limit` | `TestLargeResultsAreLimitedByTheSendQueue` |
-| [K56](bug-K56-first-overview-waits.md) | open | The first overview waits for a hung catalog leader | `TestFirstOverviewWaitsForAHungCatalogLeader` |
+| [K56](bug-K56-first-overview-waits.md) | fixed | The first overview waited for a hung catalog leader | `TestFirstOverviewWaitsForAHungCatalogLeaderOnlyInTheInspection`, `TestFirstOverviewDoesNotWaitForTheSessionWithAHungCatalogLeader` |
 | [K57](bug-K57-verify-omits-wills.md) | fixed | `hivelane verify` passed beside diverging replicas | `TestReplicasAgreeOnWillsAfterARestart`, `TestWillsAreChecked` |
+| [K58](bug-K58-exemptions-of-the-promise-check.md) | fixed | Two exemptions of the promise check had no second review | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestRepeatedPubrelSucceeds` |
 | [K59](bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
 | [K60](bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
 | [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestBackfillWindowYieldsOnlyToDelayThatItCauses`, `TestWindowDelaysOnlyRetriesAfterBusy` |
 | [K62](bug-K62-idle-nodes-under-steal-time.md) | open | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
-| [K64](bug-K64-missing-tests.md) | not reproduced | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard` |
+| [K64](bug-K64-missing-tests.md) | not reproduced | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
 | [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |
-| [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) | open | A library's offline queue can hide the end of a session that expired long ago | `TestExpiredSessionIsReportedAfterManyOthersHaveExpired` |
+| [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) | open | A library's offline queue can hide the end of a session that expired long ago | `TestExpiredSessionIsReportedAfterManyOthersHaveExpired`, `TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |
 | [MQTT-3](bug-MQTT-3-ended-session-returns.md) | fixed | An ended session returned after its gateway's death | `TestEndedSessionDoesNotReturnAfterAGatewaysDeath` |
 | [MQTT-4](bug-MQTT-4-late-connect.md) | fixed | An abandoned CONNECT took the session from a later connection | `TestLateConnectReplacesNoLaterConnection`, `TestDelayedConnectReplacesAnEarlierConnection` |
 | [MQTT-5](bug-MQTT-5-aborted-handshake-loses-will.md) | fixed | A reconnect that broke before its CONNACK cancelled both wills | `TestInterruptedResumeLosesNoWill`, `TestWillThatOutlivesItsSessionPrecedesTheNextConnection` |
@@ -129,6 +135,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [MQTT-10](bug-MQTT-10-publish-after-will.md) | fixed | A paused gateway stored a client's publish after its will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
 | [MQTT-11](bug-MQTT-11-publish-after-record-expiry.md) | fixed | A paused gateway stored an old publish after the client's newer one | `TestPublishOfAPausedGatewayDoesNotFollowAReturnAfterAnAbsence` |
 | [MQTT-12](bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
+| [MQTT-13](bug-MQTT-13-delayed-attempt-in-a-young-generation.md) | fixed | A QoS 2 publish was stored twice in the first seconds of a re-created shard | `TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard`, `TestUnresolvedQoS2RepetitionWaitsForBrokerMemory` |
+| [MQTT-14](bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
 | [OPS-1](bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
@@ -136,10 +144,13 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [OPS-5](bug-OPS-5-one-crash-fails-every-readyz.md) | fixed | With `--broker-cores`, one crash takes every host out of the load balancer | `TestHostWithBrokerCoresStaysReadyWithoutTheCatalog` |
 | [OPS-6](bug-OPS-6-catalog-recovery-reverts-rules.md) | fixed | `recover --catalog` restores outdated retention rules, and counts no re-created shard | `TestRebuildFromASummaryKeepsConfirmedChangesAndCountsItsShards`, `TestConfirmationWaitsForTheBrokersSummaries` |
 | [OPS-7](bug-OPS-7-purge-misses-earlier-generation.md) | fixed | `purge`, rules and `usage` missed the messages that survived a re-creation | `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
+| [OPS-7b](bug-OPS-7b-new-readers-skip-archives.md) | fixed | New readers skipped the messages that survived a re-creation, and their last broker could stop | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning`, `TestLastCopyOfAnArchiveBlocksAStopAndADrain` |
 | [OPS-8](bug-OPS-8-drained-voter-takes-catalog.md) | fixed | A drained host can still be a necessary catalog voter | `TestVotersConverge`, `TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker`, `TestDrainWaitsForTheCatalogVote` |
 | [OPS-9](bug-OPS-9-unsaved-start-blocks-recovery.md) | fixed | A start on a full disk makes an intact directory an old copy | `TestStartOnAFailedDiskLeavesItsSuccessorAProof`, `TestBrokerRegistersAgainOnceItHasSavedItsStart` |
 | [OPS-10](bug-OPS-10-second-broker-never-stops.md) | fixed | A machine's second `hivelane node` broker never stops | `TestRestartDoesNotWaitForReplicasOnItsOwnMachine` |
 | [OPS-11](bug-OPS-11-remove-refused-after-repair.md) | fixed | `remove` refuses a dead host although its repair has finished | `TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted` |
+| [OPS-12](bug-OPS-12-failed-disk-fails-readyz.md) | fixed | A host that started beside a failed disk never became ready | `TestFailedDiskPreventsAStopButNotReadiness` |
+| [OPS-13](bug-OPS-13-resume-waits-for-restarted-survivor.md) | fixed | A resume waited 5 s for a survivor that had been restarted | `TestRestartedSurvivorLeavesTheRoute` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -174,6 +185,15 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SDK-L1](bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
 | [SDK-L2](bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
 | [SDK-L3](bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
+| [SES-1](bug-SES-1-pings-hide-gap.md) | fixed | Two PINGREQs behind an unanswered publish hid a gap | `TestPacketsBehindAnUnansweredPublishHideNoGap` |
+| [SES-2](bug-SES-2-late-publish-of-another-producer.md) | fixed | A paused gateway stored an old publish after the next connection's, if their producers differed | `TestPublishOfAPausedGatewayDoesNotFollowOneOfAnotherProducer` |
+| [SES-3](bug-SES-3-qos2-forgotten-within-the-window.md) | fixed | A QoS 2 publish was stored twice within the retention window | `TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow` |
+| [SES-4](bug-SES-4-claim-drops-inherited-receipts.md) | fixed | The first CONNECT after a re-creation deleted the inherited QoS 2 receipts | `TestInheritedReceiptOutlastsABrokenConnection` |
+| [SES-5](bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` |
+| [SES-6](bug-SES-6-late-connect-without-timestamps.md) | fixed | Without TCP timestamps, an abandoned CONNECT took over a later connection | `TestRepeatedSynAckBoundsTheRoundTripWithoutASample` |
+| [SES-7](bug-SES-7-disconnect-behind-waiting-publish.md) | fixed | A will followed a DISCONNECT that was unread behind a waiting publish | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
+| [SES-8](bug-SES-8-live-message-repeated-as-retained.md) | fixed | A resumed wildcard repeated live messages as retained ones | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
+| [SES-9](bug-SES-9-paho-go-repeats-qos2.md) | open | Paho Go passes a repeated QoS 2 delivery to its program again | `TestPahoGoReceivesOnceAfterALostPubrec` |
 | [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -185,6 +205,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [STR-9](bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
 | [STR-10](bug-STR-10-closed-connections-keep-memory.md) | fixed | One MQTT client's reconnect loop took a gateway above its memory limit | `TestNoTimerKeepsAReleasedConnection` |
 | [STR-11](bug-STR-11-removal-at-topic-quota.md) | fixed | A topic at its quota refused the removal of its retained message | `TestRemovalPassesAtTheTopicQuota` |
+| [STR-12](bug-STR-12-garbage-exceeds-gateway-memory.md) | fixed | Garbage took a gateway above its memory bound | `TestGatewayHeapLimitLeavesRoomForTheProgram` |
 | [SYS-1](bug-SYS-1-survivor-stops-during-inheritance.md) | fixed | The only survivor was admitted to stop before its state was copied | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor`, `TestReplicaReportsItsInheritance` |
 | [SYS-2](bug-SYS-2-second-recreation-forgets-survivor.md) | fixed | A second re-creation forgot the survivor of the first | `TestRecreationDuringAnInheritanceKeepsTheEarlierSurvivor` |
 | [SYS-3](bug-SYS-3-healthy-while-inheriting.md) | fixed | `status` was healthy while inheriting shards refused publishes | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor` |
@@ -198,6 +219,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SYS-11](bug-SYS-11-copy-evicts-running-broker.md) | fixed | A started copy of a data directory evicts the running broker | `TestCopyOfARunningBrokersDirectoryDoesNotStart`, `TestCopiesDoNotProveTheirOriginalsGone` |
 | [SYS-12](bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
 | [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
+| [SYS-14](bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
 | [VCO-1](bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
@@ -212,3 +234,5 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VMQ-8](bug-VMQ-8-reset-stops-paho-publisher.md) | fixed | With TLS, a Paho Python publisher dies when its gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
 | [VMQ-9](bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
 | [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
+| [VSD-2](bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
+| [VSD-2b](bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
