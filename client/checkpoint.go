@@ -17,7 +17,9 @@ const (
 	// checkpointRefreshInterval is how often unchanged cursors are saved too, which restores those that
 	// the cluster lost and keeps the others from expiring.
 	checkpointRefreshInterval = time.Minute
-	checkpointRetryDelay      = 50 * time.Millisecond
+	// The delay between attempts doubles, since each one writes to every available shard.
+	minCheckpointRetryDelay = 50 * time.Millisecond
+	maxCheckpointRetryDelay = 500 * time.Millisecond
 )
 
 // errSaveNeedsRepetition answers a connection's first save, and one that follows another connection's.
@@ -39,7 +41,12 @@ type checkpointWriter struct {
 
 // SaveCheckpoint stores what Cursor would return in the checkpoint of WithCheckpoint, and waits until
 // that is replicated. Call it before a planned exit, also after Close, so that nothing is repeated.
+// It writes the cursor of every shard, whereas a periodic save writes only those that have moved.
 func (s *Subscription) SaveCheckpoint(ctx context.Context) error {
+	if s.progress != nil && s.progress.checkpoint != nil && s.progress.checkpoint.interval > 0 {
+		// In an outage, attempts with one cursor would keep undoing the periodic saves of the available shards.
+		return s.saveCursor(ctx, s.progress.copyCursor)
+	}
 	return s.SaveCheckpointAt(ctx, s.Cursor())
 }
 
@@ -54,7 +61,7 @@ func (s *Subscription) SaveCheckpointAt(ctx context.Context, cursor Cursor) erro
 	}
 	decoded := subscription.NewFilterCursor(s.progress.cursor.GetPartition())
 	decoded.AdvanceAll(spans)
-	return s.saveCursor(ctx, decoded)
+	return s.saveCursor(ctx, func() *subscription.FilterCursor { return decoded })
 }
 
 // DeleteCheckpoint deletes the checkpoint of WithCheckpoint(name) on filter, for all partitions, and waits until
@@ -75,8 +82,14 @@ func (c *Conn) DeleteCheckpoint(ctx context.Context, filter, name string) error 
 	return nil
 }
 
-func (s *Subscription) saveCursor(ctx context.Context, cursor *subscription.FilterCursor) error {
-	if err := repeatCheckpointWrite(ctx, func() error { return s.attemptSave(ctx, cursor) }); err != nil {
+func (s *Subscription) saveCursor(ctx context.Context, getCursor func() *subscription.FilterCursor) error {
+	var err error
+	if subscription.IsPeriodicSave(ctx) {
+		err = s.saveMovedCursors(ctx, getCursor)
+	} else {
+		err = repeatCheckpointWrite(ctx, func() error { return s.attemptSave(ctx, getCursor, true) })
+	}
+	if err != nil {
 		return fmt.Errorf("save checkpoint %q of %q: %w", s.progress.checkpoint.name, s.topic, err)
 	}
 	return nil
@@ -85,7 +98,7 @@ func (s *Subscription) saveCursor(ctx context.Context, cursor *subscription.Filt
 // repeatCheckpointWrite calls attempt until it succeeds, is refused for another cause than an outage, or ctx ends.
 func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
 	// The first repetition is immediate, since it may confirm a write that other saves can invalidate.
-	for delay := time.Duration(0); ; delay = checkpointRetryDelay {
+	for delay := time.Duration(0); ; delay = min(max(2*delay, minCheckpointRetryDelay), maxCheckpointRetryDelay) {
 		err := attempt()
 		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
 		isOutage := errors.Is(err, clientcore.ErrDisconnected) || errors.Is(err, ErrUnavailable)
@@ -100,7 +113,18 @@ func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
 	}
 }
 
-func (s *Subscription) attemptSave(ctx context.Context, cursor *subscription.FilterCursor) error {
+// saveMovedCursors does not wait for an unavailable shard, so that the next save has newer cursors for the others.
+func (s *Subscription) saveMovedCursors(ctx context.Context, getCursor func() *subscription.FilterCursor) error {
+	err := s.attemptSave(ctx, getCursor, false)
+	if errors.Is(err, errSaveNeedsRepetition) && ctx.Err() == nil {
+		err = s.attemptSave(ctx, getCursor, false)
+	}
+	return err
+}
+
+// attemptSave calls getCursor after any running save, which an earlier cursor would undo. includesUnmoved also replaces
+// what another subscription has stored or deleted since this one's last save.
+func (s *Subscription) attemptSave(ctx context.Context, getCursor func() *subscription.FilterCursor, includesUnmoved bool) error {
 	w := s.progress.checkpoint
 	select {
 	case w.lock <- struct{}{}:
@@ -108,7 +132,8 @@ func (s *Subscription) attemptSave(ctx context.Context, cursor *subscription.Fil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if time.Since(w.refreshedAt) > checkpointRefreshInterval {
+	cursor := getCursor()
+	if includesUnmoved || time.Since(w.refreshedAt) > checkpointRefreshInterval {
 		w.saved, w.refreshedAt = nil, time.Now()
 	}
 	if changed := cursor.ListCursors(w.saved); len(changed) > 0 {
@@ -169,11 +194,7 @@ func (s *Subscription) startSaving() {
 			case <-ctx.Done():
 				return
 			}
-			err := s.attemptSave(ctx, s.progress.copyCursor())
-			if errors.Is(err, errSaveNeedsRepetition) && ctx.Err() == nil {
-				err = s.attemptSave(ctx, s.progress.copyCursor())
-			}
-			if err != nil && ctx.Err() == nil {
+			if err := s.saveMovedCursors(ctx, s.progress.copyCursor); err != nil && ctx.Err() == nil {
 				s.conn.core.GetLogger().Warn("checkpoint not saved", "checkpoint", w.name, "filter", s.topic, "error", err)
 			}
 		}

@@ -308,6 +308,25 @@ func TestManyCheckpointsAreSavedAtOnce(t *testing.T) {
 	check(t, saves.Wait())
 }
 
+func TestExplicitSaveRestoresUnmovedCursors(t *testing.T) {
+	conn := connectTo(t, devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 8}))
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	publishNumbers(t, conn, 1, 2)
+	for _, expected := range []string{"1", "2"} {
+		subscription := mustSubscribe(t, conn, "a/#", client.WithCheckpoint("name"), client.WithCheckpointInterval(0))
+		for message, err := range subscription.ReceiveMessages(ctx) {
+			if string(message.Payload) != expected {
+				t.Errorf("received %q with error %v, expected %q", message.Payload, err, expected)
+			}
+			subscription.Close()
+		}
+		check(t, subscription.SaveCheckpoint(ctx))
+		check(t, conn.DeleteCheckpoint(ctx, "a/#", "name"))
+		check(t, subscription.SaveCheckpoint(ctx))
+	}
+}
+
 func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	check(t, auth.Generate(directory, []string{"127.0.0.1"}))

@@ -19,6 +19,7 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/sdk/subscription"
 )
 
 const (
@@ -225,7 +226,7 @@ func (e *batchExecutor) savePeriodically(ctx context.Context, source *execSource
 		case <-ctx.Done():
 			return
 		}
-		if err := source.saveCheckpoint(ctx); err != nil && ctx.Err() == nil {
+		if err := source.saveCheckpoint(subscription.WithPeriodicSave(ctx)); err != nil && ctx.Err() == nil {
 			fmt.Fprintln(e.diagnostics, err)
 		}
 	}

@@ -129,10 +129,10 @@ func (c *creation) finishWrites() {
 	}
 }
 
-// writeRecords stores one gap notice for all the shards that have lost their first messages, since the cluster
+// writeRecords stores a gap notice for each shard that has lost its first messages, since the cluster
 // cannot tell a new group from one whose records have expired or been lost.
 func (c *creation) writeRecords() {
-	m, hasNotice := c.member, false
+	m := c.member
 	c.pendingCount = 1
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
 		read := c.starts[shard]
@@ -142,11 +142,10 @@ func (c *creation) writeRecords() {
 		if !isAbsent || m.isRemoved || isReplacement && decodeLease(stored.value).cursor.Compare(start.GetEnd()) <= 0 {
 			return
 		}
-		record := leaseRecord{cursor: start.GetEnd(), isGapPending: read.status == wire.StatusUnknown && !hasNotice}
+		record := leaseRecord{cursor: start.GetEnd(), isGapPending: read.status == wire.StatusUnknown}
 		record.gapReceipt, _ = start.GetGapReceipt()
 		// Any other start is the cursor of an evicted lease.
 		record.isUnused = m.group.record.startsAtEnd || read.status == wire.StatusUnknown || record.cursor.Offset == 0
-		hasNotice = hasNotice || record.isGapPending
 		c.pendingCount++
 		write := m.buildLeaseSwap(cmp.Or(stored.getVersion(), c.fences[shard]), &record)
 		slots := m.tier.pacer.acquireSlots(m.tier.getTime(), extraCreationSlotCount)

@@ -30,8 +30,8 @@ func TestNewGroupGetsOneNoticeForAllRemovedMessages(t *testing.T) {
 	h.publishAmongPurgedMessages(2, "a", "b")
 	h.publishAmongPurgedMessages(5, "c")
 	w := h.startWorker()
-	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("c#1 no_checkpoint[2]")...)
-	w.expectBatch("a#1 b#1")
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("no_checkpoint[2 5]")...)
+	w.expectBatch("a#1 c#1 b#1")
 }
 
 func TestNextMemberGetsNoSecondNoticeForAPurge(t *testing.T) {

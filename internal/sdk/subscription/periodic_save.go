@@ -1,0 +1,14 @@
+package subscription
+
+import "context"
+
+type periodicSaveKey struct{}
+
+// WithPeriodicSave makes a checkpoint save with the returned context behave as the SDK's own periodic ones: it writes only the
+// cursors that have moved, and leaves a failure to the next save. It is for `hivelane sub`, which chooses the cursors itself.
+func WithPeriodicSave(ctx context.Context) context.Context {
+	return context.WithValue(ctx, periodicSaveKey{}, true)
+}
+
+// IsPeriodicSave reports whether ctx derives from WithPeriodicSave.
+func IsPeriodicSave(ctx context.Context) bool { return ctx.Value(periodicSaveKey{}) != nil }
