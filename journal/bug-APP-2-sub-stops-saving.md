@@ -12,4 +12,5 @@ It was found by an independent model tester: after 30 s of an outage, a SIGKILL 
 
 **Elsewhere.** A waiting `SaveCheckpoint` kept undoing its own subscription's periodic saves. Each attempt now takes the current cursor, and the attempts back off to 500 ms.
 
-**Scripts.** `sub_checkpoint_stops_in_outage.py` and its control exit with 0.
+**Scripts.** The control of `sub_checkpoint_stops_in_outage.py` exits with 0. The script still exits with 1, since it also counts the unavailable shards, which cannot store a cursor.
+Counted apart, the healthy shards repeated 86 messages of the last 0.6 s, and the unavailable ones 27 of the 0.5 s before the outage.

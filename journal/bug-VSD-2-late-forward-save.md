@@ -10,6 +10,8 @@ It was found by an independent model tester. A consumer's gateway paused, and it
 
 **Fix.** A write needs a version that the connection knows, whatever its direction. Refusing a save after a stall of the gateway was rejected, since a slow network delays one too. [VSD-2b](bug-VSD-2b-late-first-save.md) covers a record that was absent.
 
+**Cost.** A connection keeps about 80 bytes per saved cursor, which count toward its share of the gateway's memory (`TestSaveHistoryIsChargedUntilItsConnectionCloses`).
+
 **Failed attempt.** Emptying the connection's full table of versions kept many concurrent saves from ever being confirmed, which `TestManyCheckpointsAreSavedAtOnce` showed.
 
 **Scripts.** The tester's cases `late_save_undoes_delete` and `late_save_undoes_rewind`, and their controls, exit with 0.

@@ -166,6 +166,11 @@ func (c *Client) CheckUsage(added Usage) *Refusal {
 	return nil
 }
 
+// HasStateCapacity reports whether the client's principal is within its share of the state. It counts no refusal.
+func (c *Client) HasStateCapacity() bool {
+	return c.gateway.memory.state.Admits(c.account.stateBytes, 0)
+}
+
 // IsHeavy reports whether the client's principal, with added, is a cause of a refusal by CheckUsage.
 func (c *Client) IsHeavy(added Usage) bool {
 	m := &c.gateway.memory

@@ -21,6 +21,8 @@ const (
 	inheritedRecord
 	inheritedProducer
 	inheritedMarks
+	// inheritedRetainedHead is inheritedRetained for a message without a successor. It needs wire.VersionRetainedSuccessors.
+	inheritedRetainedHead
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -54,8 +56,11 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
 		switch slot := nextEntry - firstProducerEntry; {
 		case nextEntry < messageCount:
-			message := s.retained.messages[nextEntry]
-			part.Entries = appendTime(message.Append(append(part.Entries, inheritedRetained)), shiftExpiry(message.expiresAt, -s.now))
+			message, kind := s.retained.messages[nextEntry], byte(inheritedRetained)
+			if s.version >= wire.VersionRetainedSuccessors && !s.hasSuccessor(message) {
+				kind = inheritedRetainedHead
+			}
+			part.Entries = appendTime(message.Append(append(part.Entries, kind)), shiftExpiry(message.expiresAt, -s.now))
 			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
 		case nextEntry < marksEntry:
 			record := *s.records.queue[nextEntry-messageCount]
@@ -114,7 +119,8 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	if kind == inheritedMarks && s.version >= wire.VersionExpiryMarks {
 		return s.inheritMarks(r)
 	}
-	if kind != inheritedRetained {
+	isHead := kind == inheritedRetainedHead && s.version >= wire.VersionRetainedSuccessors
+	if kind != inheritedRetained && !isHead {
 		record, isValid := readKeyedRecord(r)
 		if isValid {
 			record.shiftTimes(s.now)
@@ -127,6 +133,7 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	if isTruncated(r) || !isValidName(message.Topic) {
 		return false
 	}
+	message.wasInheritedAsHead = isHead
 	s.retained.put(message)
 	return true
 }

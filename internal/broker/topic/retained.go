@@ -21,6 +21,8 @@ type retainedEntry struct {
 	expiresAt time.Duration
 	// principal is charged if the content has no publisher.
 	principal fairshare.Key
+	// wasInheritedAsHead means that the message was the last of its topic on the survivor of an earlier generation.
+	wasInheritedAsHead bool
 	// reservedUntil is local to a leader, and is not part of the state; see Shard.ReserveRemoval.
 	reservedUntil time.Duration
 }
@@ -129,6 +131,7 @@ func (s *retainedSet) put(message retainedEntry) {
 	}
 	stored.Position, stored.Content = message.Position, append(stored.Content[:0], message.Content...)
 	stored.expiresAt, stored.principal = message.expiresAt, message.principal
+	stored.wasInheritedAsHead = message.wasInheritedAsHead
 	s.deadline = min(s.deadline, message.expiresAt)
 	s.chargeMessage(stored, 1)
 }

@@ -46,11 +46,26 @@ func (p *successorPage) addMessage(message wire.RetainedMessage) {
 	p.remainingBytes -= len(message.Topic) + len(message.Content)
 }
 
+// mayHaveLostSuccessor reports whether an earlier generation may have had a message that follows after and would still be stored.
+func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
+	if wire.GetGeneration(after) >= s.config.Generation || s.now >= s.config.Retention {
+		return false
+	}
+	_, retained := s.retained.find(name)
+	return retained == nil || retained.Position != after || !retained.wasInheritedAsHead
+}
+
+// hasSuccessor reports whether a page would follow message with another one or with a gap.
+func (s *Shard) hasSuccessor(message *retainedEntry) bool {
+	_, record := s.topics.find(message.Topic)
+	isFollowed := record != nil && record.chain.Sequence > 0 && message.Position.Before(s.getHead(record))
+	return isFollowed || s.mayHaveLostSuccessor(message.Topic, message.Position)
+}
+
 // readSuccessors adds all of a topic's messages that follow after, or leaves no remainingBytes. It returns false if one is missing.
 func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
 	s := p.shard
-	// Within a window of the re-creation, the earlier generation's successors would still be stored.
-	if wire.GetGeneration(after) < s.config.Generation && s.now < s.config.Retention {
+	if s.mayHaveLostSuccessor(name, after) {
 		after = wire.Position{Epoch: wire.MakeEpoch(s.config.Generation, 0)}
 		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapLost))
 	}

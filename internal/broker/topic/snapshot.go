@@ -180,7 +180,11 @@ func (r *keyedRecord) append(buffer []byte) []byte {
 
 func (s *Shard) appendRetained(buffer []byte, index int) []byte {
 	entry := s.retained.messages[index]
-	return appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
+	buffer = appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
+	if s.version >= wire.VersionRetainedSuccessors {
+		buffer = wire.AppendBool(buffer, entry.wasInheritedAsHead)
+	}
+	return buffer
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

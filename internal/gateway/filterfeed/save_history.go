@@ -12,12 +12,16 @@ const (
 	spareCheckpointCount = 16
 	// repetitionTimeout is the time for which a deferred save keeps its versions in a full history.
 	repetitionTimeout = 5 * time.Second
+	// knownVersionBytes estimates the memory of one entry, with its map's unused slots.
+	knownVersionBytes = 80
 )
 
 // SaveHistory has the record versions that one connection knows. The zero value is empty.
 type SaveHistory struct {
 	// CursorCount is that of the connection's subscriptions.
 	CursorCount int
+	// IsMemoryScarce reduces the room for spareCheckpointCount checkpoints to that for one.
+	IsMemoryScarce bool
 	// byKey is indexed by a checkpoint's key.
 	byKey       map[string]*knownCheckpoint
 	entryCount  int
@@ -37,6 +41,9 @@ type knownVersion struct {
 	// isForDeletion makes every deletion read twice, so that it also finds what a save before it has yet to write.
 	isForDeletion bool
 }
+
+// CountBytes estimates the history's memory.
+func (h *SaveHistory) CountBytes() int { return h.entryCount * knownVersionBytes }
 
 func (h *SaveHistory) findVersion(key []byte, shard wire.ShardID) (known knownVersion, found bool) {
 	if checkpoint := h.byKey[string(key)]; checkpoint != nil {
@@ -62,6 +69,9 @@ func (h *SaveHistory) recordVersion(key []byte, shard wire.ShardID, known knownV
 // freeCapacity reports whether the versions of another save may be recorded.
 func (h *SaveHistory) freeCapacity(now time.Duration, shardCount int) bool {
 	limit := h.CursorCount + spareCheckpointCount*shardCount
+	if h.IsMemoryScarce {
+		limit = h.CursorCount + 1
+	}
 	if h.entryCount < limit {
 		return true
 	}

@@ -85,12 +85,13 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 	filters, requestID := c.getFilters(), request.Request
 	answer := func(status wire.Status, detail string) {
 		filters.saveCount--
+		c.UpdateUsage()
 		c.NoteBrokerAnswer(status)
 		result := wire.CheckpointResult{Request: requestID, Status: status, Detail: detail}
 		c.Conn.Commit(result.Append(c.Conn.Buffer(len(detail))), stream.Deferred)
 	}
 	filters.saveCount++
-	filters.saves.CursorCount = filters.cursorCount
+	filters.saves.CursorCount, filters.saves.IsMemoryScarce = filters.cursorCount, !c.HasStateCapacity()
 	if refusal := c.CheckFilter(request.Filter, 0, 0); refusal != nil {
 		answer(refusal.Status, refusal.Detail)
 	} else if filters.saveCount > maxCheckpointSaveCount {

@@ -11,6 +11,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	if c.filters != nil {
 		usage.SubscriptionCount += len(c.filters.byID)
 		usage.CursorCount = c.filters.cursorCount
+		usage.SubscriptionBytes += c.filters.saves.CountBytes()
 		usage.MessageBytes += c.filters.memberBytes
 	}
 	return usage

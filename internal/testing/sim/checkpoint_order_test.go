@@ -132,3 +132,21 @@ func TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint(t *testing.T) {
 		}
 	})
 }
+
+func TestSaveHistoryIsChargedUntilItsConnectionCloses(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
+		gateway := s.getGateway(0)
+		initialBytes := gateway.engine.Gateway.GetMemoryBytes()
+		c := s.addCheckpointClient(gateway)
+		connectedBytes := gateway.engine.Gateway.GetMemoryBytes()
+		c.mustWrite(wire.DeletionCursors)
+		if growth := gateway.engine.Gateway.GetMemoryBytes() - connectedBytes; growth <= 0 {
+			s.abortf("the versions of a checkpoint are charged %d bytes, expected more than 0", growth)
+		}
+		c.process.Kill()
+		s.runFor(time.Second)
+		if finalBytes := gateway.engine.Gateway.GetMemoryBytes(); finalBytes != initialBytes {
+			s.abortf("the clients hold %d bytes after the close, expected %d", finalBytes, initialBytes)
+		}
+	})
+}

@@ -162,6 +162,30 @@ func TestInheritedRetainedMessageIsFollowedByALossNotice(t *testing.T) {
 	})
 }
 
+func TestInheritedRetainedMessageWithoutASuccessorHasNoNotice(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		c := s.addStateClient(time.Millisecond)
+		c.publishState("state/1", 0, 1)
+		c.publishState("state/1", wire.PublishRetain, 1)
+		// The second re-creation inherits from the first, and the single restarts pass the state through snapshots.
+		members := s.listMembers()
+		for _, restarted := range [][]*node{members[:2], members[:1], members[1:2], members[2:], members[:2]} {
+			s.runFor(time.Second)
+			for _, n := range restarted {
+				n.crash(false)
+				n.start()
+			}
+			s.runFor(time.Second)
+			s.waitUntilRepaired()
+		}
+		c.subscribeToState()
+		s.runFor(time.Second)
+		if received := c.sequences["state/1"]; !slices.Equal(received, []uint64{2}) || len(c.sequences[""]) > 0 || c.markerCount != 1 {
+			s.abortf("received the sequences %v, %d notices and %d markers, expected 2, no notice and one marker", received, len(c.sequences[""]), c.markerCount)
+		}
+	})
+}
+
 func TestMessageExpiryOmitsNoSuccessorOfARetainedMessage(t *testing.T) {
 	testScenario(t, nil, func(s *Simulation) {
 		c := s.addStateClient(time.Millisecond)
