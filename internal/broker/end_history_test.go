@@ -21,3 +21,19 @@ func TestEndHistoryIsNeverLateAndCloseForItsAge(t *testing.T) {
 		t.Fatalf("history has %d samples, expected at most %d", len(history.samples), maxEndSampleCount)
 	}
 }
+
+func TestNewReplicaFindsAnEndFromBeforeItsStart(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.publish("trip", 10)
+	expected := f.brokers[0].broker.shards[0].state.GetEndOffset()
+	f.run(2 * time.Second)
+	subscribedAt := f.world.Now()
+	f.publish("trip", 10)
+	added := f.addMemberWithoutBackfill()
+	added.Call(func() {
+		if actual := added.broker.shards[0].endHistory.findEnd(added.broker.clock.Now - (f.world.Now() - subscribedAt)); actual != expected || actual == 0 {
+			t.Errorf("findEnd = %d, expected %d", actual, expected)
+		}
+	})
+	f.run(time.Second)
+}

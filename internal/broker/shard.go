@@ -106,18 +106,23 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 func (s *shard) NewSnapshotWriter() replica.SnapshotWriter {
 	// The receiver needs a digest before it can copy from other members.
 	s.scheduleComparison()
-	return s.state.NewSnapshotWriter()
+	writer := &snapshotWriter{state: s.state.NewSnapshotWriter()}
+	if s.state.GetVersion() >= versionEndHistory && s.state.GetEndOffset() > 0 {
+		writer.prefix = s.endHistory.encode(s.broker.clock.Now)
+	}
+	return writer
 }
 
 // NewSnapshotReader implements replica.StateMachine.
 func (s *shard) NewSnapshotReader() replica.SnapshotReader {
-	return snapshotReader{SnapshotReader: s.state.NewSnapshotReader(), shard: s}
+	return snapshotReader{SnapshotReader: s.state.NewSnapshotReader(), shard: s, prefix: new(endHistoryReader)}
 }
 
 // snapshotReader closes the feeds, which would miss the messages that the snapshot skips.
 type snapshotReader struct {
 	*topic.SnapshotReader
-	shard *shard
+	shard  *shard
+	prefix *endHistoryReader
 }
 
 // ReadPart implements replica.SnapshotReader.
@@ -125,6 +130,10 @@ func (r snapshotReader) ReadPart(part []byte) error {
 	// The placement has found room for a new member, which would block every other change of its group if it waited.
 	if r.shard.group.HasState() && !r.shard.hasSnapshotMemory() {
 		return replica.ErrNoRoom
+	}
+	part, err := r.prefix.cutHistory(part, r.shard.broker.clock.Now)
+	if err != nil {
+		return err
 	}
 	return r.SnapshotReader.ReadPart(part)
 }
@@ -136,6 +145,9 @@ func (r snapshotReader) Install() error {
 	r.IsDiverged = s.comparison.isDiverged
 	if err := r.SnapshotReader.Install(); err != nil {
 		return err
+	}
+	if r.prefix.history != nil {
+		s.endHistory = *r.prefix.history
 	}
 	s.comparison = comparison{snapshotSource: s.group.GetLeader()}
 	s.group.SetTickAlignment(s.state.GetTickAlignment())

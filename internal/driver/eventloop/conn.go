@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -25,6 +26,8 @@ type conn struct {
 	closeErr   error
 	remote     netip.AddrPort
 	descriptor int
+	// handshakeStartedAt is the time of the accept if a handshake preceded the connection, and otherwise 0.
+	handshakeStartedAt time.Duration
 	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
 	abandonedBytes int
 	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.

@@ -161,7 +161,7 @@ func (h *handshake) finish(c *conn, err error) {
 	}
 	h.finished, h.socket = true, nil
 	h.loop.watchers[h.descriptor] = c
-	c.readable, c.hungUp = true, h.hungUp
+	c.readable, c.hungUp, c.handshakeStartedAt = true, h.hungUp, h.deadline-h.loop.config.HandshakeTimeout
 	h.loop.startConnection(c, h.listener.accept)
 	if c.codec.tls == nil && c.codec.websocket == nil {
 		c.codec = nil // It only carried the bytes behind the PROXY header.

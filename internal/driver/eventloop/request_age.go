@@ -7,7 +7,11 @@ func (c *conn) GetRequestAge() time.Duration {
 	if c.closed || c.ring != nil {
 		return 0
 	}
-	return measureRequestAge(c.descriptor)
+	var handshakeAge time.Duration
+	if c.handshakeStartedAt != 0 {
+		handshakeAge = c.loop.clock.Now - c.handshakeStartedAt
+	}
+	return measureRequestAge(c.descriptor, handshakeAge)
 }
 
 // HasPeerClosed implements stream.RequestAgeReporter.

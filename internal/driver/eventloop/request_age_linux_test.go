@@ -33,6 +33,15 @@ func TestUnreadRequestHasAnAgeAndShowsItsClose(t *testing.T) {
 	})
 }
 
+func TestRetransmissionDoesNotRestartTheRequestAge(t *testing.T) {
+	for retransmissionCount, expected := range []time.Duration{time.Second, 4 * time.Second} {
+		info := unix.TCPInfo{Last_data_sent: 1000, Total_retrans: uint32(retransmissionCount)}
+		if actual := boundLastSendAge(&info, 4*time.Second); actual != expected {
+			t.Errorf("age = %s with Total_retrans=%d, expected %s", actual, retransmissionCount, expected)
+		}
+	}
+}
+
 func TestRepeatedSynAckBoundsTheRoundTripWithoutASample(t *testing.T) {
 	for info, expected := range map[unix.TCPInfo]time.Duration{
 		{}: 0, {Rtt: 2000, Total_retrans: 2}: 2 * time.Millisecond, {Total_retrans: 1}: 3 * time.Second, {Total_retrans: 2}: 7 * time.Second,

@@ -58,7 +58,7 @@ func countBacklog(int) int { return 0 }
 func configureClientListener(int) error { return nil }
 
 // measureRequestAge returns 0, because macOS does not report the time of a socket's last write.
-func measureRequestAge(int) time.Duration { return 0 }
+func measureRequestAge(int, time.Duration) time.Duration { return 0 }
 
 func isEstablished(descriptor int) bool {
 	const stateEstablished = 4 // TCPS_ESTABLISHED of netinet/tcp_fsm.h

@@ -79,12 +79,21 @@ func configureClientListener(descriptor int) error {
 
 // measureRequestAge returns the time since this end sent the last part of the TCP, TLS or WebSocket handshake, which
 // a client awaits before its request. For TCP, the kernel's time is that of the client's answer, a round trip later.
-func measureRequestAge(descriptor int) time.Duration {
+func measureRequestAge(descriptor int, handshakeAge time.Duration) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
 	}
-	return time.Duration(info.Last_data_sent)*time.Millisecond + boundHandshakeRoundTrip(info)
+	return boundLastSendAge(info, handshakeAge) + boundHandshakeRoundTrip(info)
+}
+
+// boundLastSendAge counts from the start of the TLS or WebSocket handshake after a retransmission, which restarts the kernel's time.
+func boundLastSendAge(info *unix.TCPInfo, handshakeAge time.Duration) time.Duration {
+	age := time.Duration(info.Last_data_sent) * time.Millisecond
+	if info.Total_retrans > 0 {
+		return max(age, handshakeAge)
+	}
+	return age
 }
 
 // boundHandshakeRoundTrip covers a SYN-ACK that was repeated, after which the kernel has no sample without TCP timestamps.

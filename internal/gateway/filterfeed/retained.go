@@ -178,10 +178,17 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 	return isAccepted
 }
 
+// SendShardEnds requests each wire.ProgressRetainedShardEnd without the successors. It must precede the confirmation.
+func (s *Subscription) SendShardEnds() {
+	if s.startup != nil {
+		s.startup.sendsShardEnds = true
+	}
+}
+
 // deliverShardEnd lets a resume wait for the same end. A new end for each resume might never be reached by a client
 // that pauses often. It reports whether the sink took the frame, or needs none.
 func (p *shardStartup) deliverShardEnd() bool {
-	if !p.startup.readsSuccessors {
+	if !p.startup.readsSuccessors && !p.startup.sendsShardEnds {
 		return true
 	}
 	s := p.startup.subscription

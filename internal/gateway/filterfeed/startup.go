@@ -40,7 +40,7 @@ type startup struct {
 	// pageBytes is a moving average.
 	pageBytes int
 
-	readsRetained, readsSuccessors, isScheduled bool
+	readsRetained, readsSuccessors, sendsShardEnds, isScheduled bool
 }
 
 // shardStartup has one read at a time.

@@ -167,6 +167,7 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 	}
 	if hasExpiry {
 		c.setSessionExpiry(expiry.Integer)
+		c.session.hasFinalExpiry = true
 	}
 	c.Release()
 	c.closeAfterWillCancellation()

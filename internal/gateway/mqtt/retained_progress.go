@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxRetainedProgressBytes limits a connection's retainedProgress. Beyond it, the next connection repeats more.
-	maxRetainedProgressBytes = 256 << 10
+	// minProgressTrimCount is the least number of deliveries between two searches for the acknowledged ones.
+	minProgressTrimCount = 256
 	// progressEntryBytes is charged for each topic besides its name.
 	progressEntryBytes = 32
 )
@@ -25,11 +25,12 @@ type retainedProgress struct {
 	// sent has the later ones. The first has the number firstNumber, which is the cursorBefore.Sequence of its delivery.
 	sent        fifo.Queue[shardTopic]
 	firstNumber uint64
-	byteCount   int32
-	// isFull is set once sent lacks a delivery, and so can take no later one.
-	isFull bool
-	// endedShards have had wire.AfterAllTopics added to sent.
-	endedShards bitset.Set
+	// byteCount is the size of lastTopics.
+	byteCount int32
+	// trimmedCount is the length of sent after its last trim.
+	trimmedCount int
+	// listedShards have a topic in lastTopics or sent, and endedShards have wire.AfterAllTopics as their last.
+	listedShards, endedShards bitset.Set
 }
 
 type shardTopic struct {
@@ -39,15 +40,22 @@ type shardTopic struct {
 
 func countProgressBytes(topic string) int32 { return int32(len(topic)) + progressEntryBytes }
 
-// setLastTopic takes a topic that byteCount includes.
-func (p *retainedProgress) setLastTopic(shard wire.ShardID, topic string) {
+// setLastTopic returns the growth of byteCount. It changes nothing if that would exceed freeBytes, and the next
+// connection then repeats more of the shard.
+func (p *retainedProgress) setLastTopic(shard wire.ShardID, topic string, freeBytes int32) (growthBytes int32) {
+	growthBytes = countProgressBytes(topic)
+	if previous, found := p.lastTopics[shard]; found {
+		growthBytes -= countProgressBytes(previous)
+	}
+	if growthBytes > max(freeBytes, 0) {
+		return 0
+	}
 	if p.lastTopics == nil {
 		p.lastTopics = make(map[wire.ShardID]string)
 	}
-	if previous, found := p.lastTopics[shard]; found {
-		p.byteCount -= countProgressBytes(previous)
-	}
 	p.lastTopics[shard] = topic
+	p.byteCount += growthBytes
+	return growthBytes
 }
 
 // getByteCount and encodeLastTopics accept a nil receiver.
@@ -75,8 +83,8 @@ func decodeRetainedProgress(encoded wire.RetainedProgress) *retainedProgress {
 	}
 	p := new(retainedProgress)
 	for shard, topic := range encoded.All() {
-		p.byteCount += countProgressBytes(string(topic))
-		p.setLastTopic(shard, string(topic))
+		p.setLastTopic(shard, string(topic), math.MaxInt32)
+		p.listedShards.Add(int(shard))
 	}
 	return p
 }
@@ -94,33 +102,42 @@ func (s *subscription) ensureRetainedProgress() *retainedProgress {
 
 func (s *subscription) addSentTopic(added shardTopic) {
 	s.retainedProgress.sent.Push(added)
-	s.retainedProgress.byteCount += countProgressBytes(added.topic)
-	s.connection.subscriptions.progressBytes += countProgressBytes(added.topic)
+	s.retainedProgress.listedShards.Add(int(added.shard))
+	s.connection.subscriptions.sentTopicBytes += countProgressBytes(added.topic)
 }
 
-// recordRetainedDelivery returns the number of a wildcard's retained message.
+// recordRetainedDelivery returns the number of a wildcard's retained message, which the caller then sends or queues.
 func (s *subscription) recordRetainedDelivery(shard wire.ShardID, topic []byte) (number uint64) {
-	p, set := s.ensureRetainedProgress(), &s.connection.subscriptions
+	p := s.ensureRetainedProgress()
 	if p == nil {
 		return 0
 	}
-	number = p.firstNumber + uint64(p.sent.Len())
-	p.isFull = p.isFull || set.progressBytes >= min(maxRetainedProgressBytes, maxSavedSubscriptionBytes-set.savedBytes)
-	if !p.isFull {
-		s.addSentTopic(shardTopic{shard, string(topic)})
+	if p.sent.Len() >= 2*p.trimmedCount+minProgressTrimCount {
+		s.trimRetainedProgress()
 	}
+	number = p.firstNumber + uint64(p.sent.Len())
+	s.addSentTopic(shardTopic{shard, string(topic)})
 	return number
 }
 
+// recordShardEnd follows a shard's last page. Only the shards with further pages then need a topic's name in the record.
+func (s *subscription) recordShardEnd(shard wire.ShardID) {
+	if p := s.retainedProgress; p != nil && p.listedShards.Contains(int(shard)) {
+		s.endShardProgress(shard)
+	}
+}
+
 // recordLiveDelivery ends the shard's progress if content is to be retained. A live message follows its shard's last
-// page, and a resume would list it again, since it then precedes the cursor. That end is valid even after isFull.
+// page, and a resume would list it again, since it then precedes the cursor.
 func (s *subscription) recordLiveDelivery(shard wire.ShardID, encodedContent []byte) {
 	var content wire.Content
-	if !s.hasRetainedScan && s.retainedProgress == nil || content.Decode(encodedContent) != nil || content.Flags&wire.PublishRetain == 0 {
-		return
+	if (s.hasRetainedScan || s.retainedProgress != nil) && content.Decode(encodedContent) == nil && content.Flags&wire.PublishRetain != 0 {
+		s.endShardProgress(shard)
 	}
-	p, set := s.ensureRetainedProgress(), &s.connection.subscriptions
-	if p != nil && !p.endedShards.Contains(int(shard)) && set.progressBytes < maxSavedSubscriptionBytes-set.savedBytes {
+}
+
+func (s *subscription) endShardProgress(shard wire.ShardID) {
+	if p := s.ensureRetainedProgress(); p != nil && !p.endedShards.Contains(int(shard)) {
 		p.endedShards.Add(int(shard))
 		s.addSentTopic(shardTopic{shard, wire.AfterAllTopics})
 	}
@@ -128,21 +145,34 @@ func (s *subscription) recordLiveDelivery(shard wire.ShardID, encodedContent []b
 
 // resetRetainedProgress precedes a new scan. A delivery of the previous one can then only hold back its progress.
 func (s *subscription) resetRetainedProgress() {
-	s.connection.subscriptions.progressBytes -= s.retainedProgress.getByteCount()
+	set := &s.connection.subscriptions
+	set.progressBytes -= s.retainedProgress.getByteCount()
+	for p := s.retainedProgress; p != nil && p.sent.Len() > 0; {
+		set.sentTopicBytes -= countProgressBytes(p.sent.Pop().topic)
+	}
 	s.retainedProgress = nil
 }
 
-// saveRetainedProgress sets retainedProgress in copies, the subscriptions to save, which are indexed by ID and may be nil.
-func (c *connection) saveRetainedProgress(copies []*subscription) {
-	if c.subscriptions.progressBytes == 0 {
-		return
-	}
-	endNumbers := slices.Repeat([]uint64{math.MaxUint64}, len(copies))
-	for pending := range c.outbox.listUnacknowledged {
-		if source := pending.subscription; pending.kind == kindRetained && !source.isRemoved {
-			endNumbers[source.id] = min(endNumbers[source.id], pending.cursorBefore.Sequence)
+// trimRetainedProgress moves the topics before the first unacknowledged one from sent to lastTopics.
+func (s *subscription) trimRetainedProgress() {
+	p, set, endNumber := s.retainedProgress, &s.connection.subscriptions, uint64(math.MaxUint64)
+	for pending := range s.connection.outbox.listUnacknowledged {
+		if pending.subscription == s && pending.kind == kindRetained {
+			endNumber = min(endNumber, pending.cursorBefore.Sequence)
 		}
 	}
+	for ; p.sent.Len() > 0 && p.firstNumber < endNumber; p.firstNumber++ {
+		acknowledged := p.sent.Pop()
+		set.sentTopicBytes -= countProgressBytes(acknowledged.topic)
+		set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, maxSavedSubscriptionBytes-set.savedBytes-set.progressBytes)
+	}
+	p.trimmedCount = p.sent.Len()
+}
+
+// saveRetainedProgress sets retainedProgress in copies, the subscriptions to save, which are indexed by ID and may be nil.
+// It omits the progress for which later subscriptions have left no room.
+func (c *connection) saveRetainedProgress(copies []*subscription) {
+	freeBytes := maxSavedSubscriptionBytes - c.subscriptions.savedBytes
 	for id, saved := range copies {
 		source := c.subscriptions.byID[id]
 		switch {
@@ -150,14 +180,10 @@ func (c *connection) saveRetainedProgress(copies []*subscription) {
 		case !saved.lacksRetained:
 			source.resetRetainedProgress()
 		default:
-			p := source.retainedProgress
-			c.subscriptions.progressBytes -= p.byteCount
-			for ; p.sent.Len() > 0 && p.firstNumber < endNumbers[id]; p.firstNumber++ {
-				acknowledged := p.sent.Pop()
-				p.setLastTopic(acknowledged.shard, acknowledged.topic)
+			if source.trimRetainedProgress(); source.retainedProgress.byteCount <= freeBytes {
+				saved.retainedProgress = source.retainedProgress
+				freeBytes -= source.retainedProgress.byteCount
 			}
-			c.subscriptions.progressBytes += p.byteCount
-			saved.retainedProgress = p
 		}
 	}
 }

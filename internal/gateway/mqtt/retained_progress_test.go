@@ -76,3 +76,37 @@ func TestResumedWildcardRepeatsNoLiveMessageAsRetained(t *testing.T) {
 	driver.publish(topic, "3")
 	rider.expectPayloads("3")
 }
+
+func TestResumedWildcardRepeatsNoRetainedMessageWithALongName(t *testing.T) {
+	// One shard has many pages, and with many shards their last names alone exceed the record's limit.
+	for _, shardCount := range []int{1, 512} {
+		const messageCount, acknowledgedCount = 1500, 1400
+		n := newShardedSingleNode(gateway.Config{}, shardCount)
+		driver := n.open()
+		driver.deliver(t, encodePackets(makeConnect("driver")))
+		for index := range messageCount {
+			driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprintf("trip/%0900d", index), Payload: fmt.Append(nil, index), QoS: 1, PacketID: 1, Retain: true}))
+		}
+		// acknowledgeDeliveries returns their number, which is at most maxCount.
+		acknowledgeDeliveries := func(rider *memoryConn, maxCount int) (count int) {
+			for range 100 {
+				deliveries, _ := rider.takeDeliveries(t)
+				for _, message := range deliveries[:min(len(deliveries), maxCount-count)] {
+					rider.deliver(t, encodePackets(&packets.Puback{PacketID: message.PacketID}))
+					count++
+				}
+			}
+			return count
+		}
+		rider := n.open()
+		rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+		rider.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip/+", QoS: 1}}}))
+		checkEqual(t, "first deliveries", acknowledgeDeliveries(rider, acknowledgedCount), acknowledgedCount)
+		rider.handler.HandleClose(nil)
+		rider = n.open()
+		rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+		if count := acknowledgeDeliveries(rider, messageCount); count != messageCount-acknowledgedCount {
+			t.Errorf("%d deliveries follow the resume with %d shards, expected %d", count, shardCount, messageCount-acknowledgedCount)
+		}
+	}
+}

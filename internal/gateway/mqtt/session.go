@@ -62,6 +62,8 @@ type session struct {
 	isOwned, isWriting, isReleased bool
 	// isRecordLost means that isOwned has ended without a later connection, which would have settled the will.
 	isRecordLost bool
+	// hasFinalExpiry means that a DISCONNECT has set expiry, and hasMetOutage that the last write had no answer.
+	hasFinalExpiry, hasMetOutage bool
 }
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
@@ -191,6 +193,7 @@ func (c *connection) writeSession() {
 		return
 	}
 	c.swapSession(state.isReleased, func(answer result) {
+		state.hasMetOutage = answer.isOutage()
 		if answer.status == wire.StatusConflict {
 			stored := decodeSessionRecord(answer.value)
 			if stored != nil && stored.owner == state.token {
@@ -255,5 +258,17 @@ func (c *connection) releaseSession(done func()) {
 	if c.phase == phaseConnected && !c.isTakenOver {
 		c.renewPins()
 	}
-	c.saveSession(func(bool) { done() })
+	c.saveDisconnect(done)
+}
+
+// saveDisconnect repeats its save through an outage while the record lacks what only a DISCONNECT has told: the expiry, or that
+// the will is discarded. That needs no deadline, since an unavailable shard gets no new sessions.
+func (c *connection) saveDisconnect(done func()) {
+	c.saveSession(func(bool) {
+		if state := &c.session; state.isOwned && state.hasMetOutage && (state.hasFinalExpiry || c.will.isDiscarded && c.will.isPending) {
+			c.server.schedule(maxRetryDelay, func() { c.saveDisconnect(done) })
+		} else {
+			done()
+		}
+	})
 }

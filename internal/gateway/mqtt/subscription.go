@@ -74,8 +74,8 @@ type subscriptionSet struct {
 	// deferred is nil unless a SUBSCRIBE waits for an unavailable shard.
 	deferred   *deferredRequests
 	savedBytes int32
-	// progressBytes is the sum over the subscriptions' retainedProgress.
-	progressBytes int32
+	// progressBytes and sentTopicBytes are the sums over lastTopics and sent of the subscriptions' retainedProgress.
+	progressBytes, sentTopicBytes int32
 	// memberBytes is what the shared subscriptions buffer. filterCount includes their memberCount.
 	memberBytes              int32
 	filterCount, memberCount int16
@@ -231,6 +231,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 		return &packet.Error{Reason: translateStatus(failure.Status), Detail: failure.Detail}
 	}
 	feed.SendGapReceipts()
+	feed.SendShardEnds()
 	return nil
 }
 
@@ -383,6 +384,12 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	c := s.connection
 	if progress.Kind == wire.ProgressGap && (!s.checkCapacity() || !c.reportGap(s, progress.Gap, wire.Position{}, progress.Spans)) {
 		return false
+	}
+	if progress.Kind == wire.ProgressRetainedShardEnd {
+		for span := range progress.Spans.All() {
+			s.recordShardEnd(span.Shard)
+		}
+		return true
 	}
 	if progress.Kind == wire.ProgressRetainedEnd {
 		s.hasRetainedScan = false

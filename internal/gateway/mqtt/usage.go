@@ -26,7 +26,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 		return usage
 	}
 	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() + len(o.inFlight)*trackedDeliveryBytes
-	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes)
+	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes) + int(set.sentTopicBytes)
 	if q := c.requests; q != nil {
 		usage.MessageBytes += (q.waitingEntryCount+len(q.lookups)+len(q.applied))*pendingEntryBytes + q.keptBytes
 	}

@@ -245,7 +245,7 @@ func (c *connection) discardWill() {
 	c.server.schedule(slowCancellationDelay, func() {
 		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
 		if c.will.isCancelling {
-			c.saveSession(func(bool) {})
+			c.saveDisconnect(func() {})
 		}
 	})
 	c.cancelWill(c.server.clock.Now+outageTimeout, func() {

@@ -196,3 +196,41 @@ func TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover(t *testing.T) 
 	c.run(30 * time.Second)
 	c.dispatch.expectPayloads()
 }
+
+// interruptSessionShard takes its majority for duration from now.
+func (c *willCluster) interruptSessionShard(duration time.Duration) {
+	for _, broker := range c.brokers[:2] {
+		broker.Pause()
+		c.world.Schedule(duration, broker.Resume)
+	}
+}
+
+func TestDisconnectInAnOutageOfBothShardsIsSavedBeforeAReconnect(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+	c.interruptSessionShard(7 * time.Second)
+	c.interruptWillShard(10 * time.Second)
+	// The cancellation reaches the will's shard only after the next connection.
+	for _, broker := range c.brokers[3:] {
+		c.world.Block(c.gateways[0].Address, broker.Address)
+		c.world.Schedule(14*time.Second, func() { c.world.Unblock(c.gateways[0].Address, broker.Address) })
+	}
+	driver.send(new(packets.Disconnect))
+	c.run(12 * time.Second)
+	c.connect(1, c.clientID)
+	c.run(30 * time.Second)
+	c.dispatch.expectPayloads()
+	c.connect(1, c.clientID).publish(c.topic, "later")
+	c.dispatch.expectPayloads("later")
+}
+
+func TestDisconnectInAnOutageEndsItsSession(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withSession(3600))
+	driver.subscribe("offers")
+	c.interruptSessionShard(20 * time.Second)
+	driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+	c.run(25 * time.Second)
+	checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
+	c.connect(1, c.clientID, withSession(3600))
+}
