@@ -19,6 +19,8 @@ const (
 	// maxEncodedBytes is reached only by a client that requests pongs or key updates and does not
 	// read them. It is disconnected.
 	maxEncodedBytes = 2 * maxEncodeBytes
+	// recordHeaderBytes is the size of a TLS record's header.
+	recordHeaderBytes = 5
 )
 
 // codec translates between a connection's plain stream and the TLS records or WebSocket frames on
@@ -39,6 +41,8 @@ type recordConn struct {
 	handshake io.ReadWriter
 	input     []byte
 	output    *sendQueue
+	// headerBytes counts what has been read of the current record's header. Once that is complete, bodyBytes is the unread rest.
+	headerBytes, bodyBytes int
 }
 
 // errNoInput is temporary, so a tls.Conn keeps its partial record and can read again later.
@@ -52,14 +56,37 @@ func (noInputError) Temporary() bool { return true }
 
 func (r *recordConn) Read(buffer []byte) (int, error) {
 	if r.handshake != nil {
-		return r.handshake.Read(buffer)
+		byteCount, err := r.handshake.Read(buffer)
+		for data := buffer[:byteCount]; len(data) > 0; {
+			data = data[r.advanceRecord(data):]
+		}
+		return byteCount, err
 	}
 	if len(r.input) == 0 {
 		return 0, errNoInput
 	}
-	byteCount := copy(buffer, r.input)
+	// A tls.Conn never shrinks its buffer, and doubles it whenever the start of the next record is at its end.
+	byteCount := r.advanceRecord(r.input[:min(len(buffer), len(r.input))])
+	copy(buffer, r.input[:byteCount])
 	r.input = r.input[byteCount:]
 	return byteCount, nil
+}
+
+// advanceRecord passes the bytes of data that belong to the current TLS record, and returns their number.
+func (r *recordConn) advanceRecord(data []byte) (byteCount int) {
+	for ; r.headerBytes < recordHeaderBytes; r.headerBytes++ {
+		if byteCount == len(data) {
+			return byteCount
+		}
+		// The header ends with the body's length, in two bytes (RFC 8446 section 5.1).
+		r.bodyBytes = r.bodyBytes&0xff<<8 | int(data[byteCount])
+		byteCount++
+	}
+	passedBytes := min(r.bodyBytes, len(data)-byteCount)
+	if r.bodyBytes -= passedBytes; r.bodyBytes == 0 {
+		r.headerBytes = 0
+	}
+	return byteCount + passedBytes
 }
 
 func (r *recordConn) Write(data []byte) (int, error) {
