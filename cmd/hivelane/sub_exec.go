@@ -211,7 +211,7 @@ func runShellCommand(command string, input []byte, output, diagnostics io.Writer
 	// In its own process group the command does not get the terminal's SIGINT, after which it might exit
 	// with code 0 in the middle of the batch.
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := process.Run(); process.ProcessState.ExitCode() == exitTemporaryFailure {
+	if err := runWithWatchdog(process); process.ProcessState.ExitCode() == exitTemporaryFailure {
 		return errRetryRequested
 	} else if err != nil {
 		return fmt.Errorf("--exec: %w", err)

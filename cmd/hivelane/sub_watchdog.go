@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"syscall"
+)
+
+// watchdogScript reads a process group's ID, and kills that group if its input ends before a second line.
+const watchdogScript = `read -r group && { read -r _ || kill -s KILL -- "-$group"; }`
+
+// runWithWatchdog runs process, which must lead a process group, and has that group killed if this process dies meanwhile.
+// The command would otherwise handle its batch beside the next consumer. Pdeathsig would reach only its shell, and only on Linux.
+func runWithWatchdog(process *exec.Cmd) error {
+	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
+	// A signal to this process's group must not reach the watchdog.
+	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, err := watchdog.StdinPipe()
+	if err == nil {
+		err = watchdog.Start()
+	}
+	if err != nil {
+		return fmt.Errorf("start the command's watchdog: %w", err)
+	}
+	// A watchdog that has ended early does not change the command's result.
+	defer func() {
+		_ = input.Close()
+		_ = watchdog.Wait()
+	}()
+	if err := process.Start(); err != nil {
+		return err
+	}
+	fmt.Fprintln(input, process.Process.Pid)
+	defer fmt.Fprintln(input)
+	return process.Wait()
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+)
+
+func TestCommandEndsWithAKilledSub(t *testing.T) {
+	t.Parallel()
+	f := &groupFixture{cluster: devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 4})}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
+	f.conn = f.connect(ctx, t)
+	f.publish(ctx, t, "job/1", "started")
+	process := exec.CommandContext(ctx, devclustertest.BuildBinary(t),
+		"sub", "job/+", "--group", "workers", "--server", f.servers[0], "--exec", "(cat; sleep 20; echo survived); true")
+	stdout, _ := process.StdoutPipe()
+	if err := process.Start(); err != nil {
+		t.Fatal(err)
+	}
+	_, err := fmt.Fscanf(stdout, "started\n")
+	_ = process.Process.Kill()
+	// The pipe ends once every process that has inherited it is gone.
+	rest, _ := io.ReadAll(stdout)
+	_ = process.Wait()
+	if err != nil || len(rest) > 0 {
+		t.Errorf("the command printed %q after the kill, and its start gave error %v, expected neither", rest, err)
+	}
+}
