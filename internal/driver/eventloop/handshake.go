@@ -17,8 +17,14 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
-// maxHandshakeBytes limits what a client may send before its handshake is complete.
-const maxHandshakeBytes = 64 << 10
+const (
+	// maxHandshakeBytes limits what a client may send before its handshake is complete.
+	maxHandshakeBytes = 64 << 10
+	// A handshake that has read more than largeHandshakeBytes holds several times the memory of a connection. One may wait
+	// for each connectionsPerLargeHandshake of the connection limit, and a further one is closed.
+	largeHandshakeBytes          = 8 << 10
+	connectionsPerLargeHandshake = 16
+)
 
 // handshakeScheduler paces client handshakes so that a reconnect storm cannot stall delivery.
 //
@@ -31,7 +37,9 @@ type handshakeScheduler struct {
 	// byDeadline holds every handshake until it reaches the front, finished or not.
 	byDeadline   fifo.Queue[*handshake]
 	runningCount int
-	pacer        handshakePacer
+	// largeCount counts the unfinished handshakes with isLarge.
+	largeCount int
+	pacer      handshakePacer
 }
 
 // handshake is a client connection before the machine knows of it. The loop owns its fields,
@@ -50,7 +58,7 @@ type handshake struct {
 	ready                    bool
 	hungUp                   bool
 	queued, running, expired bool
-	finished                 bool
+	finished, isLarge        bool
 }
 
 func (l *Loop) beginHandshake(listener *Listener, descriptor int, remote netip.AddrPort) error {
@@ -145,11 +153,26 @@ func (h *handshake) endStep() {
 // suspend runs when a step has ended because the socket was not ready.
 func (h *handshake) suspend() {
 	h.endStep()
-	if h.expired {
+	s := &h.loop.handshakes
+	if !h.finished && !h.isLarge && h.socket.readBytes > largeHandshakeBytes {
+		h.isLarge = true
+		s.largeCount++
+	}
+	switch maxLargeCount := max(h.loop.statistics.MaxClientConnections/connectionsPerLargeHandshake, 1); {
+	case h.expired:
 		h.fail(os.ErrDeadlineExceeded)
-	} else {
+	case h.isLarge && s.largeCount > maxLargeCount:
+		h.fail(fmt.Errorf("%d other handshakes above %d bytes are unfinished", maxLargeCount, largeHandshakeBytes))
+	default:
 		h.scheduleStep()
 	}
+}
+
+func (h *handshake) markFinished() {
+	if h.isLarge {
+		h.loop.handshakes.largeCount--
+	}
+	h.finished, h.isLarge, h.socket = true, false, nil
 }
 
 // finish runs when the goroutine has ended.
@@ -159,7 +182,7 @@ func (h *handshake) finish(c *conn, err error) {
 		h.fail(err)
 		return
 	}
-	h.finished, h.socket = true, nil
+	h.markFinished()
 	h.loop.watchers[h.descriptor] = c
 	c.readable, c.hungUp, c.handshakeStartedAt = true, h.hungUp, h.deadline-h.loop.config.HandshakeTimeout
 	h.loop.startConnection(c, h.listener.accept)
@@ -184,7 +207,7 @@ func (h *handshake) shutDown() {
 	if h.socket != nil {
 		close(h.socket.steps)
 	}
-	h.finished, h.socket = true, nil
+	h.markFinished()
 	h.loop.closeDescriptor(h.descriptor)
 	h.loop.statistics.ClientConnectionCount--
 }

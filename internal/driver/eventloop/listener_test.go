@@ -154,6 +154,29 @@ func TestStalledHandshakesBlockNoOthers(t *testing.T) {
 	})
 }
 
+func TestLargeUnfinishedHandshakesAreLimited(t *testing.T) {
+	const largeCount, excessCount = 2, 3
+	credentials, _ := generateCredentials(t)
+	loop := startLoop(t, Config{MaxClientConnections: largeCount * connectionsPerLargeHandshake, HandshakeTimeout: time.Hour})
+	address := serveClients(t, loop, ListenerConfig{TLS: credentials.ClientTLS}, acceptEcho)
+	// The second round shows that a close frees the capacity.
+	for round := range uint64(2) {
+		var clients []net.Conn
+		for range largeCount + excessCount {
+			client := dialTCP(t, address)
+			sendBytes(t, client, "\x16\x03\x01\x40\x00"+generateBytes(1, largeHandshakeBytes))
+			clients = append(clients, client)
+		}
+		waitUntil(t, loop, func() bool {
+			return loop.statistics.HandshakeFailureCount == round*(largeCount+excessCount)+excessCount && loop.statistics.ClientConnectionCount == largeCount
+		})
+		for _, client := range clients {
+			client.Close()
+		}
+		waitUntil(t, loop, func() bool { return loop.statistics.ClientConnectionCount == 0 })
+	}
+}
+
 func TestIsLoopbackHost(t *testing.T) {
 	for address, expected := range map[string]bool{
 		"localhost": true, "LOCALHOST:80": true, "127.0.0.1": true, "127.9.9.9:1": true, "[::1]": true, "[::1]:80": true, "::1": true,
