@@ -1,12 +1,15 @@
 # K38: a second slow broker pauses delivery while the first still has a backlog
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` in `internal/testing/sim`
-- **Known issue:** If a broker becomes slow before the previous slow one's backlog has drained, delivery can pause for 2 to 5 s.
+- **Change:** A node redials after 1.3 s without a handshake instead of 3 s, so a broker whose delay has ended is back in time for the next failover.
 
-From the project's earlier records. An independent model tester measured 2.17 s on real processes. `TestThreeRandomBottlenecksInARow` failed for 4 of 453 seeds, with up to 3.3 s.
+From the project's earlier records. An independent model tester measured 2.17 s on real processes.
+The test delays one of three brokers by 3 s, and another at the moment when that fault ends. It paused for over 2 s in 19 of 30 seeds, with up to 3.1 s.
 
-The test delays one of three brokers by 3 s, and another at the moment when that fault ends. It paused for over 2 s in 19 of 30 seeds, with up to 3.1 s. The first broker's frames are still in transit, and its new ones wait behind them, so no majority is fast.
-Of 16 pairs of caps and delays of 2.5 s, only two delays exceeded 2 s, and only with three brokers.
+**Cause.** The third broker had redialed the first just before its delay ended, and that connection's handshake was still in transit. The first broker gave the session up after 1.2 s,
+but its end of stream waited behind the handshake. So the dialer waited for 3 s, although a new connection would have been fast.
 
-No further fix was tried in this round. [slow-host-pauses.md](slow-host-pauses.md#what-remains) has the earlier ones.
+**Fix.** The dialer of a socket waits only as long as the other end keeps such a session: 1.3 s, plus the silence that a congestion explains. A tunnel keeps 3 s, since its replacement would wait in the same trunk.
+
+All of 150 seeds pass, for each of four durations of the fault. **Cost:** a hung node without trunks gets a new connection from each dialer about every 1.7 s instead of every 3.4 s.

@@ -1,16 +1,20 @@
 # K49: a capped broker on a saturated machine pauses for over 2 s
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestCappedBrokerOnABusyMachine` in `internal/testing/sim`
-- **Known issue:** If all nodes are short of CPU time, one broker with a capped link can pause delivery for several seconds.
+- **Change:** Nodes that often lose their CPU now detect a slow broker and route around it.
 
-From the project's earlier records. Each recorded seed of `hivelane verify` ran once for 2 minutes, on four CPUs that other work also used. No run lost, repeated or reordered a message.
+From the project's earlier records. `hivelane verify --seed 1969952071` paused for 2.84 s on four shared CPUs, while a broker's input was capped to 4 Mbit/s.
+The test builds the same conditions, with all nodes paused for 50 to 250 ms after each 100 ms.
 
-| Seed | Longest pause |
-|---|---|
-| 811060423, with `--hosts 3 --cores 2 --rate 500` | 1.48 s |
-| 702, without delays and caps | 1.27 s |
-| 1969952071 | **2.84 s**, while a broker's input was capped to 4 Mbit/s |
+**Cause.** A node discarded the echo of each heartbeat that it had sent before its own latest pause. Once a round trip exceeded the time between two pauses, it discarded all of them.
+The trace shows an estimate that stayed at 12 ms through 8 s of the cap, so nobody suspected the broker.
 
-That run was not traced. The test builds the same conditions, with all nodes paused for 50 to 250 ms after each 100 ms, and paused for up to 7.1 s in six seeds.
-The likely cause is that a host is slow only above three times the others' round trips, which the pauses raise. No fix was tried.
+**Fix.** Round trips are measured in the node's running time (`link/running_time.go`). One that spans a pause counts without that pause, as a lower bound.
+
+| | Seeds above 2 s | Longest |
+|---|---|---|
+| Before | 20 of 24 | 7.10 s |
+| After | 3 of 150 | 2.11 s |
+
+Those three are [PAU-2](bug-PAU-2-several-starved-nodes.md). The fix has no measured cost.

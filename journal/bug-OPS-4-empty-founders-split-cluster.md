@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestEmptyFounderJoinsTheExistingCluster` and `TestSecondClusterIsReportedOnBothSides` in `internal/catalog`
-- **Change:** Founders that have lost their data directories rejoin their cluster if any of its brokers reaches them. If none does, the two clusters later list the critical problem `second_cluster`, and the new one's brokers fail `/readyz`. This needs no `finalize`. The first start of a cluster takes 1.4 s longer.
+- **Change:** Founders that have lost their data directories rejoin their cluster if its calls reach them. If none does, the two clusters later list the critical problem `second_cluster`, and the new one's brokers fail `/readyz`. This needs no `finalize`. The first start of a cluster takes 1.4 s longer.
 
 Found by an independent model tester.
 
@@ -33,4 +33,4 @@ A running gateway exited when the seeds in one round's sample answered for anoth
 
 ## Results and cost
 
-`empty_founders_split_cluster.py` exits with 0, as do its control and its run with `FOUNDER_COUNT=1`. A broker without all links opens up to ten more connections per second.
+`empty_founders_split_cluster.py` exits with 0, as do its control and its run with `FOUNDER_COUNT=1`. A broker without all links opens up to ten more connections per second. [PAU-1](bug-PAU-1-calls-sustain-a-storm.md) lowers that.

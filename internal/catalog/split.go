@@ -15,12 +15,12 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Founders that have lost their data directories look like those of a new cluster, and know no other broker. So every
-// broker keeps calling the brokers on record to which it has no link, and its seeds. A founder listens for such a call before it
+// Founders that have lost their data directories look like those of a new cluster, and know no other broker. So the
+// members keep calling the brokers on record to which they have no link, and their seeds. A founder listens for such a call before it
 // creates a cluster. If no member could reach it then, the same calls later reveal the two clusters to both sides.
 
 const (
-	// callInterval spaces the rounds of calls, of which each reaches up to callCount brokers and lasts up to requestTimeout.
+	// callInterval spaces the rounds of calls, of which each reaches up to callCount machines and lasts up to requestTimeout.
 	callInterval = 400 * time.Millisecond
 	callCount    = 4
 	// foundingDelay exceeds the longest time between two rounds.
@@ -57,8 +57,11 @@ func (a *Agent) runCalls() {
 	for startedAt := time.Now(); a.ctx.Err() == nil; startedAt = time.Now() {
 		var calls sync.WaitGroup
 		unlinked := a.listBrokersToCall()
-		for _, broker := range sampleValues(unlinked, callCount) {
-			calls.Go(func() { a.callRecordedBroker(broker) })
+		a.mutex.Lock()
+		brokers := a.directory.Brokers
+		a.mutex.Unlock()
+		for _, members := range sampleValues(selectMachinesToCall(a.config.Self, brokers, unlinked), callCount) {
+			calls.Go(func() { a.callMachine(members) })
 		}
 		for _, index := range sampleValues(a.listVacantSeeds(seedNodes, unlinked), callCount) {
 			calls.Go(func() { seedNodes[index] = a.callSeed(a.seeds[index]) })
@@ -101,9 +104,7 @@ func (a *Agent) listVacantSeeds(seedNodes []wire.NodeID, unlinked []wire.NodeInf
 }
 
 // callDirectly returns the header of any answer. A failure on the current route would start a search through other brokers.
-func (a *Agent) callDirectly(address string, record recordedBroker) header {
-	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
-	defer cancel()
+func (a *Agent) callDirectly(ctx context.Context, address string, record recordedBroker) header {
 	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64, RecordedBroker: record}
 	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, directRoute, relayTarget{Address: address}, message, nil)
 	if err == nil {
@@ -114,7 +115,9 @@ func (a *Agent) callDirectly(address string, record recordedBroker) header {
 
 // callSeed returns the process that answers, or 0.
 func (a *Agent) callSeed(seed string) wire.NodeID {
-	sender := a.callDirectly(seed, recordedBroker{})
+	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
+	defer cancel()
+	sender := a.callDirectly(ctx, seed, recordedBroker{})
 	if a.isForeign(sender) {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -126,12 +129,27 @@ func (a *Agent) callSeed(seed string) wire.NodeID {
 	return sender.Node.ID
 }
 
-func (a *Agent) callRecordedBroker(broker wire.NodeInfo) {
+// callMachine calls the brokers of one machine in turn, within one requestTimeout. A member that answers calls its
+// siblings itself, and may lack its links because of a saturated network, so it gets no further call in that time.
+func (a *Agent) callMachine(brokers []wire.NodeInfo) {
+	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
+	defer cancel()
+	for _, broker := range sampleValues(brokers, len(brokers)) {
+		if isMember := a.callRecordedBroker(ctx, broker); isMember || ctx.Err() != nil {
+			<-ctx.Done()
+			return
+		}
+	}
+}
+
+func (a *Agent) callRecordedBroker(ctx context.Context, broker wire.NodeInfo) (isMember bool) {
 	record := recordedBroker{Name: broker.Name, Address: broker.Address, HasLeader: a.HasSession()}
-	if sender := a.callDirectly(broker.Address, record); a.isForeign(sender) && record.matches(sender.Node) {
+	sender := a.callDirectly(ctx, broker.Address, record)
+	if a.isForeign(sender) && record.matches(sender.Node) {
 		a.recordConflict(sender.ClusterID, false, fmt.Sprintf("brokers on record run in another cluster, %016x, so their clients and "+
 			"this cluster's do not get each other's messages; restart them with empty data directories and --join, or `hivelane remove` them", sender.ClusterID))
 	}
+	return sender.ClusterID != 0 && sender.ClusterID == a.getIdentity().Cluster.ID
 }
 
 func (r recordedBroker) matches(node wire.NodeInfo) bool {

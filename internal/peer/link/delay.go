@@ -29,36 +29,34 @@ type delayEstimator struct {
 	latest, previous time.Duration
 	// minRoundTrip is the shortest round trip of the session, or 0 before the first.
 	minRoundTrip time.Duration
-	// startedAt is the end of the handshake or of this node's last pause. Earlier heartbeats are not measured.
+	// startedAt is the end of the handshake. Earlier heartbeats are not measured.
 	startedAt time.Duration
-	// lastEcho is the latest time on this node's clock that the peer has returned.
-	lastEcho time.Duration
-	inbound  OneWayDelay
+	// These are running times: startedAt, and the latest clock of this node that the peer has returned.
+	startRunningTime, echoRunningTime time.Duration
+	inbound                           OneWayDelay
 }
 
-// discardBefore ignores the heartbeats that this node sent before its pause ended at resumedAt.
-func (e *delayEstimator) discardBefore(resumedAt time.Duration) {
-	if resumedAt > e.startedAt {
-		e.startedAt, e.lastEcho = resumedAt, max(e.lastEcho, resumedAt)
-	}
-}
-
-func (e *delayEstimator) addEcho(now time.Duration, heartbeat *wire.Heartbeat) {
+// addEcho takes pausedTime, for which this node was paused since it sent the echoed clock.
+func (e *delayEstimator) addEcho(clock *stream.Clock, heartbeat *wire.Heartbeat, pausedTime time.Duration) {
 	if heartbeat.Echo < e.startedAt {
 		return
 	}
-	e.lastEcho = heartbeat.Echo
-	e.previous = e.latest
-	e.latest = now - heartbeat.Echo - heartbeat.EchoDelay
-	if e.minRoundTrip == 0 || e.latest < e.minRoundTrip {
+	elapsed := clock.Now - heartbeat.Echo - pausedTime
+	e.echoRunningTime = clock.GetRunningTime() - elapsed
+	e.previous, e.latest = e.latest, elapsed-heartbeat.EchoDelay
+	switch {
+	case pausedTime > 0:
+		// The frames were also in transit during the pauses, so the result is only a lower bound.
+		e.latest = max(e.latest, e.minRoundTrip)
+	case e.minRoundTrip == 0 || e.latest < e.minRoundTrip:
 		e.minRoundTrip = e.latest
 	}
 }
 
 // estimateRoundTrip ignores a single late echo. The result grows while an echo is overdue, so a blocked link is slow
 // before its next heartbeat arrives. A clock waits for up to heartbeatPeriod to be sent, and again to be echoed.
-func (e *delayEstimator) estimateRoundTrip(now, heartbeatPeriod time.Duration) time.Duration {
-	overdueTime := now - max(e.lastEcho+heartbeatPeriod, e.startedAt) - heartbeatPeriod
+func (e *delayEstimator) estimateRoundTrip(runningTime, heartbeatPeriod time.Duration) time.Duration {
+	overdueTime := runningTime - max(e.echoRunningTime+heartbeatPeriod, e.startRunningTime) - heartbeatPeriod
 	return max(min(e.latest, e.previous), overdueTime, 0)
 }
 
@@ -69,12 +67,12 @@ func (e *delayEstimator) estimateQueueing() time.Duration {
 
 // estimateRoundTripBeforeSilence returns the round trip as of the last received byte.
 func (p *Peer) estimateRoundTripBeforeSilence() time.Duration {
-	return p.liveness.delay.estimateRoundTrip(p.clock.Now-p.liveness.currentSilence, p.GetHeartbeatPeriod())
+	return p.liveness.delay.estimateRoundTrip(p.clock.GetRunningTime()-p.liveness.currentSilence, p.GetHeartbeatPeriod())
 }
 
 // EstimateRoundTrip returns the session's current round trip.
 func (p *Peer) EstimateRoundTrip() time.Duration {
-	return p.liveness.delay.estimateRoundTrip(p.clock.Now, p.GetHeartbeatPeriod())
+	return p.liveness.delay.estimateRoundTrip(p.clock.GetRunningTime(), p.GetHeartbeatPeriod())
 }
 
 // OneWayDelay measures the queueing on one link, in the direction of this node. A heartbeat's offset is the

@@ -127,7 +127,6 @@ func (m *Manager) checkSessions() {
 			state.longestSilence = max(state.longestSilence, state.currentSilence)
 		}
 		state.currentSilence = silence
-		state.delay.discardBefore(m.clock.ResumedAt)
 		if state.host != nil && m.config.Self.Roles.Has(wire.RoleBroker) {
 			peer.updateWindow()
 		}
@@ -137,7 +136,7 @@ func (m *Manager) checkSessions() {
 	for _, peer := range m.sessions {
 		switch peer.state {
 		case sessionHandshaking:
-			if timeout := handshakeTimeout + m.GetCongestedSilence(); now-peer.liveness.echoedAt > timeout {
+			if timeout := peer.getHandshakeTimeout() + m.GetCongestedSilence(); now-peer.liveness.echoedAt > timeout {
 				peer.close(fmt.Errorf("no handshake within %s", timeout))
 			}
 		case sessionEstablished:
@@ -145,6 +144,15 @@ func (m *Manager) checkSessions() {
 		case sessionClosed:
 		}
 	}
+}
+
+// getHandshakeTimeout is shorter for the dialer, which dials again only after it. Both ends send their handshake at
+// once, so by then the other end has ended the session for lack of a heartbeat. A new tunnel would wait in the same trunk.
+func (p *Peer) getHandshakeTimeout() time.Duration {
+	if p.isDialer && p.tunnel == nil {
+		return failover.MaxGatewayLinkTimeout
+	}
+	return handshakeTimeout
 }
 
 func (m *Manager) selectTiming(peer *Peer) timing {
@@ -226,6 +234,7 @@ func (p *Peer) closeAfterTimeout(cause error) {
 }
 
 func (m *Manager) sendHeartbeat(peer *Peer) {
+	m.pauseHistory.recordPauses(m.clock)
 	peer.liveness.lastHeartbeatAt = m.clock.Now
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
@@ -254,8 +263,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		heartbeat.Health.IsReceiverOutlier = false // The silence was a pause of this gateway, which has ended.
 	}
 	m.storeHealthReport(peer, heartbeat.Health)
-	peer.liveness.delay.discardBefore(m.clock.ResumedAt)
-	peer.liveness.delay.addEcho(m.clock.Now, &heartbeat)
+	peer.liveness.delay.addEcho(m.clock, &heartbeat, m.pauseHistory.sumPausesSince(m.clock, heartbeat.Echo))
 	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
 	// A ring does not show the network's queues, and would hide them.
 	if !peer.isLocal && !peer.IsSuspected() && !peer.IsQuarantined() {

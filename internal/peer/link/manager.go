@@ -89,6 +89,8 @@ type Manager struct {
 	queueing   queueingMeter
 	pacer      pacer
 	statistics Statistics
+
+	pauseHistory pauseHistory
 }
 
 // New returns a Manager that starts to dial in its first Poll.
@@ -177,7 +179,7 @@ func (m *Manager) addPeer(peer *Peer) {
 	peer.state = sessionEstablished
 	// A handshake may have waited out a whole fault, which is not jitter.
 	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
-	peer.liveness.delay.startedAt = m.clock.Now
+	peer.liveness.delay.startedAt, peer.liveness.delay.startRunningTime = m.clock.Now, m.clock.GetRunningTime()
 	peer.liveness.host = m.findHost(peer)
 	m.peers[peer.Info.ID] = peer
 	for _, observer := range m.observers {

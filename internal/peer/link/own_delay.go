@@ -104,7 +104,6 @@ func (p *Peer) noteEndByPeer() {
 	if p.state != sessionEstablished || h == nil || !p.hasReport() {
 		return
 	}
-	p.liveness.delay.discardBefore(p.clock.ResumedAt)
 	isSlow := p.EstimateRoundTrip()-h.distance > convertFromMillis(p.liveness.report.SlowRoundTripMillis)
 	if isSlow && !h.isSaturated(now, p.manager.hostTable.medianBytes) {
 		h.outlierVoteUntil = now + failover.SuspicionDuration
@@ -120,7 +119,7 @@ func (p *Peer) exceedsPeersLimit() bool {
 	if !p.hasReport() {
 		// The peer answers the handshake with its first report. A sudden delay ends sessions, and delays that answer.
 		limit := outlierFactor * state.host.reportedSlowRoundTrip
-		return limit > 0 && p.clock.Now-state.delay.startedAt > limit
+		return limit > 0 && p.clock.Now-max(state.delay.startedAt, p.clock.ResumedAt) > limit
 	}
 	roundTrip := p.estimateRoundTripBeforeSilence()
 	return roundTrip-state.host.distance > outlierFactor*convertFromMillis(state.report.SlowRoundTripMillis)

@@ -14,9 +14,12 @@ const (
 	raceInterval = 250 * time.Millisecond
 	// maxRaceCount limits those dials until the next welcome, since a saturated network drops SYNs too.
 	maxRaceCount = 7
-	// While the old connection is silent too, the client's own link may be the cause.
-	suspectedRaceInterval = 2 * raceInterval
-	maxSuspectedRaceCount = 2
+	// While the old connection is silent too, the client's own link may be the cause. The probe before these
+	// dials leaves time for maxSuspectedRaceCount of them within failover.MaxPause.
+	maxSuspectedRaceCount = 3
+	// These apply if that connection was slow or congested before its silence.
+	slowRaceInterval = 2 * raceInterval
+	maxSlowRaceCount = 2
 )
 
 // HandleConnect reports that the server has accepted the TCP connection. A Driver need not call it before HandleOpen
@@ -45,7 +48,10 @@ func (c *Core) getRaceTime() time.Duration {
 	for _, connection := range c.connections {
 		switch connection.state {
 		case stateEstablished:
-			interval, maxCount = suspectedRaceInterval, maxSuspectedRaceCount
+			maxCount = maxSuspectedRaceCount
+			if p := &connection.probe; p.isServerCongested || p.answerDelay > raceInterval {
+				interval, maxCount = slowRaceInterval, maxSlowRaceCount
+			}
 		case stateDialing:
 			raceAt = connection.startedAt + interval
 		default:

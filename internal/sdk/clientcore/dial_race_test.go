@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func newPhoneWithManyServers() *Core {
 	servers := strings.Split("abcdefghijklmnop", "")
-	return New(Config{Servers: servers, Keepalive: 30 * time.Second, Driver: nullDriver{}, Random: rand.New(rand.NewPCG(1, 2))})
+	return New(Config{Servers: servers, Keepalive: 30 * time.Second, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
 }
 
 func pollUntil(core *Core, end time.Duration) {
@@ -57,4 +58,43 @@ func TestPhoneDialsRarelyWhileEveryServerRejectsIt(t *testing.T) {
 	if dialCount < 30 || dialCount > 60 {
 		t.Errorf("dialCount = %d in a minute, expected 30 to 60", dialCount)
 	}
+}
+
+// newPhoneWithSuspectedConnection returns a phone whose probe times out at time 0.
+func newPhoneWithSuspectedConnection(state probe) *Core {
+	core := newPhoneWithManyServers()
+	core.Poll(0)
+	silent := core.connections[0]
+	silent.HandleOpen()
+	silent.HandleData(0, (&wire.Welcome{ShardCount: 1, Roles: wire.RoleIngress | wire.RoleEgress}).Append(nil))
+	silent.probe = state
+	silent.probe.state = probeSuspected
+	return core
+}
+
+func TestSuspectedConnectionRacesAsManyDialsAsItsDelayPermits(t *testing.T) {
+	for _, test := range []struct {
+		probe             probe
+		expectedDialCount int
+	}{
+		{probe{answerDelay: 20 * time.Millisecond}, 4},
+		{probe{answerDelay: 300 * time.Millisecond}, 2},
+		{probe{isServerCongested: true}, 2},
+	} {
+		if count := countDialsWithinMaxPause(newPhoneWithSuspectedConnection(test.probe)); count != test.expectedDialCount {
+			t.Errorf("%+v: %d dials, expected %d", test.probe, count, test.expectedDialCount)
+		}
+	}
+}
+
+func countDialsWithinMaxPause(core *Core) int {
+	pollUntil(core, failover.MaxPause-failover.ProbePingDelay-failover.ProbePingTimeout)
+	return len(core.connections) - 1
+}
+
+// The phone's order of servers starts with those of its lost zone, which are a third of all.
+func TestSuspectedConnectionPassesAWholeLostZone(t *testing.T) {
+	core := newPhoneWithSuspectedConnection(probe{})
+	dialCount, silentCount := countDialsWithinMaxPause(core), len(core.selector.servers)/3
+	knownbug.Expect(t, "K41", dialCount < silentCount, "%d dials within %s, against %d silent servers", dialCount, failover.MaxPause, silentCount)
 }

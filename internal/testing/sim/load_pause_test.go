@@ -10,6 +10,15 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 )
 
+// measureLongestDelivery fails above limit, which bounds how much worse a known bug may become.
+func (g *loadGenerator) measureLongestDelivery(duration, limit time.Duration) time.Duration {
+	longest := slices.Max(g.measureUntilDrained(duration).deliveryLatencies)
+	if longest > limit {
+		g.sim.abortf("a delivery took %s, expected at most %s", longest, limit)
+	}
+	return longest
+}
+
 // The other hosts carry the load with ease if the slow one is stopped, so this is no overload.
 func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
 	t.Parallel()
@@ -23,7 +32,7 @@ func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
 		g.publishesPerSecond = 100
 		g.sim.runFor(2 * time.Second)
 		g.publishesPerSecond = moderateRate
-		return slices.Max(g.measureFor(6 * time.Second).deliveryLatencies)
+		return g.measureLongestDelivery(6*time.Second, 5*failover.MaxPause)
 	}
 	budget := hostBudget
 	budget.PacketsPerSecond, budget.BytesPerSecond, budget.KibibyteCost = 4*budget.PacketsPerSecond, 4*budget.BytesPerSecond, time.Millisecond
@@ -58,9 +67,8 @@ func TestNewDelayWithARisingDemandHoldsNoPhone(t *testing.T) {
 		undo := s.startBottleneck(s.getGateway(0), bottleneck{delay: 350 * time.Millisecond})
 		g.publishesPerSecond *= 3
 		s.runFor(15 * time.Second)
-		sample := g.measureFor(5 * time.Second)
+		longest := g.measureLongestDelivery(5*time.Second, 5*time.Second)
 		undo()
-		longest := slices.Max(sample.deliveryLatencies)
 		knownbug.Expect(t, "K47", longest > failover.MaxPause, "a delivery took %s, 15 s after a delay of 350 ms began", longest)
 	})
 }
@@ -72,7 +80,7 @@ func TestServiceKeepsUpAfterItsRoundTripJumps(t *testing.T) {
 		g.publishesPerSecond = 1000
 		g.sim.runFor(3 * time.Second)
 		undo := g.sim.startBottleneck(g.sim.getGateway(0), bottleneck{delay: 360 * time.Millisecond, includesClients: true})
-		expectKnownPauseAtTimes(t, "K48", slices.Max(g.measureFor(10*time.Second).deliveryLatencies))
+		expectKnownPauseAtTimes(t, "K48", g.measureLongestDelivery(10*time.Second, 2*failover.MaxPause))
 		undo()
 	})
 }
@@ -90,6 +98,10 @@ func TestOverloadWithFaultsLosesNoMessage(t *testing.T) {
 		stop := s.preemptRepeatedly(50*time.Millisecond, 150*time.Millisecond, s.nodes...)
 		s.runFor(4 * time.Second)
 		stop()
+		// A delivered publish with an unknown outcome would hide a missing message.
+		if g.stopAndDrain(); g.sample.unknownCount != 0 || g.undeliveredCount != 0 {
+			s.abortf("%d unknown outcomes and undeliveredCount=%d, expected 0 and 0", g.sample.unknownCount, g.undeliveredCount)
+		}
 	})
 }
 
@@ -113,7 +125,13 @@ func TestPhonesLoseAZoneBelowTheCapacity(t *testing.T) {
 				n.crash(true)
 			}
 		}
-		expectKnownPauseAtTimes(t, "K41", slices.Max(g.measureFor(10*time.Second).deliveryLatencies))
+		sample := g.measureFor(10 * time.Second)
+		acknowledgment, delivery := slices.Max(slices.Concat(sample.latencies, sample.lightLatencies)), slices.Max(sample.deliveryLatencies)
+		if acknowledgment > failover.MaxPause || delivery > 2*failover.MaxPause {
+			s.abortf("an acknowledgment took %s and a delivery %s, expected at most %s and twice that", acknowledgment, delivery, failover.MaxPause)
+		}
+		// Until its own next publish, a subscribing phone only listens.
+		expectKnownPauseAtTimes(t, "K42", delivery)
 	})
 }
 
@@ -148,6 +166,8 @@ func TestAdmissionIdlesNoNodeUnderStealTime(t *testing.T) {
 		isStealing = false
 		runningShare := float64(meanRunningTime) / float64(meanRunningTime+pausedTime)
 		idleShare := 1 - float64(len(during.latencies))/float64(len(before.latencies))/runningShare
-		knownbug.ExpectAtTimes(t, "K62", idleShare > maxIdleShare, "%.0f%% of the remaining capacity is unused", 100*idleShare)
+		if idleShare > maxIdleShare {
+			s.abortf("%.0f%% of the remaining capacity is unused, expected at most %.0f%%", 100*idleShare, 100*maxIdleShare)
+		}
 	})
 }

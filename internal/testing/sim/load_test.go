@@ -125,6 +125,13 @@ func (g *loadGenerator) measureFor(duration time.Duration) loadSample {
 	return g.sample
 }
 
+// measureUntilDrained is measureFor with the latencies of the publishes that are still in progress after duration.
+func (g *loadGenerator) measureUntilDrained(duration time.Duration) loadSample {
+	g.measureFor(duration)
+	g.stopAndDrain()
+	return g.sample
+}
+
 // stopAndDrain fails unless each publish gets an outcome, and each acknowledged one is delivered.
 func (g *loadGenerator) stopAndDrain() {
 	g.publishesPerSecond = 0

@@ -13,16 +13,21 @@ import (
 func TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained(t *testing.T) {
 	t.Parallel()
 	configure := func(config *Config) {
-		config.BrokerCount, config.ShardCount, config.TopicCount, config.MaxPause = 3, 14, 28, 3*failover.MaxPause
+		config.BrokerCount, config.ShardCount, config.TopicCount, config.MaxPause = 3, 14, 28, failover.MaxPause
 	}
-	expectKnownPauseAtTimes(t, "K38", measureLongestPause(t, configure, func(s *Simulation) {
-		s.startPeriodicPublishes()
-		for range 2 {
-			undo := s.startBottleneck(s.findLeader(0), bottleneck{delay: 3 * time.Second})
-			s.runFor(5 * time.Second)
-			undo()
-		}
-	}))
+	// The durations end the fault at different times after a redial.
+	for _, duration := range []time.Duration{4200 * time.Millisecond, 4600 * time.Millisecond, 5 * time.Second, 6400 * time.Millisecond} {
+		t.Run(duration.String(), func(t *testing.T) {
+			testScenario(t, configure, func(s *Simulation) {
+				s.startPeriodicPublishes()
+				for range 2 {
+					undo := s.startBottleneck(s.findLeader(0), bottleneck{delay: 3 * time.Second})
+					s.runFor(duration)
+					undo()
+				}
+			})
+		})
+	}
 }
 
 // The network carries an eighth of the publishes' traffic, and a subscriber on the restarted host reads one more topic from its start each second.
@@ -61,7 +66,7 @@ func TestRestartedHostCatchesUpUnderALastingCap(t *testing.T) {
 		s.capAllHosts(0)
 	})
 	expectKnownPause(t, "K45", pause)
-	knownbug.ExpectAtTimes(t, "K28", underReplicatedCount > 0, "%d shards are under-replicated after %s", underReplicatedCount, repairTimeout)
+	knownbug.Expect(t, "K28", underReplicatedCount > 0, "%d shards are under-replicated after %s", underReplicatedCount, repairTimeout)
 }
 
 // Each link carries about 100 kB/s, and no broker is slower than another. One election would end the failover.
@@ -84,28 +89,38 @@ func TestOneElectionEndsAFailoverOnSaturatedSlowLinks(t *testing.T) {
 		s.waitUntilComplete()
 		maxElectionCount = max(maxElectionCount, s.countElections()-initialCount)
 	})
+	if maxElectionCount > 30 {
+		t.Errorf("%d elections after one fault, expected at most 30", maxElectionCount)
+	}
 	knownbug.ExpectAtTimes(t, "K29", maxElectionCount > 1, "%d elections after one fault", maxElectionCount)
 }
 
-// All nodes lose their CPU at random, as on one saturated machine, and one broker's input is capped just below its load.
 func TestCappedBrokerOnABusyMachine(t *testing.T) {
+	testScenario(t, configureSlowBroker, capBrokerOnBusyMachine)
+}
+
+// In this seed, both other brokers of three have no CPU for over half of the time.
+func TestCappedBrokerBesideTwoStarvedOnes(t *testing.T) {
 	t.Parallel()
 	configure := func(config *Config) {
 		configureSlowBroker(config)
-		config.MaxPause = 15 * failover.MaxPause
+		config.MaxPause = failover.MaxPause * 3 / 2
 	}
-	expectKnownPauseAtTimes(t, "K49", measureLongestPause(t, configure, func(s *Simulation) {
-		s.startEvenLoad()
-		var stops []func()
-		for _, n := range s.nodes {
-			stops = append(stops, s.preemptRepeatedly(50*time.Millisecond+s.world.DrawDuration(200*time.Millisecond), 100*time.Millisecond, n))
-		}
-		s.runFor(2 * time.Second)
-		undo := s.startBottleneck(s.findLeader(0), bottleneck{isInput: true, bytesPerSecond: 2 * megabit})
-		s.runFor(8 * time.Second)
-		undo()
-		for _, stop := range stops {
-			stop()
-		}
-	}))
+	expectKnownPauseAtTimes(t, "PAU-2", measurePause(t, 104, configure, capBrokerOnBusyMachine))
+}
+
+// capBrokerOnBusyMachine takes the CPU from all nodes at random, and caps one broker's input just below its load.
+func capBrokerOnBusyMachine(s *Simulation) {
+	s.startEvenLoad()
+	var stops []func()
+	for _, n := range s.nodes {
+		stops = append(stops, s.preemptRepeatedly(50*time.Millisecond+s.world.DrawDuration(200*time.Millisecond), 100*time.Millisecond, n))
+	}
+	s.runFor(2 * time.Second)
+	undo := s.startBottleneck(s.findLeader(0), bottleneck{isInput: true, bytesPerSecond: 2 * megabit})
+	s.runFor(8 * time.Second)
+	undo()
+	for _, stop := range stops {
+		stop()
+	}
 }
