@@ -37,7 +37,7 @@ The leader's state is the reference, since no replica of a diverged group is mor
 
 ## What remains
 
-- A replica that starts from a snapshot under a leader of the previous release can still diverge. It is found and rebuilt later.
+- A replica that starts from a snapshot under a leader of the previous release can still diverge: [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md).
 - Before `finalize`, the digest covers only sizes and counters, and the stale deadline of an inherited retained message is no multiple of 100 ms.
 - Two messages of one topic that swapped places before `finalize` can leave no trace in the state. They differ until they expire.
 - A backfill that has lost its snapshot's source uses a member of the previous release, or one that applies no entries, without a comparison. The alternative is a certain loss.

@@ -121,6 +121,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
+	b.groups.SetMinLeaderVersion(wire.VersionDeterministicApply)
 	b.updateBacklog()
 	if config.LimitHeap != nil {
 		config.LimitHeap(config.MemoryLimitBytes)

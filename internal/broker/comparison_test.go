@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -48,32 +49,57 @@ func (f *fixture) listDivergedBrokers() (nodes []int) {
 	return nodes
 }
 
-// The first expiry of the retained message stays a deadline on the founders, and is not in the snapshot of broker 4.
+// compareWillOffsets reports whether the streams of the leader and of a learner are equal after a series of wills. The first
+// expiry of the retained message stays a deadline on the founders, and is not in the learner's snapshot.
+func (f *fixture) compareWillOffsets() (isEqual bool) {
+	publishLocation := func(lifetimeSeconds string, interval time.Duration) {
+		content := wire.Content{Headers: wire.Headers{}.Add(wire.MessageExpiryHeader, lifetimeSeconds), Payload: []byte("x")}
+		f.lastCounter++
+		header := wire.PublishHeader{Counter: f.lastCounter, LowestCounter: f.lastCounter, Flags: wire.PublishRetain}
+		f.proposeCommand((&wire.PublishCommand{PublishHeader: header, Topic: []byte("location"), Content: content.Append(nil)}).Append(nil), interval)
+	}
+	publishLocation("7", time.Millisecond)
+	publishLocation("8", time.Millisecond)
+	added := f.addBroker()
+	f.table.Shards[0].Members = makeMembers(1, 2, 3, 4)
+	f.publishTable()
+	for index := range 200 {
+		will := wire.RecordCommand{
+			Operation: wire.RecordPut, Key: fmt.Append(nil, index), TimeToLiveMillis: 75, WillTopic: []byte("will"), Value: new(wire.Content).Append(nil),
+		}
+		f.proposeCommand(will.Append(nil), time.Millisecond)
+		publishLocation("2", 76*time.Millisecond)
+	}
+	f.run(time.Second)
+	expected := f.brokers[0].readStream()
+	if len(expected) == 0 || len(added.readStream()) != len(expected) {
+		f.t.Fatalf("the stream of broker 4 has %d bytes, expected the leader's %d and more than 0", len(added.readStream()), len(expected))
+	}
+	return bytes.Equal(added.readStream(), expected)
+}
+
 func TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, f *fixture) {
-		publishLocation := func(lifetimeSeconds string, interval time.Duration) {
-			content := wire.Content{Headers: wire.Headers{}.Add(wire.MessageExpiryHeader, lifetimeSeconds), Payload: []byte("x")}
-			f.lastCounter++
-			header := wire.PublishHeader{Counter: f.lastCounter, LowestCounter: f.lastCounter, Flags: wire.PublishRetain}
-			f.proposeCommand((&wire.PublishCommand{PublishHeader: header, Topic: []byte("location"), Content: content.Append(nil)}).Append(nil), interval)
-		}
-		publishLocation("7", time.Millisecond)
-		publishLocation("8", time.Millisecond)
-		added := f.addBroker()
-		f.table.Shards[0].Members = makeMembers(1, 2, 3, 4)
-		f.publishTable()
-		for index := range 200 {
-			will := wire.RecordCommand{
-				Operation: wire.RecordPut, Key: fmt.Append(nil, index), TimeToLiveMillis: 75, WillTopic: []byte("will"), Value: new(wire.Content).Append(nil),
-			}
-			f.proposeCommand(will.Append(nil), time.Millisecond)
-			publishLocation("2", 76*time.Millisecond)
-		}
-		f.run(time.Second)
-		if expected := f.brokers[0].readStream(); len(expected) == 0 || !bytes.Equal(added.readStream(), expected) {
-			t.Fatalf("the stream of broker 4 differs from the leader's %d bytes", len(expected))
+		if !f.compareWillOffsets() {
+			t.Fatal("the stream of broker 4 differs from the leader's")
 		}
 	})
+}
+
+func TestUpgradedBrokerReplacesALeaderOfThePreviousVersion(t *testing.T) {
+	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion), func(f *fixture) {
+		f.maxVersions = map[int]int{1: wire.MinPeerProtocolVersion, 2: wire.MinPeerProtocolVersion}
+	})
+	if leader := f.routes[0].Leader; leader != 3 {
+		t.Fatalf("broker %d leads, expected the upgraded broker 3", leader)
+	}
+}
+
+func TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader(t *testing.T) {
+	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion))
+	// The previous release aligns no ticks.
+	f.brokers[0].broker.shards[0].group.SetTickAlignment(0)
+	knownbug.Expect(t, "UPG-1b", !f.compareWillOffsets(), "the wills' offsets differ between broker 4 and its leader")
 }
 
 func TestOnlyTheDivergedReplicaReportsADifference(t *testing.T) {

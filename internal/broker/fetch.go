@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -56,7 +57,14 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 			return
 		}
 	}
-	if isOfEarlierGeneration && request.AcceptLoss {
+	switch {
+	case !isOfEarlierGeneration || !request.AcceptLoss:
+	case request.After == wire.BeforeLatestArchived:
+		if result := b.readLatestArchived(id, request.Topic); len(result.Contents) > 0 {
+			sendFetchResult(peer, request, &result)
+			return
+		}
+	default:
 		for _, archived := range b.listLaterArchives(id, generation) {
 			if result := b.readTopic(&archived.state, request.Topic, request.After, maxBytes, true); len(result.Contents) > 0 {
 				sendFetchResult(peer, request, &result)
@@ -89,6 +97,17 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	default:
 		s.confirmFetch(peer, request)
 	}
+}
+
+// readLatestArchived has no contents if the topic's newest archived message is no longer stored.
+func (b *Broker) readLatestArchived(id wire.ShardID, name []byte) topic.ReadResult {
+	for _, archived := range slices.Backward(b.archives[id]) {
+		if info, found := archived.state.Lookup(name); found && info.Head.Sequence > 0 {
+			info.Head.Sequence--
+			return b.readTopic(&archived.state, name, info.Head, 1, false)
+		}
+	}
+	return topic.ReadResult{}
 }
 
 func sendFetchStatus(peer link.Session, request *wire.Fetch, status wire.FetchStatus) {

@@ -68,6 +68,8 @@ type fixture struct {
 	gateway *testNode
 	// finalizedVersion is the nodes' link.Config.FinalizedVersion.
 	finalizedVersion int
+	// maxVersions has their link.Config.MaxVersion.
+	maxVersions map[int]int
 
 	routes      []wire.Route
 	lastCounter uint64
@@ -110,7 +112,7 @@ func (f *fixture) startNode(id int, roles wire.Roles) *testNode {
 	n := &testNode{Process: f.world.StartProcess(address)}
 	n.links = link.New(link.Config{
 		Self: wire.NodeInfo{ID: wire.NodeID(id), Name: address, Address: address, Roles: roles}, ClusterID: f.cluster.ID, FinalizedVersion: f.finalizedVersion,
-		Seeds: []string{"node-1"}, Clock: &n.Clock, Network: n, Random: f.random, Logger: slog.New(slog.DiscardHandler),
+		MaxVersion: f.maxVersions[id], Seeds: []string{"node-1"}, Clock: &n.Clock, Network: n, Random: f.random, Logger: slog.New(slog.DiscardHandler),
 	})
 	n.Machine, n.AcceptPeer = n, n.measureAcceptor(n.links.Accept)
 	return n

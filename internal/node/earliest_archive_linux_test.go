@@ -48,6 +48,10 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 	defer conn.Close()
 	first, err := conn.Publish(ctx, topic, []byte("old"))
 	requireSuccess(t, err)
+	for _, payload := range []string{"older", "old"} {
+		_, err = conn.Publish(ctx, "driver/1", []byte(payload))
+		requireSuccess(t, err)
+	}
 	const markerBytes = 100 << 10
 	_, err = conn.Publish(ctx, "other", make([]byte, markerBytes))
 	requireSuccess(t, err)
@@ -62,6 +66,10 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 		position, err := conn.Publish(ctx, "other", nil)
 		return err == nil && wire.GetGeneration(position) > wire.GetGeneration(first)
 	})
+	latest, err := conn.Subscribe(ctx, "driver/1", client.WithLatest())
+	requireSuccess(t, err)
+	_, err = conn.Publish(ctx, "driver/1", []byte("new"))
+	requireSuccess(t, err)
 	_, err = conn.Publish(ctx, topic, []byte("new"))
 	requireSuccess(t, err)
 
@@ -70,6 +78,7 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 			t.Errorf("%s: events = %q, expected %q", name, events, expected)
 		}
 	}
+	checkEvents("latest", recordEvents(t, latest.ReceiveMessages(ctx)))
 	for _, test := range []struct {
 		name, pattern string
 		option        client.SubscribeOption

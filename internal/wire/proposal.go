@@ -1,5 +1,7 @@
 package wire
 
+import "math"
+
 // Frames for routing and proposals use types 80 to 95.
 const (
 	TypeRoute Type = 80 + iota
@@ -38,6 +40,9 @@ const VersionArchiveRoutes = 5
 // FirstGeneration is the lowest generation. A read from its start continues in the oldest generation that any broker
 // stores, as a read after a loss does.
 const FirstGeneration Generation = 1
+
+// BeforeLatestArchived is a Fetch.After that no message has. With AcceptLoss, it reads a topic's newest archived message.
+var BeforeLatestArchived = Position{Epoch: MakeEpoch(FirstGeneration, 0), Sequence: math.MaxUint64}
 
 // Append appends the frame.
 func (f *Route) Append(buffer []byte) []byte { return f.appendFrame(buffer, TypeRoute) }

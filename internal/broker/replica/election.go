@@ -32,6 +32,7 @@ type election struct {
 	// the leader is lost, since the candidate often notices the same failure a moment earlier.
 	deferred ballot
 	grace    leaderGrace
+	takeover takeover
 }
 
 // ballot is a received request for a vote.
@@ -77,6 +78,10 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
 	g.leader = leader
 	g.following.leaderLink, g.following.hasRejected = link, false
+	g.following.hasOutdatedLeader = g.set.isOutdated(link)
+	if g.following.hasOutdatedLeader && g.election.lostLeader == g.self.ID {
+		g.election.takeover.postponeAttempt(g.set.clock.Now)
+	}
 	if g.hasQuarantinedLeader() {
 		g.scheduleChallenge()
 	}

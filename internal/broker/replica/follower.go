@@ -19,6 +19,8 @@ type following struct {
 	unreportedWeight int
 	// hasRejected limits a follower to one rejection for all the appends that were in flight.
 	hasRejected bool
+	// hasOutdatedLeader is isOutdated(leaderLink).
+	hasOutdatedLeader bool
 	// snapshot is set while chunks arrive.
 	snapshot *incomingSnapshot
 }
@@ -97,6 +99,9 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 	g.commitThrough(commitIndex)
 	g.log.compactThrough(min(frame.CompactIndex, g.commitIndex))
 	g.reportAppend(frame)
+	if g.following.hasOutdatedLeader && frame.CommitIndex <= g.log.lastIndex {
+		g.replaceOutdatedLeader()
+	}
 	return nil
 }
 

@@ -227,6 +227,7 @@ func (g *Group) handleTimer() {
 	case g.role == roleFenced:
 	case g.leader.ID == 0:
 		g.startPreVote()
+	case g.following.hasOutdatedLeader && g.replaceOutdatedLeader():
 	default:
 		g.challengeLeader()
 	}

@@ -74,6 +74,7 @@ type Set struct {
 	// isLeaving is set by SetYielding, and isStopping by Leave.
 	isLeaving, isStopping bool
 	roundTripMargin       time.Duration
+	minLeaderVersion      int
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 

@@ -150,7 +150,7 @@ type ReplicaReport struct {
 	TargetVersion uint64 `json:"target_version,omitempty"`
 	// Converged is set by a leader whose latest configuration is committed and not joint.
 	Converged bool `json:"converged,omitempty"`
-	// KeepsLeadership is set by a leader that makes no transfer because every preferred member was slow recently.
+	// KeepsLeadership is set by a leader that makes no transfer because every preferred member was slow recently or runs the previous release.
 	KeepsLeadership bool `json:"keeps_leadership,omitempty"`
 	// InSync is set by a leader: the members, itself included, that follow its log.
 	InSync []wire.MemberID `json:"in_sync,omitempty"`

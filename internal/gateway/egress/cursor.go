@@ -69,10 +69,14 @@ func (e *Egress) resolveStart(s *Subscription) {
 	newest := s.topic.getNewestPosition()
 	if s.cursor.IsZero() {
 		s.cursor = newest
-		if s.start == wire.StartEarliest {
+		switch {
+		case s.start == wire.StartEarliest:
 			s.cursor.Sequence = 0
-		} else if s.start == wire.StartLatest && newest.Sequence > 0 {
+		case s.start != wire.StartLatest:
+		case newest.Sequence > 0:
 			s.cursor.Sequence--
+		case e.routes.MayHaveArchives(s.topic.shard, wire.GetGeneration(newest)):
+			s.cursor = wire.BeforeLatestArchived
 		}
 	}
 	if s.cursor == newest || s.start == wire.StartAfter && s.cursor.Before(newest) {
