@@ -28,7 +28,7 @@ type conn struct {
 	descriptor int
 	// handshakeStartedAt is the time of the accept if a handshake preceded the connection, and otherwise 0.
 	handshakeStartedAt time.Duration
-	// abandonedBytes counts the committed bytes that were discarded after a reset, or were unacknowledged at the close.
+	// abandonedBytes counts the committed bytes that were discarded after a reset or the close, or were unacknowledged at the close.
 	abandonedBytes int
 	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
 	chargedInputBytes int32
@@ -73,6 +73,7 @@ func (c *conn) Buffer(sizeHint int) []byte {
 
 func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	if c.closing {
+		c.abandonedBytes += len(buffer)
 		return
 	}
 	c.queue.commit(buffer)

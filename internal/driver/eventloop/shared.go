@@ -75,6 +75,7 @@ func (q *sendQueue) pushShared(header []byte, payload *sharedPayload) {
 // CommitShared implements stream.PayloadSharer.
 func (c *conn) CommitShared(header, payload []byte, urgency stream.Urgency) {
 	if c.closing {
+		c.abandonedBytes += len(header) + len(payload)
 		return
 	}
 	l := c.loop

@@ -125,10 +125,15 @@ func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
 	o.listUndelivered(yield)
 }
 
-// listUndelivered is an iterator over the deliveries in transit and in the backlog.
+// listUndelivered is an iterator over the deliveries in transit, those held at QoS 0, and those in the backlog, in order.
 func (o *outbox) listUndelivered(yield func(*origin) bool) {
 	for index := 0; o.transit != nil && index < o.transit.deliveries.Len(); index++ {
 		if !yield(&o.transit.deliveries.GetPointer(index).origin) {
+			return
+		}
+	}
+	for index := 0; o.exactlyOnce != nil && index < o.exactlyOnce.heldAtQoS0.Len(); index++ {
+		if !yield(o.exactlyOnce.heldAtQoS0.GetPointer(index)) {
 			return
 		}
 	}

@@ -33,6 +33,8 @@ type exactlyOnceQueue struct {
 	heldBytes int
 	// heldCount counts those at QoS 2.
 	heldCount int
+	// heldAtQoS0 has the origins of those that inFlight lacks.
+	heldAtQoS0 fifo.Queue[origin]
 	// reservations are in the order of their deliveries. Some may have been repeated since.
 	reservations []reservation
 }
@@ -87,12 +89,19 @@ func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 	encoded := message.Append(make([]byte, 0, message.CountBytes(c.version)), c.version)
 	held := unreleasedDelivery{packetID: message.PacketID, order: o.lastOrder}
 	queue.heldBytes += len(encoded)
-	if qos == 2 {
+	switch qos {
+	case 0:
+		queue.heldAtQoS0.Push(source)
+	case 2:
 		queue.heldCount++
 	}
 	c.requireSavedSession(func() {
 		c.freeHeldBytes(queue, len(encoded))
-		if qos == 2 {
+		switch qos {
+		case 0:
+			queue.heldAtQoS0.Pop()
+			c.countCursorChange()
+		case 2:
 			queue.heldCount--
 			held.startBytes = o.writtenBytes
 			queue.unreleased.Push(held)

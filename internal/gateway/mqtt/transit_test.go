@@ -51,3 +51,31 @@ func TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming(t *testing.T) {
 	_, payloads = rider.takeDeliveries(t)
 	checkEqual(t, "payloads after the resume", fmt.Sprint(payloads), "[2 3]")
 }
+
+func TestQoS0DeliveryBehindAQoS2OneFollowsAResume(t *testing.T) {
+	for name, interrupt := range map[string]func(c *willCluster, rider *client){
+		"DISCONNECT":   func(_ *willCluster, rider *client) { rider.send(new(packets.Disconnect)) },
+		"gateway dies": func(c *willCluster, _ *client) { c.gateways[0].Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newWillCluster(t)
+			rider, driver := c.connect(0, c.clientID, withSession(60), withReceiveMaximum(1)), c.connect(1, "driver")
+			rider.trySubscribe(nil, packets.SubOptions{Topic: c.topic, QoS: 2})
+			// Both messages wait for the PUBACK of the first, and so share one save, whose result is delayed.
+			driver.publish(c.topic, "first")
+			driver.publishAtQoS2(c.topic, "qos2")
+			driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("qos0")})
+			c.run(100 * time.Millisecond)
+			for _, broker := range c.brokers[:3] {
+				c.world.Block(broker.Address, c.gateways[0].Address)
+				c.world.Schedule(100*time.Millisecond, func() { c.world.Unblock(broker.Address, c.gateways[0].Address) })
+			}
+			rider.send(&packets.Puback{PacketID: expect[*packets.Publish](rider).PacketID})
+			c.run(50 * time.Millisecond)
+			interrupt(c, rider)
+			c.run(time.Second)
+			checkEqual(t, "packets before the resume", len(rider.received), 0)
+			c.resume(1, c.clientID, withSession(60)).expectPayloads("qos2", "qos0")
+		})
+	}
+}

@@ -70,10 +70,10 @@ func (c *conn) open(accept stream.Acceptor) {
 func (c *conn) Buffer(sizeHint int) []byte { return slices.Grow(c.queue, sizeHint+256) }
 
 func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
+	c.unacknowledgedBytes += len(buffer) - len(c.queue)
 	if c.isClosed {
 		return
 	}
-	c.unacknowledgedBytes += len(buffer) - len(c.queue)
 	c.queue = buffer
 	c.chargeBuffers()
 	c.process.scheduler.ScheduleWrite(&c.flow, urgency)
