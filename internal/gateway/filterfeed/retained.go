@@ -39,6 +39,7 @@ type retainedRead struct {
 	isLastPage bool
 	// hasReportedGap is set by the first missing successor, whose notice covers the shard.
 	hasReportedGap bool
+	preview        archivePreview
 }
 
 // startRetained holds every shard whose pages have not ended. It reads the first pages at once if they may choose the cursors.
@@ -76,10 +77,10 @@ func (u *startup) getChosenStart(index int) wire.ShardCursor {
 	return u.shards[index].retained.start
 }
 
-// canReadPage reports whether the cursor is known or the page can choose it.
+// canReadPage reports whether the cursor is known or the page can choose it, and no preview is pending.
 func (p *shardStartup) canReadPage() bool {
 	s := p.startup.subscription
-	return s.isConfirmed || s.start == wire.StartNext
+	return (s.isConfirmed || s.start == wire.StartNext) && !p.retained.preview.isPending
 }
 
 func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
@@ -111,12 +112,16 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	if read.isFirstPage && u.subscription.isConfirmed || len(value) > 0 && !u.canBuffer(2*startupWindowBytes) || list.Decode(bytes.Clone(value)) != nil {
 		return false
 	}
-	if read.isFirstPage {
+	switch {
+	case read.isFirstPage:
 		read.start = cursor
-	} else if cursor.Compare(read.end) > 0 {
+	case p.startPreview(list.Messages):
+		return false
+	case cursor.Compare(read.end) > 0:
 		read.end = cursor
 	}
 	read.page, read.pageBytes = list.Messages, len(value)
+	read.omitArchivedMessages()
 	read.pageEnd, read.isLastPage = list.ContinueAfter, len(list.ContinueAfter) == 0
 	u.chargePage(len(value))
 	return true

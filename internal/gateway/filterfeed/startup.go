@@ -39,6 +39,8 @@ type startup struct {
 	answeredBytes             int
 	// pageBytes is a moving average.
 	pageBytes int
+	// previewer is nil until a shard needs an archivePreview.
+	previewer *Subscription
 
 	readsRetained, readsSuccessors, sendsShardEnds, isScheduled bool
 }
@@ -76,6 +78,7 @@ func (u *startup) releaseShard(index int) {
 		invariant.Panicf("filter %q: cursor %d is released without a hold; heldCount=%d", u.subscription.feed.filter, index, u.heldCount)
 	}
 	u.subscription.cursors[index].isHeld = false
+	u.shards[index].retained.preview = archivePreview{}
 	u.heldCount--
 	u.subscription.catchUp(index)
 }
@@ -104,6 +107,7 @@ func (u *startup) advance() {
 	case !s.isConfirmed && s.feed.unknownHeadCount == 0:
 		s.confirm()
 	case s.isConfirmed && u.heldCount == 0 && (!u.readsRetained || u.deliverRetainedEnd()):
+		u.closePreviewer()
 		s.startup = nil
 	}
 }

@@ -194,6 +194,7 @@ func (s *Subscription) Close() {
 	t := s.feed.tier
 	t.cursorCount -= len(s.cursors)
 	if s.startup != nil {
+		s.startup.closePreviewer()
 		s.startup.chargePage(-s.startup.answeredBytes)
 	}
 	if s.gapBatch != nil {
