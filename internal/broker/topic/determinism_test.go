@@ -98,6 +98,10 @@ func (g *commandGenerator) drawPublish() []byte {
 		header.Flags = wire.PublishRetain
 	}
 	command := wire.PublishCommand{Producer: g.random.Uint64N(3), PublishHeader: header, Topic: g.drawText(determinismTopics), Content: g.drawContent()}
+	if g.reference.GetVersion() >= wire.VersionRemembered && g.counter%4 == 0 {
+		command.RememberedSeconds = uint32(g.counter % 400)
+		command.Fence = wire.ConnectionFence{Producer: g.counter % 5, FirstCounter: header.LowestCounter, LastCounter: g.counter}
+	}
 	return command.Append(nil)
 }
 

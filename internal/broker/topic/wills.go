@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -123,12 +125,16 @@ func (s *Shard) publishWill(record *keyedRecord) {
 }
 
 // publishFencedWill reports whether it has stored will as a publish of the fence's producer. That fails if a later
-// connection has published on the topic, which is a fence as well, or if the will is above a quota.
+// connection has published on the topic, which is a fence as well, or if the will is above a quota. It then sets only the fence.
 func (s *Shard) publishFencedWill(will wire.PublishCommand, fence wire.WillFence) bool {
 	if fence.Counter == 0 {
 		return false
 	}
 	will.Producer, will.Counter = fence.Producer, fence.Counter
 	status, _ := s.applyPublish(will.Append(nil))
+	if status == wire.StatusTopicQuota {
+		will.Fence.FirstCounter = fence.Counter
+		s.raiseFence(producerKey{fence.Producer, xxhash.Sum64(will.Topic)}, &will)
+	}
 	return status == wire.StatusAcknowledged
 }

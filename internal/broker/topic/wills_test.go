@@ -71,3 +71,18 @@ func TestRestoredShardKeepsItsExpiryMarks(t *testing.T) {
 	f.advance(time.Hour)
 	f.operate(checked, wire.StatusAcknowledged)
 }
+
+func TestWillAboveTheTopicsQuotaFencesItsConnection(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.Apply(f.now, wire.AppendSetQuotaCommand(nil, 1000))
+	f.operate(wire.RecordCommand{
+		Operation: wire.RecordSwap, TimeToLiveMillis: 1000, WillTopic: []byte("status"), WillFlags: wire.WillFenced,
+		Value: wire.WillFence{Producer: 7, Counter: 9, Session: 1}.Append(encodeContent(strings.Repeat("offline", 1000))),
+	}, wire.StatusAcknowledged)
+	f.advance(2 * time.Second)
+	f.Apply(f.now, wire.AppendSetQuotaCommand(nil, 0))
+	late := wire.PublishCommand{Producer: 7, PublishHeader: wire.PublishHeader{Counter: 5}, Topic: []byte("status"), Content: encodeContent("online")}
+	status, _, _ := f.Apply(f.now, late.Append(nil))
+	checkEqual(t, "status of the late publish", status, wire.StatusUnknown)
+	checkEqual(t, "message count", len(f.messages), 1)
+}
