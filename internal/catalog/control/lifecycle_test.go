@@ -279,6 +279,17 @@ func TestVotersConverge(t *testing.T) {
 	}
 }
 
+func TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas(t *testing.T) {
+	c := newTestCluster(t, 4, 3)
+	c.kill(c.brokers[3])
+	c.commit(c.state.SetDraining([]string{c.brokers[2].Info.Name}, true))
+	c.run(10 * time.Second)
+	c.controller.SetVoters(c.brokers[0].DirectoryID, []uint64{c.brokers[0].DirectoryID, c.brokers[1].DirectoryID, c.brokers[2].DirectoryID})
+	if change, isNeeded := c.controller.PlanVoterChange(c.now, c.state, nil); isNeeded {
+		t.Fatalf("PlanVoterChange() = %+v, expected no change", change)
+	}
+}
+
 func TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted(t *testing.T) {
 	c := newTestCluster(t, 4, 3)
 	c.kill(c.brokers[0])

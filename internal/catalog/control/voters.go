@@ -110,7 +110,8 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 func (c *Controller) planDrainedVoterChange(state *State, keptCount int, dead []uint64, best *Broker) (VoterChange, bool) {
 	index := slices.IndexFunc(c.voters, func(voter uint64) bool {
 		broker := state.FindBrokerByDirectory(voter)
-		return broker != nil && broker.Draining
+		// One whose replicas cannot move yet keeps running, and two voters would tolerate no failure.
+		return broker != nil && broker.Draining && !state.collectMemberNodes()[broker.Info.ID]
 	})
 	if index < 0 || keptCount == 0 && best == nil {
 		return VoterChange{}, false
