@@ -97,9 +97,8 @@ func (s *Subscription) saveCursor(ctx context.Context, getCursor func() *subscri
 
 // repeatCheckpointWrite calls attempt until it succeeds, is refused for another cause than an outage, or ctx ends.
 func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
-	// The first repetition is immediate, since it may confirm a write that other saves can invalidate.
-	for delay := time.Duration(0); ; delay = min(max(2*delay, minCheckpointRetryDelay), maxCheckpointRetryDelay) {
-		err := attempt()
+	for delay := minCheckpointRetryDelay; ; delay = min(2*delay, maxCheckpointRetryDelay) {
+		err := confirmCheckpointWrite(ctx, attempt)
 		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
 		isOutage := errors.Is(err, clientcore.ErrDisconnected) || errors.Is(err, ErrUnavailable)
 		if isTransient := isOutage || isStatus && !statusErr.Status.IsRefusal(); !isTransient {
@@ -115,9 +114,14 @@ func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
 
 // saveMovedCursors does not wait for an unavailable shard, so that the next save has newer cursors for the others.
 func (s *Subscription) saveMovedCursors(ctx context.Context, getCursor func() *subscription.FilterCursor) error {
-	err := s.attemptSave(ctx, getCursor, false)
+	return confirmCheckpointWrite(ctx, func() error { return s.attemptSave(ctx, getCursor, false) })
+}
+
+// confirmCheckpointWrite calls attempt, and again if the gateway asks for that. A delay would let other saves invalidate the repetition.
+func confirmCheckpointWrite(ctx context.Context, attempt func() error) error {
+	err := attempt()
 	if errors.Is(err, errSaveNeedsRepetition) && ctx.Err() == nil {
-		err = s.attemptSave(ctx, getCursor, false)
+		err = attempt()
 	}
 	return err
 }

@@ -232,8 +232,25 @@ func (e *batchExecutor) savePeriodically(ctx context.Context, source *execSource
 	}
 }
 
+// saveMovedCursors precedes the final saves, of which the first may wait for an unavailable shard and cancel the others.
+func saveMovedCursors(ctx context.Context, sources []execSource) {
+	ctx, cancel := context.WithTimeout(subscription.WithPeriodicSave(ctx), finalSaveTimeout)
+	defer cancel()
+	var saves errgroup.Group
+	saves.SetLimit(concurrentSaveCount)
+	for index := range sources {
+		if source := &sources[index]; source.isFilter && source.subscription != nil {
+			saves.Go(func() error { return source.saveCheckpoint(ctx) })
+		}
+	}
+	_ = saves.Wait() // The final saves repeat and report a failure.
+}
+
 // recordCursors saves the acknowledged cursor of each filter in its checkpoint, or else prints it.
 func (e *batchExecutor) recordCursors(ctx context.Context, sources []execSource) error {
+	if e.options.checkpoint != "" && len(sources) > concurrentSaveCount {
+		saveMovedCursors(ctx, sources)
+	}
 	saves, ctx := errgroup.WithContext(ctx)
 	saves.SetLimit(concurrentSaveCount)
 	for index := range sources {

@@ -17,7 +17,18 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
 )
+
+func (f *groupFixture) findLeader(t *testing.T, topic string) *devcluster.Node {
+	t.Helper()
+	_, description, _ := executeInProcess(t, "topic", topic, "--json", "--admin", f.cluster.Nodes[0].AdminAddress)
+	leader := regexp.MustCompile(`"leader":"([^"]+)"`).FindStringSubmatch(description)
+	if leader == nil {
+		t.Fatalf("topic printed %q, expected a leader", description)
+	}
+	return f.cluster.FindNode(leader[1])
+}
 
 func TestSubKeepsSavingBesideAnUnavailableShard(t *testing.T) {
 	t.Parallel()
@@ -48,12 +59,7 @@ func TestSubKeepsSavingBesideAnUnavailableShard(t *testing.T) {
 	}
 	f.publish(ctx, t, "job/0", "started")
 	waitForLine("started")
-	_, description, _ := executeInProcess(t, "topic", "job/0", "--json", "--admin", f.cluster.Nodes[0].AdminAddress)
-	leader := regexp.MustCompile(`"leader":"([^"]+)"`).FindStringSubmatch(description)
-	if leader == nil {
-		t.Fatalf("topic printed %q, expected a leader", description)
-	}
-	if err := errors.Join(f.cluster.FindNode(leader[1]).Kill(), os.Mkdir(markerPath, 0o700)); err != nil {
+	if err := errors.Join(f.findLeader(t, "job/0").Kill(), os.Mkdir(markerPath, 0o700)); err != nil {
 		t.Fatal(err)
 	}
 	waitForLine("save checkpoint")
@@ -87,4 +93,62 @@ func TestSubKeepsSavingBesideAnUnavailableShard(t *testing.T) {
 	}
 	cancel()
 	publishes.Wait()
+}
+
+func TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard(t *testing.T) {
+	t.Parallel()
+	const filterCount, shardCount = 3 * concurrentSaveCount, 6
+	f := &groupFixture{cluster: devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Replicas: 1, Shards: shardCount})}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
+	f.conn = f.connect(ctx, t)
+	// receiveFirst returns the first payload after the checkpoint of filter, and a subscription whose cursor covers it.
+	receiveFirst := func(filter string) (payload string, subscription *client.Subscription) {
+		subscription, err := f.conn.Subscribe(ctx, filter, client.WithCheckpoint("loader"), client.WithCheckpointInterval(0))
+		if err != nil {
+			return err.Error(), nil
+		}
+		for message, err := range subscription.ReceiveMessages(ctx) {
+			if payload = string(message.Payload); err != nil {
+				payload = err.Error()
+			}
+			subscription.Close()
+		}
+		return payload, subscription
+	}
+	var topics []string
+	var lostTopic string
+	for number := 0; len(topics) < filterCount || lostTopic == ""; number++ {
+		if topic := fmt.Sprint("job/", number); wire.FindShard([]byte(topic), shardCount) == 0 {
+			topics = append(topics, topic)
+		} else if lostTopic == "" && len(topics) > 0 && f.findLeader(t, topic) != f.findLeader(t, topics[0]) {
+			lostTopic = topic
+		}
+	}
+	sources := make([]execSource, len(topics))
+	for index, topic := range topics {
+		f.publish(ctx, t, topic, "handled", "next")
+		payload, subscription := receiveFirst(topic + "/#")
+		if payload != "handled" {
+			t.Fatalf("topic %q starts with %q, expected its first message", topic, payload)
+		}
+		sources[index].messageSource = &messageSource{isFilter: true, subscription: subscription}
+		sources[index].acknowledgedCursor.Store(new(subscription.Cursor()))
+	}
+	if err := f.findLeader(t, lostTopic).Kill(); err != nil {
+		t.Fatal(err)
+	}
+	if err := (&batchExecutor{options: &subOptions{checkpoint: "loader"}}).recordCursors(ctx, sources); err == nil {
+		t.Error("recordCursors() = nil, expected an error for the unavailable shard")
+	}
+	var reads sync.WaitGroup
+	for _, topic := range topics {
+		reads.Go(func() {
+			if payload, _ := receiveFirst(topic + "/#"); payload != "next" {
+				t.Errorf("topic %q resumes with %q, expected its second message", topic, payload)
+			}
+		})
+	}
+	reads.Wait()
 }

@@ -6,8 +6,15 @@ import (
 	"syscall"
 )
 
-// watchdogScript reads a process group's ID, and kills that group if its input ends before a second line.
-const watchdogScript = `read -r group && { read -r _ || kill -s KILL -- "-$group"; }`
+// watchdogScript reads a process group's ID, and kills that group if its input ends before a second line. On Linux it
+// also kills the leader's descendants in other groups, such as those of timeout(1).
+// It lists them before any signal, since the kernel hangs up an orphaned group that has a stopped process.
+const watchdogScript = `
+list_targets() {
+	echo "-$1 $1"
+	for child in $(cat /proc/"$1"/task/*/children); do list_targets "$child"; done
+}
+read -r group && { read -r _ || kill -s KILL -- $(list_targets "$group"); }`
 
 // runWithWatchdog runs process, which must lead a process group, and has that group killed if this process dies meanwhile.
 // The command would otherwise handle its batch beside the next consumer. Pdeathsig would reach only its shell, and only on Linux.

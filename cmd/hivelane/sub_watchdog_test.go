@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"runtime"
 	"testing"
 	"time"
 
@@ -20,8 +21,12 @@ func TestCommandEndsWithAKilledSub(t *testing.T) {
 	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
 	f.conn = f.connect(ctx, t)
 	f.publish(ctx, t, "job/1", "started")
+	command := "(cat; sleep 20; echo survived); true"
+	if runtime.GOOS == "linux" {
+		command = "timeout 60 sh -c '" + command + "'; echo survived"
+	}
 	process := exec.CommandContext(ctx, devclustertest.BuildBinary(t),
-		"sub", "job/+", "--group", "workers", "--server", f.servers[0], "--exec", "(cat; sleep 20; echo survived); true")
+		"sub", "job/+", "--group", "workers", "--server", f.servers[0], "--exec", command)
 	stdout, _ := process.StdoutPipe()
 	if err := process.Start(); err != nil {
 		t.Fatal(err)

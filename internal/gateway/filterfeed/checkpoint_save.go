@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -15,6 +17,17 @@ import (
 // had read before an earlier answer. Any other version is answered StatusRetry. A client that is still there repeats
 // the request, and one that has left the connection does not. The version of an absent record is a fence; see
 // wire.VersionDeletionFence.
+//
+// Two connections that each wrote their known shards would invalidate each other's repetitions without end. So once a
+// checkpoint is contended, a save writes only after all of its reads have found known versions.
+
+const (
+	// maxConflictDelay limits the random delay of the answer to a conflict, which separates simultaneous clients.
+	maxConflictDelay = 100 * time.Millisecond
+	// contentionLifetime is below the previous SDK's save interval. It does not repeat a periodic save, and must still
+	// write the shards that it shares with no other instance.
+	contentionLifetime = 900 * time.Millisecond
+)
 
 // checkpointSave collects the results of one SaveCheckpoint.
 type checkpointSave struct {
@@ -26,6 +39,10 @@ type checkpointSave struct {
 	command, nameCommand wire.RecordCommand
 	// deferred have found a version that the connection does not know.
 	deferred []*cursorSave
+	// postponed wait for the other reads, if wasContended.
+	postponed []*cursorSave
+	// wasContended applies to the start of the save. hasChanged means that a known version was replaced.
+	wasContended, hasChanged, hasConflict bool
 	// pendingCount counts the writes, and 1 until readCount is 0.
 	readCount, pendingCount int
 	status                  wire.Status
@@ -58,6 +75,7 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 	key := makeCheckpointKey(principal, request.Filter, request.Checkpoint)
 	// The extra counts keep an immediate result from completing the save early.
 	save := &checkpointSave{tier: feeds, history: history, priorAnswerCount: history.answerCount, readCount: 1, pendingCount: 1, done: done}
+	save.wasContended = history.byKey[string(key)] != nil && feeds.clock.Now < history.byKey[string(key)].contendedUntil
 	if isDeletion {
 		save.command.Operation, save.nameCommand.Operation = wire.RecordDelete, wire.RecordDelete
 		for shard := range feeds.shardCount {
@@ -110,6 +128,7 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 		if status == wire.StatusAcknowledged && !s.isDeletion() {
 			s.history.recordVersion(s.command.Key, c.cursor.Shard, knownVersion{version: wire.RecordVersion(position)}, 0)
 		}
+		s.hasConflict = s.hasConflict || status == wire.StatusConflict
 		s.HandleResult(tag, status, position, value)
 		return
 	}
@@ -118,9 +137,12 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 	case status != wire.StatusAcknowledged:
 		s.recordStatus(status, value)
 	case !c.isVersionKnown():
-		s.deferred = append(s.deferred, c)
+		_, wasKnown := s.history.findVersion(s.command.Key, c.cursor.Shard)
+		s.deferred, s.hasChanged = append(s.deferred, c), s.hasChanged || wasKnown
 	case s.command.Operation == wire.RecordDelete && c.version.IsZero():
 		// Without a version, the deletion would be unconditional.
+	case s.wasContended:
+		s.postponed = append(s.postponed, c)
 	default:
 		c.write()
 	}
@@ -153,8 +175,15 @@ func (s *checkpointSave) finishRead() {
 		return
 	}
 	if len(s.deferred) > 0 {
+		if s.status == wire.StatusUnavailable || !s.status.IsRefusal() {
+			// The other shards need the repetition, which reports this failure if it remains.
+			s.status = wire.StatusAcknowledged
+		}
 		s.recordStatus(wire.StatusRetry, []byte("this connection has not used the checkpoint's current state; repeat the request to confirm it"))
 	} else {
+		for _, c := range s.postponed {
+			c.write()
+		}
 		s.writeName()
 	}
 	s.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
@@ -184,6 +213,12 @@ func (s *checkpointSave) recordAnswer() {
 			h.recordVersion(s.command.Key, c.cursor.Shard, knownVersion{c.version, h.answerCount, s.isDeletion()}, now+repetitionTimeout)
 		}
 	}
+	if checkpoint := h.byKey[string(s.command.Key)]; checkpoint != nil {
+		checkpoint.contendedUntil = 0
+		if s.hasConflict || s.hasChanged || s.wasContended && len(s.deferred) > 0 {
+			checkpoint.contendedUntil = now + contentionLifetime
+		}
+	}
 }
 
 func (s *checkpointSave) recordStatus(status wire.Status, detail []byte) {
@@ -203,9 +238,18 @@ func (s *checkpointSave) HandleResult(_ ingress.Tag, status wire.Status, _ wire.
 		if s.status == wire.StatusSubjectQuota && s.detail == "" {
 			s.detail = fmt.Sprintf("it has %d checkpoints, or its share of a shard's records", maxCheckpointCount)
 		}
-		s.recordAnswer()
-		s.done(s.status, s.detail)
+		if t := s.tier; s.hasConflict {
+			t.saveConflictCount++
+			t.schedule(time.Duration(rendezvous.MixBits(uint64(t.clock.Now)+t.saveConflictCount)%uint64(maxConflictDelay)), s.sendAnswer)
+		} else {
+			s.sendAnswer()
+		}
 	}
+}
+
+func (s *checkpointSave) sendAnswer() {
+	s.recordAnswer()
+	s.done(s.status, s.detail)
 }
 
 // ResumeProposals implements ingress.Sink.

@@ -32,6 +32,8 @@ type knownCheckpoint struct {
 	versions map[wire.ShardID]knownVersion
 	// keptUntil is 0 unless the last save was deferred.
 	keptUntil time.Duration
+	// contendedUntil is set from a save that has met another connection's write until one that is not deferred.
+	contendedUntil time.Duration
 }
 
 type knownVersion struct {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,8 @@ type checkpointClient struct {
 	*client
 	messageEnds []wire.Spans
 	results     []error
+	// repeated, unless nil, is written again at once after each failure.
+	repeated wire.Spans
 }
 
 func (s *Simulation) addCheckpointClient(gateway *node) *checkpointClient {
@@ -27,6 +30,9 @@ func (s *Simulation) addCheckpointClient(gateway *node) *checkpointClient {
 			c.messageEnds = append(c.messageEnds, wire.Spans(nil).Add(wire.MakeEmptySpan(event.Span.Shard, event.Span.GetEnd())))
 		case clientcore.EventCheckpointSaved:
 			c.results = append(c.results, event.Err)
+			if event.Err != nil && c.repeated != nil {
+				c.process.Call(func() { _ = c.core.WriteCheckpoint(checkpointFilter, checkpointName, c.repeated, nil) })
+			}
 		}
 	}})
 	c.process.Call(func() {})
@@ -147,6 +153,28 @@ func TestSaveHistoryIsChargedUntilItsConnectionCloses(t *testing.T) {
 		s.runFor(time.Second)
 		if finalBytes := gateway.engine.Gateway.GetMemoryBytes(); finalBytes != initialBytes {
 			s.abortf("the clients hold %d bytes after the close, expected %d", finalBytes, initialBytes)
+		}
+	})
+}
+
+func TestSimultaneousSavesOfOneCheckpointAllSucceed(t *testing.T) {
+	const clientCount, maxAttemptCount = 6, 25
+	testScenario(t, func(config *Config) { config.ShardCount = 64 }, func(s *Simulation) {
+		var clients []*checkpointClient
+		for index := range clientCount {
+			clients = append(clients, s.addCheckpointClient(s.getGateway(index%2)))
+		}
+		for index, c := range clients {
+			for shard := range wire.ShardID(s.config.ShardCount) {
+				c.repeated = c.repeated.Add(wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: 1, Offset: uint64(index)}))
+			}
+			c.process.Call(func() { _ = c.core.WriteCheckpoint(checkpointFilter, checkpointName, c.repeated, nil) })
+		}
+		s.runFor(2 * time.Second)
+		for index, c := range clients {
+			if !slices.Contains(c.results, nil) || len(c.results) > maxAttemptCount {
+				s.abortf("client %d has made %d attempts, expected a success within %d", index, len(c.results), maxAttemptCount)
+			}
 		}
 	})
 }
