@@ -16,5 +16,5 @@ It gets the surviving messages, a `lost` notice, and the new ones. Brokers repor
 Costs, all within one window after a re-creation:
 
 - A filter from the earliest message also gets a `lost` notice before each such shard's oldest message, since an SDK accepts no other jump of its cursor.
-- A start at the earliest message waits up to 5 s for a replica that has just become unreachable.
+- A start at the earliest message [waits](bug-VUP-1-readers-skip-a-paused-survivor.md) for a survivor that is unreachable.
 - The survivor's SIGTERM waits, and the watchdog does not kill it.

@@ -44,11 +44,10 @@ func (s *shard) updateOffer() {
 	s.offer = wire.ProxyRoute{Route: wire.Route{Shard: s.id}}
 	withdrawal := s.offer
 	if leader := s.group.GetLeader().Node; leader != 0 && !s.group.IsLeader() {
-		s.offer.Route = wire.Route{
-			Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader, Replicas: s.listReplicas(), HasArchives: s.hasArchives(),
-		}
+		s.offer.Route = wire.Route{Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader}
+		s.offer.Replicas, s.offer.ArchiveHolders = s.listReplicas()
 	}
-	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && s.offer.HasArchives == previous.HasArchives &&
+	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && slices.Equal(s.offer.ArchiveHolders, previous.ArchiveHolders) &&
 		slices.Equal(s.offer.Replicas, previous.Replicas) {
 		return
 	}

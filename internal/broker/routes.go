@@ -20,10 +20,10 @@ func (s *shard) updateRoute() {
 		s.route = wire.Route{}
 		return
 	}
-	route.Replicas, route.HasArchives = s.listReplicas(), s.hasArchives()
+	route.Replicas, route.ArchiveHolders = s.listReplicas()
 
 	previous := &s.route
-	if route.Term == previous.Term && route.Leader == previous.Leader && route.HasArchives == previous.HasArchives &&
+	if route.Term == previous.Term && route.Leader == previous.Leader && slices.Equal(route.ArchiveHolders, previous.ArchiveHolders) &&
 		slices.Equal(route.CommitPoints, previous.CommitPoints) && slices.Equal(route.Replicas, previous.Replicas) {
 		return
 	}
@@ -43,21 +43,25 @@ func (s *shard) sendRoute(gateway link.Session) {
 
 // adaptRoute clears what the gateway's version cannot decode.
 func adaptRoute(route wire.Route, gateway link.Session) wire.Route {
-	route.HasArchives = route.HasArchives && gateway.GetVersion() >= wire.VersionArchiveRoutes
+	if gateway.GetVersion() < wire.VersionArchiveRoutes {
+		route.ArchiveHolders = nil
+	}
 	return route
 }
 
-// listReplicas returns the brokers that may hold the shard's messages, sorted.
-func (s *shard) listReplicas() []wire.NodeID {
-	var nodes []wire.NodeID
+// listReplicas returns the brokers that may hold the shard's messages, sorted, and wire.Route.ArchiveHolders.
+func (s *shard) listReplicas() (nodes, archiveHolders []wire.NodeID) {
 	for _, holder := range s.listArchiveHolders() {
 		nodes = append(nodes, holder.ID)
+	}
+	if s.hasArchives() {
+		archiveHolders = slices.Clone(nodes)
 	}
 	for _, member := range s.group.ListMembers() {
 		nodes = append(nodes, member.Node)
 	}
 	slices.Sort(nodes)
-	return slices.Compact(nodes)
+	return slices.Compact(nodes), archiveHolders
 }
 
 func (b *Broker) sendAllRoutes(gateway link.Session) {

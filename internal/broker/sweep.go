@@ -62,7 +62,7 @@ func (s *shard) maintain() {
 		return
 	}
 	// The end of a survivor or of its messages is no change of the group.
-	if s.route.HasArchives || s.offer.HasArchives {
+	if s.route.HasArchives() || s.offer.HasArchives() {
 		s.updateRoute()
 		s.updateOffer()
 	}

@@ -30,11 +30,14 @@ type Route struct {
 	CommitPoints []NodeID
 	// Replicas are all brokers that may hold retained messages, including those of the previous generation.
 	Replicas []NodeID
-	// HasArchives is set while survivors may store unexpired messages of earlier generations. It needs VersionArchiveRoutes.
-	HasArchives bool
+	// ArchiveHolders are those of Replicas that may store unexpired messages of earlier generations. It needs VersionArchiveRoutes.
+	ArchiveHolders []NodeID
 }
 
-// VersionArchiveRoutes adds Route.HasArchives.
+// HasArchives reports whether the route has ArchiveHolders.
+func (f *Route) HasArchives() bool { return len(f.ArchiveHolders) > 0 }
+
+// VersionArchiveRoutes adds Route.ArchiveHolders.
 const VersionArchiveRoutes = 5
 
 // FirstGeneration is the lowest generation. A read from its start continues in the oldest generation that any broker
@@ -52,8 +55,8 @@ func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
 	buffer = AppendUint64(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.Term)
 	buffer = AppendUint64(AppendUint32(buffer, f.Version), uint64(f.Leader))
 	buffer = appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas)
-	if f.HasArchives {
-		buffer = AppendBool(buffer, true)
+	if f.HasArchives() {
+		buffer = appendIDs(buffer, f.ArchiveHolders)
 	}
 	return EndFrame(buffer, start)
 }
@@ -64,7 +67,10 @@ func (f *Route) Decode(body []byte) error {
 	f.Shard, f.Generation, f.Term = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64()
 	f.Version, f.Leader = r.ReadUint32(), NodeID(r.ReadUint64())
 	f.CommitPoints, f.Replicas = readIDs(&r, f.CommitPoints), readIDs(&r, f.Replicas)
-	f.HasArchives = r.HasMore() && r.ReadBool()
+	f.ArchiveHolders = f.ArchiveHolders[:0]
+	if r.HasMore() {
+		f.ArchiveHolders = readIDs(&r, f.ArchiveHolders)
+	}
 	return r.Finish("route frame")
 }
 

@@ -131,7 +131,9 @@ type page struct {
 	gapReason wire.GapReason
 	// isBeyondHead means that the topic has never reached after.
 	isBeyondHead bool
-	fetchedAt    time.Duration
+	// hasSkippedSurvivor means that stored messages may precede start.
+	hasSkippedSurvivor bool
+	fetchedAt          time.Duration
 }
 
 // isEmpty reports whether the replicas have nothing after the fetch's cursor.

@@ -115,7 +115,7 @@ func (e *Egress) applyPage(s *Subscription, p *page) bool {
 		s.subscriber.Sink.FailSubscription(s, wire.StatusInvalid, detail)
 		e.removeSubscription(s)
 		return false
-	case !s.isConfirmed && s.start != wire.StartAfter:
+	case !s.isConfirmed && s.start != wire.StartAfter && !p.hasSkippedSurvivor:
 		s.cursor = p.start
 	}
 	confirmSubscription(s)

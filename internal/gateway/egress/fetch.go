@@ -215,6 +215,7 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 		return err
 	}
 	f := e.fetches.takeOutstanding(index)
+	answer.hasSkippedSurvivor = f.round.HasSkippedSurvivor
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
 	if e.recordAnswer(f, result.Status, answer) {
 		f.plan = f.plan.planNextPage(f.round.Peer.GetInfo().ID, e.clock.Now-f.sentAt, e.links.GetBaselineRoundTrip())

@@ -27,7 +27,7 @@ func (p *shardStartup) startPreview(messages []wire.RetainedMessage) bool {
 		generation := wire.GetGeneration(message.Position)
 		return cursor.Generation <= generation && generation < route.Generation
 	}
-	if !route.HasArchives || p.retained.preview.endGeneration == route.Generation || !slices.ContainsFunc(messages, mayFollowCursor) {
+	if !route.HasArchives() || p.retained.preview.endGeneration == route.Generation || !slices.ContainsFunc(messages, mayFollowCursor) {
 		return false
 	}
 	if u.previewer == nil {

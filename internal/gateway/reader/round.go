@@ -11,8 +11,9 @@ import (
 
 const (
 	// UnreachableTimeout is the time for which an unreachable replica prevents a report of loss, since it may
-	// hold the messages that the others lack. After a generation reset it is most likely dead.
-	UnreachableTimeout        = time.Minute
+	// hold the messages that the others lack.
+	UnreachableTimeout = time.Minute
+	// earlierGenerationTimeout replaces it for a route that names no survivors, as those of the previous release do.
 	earlierGenerationTimeout  = 5 * time.Second
 	unreachableRecordDuration = time.Hour
 
@@ -34,6 +35,8 @@ type Round struct {
 	IsEarlierGeneration bool
 	// IsInconclusive is set, by the tier too, once a replica could not tell whether it has the messages.
 	IsInconclusive bool
+	// HasSkippedSurvivor is set once a broker that may have an archive was unreachable.
+	HasSkippedSurvivor bool
 	// wasPeerSlow is IsSlow(Peer) at the time of the request.
 	wasPeerSlow bool
 	// hasStalled is set by the first stall, and outlasts Reset.
@@ -92,17 +95,13 @@ func (r *Reader) getPriority(shard wire.ShardID, id wire.NodeID) int {
 
 // SelectNextReplica sets round.Peer, and returns false at the end of the round.
 func (r *Reader) SelectNextReplica(round *Round) bool {
-	timeout := UnreachableTimeout
-	if round.IsEarlierGeneration {
-		timeout = earlierGenerationTimeout
-	}
 	for round.nextIndex < len(round.replicas) {
 		id := round.replicas[round.nextIndex]
 		round.nextIndex++
 		round.Peer = r.links.GetPeer(id)
 		switch {
 		case round.Peer == nil:
-			round.IsInconclusive = r.noteUnreachable(id) < timeout || round.IsInconclusive
+			r.skipUnreachable(round, id)
 		case IsSlow(round.Peer) && round.nextIndex > 1 && r.clock.Now < r.shards[round.shard].changedAt+SettleDelay:
 			// Just after a failover, another replica will have the messages before a slow one answers.
 			round.IsInconclusive = true
@@ -112,6 +111,21 @@ func (r *Reader) SelectNextReplica(round *Round) bool {
 		}
 	}
 	return false
+}
+
+// skipUnreachable makes the round inconclusive while the replica may have the messages and return.
+func (r *Reader) skipUnreachable(round *Round, id wire.NodeID) {
+	timeout := UnreachableTimeout
+	switch shardRoute := r.routes.GetRoute(round.shard); {
+	case !round.IsEarlierGeneration:
+	case !shardRoute.HasArchives():
+		timeout = earlierGenerationTimeout
+	case slices.Contains(shardRoute.ArchiveHolders, id):
+		round.HasSkippedSurvivor = true
+	default:
+		return
+	}
+	round.IsInconclusive = r.noteUnreachable(id) < timeout || round.IsInconclusive
 }
 
 // ProvesLoss reports whether a finished round without the messages shows that no replica has them. Only a

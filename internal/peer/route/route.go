@@ -91,7 +91,7 @@ func (t *Table) GetRoute(shard wire.ShardID) *wire.Route { return &t.routes[shar
 // route can be older than that broker's answer.
 func (t *Table) MayHaveArchives(shard wire.ShardID, generation wire.Generation) bool {
 	route := &t.routes[shard]
-	return route.HasArchives || route.Generation != 0 && route.Generation < generation
+	return route.HasArchives() || route.Generation != 0 && route.Generation < generation
 }
 
 // FindOldestCursor takes the start that a wire.RecordGetOrStart has answered with status. It returns the cursor before the
@@ -180,7 +180,10 @@ func mergeLeaderlessRoute(next, current *wire.Route) {
 	if next.Generation != current.Generation {
 		return
 	}
-	next.Term, next.HasArchives = current.Term, next.HasArchives || current.HasArchives
+	next.Term = current.Term
+	if !next.HasArchives() {
+		next.ArchiveHolders = append(next.ArchiveHolders, current.ArchiveHolders...)
+	}
 	for _, id := range current.Replicas {
 		if !slices.Contains(next.Replicas, id) {
 			next.Replicas = append(next.Replicas, id)

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/gateway/reader"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestEarliestReaderWaitsOnlyForAPausedSurvivor(t *testing.T) {
+	for _, test := range []struct {
+		name                  string
+		pausedIndex           int
+		pauseDuration         time.Duration
+		isResumed             bool
+		expectedDeliveryCount int
+	}{
+		{"survivor", 0, 20 * time.Second, true, 2},
+		{"survivor that does not return", 0, reader.UnreachableTimeout + failover.MaxPause, false, 1},
+		{"other member", 1, 0, false, 2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			testScenario(t, func(config *Config) { config.BrokerCount, config.Retention = 3, 10*time.Minute }, func(s *Simulation) {
+				c, topic, members := s.clients[0], s.topics[0], s.listMembers()
+				s.mustPublish(c, topic)
+				s.runFor(time.Second)
+				for _, n := range members[1:] {
+					n.crash(false)
+					n.start()
+				}
+				s.runFor(time.Second)
+				s.waitUntilRepaired()
+				last := s.publishUntilAcknowledged(c, topic)
+				paused, before := members[test.pausedIndex].process, s.checker.GetReport()
+				paused.Pause()
+				subscription := s.clients[1].subscribe(subscribeRequest{topic: topic, start: wire.StartEarliest})
+				s.runFor(test.pauseDuration)
+				if test.isResumed {
+					paused.Resume()
+				}
+				s.waitForCursor(subscription, last, 2*failover.MaxPause)
+				after := s.checker.GetReport()
+				if deliveryCount, gapCount := after.DeliveredCount-before.DeliveredCount, after.GapCount-before.GapCount; deliveryCount != test.expectedDeliveryCount || gapCount != 1 {
+					s.abortf("received %d messages and %d notices, expected %d and 1", deliveryCount, gapCount, test.expectedDeliveryCount)
+				}
+				if !test.isResumed {
+					paused.Resume()
+				}
+			})
+		})
+	}
+}
