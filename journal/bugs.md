@@ -5,6 +5,11 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 
 | ID | State | What happened | Tests |
 |---|---|---|---|
+| [APP-1](bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
+| [APP-2](bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
+| [APP-3](bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
+| [APP-4](bug-APP-4-unfinished-handshakes.md) | fixed | Unfinished TLS handshakes take a gateway to 1.9 times its memory limit | `TestLargeUnfinishedHandshakesAreLimited`, `TestReadBeneathTLSEndsWithItsRecord` |
+| [APP-5](bug-APP-5-command-outlives-sub.md) | fixed | The command of a killed `sub --group` keeps running beside the next holder | `TestCommandEndsWithAKilledSub` |
 | [CLI-1](bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |
@@ -47,6 +52,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [GRP-7](bug-GRP-7-leave-holds-shards.md) | fixed | A leaving member stopped all of its shards until its slowest call returned | `TestConsumerGroups` |
 | [GRP-8](bug-GRP-8-dead-letters-of-another-group.md) | fixed | A group was shown and redelivered another group's dead letters | `TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName`, `TestDeadLettersAreCountedByTheirGroupInSteps` |
 | [GRP-L1](bug-GRP-L1-seek-keeps-backlog.md) | fixed | `seek --to latest` keeps more than 100 ms of backlog after a wait | `TestSeekToLatestKeepsNoBacklogAfterAWait` |
+| [GRP-L2](bug-GRP-L2-messages-before-the-notice.md) | fixed | A group that has lost all its records delivers new messages before its gap notice | `TestNewGroupGetsOneNoticeForAllRemovedMessages` |
 | [HIST-1](bug-HIST-1-qos2-reordering.md) | fixed | One client's QoS 2 publishes were stored out of order | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [HIST-2](bug-HIST-2-checkpoint-moves-back.md) | fixed | A late save moves a checkpoint back | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [HIST-3](bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -94,10 +100,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts` |
 | [K36](bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
 | [K37](bug-K37-lost-zone-with-jitter.md) | open | A lost zone on a network with 200 ms of jitter pauses for over 2 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
-| [K38](bug-K38-second-slow-broker.md) | open | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |
+| [K38](bug-K38-second-slow-broker.md) | fixed | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |
 | [K39](bug-K39-delayed-gateway-and-kill.md) | not reproduced | A gateway's delay and a kill paused for 2.32 s | `TestGatewayIsDelayedAndABrokerIsKilled` |
 | [K40](bug-K40-clients-stay-on-isolated-gateway.md) | fixed | Clients move from a degraded gateway to an isolated one, and stay there | `TestClientsPreferADegradedGatewayToAnIsolatedOne` |
-| [K41](bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestPhonesLoseAZoneBelowTheCapacity` |
+| [K41](bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestSuspectedConnectionPassesAWholeLostZone`, `TestPhonesLoseAZoneBelowTheCapacity` |
 | [K42](bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestListeningPhoneLeavesASilentGateway` |
 | [K43](bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
 | [K44](bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
@@ -105,7 +111,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K46](bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
 | [K47](bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
 | [K48](bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps` |
-| [K49](bug-K49-pauses-on-busy-machines.md) | open | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
+| [K49](bug-K49-pauses-on-busy-machines.md) | fixed | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
 | [K50](bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
 | [K51](bug-K51-dead-gateway-holds-leases.md) | open | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
 | [K52](bug-K52-refusals-after-an-overload.md) | not reproduced | Refusals continued for over 10 s after an overload | `TestOverloadKeepsTheGoodput` |
@@ -122,6 +128,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
 | [K64](bug-K64-missing-tests.md) | not reproduced | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
+| [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
+| [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName` |
+| [LOG-3](bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
+| [LOG-4](bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |
 | [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) | open | A library's offline queue can hide the end of a session that expired long ago | `TestExpiredSessionIsReportedAfterManyOthersHaveExpired`, `TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |
@@ -137,6 +147,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [MQTT-12](bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
 | [MQTT-13](bug-MQTT-13-delayed-attempt-in-a-young-generation.md) | fixed | A QoS 2 publish was stored twice in the first seconds of a re-created shard | `TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard`, `TestUnresolvedQoS2RepetitionWaitsForBrokerMemory` |
 | [MQTT-14](bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
+| [MQTT-15](bug-MQTT-15-will-above-a-quota-has-no-fence.md) | fixed | A late publish could follow a will that exceeded a quota | `TestWillAboveTheTopicsQuotaFencesItsConnection` |
 | [OPS-1](bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
@@ -151,6 +162,9 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [OPS-11](bug-OPS-11-remove-refused-after-repair.md) | fixed | `remove` refuses a dead host although its repair has finished | `TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted` |
 | [OPS-12](bug-OPS-12-failed-disk-fails-readyz.md) | fixed | A host that started beside a failed disk never became ready | `TestFailedDiskPreventsAStopButNotReadiness` |
 | [OPS-13](bug-OPS-13-resume-waits-for-restarted-survivor.md) | fixed | A resume waited 5 s for a survivor that had been restarted | `TestRestartedSurvivorLeavesTheRoute` |
+| [OPS-14](bug-OPS-14-blocked-drain-takes-a-vote.md) | fixed | A drain that could not finish left two catalog voters | `TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas` |
+| [PAU-1](bug-PAU-1-calls-sustain-a-storm.md) | fixed | Calls to unlinked brokers sustain a reconnect storm | `TestOneBrokerOnEachOfThreeMachinesCallsAnUnlinkedMachine`, `TestUnlinkedMachineThatAnswersGetsOneCallPerRequestTimeout` |
+| [PAU-2](bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -194,6 +208,11 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-7](bug-SES-7-disconnect-behind-waiting-publish.md) | fixed | A will followed a DISCONNECT that was unread behind a waiting publish | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [SES-8](bug-SES-8-live-message-repeated-as-retained.md) | fixed | A resumed wildcard repeated live messages as retained ones | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [SES-9](bug-SES-9-paho-go-repeats-qos2.md) | open | Paho Go passes a repeated QoS 2 delivery to its program again | `TestPahoGoReceivesOnceAfterALostPubrec` |
+| [SES-10](bug-SES-10-reconnect-publishes-will-after-outage.md) | fixed | After an outage, a reconnect published the will that a DISCONNECT had discarded | `TestDisconnectInAnOutageOfBothShardsIsSavedBeforeAReconnect` |
+| [SES-11](bug-SES-11-late-connect-with-tls.md) | fixed | With TLS, an abandoned CONNECT took over a later connection after a short partition | `TestRetransmissionDoesNotRestartTheRequestAge` |
+| [SES-12](bug-SES-12-start-forgotten-by-restarts.md) | fixed | A wildcard got messages from before its SUBSCRIBE after a shard's replicas had restarted | `TestNewReplicaFindsAnEndFromBeforeItsStart` |
+| [SES-13](bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
+| [SES-14](bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
 | [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -220,10 +239,15 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SYS-12](bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
 | [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
 | [SYS-14](bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
+| [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
+| [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | open | A replica can diverge while a broker of the previous release leads | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader` |
 | [VCO-1](bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
 | [VCO-4](bug-VCO-4-copies-before-finalize.md) | fixed | Before `finalize`, copies of the directories take over a cluster that is silent for a moment | `TestCopyWithoutAFingerprintIsFoundByItsTimes` |
+| [VGR-1](bug-VGR-1-simultaneous-saves-livelock.md) | fixed | Simultaneous explicit saves of one checkpoint livelock | `TestSimultaneousSavesOfOneCheckpointAllSucceed` |
+| [VGR-2](bug-VGR-2-exit-saves-eight-filters.md) | fixed | Beside an unavailable shard, the exit of `sub --checkpoint` saves only eight filters | `TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard` |
+| [VGR-3](bug-VGR-3-command-under-timeout.md) | fixed | A command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
 | [VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
 | [VMQ-2](bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |
 | [VMQ-3](bug-VMQ-3-publish-hides-expiry.md) | fixed | A PUBLISH hid the end of an expired session | `TestExpiredSessionIsReportedAfterQueuedPublishes` |
