@@ -36,6 +36,12 @@ type Protocol interface {
 	GetProtocolName() string
 }
 
+// CloseDelayer is a Protocol that may still read its socket after Disconnect.
+type CloseDelayer interface {
+	// DelayClose follows SendFailure. It returns true if the protocol will close the Conn itself, within 100 ms.
+	DelayClose() bool
+}
+
 // Refusal says why a request is not allowed.
 type Refusal struct {
 	Status wire.Status
@@ -172,7 +178,9 @@ func (c *Client) Disconnect(status wire.Status, detail string) {
 	c.gateway.Logger.Debug("client disconnected", "name", c.name, "address", c.Conn.GetRemoteAddress(), "cause", detail)
 	c.recordDisconnection(&c.gateway.disconnections.byGateway, detail)
 	c.protocol.SendFailure(status, detail)
-	c.Conn.Close()
+	if delayer, canDelay := c.protocol.(CloseDelayer); !canDelay || !delayer.DelayClose() {
+		c.Conn.Close()
+	}
 	c.releaseState()
 }
 

@@ -230,6 +230,7 @@ func (g *Gateway) evictClients() {
 		g.statistics.EvictedCount++
 		c.reportRefusal("buffer memory", "was disconnected by the gateway's --memory-limit, because it does not read or does not finish its uploads")
 		c.Disconnect(wire.StatusBusy, fmt.Sprintf("gateway %q is at its memory limit, and the connection's buffers hold %d bytes", g.Self.Name, heldBytes))
+		c.Conn.Close() // A CloseDelayer would keep the buffers.
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // connection's other subscriptions can then add a share of its own, and is resumed once that has been sent.
 
 const (
-	// backlogShareBytes is the share of one wildcard, and that of all topics together.
+	// backlogShareBytes is the share of one wildcard, that of the topics' live messages, and that of their retained ones.
 	backlogShareBytes = maxBacklogBytes / 8
 	// From maxSharedBacklogBytes on, no share is granted. A few of the largest messages do not reach it.
 	maxSharedBacklogBytes = 4 * wire.MaxPayloadBytes
@@ -26,12 +26,19 @@ func (b *backlog) chargeDelivery(queued *delivery, sign int) {
 		b.filterBytes += byteCount
 	case queued.kind == kindLive:
 		b.topicBytes += byteCount
+	case queued.kind == kindRetained:
+		b.retainedBytes += byteCount
 	}
 }
 
 // acceptsTopics accepts a nil receiver. Without a wildcard's messages the backlog drains, and a topic waits for that.
 func (b *backlog) acceptsTopics() bool {
 	return b != nil && b.filterBytes > 0 && b.topicBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes
+}
+
+// acceptsRetained reports whether a topic's retained message may be queued. It accepts a nil receiver.
+func (b *backlog) acceptsRetained() bool {
+	return b == nil || b.byteCount < maxBacklogBytes || b.retainedBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes
 }
 
 // hasBacklogCapacity reports whether a wildcard may queue another frame.
@@ -59,10 +66,20 @@ func (c *connection) resumeBacklogShares() {
 	c.resumeFilters()
 }
 
+// findQueuedMessage returns a topic's first live message in the backlog from position on, or nil.
+func (c *connection) findQueuedMessage(target *subscription, position wire.Position) *delivery {
+	for index := 0; target.backlogBytes > 0 && index < c.outbox.backlog.deliveries.Len(); index++ {
+		if queued := c.outbox.backlog.deliveries.Get(index); queued.subscription == target && queued.kind == kindLive && !queued.position.Before(position) {
+			return queued
+		}
+	}
+	return nil
+}
+
 // findAnnouncedStart returns the position in a SUBACK. For a repeated SUBSCRIBE, it precedes the topic's queued messages.
 func (c *connection) findAnnouncedStart(granted *entry) wire.Position {
-	for index := 0; !granted.start.IsZero() && granted.target.backlogBytes > 0 && index < c.outbox.backlog.deliveries.Len(); index++ {
-		if queued := c.outbox.backlog.deliveries.Get(index); queued.subscription == granted.target && queued.kind == kindLive {
+	if !granted.start.IsZero() {
+		if queued := c.findQueuedMessage(granted.target, wire.Position{}); queued != nil {
 			return wire.Position(queued.cursorBefore)
 		}
 	}

@@ -48,8 +48,8 @@ type connection struct {
 	closeReason packet.Reason
 	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
-	// isSkippingPackets is set by skipUnreadPackets, and hasSkippedPacket by a packet since its last call.
-	isSkippingPackets, hasSkippedPacket bool
+	// hasUnreadPacket is set while a packet waits. isSkippingPackets is set by DelayClose, and hasSkippedData by input since the last check.
+	hasUnreadPacket, isSkippingPackets, hasSkippedData bool
 	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts.
 	isCompletingDeliveries bool
 	// isClosing is set from HandleClose until the release of the session begins.
@@ -62,8 +62,12 @@ type connection struct {
 
 // HandleData implements stream.Handler.
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
+	if c.isSkippingPackets {
+		return c.skipPackets(data)
+	}
 	c.NoteData(c.subscriber.CountSubscriptions())
 	c.checkSessionLease()
+	c.hasUnreadPacket = false
 	for c.CanRead() && consumedBytes < len(data) {
 		packetBytes, err := c.handleNextPacket(data[consumedBytes:])
 		if err != nil {
@@ -74,12 +78,15 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		}
 		consumedBytes += packetBytes
 	}
-	c.inbox.isSaveBatchOpen = false
+	c.inbox.isSaveBatchOpen, c.hasUnreadPacket = false, !c.CanRead()
 	c.limitPipelinedInput()
 	c.expediteAcknowledgments()
 	c.releaseDeliveries()
 	c.resumeDeliveries()
 	c.closeIfDeliveriesAreComplete()
+	if c.isSkippingPackets {
+		return consumedBytes + c.skipPackets(data[consumedBytes:])
+	}
 	if c.IsClosed() {
 		return len(data)
 	}
@@ -104,10 +111,6 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 	request, packetBytes, err := packet.Split(data, limitBytes)
 	if packetBytes == 0 {
 		return 0, err
-	}
-	if c.isSkippingPackets {
-		c.skipPacket(request)
-		return packetBytes, nil
 	}
 	isHandled, err := c.handlePacket(request)
 	if err == nil && c.phase == phaseConnected {
@@ -162,7 +165,7 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 		c.discardWill()
 	}
 	// The session must include the subscriptions that the client asked for before.
-	if c.requests != nil {
+	if c.requests != nil && !c.isSkippingPackets {
 		return false, nil
 	}
 	if hasExpiry {

@@ -62,9 +62,9 @@ func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + que
 type backlog struct {
 	deliveries fifo.Queue[*delivery]
 	byteCount  int
-	// filterBytes is the part of byteCount from wildcards, and topicBytes that of the topics' live messages.
-	filterBytes, topicBytes int
-	scans                   []*retainedScan
+	// filterBytes is the part of byteCount from wildcards, topicBytes that of the topics' live messages, and retainedBytes that of their retained ones.
+	filterBytes, topicBytes, retainedBytes int
+	scans                                  []*retainedScan
 }
 
 // outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
@@ -205,7 +205,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
 	if message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next) {
-		if !next.replacesRetained || content.Flags&wire.PublishRetain == 0 || len(content.Payload) == 0 {
+		if !next.replacesRetained || !next.subscription.hasRetainedRequest || content.Flags&wire.PublishRetain == 0 || len(content.Payload) == 0 {
 			return true
 		}
 		message.Retain = true

@@ -14,11 +14,13 @@ type retainedScan struct {
 	isStarted bool
 }
 
-// queueRetained omits a message after the cursor, which arrives as a live one and so in order.
+// queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
 func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
 		if position := sessionCursor(message.Position); target.cursors[0].precedes(position) {
 			target.omittedRetained = new(position)
+		} else if queued := c.findQueuedMessage(target, message.Position); queued != nil && queued.position == message.Position {
+			target.omittedRetained, queued.replacesRetained = new(position), true
 		} else {
 			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
 		}
@@ -66,7 +68,7 @@ func (c *connection) cancelRetainedScan(target *subscription) {
 func (c *connection) continueRetainedScans() {
 	waiting := c.outbox.backlog
 	for _, scan := range waiting.scans[:min(len(waiting.scans), maxLookupCount)] {
-		if !scan.isStarted && waiting.byteCount < maxBacklogBytes {
+		if !scan.isStarted && waiting.acceptsRetained() {
 			c.startRetainedScan(scan)
 		}
 	}
@@ -80,7 +82,7 @@ func (c *connection) startRetainedScan(scan *retainedScan) {
 		var list wire.RetainedList
 		switch {
 		case target.isRemoved || c.IsClosed():
-		case c.outbox.getBacklogBytes() >= maxBacklogBytes && len(answer.value) > 0:
+		case !c.outbox.backlog.acceptsRetained() && len(answer.value) > 0:
 			// Keeping every message in flight would multiply the limit by maxLookupCount.
 			scan.isStarted = false
 		default:

@@ -110,3 +110,16 @@ func TestResumedWildcardRepeatsNoRetainedMessageWithALongName(t *testing.T) {
 		}
 	}
 }
+
+func TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+	driver.tryPublish(packets.Publish{Topic: findTopic("trip/a", 0), Payload: []byte("retained"), Retain: true})
+	rider.subscribe("trip/+")
+	driver.publish(findTopic("trip/b", 0), "unacknowledged")
+	driver.send(&packets.Publish{Topic: findTopic("trip/b", 0), Payload: []byte("once"), Retain: true})
+	c.run(time.Second)
+	checkEqual(t, "deliveries", len(rider.received), 3)
+	rider.closeSocket()
+	c.resume(1, "rider", withSession(600)).expectPayloads("retained", "unacknowledged")
+}

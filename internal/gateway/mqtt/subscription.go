@@ -25,6 +25,8 @@ type subscription struct {
 	isPinned, isPinQueued bool
 	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
 	lacksRetained bool
+	// hasRetainedRequest means that a SUBSCRIBE of this connection has asked for them, even those that have arrived before.
+	hasRetainedRequest bool
 	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
 	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.

@@ -70,3 +70,43 @@ func TestRepeatedSubscribeAnnouncesAPositionBeforeItsQueuedMessages(t *testing.T
 	c.run(time.Second)
 	checkEqual(t, "position", getUser(monitor.subscribe("alarm").Properties, "position"), start)
 }
+
+func TestBacklogOfManyWildcardsStarvesNoRetainedMessage(t *testing.T) {
+	// Each wildcard stays within its share, and together they exceed 256 KiB.
+	const filterCount, backlogCount = 12, 72
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	sensor.tryPublish(packets.Publish{Topic: "alarm", Payload: []byte("1"), Retain: true})
+	for index := range filterCount {
+		monitor.subscribe(fmt.Sprint("bulk/", index, "/#"))
+	}
+	payload := string(make([]byte, 4<<10))
+	for index := range backlogCount {
+		sensor.publish(fmt.Sprint("bulk/", index%filterCount), payload)
+	}
+	message := expect[*packets.Publish](monitor)
+	monitor.subscribe("alarm")
+	for deliveryCount := 0; message.Topic != "alarm"; deliveryCount++ {
+		checkEqual(t, "the earlier messages have all been delivered", deliveryCount > 2*backlogCount, false)
+		monitor.send(&packets.Puback{PacketID: message.PacketID})
+		sensor.publish(message.Topic, payload)
+		c.run(50 * time.Millisecond)
+		message = expect[*packets.Publish](monitor)
+	}
+}
+
+func TestRepeatedSubscribeOmitsARetainedMessageThatIsQueued(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk/+")
+	monitor.subscribe("alarm")
+	sensor.publish("bulk/1", "a", "b")
+	first := expect[*packets.Publish](monitor)
+	c.run(time.Second)
+	sensor.tryPublish(packets.Publish{Topic: "alarm", Payload: []byte("1"), Retain: true})
+	sensor.publish("alarm", "2")
+	c.run(time.Second)
+	monitor.subscribe("alarm")
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	monitor.expectPayloads("b", "1", "2")
+}

@@ -250,7 +250,7 @@ func (s *Server) closeReplacedConnection(token uint64) {
 	}
 	c.isTakenOver = true
 	if c.will.isPending {
-		s.schedule(disconnectReadDelay, func() { c.skipUnreadPackets(s.clock.Now + releaseTimeout/4) })
+		s.schedule(disconnectReadDelay, c.closeAfterTakeover)
 	} else {
 		c.closeAfterTakeover()
 	}

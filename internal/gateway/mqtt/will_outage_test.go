@@ -234,3 +234,33 @@ func TestDisconnectInAnOutageEndsItsSession(t *testing.T) {
 	checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
 	c.connect(1, c.clientID, withSession(3600))
 }
+
+func TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose(t *testing.T) {
+	for name, endConnection := range map[string]func(c *willCluster){
+		"publish timeout": func(c *willCluster) { c.run(35 * time.Second) },
+		"drain": func(c *willCluster) {
+			c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+			c.run(35 * time.Second)
+		},
+		"takeover": func(*willCluster) {},
+	} {
+		for _, hasWill := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/will=", hasWill), func(t *testing.T) {
+				c := newWillCluster(t)
+				willTopic := findTopic("status/", 0)
+				c.dispatch = c.connect(1, findClientID(0, "dispatch"))
+				c.dispatch.subscribe(willTopic)
+				driver := c.connect(0, c.clientID, withSession(600), withWill(willTopic, 0), func(request *packets.Connect) { request.WillFlag = hasWill })
+				driver.subscribe(findTopic("offers/", 0))
+				c.interruptWillShard(time.Minute)
+				driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1})
+				driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 2, Properties: makeUser("producer_id", "meter", "counter", "1")})
+				driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+				c.run(10 * time.Millisecond)
+				endConnection(c)
+				c.connect(map[bool]int{true: 1}[name == "drain"], c.clientID, withSession(600)).publish(willTopic, "online")
+				c.dispatch.expectPayloads("online")
+			})
+		}
+	}
+}
