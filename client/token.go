@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 )
@@ -30,9 +33,25 @@ func (c *Conn) RefreshToken(token string) error {
 		return err
 	}
 	c.mutex.Lock()
+	defer c.pollAndUnlock()
+	// A gateway refuses the refresh, but would accept the next connection and not recognize its repeated publishes.
+	if subject, expected := decodeSubject(token), decodeSubject(c.core.GetToken()); subject != expected && subject != "" && expected != "" {
+		return fmt.Errorf("%w: the new token has the subject %q, expected %q", ErrForbidden, subject, expected)
+	}
 	c.core.SetToken(token)
-	c.pollAndUnlock()
 	return nil
+}
+
+// decodeSubject returns a JWT's unverified claim "sub", or "" if it has none.
+func decodeSubject(token string) string {
+	_, rest, _ := strings.Cut(token, ".")
+	encoded, _, _ := strings.Cut(rest, ".")
+	var claims map[string]any
+	if payload, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(encoded, "=")); err != nil || json.Unmarshal(payload, &claims) != nil {
+		return ""
+	}
+	subject, _ := claims["sub"].(string)
+	return subject
 }
 
 // tokenRefresher calls a TokenSource in the background, so that a dial waits for it only without a valid token.
@@ -51,6 +70,8 @@ type tokenRefresher struct {
 	// The times have no monotonic reading, because a token also expires while the host is suspended.
 	refreshAt, expiresAt time.Time
 	nextResult           *tokenResult
+	// calledAt is the start of the call that has returned the token, with a monotonic reading.
+	calledAt time.Time
 }
 
 // tokenResult has err once done is closed.
@@ -146,9 +167,10 @@ func (t *tokenRefresher) callSource(timeout time.Duration) (hasReturned bool) {
 	returned := make(chan struct{})
 	go func() {
 		defer close(returned)
+		calledAt := time.Now()
 		token, expiresAt, err := t.source(ctx)
 		<-t.calls
-		t.adoptToken(token, expiresAt, err)
+		t.adoptToken(token, calledAt, expiresAt, err)
 	}()
 	select {
 	case <-returned:
@@ -157,14 +179,17 @@ func (t *tokenRefresher) callSource(timeout time.Duration) (hasReturned bool) {
 	return ctx.Err() == nil
 }
 
-func (t *tokenRefresher) adoptToken(token string, expiresAt time.Time, err error) {
+func (t *tokenRefresher) adoptToken(token string, calledAt, expiresAt time.Time, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	// An expired token never replaces a valid one. Otherwise the server decides, since this host's clock may be wrong.
-	if err == nil && (now.Before(expiresAt) || !now.Before(t.expiresAt)) {
+	// Neither an expired token nor that of an earlier call replaces a valid one. Otherwise the server decides, since this
+	// host's clock may be wrong.
+	isUsable := now.Before(expiresAt) && !calledAt.Before(t.calledAt)
+	if err == nil && (isUsable || !now.Before(t.expiresAt)) {
 		if err = t.setToken(token); err == nil {
 			t.refreshAt, t.expiresAt = now.Add(expiresAt.Sub(now)/3*2).Round(0), expiresAt.Round(0)
+			t.calledAt = calledAt
 		}
 	}
 	if err != nil {

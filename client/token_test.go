@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -111,5 +112,44 @@ func TestRefusedTokenIsRenewedAtABoundedRate(t *testing.T) {
 		if count := callCount.Load(); count < 10 || count > 61 {
 			t.Errorf("%d calls in a minute of refusals, expected 10 to 61", count)
 		}
+	})
+}
+
+func TestRefreshKeepsTheSubject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		encodeToken := func(claims string) string {
+			return "e30." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".c2ln"
+		}
+		cluster, renewed := newMockCluster("a:1"), encodeToken(`{"sub":"ann","Sub":"bob"}`)
+		conn := cluster.connect(t, client.WithToken(encodeToken(`{"sub":"ann"}`)))
+		check(t, conn.RefreshToken(renewed))
+		if err := conn.RefreshToken(encodeToken(`{"sub":"bob"}`)); !errors.Is(err, client.ErrForbidden) {
+			t.Errorf("RefreshToken() = %v for another subject, expected ErrForbidden", err)
+		}
+		cluster.expectTokenAfterReconnect(t, conn, renewed)
+	})
+}
+
+func (m *mockCluster) expectTokenAfterReconnect(t *testing.T, conn *client.Conn, expected string) {
+	t.Helper()
+	m.closeSessions()
+	publishNumbers(t, conn, 1, 1)
+	m.update(func() {
+		if token := m.tokens[len(m.tokens)-1]; token != expected {
+			t.Errorf("the reconnect has the token %q, expected %q", token, expected)
+		}
+	})
+}
+
+func TestLateTokenDoesNotReplaceANewerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		conn := cluster.connect(t, withFaultySource(2, func(context.Context) (string, time.Time, error) {
+			expiresAt := time.Now().Add(tokenLifetime)
+			time.Sleep(tokenLifetime / 4)
+			return "older", expiresAt, nil
+		}))
+		time.Sleep(tokenLifetime)
+		cluster.expectTokenAfterReconnect(t, conn, "valid")
 	})
 }

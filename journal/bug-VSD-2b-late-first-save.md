@@ -14,4 +14,6 @@ So messages and other writes never delay a creation, and deletions only if over 
 
 A save does not wait for the shard of the checkpoint's name, so that write has no fence. Instead, `hivelane groups` omits a name for which no shard has a cursor.
 
+An independent model tester noticed that the gateway at first took the new command for a save, so that a deletion could skip its repetition. `TestDeletionOfTheConnectionsOwnCheckpointNeedsARepetition` covers that.
+
 **Rejected.** A single counter per shard would let one client's deletions starve all creations. A time limit on the repetition must be below the SDK's 0.9 s to leave a silent gateway, and a slow client could then never create a checkpoint.

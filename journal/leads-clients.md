@@ -1,6 +1,6 @@
 # Leads about groups, the SDK, HTTP and dependencies
 
-Independent model testers of 8b2de0e left these suspicions without running them. Notes that a bug's own file covers under "Elsewhere" are not repeated.
+Independent model testers left these suspicions unconfirmed. Notes that a bug's own file covers under "Elsewhere" are not repeated.
 
 | Lead | Result |
 |---|---|
@@ -18,5 +18,8 @@ Independent model testers of 8b2de0e left these suspicions without running them.
 | HTTP fields carry tabs or invalid UTF-8 to MQTT | The test of [FLD-1](bug-FLD-1-line-feed-in-header.md) has an HTTP publisher |
 | `POST /publish/a?` publishes to `a` | True, and the response names `a`. Left as it is: the query is empty, and a `?` in a topic must be encoded |
 | The catalog keeps uncommitted entries below an installed snapshot | Real in the store, and fixed: [FLD-L1](bug-FLD-L1-stale-catalog-entries.md) |
-| Idle TLS connections hold more than they are charged | True, and reduced with [APP-4](bug-APP-4-unfinished-handshakes.md). No run exceeded the bound of X18 |
+| Idle TLS connections hold more than they are charged | Real, and fixed with [APP-4](bug-APP-4-unfinished-handshakes.md). A tester's 9,728 clients took 587 MiB against a bound of 576, and now take 389 |
+| A token source's late result replaces a newer token | Real, and fixed with [APP-9](bug-APP-9-refresh-changes-subject.md) |
+| In an overload, a group had 399 second attempts without a fault | Not run again. The clients logged 34 lost connections just before the first, and a broken connection counts an attempt, as documented |
+| Beyond f, a checkpoint got message 0 after 77 | Not run again. In the trace, the next subscription read surviving messages that the first had skipped, which fits OPS-7b |
 | Two rare PROXY forms are closed, an `exp` of 2^63-1 counts as expired, and accept waits for the next client after ENOBUFS | Not tried. Each refuses or delays a connection, and loses nothing |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"syscall"
 )
@@ -16,10 +17,12 @@ list_targets() {
 }
 read -r group && { read -r _ || kill -s KILL -- $(list_targets "$group"); }`
 
-// runWithWatchdog runs process, which must lead a process group, and has that group killed if this process dies meanwhile.
+// runWithWatchdog runs process, a shell that must lead a process group, and has that group killed if this process dies meanwhile.
 // The command would otherwise handle its batch beside the next consumer. Pdeathsig would reach only its shell, and only on Linux.
 func runWithWatchdog(process *exec.Cmd) error {
-	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
+	watchdog := exec.Command(process.Path, "-c", watchdogScript)
+	// Bash would take TMOUT as the timeout of read.
+	watchdog.Env = []string{"PATH=" + os.Getenv("PATH")}
 	// A signal to this process's group must not reach the watchdog.
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := watchdog.StdinPipe()

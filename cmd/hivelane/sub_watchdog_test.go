@@ -6,6 +6,7 @@ import (
 	"io"
 	"os/exec"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,5 +39,14 @@ func TestCommandEndsWithAKilledSub(t *testing.T) {
 	_ = process.Wait()
 	if err != nil || len(rest) > 0 {
 		t.Errorf("the command printed %q after the kill, and its start gave error %v, expected neither", rest, err)
+	}
+}
+
+func TestWatchdogIgnoresTheShellsReadTimeout(t *testing.T) {
+	t.Setenv("TMOUT", "1")
+	process := exec.Command("bash", "-c", "sleep 1.5")
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := runWithWatchdog(process); err != nil {
+		t.Errorf("runWithWatchdog() = %v, expected nil", err)
 	}
 }

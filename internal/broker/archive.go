@@ -180,13 +180,29 @@ func (b *Broker) ListArchivedShards() (ids []wire.ShardID) {
 	return ids
 }
 
-// VisitArchiveUsage is VisitUsage for a shard's archives. Only the first reachable survivor of a generation passes samples,
-// so that the brokers together count one replica.
+// VisitArchiveUsage is VisitUsage for the archives of ListCountedArchives.
 func (b *Broker) VisitArchiveUsage(id wire.ShardID, visit func(sample topic.UsageSample)) {
+	for _, generation := range b.ListCountedArchives(id) {
+		b.findState(id, generation).VisitUsage(visit)
+	}
+}
+
+// FindArchive returns an archive and this broker's current replica of its shard, or neither if one is absent.
+func (b *Broker) FindArchive(id wire.ShardID, generation wire.Generation) (archived, current *topic.Shard) {
+	if archived = b.findState(id, generation); archived == nil || b.shards[id] == nil {
+		return nil, nil
+	}
+	return archived, &b.shards[id].state
+}
+
+// ListCountedArchives returns the generations of a shard whose first reachable survivor this broker is, so that the
+// brokers together count one replica.
+func (b *Broker) ListCountedArchives(id wire.ShardID) (generations []wire.Generation) {
 	isReachable := func(node wire.NodeID) bool { return node == b.self || b.links.GetPeer(node) != nil }
 	for _, archived := range b.archives[id] {
 		if index := slices.IndexFunc(archived.survivors, isReachable); index < 0 || archived.survivors[index] == b.self {
-			archived.state.VisitUsage(visit)
+			generations = append(generations, archived.generation)
 		}
 	}
+	return generations
 }

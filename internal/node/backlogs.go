@@ -38,10 +38,14 @@ func newBacklogMeasurement(consumer *admin.Consumer, queries *filter.Trie[*topic
 	return m
 }
 
+// startShard reads the cursors in state, for a measurement of the messages of generation, which may be an archived one.
 func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Generation) {
 	convertToOffset := func(cursor wire.ShardCursor) uint64 {
-		if cursor.Generation != generation {
+		switch {
+		case cursor.Generation < generation:
 			return 0
+		case cursor.Generation > generation:
+			return math.MaxUint64
 		}
 		return cursor.Offset
 	}
@@ -59,7 +63,7 @@ func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Gene
 		DeadLetterTopic: []byte(wire.FormatDeadLetterTopic(m.consumer.Name)),
 	}
 	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
-		m.pending.Offset = offset
+		m.pending.Offset = convertToOffset(wire.ShardCursor{Generation: state.GetGeneration(), Offset: offset})
 	}
 	redelivered := wire.NewReader(state.GetRecordValue(wire.GroupRedeliveryPrefix + m.consumer.ID))
 	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
@@ -81,11 +85,11 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 		measurements = append(measurements, newBacklogMeasurement(&request.Consumers[index], &queries))
 	}
 	nextSlot := 0
-	shardCount, err := n.readLedShards(ctx, func(state *topic.Shard, generation wire.Generation, isFirst bool) bool {
+	measureStep := func(state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {
 		if isFirst {
 			nextSlot = 0
 			for _, m := range measurements {
-				m.startShard(state, generation)
+				m.startShard(current, generation)
 			}
 		}
 		nextSlot = state.MeasureBacklogs(&queries, nextSlot)
@@ -96,7 +100,13 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 			m.finishShard(state)
 		}
 		return true
+	}
+	shardCount, err := n.readLedShards(ctx, func(state *topic.Shard, generation wire.Generation, isFirst bool) bool {
+		return measureStep(state, state, generation, isFirst)
 	})
+	if err == nil && len(measurements) > 0 {
+		err = n.readArchives(ctx, measureStep)
+	}
 	if err != nil {
 		return nil, err
 	}

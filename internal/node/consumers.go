@@ -60,6 +60,36 @@ func (n *node) readLedShards(
 	return readCount, nil
 }
 
+// readArchives is readLedShards for the archives that this node counts. current is its replica of the same shard.
+func (n *node) readArchives(ctx context.Context, readStep func(archived, current *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool)) error {
+	var archives []wire.Span
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker == nil {
+			return
+		}
+		for _, id := range e.Broker.ListArchivedShards() {
+			for _, generation := range e.Broker.ListCountedArchives(id) {
+				archives = append(archives, wire.Span{Shard: id, Generation: generation})
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, archive := range archives {
+		for isFirst, isDone := true, false; !isDone; isFirst = false {
+			err := n.callEngine(ctx, func(e *engine.Engine) {
+				archived, current := e.Broker.FindArchive(archive.Shard, archive.Generation)
+				isDone = archived == nil || current.IsInheriting() || readStep(archived, current, archive.Generation, isFirst)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // listStoredConsumers lists every consumer, since another broker may have the name that the request selects.
 func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest) (*admin.ConsumerList, error) {
 	byKey := make(map[string]admin.Consumer)

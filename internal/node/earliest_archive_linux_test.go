@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hivelane/hivelane/client"
@@ -109,6 +110,10 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 	waitUntil(t, "the seek succeeds", func() bool {
 		exitCode, _ := runCommand(t, "group", "seek", "workers", "--to", "earliest", "--admin", gateway.AdminAddress)
 		return exitCode == 0
+	})
+	waitUntil(t, "the group's backlog includes the surviving message", func() bool {
+		_, output := runCommand(t, "groups", "workers", "--json", "--admin", gateway.AdminAddress)
+		return strings.Contains(output, `"pending_count":2,`)
 	})
 	checkEvents("group after a seek", consumeGroup())
 

@@ -36,3 +36,6 @@ func (s *Shard) ReleaseInheritance() {
 
 // HasStoredMessages reports whether any message has neither expired nor been erased.
 func (s *Shard) HasStoredMessages() bool { return s.skipErased(s.GetStartOffset()) < s.GetEndOffset() }
+
+// GetGeneration returns the generation of the shard's offsets.
+func (s *Shard) GetGeneration() wire.Generation { return s.config.Generation }

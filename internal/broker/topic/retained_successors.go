@@ -52,7 +52,12 @@ func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
 		return false
 	}
 	_, retained := s.retained.find(name)
-	return retained == nil || retained.Position != after || !retained.wasInheritedAsHead
+	if retained == nil || retained.Position != after || !retained.wasInheritedAsHead {
+		return true
+	}
+	// If the topic gets successors, the survivor may have missed one.
+	_, record := s.topics.find(name)
+	return record != nil && record.chain.Sequence > 0
 }
 
 // hasSuccessor reports whether a page would follow message with another one or with a gap.

@@ -119,7 +119,7 @@ func (s *checkpointSave) prepareCommands(principal []byte, request *wire.SaveChe
 	}
 }
 
-func (s *checkpointSave) isDeletion() bool { return s.command.Operation == wire.RecordDelete }
+func (s *checkpointSave) isDeletion() bool { return s.nameCommand.Operation == wire.RecordDelete }
 
 // HandleResult implements ingress.Sink.
 func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, value []byte) {

@@ -24,8 +24,13 @@ const (
 type lateAcknowledgments struct {
 	// lateReportBytes is the memory of the reports that are not stored yet.
 	lateReportBytes int
-	// lateDigests has, for an active lease, the digests of the next messages that are acknowledged already.
-	lateDigests map[wire.ShardID][]byte
+	// lateRecords has, for an active lease, the part of its late record that the cursor has not passed.
+	lateRecords map[wire.ShardID]lateRecord
+}
+
+type lateRecord struct {
+	token   wire.Position
+	digests []byte
 }
 
 func (m *Member) makeLateKey() []byte { return []byte(lateRecordPrefix + m.group.id) }
@@ -72,30 +77,39 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 			return
 		}
 		if isAcknowledged {
-			if m.lateDigests == nil {
-				m.lateDigests = make(map[wire.ShardID][]byte)
+			if m.lateRecords == nil {
+				m.lateRecords = make(map[wire.ShardID]lateRecord)
 			}
-			m.lateDigests[l.shard] = digests
+			m.lateRecords[l.shard] = lateRecord{l.failure.interruptedToken, digests}
 		}
 		done()
 	})
 }
 
-// passIfAcknowledged reports whether message is the next one of the late record, and then moves the cursor past it.
+// passIfAcknowledged reports whether message is in the rest of the late record, and then moves the cursor past it.
 func (l *lease) passIfAcknowledged(message *wire.FilterMessage) bool {
 	m := l.member
-	digests, found := m.lateDigests[l.shard]
+	late, found := m.lateRecords[l.shard]
 	if !found {
 		return false
 	}
-	digests, found = bytes.CutPrefix(digests, wire.AppendMessageDigest(nil, message.Topic, message.Position))
+	// An earlier holder may have passed the first digests.
+	_, late.digests, found = bytes.Cut(late.digests, wire.AppendMessageDigest(nil, message.Topic, message.Position))
 	// The queue can hold only a gap notice, which the cursor must not pass.
 	if !found || l.queue != nil {
-		delete(m.lateDigests, l.shard)
+		delete(m.lateRecords, l.shard)
 		return false
 	}
-	m.lateDigests[l.shard] = digests
+	m.lateRecords[l.shard] = late
 	l.passEntry(message.Span.GetEnd())
 	l.skipTo(l.cursor)
 	return true
+}
+
+// dropLateRecord leaves the token of an unfinished record to the next holder, since the first passed message has cleared it.
+func (l *lease) dropLateRecord() {
+	if late := l.member.lateRecords[l.shard]; len(late.digests) > 0 {
+		l.ensureFailure(l.cursor).interruptedToken = late.token
+	}
+	delete(l.member.lateRecords, l.shard)
 }

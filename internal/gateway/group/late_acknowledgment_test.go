@@ -1,6 +1,9 @@
 package group_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,4 +66,29 @@ func TestInterruptedBatchDelaysAllOfItsShards(t *testing.T) {
 	successor.expectBatch("")
 	h.runFor(2 * time.Second)
 	successor.expectBatch("running#1 running#1")
+}
+
+// The holder leaves at each step of passing a batch that takes several scans.
+func TestLateAcknowledgmentOutlastsAHandover(t *testing.T) {
+	const messageCount = 16
+	for delay := time.Duration(0); delay < 3*time.Millisecond; delay += 200 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			drained := h.startWorker()
+			drained.grantCredit(messageCount, 1)
+			h.publish(0, slices.Repeat([]string{strings.Repeat("x", 40<<10)}, messageCount)...)
+			batch, successor := drained.takeBatch(), interruptBatch(drained)
+			h.checkEqual("batch size", len(batch), messageCount)
+			report := wire.GroupLateAcknowledgment{Token: batch[0].Token}
+			for _, message := range batch {
+				report.Digests = wire.AppendMessageDigest(report.Digests, message.Topic, message.Position)
+			}
+			successor.process.Call(func() { successor.member.HandleLateAcknowledgment(&report) })
+			h.world.RunUntil(time.Second, func() bool { return successor.gateway.Filters.GetStatistics().DeliveryCount > 0 })
+			h.runFor(delay)
+			successor.closeMember(group.Left)
+			h.publish(0, "next")
+			h.checkEqual("number of deliveries", len(h.startWorker().received), 1)
+		})
+	}
 }

@@ -88,7 +88,7 @@ func (l *lease) setState(next leaseState) {
 		l.recallDeliveries()
 	}
 	if next != leaseActive {
-		delete(l.member.lateDigests, l.shard)
+		l.dropLateRecord()
 	}
 	l.state = next
 	l.epoch++

@@ -226,6 +226,9 @@ func (c *Core) handleOutcome(outcome producer.Outcome) {
 	c.config.HandleEvent(event)
 }
 
+// GetToken returns the token for the next connection.
+func (c *Core) GetToken() string { return c.config.Token }
+
 // SetToken replaces the token on the open connections and for later ones.
 func (c *Core) SetToken(token string) {
 	if token == c.config.Token {

@@ -178,3 +178,17 @@ func TestSimultaneousSavesOfOneCheckpointAllSucceed(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletionOfTheConnectionsOwnCheckpointNeedsARepetition(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		s.mustPublish(s.clients[0], "trip/1")
+		c := s.addCheckpointClient(s.getGateway(0))
+		c.mustWrite(c.readMessageEnds()[0])
+		for expectedCount := range 2 {
+			c.sendWrite(wire.DeletionCursors)
+			if count := len(c.readMessageEnds()); count != expectedCount {
+				s.abortf("%d messages follow request %d of the deletion, expected %d", count, expectedCount+1, expectedCount)
+			}
+		}
+	})
+}

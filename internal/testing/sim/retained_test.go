@@ -183,6 +183,15 @@ func TestInheritedRetainedMessageWithoutASuccessorHasNoNotice(t *testing.T) {
 		if received := c.sequences["state/1"]; !slices.Equal(received, []uint64{2}) || len(c.sequences[""]) > 0 || c.markerCount != 1 {
 			s.abortf("received the sequences %v, %d notices and %d markers, expected 2, no notice and one marker", received, len(c.sequences[""]), c.markerCount)
 		}
+		// A successor shows that the topic has such messages, and the survivor may have missed one.
+		later := s.addStateClient(time.Millisecond)
+		later.publishState("state/1", 0, 1)
+		s.runFor(time.Second)
+		later.subscribeToState()
+		s.runFor(time.Second)
+		if received := later.sequences["state/1"]; !slices.Equal(received, []uint64{2, 1}) || len(later.sequences[""]) != 1 {
+			s.abortf("received the sequences %v and %d notices, expected 2 and 1, and one notice", received, len(later.sequences[""]))
+		}
 	})
 }
 
