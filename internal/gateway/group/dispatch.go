@@ -52,6 +52,7 @@ type dispatcher struct {
 
 // listHead starts the next step of the first queued entry.
 func (l *lease) listHead() {
+	l.passAcknowledgedEntries()
 	if l.queue == nil || l.head != headUnlisted {
 		return
 	}

@@ -64,3 +64,42 @@ func TestDrainThatTimesOutRepeatsNoCall(t *testing.T) {
 	}
 	knownbug.Expect(t, "K18b", len(received) == 2, "the other member got %v", received)
 }
+
+func (w *worker) reportLateBatch(batch []receivedMessage) {
+	report := wire.GroupLateAcknowledgment{Shard: batch[0].Shard, Token: batch[0].Token}
+	for _, message := range batch {
+		report.Digests = wire.AppendMessageDigest(report.Digests, message.Topic, message.Position)
+	}
+	w.runOnGateway(func() { w.member.HandleLateAcknowledgment(&report) })
+}
+
+func TestLateAcknowledgmentCoversARemovedMessage(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained := h.startWorker()
+	h.publishAmongPurgedMessages(0, "a", "b")
+	batch, successor := drained.expectBatch("#1 a#1 #1 b#1"), interruptBatch(drained)
+	h.publish(0, "next")
+	successor.isValid = func(string) bool { return true }
+	successor.reportLateBatch(batch)
+	h.runFor(2 * time.Second)
+	received := successor.takeBatch()
+	if fmt.Sprint(received) != "[next#1]" {
+		h.checkEqual("deliveries", received, "[purged[0] next#1]")
+	}
+	knownbug.Expect(t, "VGR-6", len(received) == 2, "the next member got %v", received)
+}
+
+func TestAcknowledgmentThatCrossesTheInterruptionRepeatsNoCall(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained := h.startWorker()
+	h.publish(0, "slow")
+	batch, successor := drained.expectBatch("slow#1"), interruptBatch(drained)
+	drained.finishBatch(wire.GroupAcknowledged, batch...)
+	h.publish(0, "next")
+	h.runFor(wire.DefaultGroupTimeout + time.Second)
+	received := successor.takeBatch()
+	if fmt.Sprint(received) != "[next#1]" {
+		h.checkEqual("deliveries", received, "[slow#1 next#1]")
+	}
+	knownbug.Expect(t, "VGR-8", len(received) == 2, "the next member got %v", received)
+}

@@ -86,24 +86,42 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 	})
 }
 
-// passIfAcknowledged reports whether message is in the rest of the late record, and then moves the cursor past it.
-func (l *lease) passIfAcknowledged(message *wire.FilterMessage) bool {
+// takeLateDigest reports whether a message is in the rest of the late record. The first one that is not ends the record.
+func (l *lease) takeLateDigest(topic []byte, position wire.Position) bool {
 	m := l.member
 	late, found := m.lateRecords[l.shard]
 	if !found {
 		return false
 	}
-	// An earlier holder may have passed the first digests.
-	_, late.digests, found = bytes.Cut(late.digests, wire.AppendMessageDigest(nil, message.Topic, message.Position))
-	// The queue can hold only a gap notice, which the cursor must not pass.
-	if !found || l.queue != nil {
+	// The first digests may be those of removed messages, or an earlier holder may have passed them.
+	if _, late.digests, found = bytes.Cut(late.digests, wire.AppendMessageDigest(nil, topic, position)); found {
+		m.lateRecords[l.shard] = late
+	} else {
 		delete(m.lateRecords, l.shard)
+	}
+	return found
+}
+
+// passIfAcknowledged reports whether it has moved the cursor past message.
+func (l *lease) passIfAcknowledged(message *wire.FilterMessage) bool {
+	if l.queue != nil || !l.takeLateDigest(message.Topic, message.Position) {
 		return false
 	}
-	m.lateRecords[l.shard] = late
 	l.passEntry(message.Span.GetEnd())
 	l.skipTo(l.cursor)
 	return true
+}
+
+// passAcknowledgedEntries is passIfAcknowledged for the messages that were queued behind a gap notice.
+func (l *lease) passAcknowledgedEntries() {
+	for len(l.member.lateRecords) > 0 && l.queue != nil && l.head == headUnlisted {
+		head := *l.queue.getHead()
+		if topic, _ := l.queue.getHeadData(); head.gap != wire.GapNone || !l.takeLateDigest(topic, head.position) {
+			return
+		}
+		l.popEntry()
+		l.passEntry(head.end)
+	}
 }
 
 // dropLateRecord leaves the token of an unfinished record to the next holder, since the first passed message has cleared it.
