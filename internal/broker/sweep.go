@@ -35,6 +35,9 @@ func (b *Broker) continueSweep() {
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
 	w.policyBytes = 0
 	b.updateBacklog()
+	if b.links.GetFinalizedVersion() < wire.VersionDeterministicApply {
+		b.groups.SetHasFastLinks(b.hasFastLinks())
+	}
 	b.memory.snapshotBytes = b.groups.CountOutgoingSnapshotBytes()
 	b.pool.TrimFreeChunks(b.config.MemoryLimitBytes / spareDivisor)
 	const stepCount = int(sweepPeriod / sweepStepInterval)

@@ -15,21 +15,25 @@ const (
 	// A campaign fails if another voter has stored a further entry meanwhile. The next one follows the new leader's first
 	// entry at once, before gateways know that leader.
 	immediateTakeoverCount = 3
-	// The delays keep a member that the others find slow from causing one election after the other.
+	// The delays keep a member that the others find slow from causing one election after the other. While its
+	// links are fast, it waits only for the shortest.
 	minTakeoverDelay = time.Second
 	maxTakeoverDelay = 30 * time.Second
 )
 
 // takeover paces a member's campaigns against outdated leaders.
 type takeover struct {
-	attemptCount  int
-	delay, nextAt time.Duration
+	attemptCount       int
+	delay, postponedAt time.Duration
 }
 
 func (t *takeover) postponeAttempt(now time.Duration) {
 	t.delay = min(max(2*t.delay, minTakeoverDelay), maxTakeoverDelay)
-	t.nextAt = now + t.delay
+	t.attemptCount, t.postponedAt = 0, now
 }
+
+// SetHasFastLinks says whether the other brokers have no reason to find this one slow.
+func (s *Set) SetHasFastLinks(hasFastLinks bool) { s.hasFastLinks = hasFastLinks }
 
 // SetMinLeaderVersion sets the version below which a broker is outdated. It must precede the first group.
 func (s *Set) SetMinLeaderVersion(version int) { s.minLeaderVersion = version }
@@ -43,12 +47,15 @@ func (s *Set) isOutdated(link Link) bool {
 // that the vote does not split.
 func (g *Group) replaceOutdatedLeader() bool {
 	latest, t, now := g.configurations.getLatest(), &g.election.takeover, g.set.clock.Now
+	if g.set.hasFastLinks {
+		t.delay = min(t.delay, minTakeoverDelay)
+	}
 	index := slices.IndexFunc(g.record.Target, func(member wire.Member) bool {
 		link := g.set.links[member.Node]
 		return latest.isVoter(member.ID) && (member == g.self || link != nil && !g.set.isOutdated(link) && !link.IsQuarantined())
 	})
 	if index < 0 || g.record.Target[index] != g.self || latest.isJoint() || g.log.lastTerm != g.term ||
-		g.set.isLeaving || g.isHalted || g.IsWaitingForRoom() || now < t.nextAt {
+		g.set.isLeaving || g.isHalted || g.IsWaitingForRoom() || now < t.postponedAt+t.delay {
 		// A settled group gets no further append.
 		g.set.schedule(g, now+minTakeoverDelay)
 		return false

@@ -86,3 +86,23 @@ func TestRandomSchedulesWithOutdatedMembers(t *testing.T) {
 		c.checkConvergence(c.getNode(c.findLeader()))
 	}
 }
+
+func TestOnlyASlowMemberDelaysItsTakeoversFurther(t *testing.T) {
+	for _, hasFastLinks := range []bool{true, false} {
+		c := newTestCluster(t, 1, 3)
+		c.upgradeNodes(3)
+		c.getNode(3).set.SetHasFastLinks(hasFastLinks)
+		c.propose(1, "a")
+		for range 6 {
+			c.run(2 * maxTakeoverDelay)
+			c.expectLeader(3)
+			c.isolate(3)
+			c.run(time.Second)
+			c.heal()
+		}
+		c.run(2 * minTakeoverDelay)
+		if leader := c.findLeader(); (leader == 3) != hasFastLinks {
+			t.Errorf("member %d leads with hasFastLinks=%t", leader, hasFastLinks)
+		}
+	}
+}

@@ -75,6 +75,7 @@ type Set struct {
 	isLeaving, isStopping bool
 	roundTripMargin       time.Duration
 	minLeaderVersion      int
+	hasFastLinks          bool
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 

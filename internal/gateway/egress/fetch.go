@@ -151,7 +151,7 @@ func (e *Egress) finishRound(f *fetch) {
 	switch {
 	case f.fallback != nil && f.fallback.isEmpty():
 		e.finishFetch(f, f.fallback)
-	case !f.isBehind || !e.reader.ProvesLoss(&f.round, f.topic.isOpen):
+	case !f.isBehind && !f.round.IsEarlierGeneration || f.after.IsZero() || !e.reader.ProvesLoss(&f.round, f.topic.isOpen):
 		e.finishFetch(f, nil)
 	case !f.acceptsLoss:
 		f.acceptsLoss = true

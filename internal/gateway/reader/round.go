@@ -129,9 +129,10 @@ func (r *Reader) skipUnreachable(round *Round, id wire.NodeID) {
 }
 
 // ProvesLoss reports whether a finished round without the messages shows that no replica has them. Only a
-// working shard, which has an open feed, has a complete list of replicas.
+// working shard, which has an open feed, has a complete list of replicas. That of an earlier generation's survivors is final.
 func (r *Reader) ProvesLoss(round *Round, hasOpenFeed bool) bool {
-	return hasOpenFeed && !round.IsInconclusive && round.changeCount == r.shards[round.shard].changeCount
+	isListComplete := hasOpenFeed || round.IsEarlierGeneration && r.routes.GetRoute(round.shard).HasArchives()
+	return isListComplete && !round.IsInconclusive && round.changeCount == r.shards[round.shard].changeCount
 }
 
 // IsStallCheckDue reports, at most once in stallCheckInterval, that the tier should abandon the requests whose

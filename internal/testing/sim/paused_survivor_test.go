@@ -9,6 +9,39 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// publishAcrossRecreation gives the first topic a message in each of two generations. The first of members is the survivor.
+func (s *Simulation) publishAcrossRecreation() (members []*node, last wire.Position) {
+	members = s.listMembers()
+	s.mustPublish(s.clients[0], s.topics[0])
+	s.runFor(time.Second)
+	for _, n := range members[1:] {
+		n.crash(false)
+		n.start()
+	}
+	s.runFor(time.Second)
+	s.waitUntilRepaired()
+	return members, s.publishUntilAcknowledged(s.clients[0], s.topics[0])
+}
+
+func TestEarliestReaderGetsBothGenerationsWithoutAMajority(t *testing.T) {
+	testScenario(t, func(config *Config) { config.BrokerCount = 3 }, func(s *Simulation) {
+		members, last := s.publishAcrossRecreation()
+		s.runFor(time.Second)
+		for _, n := range members[1:] {
+			n.process.Pause()
+		}
+		s.runFor(3 * time.Second)
+		before := s.checker.GetReport()
+		s.waitForCursor(s.clients[1].subscribe(subscribeRequest{topic: s.topics[0], start: wire.StartEarliest}), last, failover.MaxPause)
+		if count := s.checker.GetReport().DeliveredCount - before.DeliveredCount; count != 2 {
+			s.abortf("received %d messages, expected 2", count)
+		}
+		for _, n := range members[1:] {
+			n.process.Resume()
+		}
+	})
+}
+
 func TestEarliestReaderWaitsOnlyForAPausedSurvivor(t *testing.T) {
 	for _, test := range []struct {
 		name                  string
@@ -23,19 +56,10 @@ func TestEarliestReaderWaitsOnlyForAPausedSurvivor(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			testScenario(t, func(config *Config) { config.BrokerCount, config.Retention = 3, 10*time.Minute }, func(s *Simulation) {
-				c, topic, members := s.clients[0], s.topics[0], s.listMembers()
-				s.mustPublish(c, topic)
-				s.runFor(time.Second)
-				for _, n := range members[1:] {
-					n.crash(false)
-					n.start()
-				}
-				s.runFor(time.Second)
-				s.waitUntilRepaired()
-				last := s.publishUntilAcknowledged(c, topic)
+				members, last := s.publishAcrossRecreation()
 				paused, before := members[test.pausedIndex].process, s.checker.GetReport()
 				paused.Pause()
-				subscription := s.clients[1].subscribe(subscribeRequest{topic: topic, start: wire.StartEarliest})
+				subscription := s.clients[1].subscribe(subscribeRequest{topic: s.topics[0], start: wire.StartEarliest})
 				s.runFor(test.pauseDuration)
 				if test.isResumed {
 					paused.Resume()
