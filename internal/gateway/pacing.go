@@ -24,7 +24,8 @@ const (
 	pathDelayFactor = 3
 	// The queue of a surge can outlast them, if its clients do not space their writes. It then overflows, and
 	// retransmissions raise round trips by minOverflowQueueing or more. Such a delay counts as the path's only after
-	// maxSurgeQueueDuration. None does while it makes the machine an outlier.
+	// maxSurgeQueueDuration. None does while it makes the machine an outlier. Retransmissions also make the round trips
+	// vary, so a constant delay is the path's at any length.
 	minOverflowQueueing   = 300 * time.Millisecond
 	maxSurgeQueueDuration = 45 * time.Second
 	// The interval starts at initialWriteInterval, and ends below minWriteInterval.
@@ -128,7 +129,8 @@ func (p *clientPacer) subtractPathDelay(queueing time.Duration, isOutlier bool) 
 	p.recentQueueing.addSample(queueing)
 	pathDelay := slices.Min(p.pathQueueing[:])
 	lowest, highest := slices.Min(p.recentQueueing[:]), slices.Max(p.recentQueueing[:])
-	p.hasPathSlowed = lowest > pathDelay+minQueueing/2 && highest < pathDelay+minOverflowQueueing && !isOutlier
+	mayOverflow := highest-lowest >= minQueueing/2 && (highest >= pathDelay+minOverflowQueueing || isOutlier)
+	p.hasPathSlowed = lowest > pathDelay+minQueueing/2 && !mayOverflow
 	if p.hasPathSlowed {
 		pathDelay = lowest
 	}

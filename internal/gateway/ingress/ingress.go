@@ -143,9 +143,9 @@ func (i *Ingress) HandleRouteChange(change route.Change) {
 	}
 	state.hasLeader = i.routes.GetLeader(change.Shard) != nil
 	if state.hasLeader {
-		i.windows.assignShard(state, i.routes.GetRoute(change.Shard).Leader)
+		i.windows.assignShard(i.clock.Now, state, i.routes.GetRoute(change.Shard).Leader)
 	} else {
-		i.windows.assignShard(state, 0)
+		i.windows.assignShard(i.clock.Now, state, 0)
 	}
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
 		state.generation, state.generationSince = generation, i.clock.Now

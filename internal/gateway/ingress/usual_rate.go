@@ -28,6 +28,8 @@ type usualRate struct {
 	updatedAt       time.Duration
 	// Clients have waited from firstWaitAt to lastWaitAt, with no break of queueMemory.
 	firstWaitAt, lastWaitAt time.Duration
+	// The bucket does not apply until failoverEndsAt.
+	failoverEndsAt time.Duration
 }
 
 func (u *usualRate) getMaxExcessCost() int64 { return minUsualCost + int64(u.cost*maxQueue.Seconds()) }
@@ -75,6 +77,14 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue 
 
 // forgetAbsorbedExcess is for a time without a queue, in which the cluster has carried the excess.
 func (u *usualRate) forgetAbsorbedExcess() { u.excessCost = min(u.excessCost, u.getMaxExcessCost()/4) }
+
+// startFailover follows the loss of a leader. The clients' backlog and the clients of its gateway then raise this
+// gateway's demand, but not the cluster's.
+func (u *usualRate) startFailover(now time.Duration) {
+	if !u.isOverloadLasting(now) {
+		u.failoverEndsAt = now + failover.MaxPause
+	}
+}
 
 // expectRetry makes room for the retry of an interrupted proposal, which is no rise of the demand.
 func (u *usualRate) expectRetry(cost int64) {

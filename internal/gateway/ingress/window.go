@@ -146,7 +146,7 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 	}
 	freeCost := t.computeFreeCost(w)
 	if freeCost <= 0 {
-		freeCost = t.computeFreeUsualCost(w)
+		freeCost = t.computeFreeUsualCost(i.clock.Now, w)
 	}
 	if t.path.isLimiting(i.clock.Now) {
 		freeCost = min(freeCost, t.path.computeFreeCost(i.clock.Now, &t.total))
@@ -189,8 +189,11 @@ func (t *windowTable) computeFreeTotalCost() int64 {
 }
 
 // computeFreeUsualCost returns what may pass a full window, because it is within the usual rate.
-func (t *windowTable) computeFreeUsualCost(w *Window) int64 {
+func (t *windowTable) computeFreeUsualCost(now time.Duration, w *Window) int64 {
 	freeCost := t.total.computeCostIn(t.getTransitTime(&t.total)+maxQueue) + minBurstCost - t.total.pendingCost
+	if now < t.usual.failoverEndsAt {
+		return freeCost
+	}
 	if t.isClusterOverloaded {
 		// No failover will remove this queue, so it must not gather at the slowest leader.
 		freeCost = t.computeFreeLeaderCost(w)
@@ -285,7 +288,7 @@ func (i *Ingress) updateTransitTime() {
 }
 
 // assignShard moves a shard and its pending cost to the window of leader, which is 0 if there is none.
-func (t *windowTable) assignShard(state *shardState, leader wire.NodeID) {
+func (t *windowTable) assignShard(now time.Duration, state *shardState, leader wire.NodeID) {
 	if previous := state.window; previous != nil {
 		if previous.leader == leader {
 			return
@@ -294,6 +297,7 @@ func (t *windowTable) assignShard(state *shardState, leader wire.NodeID) {
 		previous.shardCount--
 		if previous.shardCount == 0 {
 			delete(t.byLeader, previous.leader)
+			t.usual.startFailover(now)
 		}
 		state.window = nil
 	}

@@ -36,6 +36,8 @@ const (
 	maxStepShare = 10
 	// The backlog of a failover cannot raise the goodput above maxCatchUpShare.
 	maxCatchUpShare = 20
+	// With minHostCountToSpareOne other hosts, a mistaken quarantine costs at most an eighth of the capacity.
+	minHostCountToSpareOne = 7
 )
 
 // AdmissionCounts are a gateway's totals of acknowledged publishes and of waits for admission.
@@ -70,8 +72,18 @@ func updateAverage(average, sample float64, elapsed, memory time.Duration) float
 // One broker's opinion is not enough: the goodput that it sees also rises when its own links recover from a fault.
 func (m *Manager) detectOverload() bool {
 	m.measureGoodput()
+	if m.isOneOfManyHostsSlow() {
+		return false
+	}
 	voterCount, yesCount := m.countVotes(func(h *host) bool { return h.isReportingOverload })
 	return 2*yesCount > voterCount || 2*yesCount == voterCount && m.overload.isClusterOverloaded
+}
+
+// isOneOfManyHostsSlow reports whether the others may have the capacity for its work. A host counts as slow throughout its
+// quarantine, so a queue that only moves to the next host is an overload.
+func (m *Manager) isOneOfManyHostsSlow() bool {
+	hostCount, slowCount := m.countVotes(func(h *host) bool { return h.peak-h.distance >= minOwnRoundTrip || m.clock.Now < h.quarantinedUntil })
+	return hostCount >= minHostCountToSpareOne && slowCount == 1
 }
 
 func (m *Manager) measureGoodput() {

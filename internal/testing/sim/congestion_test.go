@@ -54,6 +54,34 @@ func TestZoneIsLostAndReturnsOnACongestedNetwork(t *testing.T) {
 	}
 }
 
+// The lost gateway's service multiplies the demand of the other gateway, while a leader's failover builds a backlog.
+func TestFailoverOfAHostThrottlesNoClient(t *testing.T) {
+	configure := func(config *Config) {
+		configureCongestedZones(config, 100*time.Millisecond, failover.MaxPause)
+		config.GatewayCount, config.ClientCount = 2, 0
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		service, lost := s.addPhone()
+		other := s.getGateway(0)
+		if other == lost {
+			other = s.getGateway(1)
+		}
+		s.workload.isRunning = true
+		s.publishEvenly([]*client{s.addClient(other)}, 2*time.Second, 100)
+		s.publishEvenly([]*client{service}, 200*time.Millisecond, 100)
+		s.runFor(10 * time.Second)
+		leader, initialCount := s.findLeader(0), other.engine.Gateway.GetStatistics().ThrottledCount
+		leader.crash(false)
+		lost.crash(false)
+		s.runFor(failover.MaxPause)
+		if count := other.engine.Gateway.GetStatistics().ThrottledCount - initialCount; count > 0 {
+			s.abortf("clients waited for admission %d times, expected never", count)
+		}
+		leader.start()
+		lost.start()
+	})
+}
+
 func TestLostZoneOnACongestedNetworkKeepsThePauseLimit(t *testing.T) {
 	t.Parallel()
 	configure := func(config *Config) { configureCongestedZones(config, 200*time.Millisecond, 5*failover.MaxPause) }

@@ -32,7 +32,7 @@ func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
 		g.publishesPerSecond = 100
 		g.sim.runFor(2 * time.Second)
 		g.publishesPerSecond = moderateRate
-		return g.measureLongestDelivery(6*time.Second, 5*failover.MaxPause)
+		return g.measureLongestDelivery(6*time.Second, 2*failover.MaxPause)
 	}
 	budget := hostBudget
 	budget.PacketsPerSecond, budget.BytesPerSecond, budget.KibibyteCost = 4*budget.PacketsPerSecond, 4*budget.BytesPerSecond, time.Millisecond
@@ -52,7 +52,7 @@ func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
 			slowBudget.KibibyteCost *= slowdown
 			g.sim.setHostBudgets(budget)
 			g.sim.world.SetBudget(g.sim.nodes[0].info.Machine, slowBudget)
-			// The verdict of overload races with the quarantine.
+			// The slow host's own clients wait until it finds itself starved.
 			expectKnownPauseAtTimes(t, "K35", measureLatency(g))
 		})
 	})
@@ -66,10 +66,15 @@ func TestNewDelayWithARisingDemandHoldsNoPhone(t *testing.T) {
 		s.runFor(5 * time.Second)
 		undo := s.startBottleneck(s.getGateway(0), bottleneck{delay: 350 * time.Millisecond})
 		g.publishesPerSecond *= 3
-		s.runFor(15 * time.Second)
-		longest := g.measureLongestDelivery(5*time.Second, 5*time.Second)
+		onset := slices.Max(g.measureFor(15 * time.Second).deliveryLatencies)
+		longest := slices.Max(g.measureFor(5 * time.Second).deliveryLatencies)
+		if limit := failover.MaxPause * 3 / 2; longest > limit || onset > 3*limit {
+			s.abortf("deliveries took %s at the onset and %s later, expected at most %s and %s", onset, longest, 3*limit, limit)
+		}
+		s.runFor(5 * time.Second)
+		g.measureLongestDelivery(3*time.Second, failover.MaxPause)
 		undo()
-		knownbug.Expect(t, "K47", longest > failover.MaxPause, "a delivery took %s, 15 s after a delay of 350 ms began", longest)
+		knownbug.Expect(t, "K47", onset > failover.MaxPause, "a delivery took %s in the first 15 s of a delay of 350 ms", onset)
 	})
 }
 
