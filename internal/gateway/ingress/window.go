@@ -38,6 +38,9 @@ const (
 	maxQueuedBytes = 16 << 20
 	// The means of windowTable are exponential averages over meanLatencySampleCount samples.
 	meanLatencySampleCount = 64
+	// If most links of a congested network queue for maxLinkQueue, even the floors, the burst and the usual rate exceed its
+	// capacity. The queues would grow until they end the sessions, and all that was sent in them would be sent again.
+	maxLinkQueue = time.Second
 	// hopCount is the number of links between a proposal and its result.
 	hopCount = 3
 )
@@ -122,6 +125,7 @@ type windowTable struct {
 	// queueExpiresAt is 0 unless the cluster has a queue. The first timely acknowledgment after it resets it.
 	queueExpiresAt                            time.Duration
 	isClusterOverloaded, areClientsSaturating bool
+	hasLongLinkQueues                         bool
 }
 
 // FindWindow returns the window of the leader of topic's shard, or nil if the shard has no reachable leader.
@@ -147,6 +151,9 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 	freeCost := t.computeFreeCost(w)
 	if freeCost <= 0 {
 		freeCost = t.computeFreeUsualCost(i.clock.Now, w)
+	}
+	if t.hasLongLinkQueues {
+		freeCost = min(freeCost, t.total.computeCostIn(maxQueue)+leaderFloorCost-t.total.pendingCost)
 	}
 	if t.path.isLimiting(i.clock.Now) {
 		freeCost = min(freeCost, t.path.computeFreeCost(i.clock.Now, &t.total))
@@ -276,6 +283,10 @@ func (i *Ingress) updateTransitTime() {
 	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
 	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
 	queueing := i.links.MeasureCommonQueueing()
+	t.hasLongLinkQueues = t.isClusterOverloaded && queueing > maxLinkQueue
+	if t.hasLongLinkQueues {
+		t.total.recordResult(i.clock.Now, 0) // A period without a result now shows the capacity, and no pause.
+	}
 	t.meanQueueing += (queueing - t.meanQueueing) / meanLatencySampleCount
 	switch {
 	case t.areClientsSaturating:

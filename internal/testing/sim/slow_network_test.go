@@ -39,7 +39,7 @@ func TestRestartedHostCatchesUpUnderALastingCap(t *testing.T) {
 	const hostCount, nodeCount, capacityDivisor, repairTimeout = 4, 8, 8, 90 * time.Second
 	configure := func(config *Config) {
 		config.HostCount, config.BrokerCount, config.CombinedCount, config.GatewayCount = hostCount, nodeCount, nodeCount, 0
-		config.ShardCount, config.TopicCount, config.ClientCount = 64, 64, nodeCount
+		config.ShardCount, config.TopicCount, config.ClientCount, config.MaxPause = 64, 64, nodeCount, repairTimeout
 	}
 	var underReplicatedCount int
 	pause := measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
@@ -66,7 +66,9 @@ func TestRestartedHostCatchesUpUnderALastingCap(t *testing.T) {
 		s.capAllHosts(0)
 	})
 	expectKnownPause(t, "K45", pause)
-	knownbug.Expect(t, "K28", underReplicatedCount > 0, "%d shards are under-replicated after %s", underReplicatedCount, repairTimeout)
+	if underReplicatedCount > 0 {
+		t.Errorf("%d shards are under-replicated after %s, expected none", underReplicatedCount, repairTimeout)
+	}
 }
 
 // Each link carries about 100 kB/s, and no broker is slower than another. One election would end the failover.
