@@ -9,4 +9,5 @@ From the project's earlier records. A new leader must send its log, which makes 
 One reset of the leader's connections caused 1, 4 and 2 elections in the first three seeds of the test, and up to 24 in 60 seeds. With three replicas, no stalls and no fault there was none.
 After their faults, seeds 7001934 and 7003843 of `TestSeeds` had 7 and 17 elections, and settled in 118 and 93 s. The grace period in `replica/slow_leader.go` ends the rotation, but only by doubling.
 
-No further fix was tried in this round. A replica whose link is slower than its shard's writes cannot catch up in any design; that part was not run.
+**Failed attempt.** With that grace period from the first leader that commits nothing instead of the second, 14 of 20 seeds still had several elections, as before, and the most rose from 11 to 15.
+A replica whose link is slower than its shard's writes cannot catch up in any design; that part was not run.

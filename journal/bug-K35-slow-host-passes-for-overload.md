@@ -2,12 +2,14 @@
 
 - **State:** open
 - **Test:** `TestOneHostIsSlowWhenTheLoadStarts` in `internal/testing/sim`
-- **Known issue:** If one host is short of CPU time when the load rises, all gateways can throttle their publishers instead of avoiding it. Deliveries then take several seconds, and publishes are refused.
+- **Known issue:** If one host is short of CPU time when the load rises, its clients can wait for 2.8 s. With fewer than eight hosts, all gateways can throttle their publishers instead of avoiding it, so deliveries take several seconds, and publishes are refused.
 
-From the project's earlier records. The test reproduces it with twelve hosts, of which one needs six times as long per byte. Deliveries took 5.3 s within 6 s of the step. With that host stopped, the others carry the same load within the limit.
+From the project's earlier records. The test reproduces it with twelve hosts, of which one needs six times as long per byte. With that host stopped, the others carry the same load within the limit.
 
-**Cause.** The goodput rises while a host is slow, which `link/overload.go` takes for an overload. That suspends the quarantine, and admission then limits all gateways to the pace of the slow host.
-A host that was paused for a third of the time, at the same cost per byte, did no more harm than its stop.
+**Cause.** The goodput rises while a host is slow, which `link/overload.go` took for an overload. That suspends the quarantine, and admission then limits all gateways to the pace of the slow host.
 
-**Attempt, not merged.** The overload counted as a congestion only while the baseline round trip was above 5 ms. In 16 seeds, the longest delivery fell from 4.3-5.5 s to 1.5-3.0 s, and nine still exceeded 2 s.
-`TestOverloadOfUnequalHostsQuarantinesNone` passed for those seeds. But on real hardware the other hosts may stay below 5 ms in a true overload, where quarantines [cause unknown outcomes](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed). That could not be measured.
+**Partial fix.** Among eight or more hosts, it is no overload while exactly one has queued recently or is in quarantine. In ten seeds, the longest delivery fell from 6.9-8.7 s to 1.5-2.8 s, and six still exceed 2 s.
+In the longest, the quarantine came after 0.7 s. But one iteration of the slow host's loop took up to a second, so its clients got the request to move only after 2.5 s.
+
+Nine true overloads of nine hosts, with one of them up to twice as slow, had no quarantine and no unknown outcome, with or without the change. Eight were identical, and one had 3% less goodput.
+On real hardware, the slowest host may now be quarantined once at the onset of an overload, which was not measured. Smaller clusters keep the old rule, since there a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity.

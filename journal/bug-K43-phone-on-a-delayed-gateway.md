@@ -14,4 +14,7 @@ From the project's earlier records. An independent model tester measured 2.7 s f
 | 1.7 s | 1.70 s | 2.59 s |
 
 The gateway needs its links' timeout to learn of the fault, and its request to move then takes the delay. The client sends nothing that could find it sooner, as in [K42](bug-K42-listeners-wait-for-their-keepalive.md).
-No fix was tried. [K41](bug-K41-phones-lose-a-zone.md) has the publishing phones in a lost zone.
+
+**Failed attempt.** In the trace, the gateway is isolated after 0.88 s, and its request arrives 1.5 s later. Heartbeats every 100 ms instead of 300 ms left all of 20 seeds above the limit, with up to 2.49 s.
+At a delay of 2 s, even an immediate request comes too late, so only the client's own pings can keep the limit.
+[K41](bug-K41-phones-lose-a-zone.md) has the publishing phones in a lost zone.

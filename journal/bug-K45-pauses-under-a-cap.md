@@ -1,10 +1,17 @@
-# K45: topics pause for a minute under a lasting cap with a restart
+# K45: topics pause for a minute under a lasting cap
 
 - **State:** open
 - **Test:** `TestRestartedHostCatchesUpUnderALastingCap` in `internal/testing/sim`
-- **Known issue:** If a host restarts while the whole network carries only a small part of the load, single topics can pause for a minute or longer. A silent failure then takes about 4 s to detect.
+- **Known issue:** While the whole network carries only a small part of the load, single topics can pause for a minute or longer. A silent failure then takes about 4 s to detect.
 
-From the project's earlier records. An independent model tester measured 11.7 s on real processes. The case is that of [K28](bug-K28-no-catch-up-under-a-cap.md): the longest pause was 23 s with a quarter of the needed capacity, and 98 s with an eighth.
+From the project's earlier records. An independent model tester measured 11.7 s on real processes. The case is that of [K28](bug-K28-no-catch-up-under-a-cap.md), with an eighth of the needed capacity.
 
-Refusals are right above the capacity, but not that some topics get nothing for so long. Shards with a backlogged member answer "busy" so that the repair can finish.
-[Without that](congestion.md#a-restarted-host-under-a-lasting-cap), the host fell further behind. No further fix was tried in this round.
+| Longest pause | With a restart | Without |
+|---|---|---|
+| Before K28's fix | 100 s | 97 s |
+| After it | 45 to 89 s in 20 seeds | 52 to 85 s in 5 seeds |
+
+So the cap causes the pause, and the restart does not. Refusals are right above the capacity, but not that some topics get nothing for so long.
+After that fix, about one publish in fifteen is acknowledged without the restart. Admission divides those among clients, and nothing divides them among a client's topics.
+
+**Failed attempt.** A fixed window of 16 in every congestion left pauses of 50 to 95 s.

@@ -12,4 +12,8 @@ From the project's earlier records. A service at 1 MB/s fell 23 s behind on a fl
 | 4 MiB | 3.0 s, and normal after 12 s |
 
 In the second case the gateway becomes degraded and ends the service's connection. The service has no other gateway, and returns after two dials through the delay.
-Admission then releases its backlog only slightly faster than the usual rate. No fix was tried.
+Admission then releases its backlog only slightly faster than the usual rate.
+
+The trace has the request to move at 1.3 s after the fault, the first dial's rejection at 2.1 s, and the second one's welcome at 2.8 s.
+
+**Failed attempt.** Admitting the first dial left 2.2 to 2.3 s in three seeds, and would keep clients behind a load balancer on the slow gateway. A gateway cannot tell whether a client has another one.
