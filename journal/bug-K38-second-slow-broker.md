@@ -11,5 +11,6 @@ The test delays one of three brokers by 3 s, and another at the moment when that
 but its end of stream waited behind the handshake. So the dialer waited for 3 s, although a new connection would have been fast.
 
 **Fix.** The dialer of a socket waits only as long as the other end keeps such a session: 1.3 s, plus the silence that a congestion explains. A tunnel keeps 3 s, since its replacement would wait in the same trunk.
+The redial follows without a backoff. With one, a broker that resumed could find a gateway between two dials, which then counted as isolated: `TestWillAfterAnOutageHasItsFullMessageExpiry` failed for that reason.
 
-All of 150 seeds pass, for each of four durations of the fault. **Cost:** a hung node without trunks gets a new connection from each dialer about every 1.7 s instead of every 3.4 s.
+All of 150 seeds pass, for each of four durations of the fault. [PAU-4](bug-PAU-4-three-slow-brokers-in-a-row.md) has a rarer case that remains. **Cost:** a hung node without trunks gets a new connection from each dialer about every 1.4 s instead of every 3.4 s.

@@ -138,6 +138,11 @@ func (m *Manager) checkSessions() {
 		case sessionHandshaking:
 			if timeout := peer.getHandshakeTimeout() + m.GetCongestedSilence(); now-peer.liveness.echoedAt > timeout {
 				peer.close(fmt.Errorf("no handshake within %s", timeout))
+				if peer.target != nil {
+					// The wait replaces the backoff. A hung node must find a connection from every peer when it resumes, or
+					// the late ones would find themselves isolated.
+					peer.target.nextDialAt = now
+				}
 			}
 		case sessionEstablished:
 			m.checkEstablishedSession(peer)

@@ -32,13 +32,24 @@ func TestTwoBrokersAreSlowInQuickSuccession(t *testing.T) {
 
 // The previous broker's backlog can still be draining when the next one becomes slow.
 func TestThreeRandomBottlenecksInARow(t *testing.T) {
-	testScenario(t, configureSlowBroker, func(s *Simulation) {
-		s.startEvenLoad()
-		for range 3 {
-			undo := s.startRandomBottleneck(chooseOne(s.random, FaultDelay, FaultCap), s.findLeader(0))
-			s.runFor(4*time.Second + s.world.DrawDuration(4*time.Second))
-			undo()
-			s.runFor(s.world.DrawDuration(2 * time.Second))
-		}
-	})
+	testScenario(t, configureSlowBroker, runThreeRandomBottlenecks)
+}
+
+func TestThreeRandomBottlenecksOfASlowSeed(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) {
+		configureSlowBroker(config)
+		config.MaxPause *= 3
+	}
+	expectKnownPauseAtTimes(t, "PAU-4", measurePause(t, 1034, configure, runThreeRandomBottlenecks))
+}
+
+func runThreeRandomBottlenecks(s *Simulation) {
+	s.startEvenLoad()
+	for range 3 {
+		undo := s.startRandomBottleneck(chooseOne(s.random, FaultDelay, FaultCap), s.findLeader(0))
+		s.runFor(4*time.Second + s.world.DrawDuration(4*time.Second))
+		undo()
+		s.runFor(s.world.DrawDuration(2 * time.Second))
+	}
 }
