@@ -206,3 +206,23 @@ func (b *Broker) ListCountedArchives(id wire.ShardID) (generations []wire.Genera
 	}
 	return generations
 }
+
+// DescribeArchivedTopic is topic.Shard.Describe for the archives of ListCountedArchives.
+func (b *Broker) DescribeArchivedTopic(name []byte, maxMessageCount int) (descriptions []topic.Description) {
+	id := wire.FindShard(name, len(b.shards))
+	for _, generation := range b.ListCountedArchives(id) {
+		descriptions = append(descriptions, b.findState(id, generation).Describe(name, maxMessageCount))
+	}
+	return descriptions
+}
+
+// CountArchivesWithoutReplica counts the shards with messages in ListCountedArchives for which FindArchive has no cursors.
+func (b *Broker) CountArchivesWithoutReplica() (shardCount int) {
+	for _, id := range b.ListArchivedShards() {
+		hasMessages := func(generation wire.Generation) bool { return b.findState(id, generation).HasStoredMessages() }
+		if b.shards[id] == nil && slices.ContainsFunc(b.ListCountedArchives(id), hasMessages) {
+			shardCount++
+		}
+	}
+	return shardCount
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -106,6 +107,10 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	})
 	if err == nil && len(measurements) > 0 {
 		err = n.readArchives(ctx, measureStep)
+	}
+	if err == nil && n.config.isBroker() {
+		// The leaders have counted these shards as answered.
+		err = n.callEngine(ctx, func(e *engine.Engine) { shardCount -= e.Broker.CountArchivesWithoutReplica() })
 	}
 	if err != nil {
 		return nil, err

@@ -40,21 +40,10 @@ func recordEvents(t *testing.T, messages iter.Seq2[client.Message, error]) (even
 	return events
 }
 
-func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T) {
-	const topic = "rider/1"
-	cluster, ctx := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 1}), newTestContext(t)
-	gateway, brokers := cluster.FindNodes(devcluster.RoleEgress)[0], cluster.FindNodes(devcluster.RoleBroker)
-	conn, err := client.Connect(ctx, []string{gateway.ClientAddress})
-	requireSuccess(t, err)
-	defer conn.Close()
-	first, err := conn.Publish(ctx, topic, []byte("old"))
-	requireSuccess(t, err)
-	for _, payload := range []string{"older", "old"} {
-		_, err = conn.Publish(ctx, "driver/1", []byte(payload))
-		requireSuccess(t, err)
-	}
+// recreateOnlyShard crashes and restarts all of the shard's brokers but the first.
+func recreateOnlyShard(ctx context.Context, t *testing.T, conn *client.Conn, brokers []*devcluster.Node) {
 	const markerBytes = 100 << 10
-	_, err = conn.Publish(ctx, "other", make([]byte, markerBytes))
+	first, err := conn.Publish(ctx, "other", make([]byte, markerBytes))
 	requireSuccess(t, err)
 	waitUntil(t, "the survivor has applied every message", func() bool { return sumSeries("broker_retained_bytes", brokers[0]) >= markerBytes })
 	for _, victim := range brokers[1:] {
@@ -67,6 +56,22 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 		position, err := conn.Publish(ctx, "other", nil)
 		return err == nil && wire.GetGeneration(position) > wire.GetGeneration(first)
 	})
+}
+
+func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T) {
+	const topic = "rider/1"
+	cluster, ctx := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 1}), newTestContext(t)
+	gateway, brokers := cluster.FindNodes(devcluster.RoleEgress)[0], cluster.FindNodes(devcluster.RoleBroker)
+	conn, err := client.Connect(ctx, []string{gateway.ClientAddress})
+	requireSuccess(t, err)
+	defer conn.Close()
+	_, err = conn.Publish(ctx, topic, []byte("old"))
+	requireSuccess(t, err)
+	for _, payload := range []string{"older", "old"} {
+		_, err = conn.Publish(ctx, "driver/1", []byte(payload))
+		requireSuccess(t, err)
+	}
+	recreateOnlyShard(ctx, t, conn, brokers)
 	latest, err := conn.Subscribe(ctx, "driver/1", client.WithLatest())
 	requireSuccess(t, err)
 	_, err = conn.Publish(ctx, "driver/1", []byte("new"))
@@ -129,4 +134,37 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 		t.Fatalf("purge exited with %d: %s", exitCode, output)
 	}
 	waitUntil(t, "the survivor is safe to stop after the purge", func() bool { return isSafeToStop(brokers[0]) })
+}
+
+func TestReportsDoNotHideTheMessagesOfADrainingSurvivor(t *testing.T) {
+	cluster, ctx := devclustertest.Start(t, devcluster.Options{Brokers: 4, Gateways: 1, Shards: 1}), newTestContext(t)
+	gateway := cluster.FindNodes(devcluster.RoleEgress)[0]
+	conn, err := client.Connect(ctx, []string{gateway.ClientAddress})
+	requireSuccess(t, err)
+	_, err = conn.JoinGroup(ctx, "rider/+", "workers")
+	requireSuccess(t, err)
+	_, err = conn.Publish(ctx, "rider/1", []byte("archived"))
+	requireSuccess(t, err)
+	waitUntil(t, "the group is listed", func() bool {
+		exitCode, output := runCommand(t, "groups", "--json", "--admin", gateway.AdminAddress)
+		return exitCode == 0 && strings.Contains(output, `"pending_count":1`)
+	})
+	var members []*devcluster.Node
+	waitUntil(t, "the shard has three replicas", func() bool {
+		members = slices.DeleteFunc(cluster.FindNodes(devcluster.RoleBroker), func(n *devcluster.Node) bool { return sumSeries("broker_replicas", n) == 0 })
+		return len(members) == 3
+	})
+	recreateOnlyShard(ctx, t, conn, members)
+	conn.Close()
+	if exitCode, output := runCommand(t, "drain", members[0].Name, "--wait=false", "--admin", gateway.AdminAddress); exitCode != 0 {
+		t.Fatalf("drain exited with %d: %s", exitCode, output)
+	}
+	waitUntil(t, "the survivor has no replica", func() bool { return sumSeries("broker_replicas", members[0]) == 0 })
+	if exitCode, output := runCommand(t, "groups", "--admin", gateway.AdminAddress); exitCode != 1 {
+		t.Errorf("groups exited with %d, expected 1 for an incomplete list: %s", exitCode, output)
+	}
+	waitUntil(t, "`topic` shows the surviving message", func() bool {
+		_, output := runCommand(t, "topic", "rider/1", "--admin", gateway.AdminAddress)
+		return strings.Contains(output, "1 messages") && strings.Contains(output, "archived")
+	})
 }

@@ -19,7 +19,7 @@ import (
 func (n *node) newTopics(topology *admin.Topology) *admin.Topics {
 	return &admin.Topics{
 		Topology: topology, GetStatus: n.agent.GetTopicStatus, CheckReader: n.checkTopicReader,
-		ReadContent: n.readTopicContent, SampleTraffic: n.sampleTopicTraffic,
+		ReadContent: n.readTopicContent, ReadArchives: n.readArchivedTopicContent, SampleTraffic: n.sampleTopicTraffic,
 	}
 }
 
@@ -41,12 +41,15 @@ func (n *node) checkTopicReader(token, name string) error {
 
 func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest) (*admin.TopicContent, error) {
 	var description *topic.Description
+	var holderNames []string
 	name := []byte(request.Topic)
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		if e.Broker == nil {
 			return
 		}
-		if state, _ := e.Broker.FindLedState(wire.FindShard(name, e.Broker.CountShards())); state != nil {
+		id := wire.FindShard(name, e.Broker.CountShards())
+		if state, _ := e.Broker.FindLedState(id); state != nil {
+			_, holderNames = e.Broker.DescribeRecreation(id)
 			description = new(state.Describe(name, admin.MaxTopicMessageCount))
 		}
 	})
@@ -56,6 +59,37 @@ func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest)
 	if description == nil {
 		return nil, errors.New("the node does not lead the topic's shard")
 	}
+	content, err := convertToTopicContent(description, request.MessageCount)
+	if err != nil {
+		return nil, err
+	}
+	content.SurvivorNames = holderNames
+	return content, nil
+}
+
+func (n *node) readArchivedTopicContent(ctx context.Context, request admin.TopicRequest) (*admin.TopicContent, error) {
+	var descriptions []topic.Description
+	name := []byte(request.Topic)
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker != nil {
+			descriptions = e.Broker.DescribeArchivedTopic(name, admin.MaxTopicMessageCount)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	total := new(admin.TopicContent)
+	for _, description := range descriptions {
+		content, err := convertToTopicContent(&description, request.MessageCount)
+		if err != nil {
+			return nil, err
+		}
+		total.AddGeneration(content, request.MessageCount)
+	}
+	return total, nil
+}
+
+func convertToTopicContent(description *topic.Description, maxMessageCount int) (*admin.TopicContent, error) {
 	result := &admin.TopicContent{MessageCount: description.MessageCount, ByteCount: description.ByteCount, Messages: []admin.StoredMessage{}}
 	for index, encoded := range description.Latest {
 		var content wire.Content
@@ -67,7 +101,7 @@ func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest)
 			load := telemetry.Load{Name: string(content.Publisher), MessageCount: 1, ByteCount: int64(len(content.Payload))}
 			result.Subjects = append(result.Subjects, load)
 		}
-		if laterCount := len(description.Latest) - 1 - index; laterCount < request.MessageCount {
+		if laterCount := len(description.Latest) - 1 - index; laterCount < maxMessageCount {
 			position := wire.Position{Epoch: description.Head.Epoch, Sequence: description.Head.Sequence - uint64(laterCount)}
 			result.Messages = append(result.Messages, convertToStoredMessage(position, &content))
 		}

@@ -101,7 +101,8 @@ type ConsumerList struct {
 // CheckComplete fails if the list lacks a shard.
 func (l *ConsumerList) CheckComplete() error {
 	if l.MissingShardCount > 0 {
-		return fmt.Errorf("the leaders of %d shards did not answer or run the previous release, so the list is incomplete", l.MissingShardCount)
+		return fmt.Errorf("the leaders of %d shards did not answer or run the previous release, or their surviving messages "+
+			"are on a broker without a replica, so the list is incomplete", l.MissingShardCount)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// These are for peers. They answer the same request with a TopicContent and with a TopicTraffic.
 	topicContentPath = "/v1/topic-content"
 	topicTrafficPath = "/v1/topic-traffic"
+	// topicArchivesPath is topicContentPath for the messages that have survived a re-creation.
+	topicArchivesPath = "/v1/topic-archives"
 
 	// MaxTopicMessageCount limits TopicRequest.MessageCount.
 	MaxTopicMessageCount = 100
@@ -56,7 +59,7 @@ type StoredMessage struct {
 	PayloadBytes  int    `json:"payload_bytes"`
 }
 
-// TopicContent is what the leader of a topic's shard stores.
+// TopicContent is what brokers store of a topic.
 type TopicContent struct {
 	MessageCount uint64 `json:"message_count"`
 	// ByteCount is that of one replica.
@@ -66,6 +69,21 @@ type TopicContent struct {
 	Subjects []telemetry.Load `json:"subjects"`
 	// Messages has the oldest first.
 	Messages []StoredMessage `json:"messages"`
+	// SurvivorNames are the brokers that may have messages of earlier generations.
+	SurvivorNames []string `json:"survivors,omitempty"`
+}
+
+// AddGeneration includes the content of another generation, and keeps the latest maxMessageCount messages.
+func (c *TopicContent) AddGeneration(other *TopicContent, maxMessageCount int) {
+	c.MessageCount += other.MessageCount
+	c.ByteCount += other.ByteCount
+	c.Subjects = telemetry.MergeLoads(append(c.Subjects, other.Subjects...), TopCount)
+	index := 0
+	if other.LastPublishedAt.After(c.LastPublishedAt) {
+		c.LastPublishedAt, index = other.LastPublishedAt, len(c.Messages)
+	}
+	c.Messages = slices.Insert(c.Messages, index, other.Messages...)
+	c.Messages = c.Messages[max(len(c.Messages)-maxMessageCount, 0):]
 }
 
 // TopicTraffic is what one gateway, or all, see of a topic. Its lists have at most TopCount entries.
@@ -97,12 +115,14 @@ type Topics struct {
 	CheckReader func(token, topic string) error
 	// ReadContent fails unless this node leads the topic's shard. SampleTraffic takes one SampleWindow.
 	ReadContent   func(ctx context.Context, request TopicRequest) (*TopicContent, error)
+	ReadArchives  func(ctx context.Context, request TopicRequest) (*TopicContent, error)
 	SampleTraffic func(ctx context.Context, request TopicRequest) (*TopicTraffic, error)
 }
 
 // AddPeerRoutes serves the other nodes.
 func (t *Topics) AddPeerRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+topicContentPath, newRequestHandler(t.ReadContent))
+	mux.Handle("POST "+topicArchivesPath, newRequestHandler(t.ReadArchives))
 	mux.Handle("POST "+topicTrafficPath, newRequestHandler(t.SampleTraffic))
 }
 
@@ -146,7 +166,16 @@ func (t *Topics) fetchContent(ctx context.Context, leaderName string, request To
 	if len(contents) == 0 || contents[0].Messages == nil {
 		return nil, errors.New("the size and the messages are unknown: the shard has no leader of this release that answers")
 	}
-	return &contents[0], nil
+	total := &contents[0]
+	isSurvivor := func(node control.NodeStatus) bool { return slices.Contains(total.SurvivorNames, node.Name) }
+	archived, _ := collectAnswers[TopicContent](ctx, t.Topology, status, isSurvivor, newNodeCall(topicArchivesPath, request, clientsTimeout))
+	for _, content := range archived {
+		total.AddGeneration(&content, request.MessageCount)
+	}
+	if len(archived) < len(total.SurvivorNames) {
+		return total, errors.New("messages from before the shard's re-creation may be missing: a survivor did not answer")
+	}
+	return total, nil
 }
 
 // fetchTraffic returns the sum of the answers, even with an error.
