@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestBacklogOfOneSubscriptionStarvesNoOther` in `internal/gateway/mqtt`
-- **Change:** An MQTT client that stays behind on a wildcard still gets the messages of its other subscriptions, after about 256 KiB of that wildcard's. It needs no `finalize`. Such a connection can buffer 32 KiB more for each wildcard, and as much for its topics.
+- **Change:** An MQTT client that stays behind on a wildcard still gets the messages of its other subscriptions, after about 256 KiB of that wildcard's. It needs no `finalize`. Such a connection can buffer 32 KiB and one message more for each wildcard, and as much for its topics.
 
 An independent model tester saw delays of 7 to 9 s. On real processes it was worse: a client that stayed 50 messages behind on a wildcard did not get one message of a topic in 35 s, with a window of 20 s.
 

@@ -190,6 +190,11 @@ func (c *Client) CanBuffer(byteCount int) bool {
 	return m.buffers.Admits(c.account.bufferBytes, amount)
 }
 
+// HasSpareBuffers reports whether byteCount more bytes of messages would neither evict nor slow any connection.
+func (g *Gateway) HasSpareBuffers(byteCount int) bool {
+	return g.memory.buffers.AdmitsAnyone(int64(byteCount))
+}
+
 // isAboveBufferShare reports whether the connection makes no progress while its principal holds too much.
 func (c *Client) isAboveBufferShare() bool {
 	buffers := &c.gateway.memory.buffers

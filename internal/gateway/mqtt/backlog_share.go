@@ -20,6 +20,7 @@ const (
 func (b *backlog) chargeDelivery(queued *delivery, sign int) {
 	byteCount := sign * queued.countBytes()
 	b.byteCount += byteCount
+	b.isDraining = b.isDraining && b.byteCount > 0
 	queued.subscription.backlogBytes += int32(byteCount)
 	switch {
 	case queued.subscription.feed != nil:
@@ -36,6 +37,29 @@ func (b *backlog) acceptsTopics() bool {
 	return b != nil && b.filterBytes > 0 && b.topicBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes
 }
 
+// queueTopicMessage returns false if the message must be sent at once, or wait behind its cursor. If it cannot have a
+// share for lack of memory, the wildcards wait until the backlog is empty.
+func (c *connection) queueTopicMessage(next *delivery) bool {
+	waiting := c.outbox.backlog
+	if !waiting.acceptsTopics() || c.IsClosed() {
+		return false
+	}
+	if !c.server.gateway.HasSpareBuffers(next.countBytes()) {
+		waiting.isDraining = true
+		return false
+	}
+	c.queueDelivery(*next)
+	return true
+}
+
+// queueFilterMessage lets the waiting topics join a backlog that begins with next, since the next PUBACK may already end it.
+func (c *connection) queueFilterMessage(next *delivery) {
+	if c.outbox.isBlocked && !c.outbox.hasBacklog() {
+		c.server.schedule(0, c.resumeDeliveries)
+	}
+	c.queueDelivery(*next)
+}
+
 // acceptsRetained reports whether a topic's retained message may be queued. It accepts a nil receiver.
 func (b *backlog) acceptsRetained() bool {
 	return b == nil || b.byteCount < maxBacklogBytes || b.retainedBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes
@@ -44,6 +68,9 @@ func (b *backlog) acceptsRetained() bool {
 // hasBacklogCapacity reports whether a wildcard may queue another frame.
 func (s *subscription) hasBacklogCapacity() bool {
 	byteCount := s.connection.outbox.getBacklogBytes()
+	if byteCount > 0 && s.connection.outbox.backlog.isDraining {
+		return false
+	}
 	return byteCount < maxBacklogBytes || s.backlogBytes < backlogShareBytes && byteCount < maxSharedBacklogBytes && s.connection.CanBuffer(backlogShareBytes)
 }
 

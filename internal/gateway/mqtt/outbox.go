@@ -64,7 +64,9 @@ type backlog struct {
 	byteCount  int
 	// filterBytes is the part of byteCount from wildcards, topicBytes that of the topics' live messages, and retainedBytes that of their retained ones.
 	filterBytes, topicBytes, retainedBytes int
-	scans                                  []*retainedScan
+	// isDraining refuses the wildcards until byteCount is 0.
+	isDraining bool
+	scans      []*retainedScan
 }
 
 // outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the

@@ -306,9 +306,7 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 	next.cursorAfter = sessionCursor(next.position)
 	next.replacesRetained = target.omittedRetained != nil && *target.omittedRetained == next.cursorAfter
 	c.session.loss.recordOffer(content)
-	if target.holdCount == 0 && c.outbox.backlog.acceptsTopics() && !c.IsClosed() {
-		c.queueDelivery(next)
-	} else if target.holdCount > 0 || c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+	if target.holdCount > 0 || !c.queueTopicMessage(&next) && (c.outbox.hasBacklog() || !c.sendDelivery(&next)) {
 		c.outbox.isBlocked = true
 		if c.outbox.turns != nil {
 			c.outbox.turns.isTopicWaiting = true
@@ -374,7 +372,7 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		s.recordLiveDelivery(span.Shard, message.Content)
 	}
 	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
-		c.queueDelivery(next)
+		c.queueFilterMessage(&next)
 	}
 	s.advanceCursor(span)
 	c.countCursorChange()

@@ -15,7 +15,7 @@ func TestBacklogOfOneSubscriptionStarvesNoOther(t *testing.T) {
 	t.Parallel()
 	// The gateway queues at most 256 KiB of one wildcard, which is 128 of these messages.
 	const payloadBytes, maxDeliveryCount = 2 << 10, 150
-	for _, backlogCount := range []int{50, 400} {
+	for _, backlogCount := range []int{2, 50, 400} {
 		for _, filters := range [][2]string{{"bulk/+", "alarm/1"}, {"bulk/+", "alarm/+"}, {"bulk/1", "alarm/+"}, {"bulk/1", "alarm/1"}} {
 			t.Run(fmt.Sprint(backlogCount, filters), func(t *testing.T) {
 				c := newCluster(t, 1, gateway.Config{})
@@ -109,4 +109,28 @@ func TestRepeatedSubscribeOmitsARetainedMessageThatIsQueued(t *testing.T) {
 	monitor.subscribe("alarm")
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	monitor.expectPayloads("b", "1", "2")
+}
+
+func TestLargeTopicMessageBehindWildcardsEvictsAndStarvesNobody(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{MemoryLimitBytes: 1})
+	sensor := c.connect(1, "sensor")
+	var monitors []*client
+	for index := range 60 {
+		monitor := c.connect(0, fmt.Sprint("monitor-", index), withReceiveMaximum(1))
+		monitor.subscribe("bulk/+")
+		monitor.subscribe("map")
+		monitors = append(monitors, monitor)
+	}
+	sensor.publish("bulk/1", "1", "2", "3", "4")
+	sensor.publish("map", string(make([]byte, 1_000_000)))
+	mapCount := 0
+	for range 20 {
+		c.run(time.Second)
+		for _, monitor := range monitors {
+			mapCount += monitor.handleSerially(1, 10*time.Millisecond)["map"]
+		}
+		sensor.publish("bulk/1", "next")
+	}
+	checkEqual(t, "clients with the large message", mapCount, len(monitors))
+	checkEqual(t, "evicted clients", c.gateways[0].engine.Gateway.GetStatistics().EvictedCount, 0)
 }
