@@ -10,6 +10,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [APP-3](bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
 | [APP-4](bug-APP-4-unfinished-handshakes.md) | fixed | Unfinished TLS handshakes take a gateway to 1.9 times its memory limit | `TestLargeUnfinishedHandshakesAreLimited`, `TestReadBeneathTLSEndsWithItsRecord` |
 | [APP-5](bug-APP-5-command-outlives-sub.md) | fixed | The command of a killed `sub --group` keeps running beside the next holder | `TestCommandEndsWithAKilledSub` |
+| [APP-6](bug-APP-6-backlog-omits-survivors.md) | fixed | After a re-creation, `groups` omits the pending messages and dead letters that survived | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
+| [APP-9](bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
 | [CLI-1](bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |
@@ -90,7 +92,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
 | [K26](bug-K26-small-broker-falls-behind.md) | open | A small broker that was paused while the others filled up leaves its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
 | [K27](bug-K27-broken-link-on-a-slow-network.md) | fixed | A broken link on a slow network and a crash stopped shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
-| [K28](bug-K28-no-catch-up-under-a-cap.md) | open | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
+| [K28](bug-K28-no-catch-up-under-a-cap.md) | fixed | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K29](bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
 | [K30](bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
 | [K31](bug-K31-removal-search-restarts.md) | fixed | A filter's search for a removed match did not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances`, `TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile` |
@@ -107,7 +109,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K42](bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestListeningPhoneLeavesASilentGateway` |
 | [K43](bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
 | [K44](bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
-| [K45](bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap with a restart | `TestRestartedHostCatchesUpUnderALastingCap` |
+| [K45](bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K46](bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
 | [K47](bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
 | [K48](bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps` |
@@ -124,7 +126,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K59](bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
 | [K60](bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
 | [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestBackfillWindowYieldsOnlyToDelayThatItCauses`, `TestWindowDelaysOnlyRetriesAfterBusy` |
-| [K62](bug-K62-idle-nodes-under-steal-time.md) | open | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
+| [K62](bug-K62-idle-nodes-under-steal-time.md) | not reproduced | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
 | [K64](bug-K64-missing-tests.md) | not reproduced | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
@@ -165,6 +167,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [OPS-14](bug-OPS-14-blocked-drain-takes-a-vote.md) | fixed | A drain that could not finish left two catalog voters | `TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas` |
 | [PAU-1](bug-PAU-1-calls-sustain-a-storm.md) | fixed | Calls to unlinked brokers sustain a reconnect storm | `TestOneBrokerOnEachOfThreeMachinesCallsAnUnlinkedMachine`, `TestUnlinkedMachineThatAnswersGetsOneCallPerRequestTimeout` |
 | [PAU-2](bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
+| [PAU-3](bug-PAU-3-admission-delays-a-failover.md) | fixed | Admission delays the backlog of a failover | `TestFailoverOfAHostThrottlesNoClient` |
+| [PAU-4](bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestThreeRandomBottlenecksOfASlowSeed` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -248,6 +252,11 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VGR-1](bug-VGR-1-simultaneous-saves-livelock.md) | fixed | Simultaneous explicit saves of one checkpoint livelock | `TestSimultaneousSavesOfOneCheckpointAllSucceed` |
 | [VGR-2](bug-VGR-2-exit-saves-eight-filters.md) | fixed | Beside an unavailable shard, the exit of `sub --checkpoint` saves only eight filters | `TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard` |
 | [VGR-3](bug-VGR-3-command-under-timeout.md) | fixed | A command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
+| [VGR-4](bug-VGR-4-handover-drops-late-acknowledgment.md) | fixed | A handover discards most of a late acknowledgment | `TestLateAcknowledgmentOutlastsAHandover` |
+| [VGR-5](bug-VGR-5-watchdog-read-timeout.md) | fixed | With `TMOUT` and bash as `/bin/sh`, the watchdog kills a healthy command | `TestWatchdogIgnoresTheShellsReadTimeout` |
+| [VGR-6](bug-VGR-6-notice-for-a-reported-message.md) | open | A message that is removed during an interrupted call gives a false gap notice | `TestLateAcknowledgmentCoversARemovedMessage` |
+| [VGR-7](bug-VGR-7-removal-of-an-invalid-name.md) | open | A client cannot remove a retained message whose topic is no longer valid | `TestRemovalPassesForANameThatIsNoLongerValid` |
+| [VGR-8](bug-VGR-8-acknowledgment-crosses-interruption.md) | open | A call that succeeds just as its stopping gateway ends the member is repeated | `TestAcknowledgmentThatCrossesTheInterruptionRepeatsNoCall` |
 | [VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
 | [VMQ-2](bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |
 | [VMQ-3](bug-VMQ-3-publish-hides-expiry.md) | fixed | A PUBLISH hid the end of an expired session | `TestExpiredSessionIsReportedAfterQueuedPublishes` |
@@ -260,3 +269,13 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
 | [VSD-2](bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [VSD-2b](bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
+| [VSE-1](bug-VSE-1-wildcards-starve-retained.md) | fixed | Many wildcards' backlog starved a topic's retained message | `TestBacklogOfManyWildcardsStarvesNoRetainedMessage` |
+| [VSE-2](bug-VSE-2-unread-disconnect-at-any-close.md) | fixed | A will followed an unread DISCONNECT at a drain or a publish timeout | `TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose` |
+| [VSE-3](bug-VSE-3-unread-disconnect-keeps-expiry.md) | fixed | The session expiry of an unread DISCONNECT was ignored | `TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose` |
+| [VSE-4](bug-VSE-4-retained-follows-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed the topic's later queued ones | `TestRepeatedSubscribeOmitsARetainedMessageThatIsQueued` |
+| [VSE-5](bug-VSE-5-arrived-qos0-repeated-as-retained.md) | fixed | A resume repeated received QoS 0 messages as retained ones | `TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained` |
+| [VSE-6](bug-VSE-6-queued-topic-message-evicts-clients.md) | fixed | One large message closed the clients that were behind on a wildcard | `TestLargeTopicMessageBehindWildcardsEvictsAndStarvesNobody` |
+| [VUP-1](bug-VUP-1-readers-skip-a-paused-survivor.md) | fixed | Readers skipped the messages of a survivor that paused for 7 s | `TestEarliestReaderWaitsOnlyForAPausedSurvivor` |
+| [VUP-2](bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
+| [VUP-3](bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | `TestOnlyASlowMemberDelaysItsTakeoversFurther` |
+| [VUP-4](bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
