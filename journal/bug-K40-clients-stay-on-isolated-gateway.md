@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestClientsPreferADegradedGatewayToAnIsolatedOne` in `internal/testing/sim`
-- **Change:** SDK clients prefer a degraded gateway to an isolated one. If every listed gateway is isolated, a client is admitted after 2.5 s instead of 0.5 s.
+- **Change:** SDK clients prefer a degraded gateway to an isolated one. If every listed gateway is isolated from all leaders, a client is admitted after 2.5 s instead of 0.5 s.
 
 From the project's earlier records: clients paused for 22.7 s in one run of `clone-partition`, in which the only connected gateway was degraded. Two more runs on the released build did not show it.
 The simulator does, without any broker's failure: with one gateway cut off and the other delayed, the isolated one had 17 subscriptions after 8 s.

@@ -156,7 +156,9 @@ func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration)
 
 // shouldRejectConnection reports whether a connecting producer should try the other gateways first.
 func (g *Gateway) shouldRejectConnection(producer uint64, isService bool) bool {
-	searches, now, isIsolated := g.mover.searches, g.Clock.Now, g.Health.GetStatus().State == health.Isolated
+	searches, now := g.mover.searches, g.Clock.Now
+	// isolatedSearchDuration exceeds failover.MaxPause, which still holds for the shards that have a leader.
+	isIsolated := g.Health.GetStatus().State == health.Isolated && !g.Health.MayServeAsMuchAsOthers()
 	current, found := searches[producer]
 	if !found && (searches == nil || len(searches) >= maxSearchingCount) {
 		return false

@@ -103,6 +103,12 @@ func New(config Config) *Monitor { return &Monitor{config: config, isolatedAt: s
 // GetStatus returns the current state and its reason.
 func (m *Monitor) GetStatus() Status { return m.status }
 
+// MayServeAsMuchAsOthers reports whether this node reaches some leaders, and knows of no node that reaches more brokers.
+// That holds for an isolated node if most machines are down.
+func (m *Monitor) MayServeAsMuchAsOthers() bool {
+	return m.config.Routes != nil && m.config.Routes.HasReachableLeader() && !m.config.Links.IsMissingBrokers()
+}
+
 // Observe registers a function that is called after each change of the status.
 func (m *Monitor) Observe(observer func(Status)) { m.observers = append(m.observers, observer) }
 

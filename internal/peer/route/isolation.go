@@ -26,6 +26,9 @@ func (t *Table) IsIsolated() bool {
 	return 2*t.reach.linkedCount <= t.reach.machineCount
 }
 
+// HasReachableLeader reports whether any shard has one.
+func (t *Table) HasReachableLeader() bool { return t.leaderlessCount < len(t.leaders) }
+
 func (t *Table) countLinkedMachines() {
 	directory, machines, linkedMachines := t.links.GetDirectory(), map[string]bool{}, map[string]bool{}
 	for _, broker := range directory.Brokers {

@@ -248,3 +248,31 @@ func TestClientsPreferADegradedGatewayToAnIsolatedOne(t *testing.T) {
 		heal()
 	})
 }
+
+// The shards with two replicas on the remaining hosts keep their majority, although every gateway is isolated.
+func TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority(t *testing.T) {
+	configure := func(config *Config) {
+		config.BrokerCount, config.CombinedCount, config.GatewayCount, config.ShardCount = 5, 5, 0, 20
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		survivors := s.listMembers()[:2]
+		topic := "trip"
+		for survivors[0].engine.Routes.FindShard([]byte(topic)) != 0 {
+			topic += "0"
+		}
+		c := s.addClient(survivors...)
+		s.mustPublish(c, topic)
+		others := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(survivors, n) })
+		for _, n := range others {
+			n.process.Pause()
+			defer n.process.Resume()
+		}
+		for endTime := s.world.Now() + 3*time.Second; s.world.Now() < endTime; s.runFor(10 * time.Millisecond) {
+			startedAt := s.world.Now()
+			if s.mustPublish(c, topic); s.world.Now()-startedAt > failover.MaxPause {
+				s.abortf("a publish took %s, expected at most %s", s.world.Now()-startedAt, failover.MaxPause)
+			}
+		}
+		s.expectHealth(health.Status{State: health.Isolated, Reason: health.ReasonCutOff}, survivors...)
+	})
+}
