@@ -25,9 +25,10 @@ const (
 	// It then admits the client, so that it gets its refusals and what survivors hold.
 	isolatedSearchDuration = searchDuration + 2*time.Second
 	// A client that returns to an isolated gateway after more than its longest redial delay has had another one meanwhile,
-	// and searches again.
+	// and searches again. It may also have waited for silent gateways, so each new search multiplies that time by searchExpiryFactor.
 	serviceSearchExpiry = 1500 * time.Millisecond
 	searchExpiry        = time.Minute
+	searchExpiryFactor  = 4
 	// maxSearchingCount bounds the record of those clients. On overflow, clients are admitted.
 	maxSearchingCount = 100_000
 	// A client whose keepalive is fast enough for maxServiceHeartbeatInterval is taken for a service.
@@ -47,8 +48,8 @@ type mover struct {
 	startedAt, nextAt, interval time.Duration
 }
 
-// search has the times of a producer's first and latest attempt to connect.
-type search struct{ startedAt, attemptedAt time.Duration }
+// search has the times of a producer's first and latest attempt to connect, and the absence after which it starts again.
+type search struct{ startedAt, attemptedAt, expiry time.Duration }
 
 // Drain asks the clients to move to other gateways, evenly over period so that those see no
 // reconnect storm, and rejects new clients. Each connection ends goAwayTimeout after its request.
@@ -163,9 +164,13 @@ func (g *Gateway) shouldRejectConnection(producer uint64, isService bool) bool {
 	if !found && (searches == nil || len(searches) >= maxSearchingCount) {
 		return false
 	}
-	absence := now - current.attemptedAt
-	if !found || isIsolated && (absence > searchExpiry || isService && absence > serviceSearchExpiry) {
-		current.startedAt = now
+	switch {
+	case !found && isService:
+		current = search{startedAt: now, expiry: serviceSearchExpiry}
+	case !found:
+		current = search{startedAt: now, expiry: searchExpiry}
+	case isIsolated && now-current.attemptedAt > current.expiry:
+		current = search{startedAt: now, expiry: searchExpiryFactor * current.expiry}
 	}
 	current.attemptedAt = now
 	searches[producer] = current

@@ -276,3 +276,23 @@ func TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority(t *testing.T) {
 		s.expectHealth(health.Status{State: health.Isolated, Reason: health.ReasonCutOff}, survivors...)
 	})
 }
+
+// A client that also lists silent gateways spends seconds on those between two attempts.
+func TestIsolatedGatewayAdmitsAClientThatReturnsRarely(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		isolated := s.getGateway(0)
+		defer s.blockTraffic(listAddresses(isolated), listAddresses(s.listNodesExcept(isolated)...), false)()
+		s.runFor(4 * time.Second)
+		c := s.addClient(isolated)
+		c.subscribe(subscribeRequest{topic: s.topics[0]})
+		for range 5 {
+			c.process.Pause()
+			s.runFor(3 * time.Second)
+			c.process.Resume()
+			s.runFor(10 * time.Millisecond)
+		}
+		if isolated.engine.Egress.GetStatistics().SubscriptionCount == 0 {
+			s.abortf("the gateway has rejected all %d dials, expected an admission", c.sockets.dialCount)
+		}
+	})
+}
