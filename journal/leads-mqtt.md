@@ -18,6 +18,9 @@ Independent model testers of 8b2de0e listed these leads and related cases withou
 | Ended wills fill a shard | [CLI-12](bug-CLI-12-ended-wills-fill-a-shard.md) |
 | A SUBSCRIBE fails at a full gateway | [CLI-13](bug-CLI-13-subscribe-at-memory-limit.md) |
 | Short connections never finish their retained messages | [CLI-8](bug-CLI-8-retained-scan-restarts.md) |
+| Many wildcards exhaust the space for their retained progress | Reproduced in the simulator: [LOG-2](bug-LOG-2-retained-progress-overflows.md) |
+| A DISCONNECT's shorter expiry starts late while the will's shard is unavailable | Not run. By reading, it starts with the release, up to 2 minutes later; an expiry of 0 is saved at once. |
+| A takeover leaves the long producer records of [K13](bug-K13-repeated-publish-stored-twice.md) | Not run. By reading, only if the final save fails, as after a gateway's death. It costs only memory. |
 | A group with changing members pauses for 5.5 s behind a delayed gateway | Not run. It is a pause like [K51](bug-K51-dead-gateway-holds-leases.md), and loses nothing. |
 
 One case is known only from reading. A QoS 2 retry that the topic's quota refuses loses its receipt. If the quota frees while an earlier attempt is still on a link, both that attempt and the client's repetition are stored.

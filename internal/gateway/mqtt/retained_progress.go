@@ -13,8 +13,9 @@ import (
 const (
 	// minProgressTrimCount is the least number of deliveries between two searches for the acknowledged ones.
 	minProgressTrimCount = 256
-	// progressEntryBytes is charged for each topic besides its name.
-	progressEntryBytes = 32
+	// A topic takes progressEntryBytes of memory besides its name, and savedProgressEntryBytes of the record.
+	progressEntryBytes      = 32
+	savedProgressEntryBytes = 4
 )
 
 // retainedProgress lets a resumed wildcard continue its retained messages, which each shard lists in order of topic.
@@ -25,7 +26,7 @@ type retainedProgress struct {
 	// sent has the later ones. The first has the number firstNumber, which is the cursorBefore.Sequence of its delivery.
 	sent        fifo.Queue[shardTopic]
 	firstNumber uint64
-	// byteCount is the size of lastTopics.
+	// byteCount is the encoded size of lastTopics.
 	byteCount int32
 	// trimmedCount is the length of sent after its last trim.
 	trimmedCount int
@@ -43,9 +44,9 @@ func countProgressBytes(topic string) int32 { return int32(len(topic)) + progres
 // setLastTopic returns the growth of byteCount. It changes nothing if that would exceed freeBytes, and the next
 // connection then repeats more of the shard.
 func (p *retainedProgress) setLastTopic(shard wire.ShardID, topic string, freeBytes int32) (growthBytes int32) {
-	growthBytes = countProgressBytes(topic)
+	growthBytes = int32(len(topic)) + savedProgressEntryBytes
 	if previous, found := p.lastTopics[shard]; found {
-		growthBytes -= countProgressBytes(previous)
+		growthBytes = int32(len(topic) - len(previous))
 	}
 	if growthBytes > max(freeBytes, 0) {
 		return 0

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestShortConnectionsReceiveAllRetainedMessages(t *testing.T) {
@@ -87,25 +88,14 @@ func TestResumedWildcardRepeatsNoRetainedMessageWithALongName(t *testing.T) {
 		for index := range messageCount {
 			driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprintf("trip/%0900d", index), Payload: fmt.Append(nil, index), QoS: 1, PacketID: 1, Retain: true}))
 		}
-		// acknowledgeDeliveries returns their number, which is at most maxCount.
-		acknowledgeDeliveries := func(rider *memoryConn, maxCount int) (count int) {
-			for range 100 {
-				deliveries, _ := rider.takeDeliveries(t)
-				for _, message := range deliveries[:min(len(deliveries), maxCount-count)] {
-					rider.deliver(t, encodePackets(&packets.Puback{PacketID: message.PacketID}))
-					count++
-				}
-			}
-			return count
-		}
 		rider := n.open()
 		rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
 		rider.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip/+", QoS: 1}}}))
-		checkEqual(t, "first deliveries", acknowledgeDeliveries(rider, acknowledgedCount), acknowledgedCount)
+		checkEqual(t, "first deliveries", rider.acknowledgeDeliveries(t, acknowledgedCount), acknowledgedCount)
 		rider.handler.HandleClose(nil)
 		rider = n.open()
 		rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
-		if count := acknowledgeDeliveries(rider, messageCount); count != messageCount-acknowledgedCount {
+		if count := rider.acknowledgeDeliveries(t, messageCount); count != messageCount-acknowledgedCount {
 			t.Errorf("%d deliveries follow the resume with %d shards, expected %d", count, shardCount, messageCount-acknowledgedCount)
 		}
 	}
@@ -122,4 +112,53 @@ func TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained(t *testing.T) {
 	checkEqual(t, "deliveries", len(rider.received), 3)
 	rider.closeSocket()
 	c.resume(1, "rider", withSession(600)).expectPayloads("retained", "unacknowledged")
+}
+
+func TestManyResumedWildcardsRepeatNoRetainedMessage(t *testing.T) {
+	t.Parallel()
+	const filterCount, topicCount = 16, 1000
+	n := newShardedSingleNode(gateway.Config{}, 1024)
+	driver, rider := n.open(), n.open()
+	driver.deliver(t, encodePackets(makeConnect("driver")))
+	for index := range topicCount {
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprint("a/a/a/a/", index), Payload: []byte("x"), QoS: 1, PacketID: 1, Retain: true}))
+	}
+	subscribe, levels := &packets.Subscribe{PacketID: 1}, [2]string{"a/", "+/"}
+	for index := range filterCount {
+		filter := levels[index&1] + levels[index>>1&1] + levels[index>>2&1] + levels[index>>3] + "+"
+		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1})
+	}
+	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+	rider.deliver(t, encodePackets(subscribe))
+	// The messages of the last shards stay unacknowledged, so that no wildcard is complete.
+	acknowledgedCount := 0
+	for range 100 {
+		deliveries, _ := rider.takeDeliveries(t)
+		var answers []byte
+		for _, message := range deliveries {
+			if wire.FindShard([]byte(message.Topic), 1024) < 1020 {
+				answers = append(answers, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+				acknowledgedCount++
+			}
+		}
+		rider.deliver(t, answers)
+	}
+	rider.handler.HandleClose(nil)
+	rider = n.open()
+	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+	checkEqual(t, "acknowledged deliveries", acknowledgedCount+rider.acknowledgeDeliveries(t, filterCount*topicCount), filterCount*topicCount)
+}
+
+// acknowledgeDeliveries returns their number, which is at most maxCount.
+func (c *memoryConn) acknowledgeDeliveries(t *testing.T, maxCount int) (count int) {
+	for range 100 {
+		deliveries, _ := c.takeDeliveries(t)
+		var answers []byte
+		for _, message := range deliveries[:min(len(deliveries), maxCount-count)] {
+			answers = append(answers, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+			count++
+		}
+		c.deliver(t, answers)
+	}
+	return count
 }
