@@ -3,7 +3,8 @@
 Each entry records one decision: the problem, the options with their measurements, and what failed. An entry describes the code at its time, and
 [the architecture](../docs/architecture.md) describes the present. `experiments/` has scripts that entries refer to.
 
-[bugs.md](bugs.md) lists the bugs, each of which has its own entry. [leads-core](leads-core.md), [leads-mqtt](leads-mqtt.md) and [leads-clients](leads-clients.md) have the suspicions that were checked.
+[bugs.md](bugs.md) lists the bugs, each of which has its own entry. [leads-core](leads-core.md), [leads-mqtt](leads-mqtt.md) and [leads-clients](leads-clients.md) have the suspicions that were checked,
+and [fifth-release](fifth-release.md) what the fixes cost in speed.
 
 ## Replication and failures
 

@@ -18,5 +18,5 @@ A shard whose notice has waited in vain now waits no second time, until a batch 
 | Before finalization, purged and expired messages give one notice per 25 ms | It needs shard version 3, which this release no longer runs. The `random` scenario with the previous release, upgraded and finalized under faults, had no violation in 24 rounds with 84,555 acknowledged publishes. |
 | Rules starve a backfill | [SYS-8](bug-SYS-8-rules-starve-backfill.md) |
 | A second re-creation forgets survivors | [SYS-2](bug-SYS-2-second-recreation-forgets-survivor.md) |
-| A topic with only a filter subscriber gets a new epoch | A filter's cursor is an offset, so it gets no notice and misses nothing. docs/guarantees.md now says so. |
+| A topic with only a filter subscriber gets a new epoch | [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md) |
 | Three long pauses ended without a verdict | Not examined. The tester's repeats passed. |

@@ -13,7 +13,7 @@ replaced. Missing successors give one notice per shard. The request and the prog
 
 Starting the stream earlier was rejected, since it would replay the other topics' old messages.
 
-**Limits.** A topic that has been idle for a window has no record, so nobody can tell whether its retained message had successors. A resume cuts its names only if they exceed the frame, which takes more than 1,024 unfinished shards with long names.
+**Limits.** An idle topic is [SDK-8b](bug-SDK-8b-successors-of-an-idle-topic.md). A resume cuts its names only if they exceed the frame, which takes more than 1,024 unfinished shards with long names.
 A cut topic is read again from its retained message, so its remaining successors are skipped if that message was replaced at just that time.
 
 **Scripts.** `retained_skips_later_messages.sh` and its control exit with 0.

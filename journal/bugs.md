@@ -33,6 +33,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [CORE-5](bug-CORE-5-purge-ends-idle-epoch.md) | fixed | A purge ended the epoch of idle topics | `TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages` |
 | [CORE-6](bug-CORE-6-full-disk-start-blocks-recreation.md) | fixed | A start on a full disk blocks a later re-creation | `TestStartOnAFailedDiskLeavesItsSuccessorAProof` |
 | [CORE-7](bug-CORE-7-unavailable-shard-slows-catch-up.md) | fixed | One unavailable shard slowed a filter's catch-up of the others | `TestUnavailableShardDoesNotSlowACatchUpUnderARule` |
+| [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md) | open | An idle topic gets a new epoch beside a filter | `TestFilterKeepsTheEpochOfAnIdleTopic` |
 | [DES-1](bug-DES-1-retained-page-depends-on-erasure.md) | fixed | A page of retained messages depended on how far a replica had erased | `TestRestoredReplicasApplyIdentically` |
 | [DES-2](bug-DES-2-busy-during-backfill.md) | no bug | A replica with missing ranges answers "busy" where a complete one acknowledges | `TestRestoredReplicasApplyIdentically` |
 | [DES-3](bug-DES-3-stale-pin-deadline.md) | fixed | Replicas diverged without any expiring retained message | `TestRestoredReplicasApplyIdentically` |
@@ -128,10 +129,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestBackfillWindowYieldsOnlyToDelayThatItCauses`, `TestWindowDelaysOnlyRetriesAfterBusy` |
 | [K62](bug-K62-idle-nodes-under-steal-time.md) | not reproduced | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
-| [K64](bug-K64-missing-tests.md) | not reproduced | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
+| [K64](bug-K64-missing-tests.md) | no bug | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
 | [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
-| [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName` |
+| [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-3](bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [LOG-4](bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
@@ -200,6 +201,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SDK-6](bug-SDK-6-delete-checkpoint-role.md) | fixed | `DeleteCheckpoint` does not dial an egress node | `TestCheckpointWriteDialsAServerWithTheEgressRole` |
 | [SDK-7](bug-SDK-7-failing-topic-fills-window.md) | fixed | A failing topic fills the shared attempt window | `TestUnansweredShardDoesNotHoldBackAnother` |
 | [SDK-8](bug-SDK-8-retained-successors.md) | fixed | `WithRetained` skips the stored messages that follow the retained one | `TestRetainedMessageIsFollowedByEveryLaterOne`, `TestExpiredSuccessorOfARetainedMessageIsAGap` |
+| [SDK-8b](bug-SDK-8b-successors-of-an-idle-topic.md) | open | `WithRetained` reports no expired successor of an idle topic | `TestExpiredSuccessorOfAnIdleTopicIsAGap` |
 | [SDK-L1](bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
 | [SDK-L2](bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
 | [SDK-L3](bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
@@ -266,6 +268,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VMQ-7](bug-VMQ-7-session-absent-for-ever.md) | fixed | A client that no longer subscribed got Session Present = 0 for ever | `TestClientThatNoLongerSubscribesGetsItsSessionBack` |
 | [VMQ-8](bug-VMQ-8-reset-stops-paho-publisher.md) | fixed | With TLS, a Paho Python publisher dies when its gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
 | [VMQ-9](bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
+| [VPA-1](bug-VPA-1-isolated-gateways-reject-for-too-long.md) | fixed | Isolated gateways pause the shards that keep their majority | `TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority` |
+| [VPA-2](bug-VPA-2-isolated-gateways-never-admit.md) | fixed | Isolated gateways never admit a service that also lists silent ones | `TestIsolatedGatewayAdmitsAClientThatReturnsRarely` |
 | [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
 | [VSD-2](bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [VSD-2b](bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
