@@ -103,6 +103,16 @@ func (c *connection) findQueuedMessage(target *subscription, position wire.Posit
 	return nil
 }
 
+// moveLastBefore moves the newest delivery before successor, which is in the backlog or nil.
+func (b *backlog) moveLastBefore(successor *delivery) {
+	for index := b.deliveries.Len() - 1; successor != nil && index > 0; index-- {
+		earlier, later := b.deliveries.GetPointer(index-1), b.deliveries.GetPointer(index)
+		if *earlier, *later = *later, *earlier; *later == successor {
+			return
+		}
+	}
+}
+
 // findAnnouncedStart returns the position in a SUBACK. For a repeated SUBSCRIBE, it precedes the topic's queued messages.
 func (c *connection) findAnnouncedStart(granted *entry) wire.Position {
 	if !granted.start.IsZero() {

@@ -23,6 +23,7 @@ func (c *connection) queueRetained(target *subscription, list *wire.RetainedList
 			target.omittedRetained, queued.replacesRetained = new(position), true
 		} else {
 			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
+			c.outbox.backlog.moveLastBefore(queued)
 		}
 	}
 }

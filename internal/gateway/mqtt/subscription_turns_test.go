@@ -134,3 +134,20 @@ func TestLargeTopicMessageBehindWildcardsEvictsAndStarvesNobody(t *testing.T) {
 	checkEqual(t, "clients with the large message", mapCount, len(monitors))
 	checkEqual(t, "evicted clients", c.gateways[0].engine.Gateway.GetStatistics().EvictedCount, 0)
 }
+
+func TestRepeatedSubscribeSendsTheRetainedMessageBeforeLaterQueuedOnes(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk/+")
+	monitor.subscribe("alarm")
+	sensor.tryPublish(packets.Publish{Topic: "alarm", Payload: []byte("1"), Retain: true})
+	monitor.expectPayloads("1")
+	sensor.publish("bulk/1", "a", "b")
+	first := expect[*packets.Publish](monitor)
+	c.run(time.Second)
+	sensor.publish("alarm", "2", "3")
+	c.run(time.Second)
+	monitor.subscribe("alarm")
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	monitor.expectPayloads("b", "1", "2", "3")
+}
