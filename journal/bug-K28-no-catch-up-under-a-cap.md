@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestRestartedHostCatchesUpUnderALastingCap` in `internal/testing/sim`
-- **Change:** While a congested network queues for over 1 s, gateways admit only what it acknowledges in 500 ms. It then keeps most of its sessions, and a restarted host catches up.
+- **Change:** While a congested network queues for over 1 s, gateways admit only what it acknowledges in 500 ms. It then keeps most of its sessions, and a restarted host catches up. This was shown only in the simulator.
 
 From the project's earlier records. [congestion.md](congestion.md#a-restarted-host-under-a-lasting-cap) has the earlier attempts.
 The test restarts one of four simulated hosts while the network carries an eighth of the load. After 90 s, 37 to 64 of 64 shards were incomplete in four seeds.
@@ -14,3 +14,5 @@ That was enough for queues of 5 to 10 s. In one run, 74 sessions ended because t
 A heartbeat period of 500 ms in a congestion was also tried, and changed nothing.
 
 The simulator has no Raft group for the catalog, so the catalog without a leader at 8 Mbit/s was not run again. [K45](bug-K45-pauses-under-a-cap.md) has the pauses that remain.
+
+**Cost.** A constant delay above 1 s counts as such a queue, which halves the goodput in [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md).

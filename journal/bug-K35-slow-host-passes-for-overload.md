@@ -13,3 +13,4 @@ In the longest, the quarantine came after 0.7 s. But one iteration of the slow h
 
 Nine true overloads of nine hosts, with one of them up to twice as slow, had no quarantine and no unknown outcome, with or without the change. Eight were identical, and one had 3% less goodput.
 On real hardware, the slowest host may now be quarantined once at the onset of an overload, which was not measured. Smaller clusters keep the old rule, since there a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity.
+No test runs the case with fewer than eight hosts; that it remains there follows from the unchanged rule.

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` in `internal/testing/sim`
-- **Change:** A node redials after 1.3 s without a handshake instead of 3 s, so a broker whose delay has ended is back in time for the next failover.
+- **Change:** A node redials after 1.3 s without a handshake instead of 3 s, so a broker whose delay has ended is back in time for the next failover. This was shown only in the simulator.
 
 From the project's earlier records. An independent model tester measured 2.17 s on real processes.
 The test delays one of three brokers by 3 s, and another at the moment when that fault ends. It paused for over 2 s in 19 of 30 seeds, with up to 3.1 s.

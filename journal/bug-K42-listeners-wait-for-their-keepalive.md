@@ -1,7 +1,7 @@
 # K42: a client that only listens leaves a silent machine at its keepalive
 
 - **State:** open
-- **Test:** `TestListeningPhoneLeavesASilentGateway` in `internal/testing/sim`
+- **Test:** `TestPhonesLoseAZoneBelowTheCapacity` and `TestListeningPhoneLeavesASilentGateway` in `internal/testing/sim`
 - **Known issue:** An MQTT client, or an SDK client with a long keepalive that only receives, notices a silent gateway machine only by its keepalive: about 30 s with a keepalive of 30 s. The SDK's default keeps the 2 s.
 
 From the project's earlier records. An independent model tester measured 27.0 s on real processes, and the test 27.9 to 32.7 s with a keepalive of 30 s.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRestartedHostCatchesUpUnderALastingCap` in `internal/testing/sim`
-- **Known issue:** While the whole network carries only a small part of the load, single topics can pause for a minute or longer. A silent failure then takes about 4 s to detect.
+- **Known issue:** While the whole network carries only a small part of the load, single topics can pause for a minute or longer. A silent failure then takes about 4 s to detect. At 8 Mbit/s the catalog once had no leader, which was not measured again and has no test.
 
 From the project's earlier records. An independent model tester measured 11.7 s on real processes. The case is that of [K28](bug-K28-no-catch-up-under-a-cap.md), with an eighth of the needed capacity.
 

@@ -1,7 +1,7 @@
 # K48: a service falls behind after its round trip jumps
 
 - **State:** open
-- **Test:** `TestServiceKeepsUpAfterItsRoundTripJumps` in `internal/testing/sim`
+- **Test:** `TestServiceKeepsUpAfterItsRoundTripJumps` and `TestNewDelayWithARisingDemandHoldsNoPhone` in `internal/testing/sim`
 - **Known issue:** A service that stays on a gateway whose round trip jumps to 360 ms falls about 3 s behind, and further if TCP's window is below its rate times that round trip.
 
 From the project's earlier records. A service at 1 MB/s fell 23 s behind on a fleet. The simulator has two ways to fall behind at that rate and round trip.

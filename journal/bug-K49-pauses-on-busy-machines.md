@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestCappedBrokerOnABusyMachine` in `internal/testing/sim`
-- **Change:** Nodes that often lose their CPU now detect a slow broker and route around it.
+- **Change:** Nodes that often lose their CPU now detect a slow broker and route around it. The cause was shown only in the simulator.
 
 From the project's earlier records. `hivelane verify --seed 1969952071` paused for 2.84 s on four shared CPUs, while a broker's input was capped to 4 Mbit/s.
 The test builds the same conditions, with all nodes paused for 50 to 250 ms after each 100 ms.

@@ -68,9 +68,10 @@ func TestNewDelayWithARisingDemandHoldsNoPhone(t *testing.T) {
 		g.publishesPerSecond *= 3
 		onset := slices.Max(g.measureFor(15 * time.Second).deliveryLatencies)
 		longest := slices.Max(g.measureFor(5 * time.Second).deliveryLatencies)
-		if limit := failover.MaxPause * 3 / 2; longest > limit || onset > 3*limit {
-			s.abortf("deliveries took %s at the onset and %s later, expected at most %s and %s", onset, longest, 3*limit, limit)
+		if limit, onsetLimit := 3*time.Second, 5*time.Second; longest > limit || onset > onsetLimit {
+			s.abortf("deliveries took %s at the onset and %s later, expected at most %s and %s", onset, longest, onsetLimit, limit)
 		}
+		expectKnownPauseAtTimes(t, "K48", longest)
 		s.runFor(5 * time.Second)
 		g.measureLongestDelivery(3*time.Second, failover.MaxPause)
 		undo()
