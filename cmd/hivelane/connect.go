@@ -38,7 +38,7 @@ func (f *serverFlags) connect(command *cobra.Command, timeout time.Duration, opt
 	switch {
 	case err == nil:
 		if f.tokenPath != "" {
-			go followTokenFile(command.Context(), f.tokenPath, conn.RefreshToken)
+			go followTokenFile(command.Context(), f.tokenPath, logger, conn.RefreshToken)
 		}
 		return conn, nil
 	case errors.Is(err, client.ErrForbidden):

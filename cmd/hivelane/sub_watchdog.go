@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"syscall"
 )
@@ -13,7 +12,11 @@ import (
 const watchdogScript = `
 list_targets() {
 	echo "-$1 $1"
-	for child in $(cat /proc/"$1"/task/*/children); do list_targets "$child"; done
+	for path in /proc/"$1"/task/*/children; do
+		children=
+		read -r children <"$path"
+		for child in $children; do list_targets "$child"; done
+	done
 }
 read -r group && { read -r _ || kill -s KILL -- $(list_targets "$group"); }`
 
@@ -21,8 +24,8 @@ read -r group && { read -r _ || kill -s KILL -- $(list_targets "$group"); }`
 // The command would otherwise handle its batch beside the next consumer. Pdeathsig would reach only its shell, and only on Linux.
 func runWithWatchdog(process *exec.Cmd) error {
 	watchdog := exec.Command(process.Path, "-c", watchdogScript)
-	// Bash would take TMOUT as the timeout of read.
-	watchdog.Env = []string{"PATH=" + os.Getenv("PATH")}
+	// Bash would take TMOUT as the timeout of read. The script uses only builtins.
+	watchdog.Env = []string{}
 	// A signal to this process's group must not reach the watchdog.
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := watchdog.StdinPipe()

@@ -28,6 +28,7 @@ func TestCommandEndsWithAKilledSub(t *testing.T) {
 	}
 	process := exec.CommandContext(ctx, devclustertest.BuildBinary(t),
 		"sub", "job/+", "--group", "workers", "--server", f.servers[0], "--exec", command)
+	process.Env = []string{}
 	stdout, _ := process.StdoutPipe()
 	if err := process.Start(); err != nil {
 		t.Fatal(err)

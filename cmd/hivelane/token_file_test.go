@@ -1,9 +1,12 @@
 package main
 
 import (
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,7 +18,7 @@ func TestOnlyAStableTokenFileIsUsed(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "token")
 		var mutex sync.Mutex
 		var tokens []string
-		go followTokenFile(t.Context(), path, func(token string) error {
+		go followTokenFile(t.Context(), path, slog.New(slog.DiscardHandler), func(token string) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			tokens = append(tokens, token)
@@ -32,6 +35,22 @@ func TestOnlyAStableTokenFileIsUsed(t *testing.T) {
 		defer mutex.Unlock()
 		if expected := []string{"renewed"}; !slices.Equal(tokens, expected) {
 			t.Errorf("tokens = %q, expected %q", tokens, expected)
+		}
+	})
+}
+
+func TestRefusedTokenFileIsReportedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "token")
+		if err := os.WriteFile(path, []byte("refused"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var output strings.Builder
+		go followTokenFile(t.Context(), path, slog.New(slog.NewTextHandler(&output, nil)), func(string) error { return errors.New("wrong subject") })
+		time.Sleep(10 * tokenFilePollInterval)
+		synctest.Wait()
+		if strings.Count(output.String(), "wrong subject") != 1 {
+			t.Errorf("the log is %q, expected the error once", &output)
 		}
 	})
 }

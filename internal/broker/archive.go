@@ -143,6 +143,17 @@ func (s *shard) hasArchives() bool {
 	return len(s.listArchiveHolders()) > 0 && s.group.GetLogTime() < s.broker.cluster.Retention
 }
 
+// CountShardsWithSilentSurvivor returns the number of led shards with a survivor that may store messages and has no link to this broker.
+func (b *Broker) CountShardsWithSilentSurvivor() (shardCount int) {
+	isSilent := func(holder wire.NodeInfo) bool { return holder.ID != b.self && b.links.GetPeer(holder.ID) == nil }
+	for _, s := range b.shards {
+		if s != nil && s.group.IsLeader() && s.hasArchives() && slices.ContainsFunc(s.listArchiveHolders(), isSilent) {
+			shardCount++
+		}
+	}
+	return shardCount
+}
+
 // buildArchiveReports returns assignment.Report.Archives.
 func (b *Broker) buildArchiveReports() (reports []assignment.ArchiveReport) {
 	for id := range b.archives {

@@ -110,7 +110,9 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	}
 	if err == nil && n.config.isBroker() {
 		// The leaders have counted these shards as answered.
-		err = n.callEngine(ctx, func(e *engine.Engine) { shardCount -= e.Broker.CountArchivesWithoutReplica() })
+		err = n.callEngine(ctx, func(e *engine.Engine) {
+			shardCount -= e.Broker.CountArchivesWithoutReplica() + e.Broker.CountShardsWithSilentSurvivor()
+		})
 	}
 	if err != nil {
 		return nil, err

@@ -120,6 +120,15 @@ func TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning(t *testing.T)
 		_, output := runCommand(t, "groups", "workers", "--json", "--admin", gateway.AdminAddress)
 		return strings.Contains(output, `"pending_count":2,`)
 	})
+	requireSuccess(t, brokers[0].Pause())
+	waitUntil(t, "the shard has a leader other than the survivor", func() bool {
+		_, err := conn.Publish(ctx, "other", nil)
+		return err == nil
+	})
+	if exitCode, output := runCommand(t, "groups", "--admin", gateway.AdminAddress); exitCode != 1 {
+		t.Errorf("groups exited with %d while the survivor is paused, expected 1: %s", exitCode, output)
+	}
+	requireSuccess(t, brokers[0].Resume())
 	checkEvents("group after a seek", consumeGroup())
 
 	isSafeToStop := func(broker *devcluster.Node) bool {
