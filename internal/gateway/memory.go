@@ -191,8 +191,14 @@ func (c *Client) CanBuffer(byteCount int) bool {
 }
 
 // HasSpareBuffers reports whether byteCount more bytes of messages would neither evict nor slow any connection.
+// Large messages may take only the first eighth of the pool, since one of them on each connection would fill it.
 func (g *Gateway) HasSpareBuffers(byteCount int) bool {
-	return g.memory.buffers.AdmitsAnyone(int64(byteCount))
+	const maxSmallMessageBytes = 32 << 10
+	buffers, amount := &g.memory.buffers, int64(byteCount)
+	if amount > maxSmallMessageBytes {
+		return buffers.Used+amount <= buffers.Capacity/8
+	}
+	return buffers.AdmitsAnyone(amount)
 }
 
 // isAboveBufferShare reports whether the connection makes no progress while its principal holds too much.

@@ -151,3 +151,22 @@ func TestRepeatedSubscribeSendsTheRetainedMessageBeforeLaterQueuedOnes(t *testin
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	monitor.expectPayloads("b", "1", "2", "3")
 }
+
+func TestLargeTopicMessageLeavesMemoryForTheWildcards(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{MemoryLimitBytes: 1})
+	sensor := c.connect(1, "sensor")
+	for index := range 150 {
+		monitor := c.connect(0, fmt.Sprint("monitor-", index), withReceiveMaximum(1))
+		monitor.subscribe("bulk/+")
+		monitor.subscribe("map")
+	}
+	sensor.publish("bulk/1", "1", "2")
+	c.run(time.Second)
+	sensor.publish("map", string(make([]byte, 100_000)))
+	c.run(time.Second)
+	for range 26 {
+		sensor.publish("bulk/1", string(make([]byte, 10_000)))
+	}
+	c.run(time.Second)
+	checkEqual(t, "evicted clients", c.gateways[0].engine.Gateway.GetStatistics().EvictedCount, 0)
+}
