@@ -12,5 +12,9 @@ From the project's earlier records. The test reproduces it with twelve hosts, of
 In the longest, the quarantine came after 0.7 s. But one iteration of the slow host's loop took up to a second, so its clients got the request to move only after 2.5 s.
 
 Nine true overloads of nine hosts, with one of them up to twice as slow, had no quarantine and no unknown outcome, with or without the change. Eight were identical, and one had 3% less goodput.
-On real hardware, the slowest host may now be quarantined once at the onset of an overload, which was not measured. Smaller clusters keep the old rule, since there a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity.
+
+**Cost.** The rule has no hysteresis. An independent model tester overloaded nine hosts of real processes, one with 73% of the bandwidth of the others (WPA-2). Each node changed its congestion state 13 to 18 times instead of twice,
+the goodput was about 8% lower than on 8b2de0e, and a gateway became degraded in two of three runs. No promise was broken, and no test covers this. With half of the bandwidth, the goodput doubled.
+
+Smaller clusters keep the old rule, since there a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity.
 No test runs the case with fewer than eight hosts; that it remains there follows from the unchanged rule.
