@@ -117,6 +117,9 @@ func (e *Egress) applyPage(s *Subscription, p *page) bool {
 		return false
 	case !s.isConfirmed && s.start != wire.StartAfter && !p.hasSkippedSurvivor:
 		s.cursor = p.start
+	case !s.isConfirmed && s.cursor == wire.BeforeLatestArchived:
+		// That marker is no position of the topic, so the client must not get it.
+		s.cursor.Sequence = 0
 	}
 	confirmSubscription(s)
 	s.isAtReplicaHead = p.isEmpty()

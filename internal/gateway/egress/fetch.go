@@ -216,6 +216,9 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	}
 	f := e.fetches.takeOutstanding(index)
 	answer.hasSkippedSurvivor = f.round.HasSkippedSurvivor
+	if answer.hasSkippedSurvivor && result.Gap == wire.GapNone {
+		answer.gapReason = wire.GapLost
+	}
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
 	if e.recordAnswer(f, result.Status, answer) {
 		f.plan = f.plan.planNextPage(f.round.Peer.GetInfo().ID, e.clock.Now-f.sentAt, e.links.GetBaselineRoundTrip())

@@ -76,3 +76,21 @@ func TestEarliestReaderWaitsOnlyForAPausedSurvivor(t *testing.T) {
 		})
 	}
 }
+
+// The checker refuses a confirmation at a position that the topic never had.
+func TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition(t *testing.T) {
+	testScenario(t, func(config *Config) { config.BrokerCount, config.ShardCount, config.Retention = 3, 1, 10*time.Minute }, func(s *Simulation) {
+		archivedTopic := s.topics[1]
+		s.mustPublish(s.clients[0], archivedTopic)
+		members, _ := s.publishAcrossRecreation()
+		before := s.checker.GetReport()
+		members[0].process.Pause()
+		subscription := s.clients[1].subscribe(subscribeRequest{topic: archivedTopic, start: wire.StartLatest})
+		s.runFor(reader.UnreachableTimeout + 2*failover.MaxPause)
+		s.waitForCursor(subscription, s.publishUntilAcknowledged(s.clients[0], archivedTopic), failover.MaxPause)
+		if count := s.checker.GetReport().GapCount - before.GapCount; count != 1 {
+			s.abortf("received %d notices, expected 1", count)
+		}
+		members[0].process.Resume()
+	})
+}
