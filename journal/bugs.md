@@ -107,13 +107,13 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K39](bug-K39-delayed-gateway-and-kill.md) | not reproduced | A gateway's delay and a kill paused for 2.32 s | `TestGatewayIsDelayedAndABrokerIsKilled` |
 | [K40](bug-K40-clients-stay-on-isolated-gateway.md) | fixed | Clients move from a degraded gateway to an isolated one, and stay there | `TestClientsPreferADegradedGatewayToAnIsolatedOne` |
 | [K41](bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestSuspectedConnectionPassesAWholeLostZone`, `TestPhonesLoseAZoneBelowTheCapacity` |
-| [K42](bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestListeningPhoneLeavesASilentGateway` |
+| [K42](bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestPhonesLoseAZoneBelowTheCapacity`, `TestListeningPhoneLeavesASilentGateway` |
 | [K43](bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
 | [K44](bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
 | [K45](bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K46](bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
 | [K47](bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
-| [K48](bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps` |
+| [K48](bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps`, `TestNewDelayWithARisingDemandHoldsNoPhone` |
 | [K49](bug-K49-pauses-on-busy-machines.md) | fixed | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
 | [K50](bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
 | [K51](bug-K51-dead-gateway-holds-leases.md) | open | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
@@ -170,6 +170,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PAU-2](bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
 | [PAU-3](bug-PAU-3-admission-delays-a-failover.md) | fixed | Admission delays the backlog of a failover | `TestFailoverOfAHostThrottlesNoClient` |
 | [PAU-4](bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestThreeRandomBottlenecksOfASlowSeed` |
+| [PAU-5](bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes 3 s at a round trip of 380 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -219,6 +220,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-12](bug-SES-12-start-forgotten-by-restarts.md) | fixed | A wildcard got messages from before its SUBSCRIBE after a shard's replicas had restarted | `TestNewReplicaFindsAnEndFromBeforeItsStart` |
 | [SES-13](bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
 | [SES-14](bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
+| [SIM-1](bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
 | [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -283,3 +285,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VUP-2](bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
 | [VUP-3](bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | `TestOnlyASlowMemberDelaysItsTakeoversFurther` |
 | [VUP-4](bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
+| [WGR-1](bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
+| [WGR-2](bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
+| [WGR-3](bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
+| [WMQ-1](bug-WMQ-1-retained-follows-later-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed later queued messages | `TestRepeatedSubscribeSendsTheRetainedMessageBeforeLaterQueuedOnes` |
+| [WMQ-2](bug-WMQ-2-replaced-qos0-repeated-as-retained.md) | open | A resume with a SUBSCRIBE repeats replaced QoS 0 messages as retained ones | `TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained` |
+| [WMQ-3](bug-WMQ-3-large-message-leaves-no-memory.md) | fixed | One large message closed clients whose wildcard backlog grew afterwards | `TestLargeTopicMessageLeavesMemoryForTheWildcards` |
+| [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | open | A long constant delay collapses admission | `TestLongConstantDelayKeepsTheGoodput` |
