@@ -292,3 +292,4 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [WMQ-2](bug-WMQ-2-replaced-qos0-repeated-as-retained.md) | open | A resume with a SUBSCRIBE repeats replaced QoS 0 messages as retained ones | `TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained` |
 | [WMQ-3](bug-WMQ-3-large-message-leaves-no-memory.md) | fixed | One large message closed clients whose wildcard backlog grew afterwards | `TestLargeTopicMessageLeavesMemoryForTheWildcards` |
 | [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | open | A long constant delay collapses admission | `TestLongConstantDelayKeepsTheGoodput` |
+| [WPA-2](bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
