@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their measurement
 [the architecture](../docs/architecture.md) describes the present. `experiments/` has scripts that entries refer to.
 
 [bugs.md](bugs.md) lists the bugs, each of which has its own entry. [leads-core](leads-core.md), [leads-mqtt](leads-mqtt.md) and [leads-clients](leads-clients.md) have the suspicions that were checked,
-[leads-open](leads-open.md) the others, and [fifth-release](fifth-release.md) what the fixes cost in speed.
+[leads-open](leads-open.md) the others, and [fifth-release](fifth-release.md) the fixes' cost and checks.
 
 ## Replication and failures
 

@@ -1,4 +1,4 @@
-# The cost of the fixes since 8b2de0e, and the manual's contradictions
+# The fixes since 8b2de0e: cost, checks and the manual's contradictions
 
 ## Speed
 
@@ -20,6 +20,18 @@ bin/hivelane-bench run bench/workloads/peak.toml --scale=0.04 --server-cores=20 
 | | p99 in ms | 1.1 (0.97 to 1.1) | 1.1 (1.0 to 1.2) |
 
 Every run was correct, and each median lies within the range of 8b2de0e. These workloads have no QoS 2, wills, checkpoints or groups, so the costs that those bugs' entries name are not in them.
+
+## Checks at b8ce19a
+
+- **The reproductions of 8b2de0e.** 86 of 87 scripts and all 82 controls exit with 0. `client_library_faults.py` shows K12. Those of STR-9 and RST-6 were adapted as their entries say, the upgrade started from 8b2de0e, and the soak lasted 2 minutes.
+- **The simulator.** One of 28,000 new seeds failed, which is [SIM-1](bug-SIM-1-marker-as-confirmed-position.md).
+- **An independent model tester's record,** for 30 minutes each at f = 1 and f = 2, with 18 kinds of random fault on a busy machine. Each had about 1.7 million publishes from SDK and MQTT clients, with wills, checkpoints and groups.
+  Its checker found no loss, duplicate or reordering. Pauses were not judged. It did report the following, which look like its own errors; the runs were not repeated with a corrected checker.
+
+| Report | Count | What the saved traces show |
+|---|---|---|
+| A will while connected | 20 and 5 | In all six, the client's next reads end with EOF, five of them at a host's SIGTERM. The checker dates an answer when it reads it, after a sleep |
+| A false gap | 5 at f = 1 | In all four, a new checkpoint or group started at the oldest message of a full window, and a fault delayed it for 4 to 5 s. The checker permits no expiry that soon after a start |
 
 ## Contradictions in the manual
 
