@@ -259,7 +259,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VGR-4](bug-VGR-4-handover-drops-late-acknowledgment.md) | fixed | A handover discards most of a late acknowledgment | `TestLateAcknowledgmentOutlastsAHandover` |
 | [VGR-5](bug-VGR-5-watchdog-read-timeout.md) | fixed | With `TMOUT` and bash as `/bin/sh`, the watchdog kills a healthy command | `TestWatchdogIgnoresTheShellsReadTimeout` |
 | [VGR-6](bug-VGR-6-notice-for-a-reported-message.md) | open | A message that is removed during an interrupted call gives a false gap notice | `TestLateAcknowledgmentCoversARemovedMessage` |
-| [VGR-7](bug-VGR-7-removal-of-an-invalid-name.md) | open | A client cannot remove a retained message whose topic is no longer valid | `TestRemovalPassesForANameThatIsNoLongerValid` |
+| [VGR-7](bug-VGR-7-removal-of-an-invalid-name.md) | fixed | A client cannot remove a retained message whose topic is no longer valid | `TestRemovalPassesForANameThatIsNoLongerValid`, `TestPublishOverHTTP` |
 | [VGR-8](bug-VGR-8-acknowledgment-crosses-interruption.md) | open | A call that succeeds just as its stopping gateway ends the member is repeated | `TestAcknowledgmentThatCrossesTheInterruptionRepeatsNoCall` |
 | [VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
 | [VMQ-2](bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |

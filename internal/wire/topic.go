@@ -29,13 +29,14 @@ var isPlainTopicByte = func() (table [256]bool) {
 }()
 
 // ValidatePublishedTopic checks a name that a client publishes to. It does not retain topic.
-func ValidatePublishedTopic(topic []byte) error {
+// A removal may have any character under which an earlier release stored a retained message.
+func ValidatePublishedTopic(topic []byte, isRemoval bool) error {
 	switch err := ValidateTopic(topic); {
 	case err != nil:
 		return err
 	case bytes.HasPrefix(topic, []byte(deadLetterPrefix)):
 		return newTopicError(topic, "only consumer groups publish below "+deadLetterPrefix)
-	case HasDisallowedCharacter(topic):
+	case !isRemoval && HasDisallowedCharacter(topic):
 		return newTopicError(topic, "it contains a control character or a Unicode noncharacter")
 	}
 	return nil

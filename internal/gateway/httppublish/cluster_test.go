@@ -2,6 +2,7 @@ package httppublish
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -89,7 +90,9 @@ func expectPayloads(t *testing.T, node *devcluster.Node, topic string, expected 
 	if err != nil {
 		t.Fatal(err)
 	}
-	for message, err := range subscription.ReceiveMessages(t.Context()) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for message, err := range subscription.ReceiveMessages(ctx) {
 		if err != nil || string(message.Payload) != expected[0] {
 			t.Fatalf("received %.40q and error %v, expected %.40q", message.Payload, err, expected[0])
 		}
@@ -118,6 +121,10 @@ func TestPublishOverHTTP(t *testing.T) {
 	c.expectResponse(formatRequest("a/é", "")+"\r\n"+formatRequest("a/é", "pipelined"), 200, 2)
 	c.expectResponse("", 200, 3)
 	c.expectResponse(chunked+"2;x=y\r\n\r\n\r\n3\r\nabc\r\n0\r\nTrailer-Field: 1\r\n\r\n", 200, 4)
+	c.expectResponse(formatRequest("b/%C2%85?retain=true", ""), 200, 1)
+	chunkedToInvalidName := strings.Replace(chunked, "a/%C3%A9", "b/%C2%85?retain=true", 1)
+	c.expectResponse(chunkedToInvalidName+"0\r\n\r\n", 200, 2)
+	dialGateway(t, first, nil).expectResponse(chunkedToInvalidName+"1\r\nx\r\n0\r\n\r\n", 400, 0)
 	c.expectResponse(strings.TrimSuffix(formatRequest("a/é", largest, "Expect: 100-continue"), largest), 100, 0)
 	c.expectResponse(largest, 200, 5)
 	for request, expectedStatusCode := range map[string]int{

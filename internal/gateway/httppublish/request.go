@@ -82,12 +82,15 @@ func (r *request) buildMessageHeaders() (headers wire.Headers) {
 
 // parsePublish sets the fields that describe the publish.
 func (r *request) parsePublish(maxPayloadBytes int) *failure {
+	const retainQuery = "retain=true"
 	topic, hasPrefix := strings.CutPrefix(r.url.Path, pathPrefix)
 	if !hasPrefix {
 		return newFailure(http.StatusNotFound, "path is %.100q, expected %sTOPIC, or %s for a WebSocket",
 			r.url.Path, pathPrefix, eventloop.WebSocketPath)
 	}
-	if err := wire.ValidatePublishedTopic([]byte(topic)); err != nil {
+	// The length of a chunked body is still unknown; ingress repeats the check with it.
+	mayBeRemoval := r.url.RawQuery == retainQuery && r.bodyBytes <= 0
+	if err := wire.ValidatePublishedTopic([]byte(topic), mayBeRemoval); err != nil {
 		return newFailure(http.StatusBadRequest, "%v", err)
 	}
 	r.topic = topic
@@ -97,7 +100,7 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 	// An unknown query is refused, since it may be the rest of a topic with an unescaped question mark.
 	switch r.url.RawQuery {
 	case "", "retain=false":
-	case "retain=true":
+	case retainQuery:
 		r.flags = wire.PublishRetain
 	default:
 		return newFailure(http.StatusBadRequest, "query is %.100q, expected none, retain=true or retain=false", r.url.RawQuery)

@@ -38,7 +38,7 @@ func (p *Publish) validate() error {
 			return err
 		}
 	}
-	return wire.ValidatePublishedTopic(p.Topic)
+	return wire.ValidatePublishedTopic(p.Topic, p.Flags&wire.PublishRetain != 0 && len(p.Payload) == 0)
 }
 
 func (p *Publish) countVariableBytes() int {

@@ -32,7 +32,7 @@ func (a *aliasTable) resolveInbound(request *packet.Publish) *packet.Error {
 	case alias == 0 || alias > maxAliasCount:
 		return packet.NewError(packet.ReasonInvalidTopicAlias, "topic alias is %d, expected 1 to %d", alias, maxAliasCount)
 	case len(request.Topic) > wire.MaxTopicBytes:
-		return validateTopic(request.Topic)
+		return validateTopic(request)
 	case len(request.Topic) > 0:
 		if a.inbound == nil {
 			a.inbound = make(map[uint32][]byte)

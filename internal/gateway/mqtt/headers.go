@@ -68,8 +68,8 @@ func getPublishedQoS(flags wire.PublishFlags) uint8 {
 	return 2
 }
 
-func validateTopic(name []byte) *packet.Error {
-	if err := wire.ValidatePublishedTopic(name); err != nil {
+func validateTopic(request *packet.Publish) *packet.Error {
+	if err := wire.ValidatePublishedTopic(request.Topic, request.Retain && len(request.Payload) == 0); err != nil {
 		return &packet.Error{Reason: packet.ReasonInvalidTopic, Detail: err.Error()}
 	}
 	return nil

@@ -156,7 +156,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 
 // preparePublish checks a publish, and sets the headers and the client's own counter in message.
 func (c *connection) preparePublish(request *packet.Publish, message *producer.Request) (target *publisher, refusal *packet.Error) {
-	refusal = validateTopic(request.Topic)
+	refusal = validateTopic(request)
 	if refusal != nil {
 		return nil, refusal
 	}

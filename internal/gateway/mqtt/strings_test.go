@@ -103,6 +103,25 @@ func TestTopicWithARejectedCharacterIsRefused(t *testing.T) {
 	driver.publish("trip/é\u00a0\ufeff\ufffd\U0001f697", "valid")
 }
 
+func TestRemovalPassesForANameThatIsNoLongerValid(t *testing.T) {
+	const topic, escapedTopic = "state/\u0085", "state/%C2%85"
+	c := newCluster(t, 1, gateway.Config{})
+	c.storeMessage(topic, wire.Content{Flags: wire.PublishRetain, Payload: []byte("stored")})
+	driver, rider := c.connect(0, "driver"), c.connect(0, "rider")
+	rider.subscribe("state/#")
+	rider.expectPayloads("stored")
+
+	for _, refused := range []packets.Publish{{Topic: topic, Retain: true, Payload: []byte("new")}, {Topic: "dead-letter/g/trip", Retain: true}} {
+		checkEqual(t, fmt.Sprintf("PUBACK reason of %+q", refused.Topic), driver.tryPublish(refused).ReasonCode, packets.PubackTopicNameInvalid)
+	}
+	checkEqual(t, "PUBACK reason of the removal", driver.tryPublish(packets.Publish{Topic: topic, Retain: true}).ReasonCode, 0)
+	checkEqual(t, "topic of the removal", rider.expectPayloads("")[0].Topic, escapedTopic)
+
+	rider.subscribe("state/#")
+	driver.publish("state/valid", "live")
+	rider.expectPayloads("live")
+}
+
 func TestStoredTopicWithARejectedCharacterIsEscaped(t *testing.T) {
 	const topic = "trip/é\u0085\uffff"
 	for filter, expected := range map[string]string{"trip/#": "trip/é%C2%85%EF%BF%BF", "$share/g/trip/+": "trip/é%C2%85%EF%BF%BF", topic: topic} {

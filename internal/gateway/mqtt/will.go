@@ -49,7 +49,7 @@ type will struct {
 func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
 
 func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*wire.Content, *packet.Error) {
-	if err := validateTopic(request.Topic); err != nil {
+	if err := validateTopic(request); err != nil {
 		return nil, err
 	}
 	headers, err := appendHeaders(nil, request.Properties)
