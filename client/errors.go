@@ -72,6 +72,9 @@ type GapError struct {
 	After, Next Position
 	// Shard is the first of ListShards.
 	Shard int
+	// IsBeforeSubscribe means that WithRetained has missed only messages that were published before Subscribe and
+	// without WithRetain, and have expired. The retained state is complete, and a new subscription gets the notice again.
+	IsBeforeSubscribe bool
 	// encodedShards has two bytes per shard. A slice would make the type incomparable.
 	encodedShards string
 }
@@ -102,6 +105,9 @@ func (e *GapError) Error() string {
 	if e.Reason == GapNoCheckpoint {
 		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, so it may have missed messages; "+
 			"continuing with the oldest stored ones, which may repeat", e.Topic)
+	}
+	if e.IsBeforeSubscribe {
+		return fmt.Sprintf("gap in filter %q: messages between a retained message of shard %d and the subscription have expired", e.Topic, e.Shard)
 	}
 	if shardCount := len(e.ListShards()); shardCount > 1 {
 		return fmt.Sprintf("gap in filter %q: it may have missed messages of %d shards (%v); continuing with the oldest stored ones",

@@ -18,7 +18,7 @@ var ErrEndOfRetained = errors.New("end of the retained messages")
 
 // WithRetained starts with each topic's retained message (see WithRetain), and continues with the
 // messages that follow it, with no gap, repetition or reordering, also across reconnects. That includes
-// those from before the call; a *GapError reports that some of them have expired.
+// those from before the call; a *GapError with IsBeforeSubscribe reports that some of them have expired.
 //
 // ErrEndOfRetained follows once, when every shard has answered. Live messages do not wait for it, and an
 // unavailable shard delays only the marker and its own topics. A retained message that is replaced while

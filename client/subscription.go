@@ -147,7 +147,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		item.err = ErrEndOfRetained
 	case clientcore.EventGap:
 		item.spans = bytes.Clone(event.Content)
-		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position}
+		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position, IsBeforeSubscribe: event.IsBeforeSubscribe}
 		var shards []int
 		for span := range wire.Spans(event.Content).All() {
 			shards = append(shards, int(span.Shard))

@@ -222,6 +222,9 @@ const (
 	// ProgressRetainedShardEnd moves no cursor, and needs SuccessorRequestKey. A shard's pages have ended, and
 	// ProgressRetainedEnd waits until its cursor has reached the end of the span.
 	ProgressRetainedShardEnd
+	// ProgressExpiredSuccessors moves no cursor, and needs SuccessorRequestKey. It is the gap for expired successors
+	// of a shard's retained messages, so it omits no retained message.
+	ProgressExpiredSuccessors
 )
 
 // FilterProgress moves cursors without a message.

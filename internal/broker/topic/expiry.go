@@ -110,6 +110,7 @@ func (s *Shard) expireTopic(slot int) {
 	tag := record.tag
 	if record.chain.Sequence > 0 && s.tracksForgottenTopics() {
 		s.recordForgottenTopic(s.topics.getName(slot, record), record.chain.GetHeadOffset())
+		s.recordForgottenSuccessors(s.topics.getName(slot, record), s.getHead(record))
 	}
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)

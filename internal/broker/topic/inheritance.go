@@ -23,6 +23,8 @@ const (
 	inheritedMarks
 	// inheritedRetainedHead is inheritedRetained for a message without a successor. It needs wire.VersionRetainedSuccessors.
 	inheritedRetainedHead
+	// inheritedRetainedWithSuccessor is inheritedRetained for a message that certainly had one. It needs the same version.
+	inheritedRetainedWithSuccessor
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -56,11 +58,8 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
 		switch slot := nextEntry - firstProducerEntry; {
 		case nextEntry < messageCount:
-			message, kind := s.retained.messages[nextEntry], byte(inheritedRetained)
-			if s.version >= wire.VersionRetainedSuccessors && !s.hasSuccessor(message) {
-				kind = inheritedRetainedHead
-			}
-			part.Entries = appendTime(message.Append(append(part.Entries, kind)), shiftExpiry(message.expiresAt, -s.now))
+			message := s.retained.messages[nextEntry]
+			part.Entries = appendTime(message.Append(append(part.Entries, s.selectInheritedKind(message))), shiftExpiry(message.expiresAt, -s.now))
 			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
 		case nextEntry < marksEntry:
 			record := *s.records.queue[nextEntry-messageCount]
@@ -74,6 +73,17 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 	}
 	part.IsFirst, part.IsLast = firstEntry == 0, nextEntry >= entryCount
 	return part, nextEntry
+}
+
+func (s *Shard) selectInheritedKind(message *retainedEntry) byte {
+	switch {
+	case s.version < wire.VersionRetainedSuccessors:
+	case s.hasSuccessor(message):
+		return inheritedRetainedWithSuccessor
+	case !s.mayHaveLostSuccessor(message.Topic, message.Position):
+		return inheritedRetainedHead
+	}
+	return inheritedRetained
 }
 
 func (r *keyedRecord) shiftTimes(offset time.Duration) {
@@ -120,7 +130,8 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		return s.inheritMarks(r)
 	}
 	isHead := kind == inheritedRetainedHead && s.version >= wire.VersionRetainedSuccessors
-	if kind != inheritedRetained && !isHead {
+	hasSuccessor := kind == inheritedRetainedWithSuccessor && s.version >= wire.VersionRetainedSuccessors
+	if kind != inheritedRetained && !isHead && !hasSuccessor {
 		record, isValid := readKeyedRecord(r)
 		if isValid {
 			record.shiftTimes(s.now)
@@ -134,6 +145,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		return false
 	}
 	message.wasInheritedAsHead = isHead
+	if hasSuccessor {
+		s.retained.markForgottenSuccessor(&message, message.Position.Epoch)
+	}
 	s.retained.put(message)
 	return true
 }

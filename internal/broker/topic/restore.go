@@ -166,7 +166,9 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 
 func (s *Shard) readRetained(r *wire.Reader) error {
 	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: readTime(r), principal: readPrincipal(r)}
-	message.wasInheritedAsHead = s.version >= wire.VersionRetainedSuccessors && r.ReadBool()
+	if s.version >= wire.VersionRetainedSuccessors {
+		message.wasInheritedAsHead, message.hasForgottenSuccessor = r.ReadBool(), r.ReadBool()
+	}
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
 	_, used := getRetainedUsage(&message)
 	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, s.getWillRetainedLimit()) {

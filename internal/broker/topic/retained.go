@@ -23,6 +23,8 @@ type retainedEntry struct {
 	principal fairshare.Key
 	// wasInheritedAsHead means that the message was the last of its topic on the survivor of an earlier generation.
 	wasInheritedAsHead bool
+	// hasForgottenSuccessor means that a later message of the topic was in an epoch whose record is gone.
+	hasForgottenSuccessor bool
 	// reservedUntil is local to a leader, and is not part of the state; see Shard.ReserveRemoval.
 	reservedUntil time.Duration
 }
@@ -42,6 +44,8 @@ type retainedSet struct {
 	messages []*retainedEntry
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
+	// forgottenEpoch is the latest epoch that has set a hasForgottenSuccessor. It outlasts that retained message.
+	forgottenEpoch uint64
 	// maxValueBytes, unless 0, is the argument of Shard.LimitRetainedValue.
 	maxValueBytes int
 	// usageAccount charges each message to its publisher.
@@ -131,7 +135,7 @@ func (s *retainedSet) put(message retainedEntry) {
 	}
 	stored.Position, stored.Content = message.Position, append(stored.Content[:0], message.Content...)
 	stored.expiresAt, stored.principal = message.expiresAt, message.principal
-	stored.wasInheritedAsHead = message.wasInheritedAsHead
+	stored.wasInheritedAsHead, stored.hasForgottenSuccessor = message.wasInheritedAsHead, message.hasForgottenSuccessor
 	s.deadline = min(s.deadline, message.expiresAt)
 	s.chargeMessage(stored, 1)
 }

@@ -60,11 +60,41 @@ func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
 	return record != nil && record.chain.Sequence > 0
 }
 
-// hasSuccessor reports whether a page would follow message with another one or with a gap.
+// hasSuccessor reports whether the topic of message is known to have had a later one.
 func (s *Shard) hasSuccessor(message *retainedEntry) bool {
 	_, record := s.topics.find(message.Topic)
-	isFollowed := record != nil && record.chain.Sequence > 0 && message.Position.Before(s.getHead(record))
-	return isFollowed || s.mayHaveLostSuccessor(message.Topic, message.Position)
+	return message.hasForgottenSuccessor || record != nil && record.chain.Sequence > 0 && message.Position.Before(s.getHead(record))
+}
+
+// recordForgottenSuccessors precedes the deletion of a topic whose last message was at head.
+func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
+	if _, retained := s.retained.find(name); retained != nil && retained.Position.Before(head) && s.version >= wire.VersionRetainedSuccessors {
+		s.retained.markForgottenSuccessor(retained, head.Epoch)
+	}
+}
+
+func (s *retainedSet) markForgottenSuccessor(message *retainedEntry, epoch uint64) {
+	message.hasForgottenSuccessor, s.forgottenEpoch = true, max(s.forgottenEpoch, epoch)
+}
+
+// mayHaveForgottenSuccessor reports whether a message may have followed after in an epoch whose record is gone.
+// The result is exact while after is the position of the retained message.
+func (s *Shard) mayHaveForgottenSuccessor(name []byte, after wire.Position) bool {
+	if _, retained := s.retained.find(name); retained != nil && retained.Position == after {
+		return retained.hasForgottenSuccessor
+	}
+	// Sequence 0 is the position of a gap.
+	info, _ := s.Lookup(name)
+	return after.Sequence > 0 && after.Epoch != info.Head.Epoch && after.Epoch <= s.retained.forgottenEpoch
+}
+
+var forgottenEpochSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint64(buffer, s.retained.forgottenEpoch) },
+	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
+		s.retained.forgottenEpoch = r.ReadUint64()
+		return 0, nil
+	},
+	findEntry: func(*Shard, int) int { return -1 },
 }
 
 // readSuccessors adds all of a topic's messages that follow after, or leaves no remainingBytes. It returns false if one is missing.
@@ -73,6 +103,9 @@ func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
 	if s.mayHaveLostSuccessor(name, after) {
 		after = wire.Position{Epoch: wire.MakeEpoch(s.config.Generation, 0)}
 		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapLost))
+	} else if s.mayHaveForgottenSuccessor(name, after) {
+		after = wire.Position{Epoch: after.Epoch + 1}
+		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapExpired))
 	}
 	_, record := s.topics.find(name)
 	if record == nil || !after.Before(s.getHead(record)) {

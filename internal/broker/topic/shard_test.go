@@ -39,7 +39,8 @@ func newFixture(t testing.TB, config topic.Config) *fixture {
 
 func newFixtureOfVersion(t testing.TB, config topic.Config, version int) *fixture {
 	f := &fixture{t: t, pool: retention.NewPool(false)}
-	config.Generation, config.Retention, config.Pool, config.Observer = testGeneration, cmp.Or(config.Retention, testRetention), f.pool, f
+	config.Generation, config.Retention = cmp.Or(config.Generation, testGeneration), cmp.Or(config.Retention, testRetention)
+	config.Pool, config.Observer = f.pool, f
 	f.Shard = topic.New(config)
 	f.Apply(0, wire.AppendVersionCommand(nil, version))
 	return f

@@ -25,7 +25,7 @@ type snapshotSection struct {
 // digestSnapshotSections is the format from wire.VersionStateDigest on.
 var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{
 	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection, overflowPinSnapshotSection,
-	deletionMarkSnapshotSection,
+	deletionMarkSnapshotSection, forgottenEpochSnapshotSection,
 })
 
 // snapshotSections is the format of wire.VersionConsumerFilters.
@@ -182,7 +182,7 @@ func (s *Shard) appendRetained(buffer []byte, index int) []byte {
 	entry := s.retained.messages[index]
 	buffer = appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
 	if s.version >= wire.VersionRetainedSuccessors {
-		buffer = wire.AppendBool(buffer, entry.wasInheritedAsHead)
+		buffer = wire.AppendBool(wire.AppendBool(buffer, entry.wasInheritedAsHead), entry.hasForgottenSuccessor)
 	}
 	return buffer
 }

@@ -37,9 +37,9 @@ type retainedRead struct {
 	// pageEnd is the afterTopic of the next page.
 	pageEnd    []byte
 	isLastPage bool
-	// hasReportedGap is set by the first missing successor, whose notice covers the shard.
-	hasReportedGap bool
-	preview        archivePreview
+	// reportedGap is the reason of the last notice of missing successors, which covers the shard.
+	reportedGap wire.GapReason
+	preview     archivePreview
 }
 
 // startRetained holds every shard whose pages have not ended. It reads the first pages at once if they may choose the cursors.
@@ -172,11 +172,16 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 		if isAccepted {
 			statistics.DeliveryCount++
 		}
-	case read.hasReportedGap:
+	case read.reportedGap == reason || read.reportedGap > wire.GapExpired:
+		// A notice of expired successors does not cover a loss, which can include a retained message.
 		return true
 	default:
-		isAccepted = s.sink.HandleFilterProgress(wire.FilterProgress{Kind: wire.ProgressGap, Gap: reason, Spans: wire.Spans(nil).Add(span)})
-		if read.hasReportedGap = isAccepted; isAccepted {
+		notice := wire.FilterProgress{Kind: wire.ProgressGap, Gap: reason, Spans: wire.Spans(nil).Add(span)}
+		if reason == wire.GapExpired {
+			notice.Kind = wire.ProgressExpiredSuccessors
+		}
+		if isAccepted = s.sink.HandleFilterProgress(notice); isAccepted {
+			read.reportedGap = reason
 			statistics.GapCount++
 		}
 	}

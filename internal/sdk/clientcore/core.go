@@ -92,6 +92,8 @@ const (
 type Event struct {
 	Kind   EventKind
 	Reason wire.GapReason
+	// IsBeforeSubscribe marks the EventGap of a wire.ProgressExpiredSuccessors.
+	IsBeforeSubscribe bool
 	// Context is the value given with the publish or the subscription.
 	Context  any
 	Position wire.Position

@@ -126,8 +126,8 @@ func (c *Core) handleFilterProgress(now time.Duration, s *Subscription, frame *w
 	case frame.Kind == wire.ProgressRetainedShardEnd:
 		s.filter.retained.FinishShards(frame.Spans)
 		return
-	case frame.Kind == wire.ProgressGap:
-		event.Kind, event.Reason = EventGap, frame.Gap
+	case frame.Kind == wire.ProgressGap || frame.Kind == wire.ProgressExpiredSuccessors:
+		event.Kind, event.Reason, event.IsBeforeSubscribe = EventGap, frame.Gap, frame.Kind == wire.ProgressExpiredSuccessors
 	case frame.Kind == wire.ProgressConfirmation && !s.isConfirmed:
 		event.Kind = EventSubscribed
 		s.filter.recordConfirmation(now, frame.Spans)

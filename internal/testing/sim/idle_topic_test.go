@@ -22,7 +22,9 @@ func TestExpiredSuccessorOfAnIdleTopicIsAGap(t *testing.T) {
 		if received := c.sequences["state/1"]; !slices.Equal(received, []uint64{1}) || c.markerCount != 1 {
 			s.abortf("received the sequences %v and %d markers, expected 1, and one marker", received, c.markerCount)
 		}
-		knownbug.Expect(t, "SDK-8b", len(c.sequences[""]) == 0, "%d notices for the expired successor", len(c.sequences[""]))
+		if len(c.sequences[""]) != 1 || c.successorNoticeCount != 1 {
+			s.abortf("received %d notices, %d of them for expired successors, expected one such notice", len(c.sequences[""]), c.successorNoticeCount)
+		}
 	})
 }
 

@@ -21,6 +21,8 @@ type stateClient struct {
 	// sequences has each topic's messages, and under "" a 0 for each gap notice.
 	sequences   map[string][]uint64
 	markerCount int
+	// successorNoticeCount is the number of notices with IsBeforeSubscribe.
+	successorNoticeCount int
 }
 
 func (s *Simulation) addStateClient(pauseDuration time.Duration) *stateClient {
@@ -49,6 +51,9 @@ func (c *stateClient) handleStateEvent(event clientcore.Event) {
 	switch event.Kind {
 	case clientcore.EventMessage, clientcore.EventGap:
 		c.sequences[string(event.Topic)] = append(c.sequences[string(event.Topic)], event.Position.Sequence)
+		if event.IsBeforeSubscribe {
+			c.successorNoticeCount++
+		}
 		if !c.isPaused {
 			c.isPaused = true
 			c.sim.world.Schedule(0, func() { c.setPaused(true) })
