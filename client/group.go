@@ -138,9 +138,7 @@ func (m *GroupMember) join(ctx context.Context, name string, options []GroupOpti
 	select {
 	case <-m.available:
 	case <-ctx.Done():
-		c.mutex.Lock()
-		c.core.LeaveGroup(m.state, false)
-		c.pollAndUnlock()
+		m.leaveGroup()
 		return context.Cause(ctx)
 	}
 	c.mutex.Lock()
@@ -173,12 +171,18 @@ func (m *GroupMember) signalAvailability() {
 // Close leaves the group without waiting for a running handler, whose message is then delivered again. To
 // avoid that, end the context of Consume instead. The error is always nil.
 func (m *GroupMember) Close() error {
-	m.conn.mutex.Lock()
-	m.conn.core.LeaveGroup(m.state, false)
-	m.conn.pollAndUnlock()
+	m.leaveGroup()
 	select {
 	case <-m.ended:
 	case <-time.After(leaveTimeout):
+		// This ends a member that still waits for a gateway to which it can report its last calls.
+		m.leaveGroup()
 	}
 	return nil
+}
+
+func (m *GroupMember) leaveGroup() {
+	m.conn.mutex.Lock()
+	m.conn.core.LeaveGroup(m.state, false)
+	m.conn.pollAndUnlock()
 }

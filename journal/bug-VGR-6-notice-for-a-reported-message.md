@@ -1,11 +1,12 @@
 # VGR-6: a message that is removed during an interrupted call gives a false gap notice
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestLateAcknowledgmentCoversARemovedMessage` in `internal/gateway/group`
-- **Known issue:** If a group's call outlasts its gateway's `--shutdown-timeout`, and one of its messages expires or is purged meanwhile, the group gets a gap notice for that handled message.
+- **Change:** A group gets no gap notice for a message that expired or was purged during a call that outlasted its gateway and was then reported. It costs one hash per delivery.
 
 The rest of [K18](bug-K18-drain-timeout-repeats-call.md), found by an independent model tester. The call's 20 other messages were repeated too.
 
-**Fixed part.** The notice discarded the late acknowledgment. The holder now keeps it, and passes the messages that are queued behind the notice. The test asserts that, and failed before.
+**Cause.** The next holder compared the report with the messages that it read, and a removed one cannot be read. The notice also discarded the report.
 
-**What remains.** A gap names a range of cursors, and a late acknowledgment names messages. To compare them, the lease would need the cursor after each delivery of the call. That was not tried.
+**Fix.** The stopping gateway stores the cursor after the call and the sum of its digests. If the report has that sum, the holder moves to that cursor without a read. The SDK returns its other deliveries at the drain's recall, so its report has it.
+Any other report is still compared message by message, and outlasts a notice. A count instead of the sum would let the report of an earlier call skip messages (`TestLateAcknowledgmentOfAnEarlierCallPassesNoMessage`).

@@ -11,7 +11,14 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
-func TestCallThatOutlastsItsGatewayIsNotRepeated(t *testing.T) {
+func TestCallThatOutlastsItsGatewayIsNotRepeated(t *testing.T) { testCallThatOutlastsItsGateway(t, 2) }
+
+func TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated(t *testing.T) {
+	testCallThatOutlastsItsGateway(t, 1)
+}
+
+// testCallThatOutlastsItsGateway handles two messages with members that leave after messageLimit.
+func testCallThatOutlastsItsGateway(t *testing.T, messageLimit int64) {
 	t.Parallel()
 	options := devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: 8, NodeArguments: []string{"--shutdown-timeout", "3s"}}
 	f := &groupFixture{cluster: devclustertest.Start(t, options)}
@@ -22,7 +29,7 @@ func TestCallThatOutlastsItsGatewayIsNotRepeated(t *testing.T) {
 	f.publish(ctx, t, "job/1", "slow", "next")
 	gateway := f.cluster.FindNodes(devcluster.RoleEgress)[0]
 	var payloads []string
-	err := f.join(ctx, t, "job/+", client.WithMessageLimit(2)).Consume(ctx, func(message client.GroupMessage, _ *client.GapError) error {
+	handleMessage := func(message client.GroupMessage, _ *client.GapError) error {
 		if payloads = append(payloads, string(message.Payload)); len(payloads) > 1 {
 			return nil
 		}
@@ -30,7 +37,11 @@ func TestCallThatOutlastsItsGatewayIsNotRepeated(t *testing.T) {
 			return err
 		}
 		return gateway.Start()
-	})
+	}
+	var err error
+	for len(payloads) < 2 && err == nil && ctx.Err() == nil {
+		err = f.join(ctx, t, "job/+", client.WithMessageLimit(messageLimit)).Consume(ctx, handleMessage)
+	}
 	if expected := []string{"slow", "next"}; err != nil || !slices.Equal(payloads, expected) {
 		t.Errorf("the calls were %q and Consume returned %v, expected %q and nil", payloads, err, expected)
 	}

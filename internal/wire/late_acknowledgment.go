@@ -9,9 +9,15 @@ import (
 // MessageDigestBytes is the size of one element of GroupLateAcknowledgment.Digests.
 const MessageDigestBytes = 8
 
-// AppendMessageDigest appends the hash that identifies a message within its shard.
+// ComputeMessageDigest returns the hash that identifies a message within its shard.
+func ComputeMessageDigest(topic []byte, position Position) uint64 {
+	// The input of a usual topic stays on the stack.
+	return xxhash.Sum64(append(AppendPosition(make([]byte, 0, 128), position), topic...))
+}
+
+// AppendMessageDigest appends the result of ComputeMessageDigest.
 func AppendMessageDigest(buffer, topic []byte, position Position) []byte {
-	return AppendUint64(buffer, xxhash.Sum64(append(AppendPosition(nil, position), topic...)))
+	return AppendUint64(buffer, ComputeMessageDigest(topic, position))
 }
 
 // GroupLateAcknowledgment reports the messages of one shard in a call that has succeeded after the end of its join.

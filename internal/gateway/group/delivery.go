@@ -44,6 +44,8 @@ type delivery struct {
 	end       wire.ShardCursor
 	unixMicro int64
 	sentAt    time.Duration
+	// digest is the message's wire.ComputeMessageDigest.
+	digest uint64
 	// nextSequence is the lease's next delivery.
 	nextSequence uint64
 	contentBytes int32
@@ -160,7 +162,7 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	m, message := l.member, &l.member.tier.message
 	*message = wire.GroupMessage{Shard: l.shard, Token: l.token, Attempt: 1, Position: next.position, Topic: topic, Content: content}
 	record := delivery{lease: l, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
-	record.isSerialRetry = l.isSerialRetry()
+	record.isSerialRetry, record.digest = l.isSerialRetry(), wire.ComputeMessageDigest(topic, next.position)
 	if l.isRetry(next.end) {
 		record.evidence = l.assessAttempt()
 		message.Attempt += l.failure.count
@@ -282,7 +284,7 @@ func (l *lease) applyResult(oldest *delivery) {
 			l.increaseBackoff()
 		} else {
 			l.setDelay(oldest.report.delay)
-			l.failure.interruptedToken = l.token
+			l.failure.interrupted = l.describeInterruptedCall(oldest)
 		}
 	case deliveryReturned, deliveryPending:
 	}

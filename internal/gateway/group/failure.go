@@ -90,8 +90,8 @@ type failure struct {
 	// startUnixMicro tells this series of failures from one of the same message before a seek or a deletion. A gateway
 	// of the previous release resets it to 0.
 	startUnixMicro int64
-	// interruptedToken, unless it is zero, is the fencing token of the call for which delay waits (late_acknowledgment.go).
-	interruptedToken wire.Position
+	// interrupted, unless its token is zero, is the call for which delay waits (late_acknowledgment.go).
+	interrupted interruptedCall
 }
 
 func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
@@ -234,7 +234,7 @@ func (f *failure) addSimilarFailure(failed *delivery) uint16 {
 func (l *lease) increaseBackoff() { l.setDelay(min(max(2*l.failure.delay, minBackoff), maxBackoff)) }
 
 func (l *lease) setDelay(delay time.Duration) {
-	l.failure.delay, l.failure.interruptedToken = delay, wire.Position{}
+	l.failure.delay, l.failure.interrupted = delay, interruptedCall{}
 	l.failure.lastUnixMicro = l.member.tier.config.Clock.UnixMicro
 	l.scheduleCommit()
 }

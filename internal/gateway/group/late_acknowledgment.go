@@ -14,8 +14,10 @@ import (
 const (
 	lateRecordPrefix = "group/late/"
 	latePollInterval = 500 * time.Millisecond
-	// lateRecordLifetime outlasts the delay.
-	lateRecordLifetime = 2 * maxInterruptionDelay
+	// minLateRecordLifetime outlasts the delay. A record also lasts as long as its messages, for a group without members.
+	minLateRecordLifetime = 2 * maxInterruptionDelay
+	// interruptionWriteTimeout is how long a report waits for the stopping gateway to store the call.
+	interruptionWriteTimeout = time.Second
 	// lateReportOverheadBytes estimates the memory of a report's proposals besides its digests.
 	lateReportOverheadBytes = 512
 )
@@ -33,6 +35,34 @@ type lateRecord struct {
 	digests []byte
 }
 
+// interruptedCall describes the deliveries of one lease that had no result when their gateway stopped.
+type interruptedCall struct {
+	token wire.Position
+	// end is the cursor after them, or zero if that is unknown. digestSum is the sum of their digests.
+	end       wire.ShardCursor
+	digestSum uint64
+}
+
+// describeInterruptedCall covers first, which follows the cursor, and the pending deliveries directly after it.
+func (l *lease) describeInterruptedCall(first *delivery) interruptedCall {
+	call := interruptedCall{token: l.token, end: first.end, digestSum: first.digest}
+	for last, count := first, int32(0); count < l.inFlightCount; count++ {
+		if last = l.member.getDelivery(last.nextSequence); last.state != deliveryPending {
+			break
+		}
+		call.end, call.digestSum = last.end, call.digestSum+last.digest
+	}
+	return call
+}
+
+func sumDigests(digests []byte) (sum uint64) {
+	r := wire.NewReader(digests)
+	for range len(digests) / wire.MessageDigestBytes {
+		sum += r.ReadUint64()
+	}
+	return sum
+}
+
 func (m *Member) makeLateKey() []byte { return []byte(lateRecordPrefix + m.group.id) }
 
 // HandleLateAcknowledgment stores report if the lease of its shard waits for that call. It does not retain report.
@@ -45,18 +75,36 @@ func (m *Member) HandleLateAcknowledgment(report *wire.GroupLateAcknowledgment) 
 		return
 	}
 	m.lateReportBytes += reportBytes
+	lifetime := max(minLateRecordLifetime, m.tier.config.Routes.GetCluster().Retention)
 	write := wire.RecordCommand{
-		Operation: wire.RecordPut, Key: m.makeLateKey(), TimeToLiveMillis: uint64(lateRecordLifetime.Milliseconds()),
+		Operation: wire.RecordPut, Key: m.makeLateKey(), TimeToLiveMillis: uint64(lifetime.Milliseconds()),
 		Value: append(wire.AppendPosition(nil, token), report.Digests...),
 	}
 	setOwner(&write, m.request.Principal)
-	finish := func(result) { m.lateReportBytes -= reportBytes }
-	m.tier.propose(shard, buildRead(wire.RecordGet, m.group.leaseKey), &m.isRemoved, func(stored result) {
-		if f := decodeLease(stored.value).failure; f != nil && f.interruptedToken == token {
+	finish := func(result) {
+		m.lateReportBytes -= reportBytes
+		m.removeIfReleased()
+	}
+	m.checkInterruption(shard, token, m.tier.getTime()+interruptionWriteTimeout, func(isInterrupted bool) {
+		if isInterrupted {
 			m.tier.propose(shard, write.Append(nil), &m.isRemoved, finish)
 		} else {
-			finish(stored)
+			finish(result{})
 		}
+	})
+}
+
+// checkInterruption passes whether the lease of shard waits for the call with token. Until deadline, it waits for the
+// release by a holder that is no longer a member, since the worker's next join can overtake that write.
+func (m *Member) checkInterruption(shard wire.ShardID, token wire.Position, deadline time.Duration, done func(isInterrupted bool)) {
+	m.tier.propose(shard, buildRead(wire.RecordGet, m.group.leaseKey), &m.isRemoved, func(stored result) {
+		record := decodeLease(stored.value)
+		isInterrupted := record.failure != nil && record.failure.interrupted.token == token
+		if isInterrupted || record.holder == 0 || m.group.record.hasMember(record.holder) || m.tier.getTime() >= deadline {
+			done(isInterrupted)
+			return
+		}
+		m.tier.schedule(takeoverDelay, func() { m.checkInterruption(shard, token, deadline, done) })
 	})
 }
 
@@ -67,7 +115,7 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 		if !waiting.isValid() {
 			return
 		}
-		digests, isAcknowledged := bytes.CutPrefix(stored.value, wire.AppendPosition(nil, l.failure.interruptedToken))
+		digests, isAcknowledged := bytes.CutPrefix(stored.value, wire.AppendPosition(nil, l.failure.interrupted.token))
 		if remaining := deadline - m.tier.getTime(); !isAcknowledged && remaining > 0 {
 			m.tier.schedule(min(remaining, latePollInterval), func() {
 				if waiting.isValid() {
@@ -77,13 +125,24 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 			return
 		}
 		if isAcknowledged {
-			if m.lateRecords == nil {
-				m.lateRecords = make(map[wire.ShardID]lateRecord)
-			}
-			m.lateRecords[l.shard] = lateRecord{l.failure.interruptedToken, digests}
+			l.acceptLateRecord(digests)
 		}
 		done()
 	})
+}
+
+// acceptLateRecord passes a completely reported call without a read, which would give a gap for a message that has been
+// removed since. Other digests wait for their messages.
+func (l *lease) acceptLateRecord(digests []byte) {
+	m, call := l.member, l.failure.interrupted
+	if !l.isCursorHeld && call.end.Compare(l.cursor) > 0 && call.digestSum == sumDigests(digests) {
+		l.passEntry(call.end)
+		return
+	}
+	if m.lateRecords == nil {
+		m.lateRecords = make(map[wire.ShardID]lateRecord)
+	}
+	m.lateRecords[l.shard] = lateRecord{call.token, digests}
 }
 
 // takeLateDigest reports whether a message is in the rest of the late record. The first one that is not ends the record.
@@ -127,7 +186,7 @@ func (l *lease) passAcknowledgedEntries() {
 // dropLateRecord leaves the token of an unfinished record to the next holder, since the first passed message has cleared it.
 func (l *lease) dropLateRecord() {
 	if late := l.member.lateRecords[l.shard]; len(late.digests) > 0 {
-		l.ensureFailure(l.cursor).interruptedToken = late.token
+		l.ensureFailure(l.cursor).interrupted.token = late.token
 	}
 	delete(l.member.lateRecords, l.shard)
 }

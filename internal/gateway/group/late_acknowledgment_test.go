@@ -92,3 +92,71 @@ func TestLateAcknowledgmentOutlastsAHandover(t *testing.T) {
 		})
 	}
 }
+
+func (w *worker) reportLateBatch(batch []receivedMessage) {
+	report := wire.GroupLateAcknowledgment{Shard: batch[0].Shard, Token: batch[0].Token}
+	for _, message := range batch {
+		report.Digests = wire.AppendMessageDigest(report.Digests, message.Topic, message.Position)
+	}
+	w.runOnGateway(func() { w.member.HandleLateAcknowledgment(&report) })
+}
+
+func TestLateAcknowledgmentCoversARemovedMessage(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained := h.startWorker()
+	h.publishAmongPurgedMessages(0, "a", "b")
+	batch, successor := drained.expectBatch("#1 a#1 #1 b#1"), interruptBatch(drained)
+	h.publish(0, "next")
+	successor.isValid = func(string) bool { return true }
+	successor.reportLateBatch(batch)
+	h.runFor(2 * time.Second)
+	successor.expectBatch("next#1")
+}
+
+func TestLateAcknowledgmentOfAnEarlierCallPassesNoMessage(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained := h.startWorker()
+	h.publish(0, "a", "b", "c", "d")
+	earlierCall := drained.expectBatch("a#1 b#1 c#1 d#1")[:2]
+	drained.finishBatch(wire.GroupAcknowledged, earlierCall...)
+	successor := interruptBatch(drained)
+	successor.reportLateBatch(earlierCall)
+	h.runFor(time.Second)
+	successor.expectBatch("c#1 d#1")
+}
+
+func TestLateAcknowledgmentWaitsForTheStoppingGatewaysWrite(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained, other := h.startWorker(), h.addGateway()
+	client := h.lastID << 32
+	drained.mayFail = true
+	h.publish(0, "slow")
+	batch, successor := drained.expectBatch("slow#1"), &worker{harness: other}
+	h.process.Pause()
+	other.runOnGateway(func() {
+		successor.member, _ = other.gateway.Groups.Join(successor, group.JoinRequest{
+			Filter: "job/+", Name: "work", Client: client, Timeout: time.Minute, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		})
+	})
+	successor.reportLateBatch(batch)
+	h.process.Resume()
+	h.runOnGateway(h.gateway.Groups.InterruptMembers)
+	h.publish(0, "next")
+	h.runFor(time.Second)
+	successor.expectBatch("next#1")
+}
+
+func TestLateAcknowledgmentOutlastsItsMember(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	drained := h.startWorker()
+	h.publish(0, "slow")
+	batch, successor := drained.expectBatch("slow#1"), interruptBatch(drained)
+	successor.runOnGateway(func() {
+		digests := wire.AppendMessageDigest(nil, batch[0].Topic, batch[0].Position)
+		successor.member.HandleLateAcknowledgment(&wire.GroupLateAcknowledgment{Token: batch[0].Token, Digests: digests})
+		successor.member.Close(group.Left, nil)
+	})
+	h.publish(0, "next")
+	h.runFor(5 * time.Minute)
+	h.startWorker().expectBatch("next#1")
+}

@@ -112,7 +112,7 @@ func (l *lease) startAfterDelay() {
 			l.activate()
 		}
 	}
-	if t := l.member.tier; l.failure != nil && !l.failure.interruptedToken.IsZero() {
+	if t := l.member.tier; l.failure != nil && !l.failure.interrupted.token.IsZero() {
 		l.waitForInterruptedCall(t.getTime()+l.computeRemainingDelay(), start)
 	} else {
 		t.schedule(l.computeRemainingDelay(), start)

@@ -55,8 +55,8 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.crashCount), f.reportedCount)
 	buffer = wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
 	buffer = wire.AppendUint64(buffer, uint64(f.startUnixMicro))
-	if !f.interruptedToken.IsZero() {
-		buffer = wire.AppendPosition(buffer, f.interruptedToken)
+	if call := f.interrupted; !call.token.IsZero() {
+		buffer = wire.AppendUint64(wire.AppendPosition(wire.AppendPosition(buffer, call.token), call.end.ConvertToPosition()), call.digestSum)
 	}
 	return buffer
 }
@@ -82,7 +82,8 @@ func decodeLease(value []byte) leaseRecord {
 	record.isOffered = r.ReadBool()
 	f.crashCount, f.reportedCount = r.ReadUint16(), r.ReadUint16()
 	f.failedEnd, f.hasBorrowerFailed = wire.ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
-	f.startUnixMicro, f.interruptedToken = int64(r.ReadUint64()), r.ReadPosition()
+	f.startUnixMicro = int64(r.ReadUint64())
+	f.interrupted = interruptedCall{token: r.ReadPosition(), end: wire.ConvertToShardCursor(r.ReadPosition()), digestSum: r.ReadUint64()}
 	record.failure = new(f)
 	return record
 }

@@ -306,7 +306,7 @@ func (m *Member) addLease(shard wire.ShardID) *lease {
 }
 
 func (m *Member) removeIfReleased() {
-	if m.isLeaving() && m.leaseCount == 0 {
+	if m.isLeaving() && m.leaseCount == 0 && m.lateReportBytes == 0 {
 		m.remove()
 	}
 }

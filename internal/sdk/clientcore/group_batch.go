@@ -36,6 +36,7 @@ type groupJoin struct {
 	// are returned until the next recall, since they would overtake a failed one.
 	runningKeys, failedKeys map[int32]bool
 	startedSequence         uint64
+	recallCount             int
 	// unsent is a result that later ones may extend, or has no Outcome. Its first call started at unsentSince.
 	unsent         wire.GroupResult
 	unsentSince    time.Duration
@@ -49,6 +50,8 @@ type GroupBatch struct {
 	Messages  []wire.GroupMessage
 	join      *groupJoin
 	startedAt time.Duration
+	// recallCount is that of join at startedAt.
+	recallCount int
 	// noticeClusterID is set, instead of join, in the notice that the cluster has been replaced by that one.
 	noticeClusterID uint64
 }
@@ -70,6 +73,8 @@ func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 			return err
 		}
 	}
+	// A gateway that delivers has not begun to stop, so it has time to take the earlier acknowledgments.
+	s.group.late = lateAcknowledgments{}
 	j, key := s.group.join, getOrderKey(&frame)
 	if j.failedKeys[key] {
 		c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, frame.Sequence)
@@ -94,6 +99,7 @@ func (c *Core) handleGroupRecall(s *Subscription, body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
+	s.group.join.recallCount++
 	recalledKeys := make(map[int32]bool)
 	for shard := range frame.Shards.All {
 		recalledKeys[int32(shard)] = true
@@ -126,7 +132,7 @@ func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch
 	if g.needsClusterNotice {
 		return c.takeClusterNotice(s, batch)
 	}
-	*batch = GroupBatch{Messages: batch.Messages[:0], join: j, startedAt: now}
+	*batch = GroupBatch{Messages: batch.Messages[:0], join: j, startedAt: now, recallCount: j.recallCount}
 	j.fillBatch(batch, maxCount)
 	if len(batch.Messages) == 0 {
 		return false
@@ -190,7 +196,7 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 	}
 	if !c.IsBatchCurrent(s, batch) {
 		if outcome == wire.GroupAcknowledged {
-			g.addLateAcknowledgments(batch)
+			g.late.addBatch(batch)
 		}
 		c.SetPaused(s, g.runningCount > 0)
 		return true
@@ -209,23 +215,12 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 	return true
 }
 
-func (g *groupState) addLateAcknowledgments(batch *GroupBatch) {
-	indexByShard := make(map[wire.ShardID]int)
-	for _, message := range batch.Messages {
-		if message.Gap != wire.GapNone {
-			continue
-		}
-		if _, found := indexByShard[message.Shard]; !found {
-			indexByShard[message.Shard] = len(g.lateAcknowledgments)
-			g.lateAcknowledgments = append(g.lateAcknowledgments, wire.GroupLateAcknowledgment{Shard: message.Shard, Token: message.Token})
-		}
-		report := &g.lateAcknowledgments[indexByShard[message.Shard]]
-		report.Digests = wire.AppendMessageDigest(report.Digests, message.Topic, message.Position)
-	}
-}
-
 func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *GroupBatch) (hasOutput bool) {
 	j, isRepetition := batch.join, false
+	if batch.recallCount != j.recallCount {
+		// The recall may be from a stopping gateway, which can end the member before this acknowledgment arrives.
+		s.group.late.addBatch(batch)
+	}
 	if j.unsent.Outcome == 0 || batch.startedAt < j.unsentSince {
 		j.unsentSince = batch.startedAt
 	}

@@ -21,8 +21,9 @@ type groupState struct {
 	// clusterID is that of the last join. needsClusterNotice lasts from a change of it until the handler has had the notice.
 	clusterID          uint64
 	needsClusterNotice bool
-	// lateAcknowledgments wait for the next join. They come from the batches that were running when the last one ended.
-	lateAcknowledgments []wire.GroupLateAcknowledgment
+	late               lateAcknowledgments
+	// leavesAfterJoin means that the member joins only to send late.
+	leavesAfterJoin bool
 }
 
 func newGroupJoin() *groupJoin {
@@ -81,9 +82,13 @@ func (c *Core) DrainMember(s *Subscription) {
 
 // LeaveGroup ends a member with an EventSubscriptionEnded, once its acknowledgments are committed or its
 // connection has ended. hasFailed counts a failed attempt for its unacknowledged messages.
+//
+// A member that its gateway has ended during a successful call first joins again to report it. A second call ends that wait.
 func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
 	switch {
 	case s.id == 0 || s.group.isLeaving:
+	case s.group.mustJoinBeforeLeave():
+		s.group.leavesAfterJoin = true
 	case !s.isSent:
 		c.endSubscription(s, nil)
 	default:
@@ -98,9 +103,10 @@ func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
 func (c *Core) resetMember(s *Subscription) {
 	switch g := s.group; {
 	case g == nil:
-	case g.isLeaving:
+	case g.isLeaving && !g.mustJoinBeforeLeave():
 		c.endSubscription(s, nil)
 	default:
+		g.isLeaving, g.leavesAfterJoin = false, g.leavesAfterJoin || g.isLeaving
 		g.join = newGroupJoin()
 		s.isPaused = g.runningCount > 0
 	}
@@ -130,12 +136,15 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 	s.group.join.acceptsResults, s.group.join.acceptsDrain = frame.AcceptsResults, frame.AcceptsDrain
 	c.sendCredit(s)
 	if frame.AcceptsLateAcknowledgments {
-		for _, report := range s.group.lateAcknowledgments {
+		for _, report := range s.group.late.reports {
 			report.ID = s.id
 			c.egress.control = report.Append(c.egress.control)
 		}
 	}
-	s.group.lateAcknowledgments = nil
+	s.group.late = lateAcknowledgments{}
+	if s.group.leavesAfterJoin {
+		c.LeaveGroup(s, false)
+	}
 	if !s.isConfirmed {
 		s.isConfirmed = true
 		c.config.HandleEvent(Event{Kind: EventSubscribed, Context: s.context})
