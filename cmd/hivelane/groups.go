@@ -104,9 +104,24 @@ func buildConsumerRows(consumers []admin.Consumer, members []group.MemberInfo, s
 	return rows
 }
 
+// buildConsumerLine has null for the figures that the table shows as "?".
+func buildConsumerLine(row consumerRow) any {
+	row.CursorShards = admin.ShardProgression{}
+	if row.Filter != "" {
+		return row
+	}
+	return struct {
+		consumerRow
+		PendingCount    any `json:"pending_count"`
+		LagMillis       any `json:"lag_ms"`
+		WindowRatio     any `json:"window_ratio"`
+		DeadLetterCount any `json:"dead_letter_count"`
+	}{consumerRow: row}
+}
+
 func printConsumerLines(output io.Writer, rows []*consumerRow) (err error) {
 	for _, row := range rows {
-		err = cmp.Or(err, printJSON(output, row))
+		err = cmp.Or(err, printJSON(output, buildConsumerLine(*row)))
 		for _, member := range row.members {
 			err = cmp.Or(err, printJSON(output, member))
 		}

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -23,6 +24,7 @@ func (b *Broker) handlePropose(peer link.Session, body []byte) error {
 	if isAnsweredLocally(propose.Cookie) {
 		b.noteLocalProposal(&propose)
 	}
+	b.addLinkAge(&propose, peer.GetMaxFrameAge())
 	// A broker repeats its touch when the leader changes, so only ingress needs a proxy or a refusal.
 	status, detail := b.appendProposal(peer.GetInfo().ID, &propose, kind)
 	if status == wire.StatusNotLeader && !kind.IsTouch() {
@@ -43,6 +45,13 @@ func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
 		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
 	}
 	return kind, nil
+}
+
+// addLinkAge completes the retry age, by which a re-created shard tells whether a first attempt preceded it.
+func (b *Broker) addLinkAge(propose *wire.Propose, age time.Duration) {
+	if s := b.findShard(propose.Shard, propose.Generation); s != nil && s.state.IsRecreated() && s.group.IsLeader() {
+		propose.Command = wire.AddRetryAge(propose.Command, age)
+	}
 }
 
 // appendProposal may explain a refusal in detail, which is valid until the next one.

@@ -94,6 +94,7 @@ func (b *Broker) handleProxiedPropose(proxy link.Session, body []byte) error {
 	}
 	status, detail := wire.StatusTooOld, []byte(nil)
 	if proxied.Age <= wire.MaxLinkAge-proxy.GetMaxFrameAge() {
+		b.addLinkAge(&proxied.Propose, proxied.Age+proxy.GetMaxFrameAge())
 		status, detail = b.appendProposal(proxied.Origin, &proxied.Propose, kind)
 	}
 	if status != wire.StatusAcknowledged {

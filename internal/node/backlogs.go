@@ -40,7 +40,7 @@ func newBacklogMeasurement(consumer *admin.Consumer, queries *filter.Trie[*topic
 }
 
 // startShard reads the cursors in state, for a measurement of the messages of generation, which may be an archived one.
-func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Generation) {
+func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, generation wire.Generation) {
 	convertToOffset := func(cursor wire.ShardCursor) uint64 {
 		switch {
 		case cursor.Generation < generation:
@@ -52,8 +52,11 @@ func (m *backlogMeasurement) startShard(state *topic.Shard, generation wire.Gene
 	}
 	value := state.GetRecordValue(m.cursorKey)
 	if m.consumer.Type == admin.ConsumerCheckpoint {
-		// A shard without a cursor belongs to a partition that the checkpoint's subscribers do not read.
-		m.pending = topic.BacklogQuery{Offset: math.MaxUint64}
+		// A shard without a cursor has lost it, or belongs to a partition that the checkpoint's subscribers do not read.
+		m.pending = topic.BacklogQuery{}
+		if !state.IsRecreated() || !m.consumer.CursorShards.Contains(id) {
+			m.pending.Offset = math.MaxUint64
+		}
 		for span := range wire.Spans(value).All() {
 			m.pending.Offset = convertToOffset(span.GetEnd())
 		}
@@ -86,11 +89,11 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 		measurements = append(measurements, newBacklogMeasurement(&request.Consumers[index], &queries))
 	}
 	nextSlot := 0
-	measureStep := func(state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {
+	measureStep := func(id wire.ShardID, state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {
 		if isFirst {
 			nextSlot = 0
 			for _, m := range measurements {
-				m.startShard(current, generation)
+				m.startShard(id, current, generation)
 			}
 		}
 		nextSlot = state.MeasureBacklogs(&queries, nextSlot)
@@ -102,8 +105,8 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 		}
 		return true
 	}
-	shardCount, err := n.readLedShards(ctx, func(state *topic.Shard, generation wire.Generation, isFirst bool) bool {
-		return measureStep(state, state, generation, isFirst)
+	shardCount, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, generation wire.Generation, isFirst bool) bool {
+		return measureStep(id, state, state, generation, isFirst)
 	})
 	if err == nil && len(measurements) > 0 {
 		err = n.readArchives(ctx, measureStep)

@@ -37,9 +37,42 @@ func TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters(t *testi
 
 	var queries filter.Trie[*topic.BacklogQuery]
 	measurement := newBacklogMeasurement(&consumer, &queries)
-	measurement.startShard(state, 1)
+	measurement.startShard(0, state, 1)
 	state.MeasureBacklogs(&queries, 0)
 	if count := measurement.pending.MessageCount; count != 1 {
 		t.Errorf("%d messages are pending, expected only the job after the cursor", count)
+	}
+}
+
+func TestCheckpointBacklogIncludesALostShardOfItsPartition(t *testing.T) {
+	const lostShard = 5
+	for _, test := range []struct {
+		isRecreated   bool
+		cursorShards  []wire.ShardID
+		expectedCount uint64
+	}{
+		{true, []wire.ShardID{7, 0, 4}, 1},
+		{true, []wire.ShardID{9, 1, 13}, 1},
+		{true, []wire.ShardID{10, 2, 6}, 0},
+		{true, []wire.ShardID{4}, 0},
+		{true, nil, 0},
+		{false, []wire.ShardID{7, 0, 4}, 0},
+	} {
+		state := topic.New(topic.Config{Generation: 2, Recreated: test.isRecreated, Retention: time.Minute, Pool: retention.NewPool(false)})
+		state.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
+		state.Apply(0, (&wire.PublishCommand{PublishHeader: wire.PublishHeader{Counter: 1}, Topic: []byte("job"), Content: new(wire.Content).Append(nil)}).Append(nil))
+		byKey := make(map[string]admin.Consumer)
+		for _, shard := range test.cursorShards {
+			addConsumerRecord(byKey, topic.RecordInfo{Key: wire.CheckpointPrefix + "id"}, admin.ShardProgression{HasMember: true, Member: shard})
+		}
+		consumer := byKey["id"]
+		consumer.Type, consumer.Filter = admin.ConsumerCheckpoint, "#"
+		var queries filter.Trie[*topic.BacklogQuery]
+		measurement := newBacklogMeasurement(&consumer, &queries)
+		measurement.startShard(lostShard, state, 2)
+		state.MeasureBacklogs(&queries, 0)
+		if count := measurement.pending.MessageCount; count != test.expectedCount {
+			t.Errorf("%+v: %d messages are pending", test, count)
+		}
 	}
 }

@@ -52,7 +52,7 @@ func (n *node) listClients(ctx context.Context, request admin.ClientsRequest) (*
 // listSessions returns the subject's persistent MQTT sessions on the shards that this node leads.
 func (n *node) listSessions(ctx context.Context, request admin.ClientsRequest) (*admin.ClientList, error) {
 	list := new(admin.ClientList)
-	_, err := n.readLedShards(ctx, func(state *topic.Shard, _ wire.Generation, _ bool) bool {
+	_, err := n.readLedShards(ctx, func(_ wire.ShardID, state *topic.Shard, _ wire.Generation, _ bool) bool {
 		for record := range state.ListRecords(mqtt.SessionKeyPrefix) {
 			if len(list.Sessions) == request.Limit {
 				break

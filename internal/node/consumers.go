@@ -37,7 +37,7 @@ func (n *node) newConsumers(topology *admin.Topology) *admin.Consumers {
 // readLedShards calls readStep on the event loop, for each shard that this node leads, until that returns true.
 // Messages pass between the calls. isFirst is set in the first call for a shard.
 func (n *node) readLedShards(
-	ctx context.Context, readStep func(state *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool),
+	ctx context.Context, readStep func(id wire.ShardID, state *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool),
 ) (readCount int, err error) {
 	ids, _, err := n.listLedShards(ctx)
 	if err != nil {
@@ -47,7 +47,7 @@ func (n *node) readLedShards(
 		for isFirst, isDone := true, false; !isDone; isFirst = false {
 			err := n.callEngine(ctx, func(e *engine.Engine) {
 				state, generation := e.Broker.FindLedState(id)
-				isDone = state == nil || readStep(state, generation, isFirst)
+				isDone = state == nil || readStep(id, state, generation, isFirst)
 				if isDone && state != nil {
 					readCount++
 				}
@@ -61,7 +61,9 @@ func (n *node) readLedShards(
 }
 
 // readArchives is readLedShards for the archives that this node counts. current is its replica of the same shard.
-func (n *node) readArchives(ctx context.Context, readStep func(archived, current *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool)) error {
+func (n *node) readArchives(
+	ctx context.Context, readStep func(id wire.ShardID, archived, current *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool),
+) error {
 	var archives []wire.Span
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		if e.Broker == nil {
@@ -80,7 +82,7 @@ func (n *node) readArchives(ctx context.Context, readStep func(archived, current
 		for isFirst, isDone := true, false; !isDone; isFirst = false {
 			err := n.callEngine(ctx, func(e *engine.Engine) {
 				archived, current := e.Broker.FindArchive(archive.Shard, archive.Generation)
-				isDone = archived == nil || current.IsInheriting() || readStep(archived, current, archive.Generation, isFirst)
+				isDone = archived == nil || current.IsInheriting() || readStep(archive.Shard, archived, current, archive.Generation, isFirst)
 			})
 			if err != nil {
 				return err
@@ -93,9 +95,13 @@ func (n *node) readArchives(ctx context.Context, readStep func(archived, current
 // listStoredConsumers lists every consumer, since another broker may have the name that the request selects.
 func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest) (*admin.ConsumerList, error) {
 	byKey := make(map[string]admin.Consumer)
-	shardCount, err := n.readLedShards(ctx, func(state *topic.Shard, _ wire.Generation, _ bool) bool {
+	shardCount, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, _ wire.Generation, _ bool) bool {
+		var shard admin.ShardProgression
+		if state.GetVersion() >= admin.VersionCursorShards {
+			shard = admin.ShardProgression{HasMember: true, Member: id}
+		}
 		for record := range state.ListRecords("") {
-			addConsumerRecord(byKey, record)
+			addConsumerRecord(byKey, record, shard)
 		}
 		return true
 	})
@@ -106,7 +112,7 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 }
 
 // addConsumerRecord adds what record says of a consumer, if anything. byKey is indexed by the keys without their prefixes.
-func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo) {
+func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo, shard admin.ShardProgression) {
 	for _, kind := range consumerRecords {
 		key, found := strings.CutPrefix(record.Key, kind.prefix)
 		if !found {
@@ -120,6 +126,9 @@ func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo)
 			}
 		}
 		consumer.LacksCursor = consumer.LacksCursor && kind.isName
+		if kind.prefix == wire.CheckpointPrefix {
+			consumer.CursorShards = consumer.CursorShards.Merge(shard)
+		}
 		if name := new(wire.ConsumerName); kind.isName && name.Decode(record.Value) == nil {
 			consumer.Name, consumer.Filter, consumer.Subject = name.Name, name.Filter, name.Subject
 		}

@@ -39,3 +39,6 @@ func (s *Shard) HasStoredMessages() bool { return s.skipErased(s.GetStartOffset(
 
 // GetGeneration returns the generation of the shard's offsets.
 func (s *Shard) GetGeneration() wire.Generation { return s.config.Generation }
+
+// IsRecreated returns Config.Recreated.
+func (s *Shard) IsRecreated() bool { return s.config.Recreated }

@@ -131,7 +131,11 @@ func (s *Shard) compareFingerprint(accepted run, fingerprint uint64) (wire.Statu
 
 // remembersAttempts reports whether an accepted first attempt of that age would still be on record.
 func (s *Shard) remembersAttempts(retryAge time.Duration) bool {
-	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge+wire.MaxLinkAge)
+	var uncountedAge time.Duration
+	if s.GetVersion() < wire.VersionLinkRetryAge {
+		uncountedAge = wire.MaxLinkAge
+	}
+	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge+uncountedAge)
 }
 
 func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool {

@@ -124,7 +124,7 @@ func TestRetryIsUnknownWhenAnEarlierAttemptCouldBeForgotten(t *testing.T) {
 		{"retry across a reset", true, wire.MaxLinkAge, time.Second, wire.StatusUnknown},
 		{"retry after a reset", true, wire.MaxLinkAge + time.Second, time.Second, wire.StatusAcknowledged},
 	} {
-		f := newFixture(t, topic.Config{Recreated: test.recreated})
+		f := newFixtureOfVersion(t, topic.Config{Recreated: test.recreated}, wire.VersionLinkRetryAge-1)
 		f.now = test.now
 		status, _ := f.send("a", wire.PublishHeader{Counter: 1, RetryAgeMillis: uint32(test.retryAge.Milliseconds())}, nil)
 		checkEqual(t, test.name+" status", status, test.expected)

@@ -246,11 +246,21 @@ func (e *Egress) recordAnswer(f *fetch, status wire.FetchStatus, answer *page) (
 		f.fallback = answer
 		return f.topic.isOpen
 	case f.acceptsLoss && answer.start != f.after:
-		if f.fallback == nil || answer.start.Before(f.fallback.start) {
+		if f.fallback == nil || e.isBetterFallback(f, answer.start) {
 			f.fallback = answer
 		}
 	default:
 		return true
 	}
 	return false
+}
+
+// isBetterFallback reports whether a page after start is a smaller loss than f.fallback, or a newer archived message.
+// A replica without an archived message answers with the current generation.
+func (e *Egress) isBetterFallback(f *fetch, start wire.Position) bool {
+	areBothArchived := max(wire.GetGeneration(start), wire.GetGeneration(f.fallback.start)) < e.routes.GetRoute(f.topic.shard).Generation
+	if f.after == wire.BeforeLatestArchived && areBothArchived {
+		return f.fallback.start.Before(start)
+	}
+	return start.Before(f.fallback.start)
 }

@@ -108,18 +108,8 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) 
 		case i.isTooOld(shard, proposal.transitAge+heldFor):
 			i.answer(proposal.sink, proposal.tag, wire.StatusTooOld, wire.Position{}, nil)
 		default:
-			i.forwardCommand(leader, shard, proposal.sink, proposal.tag, ageCommand(proposal.command, heldFor))
+			i.forwardCommand(leader, shard, proposal.sink, proposal.tag, wire.AddRetryAge(proposal.command, heldFor))
 		}
 	}
 	return stream.Never
-}
-
-// ageCommand adds age to the retry age of a publish command, in place.
-func ageCommand(command []byte, age time.Duration) []byte {
-	var publish wire.PublishCommand
-	if wire.CommandKind(command[0]) != wire.CommandPublish || publish.Decode(command) != nil || publish.RetryAgeMillis == 0 {
-		return command
-	}
-	addRetryAge(&publish.PublishHeader, age)
-	return publish.Append(command[:0])
 }

@@ -2,7 +2,6 @@ package ingress
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -47,17 +46,10 @@ func (p *Publish) countVariableBytes() int {
 
 func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
 	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, PublishExtension: p.PublishExtension}
-	addRetryAge(&command.PublishHeader, p.TransitAge)
+	command.AddRetryAge(p.TransitAge)
 	content := &wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
 	content.Flags &^= wire.PublishFingerprint
 	return content.Append(command.Append(buffer))
-}
-
-func addRetryAge(header *wire.PublishHeader, age time.Duration) {
-	if header.RetryAgeMillis != 0 {
-		ageMillis := uint64((age + time.Millisecond - 1) / time.Millisecond)
-		header.RetryAgeMillis = uint32(min(uint64(header.RetryAgeMillis)+ageMillis, math.MaxUint32))
-	}
 }
 
 // Publish validates and proposes publish. It returns false under backpressure: nothing has happened,

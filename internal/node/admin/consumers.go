@@ -37,12 +37,14 @@ type Consumer struct {
 	Type ConsumerType `json:"type"`
 	// ID is hexadecimal.
 	ID string `json:"id"`
-	// Name and Filter are empty if only the previous release has written the consumer. It then has no Backlog.
+	// Name and Filter are empty if only 4feb343 has written the consumer, or their shard was lost. It then has no Backlog.
 	Name    string `json:"name"`
 	Filter  string `json:"filter"`
 	Subject string `json:"subject,omitempty"`
 	// LacksCursor means that the shards that have answered hold only a checkpoint's name.
 	LacksCursor bool `json:"lacks_cursor,omitempty"`
+	// CursorShards has the shards that hold a checkpoint's cursor.
+	CursorShards ShardProgression `json:"cursor_shards,omitzero"`
 	Backlog
 }
 
@@ -170,10 +172,11 @@ func selectConsumers(list *ConsumerList, request ConsumersRequest) {
 	for _, consumer := range list.Consumers {
 		merged, found := byID[consumer.ID]
 		lacksCursor := consumer.LacksCursor && (!found || merged.LacksCursor)
+		cursorShards := merged.CursorShards.Merge(consumer.CursorShards)
 		if merged.Name == "" {
 			merged = consumer
 		}
-		merged.LacksCursor = lacksCursor
+		merged.LacksCursor, merged.CursorShards = lacksCursor, cursorShards
 		byID[consumer.ID] = merged
 	}
 	maps.DeleteFunc(byID, func(id string, consumer Consumer) bool {

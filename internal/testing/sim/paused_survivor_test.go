@@ -94,3 +94,31 @@ func TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition(t *testing.T) 
 		members[0].process.Resume()
 	})
 }
+
+func TestLatestReaderStartsAtTheNewestMessageOfAllSurvivors(t *testing.T) {
+	testScenario(t, func(config *Config) {
+		config.BrokerCount, config.ReplicaCount, config.ShardCount, config.Retention = 5, 5, 1, 10*time.Minute
+	}, func(s *Simulation) {
+		members := s.listMembers()
+		s.mustPublish(s.clients[0], s.topics[0])
+		s.runFor(time.Second)
+		members[1].process.Pause()
+		s.runFor(2 * time.Second)
+		s.mustPublish(s.clients[0], s.topics[0])
+		last := s.mustPublish(s.clients[0], s.topics[0])
+		s.runFor(100 * time.Millisecond)
+		for _, n := range members[2:] {
+			n.crash(false)
+			n.start()
+		}
+		s.runFor(time.Second)
+		members[1].process.Resume()
+		s.runFor(time.Second)
+		s.waitUntilRepaired()
+		before := s.checker.GetReport()
+		s.waitForCursor(s.clients[1].subscribe(subscribeRequest{topic: s.topics[0], start: wire.StartLatest}), last, failover.MaxPause)
+		if count := s.checker.GetReport().DeliveredCount - before.DeliveredCount; count != 1 {
+			s.abortf("received %d messages, expected 1", count)
+		}
+	})
+}
