@@ -219,7 +219,7 @@ func (c *connection) HandleClose(error) {
 	c.Release()
 	c.stopSubscriptions()
 	c.dropPendingRequests()
-	c.outbox.freeBacklogContents()
+	c.releaseAllCopies()
 	statistics := &c.server.statistics
 	if c.phase == phaseConnected {
 		statistics.ConnectionCount--

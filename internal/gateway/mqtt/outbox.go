@@ -49,8 +49,9 @@ type delivery struct {
 	cursorAfter sessionCursor
 	topic       []byte
 	position    wire.Position
-	// content is an encoded wire.Content.
-	content []byte
+	// content is an encoded wire.Content. In the backlog, it and reference are results of acquireCopy.
+	content   []byte
+	reference *countedCopy
 	// replacesRetained is set if a SUBSCRIBE may have omitted the retained message for this live copy.
 	replacesRetained bool
 }
@@ -93,6 +94,8 @@ type outbox struct {
 	isInFlightMapSmall bool
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
+	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.
+	countedCopyBytes int32
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
 	sentUntilUnixMicro int64
 }
@@ -148,7 +151,8 @@ func (o *outbox) listUndelivered(yield func(*origin) bool) {
 
 // queueDelivery copies a delivery to the backlog.
 func (c *connection) queueDelivery(next delivery) {
-	next.topic, next.content = bytes.Clone(next.topic), c.server.copyBacklogContent(next.content)
+	next.topic = bytes.Clone(next.topic)
+	next.content, next.reference = c.acquireCopy(next.content)
 	waiting := c.outbox.ensureBacklog()
 	waiting.deliveries.Push(&next)
 	waiting.chargeDelivery(&next, 1)
@@ -166,6 +170,7 @@ func (c *connection) resumeDeliveries() {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
 			sent := waiting.deliveries.Pop()
 			waiting.chargeDelivery(sent, -1)
+			c.releaseCopy(sent.reference)
 			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
 				source.member.endBacklogWait()
 			}
@@ -269,7 +274,7 @@ func (c *connection) isOwnMessage(messageOrigin, publisher []byte) bool {
 
 // hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
 func (c *connection) hasOutputCapacity() bool {
-	return c.outbox.getHeldBytes() < maxHeldBytes && c.hasTransitCapacity() && c.CanDeliver(len(c.subscriptions.byID))
+	return c.hasHoldCapacity() && c.hasTransitCapacity() && c.CanDeliver(len(c.subscriptions.byID))
 }
 
 // recordWrite follows the write of a delivery.

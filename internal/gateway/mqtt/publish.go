@@ -95,6 +95,8 @@ type pendingAck struct {
 	position     wire.Position
 	refusal      *packet.Error
 	receipt      *receipt
+	// closeCause, if set, closes the connection after the answer.
+	closeCause *packet.Error
 }
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
@@ -327,6 +329,9 @@ func (c *connection) sendDueAcks() {
 			answer.Properties = s.properties
 		}
 		c.sendAnswer(&answer, detail, stream.Deferred)
+		if ack.closeCause != nil {
+			c.disconnect(ack.closeCause)
+		}
 		*ack = (pendingAck{})
 		if len(s.spareAcks) < maxSpareAckCount {
 			s.spareAcks = append(s.spareAcks, ack)
@@ -336,30 +341,4 @@ func (c *connection) sendDueAcks() {
 	if c.isMoving && acks.Len() == 0 && c.inbox.pendingReleaseCount == 0 {
 		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the gateway is shutting down or cannot reach the brokers"))
 	}
-}
-
-// refreshToken replaces the connection's token with the payload of a publish to tokenTopic.
-func (c *connection) refreshToken(request *packet.Publish) {
-	ack := c.server.takeAck(request)
-	c.Authenticate(string(request.Payload), func(err error) {
-		if err != nil {
-			c.disconnect(&packet.Error{Reason: packet.ReasonNotAuthorized, Detail: err.Error()})
-			return
-		}
-		willRefusal := c.checkWillPermission()
-		if willRefusal != nil {
-			c.discardWill()
-		}
-		// MQTT cannot end a single subscription, or tell a client that it has no will any more.
-		switch refusal := c.checkPermissions(c.subscriptions.byID); {
-		case refusal != nil:
-			c.loseSession(refusal)
-		case willRefusal != nil:
-			c.disconnect(willRefusal)
-		case ack != nil:
-			ack.isDue = true
-			c.inbox.acks.Push(ack)
-			c.sendDueAcks()
-		}
-	})
 }

@@ -15,8 +15,12 @@ import (
 // gateway repeats the message with it, and then with a cursor after the message, so that none repeats it.
 // The deliveries of a connection share those saves.
 
-// maxHeldBytes limits the deliveries that wait for a save. On overflow, messages wait behind their cursors.
-const maxHeldBytes = 256 << 10
+// maxHeldBytes limits the deliveries that wait for a save, and minHeldBytes does while the gateway lacks memory.
+// On overflow, messages wait behind their cursors.
+const (
+	maxHeldBytes = 256 << 10
+	minHeldBytes = 2 << 10
+)
 
 // exactlyOnceWindowDivisor limits the unreleased deliveries to a quarter of the client's Receive Maximum.
 // libmosquitto counts each repetition against that maximum too, and exits when it is exceeded.
@@ -29,14 +33,23 @@ const completionTimeout = time.Second
 type exactlyOnceQueue struct {
 	// unreleased lists the deliveries from their PUBLISH until their release, in order.
 	unreleased fifo.Queue[unreleasedDelivery]
-	// heldBytes counts the deliveries that wait for a save: those at QoS 2, and any other behind them.
+	// held has the deliveries that wait for a save: those at QoS 2, and any other behind them.
+	held      fifo.Queue[heldDelivery]
 	heldBytes int
+	// isBlocked is set once hasHoldCapacity has refused a delivery.
+	isBlocked bool
 	// heldCount counts those at QoS 2.
 	heldCount int
 	// heldAtQoS0 has the origins of those that inFlight lacks.
 	heldAtQoS0 fifo.Queue[origin]
 	// reservations are in the order of their deliveries. Some may have been repeated since.
 	reservations []reservation
+}
+
+// heldDelivery is an encoded PUBLISH. payload and reference are results of acquireCopy.
+type heldDelivery struct {
+	header, payload []byte
+	reference       *countedCopy
 }
 
 func (o *outbox) ensureExactlyOnceQueue() *exactlyOnceQueue {
@@ -46,8 +59,19 @@ func (o *outbox) ensureExactlyOnceQueue() *exactlyOnceQueue {
 	return o.exactlyOnce
 }
 
+// hasHoldCapacity reports whether another delivery can wait for a save. If not, resumeDeliveries follows.
+func (c *connection) hasHoldCapacity() bool {
+	heldBytes := c.outbox.getHeldBytes()
+	if heldBytes < minHeldBytes || heldBytes < maxHeldBytes && c.server.gateway.HasSpareBuffers(0) {
+		return true
+	}
+	c.outbox.exactlyOnce.isBlocked = true
+	return false
+}
+
 func (c *connection) freeHeldBytes(queue *exactlyOnceQueue, byteCount int) {
-	if queue.heldBytes >= maxHeldBytes {
+	if queue.isBlocked {
+		queue.isBlocked = false
 		c.server.schedule(0, c.resumeDeliveries)
 	}
 	queue.heldBytes -= byteCount
@@ -86,9 +110,11 @@ func (o *outbox) getHeldBytes() int {
 func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 	o := &c.outbox
 	queue, qos := o.ensureExactlyOnceQueue(), message.QoS
-	encoded := message.Append(make([]byte, 0, message.CountBytes(c.version)), c.version)
+	packetBytes := message.CountBytes(c.version)
+	payload, reference := c.acquireCopy(message.Payload)
+	queue.held.Push(heldDelivery{message.AppendWithoutPayload(make([]byte, 0, packetBytes-len(payload)), c.version), payload, reference})
 	held := unreleasedDelivery{packetID: message.PacketID, order: o.lastOrder}
-	queue.heldBytes += len(encoded)
+	queue.heldBytes += packetBytes
 	switch qos {
 	case 0:
 		queue.heldAtQoS0.Push(source)
@@ -96,7 +122,10 @@ func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 		queue.heldCount++
 	}
 	c.requireSavedSession(func() {
-		c.freeHeldBytes(queue, len(encoded))
+		if c.IsClosed() {
+			return
+		}
+		c.freeHeldBytes(queue, packetBytes)
 		switch qos {
 		case 0:
 			queue.heldAtQoS0.Pop()
@@ -106,8 +135,12 @@ func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 			held.startBytes = o.writtenBytes
 			queue.unreleased.Push(held)
 		}
-		c.Conn.Commit(append(c.Conn.Buffer(len(encoded)), encoded...), stream.Normal)
-		c.recordWrite(len(encoded), qos, &source)
+		encoded := queue.held.Pop()
+		c.FinishDelivery(append(c.BeginDelivery(len(encoded.header), len(encoded.payload)), encoded.header...), encoded.payload)
+		c.releaseCopy(encoded.reference)
+		c.recordWrite(packetBytes, qos, &source)
+		c.FlushDeliveries()
+		c.UpdateUsage()
 	})
 }
 

@@ -59,8 +59,7 @@ type Server struct {
 	pinTurns    pinTurns
 	answerBytes int
 
-	// backlogContent is the last result of copyBacklogContent.
-	backlogContent []byte
+	copies copyTable
 
 	// Scratch space, so that the message path does not allocate.
 	name       []byte

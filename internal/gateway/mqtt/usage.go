@@ -1,10 +1,6 @@
 package mqtt
 
-import (
-	"bytes"
-
-	"github.com/hivelane/hivelane/internal/gateway"
-)
+import "github.com/hivelane/hivelane/internal/gateway"
 
 const (
 	// trackedDeliveryBytes estimates the record of a delivery that is in flight or in transit, with its spare capacity.
@@ -25,7 +21,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	if c.IsClosed() {
 		return usage
 	}
-	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() + len(o.inFlight)*trackedDeliveryBytes
+	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() - int(o.countedCopyBytes) + len(o.inFlight)*trackedDeliveryBytes
 	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes) + int(set.sentTopicBytes)
 	if q := c.requests; q != nil {
 		usage.MessageBytes += (q.waitingEntryCount+len(q.lookups)+len(q.applied))*pendingEntryBytes + q.keptBytes
@@ -59,19 +55,4 @@ func estimateUsage(created *subscription, shardCount int) gateway.Usage {
 		usage.CursorCount = shardCount
 	}
 	return usage
-}
-
-// copyBacklogContent returns an immutable copy of content. The backlogs of one fan-out share it.
-func (s *Server) copyBacklogContent(content []byte) []byte {
-	if !bytes.Equal(content, s.backlogContent) {
-		s.backlogContent = bytes.Clone(content)
-	}
-	return s.backlogContent
-}
-
-// freeBacklogContents leaves a closed connection only the origins, which the last save of its session needs.
-func (o *outbox) freeBacklogContents() {
-	for index := 0; o.backlog != nil && index < o.backlog.deliveries.Len(); index++ {
-		o.backlog.deliveries.Get(index).content = nil
-	}
 }

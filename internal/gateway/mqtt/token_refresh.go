@@ -1,0 +1,55 @@
+package mqtt
+
+import (
+	"cmp"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+)
+
+// refreshToken replaces the connection's token with the payload of a publish to tokenTopic. Its answer precedes
+// any close, because the client would otherwise repeat the publish on each of its next connections.
+func (c *connection) refreshToken(request *packet.Publish) {
+	ack := c.server.takeAck(request)
+	c.Authenticate(string(request.Payload), func(err error) {
+		var failure *packet.Error
+		if err != nil {
+			failure = &packet.Error{Reason: packet.ReasonNotAuthorized, Detail: err.Error()}
+		} else {
+			failure = c.revokeForbiddenState()
+		}
+		switch {
+		case ack == nil:
+			if failure != nil {
+				c.disconnect(failure)
+			}
+			return
+		case err != nil && c.version == packet.Version5:
+			ack.refusal = failure
+		case failure != nil:
+			ack.closeCause, c.inbox.isEnding = failure, true
+		}
+		ack.isDue = true
+		c.inbox.acks.Push(ack)
+		c.sendDueAcks()
+	})
+}
+
+// revokeForbiddenState removes the will and the subscriptions that the token does not permit. If there are any, the
+// connection must close with closeCause, since MQTT has no other way to tell its client.
+func (c *connection) revokeForbiddenState() (closeCause *packet.Error) {
+	willRefusal := c.checkWillPermission()
+	if willRefusal != nil {
+		c.discardWill()
+	}
+	for _, existing := range c.subscriptions.byID {
+		if existing == nil {
+			continue
+		}
+		if refusal := c.checkFilter(existing.filter); refusal != nil {
+			closeCause = cmp.Or(closeCause, refusal)
+			c.endSession()
+			c.removeSubscription(existing)
+		}
+	}
+	return cmp.Or(closeCause, willRefusal)
+}
