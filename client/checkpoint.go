@@ -20,6 +20,8 @@ const (
 	// The delay between attempts doubles, since each one writes to every available shard.
 	minCheckpointRetryDelay = 50 * time.Millisecond
 	maxCheckpointRetryDelay = 500 * time.Millisecond
+	// maxConfirmationCount covers a shard that other instances keep changing: three reads, and a conflict before each.
+	maxConfirmationCount = 5
 )
 
 // errSaveNeedsRepetition answers a connection's first save, and one that follows another connection's.
@@ -70,10 +72,12 @@ func (c *Conn) DeleteCheckpoint(ctx context.Context, filter, name string) error 
 	err := cmp.Or(filters.Validate(filter), wire.ValidateCheckpointName(name))
 	if err == nil {
 		err = repeatCheckpointWrite(ctx, func() error {
-			_, err := c.writeCheckpoint(ctx, func(result chan error) error {
-				return c.core.WriteCheckpoint(filter, name, wire.DeletionCursors, result)
+			return confirmCheckpointWrite(ctx, func(bool) error {
+				_, err := c.writeCheckpoint(ctx, func(result chan error) error {
+					return c.core.WriteCheckpoint(filter, name, wire.DeletionCursors, result)
+				})
+				return err
 			})
-			return err
 		})
 	}
 	if err != nil {
@@ -98,7 +102,7 @@ func (s *Subscription) saveCursor(ctx context.Context, getCursor func() *subscri
 // repeatCheckpointWrite calls attempt until it succeeds, is refused for another cause than an outage, or ctx ends.
 func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
 	for delay := minCheckpointRetryDelay; ; delay = min(2*delay, maxCheckpointRetryDelay) {
-		err := confirmCheckpointWrite(ctx, attempt)
+		err := attempt()
 		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
 		isOutage := errors.Is(err, clientcore.ErrDisconnected) || errors.Is(err, ErrUnavailable)
 		if isTransient := isOutage || isStatus && !statusErr.Status.IsRefusal(); !isTransient {
@@ -114,14 +118,14 @@ func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
 
 // saveMovedCursors does not wait for an unavailable shard, so that the next save has newer cursors for the others.
 func (s *Subscription) saveMovedCursors(ctx context.Context, getCursor func() *subscription.FilterCursor) error {
-	return confirmCheckpointWrite(ctx, func() error { return s.attemptSave(ctx, getCursor, false) })
+	return s.attemptSave(ctx, getCursor, false)
 }
 
-// confirmCheckpointWrite calls attempt, and again if the gateway asks for that. A delay would let other saves invalidate the repetition.
-func confirmCheckpointWrite(ctx context.Context, attempt func() error) error {
-	err := attempt()
-	if errors.Is(err, errSaveNeedsRepetition) && ctx.Err() == nil {
-		err = attempt()
+// confirmCheckpointWrite calls attempt, and again while the gateway asks for that. A delay would let other saves invalidate the repetition.
+func confirmCheckpointWrite(ctx context.Context, attempt func(isRepetition bool) error) error {
+	err := attempt(false)
+	for count := 0; count < maxConfirmationCount && errors.Is(err, errSaveNeedsRepetition) && ctx.Err() == nil; count++ {
+		err = attempt(true)
 	}
 	return err
 }
@@ -141,7 +145,7 @@ func (s *Subscription) attemptSave(ctx context.Context, getCursor func() *subscr
 		w.saved, w.refreshedAt = nil, time.Now()
 	}
 	if changed := cursor.ListCursors(w.saved); len(changed) > 0 {
-		if err := s.sendCursors(ctx, changed); err != nil {
+		if err := confirmCheckpointWrite(ctx, func(isRepetition bool) error { return s.sendCursors(ctx, changed, isRepetition) }); err != nil {
 			// Some shards may have stored theirs.
 			w.saved = nil
 			return err
@@ -153,7 +157,7 @@ func (s *Subscription) attemptSave(ctx context.Context, getCursor func() *subscr
 
 // sendCursors has one save at a time on the connection. A gateway takes a save that arrives after its answer to
 // the previous one for a confirmation, by a client that is still there.
-func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans) (err error) {
+func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans, isRepetition bool) (err error) {
 	w := s.progress.checkpoint
 	if w.unanswered != nil {
 		select {
@@ -162,7 +166,11 @@ func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans) (err
 			return context.Cause(ctx)
 		}
 	}
-	w.unanswered, err = s.conn.writeCheckpoint(ctx, func(result chan error) error { return s.conn.core.SaveCheckpoint(s.state, cursors, result) })
+	send := s.conn.core.StartCheckpointSave
+	if isRepetition {
+		send = s.conn.core.SaveCheckpoint
+	}
+	w.unanswered, err = s.conn.writeCheckpoint(ctx, func(result chan error) error { return send(s.state, cursors, result) })
 	return err
 }
 

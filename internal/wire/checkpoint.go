@@ -6,6 +6,9 @@ import "fmt"
 // generation 0, which a gateway of the previous release answers with StatusInvalid. It must not be modified.
 var DeletionCursors = Spans(nil).Add(Span{})
 
+// NewSaveFlag, in SaveCheckpoint.Request, says that the request repeats no earlier one, although it may have the same cursors.
+const NewSaveFlag = 1 << 31
+
 // ValidateCheckpointName checks the length of a name.
 func ValidateCheckpointName(name string) error {
 	if name == "" || len(name) > MaxCheckpointNameBytes {

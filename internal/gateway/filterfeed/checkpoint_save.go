@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
@@ -18,16 +19,23 @@ import (
 // the request, and one that has left the connection does not. The version of an absent record is a fence; see
 // wire.VersionDeletionFence.
 //
-// Two connections that each wrote their known shards would invalidate each other's repetitions without end. So once a
-// checkpoint is contended, a save writes only after all of its reads have found known versions.
+// Other writers could invalidate every repetition. So a repetition omits the shards on which its save is settled: an
+// earlier attempt has written there, or the record has changed twice since the first one. A late write can be only the first
+// of those changes, so the second is by a client that was there during the save, and counts as having replaced it.
 
 const (
 	// maxConflictDelay limits the random delay of the answer to a conflict, which separates simultaneous clients.
 	maxConflictDelay = 100 * time.Millisecond
-	// contentionLifetime is below the previous SDK's save interval. It does not repeat a periodic save, and must still
-	// write the shards that it shares with no other instance.
-	contentionLifetime = 900 * time.Millisecond
+	// settledChangeCount is the knownVersion.changeCount of a shard on which a save is settled.
+	settledChangeCount = 2
 )
+
+// saveAttempt identifies a request, so that its repetition can be recognized.
+type saveAttempt struct {
+	cursorsHash uint64
+	// repeatableUntil is 0 unless the request was a save that has been answered wire.StatusRetry.
+	repeatableUntil time.Duration
+}
 
 // checkpointSave collects the results of one SaveCheckpoint.
 type checkpointSave struct {
@@ -39,10 +47,9 @@ type checkpointSave struct {
 	command, nameCommand wire.RecordCommand
 	// deferred have found a version that the connection does not know.
 	deferred []*cursorSave
-	// postponed wait for the other reads, if wasContended.
-	postponed []*cursorSave
-	// wasContended applies to the start of the save. hasChanged means that a known version was replaced.
-	wasContended, hasChanged, hasConflict bool
+	// attempt is shared with the earlier requests that this one repeats.
+	attempt     *saveAttempt
+	hasConflict bool
 	// pendingCount counts the writes, and 1 until readCount is 0.
 	readCount, pendingCount int
 	status                  wire.Status
@@ -56,7 +63,9 @@ type cursorSave struct {
 	// cursor has only its Shard in a deletion.
 	cursor  wire.Span
 	version wire.RecordVersion
-	isRead  bool
+	// changeCount is knownVersion.changeCount.
+	changeCount uint8
+	isRead      bool
 }
 
 // SaveCheckpoint stores or deletes cursors for an encoded principal, whose permission the caller has checked.
@@ -75,7 +84,7 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 	key := makeCheckpointKey(principal, request.Filter, request.Checkpoint)
 	// The extra counts keep an immediate result from completing the save early.
 	save := &checkpointSave{tier: feeds, history: history, priorAnswerCount: history.answerCount, readCount: 1, pendingCount: 1, done: done}
-	save.wasContended = history.byKey[string(key)] != nil && feeds.clock.Now < history.byKey[string(key)].contendedUntil
+	save.attempt = history.startAttempt(feeds.clock.Now, key, request)
 	if isDeletion {
 		save.command.Operation, save.nameCommand.Operation = wire.RecordDelete, wire.RecordDelete
 		for shard := range feeds.shardCount {
@@ -95,8 +104,11 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 		read.Operation = wire.RecordGetOrFence
 	}
 	for span := range cursors.All() {
-		save.readCount++
 		known, _ := history.findVersion(key, span.Shard)
+		if known.attempt == save.attempt && known.changeCount == settledChangeCount {
+			continue
+		}
+		save.readCount++
 		read.Expected = known.version
 		feeds.proposeRecord(&cursorSave{save: save, cursor: span}, span.Shard, &read)
 	}
@@ -126,23 +138,23 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 	s := c.save
 	if c.isRead {
 		if status == wire.StatusAcknowledged && !s.isDeletion() {
-			s.history.recordVersion(s.command.Key, c.cursor.Shard, knownVersion{version: wire.RecordVersion(position)}, 0)
+			c.recordSettlement(wire.RecordVersion(position), 0)
 		}
 		s.hasConflict = s.hasConflict || status == wire.StatusConflict
 		s.HandleResult(tag, status, position, value)
 		return
 	}
 	c.isRead, c.version = true, wire.RecordVersion(position)
-	switch {
+	switch c.changeCount = c.countChanges(); {
 	case status != wire.StatusAcknowledged:
 		s.recordStatus(status, value)
+	case c.changeCount == settledChangeCount:
+		// No request may write in this version without a repetition.
+		c.recordSettlement(c.version, math.MaxUint64)
 	case !c.isVersionKnown():
-		_, wasKnown := s.history.findVersion(s.command.Key, c.cursor.Shard)
-		s.deferred, s.hasChanged = append(s.deferred, c), s.hasChanged || wasKnown
+		s.deferred = append(s.deferred, c)
 	case s.command.Operation == wire.RecordDelete && c.version.IsZero():
 		// Without a version, the deletion would be unconditional.
-	case s.wasContended:
-		s.postponed = append(s.postponed, c)
 	default:
 		c.write()
 	}
@@ -151,6 +163,26 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 
 // ResumeProposals implements ingress.Sink.
 func (c *cursorSave) ResumeProposals() {}
+
+// countChanges follows the read, and returns how many of the save's reads have found another client's write.
+func (c *cursorSave) countChanges() uint8 {
+	s := c.save
+	switch known, _ := s.history.findVersion(s.command.Key, c.cursor.Shard); {
+	case known.attempt != s.attempt:
+		return 0
+	case known.version == c.version || known.version.Epoch != c.version.Epoch || known.version.IsFence() && c.version.IsFence():
+		// A re-creation of the shard changes a version without a write, and so does the expiry of a fence.
+		return known.changeCount
+	default:
+		return known.changeCount + 1
+	}
+}
+
+func (c *cursorSave) recordSettlement(version wire.RecordVersion, answerNumber uint64) {
+	s := c.save
+	settled := knownVersion{version: version, answerNumber: answerNumber, attempt: s.attempt, changeCount: settledChangeCount}
+	s.history.recordVersion(s.command.Key, c.cursor.Shard, settled, 0)
+}
 
 func (c *cursorSave) isVersionKnown() bool {
 	s := c.save
@@ -181,9 +213,6 @@ func (s *checkpointSave) finishRead() {
 		}
 		s.recordStatus(wire.StatusRetry, []byte("this connection has not used the checkpoint's current state; repeat the request to confirm it"))
 	} else {
-		for _, c := range s.postponed {
-			c.write()
-		}
 		s.writeName()
 	}
 	s.HandleResult(ingress.Tag{}, wire.StatusAcknowledged, wire.Position{}, nil)
@@ -210,14 +239,12 @@ func (s *checkpointSave) recordAnswer() {
 		}
 	} else if h.freeCapacity(now, s.tier.shardCount) {
 		for _, c := range s.deferred {
-			h.recordVersion(s.command.Key, c.cursor.Shard, knownVersion{c.version, h.answerCount, s.isDeletion()}, now+repetitionTimeout)
+			known := knownVersion{c.version, h.answerCount, s.attempt, c.changeCount, s.isDeletion()}
+			h.recordVersion(s.command.Key, c.cursor.Shard, known, now+repetitionTimeout)
 		}
 	}
-	if checkpoint := h.byKey[string(s.command.Key)]; checkpoint != nil {
-		checkpoint.contendedUntil = 0
-		if s.hasConflict || s.hasChanged || s.wasContended && len(s.deferred) > 0 {
-			checkpoint.contendedUntil = now + contentionLifetime
-		}
+	if s.status == wire.StatusRetry && !s.isDeletion() {
+		s.attempt.repeatableUntil = now + repetitionTimeout
 	}
 }
 

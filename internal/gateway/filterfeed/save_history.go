@@ -3,6 +3,8 @@ package filterfeed
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -13,7 +15,7 @@ const (
 	// repetitionTimeout is the time for which a deferred save keeps its versions in a full history.
 	repetitionTimeout = 5 * time.Second
 	// knownVersionBytes estimates the memory of one entry, with its map's unused slots.
-	knownVersionBytes = 80
+	knownVersionBytes = 96
 )
 
 // SaveHistory has the record versions that one connection knows. The zero value is empty.
@@ -32,14 +34,15 @@ type knownCheckpoint struct {
 	versions map[wire.ShardID]knownVersion
 	// keptUntil is 0 unless the last save was deferred.
 	keptUntil time.Duration
-	// contendedUntil is set from a save that has met another connection's write until one that is not deferred.
-	contendedUntil time.Duration
 }
 
 type knownVersion struct {
 	version wire.RecordVersion
 	// answerNumber is 0 for the connection's own write. Only a request that arrives after that answer may use version.
 	answerNumber uint64
+	// attempt has read or written version. changeCount is the number of changes that its repetitions have found, or settledChangeCount.
+	attempt     *saveAttempt
+	changeCount uint8
 	// isForDeletion makes every deletion read twice, so that it also finds what a save before it has yet to write.
 	isForDeletion bool
 }
@@ -52,6 +55,20 @@ func (h *SaveHistory) findVersion(key []byte, shard wire.ShardID) (known knownVe
 		known, found = checkpoint.versions[shard]
 	}
 	return known, found
+}
+
+// startAttempt returns the attempt that request repeats, or else a new one.
+func (h *SaveHistory) startAttempt(now time.Duration, key []byte, request *wire.SaveCheckpoint) *saveAttempt {
+	cursorsHash := xxhash.Sum64(request.Cursors)
+	if request.Request&wire.NewSaveFlag == 0 {
+		for span := range request.Cursors.All() {
+			if known, found := h.findVersion(key, span.Shard); found && known.attempt.cursorsHash == cursorsHash && now < known.attempt.repeatableUntil {
+				known.attempt.repeatableUntil = 0
+				return known.attempt
+			}
+		}
+	}
+	return &saveAttempt{cursorsHash: cursorsHash}
 }
 
 func (h *SaveHistory) recordVersion(key []byte, shard wire.ShardID, known knownVersion, keptUntil time.Duration) {

@@ -160,8 +160,17 @@ func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) 
 	return c.WriteCheckpoint(s.topic, s.filter.checkpoint, cursors, context)
 }
 
+// StartCheckpointSave is SaveCheckpoint for an attempt that the gateway must not take for a repetition.
+func (c *Core) StartCheckpointSave(s *Subscription, cursors wire.Spans, context any) error {
+	return c.queueCheckpointWrite(s.topic, s.filter.checkpoint, cursors, wire.NewSaveFlag, context)
+}
+
 // WriteCheckpoint is SaveCheckpoint without a subscription. With wire.DeletionCursors, it deletes the checkpoint.
 func (c *Core) WriteCheckpoint(pattern, name string, cursors wire.Spans, context any) error {
+	return c.queueCheckpointWrite(pattern, name, cursors, 0, context)
+}
+
+func (c *Core) queueCheckpointWrite(pattern, name string, cursors wire.Spans, requestFlags uint32, context any) error {
 	if c.egress == nil && c.isRoleAbsent(wire.RoleEgress) {
 		return cmp.Or(c.closeErr, errNoEgressRole)
 	}
@@ -169,8 +178,8 @@ func (c *Core) WriteCheckpoint(pattern, name string, cursors wire.Spans, context
 	if c.egress == nil {
 		return cmp.Or(c.closeErr, ErrDisconnected)
 	}
-	c.lastCheckpointRequest++
-	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest, Filter: []byte(pattern), Checkpoint: []byte(name), Cursors: cursors}
+	c.lastCheckpointRequest = (c.lastCheckpointRequest + 1) &^ wire.NewSaveFlag
+	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest | requestFlags, Filter: []byte(pattern), Checkpoint: []byte(name), Cursors: cursors}
 	c.checkpointSaves = append(c.checkpointSaves, checkpointSave{frame, context})
 	if len(c.checkpointSaves) <= maxSentSaveCount {
 		c.egress.control = frame.Append(c.egress.control)

@@ -192,3 +192,62 @@ func TestDeletionOfTheConnectionsOwnCheckpointNeedsARepetition(t *testing.T) {
 		}
 	})
 }
+
+func makeCheckpointCursors(offset int, shards ...wire.ShardID) (spans wire.Spans) {
+	for _, shard := range shards {
+		spans = spans.Add(wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: 1, Offset: uint64(offset)}))
+	}
+	return spans
+}
+
+func TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
+		slow, fast := s.addCheckpointClient(s.getGateway(0)), s.addCheckpointClient(s.getGateway(1))
+		for offset := range 3 {
+			fast.mustWrite(makeCheckpointCursors(offset, 0))
+			slow.sendWrite(makeCheckpointCursors(0, 0, 1))
+		}
+		if !slices.Contains(slow.results, nil) {
+			s.abortf("result of the third attempt = %v, expected a success", slow.results)
+		}
+	})
+}
+
+func TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
+		for range 4 {
+			s.mustPublish(s.clients[0], "trip/1")
+		}
+		c, other := s.addCheckpointClient(s.getGateway(0)), s.addCheckpointClient(s.getGateway(1))
+		shared := makeCheckpointCursors(0, 1-wire.FindShard([]byte("trip/1"), 2))
+		for _, end := range c.readMessageEnds() {
+			other.mustWrite(shared)
+			c.sendWrite(slices.Concat(end, shared))
+		}
+		if count := len(c.readMessageEnds()); count != 0 {
+			s.abortf("%d messages follow the checkpoint, expected 0", count)
+		}
+	})
+}
+
+func TestLateSaveBetweenTwoAttemptsDoesNotSettleThem(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		for range 3 {
+			s.mustPublish(s.clients[0], "trip/1")
+		}
+		pausedGateway := s.getGateway(0)
+		earlier, current := s.addCheckpointClient(pausedGateway), s.addCheckpointClient(s.getGateway(1))
+		ends := current.readMessageEnds()
+		earlier.mustWrite(ends[0])
+		pausedGateway.process.Pause()
+		earlier.sendWrite(ends[1])
+		current.sendWrite(ends[2])
+		pausedGateway.process.Resume()
+		s.runFor(500 * time.Millisecond)
+		countAfterLateSave := len(current.readMessageEnds())
+		current.mustWrite(ends[2])
+		if count := len(current.readMessageEnds()); countAfterLateSave != 1 || count != 0 {
+			s.abortf("%d messages follow the late save and %d the repetition, expected 1 and 0", countAfterLateSave, count)
+		}
+	})
+}
