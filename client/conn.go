@@ -35,6 +35,8 @@ import (
 type Conn struct {
 	transport transportOptions
 	tokens    *tokenRefresher
+	// tokenReload may be nil.
+	tokenReload clientcore.TokenReload
 	// goroutines counts the dialers, readers, writers and dispatchers, for Close. A WaitGroup must not leave zero
 	// during a Wait, so after the critical section that closes the core, only a counted goroutine starts another.
 	goroutines sync.WaitGroup
@@ -78,12 +80,13 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	}
 	connected := make(chan error, 1)
 	c := &Conn{transport: settings.transport, clock: newClock(), timerDeadline: stream.Never, connected: connected}
+	c.tokenReload = clientcore.FindTokenReload(ctx)
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
 	config.ListBacklogs = c.backlogs.listBacklogs
 	if settings.tokenSource != nil {
-		c.tokens = newTokenRefresher(settings.tokenSource, c.RefreshToken)
+		c.tokens = newTokenRefresher(settings.tokenSource, c.setToken)
 		config.RenewToken = c.tokens.requestRefresh
 	}
 	c.core = clientcore.New(config)

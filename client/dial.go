@@ -29,6 +29,7 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 // dial returns a stream to the socket's server, once there is a token to send on it.
 func (s *socket) dial(ctx context.Context) (net.Conn, error) {
 	transport := &s.conn.transport
+	s.conn.reloadToken(ctx)
 	if err := s.conn.tokens.waitForToken(ctx); err != nil {
 		return nil, err
 	}

@@ -27,8 +27,15 @@ const (
 type TokenSource func(ctx context.Context) (token string, expiresAt time.Time, err error)
 
 // RefreshToken replaces the token, on the open connection and for later ones. The new token must
-// have the same subject.
+// have the same subject. The result of a TokenSource call that is running does not replace it.
 func (c *Conn) RefreshToken(token string) error {
+	if c.tokens == nil {
+		return c.setToken(token)
+	}
+	return c.tokens.overrideToken(token)
+}
+
+func (c *Conn) setToken(token string) error {
 	if err := validateToken(token); err != nil {
 		return err
 	}
@@ -40,6 +47,18 @@ func (c *Conn) RefreshToken(token string) error {
 	}
 	c.core.SetToken(token)
 	return nil
+}
+
+func (c *Conn) reloadToken(ctx context.Context) {
+	if c.tokenReload == nil {
+		return
+	}
+	c.mutex.Lock()
+	current := c.core.GetToken()
+	c.mutex.Unlock()
+	if token := c.tokenReload(ctx, current); token != current {
+		_ = c.RefreshToken(token) // The dial then uses the current token.
+	}
 }
 
 // decodeSubject returns a JWT's unverified claim "sub", or "" if it has none.
@@ -72,6 +91,9 @@ type tokenRefresher struct {
 	nextResult           *tokenResult
 	// calledAt is the start of the call that has returned the token, with a monotonic reading.
 	calledAt time.Time
+	// override is the token of the last RefreshToken, at overriddenAt.
+	override     string
+	overriddenAt time.Time
 }
 
 // tokenResult has err once done is closed.
@@ -179,6 +201,16 @@ func (t *tokenRefresher) callSource(timeout time.Duration) (hasReturned bool) {
 	return ctx.Err() == nil
 }
 
+func (t *tokenRefresher) overrideToken(token string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	err := t.setToken(token)
+	if err == nil {
+		t.override, t.overriddenAt = token, time.Now()
+	}
+	return err
+}
+
 func (t *tokenRefresher) adoptToken(token string, calledAt, expiresAt time.Time, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -186,7 +218,8 @@ func (t *tokenRefresher) adoptToken(token string, calledAt, expiresAt time.Time,
 	// Neither an expired token nor that of an earlier call replaces a valid one. Otherwise the server decides, since this
 	// host's clock may be wrong.
 	isUsable := now.Before(expiresAt) && !calledAt.Before(t.calledAt)
-	if err == nil && (isUsable || !now.Before(t.expiresAt)) {
+	isOverridden := calledAt.Before(t.overriddenAt) && token != t.override
+	if err == nil && !isOverridden && (isUsable || !now.Before(t.expiresAt)) {
 		if err = t.setToken(token); err == nil {
 			t.refreshAt, t.expiresAt = now.Add(expiresAt.Sub(now)/3*2).Round(0), expiresAt.Round(0)
 			t.calledAt = calledAt

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -151,5 +152,32 @@ func TestLateTokenDoesNotReplaceANewerOne(t *testing.T) {
 		}))
 		time.Sleep(tokenLifetime)
 		cluster.expectTokenAfterReconnect(t, conn, "valid")
+	})
+}
+
+func TestRunningSourceCallDoesNotReplaceARefreshedToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		conn := cluster.connect(t, withFaultySource(2, func(context.Context) (string, time.Time, error) {
+			time.Sleep(300 * time.Millisecond)
+			return "older", time.Now().Add(tokenLifetime), nil
+		}))
+		time.Sleep(tokenLifetime*2/3 + 100*time.Millisecond)
+		check(t, conn.RefreshToken("refreshed"))
+		time.Sleep(300 * time.Millisecond)
+		cluster.expectTokenAfterReconnect(t, conn, "refreshed")
+		time.Sleep(tokenLifetime / 4)
+		cluster.expectTokenAfterReconnect(t, conn, "valid")
+	})
+}
+
+func TestTokenIsReloadedBeforeEachDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		ctx := clientcore.WithTokenReload(t.Context(), func(_ context.Context, current string) string { return current + "-reloaded" })
+		conn, err := client.Connect(ctx, []string{"a:1"}, client.WithDialer(cluster.dial), client.WithToken("first"))
+		check(t, err)
+		defer conn.Close()
+		cluster.expectTokenAfterReconnect(t, conn, "first-reloaded-reloaded")
 	})
 }

@@ -34,6 +34,9 @@ func (f *serverFlags) connect(command *cobra.Command, timeout time.Duration, opt
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), timeout)
 	defer cancel()
+	if f.tokenPath != "" {
+		ctx = clientcore.WithTokenReload(ctx, func(ctx context.Context, current string) string { return reloadTokenFile(ctx, f.tokenPath, current) })
+	}
 	conn, err := client.Connect(ctx, servers, options...)
 	switch {
 	case err == nil:

@@ -131,13 +131,15 @@ func (f *adminFlags) call(ctx context.Context, method, path string, request, res
 	if err != nil {
 		return err
 	}
-	var body bytes.Buffer
-	if request != nil {
-		if err := json.NewEncoder(&body).Encode(request); err != nil {
+	body, isEncoded := request.(io.Reader)
+	if request != nil && !isEncoded {
+		encoded, err := json.Marshal(request)
+		if err != nil {
 			return fmt.Errorf("encode the request for %s: %w", path, err)
 		}
+		body = bytes.NewReader(encoded)
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, method, f.getBaseURL(tlsConfig != nil)+path, &body)
+	httpRequest, err := http.NewRequestWithContext(ctx, method, f.getBaseURL(tlsConfig != nil)+path, body)
 	if err != nil {
 		return newUsageError("--admin %q: %w", f.address, err)
 	}

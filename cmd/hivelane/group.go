@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -92,12 +94,30 @@ func addGroupAction(request *admin.GroupCommand, command *cobra.Command) *cobra.
 		ctx, cancel := context.WithTimeout(command.Context(), storageTimeout)
 		defer cancel()
 		var result admin.GroupCommandResult
-		if err := adminFlags.call(ctx, http.MethodPost, admin.GroupCommandPath, request, &result); err != nil {
+		body := &groupCommandBody{command: *request, issuedAt: time.Now()}
+		if err := adminFlags.call(ctx, http.MethodPost, admin.GroupCommandPath, body, &result); err != nil {
 			return err
 		}
 		return printGroupResult(command.OutOrStdout(), request.Action, &result, *asJSON)
 	}
 	return command
+}
+
+// groupCommandBody encodes command at its first read, which follows the search for an admin address that answers.
+type groupCommandBody struct {
+	command  admin.GroupCommand
+	issuedAt time.Time
+	encoded  *bytes.Buffer
+}
+
+func (b *groupCommandBody) Read(buffer []byte) (int, error) {
+	if b.encoded == nil {
+		b.encoded = new(bytes.Buffer)
+		if err := json.NewEncoder(b.encoded).Encode(b.command.AddElapsedTime(b.issuedAt)); err != nil {
+			return 0, err
+		}
+	}
+	return b.encoded.Read(buffer)
 }
 
 func printGroupResult(output io.Writer, action admin.GroupAction, result *admin.GroupCommandResult, asJSON bool) error {

@@ -196,6 +196,7 @@ func (o *subOptions) buildSharedOptions() (options []client.SubscribeOption, err
 func (s *messageSource) addStart(text string) error {
 	if s.isFilter {
 		s.options = append(s.options, client.WithCursor(client.Cursor(text)))
+		s.startCursors = append(s.startCursors, client.Cursor(text))
 		return nil
 	}
 	position, err := client.ParsePosition(text)

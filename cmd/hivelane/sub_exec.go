@@ -82,7 +82,7 @@ func (o *subOptions) runExec(ctx context.Context, command *cobra.Command, stop c
 		source := &execSources[index]
 		source.messageSource = sources[index]
 		group.Go(func() {
-			subscription, err := conn.Subscribe(ctx, source.topic, source.options...)
+			subscription, err := source.openSubscription(ctx, conn)
 			if err != nil {
 				stop(err)
 				return
@@ -255,17 +255,17 @@ func (e *batchExecutor) recordCursors(ctx context.Context, sources []execSource)
 	saves.SetLimit(concurrentSaveCount)
 	for index := range sources {
 		source := &sources[index]
-		if !source.isFilter || source.subscription == nil {
-			continue
-		}
-		saves.Go(func() error {
-			if e.options.checkpoint == "" {
-				return e.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: *source.acknowledgedCursor.Load()})
+		if e.options.checkpoint == "" {
+			for _, record := range source.listCursorRecords(func() client.Cursor { return *source.acknowledgedCursor.Load() }) {
+				saves.Go(func() error { return e.printRecord(record) })
 			}
-			saveContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
-			defer cancel()
-			return source.saveCheckpoint(saveContext)
-		})
+		} else if source.subscription != nil {
+			saves.Go(func() error {
+				saveContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
+				defer cancel()
+				return source.saveCheckpoint(saveContext)
+			})
+		}
 	}
 	return saves.Wait()
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,11 +30,39 @@ type messageSource struct {
 	topic    string
 	isFilter bool
 	options  []client.SubscribeOption
+	// startCursors are those of --after.
+	startCursors []client.Cursor
 	// isSubscribed is closed once Subscribe has returned; subscription is then set, or nil after a failure.
 	isSubscribed chan struct{}
 	subscription *client.Subscription
 	// finalCursor is the cursor before the first message that was not printed. messagePrinter.mutex guards it.
 	finalCursor client.Cursor
+}
+
+// openSubscription is Conn.Subscribe. A filter outlasts errCountReached by up to flushTimeout, since its confirmation has the cursor to print.
+func (s *messageSource) openSubscription(ctx context.Context, conn *client.Conn, options ...client.SubscribeOption) (*client.Subscription, error) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		if s.isFilter && errors.Is(context.Cause(ctx), errCountReached) {
+			time.AfterFunc(flushTimeout, cancel)
+		} else {
+			cancel()
+		}
+	})()
+	return conn.Subscribe(extended, s.topic, slices.Concat(s.options, options)...)
+}
+
+// listCursorRecords calls getCursor only if the source has a subscription. Without one, the cursors of --after still apply.
+func (s *messageSource) listCursorRecords(getCursor func() client.Cursor) (records []*subscriptionRecord) {
+	cursors := s.startCursors
+	if s.isFilter && s.subscription != nil {
+		cursors = []client.Cursor{getCursor()}
+	}
+	for _, cursor := range cursors {
+		records = append(records, &subscriptionRecord{Type: "cursor", Topic: s.topic, Cursor: cursor})
+	}
+	return records
 }
 
 type subscriptionRecord struct {
@@ -100,18 +129,18 @@ func (p *messagePrinter) run(ctx context.Context, conn *client.Conn, sources []*
 	// message is only printed again.
 	_ = conn.Flush(flushContext)
 	for _, source := range sources {
-		if source.isFilter && source.subscription != nil {
-			p.printRecord(&subscriptionRecord{Type: "cursor", Topic: source.topic, Cursor: p.getCursor(source)})
+		for _, record := range source.listCursorRecords(func() client.Cursor { return p.getCursor(source) }) {
+			p.printRecord(record)
 		}
 	}
 	return p.output.Flush()
 }
 
 func (p *messagePrinter) subscribe(ctx context.Context, conn *client.Conn, source *messageSource) {
-	subscription, err := conn.Subscribe(ctx, source.topic, append(source.options, client.WithHandler(func(message client.Message, err error) {
+	subscription, err := source.openSubscription(ctx, conn, client.WithHandler(func(message client.Message, err error) {
 		<-source.isSubscribed
 		p.handleMessage(source, &message, err)
-	}))...)
+	}))
 	if err != nil {
 		p.stop(err)
 		close(source.isSubscribed)

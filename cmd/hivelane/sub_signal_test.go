@@ -84,3 +84,28 @@ func TestSubAfterASignalWaitsOnlyForAStdoutThatIsRead(t *testing.T) {
 		break
 	}
 }
+
+func TestSubPrintsTheCursorOfEveryFilterAtItsCount(t *testing.T) {
+	ctx, f := startAdministeredCluster(t)
+	// readCursor runs a sub that has stopped before the confirmation of its filter.
+	readCursor := func(cause error, after ...string) string {
+		t.Helper()
+		var output strings.Builder
+		command, options := newSubCommand(), &subOptions{json: new(true), after: after}
+		command.SetOut(&output)
+		command.SetContext(ctx)
+		stopped, stop := context.WithCancelCause(ctx)
+		stop(cause)
+		sources, _ := options.buildSources([]string{"trip/#"})
+		err := newMessagePrinter(command, options, stop).run(stopped, f.conn, sources)
+		var last subscriptionRecord
+		for line := range strings.Lines(output.String()) {
+			_ = json.Unmarshal([]byte(line), &last)
+		}
+		if err != nil || last.Cursor == "" {
+			t.Fatalf("after %q the output is %q with error %v, expected a cursor", cause, &output, err)
+		}
+		return string(last.Cursor)
+	}
+	readCursor(context.Canceled, readCursor(errCountReached))
+}

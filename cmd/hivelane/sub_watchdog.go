@@ -2,12 +2,18 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"strconv"
+	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // watchdogScript reads a process group's ID, and kills that group if its input ends before a second line. On Linux it
-// also kills the leader's descendants in other groups, such as those of timeout(1).
+// also kills the leader's descendants in other groups, such as those of timeout(1). It finds those whose parent has exited by the
+// descriptor $1, which it shares only with them.
 // It lists them before any signal, since the kernel hangs up an orphaned group that has a stopped process.
 const watchdogScript = `
 list_targets() {
@@ -18,12 +24,45 @@ list_targets() {
 		for child in $children; do list_targets "$child"; done
 	done
 }
-read -r group && { read -r _ || kill -s KILL -- $(list_targets "$group"); }`
+list_orphans() {
+	for process in /proc/[0-9]*; do
+		if [ "$process" != /proc/$$ ] && [ "$process/fd/$1" -ef /proc/$$/fd/"$1" ]; then list_targets "${process#/proc/}"; fi
+	done
+}
+read -r group && { read -r _ || kill -s KILL -- $(list_orphans "$1"; list_targets "$group"); }`
+
+// minMarkerDescriptor is above the descriptors that scripts redirect.
+const minMarkerDescriptor = 100
+
+// markerMutex keeps the processes of one command from inheriting the marker of a concurrent one.
+var markerMutex sync.Mutex
+
+// openMarker returns an inheritable descriptor of a new file.
+func openMarker() (descriptor int, err error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	defer writer.Close()
+	return unix.FcntlInt(reader.Fd(), unix.F_DUPFD, minMarkerDescriptor)
+}
 
 // runWithWatchdog runs process, a shell that must lead a process group, and has that group killed if this process dies meanwhile.
 // The command would otherwise handle its batch beside the next consumer. Pdeathsig would reach only its shell, and only on Linux.
 func runWithWatchdog(process *exec.Cmd) error {
-	watchdog := exec.Command(process.Path, "-c", watchdogScript)
+	markerMutex.Lock()
+	marker, err := openMarker()
+	if err != nil {
+		markerMutex.Unlock()
+		return fmt.Errorf("open a descriptor for the command's watchdog: %w", err)
+	}
+	closeMarker := sync.OnceFunc(func() {
+		_ = unix.Close(marker)
+		markerMutex.Unlock()
+	})
+	defer closeMarker()
+	watchdog := exec.Command(process.Path, "-c", watchdogScript, "watchdog", strconv.Itoa(marker))
 	// Bash would take TMOUT as the timeout of read. The script uses only builtins.
 	watchdog.Env = []string{}
 	// A signal to this process's group must not reach the watchdog.
@@ -45,5 +84,6 @@ func runWithWatchdog(process *exec.Cmd) error {
 	}
 	fmt.Fprintln(input, process.Process.Pid)
 	defer fmt.Fprintln(input)
+	closeMarker()
 	return process.Wait()
 }

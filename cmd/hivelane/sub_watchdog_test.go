@@ -15,6 +15,15 @@ import (
 )
 
 func TestCommandEndsWithAKilledSub(t *testing.T) {
+	testCommandEndsWithAKilledSub(t, "timeout 60 sh -c '%s'; echo survived")
+}
+
+func TestOrphanedHandlerEndsWithAKilledSub(t *testing.T) {
+	// The handler gets its input only after its parent has exited.
+	testCommandEndsWithAKilledSub(t, "exec 4>&1; (sleep 0.2; cat) | (exec 3<&0; timeout 60 sh -c '%s' <&3 >&4 &) 6>&1 | cat")
+}
+
+func testCommandEndsWithAKilledSub(t *testing.T, linuxCommandFormat string) {
 	t.Parallel()
 	f := &groupFixture{cluster: devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 4})}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -24,7 +33,7 @@ func TestCommandEndsWithAKilledSub(t *testing.T) {
 	f.publish(ctx, t, "job/1", "started")
 	command := "(cat; sleep 20; echo survived); true"
 	if runtime.GOOS == "linux" {
-		command = "timeout 60 sh -c '" + command + "'; echo survived"
+		command = fmt.Sprintf(linuxCommandFormat, command)
 	}
 	process := exec.CommandContext(ctx, devclustertest.BuildBinary(t),
 		"sub", "job/+", "--group", "workers", "--server", f.servers[0], "--exec", command)

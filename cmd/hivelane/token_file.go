@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
 	"time"
 )
 
@@ -27,4 +28,25 @@ func followTokenFile(ctx context.Context, path string, logger *slog.Logger, setT
 		}
 		previous = token
 	}
+}
+
+// reloadTokenFile returns the token that followTokenFile would set next, or current. After a pause of the process, a dial
+// would otherwise precede that and use an expired token.
+func reloadTokenFile(ctx context.Context, path, current string) string {
+	// The read of a named pipe could block the dial.
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return current
+	}
+	token, err := readFirstWord(path)
+	if err != nil || token == current {
+		return current
+	}
+	select {
+	case <-time.After(tokenFilePollInterval):
+		if confirmed, _ := readFirstWord(path); confirmed == token {
+			return token
+		}
+	case <-ctx.Done():
+	}
+	return current
 }

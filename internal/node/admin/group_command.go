@@ -54,6 +54,15 @@ func (c GroupCommand) Validate() error {
 	return cmp.Or(wire.ValidateGroupName(c.Name), filter.Validate(c.Filter))
 }
 
+// AddElapsedTime returns the command that now seeks to the time that c meant at issuedAt. An AgeMillis of 0 stays,
+// since it means the end at any time during the command.
+func (c GroupCommand) AddElapsedTime(issuedAt time.Time) GroupCommand {
+	if c.AgeMillis > 0 {
+		c.AgeMillis = min(c.AgeMillis+time.Since(issuedAt).Milliseconds(), MaxSeekAge.Milliseconds())
+	}
+	return c
+}
+
 // GetGroupID returns the ID of the group of a resolved command. Such a command has no Filter only if Name is an ID.
 func (c GroupCommand) GetGroupID() string {
 	if c.Filter == "" {
@@ -98,6 +107,7 @@ func (c *Consumers) resolveGroup(ctx context.Context, command *GroupCommand) err
 
 // forwardCommand runs a command on a gateway that is answering.
 func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*GroupCommandResult, error) {
+	receivedAt := time.Now()
 	if command.Filter == "" {
 		if err := c.resolveGroup(ctx, &command); err != nil {
 			return nil, err
@@ -108,7 +118,7 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 		return nil, err
 	}
 	// A redelivery takes as long as it has dead letters. The gateway gives up if it makes no progress.
-	result := new(GroupCommandResult)
+	result, command := new(GroupCommandResult), command.AddElapsedTime(receivedAt)
 	if c.Topology.callNode(ctx, gateway.Address, newNodeCall(GroupCommandPath, command, 0)).decode(result) != nil {
 		result.Error = fmt.Sprintf("gateway %s has failed; repeat the command", gateway.Name)
 	}
