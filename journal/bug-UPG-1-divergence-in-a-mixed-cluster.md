@@ -18,7 +18,7 @@ A restarted old broker then copied from members that differed.
 ## Fix
 
 An upgraded member campaigns as soon as it is a voter under such a leader, and gives the leadership to an old member only if it must yield and has no other successor. Its aligned ticks also keep the old replicas equal.
-[UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) is what remains.
+[UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) covers the time before that.
 
 ## Results and cost
 

@@ -1,24 +1,35 @@
-# UPG-1b: a replica can diverge while a broker of the previous release leads
+# UPG-1b: an upgraded replica could diverge while a broker of the previous release led
 
-- **State:** open
-- **Test:** `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader` in `internal/broker`
-- **Known issue:** While a broker of 8b2de0e leads a shard, a will that falls due can get different positions on its replicas, and a later restart can lose messages near it. In an upgrade that is the moment before an upgraded replica takes over, and the time for which all upgraded replicas are down or slow, plus up to 2 s. A host whose round trip is 20 ms longer than the others' may never take over, so upgrade it last.
+- **State:** fixed
+- **Test:** `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader` and `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate` in `internal/broker`; `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects` in `internal/broker/topic`; `TestBlockedMemberGetsASnapshot` in `internal/broker/replica`
+- **Change:** An upgraded replica keeps its group equal under a leader of the previous release too, so hosts can be upgraded in any order. Until `finalize`, that stores small messages below `$hivelane/deadline/`, and a replica sometimes needs a second snapshot.
 
-What remains of [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md). The test keeps a learner under a leader without aligned ticks. On real processes it did not show in eight runs of that bug's script with the first upgrade moved into the traffic.
+What remained of [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md). An independent model tester found that a host 40 ms away never keeps a leadership, because the old brokers quarantine it. 561 of 1,648 messages then had other positions.
 
-The old leader publishes a will early if a stale deadline precedes it. That deadline is in neither its snapshot nor its log, so no other replica can apply the same entries in the same way.
+## Cause
 
-A replica could stop at each will that may be early, and wait for another snapshot. That was not built: the old leader sends none to a follower whose log it still has, and a stopped follower is one of the f failures.
+The old leader publishes a will early if a stale deadline precedes it. That deadline is in neither its snapshot nor its log. A follower cannot learn it, but can overwrite it.
 
-## A distant host
+## Fix
 
-Another independent model tester found that, as VUP-5. `takeover_under_load.py` adds a delay to the first upgraded host.
+| Part | Mechanism |
+|---|---|
+| Reset | After a snapshot, a replica proposes three pins and a retained message that expire within 3 s. Their expiry makes the deadlines exact on every replica, of either release. Until then, the pins make all replicas expire at each second. |
+| Guard | Before the reset has taken effect, a replica applies no entry that a stale deadline could change. It keeps its log and vote, and gets a snapshot from after that entry. |
+| Old followers | An upgraded replica proposes the reset for them: after each snapshot that it sends or change of members, and every 2 s under an old leader, if the shard has records that expire. |
 
-| Added round trip | Its leaderships after 40 s | Runs with misplaced messages |
+An old leader sends no snapshot to a follower whose entries it still has. So the blocked follower answers that it does not exist, until the leader has discarded them or its term has ended.
+Halting the replica was rejected, because an old catalog leader never replaces it.
+
+The takeover of UPG-1 stays, since replicas are compared only under an upgraded leader. [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) is what remains.
+
+## Results
+
+All runs used real processes, with brokers of 8b2de0e and an upgraded host 40 ms away.
+
+| Script | Before | After |
 |---|---|---|
-| 10 ms | 6 of 6 | 0 of 1 |
-| 20 ms, before the fix of [VUP-3](bug-VUP-3-takeover-backoff-grows.md) | 4 of 6 | 1 of 3 |
-| 40 ms | 0 of 6 | 1 of 2, with 561 of 1,648 |
+| `takeover_under_load.py`, with and without a crash | 3 of 9 runs misplaced messages, in the tester's report | 0 of 4 |
+| The same, with one host paused for 1 s every 3 s | 2 of 3 lost or misplaced messages, and the third logged "replica differs" | 0 of 6, with six second snapshots |
 
-At 40 ms the host wins an idle shard, but the old brokers have quarantined it, and replace it after 140 ms. That repeats about once per second. The new release cannot change their verdict.
-On a busy shard, its log is also behind when its request for votes arrives.
+The three variants of `upgrade_divergence.py` still exit with 0.

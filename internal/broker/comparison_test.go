@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -99,7 +98,9 @@ func TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader(t *testing.T) {
 	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion))
 	// The previous release aligns no ticks.
 	f.brokers[0].broker.shards[0].group.SetTickAlignment(0)
-	knownbug.Expect(t, "UPG-1b", !f.compareWillOffsets(), "the wills' offsets differ between broker 4 and its leader")
+	if !f.compareWillOffsets() {
+		t.Fatal("the stream of broker 4 differs from the leader's")
+	}
 }
 
 func TestOnlyTheDivergedReplicaReportsADifference(t *testing.T) {

@@ -49,6 +49,7 @@ type shard struct {
 	purge                   *purgeRequest
 	timeBound               logTimeBound
 	comparison              comparison
+	deadlineReset           deadlineReset
 	// lastUpgrade is the latest one that this replica has appended.
 	lastUpgrade proposedUpgrade
 	// proposedStartUnixMicro is getStartUnixMicro at the last wire.CommandSetWallClock of this term, or 0.
@@ -78,6 +79,8 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	case kind == wire.CommandSetVersion:
 		s.group.SetTickAlignment(s.state.GetTickAlignment())
 		s.scheduleComparison()
+	case kind == wire.CommandConfiguration:
+		s.requestDeadlineReset()
 	case entry.Cookie == 0:
 	case kind == wire.CommandPurge:
 		s.completePurge(entry, status, position)
@@ -106,6 +109,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 func (s *shard) NewSnapshotWriter() replica.SnapshotWriter {
 	// The receiver needs a digest before it can copy from other members.
 	s.scheduleComparison()
+	s.requestDeadlineReset()
 	writer := &snapshotWriter{state: s.state.NewSnapshotWriter()}
 	if s.state.GetVersion() >= versionEndHistory && s.state.GetEndOffset() > 0 {
 		writer.prefix = s.endHistory.encode(s.broker.clock.Now)
@@ -151,6 +155,10 @@ func (r snapshotReader) Install() error {
 	}
 	s.comparison = comparison{snapshotSource: s.group.GetLeader()}
 	s.group.SetTickAlignment(s.state.GetTickAlignment())
+	if s.state.HasHiddenDeadlines() {
+		s.group.SetApplyGuard(s.state.CanApply)
+		s.deadlineReset.nextAt = 0
+	}
 	return nil
 }
 
@@ -172,7 +180,8 @@ func (s *shard) CanLead(node wire.NodeID) bool {
 func (s *shard) isLive() bool {
 	hasLeader := s.group.GetLeader().ID != 0
 	isElecting := s.leader.ID != 0 || s.broker.clock.Now-s.leaderlessSince < failover.LeaderlessDelay
-	return s.group.HasState() && !s.group.IsWaitingForRoom() && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
+	needsSnapshot := !s.group.HasState() || s.group.IsWaitingForRoom() || s.group.IsBlocked()
+	return !needsSnapshot && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
 }
 
 // reconcile brings everything that depends on the group's state up to date.
@@ -193,6 +202,7 @@ func (s *shard) reconcile() {
 	}
 	s.proposeUpgrade()
 	s.startInheritance()
+	s.proposeDeadlineReset()
 	s.updateTopicQuota()
 	s.updateRoute()
 	s.updateOffer()

@@ -78,6 +78,10 @@ func (s *shard) maintain() {
 	s.evictAbandonedLeases()
 	s.cancelBannedWills()
 	s.proposeComparison()
+	s.proposeDeadlineReset()
+	if s.group.IsBlocked() {
+		s.proposeTouch(nil, nil) // Its snapshot needs a further entry.
+	}
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.GetNextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}

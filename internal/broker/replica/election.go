@@ -111,7 +111,7 @@ func (g *Group) handleLeaderSignal(frameType wire.Type, from wire.Member, term u
 // scheduleCampaign delays this member's campaign by the number of reachable members that are preferred.
 func (g *Group) scheduleCampaign() {
 	latest := g.configurations.getLatest()
-	isEager := latest.isVoter(g.self.ID) && !g.set.isLeaving
+	isEager := latest.isVoter(g.self.ID) && !g.set.isLeaving && !g.IsBlocked()
 	rank := 0
 	for _, member := range g.record.Target {
 		if member.ID == g.self.ID && isEager {

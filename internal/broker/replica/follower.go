@@ -70,6 +70,9 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 	if isCurrent, err := g.acceptLeader(leader, header.Term, len(frame.Holders) == 0); !isCurrent {
 		return err
 	}
+	if g.IsBlocked() && g.requestSnapshot(frame) {
+		return nil
+	}
 	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
 		g.rejectAppend(frame.Flags, frame.PreviousIndex)
 		return nil
@@ -197,7 +200,7 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 	if g.hasReaders {
 		flags |= wire.ProgressHasReaders
 	}
-	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
+	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: g.getReportedIndex(), Flags: flags}
 	header.MayBeShort = acceptsShortFrames(link)
 	link.Commit(progress.Append(link.Buffer(0), header), urgency)
 }

@@ -62,6 +62,7 @@ type Group struct {
 	acknowledgeIndex uint64
 	// missedIndex is the first entry that this member lacked when it last discarded a snapshot with ErrNoRoom.
 	missedIndex uint64
+	guard       applyGuard
 	// Log time is storedLogTime plus the node's running time since storedAt.
 	storedLogTime, storedAt time.Duration
 	tickAlignment           time.Duration

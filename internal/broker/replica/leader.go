@@ -80,7 +80,7 @@ func (g *Group) resign() {
 // entry is sent in the next Set.Poll. Control commands are exempt from backpressure.
 func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
 	switch {
-	case g.role != roleLeader || g.leadership.transfer.successor != nil:
+	case g.role != roleLeader || g.leadership.transfer.successor != nil || g.IsBlocked():
 		return wire.StatusNotLeader
 	case !isControl && !g.leadership.isUnsent && g.isCongested():
 		return wire.StatusBusy
@@ -204,7 +204,7 @@ func (g *Group) advanceCommit() {
 			commitIndex = index
 		}
 	}
-	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() {
+	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() && g.isApplying() {
 		wasReconfiguring := !g.isConfigurationCommitted()
 		g.commitThrough(commitIndex)
 		if g.set.clock.Now < l.urgentUntil {

@@ -55,7 +55,7 @@ func (g *Group) replaceOutdatedLeader() bool {
 		return latest.isVoter(member.ID) && (member == g.self || link != nil && !g.set.isOutdated(link) && !link.IsQuarantined())
 	})
 	if index < 0 || g.record.Target[index] != g.self || latest.isJoint() || g.log.lastTerm != g.term ||
-		g.set.isLeaving || g.isHalted || g.IsWaitingForRoom() || now < t.postponedAt+t.delay {
+		g.set.isLeaving || g.isHalted || g.IsWaitingForRoom() || g.IsBlocked() || now < t.postponedAt+t.delay {
 		// A settled group gets no further append.
 		g.set.schedule(g, now+minTakeoverDelay)
 		return false

@@ -355,6 +355,7 @@ func (g *Group) tickLeader() {
 		g.requestTick()
 	}
 	g.checkQuorum()
+	g.resignIfBlocked()
 }
 
 // checkFollower reports whether the follower needs no further tick.

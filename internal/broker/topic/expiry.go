@@ -67,8 +67,12 @@ func (s *Shard) expireMessages() {
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.store.GetNextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
-		s.retained.deadline, s.filterPins.deadline, s.getRuleDeadline())
+	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.filterPins.deadline)
+}
+
+// computeReplicatedDeadline returns the earliest of the deadlines that are never stale.
+func (s *Shard) computeReplicatedDeadline() time.Duration {
+	return min(s.store.GetNextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(), s.getRuleDeadline())
 }
 
 func (s *Shard) sweepTable(progress *sweep, used *bitset.Set, lifetime time.Duration,

@@ -49,6 +49,8 @@ type filterPinSet struct {
 	costs filter.CostAccount[string]
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
+	// hasHiddenDeadline is set while deadline may differ from those of the other replicas (hidden_deadlines.go).
+	hasHiddenDeadline bool
 	// matches is scratch space.
 	matches []*filterPin
 	usageAccount
@@ -85,6 +87,7 @@ func (s *filterPinSet) expire(now time.Duration) {
 			s.deadline = min(s.deadline, pin.expiresAt)
 			return false
 		}
+		s.hasHiddenDeadline = false
 		s.trie.Remove(pin.filter, pin)
 		s.chargePin(pin, -1)
 		return true

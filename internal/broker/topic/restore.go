@@ -81,6 +81,7 @@ func (sr *SnapshotReader) Install() error {
 	s.Release()
 	*s = *sr.restored
 	s.updateDeadline()
+	s.markDeadlinesHidden()
 	return nil
 }
 

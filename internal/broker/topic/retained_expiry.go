@@ -41,6 +41,7 @@ func (s *retainedSet) expire(now time.Duration) {
 			return false
 		}
 		removedCount++
+		s.hasHiddenDeadline = false
 		return true
 	})
 }

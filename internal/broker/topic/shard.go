@@ -92,6 +92,8 @@ type Shard struct {
 	deletions         deletionMarks
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
+	// restoredAt is the log time of the last snapshot that has left hidden deadlines.
+	restoredAt time.Duration
 }
 
 // New returns an empty shard of wire.InitialShardVersion.
