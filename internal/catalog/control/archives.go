@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -17,6 +18,13 @@ func (v *View) listArchives(id wire.ShardID, holder wire.NodeID) []assignment.Ar
 	start := sort.Search(len(archives), func(index int) bool { return archives[index].Shard >= id })
 	end := sort.Search(len(archives), func(index int) bool { return archives[index].Shard > id })
 	return archives[start:end]
+}
+
+// haveArchivesExpired reports whether the messages from before the shard's current generation have expired at unixSeconds.
+func (v *View) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
+	// archivingMargin covers a survivor that got the table late. A generation is the Unix time of its start.
+	const archivingMargin = time.Minute
+	return time.Duration(unixSeconds-int64(v.state.Shards[id].Generation))*time.Second > v.state.Cluster.Retention+archivingMargin
 }
 
 // listLastArchiveHolders returns the survivors with archived messages of a shard that no other live broker has, apart from
@@ -35,7 +43,9 @@ func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) b
 				return other.Generation == own.Generation && other.EndOffset >= own.EndOffset && !other.IsIncomplete
 			})
 		}
-		if slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
+		// A survivor that has been silent since before this controller's start may have any archive.
+		isUnknown := !v.hasEnded(holder) && v.nodes[holder].report.Node == 0 && !v.haveArchivesExpired(id, v.unixSeconds)
+		if isUnknown || slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
 			lastHolders = append(lastHolders, holder)
 		}
 	}

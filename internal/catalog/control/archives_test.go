@@ -37,3 +37,16 @@ func TestLastCopyOfAnArchiveBlocksAStopAndADrain(t *testing.T) {
 		})
 	}
 }
+
+func TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	survivor := c.brokers[0]
+	c.restartTogether(c.brokers[1:]...)
+	c.settle()
+	c.setPaused(true, survivor)
+	c.replaceController()
+	c.run(30 * time.Second)
+	checkEqual(t, "Safe", c.getView().CheckStop([]string{survivor.Info.Name}).Safe, false)
+	c.run(c.state.Cluster.Retention + time.Minute)
+	checkEqual(t, "Safe after the retention window", c.getView().CheckStop([]string{survivor.Info.Name}).Safe, true)
+}

@@ -52,6 +52,8 @@ func NewDefaultOptions() Options {
 type Controller struct {
 	options          Options
 	startUnixSeconds int64
+	// unixSeconds is the wall clock at the last call of Plan, or 0.
+	unixSeconds int64
 	// uptime is the time that the controller has been running, without its pauses.
 	uptime, lastCallAt time.Duration
 	observations       map[wire.NodeID]*observation
@@ -180,6 +182,7 @@ func (c *Controller) getSilence(node wire.NodeID) time.Duration {
 // Plan returns the next change, or nil. After committing a change, the caller calls Plan again.
 func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *Change {
 	c.advanceUptime(now)
+	c.unixSeconds = unixSeconds
 	c.observeState(now, state)
 	if change := c.planFinalization(state); change != nil {
 		return change

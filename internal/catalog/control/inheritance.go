@@ -2,7 +2,6 @@ package control
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -53,11 +52,8 @@ func (v *View) hasEnded(id wire.NodeID) bool {
 
 // listEarlierSurvivors returns assignment.Shard.EarlierSurvivors for next, the generation after the shard's current one.
 func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []wire.NodeID {
-	// archivingMargin covers a survivor that got the table late. A generation is the Unix time of its start.
-	const archivingMargin = time.Minute
 	current := &v.state.Shards[id]
-	age := time.Duration(next.Generation-current.Generation) * time.Second
-	if v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors || age > v.state.Cluster.Retention+archivingMargin {
+	if v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors || v.haveArchivesExpired(id, int64(next.Generation)) {
 		return nil
 	}
 	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool { return v.hasEnded(holder) || slices.Contains(next.Survivors, holder) })

@@ -20,6 +20,7 @@ type View struct {
 	leader            uint64
 	hasPendingTargets bool
 	noRoomShards      map[wire.ShardID]bool
+	unixSeconds       int64
 	// earlier is set by Include.
 	earlier *View
 	// These results are computed once, because hundreds of starting brokers ask for them.
@@ -51,6 +52,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		leader:            c.leader,
 		hasPendingTargets: c.hasPendingTargets(state),
 		noRoomShards:      c.noRoomShards,
+		unixSeconds:       c.unixSeconds,
 	}
 	view.isInconclusive, view.checkClusterReady = sync.OnceValue(view.findInconclusiveShard), sync.OnceValue(view.checkFailureTolerance)
 	for index, broker := range state.Brokers {
