@@ -15,4 +15,4 @@ A heartbeat period of 500 ms in a congestion was also tried, and changed nothing
 
 The simulator has no Raft group for the catalog, so the catalog without a leader at 8 Mbit/s was not run again. [K45](bug-K45-pauses-under-a-cap.md) has the pauses that remain.
 
-**Cost.** A constant delay above 1 s counts as such a queue, which halves the goodput in [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md).
+**Cost.** A new delay above 1 s counts as such a queue until it has been steady for 2 s ([WPA-1](bug-WPA-1-constant-delay-collapses-admission.md)).

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` in `internal/testing/sim`
-- **Known issue:** If each hop queues for up to 200 ms, the loss of a zone pauses delivery for about 2.2 s, and in 1.5% of simulated runs for over 3 s.
+- **Known issue:** If each hop queues for up to 200 ms, the loss of a zone pauses delivery for over 2 s in half of the simulated runs, and for up to 3 s.
 
 From the project's earlier records. These are seeds 3001 to 3200.
 
@@ -11,6 +11,10 @@ From the project's earlier records. These are seeds 3001 to 3200.
 | Before [PAU-3](bug-PAU-3-admission-delays-a-failover.md) | 193 | 6 | 2.21 s | 4.92 s |
 | Tried: a broker's link times out after at most 0.8 s instead of 1.2 s | 191 | 6 | 2.22 s | 4.92 s |
 | Tried: no admission at all | 194 | 0 | 2.21 s | 2.99 s |
+| With both partial fixes | 104 | 0 | 2.01 s | 2.98 s |
 
-So there are two causes. Admission causes the pauses above 3 s. PAU-3's fix lowered those from 8 to 3 of seeds 1 to 200, after [five failed trials](slow-host-pauses.md#what-remains).
-The rest depends on neither change: the detection, the election, the route, the retry and the delivery each cross such hops in turn.
+**Partial fixes.** Admission caused the pauses above 3 s. It passes a failover's backlog unless clients have waited for 2 s, and counted their wait during the leader's silence.
+It no longer does (`TestAdmissionPassesTheBacklogOfASilentLeader`). Permitting 4 s in every case caused unknown outcomes in an overload. [Five earlier trials](slow-host-pauses.md#what-remains) had failed too.
+The election also starts about 0.5 s sooner, as in [PAU-5](bug-PAU-5-failover-on-a-distant-network.md).
+
+**What remains.** The detection, the election, the route, the client's retry and the delivery each cross such hops in turn.

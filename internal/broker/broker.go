@@ -150,6 +150,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	b.registerFilterHandlers()
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
+	links.ObserveOverdue(func(peer link.Session) { b.groups.HandleOverdueLink(peer) })
 	b.registerPrefetcher()
 	return b
 }

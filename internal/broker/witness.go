@@ -36,5 +36,5 @@ func (b *Broker) hasFastLinks() bool {
 			}
 		}
 	}
-	return 4*slowCount <= sessionCount && !b.links.IsCongested() && b.links.GetRoundTripMargin() < failover.SlowRoundTrip
+	return 4*slowCount <= sessionCount && !b.links.IsCongested() && b.links.GetQueueingMargin() < failover.SlowRoundTrip
 }

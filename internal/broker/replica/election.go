@@ -91,11 +91,15 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 
 func (g *Group) loseLeader() {
 	g.becomeFollower(g.term)
-	deferred := g.election.deferred
+	deferred, isDeferred := g.election.deferred, g.hasDeferredPreVote()
 	g.election.deferred = ballot{}
-	if deferred.candidate.ID != 0 && g.set.clock.Now-deferred.receivedAt < failover.DeferredPreVoteLifetime {
+	if isDeferred {
 		g.answerBallot(&deferred)
 	}
+}
+
+func (g *Group) hasDeferredPreVote() bool {
+	return g.election.deferred.candidate.ID != 0 && g.set.clock.Now-g.election.deferred.receivedAt < failover.DeferredPreVoteLifetime
 }
 
 func (g *Group) handleLeaderSignal(frameType wire.Type, from wire.Member, term uint64) {
@@ -118,7 +122,7 @@ func (g *Group) scheduleCampaign() {
 			break
 		}
 		link := g.set.links[member.Node]
-		if member.ID != g.election.lostLeader && latest.isVoter(member.ID) && link != nil && !link.IsQuarantined() {
+		if member.ID != g.election.lostLeader && latest.isVoter(member.ID) && link != nil && !link.IsQuarantined() && !link.IsOverdue() {
 			rank++
 		}
 	}
@@ -209,6 +213,9 @@ func (g *Group) handleVoteRequest(candidate wire.Member, term uint64, r *wire.Re
 		if f := g.leadership.findFollower(candidate.ID); f != nil && f.state == followerStreaming {
 			g.probe(f)
 		}
+	case g.hasOverdueLeader() && request.term == g.term && request.VoteRequest != challenge:
+		g.leaveOverdueLeader()
+		g.answerBallot(&request)
 	case g.supportsReplacement(&request):
 		g.role = roleFollower
 		g.scheduleChallenge()

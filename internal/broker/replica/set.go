@@ -28,6 +28,8 @@ type Link interface {
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
 	IsQuarantined() bool
+	// IsOverdue reports that the peer is probably down, although its session has not ended.
+	IsOverdue() bool
 	// IsRecovering reports whether the broker was quarantined too recently to take leaderships back.
 	IsRecovering() bool
 }

@@ -69,13 +69,46 @@ func (s *Set) HandleQuarantineChange() {
 	}
 }
 
+// HandleOverdueLink must be called after a Link's IsOverdue has become true.
+//
+// A follower of an overdue leader asks for pre-votes and keeps following it, so one stalled link disturbs nobody. A
+// voter that finds the leader overdue too takes that request as confirmation, and leaves the leader.
+func (s *Set) HandleOverdueLink(link Link) {
+	for _, g := range s.groups {
+		switch {
+		case g == nil || g.role != roleFollower || g.following.leaderLink != link:
+		case g.hasDeferredPreVote():
+			g.loseLeader()
+		default:
+			g.scheduleCampaign()
+		}
+	}
+}
+
+func (g *Group) hasOverdueLeader() bool {
+	return g.following.leaderLink != nil && g.following.leaderLink.IsOverdue()
+}
+
+// leaveOverdueLeader keeps this member's own campaign, which may have crossed the other member's.
+func (g *Group) leaveOverdueLeader() {
+	if g.role == rolePreCandidate {
+		g.setLeader(wire.Member{}, nil)
+	} else {
+		g.becomeFollower(g.term)
+	}
+}
+
 func (g *Group) hasQuarantinedLeader() bool {
 	return g.following.leaderLink != nil && g.following.leaderLink.IsQuarantined()
 }
 
 // challengeLeader runs on the timer of a member that is in contact with a leader.
 func (g *Group) challengeLeader() {
-	g.role = roleFollower
+	g.role, g.election.timeout = roleFollower, 0
+	if g.hasOverdueLeader() {
+		g.startPreVote()
+		return
+	}
 	if !g.hasQuarantinedLeader() {
 		return
 	}

@@ -172,3 +172,6 @@ func TestLeaderIsKeptForALogTransferAfterItsPredecessorsCommittedNothing(t *test
 		t.Errorf("leader = member %d, expected a successor of the slow member %d", actual, leader)
 	}
 }
+
+// The simulator covers overdue links.
+func (l *testLink) IsOverdue() bool { return false }

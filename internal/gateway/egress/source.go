@@ -106,7 +106,7 @@ func (table *sourceTable) armTimer(shard wire.ShardID) {
 // HandleRouteChange implements route.Observer.
 func (e *Egress) HandleRouteChange(change route.Change) {
 	state, now := &e.sources.shards[change.Shard], e.clock.Now
-	state.repairAt, state.settleAt = now, now+reader.SettleDelay
+	state.repairAt, state.settleAt = now, now+e.reader.GetSettleDelay()
 	if e.routes.GetLeader(change.Shard) != nil {
 		state.isLeaderless, state.leaderlessAt = false, stream.Never
 	} else if !state.isLeaderless {

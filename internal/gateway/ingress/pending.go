@@ -163,9 +163,10 @@ func (i *Ingress) checkTimeouts() {
 	now := i.clock.Now
 	i.timeoutCheckAt = now + timeoutCheckInterval
 	i.updateEstimates()
-	var congestionDelay time.Duration
+	// A result takes one round trip to the leader, and one from there to a follower. The reports of a congestion take
+	// about as long, so this node's own links count before them.
+	congestionDelay := max(2*i.links.MeasureCommonQueueing()-failover.ResultTimeout, 0)
 	if i.links.IsCongested() {
-		// A result takes one round trip to the leader, and one from there to a follower.
 		congestionDelay = 2 * i.links.GetRoundTripMargin()
 	}
 	for index := range i.shards {

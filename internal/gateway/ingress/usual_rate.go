@@ -48,7 +48,11 @@ func (u *usualRate) isExceeded() bool { return u.excessCost >= u.getMaxExcessCos
 
 // isOverloadLasting reports whether clients have been waiting for longer than a failover takes.
 func (u *usualRate) isOverloadLasting(now time.Duration) bool {
-	return u.areClientsWaiting(now) && u.lastWaitAt-u.firstWaitAt >= failover.MaxPause
+	return u.haveClientsWaitedFor(now, failover.MaxPause)
+}
+
+func (u *usualRate) haveClientsWaitedFor(now, duration time.Duration) bool {
+	return u.areClientsWaiting(now) && u.lastWaitAt-u.firstWaitAt >= duration
 }
 
 func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue bool) {
@@ -79,9 +83,9 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue 
 func (u *usualRate) forgetAbsorbedExcess() { u.excessCost = min(u.excessCost, u.getMaxExcessCost()/4) }
 
 // startFailover follows the loss of a leader. The clients' backlog and the clients of its gateway then raise this
-// gateway's demand, but not the cluster's.
-func (u *usualRate) startFailover(now time.Duration) {
-	if !u.isOverloadLasting(now) {
+// gateway's demand, but not the cluster's. The clients' wait during the leader's silence shows no overload.
+func (u *usualRate) startFailover(now, silence time.Duration) {
+	if !u.haveClientsWaitedFor(now, failover.MaxPause+min(silence, failover.MaxPause)) {
 		u.failoverEndsAt = now + failover.MaxPause
 	}
 }

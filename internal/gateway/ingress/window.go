@@ -107,8 +107,8 @@ type Window struct {
 	flowMeter
 	leader     wire.NodeID
 	shardCount int
-	// latency is that of the latest acknowledgment.
-	latency time.Duration
+	// latency is that of the latest acknowledgment, which arrived at acknowledgedAt.
+	latency, acknowledgedAt time.Duration
 }
 
 // windowTable limits the cost of the unanswered proposals, in total and for each node that leads a shard.
@@ -119,6 +119,8 @@ type windowTable struct {
 	path     pathProbe
 	// linkDelay is the most that link pacing and CPU steal add to a latency.
 	linkDelay time.Duration
+	// steadyRoundTrip replaces a base latency from before the network became slow, since a commit takes a round trip.
+	steadyRoundTrip time.Duration
 	// meanLatency is that of the acknowledgments, and meanQueueing that of the links at each update.
 	meanLatency, meanQueueing time.Duration
 	excessCount               uint64
@@ -210,7 +212,7 @@ func (t *windowTable) computeFreeUsualCost(now time.Duration, w *Window) int64 {
 
 // getTransitTime doubles the base latency, which belongs to the shard with the fewest hops between hosts.
 func (t *windowTable) getTransitTime(m *flowMeter) time.Duration {
-	return max(2*m.baseLatency, m.baseLatency+max(t.linkDelay, t.path.delay))
+	return max(2*max(m.baseLatency, t.steadyRoundTrip), m.baseLatency+max(t.linkDelay, t.path.delay))
 }
 
 // addPendingCost counts a forwarded proposal, or with a negative cost an answered one.
@@ -234,7 +236,7 @@ func (t *windowTable) recordLatency(now time.Duration, w *Window, latency time.D
 	w.recordLatency(latency)
 	t.adaptSlowStart(&t.total, latency, targetQueue, cost)
 	t.adaptSlowStart(&w.flowMeter, latency, t.getLeaderQueue(), cost)
-	w.latency = latency
+	w.latency, w.acknowledgedAt = latency, now
 	t.meanLatency += (latency - t.meanLatency) / meanLatencySampleCount
 	t.path.recordLatency(now, latency)
 	if latency > t.getTransitTime(&w.flowMeter)+minQueueingDelay {
@@ -283,7 +285,8 @@ func (i *Ingress) updateTransitTime() {
 	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
 	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
 	queueing := i.links.MeasureCommonQueueing()
-	t.hasLongLinkQueues = t.isClusterOverloaded && queueing > maxLinkQueue
+	t.steadyRoundTrip = i.links.GetSteadyRoundTrip()
+	t.hasLongLinkQueues = t.isClusterOverloaded && queueing > t.steadyRoundTrip+maxLinkQueue
 	if t.hasLongLinkQueues {
 		t.total.recordResult(i.clock.Now, 0) // A period without a result now shows the capacity, and no pause.
 	}
@@ -308,7 +311,7 @@ func (t *windowTable) assignShard(now time.Duration, state *shardState, leader w
 		previous.shardCount--
 		if previous.shardCount == 0 {
 			delete(t.byLeader, previous.leader)
-			t.usual.startFailover(now)
+			t.usual.startFailover(now, now-previous.acknowledgedAt)
 		}
 		state.window = nil
 	}

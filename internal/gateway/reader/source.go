@@ -54,6 +54,10 @@ func (r *Reader) HandleRouteChange(change route.Change) {
 	r.Settle(change.Shard)
 }
 
+// GetSettleDelay returns SettleDelay after a route change. Moving a feed pauses it for a round trip, so on a slow
+// network that also waits for the failover's first deliveries.
+func (r *Reader) GetSettleDelay() time.Duration { return SettleDelay + r.links.GetRoundTripMargin() }
+
 // Settle forgets the shard's refusals, so that its best broker is the source again.
 func (r *Reader) Settle(shard wire.ShardID) {
 	state := &r.shards[shard]

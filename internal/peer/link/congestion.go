@@ -39,6 +39,8 @@ const (
 type congestionMeter struct {
 	// ownMedian and ownLongest are taken over this node's round trips to the hosts.
 	ownMedian, ownLongest time.Duration
+	// medianDistance is taken over the hosts' shortest round trips.
+	medianDistance time.Duration
 	// reportedMedian is the recent ownMedian that most other machines reach.
 	reportedMedian time.Duration
 	// evidence is positive while the reports say that the network is congested.
@@ -48,6 +50,7 @@ type congestionMeter struct {
 	confirmedAt time.Duration
 	// confirmedEvidence is the part of evidence that this node's own round trips have confirmed.
 	confirmedEvidence time.Duration
+	steady            steadyDelayMeter
 	// samples is scratch space.
 	samples []time.Duration
 }
@@ -64,11 +67,19 @@ func (m *Manager) GetCongestedSilence() time.Duration {
 	return m.GetRoundTripMargin()
 }
 
-// GetRoundTripMargin returns the time that queues can add to a round trip between nodes. A timeout adds it for each
-// round trip that it covers: one that expired only because of a queue would cause a retry, and so a longer queue.
-//
-// In a congestion it follows the slowest link, since no quarantine routes around that one.
+// GetRoundTripMargin returns the time that queues or a long distance can add to a round trip between nodes. A timeout
+// adds it for each round trip that it covers: one that expired only because of those would cause a needless retry.
 func (m *Manager) GetRoundTripMargin() time.Duration {
+	// The reports exclude a node that has started while only its own machine was slow.
+	if distance := min(m.congestion.medianDistance, m.congestion.reportedMedian); distance >= failover.SlowRoundTrip {
+		return max(m.GetQueueingMargin(), slowFactor*distance)
+	}
+	return m.GetQueueingMargin()
+}
+
+// GetQueueingMargin is GetRoundTripMargin without the distance. In a congestion it follows the slowest link, since no
+// quarantine routes around that one.
+func (m *Manager) GetQueueingMargin() time.Duration {
 	delay := m.queueing.delay
 	if c := &m.congestion; c.isCongested {
 		delay = max(delay, c.ownLongest, c.reportedMedian)
@@ -94,6 +105,7 @@ func (h *host) recordMedianRoundTrip(reported time.Duration) {
 func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	m.measureOwnRoundTrips()
 	c := &m.congestion
+	m.measureSteadyDelay()
 	for _, h := range m.hostTable.hosts {
 		h.reportedMedianPeak -= h.reportedMedianPeak / (congestionMemory / tickInterval)
 	}
@@ -108,7 +120,8 @@ func (m *Manager) detectCongestion(tickInterval time.Duration) {
 	if c.evidence > 0 {
 		limit /= 2
 	}
-	isSlow := c.reportedMedian >= max(limit, m.findMedianDistance()+limit/minCongestedQueueDivisor)
+	c.medianDistance = m.findMedianDistance()
+	isSlow := c.reportedMedian >= max(limit, c.medianDistance+limit/minCongestedQueueDivisor)
 	c.evidence = accumulateEvidence(c.evidence, isSlow, tickInterval, maxCongestionEvidence)
 	// The reports of hosts that were slow one after the other overlap. This node's own round trips are current.
 	if !m.areHalfOfHostsFast() {

@@ -92,12 +92,16 @@ type liveness struct {
 	report wire.HealthReport
 	// wasReportedAsOutlier is from this node's latest heartbeat.
 	wasReportedAsOutlier bool
+	// isOverdue is set by markOverdueBrokers.
+	isOverdue bool
 }
 
 type detector struct {
 	nextTickAt time.Duration
 	// tickPhase is added to the wall clock, with which the ticks and the heartbeats are in step.
 	tickPhase time.Duration
+	// overdueObserver is set by ObserveOverdue.
+	overdueObserver func(peer Session)
 }
 
 // selectTickPhase lets all nodes of a host tick together, so that their heartbeats share a packet. All brokers do so
@@ -149,6 +153,7 @@ func (m *Manager) checkSessions() {
 		case sessionClosed:
 		}
 	}
+	m.markOverdueBrokers()
 }
 
 // getHandshakeTimeout is shorter for the dialer, which dials again only after it. Both ends send their handshake at

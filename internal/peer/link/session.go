@@ -41,6 +41,7 @@ type Session interface {
 	// IsSuspected, IsQuarantined and IsRecovering give the slow-host verdict on the node's host (quarantine.go).
 	IsSuspected() bool
 	IsQuarantined() bool
+	IsOverdue() bool
 	IsRecovering() bool
 }
 

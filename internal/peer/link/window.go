@@ -67,9 +67,10 @@ func (p *Peer) isStarved() bool {
 
 // IsBacklogged reports whether this session between brokers is starved, and has a full window. The round trip
 // shows a burst only when it is too late, so maxBurstWindowCount windows in flight count as starvation too.
+// An overdue peer is probably down, and fewer proposals would not help it.
 func (p *Peer) IsBacklogged() bool {
 	inFlightBytes := p.window.sent.allBytes - p.window.delivered.allBytes
-	return p.manager.congestion.evidence > 0 && p.exceedsWindow(inFlightBytes) && (p.isStarved() || p.exceedsWindow(inFlightBytes/maxBurstWindowCount))
+	return p.manager.congestion.evidence > 0 && !p.IsOverdue() && p.exceedsWindow(inFlightBytes) && (p.isStarved() || p.exceedsWindow(inFlightBytes/maxBurstWindowCount))
 }
 
 // RecordCatchUp implements Session.

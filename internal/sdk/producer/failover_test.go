@@ -33,3 +33,18 @@ func TestSecondInterruptionHalvesABusyTopicsWindow(t *testing.T) {
 		t.Errorf("%d attempts after the backoff, expected %d", count, inFlightCount)
 	}
 }
+
+func TestBacklogFollowsTheFirstAcknowledgmentAfterAnElection(t *testing.T) {
+	const backlogCount, rejectionCount = 50, 10
+	h := newHarness(t, Config{})
+	h.addPublishes(t, "a")
+	for range rejectionCount {
+		h.answerAttempt(h.takeAttempts()[0], wire.StatusNotLeader)
+		h.now += maxRetryDelay
+	}
+	h.addPublishes(t, slices.Repeat([]string{"a"}, backlogCount)...)
+	h.answerAttempt(h.takeAttempts()[0], wire.StatusAcknowledged)
+	if count := len(h.takeAttempts()); count != backlogCount {
+		t.Errorf("%d attempts in the second round trip, expected %d", count, backlogCount)
+	}
+}

@@ -219,13 +219,17 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	}
 	switch {
 	case result.Status == wire.StatusAcknowledged || isFinal:
-		topic.failureCount = 0
+		if topic.hadNoLeader {
+			topic.window = max(topic.window, failoverWindow)
+		}
+		topic.failureCount, topic.hadNoLeader = 0, false
 		if topic.window < unlimitedWindow {
 			topic.window++
 		}
 		p.resolve(now, entry, result.Position, result.Detail, nil)
 	case entry.isInFlight && result.Attempt == entry.attempt:
 		topic.window = selectRestartWindow(result.Status, topic)
+		topic.hadNoLeader = result.Status == wire.StatusNotLeader || topic.hadNoLeader && result.Status == wire.StatusRetry
 		topic.rewind(entry)
 		p.delayTopic(now, topic, result)
 		p.updateTopic(topic)

@@ -36,6 +36,9 @@ type topicQueue struct {
 	// failureCount counts rewinds since the last answered publish.
 	failureCount int32
 	state        topicState
+	// hadNoLeader is set if an election caused the latest of those. A follower on the gateway's host rejects attempts
+	// throughout it, which says nothing about the window that the new leader can take.
+	hadNoLeader bool
 }
 
 var topicQueuePool = sync.Pool{New: func() any { return new(topicQueue) }}

@@ -88,6 +88,13 @@ func TestLostZoneOnACongestedNetworkKeepsThePauseLimit(t *testing.T) {
 	expectKnownPauseAtTimes(t, "K37", measureLongestPause(t, configure, loseAndRestoreZone))
 }
 
+// In this seed, clients have waited for admission for about a second when the zone falls silent.
+func TestAdmissionPassesTheBacklogOfASilentLeader(t *testing.T) {
+	const seed = 3061
+	configure := func(config *Config) { configureCongestedZones(config, 200*time.Millisecond, 3*time.Second) }
+	testScenarioSeeds(t, seed, seed, configure, loseAndRestoreZone)
+}
+
 func loseAndRestoreZone(s *Simulation) {
 	s.startPeriodicPublishes()
 	for _, n := range s.nodes {

@@ -1,0 +1,10 @@
+# WPA-1b: a round trip above 1.5 s throttles the SDK
+
+- **State:** open
+- **Test:** `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` in `internal/testing/sim`
+- **Known issue:** If the round trip between all hosts rises above about 1.5 s, a part of the publishes is refused although the network has capacity. At 1.8 s, 200 to 270 of 300 per second were acknowledged.
+
+This remains of [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md), and was found in the simulator.
+
+**Cause, by reading.** While its answers are late, the SDK keeps only 1.5 s of its acknowledged rate unanswered. It cannot tell a slow commit from a gateway that does not read it.
+A larger window was not tried: in an overload, those publishes would wait in the socket and end as unknown instead of refused.
