@@ -1,8 +1,8 @@
 # K35: a host that is slow when the load starts passes for an overload
 
 - **State:** open
-- **Test:** `TestOneHostIsSlowWhenTheLoadStarts` in `internal/testing/sim`
-- **Known issue:** If one host is short of CPU time when the load rises, its clients can wait for 2.8 s. With fewer than eight hosts, all gateways can throttle their publishers instead of avoiding it, so deliveries take several seconds, and publishes are refused.
+- **Test:** `TestOneHostIsSlowWhenTheLoadStarts` and `TestOneOfFourHostsIsSlowWhenTheLoadStarts` in `internal/testing/sim`
+- **Known issue:** If one host is short of CPU time when the load rises, its clients can wait for 2.8 s.
 
 From the project's earlier records. The test reproduces it with twelve hosts, of which one needs six times as long per byte. With that host stopped, the others carry the same load within the limit.
 
@@ -16,5 +16,11 @@ Nine true overloads of nine hosts, with one of them up to twice as slow, had no 
 **Cost.** The rule has no hysteresis. An independent model tester overloaded nine hosts of real processes, one with 73% of the bandwidth of the others (WPA-2). Each node changed its congestion state 13 to 18 times instead of twice,
 the goodput was about 8% lower than on 8b2de0e, and a gateway became degraded in two of three runs. No promise was broken, and no test covers this. With half of the bandwidth, the goodput doubled.
 
-Smaller clusters keep the old rule, since there a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity.
-No test runs the case with fewer than eight hosts; that it remains there follows from the unchanged rule.
+**Smaller clusters.** There a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity, so the one slow host must also report that it is starved.
+
+| Longest delivery in a run | Before, five seeds | After, ten seeds |
+|---|---|---|
+| Four hosts | 4.4 to 5.6 s | 1.4 to 2.1 s |
+| Six hosts | 5.3 to 6.1 s | Up to 2.4 s |
+
+In 45 true overloads of three to six hosts, with one of them up to twice as slow, this cost up to 6% of the goodput. Two had a quarantine, and none an unknown outcome.

@@ -28,8 +28,10 @@ type following struct {
 // acceptLeader checks the term of a leader's frame. Only a frame that came directly establishes
 // contact, because only then does the same link report the leader's failure or resignation.
 func (g *Group) acceptLeader(leader wire.Member, term uint64, isDirect bool) (bool, error) {
+	// A member that asks for pre-votes against a slow or overdue leader still follows it.
+	isFollowing := g.role == roleFollower || g.role == rolePreCandidate && g.leader.ID != 0
 	switch {
-	case term == g.term && (g.leader == leader || g.role == roleFollower && !isDirect):
+	case term == g.term && (g.leader == leader || isFollowing && !isDirect):
 		return true, nil
 	case term < g.term:
 		g.rejectEarlierTerm(leader, isDirect)

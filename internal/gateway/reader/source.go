@@ -93,10 +93,17 @@ func (r *Reader) IsBypassed(shard wire.ShardID, peer link.Session) bool {
 	switch {
 	case source == nil:
 		return false
-	case peer.IsQuarantined() != source.IsQuarantined():
-		return peer.IsQuarantined()
+	case r.shouldAvoid(shard, peer) != r.shouldAvoid(shard, source):
+		return r.shouldAvoid(shard, peer)
 	}
 	return r.rankBroker(shard, peer.GetInfo().ID) < rankLeader && r.rankBroker(shard, source.GetInfo().ID) >= rankLeader
+}
+
+// shouldAvoid reports whether peer is quarantined, or has probably lost the leader as this node has. A slow source is
+// better than one that gets no entries, so the rank decides between those two.
+func (r *Reader) shouldAvoid(shard wire.ShardID, peer link.Session) bool {
+	offers := r.routes.GetProxyOffers(shard)
+	return peer.IsQuarantined() || len(offers) > 0 && !slices.Contains(offers, peer)
 }
 
 func (r *Reader) rankBroker(shard wire.ShardID, id wire.NodeID) rank {
@@ -140,7 +147,7 @@ func (r *Reader) scoreSource(shard wire.ShardID, peer link.Session) (score uint6
 	brokerRank := r.rankBroker(shard, id)
 	for _, isMet := range [...]bool{
 		!slices.Contains(r.shards[shard].refusedBy, id),
-		!peer.IsQuarantined(),
+		!r.shouldAvoid(shard, peer),
 		// A message has already crossed the network to the replica on this host.
 		brokerRank >= rankLeader && r.routes.IsLaneReplica(peer),
 		brokerRank >= rankCommitPoint,

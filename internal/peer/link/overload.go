@@ -82,8 +82,11 @@ func (m *Manager) detectOverload() bool {
 // isOneOfManyHostsSlow reports whether the others may have the capacity for its work. A host counts as slow throughout its
 // quarantine, so a queue that only moves to the next host is an overload.
 func (m *Manager) isOneOfManyHostsSlow() bool {
-	hostCount, slowCount := m.countVotes(func(h *host) bool { return h.peak-h.distance >= minOwnRoundTrip || m.clock.Now < h.quarantinedUntil })
-	return hostCount >= minHostCountToSpareOne && slowCount == 1
+	isSlow := func(h *host) bool { return h.peak-h.distance >= minOwnRoundTrip || m.clock.Now < h.quarantinedUntil }
+	hostCount, slowCount := m.countVotes(isSlow)
+	// Admission would limit a cluster of any size to the pace of a starved host, which costs more than its quarantine.
+	_, starvedCount := m.countVotes(func(h *host) bool { return isSlow(h) && h.isStarved })
+	return slowCount == 1 && (hostCount >= minHostCountToSpareOne || starvedCount == 1)
 }
 
 func (m *Manager) measureGoodput() {

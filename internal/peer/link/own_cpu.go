@@ -74,6 +74,9 @@ func (m *Manager) assessCPU() {
 
 func (m *Manager) assessStarvation() {
 	ownTime := m.pauses.paused.recentTime
+	for h := range m.listVotingHosts() {
+		h.isStarved = h.opinion.pausedTime > ownTime+starvationMargin && (h.isStarved || h.opinion.pausedTime > minStarvedTime)
+	}
 	if m.assessment.isStarved {
 		m.assessment.isStarved = ownTime > starvationMargin
 		return

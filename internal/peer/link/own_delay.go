@@ -33,6 +33,8 @@ type ownAssessment struct {
 	responsiveBrokerCount int
 	// lostBrokerContactAt is the latest time at which a broker whose session has ended sent a frame.
 	lostBrokerContactAt time.Duration
+	// A broker on another machine heard more brokers than this node does, at some time after outnumberedAt.
+	outnumberedAt time.Duration
 }
 
 // IsOutlier reports whether most other machines find this node or its machine slow, and one of them an outlier.
@@ -150,6 +152,10 @@ func (m *Manager) collectReports() {
 		if state.host == nil {
 			continue
 		}
+		state.host.heardAt = max(state.host.heardAt, m.clock.Now-state.currentSilence)
+		if int(state.report.ResponsiveBrokerCount) > own.responsiveBrokerCount {
+			own.outnumberedAt = max(own.outnumberedAt, state.echoedAt)
+		}
 		opinion := &state.host.opinion
 		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
 		opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
@@ -216,7 +222,9 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 	findsThisNodeSlow := func(h *host) bool {
 		// A link's saturation excuses it from the outlier vote only: the traffic may have left another slow link.
 		isSaturatedAndSlow := h.measuredAt == now && h.opinion.isLimitExceeded && h.isSaturated(now, m.hostTable.medianBytes)
-		return now < h.outlierVoteUntil || h.opinion.isReportingSlow || isSaturatedAndSlow
+		// A host that still runs cannot send its vote over a broken link.
+		isCutOff := m.assessment.outnumberedAt > h.heardAt+h.confirmationDelay
+		return now < h.outlierVoteUntil || h.opinion.isReportingSlow || isSaturatedAndSlow || isCutOff
 	}
 	m.assessment.isOutlier = outlierVoteCount > 0 && m.isMajority(findsThisNodeSlow)
 }

@@ -49,6 +49,8 @@ type host struct {
 	distance time.Duration
 	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
 	roundTrip, peak, measuredAt time.Duration
+	// heardAt is the time of the last byte from any of its brokers.
+	heardAt time.Duration
 	// hasEchoes is set if a session was old enough for a round trip at measuredAt.
 	hasEchoes bool
 	// roundTripBeforeSilence is roundTrip as of each session's last received byte.
@@ -57,6 +59,8 @@ type host struct {
 	reportedMedian, reportedMedianPeak time.Duration
 	// isReportingOverload is the latest wire.HealthReport.IsClusterOverloaded from the host.
 	isReportingOverload bool
+	// isStarved is set while one of its brokers reports far more pauses than this node has.
+	isStarved bool
 	// queueingPeak is the decaying maximum of the queueing delay that the echoes have shown. A silence does not raise it.
 	queueingPeak time.Duration
 	// queuedTime is the evidence of a standing queue.

@@ -21,8 +21,16 @@ func (g *loadGenerator) measureLongestDelivery(duration, limit time.Duration) ti
 
 // The other hosts carry the load with ease if the slow one is stopped, so this is no overload.
 func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
+	testSlowHostAtLoadStart(t, 12, moderateRate, 2*failover.MaxPause)
+}
+
+func TestOneOfFourHostsIsSlowWhenTheLoadStarts(t *testing.T) {
+	testSlowHostAtLoadStart(t, 4, moderateRate/3, failover.MaxPause*3/2)
+}
+
+func testSlowHostAtLoadStart(t *testing.T, hostCount, publishesPerSecond int, maxLatency time.Duration) {
 	t.Parallel()
-	const hostCount, slowdown = 12, 6
+	const slowdown = 6
 	configure := func(config *Config) {
 		config.HostCount, config.BrokerCount, config.CombinedCount = hostCount, hostCount, hostCount
 		config.GatewayCount, config.ShardCount = 0, 6*hostCount
@@ -31,8 +39,8 @@ func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
 	measureLatency := func(g *loadGenerator) time.Duration {
 		g.publishesPerSecond = 100
 		g.sim.runFor(2 * time.Second)
-		g.publishesPerSecond = moderateRate
-		return g.measureLongestDelivery(6*time.Second, 2*failover.MaxPause)
+		g.publishesPerSecond = publishesPerSecond
+		return g.measureLongestDelivery(6*time.Second, maxLatency)
 	}
 	budget := hostBudget
 	budget.PacketsPerSecond, budget.BytesPerSecond, budget.KibibyteCost = 4*budget.PacketsPerSecond, 4*budget.BytesPerSecond, time.Millisecond

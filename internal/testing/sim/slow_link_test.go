@@ -114,3 +114,22 @@ func TestCrashSoonAfterALinkBetweenBrokersBreaks(t *testing.T) {
 		members[2].start()
 	})
 }
+
+// Below a round trip of 200 ms, the clients stay on the host. Above it, they move.
+func TestHostWithASlowLinkLosesItsOtherLink(t *testing.T) {
+	configure := func(config *Config) {
+		config.HostCount, config.BrokerCount, config.CombinedCount, config.GatewayCount = 3, 3, 3, 0
+		config.ShardCount, config.TopicCount, config.ClientCount, config.MaxPause = 12, 32, 8, failover.MaxPause
+	}
+	for _, delay := range []time.Duration{190 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			testScenario(t, configure, func(s *Simulation) {
+				s.startPeriodicPublishes()
+				defer s.startBottleneck(s.nodes[0], bottleneck{isInput: s.config.Seed%2 == 0, delay: delay, peerAddress: s.nodes[2].info.Address})()
+				s.runFor(8 * time.Second)
+				defer s.blockTraffic(listAddresses(s.nodes[0]), listAddresses(s.nodes[1]), false)()
+				s.runFor(8 * time.Second)
+			})
+		})
+	}
+}
