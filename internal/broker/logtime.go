@@ -28,6 +28,11 @@ func (s *shard) getSpareLifetime(info topic.Info) time.Duration {
 	return info.ExpiresAt - s.timeBound.logTime - (s.broker.clock.Now - s.timeBound.measuredAt) - s.broker.cluster.Retention
 }
 
+// isTouchDue has a margin for several lost touches, since none is repeated before the topic's next visit.
+func (s *shard) isTouchDue(info topic.Info) bool {
+	return s.getSpareLifetime(info) < 3*s.broker.sweep.refreshInterval/2
+}
+
 // calibrateLogTime gives a replica without feeds a bound too, so that the feeds that move to it in a
 // failover need no touch each. A touch without a name changes nothing.
 func (s *shard) calibrateLogTime() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -28,20 +29,45 @@ func TestExpiredSuccessorOfAnIdleTopicIsAGap(t *testing.T) {
 	})
 }
 
-func TestFilterKeepsTheEpochOfAnIdleTopic(t *testing.T) {
-	testScenario(t, func(config *Config) { config.Retention = idleTopicRetention }, func(s *Simulation) {
-		c := s.addStateClient(time.Millisecond)
-		c.subscribeToState()
-		s.runFor(time.Second)
-		c.publishState("state/1", 0, 1)
-		s.runFor(5 * idleTopicRetention)
-		c.publishState("state/1", 0, 1)
-		s.runFor(time.Second)
-		received := c.sequences["state/1"]
+// countNewEpochs publishes twice to each topic of a filter, several windows apart.
+func (s *Simulation) countNewEpochs(topicCount int) (count int) {
+	c := s.addStateClient(time.Millisecond)
+	c.subscribeToState()
+	for _, delay := range []time.Duration{time.Second, 5 * idleTopicRetention} {
+		s.runFor(delay)
+		for index := range topicCount {
+			c.publishState(fmt.Sprint("state/", index), 0, 1)
+		}
+	}
+	s.runFor(time.Second)
+	for index := range topicCount {
+		received := c.sequences[fmt.Sprint("state/", index)]
 		hasNewEpoch := slices.Equal(received, []uint64{1, 1})
 		if !hasNewEpoch && !slices.Equal(received, []uint64{1, 2}) || len(c.sequences[""]) > 0 {
 			s.abortf("received the sequences %v and %d notices, expected both messages and no notice", received, len(c.sequences[""]))
 		}
-		knownbug.Expect(t, "CORE-8", hasNewEpoch, "the sequences are %v", received)
+		if hasNewEpoch {
+			count++
+		}
+	}
+	return count
+}
+
+func TestFilterKeepsTheEpochOfAnIdleTopic(t *testing.T) {
+	testScenario(t, func(config *Config) { config.Retention = idleTopicRetention }, func(s *Simulation) {
+		if count := s.countNewEpochs(1); count != 0 {
+			s.abortf("%d topics have a new epoch, expected 0", count)
+		}
+	})
+}
+
+func TestFilterKeepsTheEpochsOfManyIdleTopics(t *testing.T) {
+	const topicCount, renewedCount = 200, 128
+	testScenario(t, func(config *Config) { config.Retention, config.ShardCount = idleTopicRetention, 1 }, func(s *Simulation) {
+		count := s.countNewEpochs(topicCount)
+		if count > topicCount-renewedCount {
+			s.abortf("%d topics have a new epoch, expected at most %d", count, topicCount-renewedCount)
+		}
+		knownbug.Expect(t, "CORE-8b", count > 0, "%d topics have a new epoch", count)
 	})
 }

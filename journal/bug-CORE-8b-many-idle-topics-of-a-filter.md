@@ -1,0 +1,10 @@
+# CORE-8b: a filter keeps the epochs of a limited number of idle topics
+
+- **State:** open
+- **Test:** `TestFilterKeepsTheEpochsOfManyIdleTopics` in `internal/testing/sim`
+- **Known issue:** If filters match over 128 idle topics of a shard, or more than fit in 1/64 of `--memory-limit`, the others get a new epoch after a window. The filter misses nothing, but sees their sequences start again.
+
+The rest of [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md).
+
+**Why some limit must remain.** To continue a topic's sequence, the cluster must remember it. One lasting `trip/+` matches every trip that there has ever been, so G4 asks for unbounded state, and X19 bounds a broker's memory.
+A broker that kept every record would fill up and then refuse all publishes for as long as the filter lasts.
