@@ -15,6 +15,9 @@ import (
 // localRetryDelay replaces the gateway's backoff on a gateway of the previous release.
 const localRetryDelay = time.Second
 
+// callTimeoutMargin lets the gateway time a call out first if it can, since operators read its log.
+const callTimeoutMargin = 100 * time.Millisecond
+
 // RetryError is the result of a group's handler that asks for its messages again. See RetryAfter.
 type RetryError struct {
 	Delay time.Duration
@@ -80,6 +83,8 @@ type groupWorker struct {
 	batch    clientcore.GroupBatch
 	messages []GroupMessage
 	names    nameCache
+	// isRunning is set from TakeBatch to FinishBatch. Conn.mutex guards it.
+	isRunning bool
 }
 
 // runWorkers runs one worker on the caller's goroutine, so that the caller can recover from a serial handler's panic.
@@ -119,6 +124,7 @@ func (w *groupWorker) waitForBatch(ctx context.Context) bool {
 		maxCount := int(min(int64(w.batchSize), w.remainingCount-w.takenCount))
 		if !isStopping && c.core.TakeBatch(c.clock.getTime(), m.state, maxCount, &w.batch) {
 			w.takenCount += w.countMessages()
+			w.isRunning = true
 			c.mutex.Unlock()
 			if m.settings.concurrency > 1 {
 				m.signalAvailability() // Another worker may find a batch too.
@@ -150,6 +156,9 @@ var errHandlerPanicked = errors.New("the handler panicked")
 func (w *groupWorker) handleBatch(ctx context.Context) {
 	err := errHandlerPanicked
 	defer func() { w.finishBatch(err) }()
+	if settings := &w.member.settings; settings.concurrency > 1 {
+		defer time.AfterFunc(settings.timeout+callTimeoutMargin, w.timeOutBatch).Stop()
+	}
 	for {
 		gap := w.decodeBatch()
 		err = w.handler(w.messages, gap)
@@ -157,6 +166,15 @@ func (w *groupWorker) handleBatch(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (w *groupWorker) timeOutBatch() {
+	c := w.member.conn
+	c.mutex.Lock()
+	if w.isRunning {
+		c.core.TimeOutBatch(c.clock.getTime(), w.member.state, &w.batch)
+	}
+	c.pollAndUnlock()
 }
 
 // waitForLocalRetry reports whether the worker must repeat the batch itself, because its gateway cannot.
@@ -181,6 +199,7 @@ func (w *groupWorker) finishBatch(err error) {
 	retry, isRetry := errors.AsType[*RetryError](err)
 	c.mutex.Lock()
 	w.takenCount -= w.countMessages()
+	w.isRunning = false
 	switch {
 	case err == nil:
 		outcome = wire.GroupAcknowledged

@@ -70,6 +70,15 @@ func (m *Member) computeShardLimit() int {
 	return max(m.credit.computeLimit(m.tier.getTime())/m.credit.concurrency, 1)
 }
 
+// hasShardCredit reports whether the lease's own deliveries permit another. The shards of a concurrent worker each take
+// only a part of the unused maxPendingBytes, so that slow calls leave some for the others.
+func (l *lease) hasShardCredit() bool {
+	const maxShareDivisor = 16
+	m := l.member
+	otherCallCount := min(m.credit.concurrency-1, maxShareDivisor)
+	return int(l.inFlightCount) < m.computeShardLimit() && l.inFlightBytes*otherCallCount <= max(maxPendingBytes-m.pendingBytes, 0)
+}
+
 // DisableRetries records that the worker reports no failure without leaving, so a shard can have several
 // deliveries in flight.
 func (m *Member) DisableRetries() { m.areRetriesDisabled = true }

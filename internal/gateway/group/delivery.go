@@ -186,6 +186,7 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	}
 	l.newestSequence = message.Sequence
 	l.inFlightCount++
+	l.inFlightBytes += len(content)
 	return outcome
 }
 
@@ -258,6 +259,7 @@ func (l *lease) applyResults() {
 		oldest := m.getDelivery(l.oldestSequence)
 		l.oldestSequence = oldest.nextSequence
 		l.inFlightCount--
+		l.inFlightBytes -= int(oldest.contentBytes)
 		l.applyResult(oldest)
 	}
 	m.retireDeliveries()

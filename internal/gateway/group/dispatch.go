@@ -43,9 +43,9 @@ type dispatcher struct {
 	// serialSuccessCount counts the acknowledged serial retries since the last failed one.
 	serialSuccessCount int
 	serialPausedUntil  time.Duration
-	// queuedBytes is the sum over the leases' queues.
-	queuedBytes int
-	spareQueues queuePool
+	// queuedBytes is the sum over the leases' queues, of which stalledBytes do not count toward maxQueuedBytes.
+	queuedBytes, stalledBytes int
+	spareQueues               queuePool
 	// isExclusive is set while an exclusive attempt is in flight.
 	isExclusive, isFeedBlocked, isResumeScheduled bool
 }
@@ -67,7 +67,7 @@ func (l *lease) listHead() {
 		l.publishDeadLetter(reasonFailed)
 	case head.isOversize:
 		l.handleOversizeHead()
-	case int(l.inFlightCount) >= m.computeShardLimit():
+	case !l.hasShardCredit():
 	case !l.isSerialRetry():
 		l.head = headReady
 		m.ready.Push(l.issueTicket())
@@ -97,7 +97,7 @@ func (l *lease) canSendAtOnce() bool {
 	if l.failure != nil || m.isSinkFull {
 		return false
 	}
-	return m.canDeliver() && int(l.inFlightCount) < m.computeShardLimit()
+	return m.canDeliver() && l.hasShardCredit()
 }
 
 func (l *lease) canBypassQueue() bool {
@@ -183,7 +183,7 @@ func (m *Member) Resume() {
 			break
 		}
 	}
-	if m.isFeedBlocked && m.queuedBytes < resumeQueuedBytes {
+	if m.isFeedBlocked && m.queuedBytes-m.stalledBytes < resumeQueuedBytes {
 		m.isFeedBlocked = false
 		m.subscription.Resume()
 	}

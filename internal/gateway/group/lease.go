@@ -51,6 +51,7 @@ type lease struct {
 	oldestSequence, newestSequence uint64
 	// sequenceAtFailure is the member's last delivery that may have started before the first failure.
 	sequenceAtFailure uint64
+	inFlightBytes     int
 	inFlightCount     int32
 	// epoch invalidates the lease's tickets.
 	epoch uint32

@@ -333,6 +333,7 @@ func (m *Member) runTick() {
 		m.fail(Failed, wire.StatusRetry, fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))
 		return
 	}
+	m.excludeStalledQueues()
 	if m.queuedBytes > 0 || m.isAwaitingWorker() {
 		m.scheduleTick()
 	} else {

@@ -15,7 +15,11 @@ const (
 	// scans once they are below resumeQueuedBytes.
 	maxQueuedBytes    = 1 << 20
 	resumeQueuedBytes = maxQueuedBytes / 2
-	entryBytes        = int(unsafe.Sizeof(entry{}))
+	// maxStalledBytes limits the queues that do not count toward maxQueuedBytes; see excludeStalledQueues.
+	maxStalledBytes = 8 << 20
+	// minShardQueuedBytes keeps a lease from reopening its feed for every few messages.
+	minShardQueuedBytes = 32 << 10
+	entryBytes          = int(unsafe.Sizeof(entry{}))
 )
 
 // entry is a message or a gap that waits for its delivery.
@@ -38,6 +42,8 @@ type entryQueue struct {
 }
 
 func (q *entryQueue) getHead() *entry { return q.entries.GetPointer(0) }
+
+func (q *entryQueue) countBytes() int { return q.entries.Len()*entryBytes + q.data.Len() }
 
 // getHeadData returns slices that are valid until the next change of the queue.
 func (q *entryQueue) getHeadData() (topic, content []byte) {
@@ -102,7 +108,7 @@ func (l *lease) pushEntry(added entry, topic, content []byte) {
 	l.member.scheduleTick()
 }
 
-// popEntry removes the head, and opens a closed feed once less than the member's credit is left.
+// popEntry removes the head, and opens a closed feed once less than the member's credit and the lease's share of bytes is left.
 func (l *lease) popEntry() {
 	m, q := l.member, l.queue
 	removed := q.entries.Pop()
@@ -115,7 +121,7 @@ func (l *lease) popEntry() {
 		m.spareQueues.returnQueue(q)
 		l.queue = nil
 	}
-	if l.feed == feedClosed && q.entries.Len() < m.credit.computeLimit(m.tier.getTime()) {
+	if l.feed == feedClosed && q.entries.Len() < m.credit.computeLimit(m.tier.getTime()) && q.countBytes() < m.computeShardQueuedBytes() {
 		l.feed = feedOpening
 		m.tier.schedule(0, func() {
 			if l.feed == feedOpening {
@@ -128,13 +134,33 @@ func (l *lease) popEntry() {
 
 func (l *lease) discardQueue() {
 	if q := l.queue; q != nil {
-		l.member.queuedBytes -= q.entries.Len()*entryBytes + q.data.Len()
+		l.member.queuedBytes -= q.countBytes()
 		l.queue = nil
 		l.member.scheduleResume()
 	}
 	if l.head != headInNotice {
 		l.head = headUnlisted
 	}
+}
+
+// computeShardQueuedBytes returns the share of maxQueuedBytes for a lease that waits for its own call.
+func (m *Member) computeShardQueuedBytes() int {
+	return max(resumeQueuedBytes/m.credit.concurrency, minShardQueuedBytes)
+}
+
+// excludeStalledQueues lets the other shards continue if the queues are full of entries that wait for their own shard's
+// call, notice or dead letter. Discarding those entries instead would lose the ones that are about to expire.
+func (m *Member) excludeStalledQueues() {
+	if !m.isFeedBlocked || m.isSinkFull || findFirstLease(&m.ready) != nil {
+		return
+	}
+	for _, l := range m.leases {
+		if l != nil && l.queue != nil {
+			l.closeFeed()
+		}
+	}
+	m.stalledBytes = min(m.queuedBytes, maxStalledBytes)
+	m.scheduleResume()
 }
 
 // addMessage sends or copies the next message of an active lease.
@@ -150,7 +176,8 @@ func (l *lease) addMessage(message *wire.FilterMessage) {
 	l.pushEntry(added, message.Topic, message.Content)
 	// One shard's backlog must not fill the member's queues. The messages after a gap are the next to expire, so
 	// reading them later would give another gap.
-	if l.queue.gapCount == 0 && l.queue.entries.Len() >= 2*m.credit.computeLimit(m.tier.getTime()) {
+	exceedsShare := !l.hasShardCredit() && m.credit.concurrency > 1 && l.queue.countBytes() >= m.computeShardQueuedBytes()
+	if l.queue.gapCount == 0 && (exceedsShare || l.queue.entries.Len() >= 2*m.credit.computeLimit(m.tier.getTime())) {
 		l.closeFeed()
 	}
 	if l.head == headUnlisted {
@@ -190,7 +217,8 @@ func (k *feedSink) findReadingLease(shard wire.ShardID) *lease {
 }
 
 func (k *feedSink) checkCapacity() bool {
-	k.isFeedBlocked = k.queuedBytes >= maxQueuedBytes
+	k.stalledBytes = min(k.stalledBytes, k.queuedBytes)
+	k.isFeedBlocked = k.queuedBytes-k.stalledBytes >= maxQueuedBytes
 	return !k.isFeedBlocked
 }
 

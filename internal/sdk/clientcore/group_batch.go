@@ -181,6 +181,20 @@ func (c *Core) IsBatchCurrent(s *Subscription, batch *GroupBatch) bool {
 	return s.isSent && (batch.join == s.group.join || batch.join == nil)
 }
 
+// TimeOutBatch ends the join as failed if batch, which is running, has exceeded the member's timeout. A gateway does not
+// know when a concurrent call has started, and counts only from the end of the earlier ones.
+func (c *Core) TimeOutBatch(now time.Duration, s *Subscription, batch *GroupBatch) {
+	g := s.group
+	timeout := time.Duration(g.request.TimeoutMillis) * time.Millisecond
+	if !s.isSent || batch.join != g.join || g.isLeaving || now-batch.startedAt < timeout {
+		return
+	}
+	c.GetLogger().Warn("a call of a group's handler timed out", "group", g.request.Name, "timeout", timeout)
+	c.FlushResults(s)
+	c.SetPaused(s, true)
+	c.resetMember(s)
+}
+
 // FinishBatch records the outcome of a batch. retryDelay applies to wire.GroupFailed, and 0 selects the gateway's
 // backoff. An acknowledgment may wait for later ones, so a caller that finds no next batch calls FlushResults.
 // FinishBatch reports whether the Core needs a Poll.

@@ -1,0 +1,49 @@
+package group_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
+	for _, test := range []struct {
+		name                                string
+		batchSize, concurrency              int
+		shardCount, count, payloadKibibytes int
+		hasGap                              bool
+	}{
+		{"slow call", 1000, 4, 1, 3500, 1, false},
+		{"slow call with large messages", 1, 4, 1, 4, 1000, false},
+		{"slow calls with large batches", 1000, 4, 3, 35, 100, false},
+		{"unacknowledged notice", 1, 1, 1, 20, 100, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			if test.hasGap {
+				h.publishAmongPurgedMessages(0, "first")
+			}
+			w := h.startWorker()
+			w.grantCredit(test.batchSize, test.concurrency)
+			for shard := range test.shardCount {
+				for part := range slices.Chunk(slices.Repeat([]string{strings.Repeat("x", test.payloadKibibytes<<10)}, test.count), 1+100/test.payloadKibibytes) {
+					h.publish(shard, part...)
+				}
+			}
+			backlog := w.takeBatch()
+			h.publish(shardCount-1, "other")
+			h.runFor(time.Second)
+			h.checkEqual("the other shard's message has arrived", slices.ContainsFunc(w.received, func(m receivedMessage) bool { return m.Shard == shardCount-1 }), true)
+			w.received = append(backlog, w.received...)
+			deliveryCount, expectedCount := 0, test.shardCount*test.count+1
+			for _, batchSize := range w.acknowledgeBatches(100 * time.Millisecond) {
+				deliveryCount += batchSize
+			}
+			if test.hasGap {
+				expectedCount += 2
+			}
+			h.checkEqual("number of deliveries", deliveryCount, expectedCount)
+		})
+	}
+}
