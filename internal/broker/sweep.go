@@ -73,6 +73,7 @@ func (s *shard) maintain() {
 	s.proposeUpgrade()
 	s.calibrateLogTime()
 	s.maintainFeeds()
+	s.renewFilterMatches()
 	s.updateTopicQuota()
 	s.proposeRetentionPolicy()
 	s.evictAbandonedLeases()
@@ -103,8 +104,7 @@ func (s *shard) maintainFeeds() {
 			continue
 		}
 		b.sweep.name = append(b.sweep.name[:0], b.feeds.getName(tag)...)
-		// A touch is not repeated before the next visit, so the margin allows for several lost ones.
-		if info, _ := s.state.Lookup(b.sweep.name); s.getSpareLifetime(info) < 3*b.sweep.refreshInterval/2 {
+		if info, _ := s.state.Lookup(b.sweep.name); s.isTouchDue(info) {
 			s.proposeTouch(b.sweep.name, nil)
 		}
 	}
