@@ -30,6 +30,8 @@ var errSaveNeedsRepetition error = &clientcore.StatusError{Status: wire.StatusRe
 type checkpointWriter struct {
 	name     string
 	interval time.Duration
+	// hasStartCursor means that WithCursor may have started the subscription before the stored cursors, which its saves then replace.
+	hasStartCursor bool
 	// cancel stops the periodic saves. Conn.mutex guards it.
 	cancel context.CancelFunc
 
@@ -44,7 +46,9 @@ type checkpointWriter struct {
 // SaveCheckpoint stores what Cursor would return in the checkpoint of WithCheckpoint, and waits until
 // that is replicated. Call it before a planned exit, also after Close, so that nothing is repeated.
 // It writes the cursor of every shard, whereas a periodic save writes only those that have moved.
+// Both keep a further cursor that another instance has stored, unless the subscription has WithCursor.
 func (s *Subscription) SaveCheckpoint(ctx context.Context) error {
+	ctx = subscription.WithForwardSave(ctx)
 	if s.progress != nil && s.progress.checkpoint != nil && s.progress.checkpoint.interval > 0 {
 		// In an outage, attempts with one cursor would keep undoing the periodic saves of the available shards.
 		return s.saveCursor(ctx, s.progress.copyCursor)
@@ -52,7 +56,7 @@ func (s *Subscription) SaveCheckpoint(ctx context.Context) error {
 	return s.SaveCheckpointAt(ctx, s.Cursor())
 }
 
-// SaveCheckpointAt is SaveCheckpoint for an earlier result of Cursor.
+// SaveCheckpointAt is SaveCheckpoint for an earlier result of Cursor. It also moves stored cursors back.
 func (s *Subscription) SaveCheckpointAt(ctx context.Context, cursor Cursor) error {
 	if s.progress == nil || s.progress.checkpoint == nil {
 		return fmt.Errorf("save the checkpoint of %q: the subscription has none", s.topic)
@@ -166,11 +170,16 @@ func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans, isRe
 			return context.Cause(ctx)
 		}
 	}
-	send := s.conn.core.StartCheckpointSave
-	if isRepetition {
-		send = s.conn.core.SaveCheckpoint
+	var flags uint32
+	if !isRepetition {
+		flags |= wire.NewSaveFlag
 	}
-	w.unanswered, err = s.conn.writeCheckpoint(ctx, func(result chan error) error { return send(s.state, cursors, result) })
+	if subscription.IsForwardSave(ctx) && !w.hasStartCursor {
+		flags |= wire.ForwardSaveFlag
+	}
+	w.unanswered, err = s.conn.writeCheckpoint(ctx, func(result chan error) error {
+		return s.conn.core.SaveCheckpointWithFlags(s.state, cursors, flags, result)
+	})
 	return err
 }
 
@@ -198,7 +207,7 @@ func (s *Subscription) startSaving() {
 		return
 	}
 	var ctx context.Context
-	ctx, w.cancel = context.WithCancel(context.Background())
+	ctx, w.cancel = context.WithCancel(subscription.WithPeriodicSave(context.Background()))
 	s.conn.goroutines.Go(func() {
 		for {
 			select {

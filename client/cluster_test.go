@@ -327,6 +327,32 @@ func TestExplicitSaveRestoresUnmovedCursors(t *testing.T) {
 	}
 }
 
+func TestOnlyAnExplicitCursorMovesACheckpointBack(t *testing.T) {
+	conn := connectTo(t, devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 8}))
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	publishNumbers(t, conn, 1, 4)
+	// receiveNext returns a subscription whose cursor covers the first message after the checkpoint.
+	receiveNext := func(expected string) *client.Subscription {
+		t.Helper()
+		subscription := mustSubscribe(t, conn, "a/#", client.WithCheckpoint("name"), client.WithCheckpointInterval(0))
+		for message, err := range subscription.ReceiveMessages(ctx) {
+			if string(message.Payload) != expected {
+				t.Errorf("received %q with error %v, expected %q", message.Payload, err, expected)
+			}
+			subscription.Close()
+		}
+		return subscription
+	}
+	slower := receiveNext("1")
+	check(t, slower.SaveCheckpoint(ctx))
+	check(t, receiveNext("2").SaveCheckpoint(ctx))
+	check(t, slower.SaveCheckpoint(ctx))
+	receiveNext("3")
+	check(t, slower.SaveCheckpointAt(ctx, slower.Cursor()))
+	receiveNext("2")
+}
+
 func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
 	check(t, auth.Generate(directory, []string{"127.0.0.1"}))

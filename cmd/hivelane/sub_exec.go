@@ -70,7 +70,7 @@ type execSource struct {
 func (s *execSource) acknowledge() { s.acknowledgedCursor.Store(new(s.subscription.Cursor())) }
 
 func (s *execSource) saveCheckpoint(ctx context.Context) error {
-	return s.subscription.SaveCheckpointAt(ctx, *s.acknowledgedCursor.Load())
+	return s.subscription.SaveCheckpointAt(subscription.WithForwardSave(ctx), *s.acknowledgedCursor.Load())
 }
 
 // runExec runs batches until ctx ends, lets the running one finish, and records how far each filter got.

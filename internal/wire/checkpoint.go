@@ -6,8 +6,14 @@ import "fmt"
 // generation 0, which a gateway of the previous release answers with StatusInvalid. It must not be modified.
 var DeletionCursors = Spans(nil).Add(Span{})
 
-// NewSaveFlag, in SaveCheckpoint.Request, says that the request repeats no earlier one, although it may have the same cursors.
-const NewSaveFlag = 1 << 31
+// After Hello.UsesSaveFlags, SaveCheckpoint.Request has these bits.
+const (
+	// NewSaveFlag says that the request repeats no earlier one, although it may have the same cursors.
+	NewSaveFlag = 1 << 31
+	// ForwardSaveFlag keeps each stored cursor that is further than the request's.
+	ForwardSaveFlag = 1 << 30
+	SaveFlags       = NewSaveFlag | ForwardSaveFlag
+)
 
 // ValidateCheckpointName checks the length of a name.
 func ValidateCheckpointName(name string) error {

@@ -40,6 +40,8 @@ type Hello struct {
 	Token    string
 	// AcceptsMergedGaps lets one gap notice of a filter cover many shards. It is encoded only if set.
 	AcceptsMergedGaps bool
+	// UsesSaveFlags means that SaveCheckpoint.Request includes SaveFlags. It is encoded only if set.
+	UsesSaveFlags bool
 }
 
 // Append appends the frame.
@@ -47,7 +49,10 @@ func (f *Hello) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeHello)
 	buffer = AppendUint32(AppendUint16(append(buffer, clientMagic...), f.Version), f.KeepaliveMillis)
 	buffer = AppendBytes16(AppendBytes16(AppendUint64(buffer, f.Producer), f.Name), f.Token)
-	if f.AcceptsMergedGaps {
+	if f.AcceptsMergedGaps || f.UsesSaveFlags {
+		buffer = AppendBool(buffer, f.AcceptsMergedGaps)
+	}
+	if f.UsesSaveFlags {
 		buffer = AppendBool(buffer, true)
 	}
 	return EndFrame(buffer, start)
@@ -62,6 +67,7 @@ func (f *Hello) Decode(body []byte) error {
 	f.Version, f.KeepaliveMillis, f.Producer = r.ReadUint16(), r.ReadUint32(), r.ReadUint64()
 	f.Name, f.Token = r.ReadString(), r.ReadString()
 	f.AcceptsMergedGaps = r.HasMore() && r.ReadBool()
+	f.UsesSaveFlags = r.HasMore() && r.ReadBool()
 	return r.Finish("hello frame")
 }
 

@@ -48,8 +48,9 @@ type checkpointSave struct {
 	// deferred have found a version that the connection does not know.
 	deferred []*cursorSave
 	// attempt is shared with the earlier requests that this one repeats.
-	attempt     *saveAttempt
-	hasConflict bool
+	attempt *saveAttempt
+	// isForwardOnly is the request's wire.ForwardSaveFlag.
+	isForwardOnly, hasConflict bool
 	// pendingCount counts the writes, and 1 until readCount is 0.
 	readCount, pendingCount int
 	status                  wire.Status
@@ -85,6 +86,7 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 	// The extra counts keep an immediate result from completing the save early.
 	save := &checkpointSave{tier: feeds, history: history, priorAnswerCount: history.answerCount, readCount: 1, pendingCount: 1, done: done}
 	save.attempt = history.startAttempt(feeds.clock.Now, key, request)
+	save.isForwardOnly = request.Request&wire.ForwardSaveFlag != 0
 	if isDeletion {
 		save.command.Operation, save.nameCommand.Operation = wire.RecordDelete, wire.RecordDelete
 		for shard := range feeds.shardCount {
@@ -156,7 +158,7 @@ func (c *cursorSave) HandleResult(tag ingress.Tag, status wire.Status, position 
 	case s.command.Operation == wire.RecordDelete && c.version.IsZero():
 		// Without a version, the deletion would be unconditional.
 	default:
-		c.write()
+		c.write(value)
 	}
 	s.finishRead()
 }
@@ -190,10 +192,16 @@ func (c *cursorSave) isVersionKnown() bool {
 	return found && known.version == c.version && known.answerNumber <= s.priorAnswerCount && known.isForDeletion == s.isDeletion()
 }
 
-func (c *cursorSave) write() {
+func (c *cursorSave) write(storedCursors wire.Spans) {
 	s := c.save
 	command := s.command
 	command.Expected = c.version
+	for stored := range storedCursors.All() {
+		if s.isForwardOnly && stored.GetEnd().Compare(c.cursor.GetEnd()) > 0 {
+			// The write remains necessary, since it invalidates late ones.
+			c.cursor = stored
+		}
+	}
 	if !s.isDeletion() {
 		command.Value = wire.Spans(nil).Add(c.cursor)
 	}

@@ -40,8 +40,8 @@ type connection struct {
 	reportedBacklogs []gateway.SubscriptionInfo
 	// nameBytes is the length of the subscribed and reported topics and filters.
 	nameBytes int
-	// acceptsMergedGaps is that field of the wire.Hello.
-	acceptsMergedGaps bool
+	// acceptsMergedGaps and usesSaveFlags are those fields of the wire.Hello.
+	acceptsMergedGaps, usesSaveFlags bool
 	// writeIntervalMillis is that field of the last wire.Pong.
 	writeIntervalMillis uint16
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
@@ -155,7 +155,7 @@ func (c *connection) handleHello(body []byte) error {
 	if !c.AdmitProducer(hello.Producer, keepalive/2) {
 		return nil
 	}
-	c.acceptsMergedGaps = hello.AcceptsMergedGaps
+	c.acceptsMergedGaps, c.usesSaveFlags = hello.AcceptsMergedGaps, hello.UsesSaveFlags
 	c.SetName(hello.Name)
 	c.Authenticate(hello.Token, func(err error) {
 		c.disconnectIfRejected(err)

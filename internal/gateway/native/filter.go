@@ -83,6 +83,9 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 	}
 	c.Yield()
 	filters, requestID := c.getFilters(), request.Request
+	if !c.usesSaveFlags {
+		request.Request &^= wire.SaveFlags
+	}
 	answer := func(status wire.Status, detail string) {
 		filters.saveCount--
 		c.UpdateUsage()

@@ -79,7 +79,7 @@ func (c *Connection) HandleOpen() {
 	config := &c.core.config
 	hello := wire.Hello{
 		Version: wire.ClientProtocolVersion, KeepaliveMillis: uint32(config.Keepalive / time.Millisecond),
-		Producer: c.core.producerID, Name: config.Name, Token: config.Token, AcceptsMergedGaps: true,
+		Producer: c.core.producerID, Name: config.Name, Token: config.Token, AcceptsMergedGaps: true, UsesSaveFlags: true,
 	}
 	c.control = hello.Append(c.control)
 	c.resumeEarly()

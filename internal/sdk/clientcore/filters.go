@@ -160,9 +160,9 @@ func (c *Core) SaveCheckpoint(s *Subscription, cursors wire.Spans, context any) 
 	return c.WriteCheckpoint(s.topic, s.filter.checkpoint, cursors, context)
 }
 
-// StartCheckpointSave is SaveCheckpoint for an attempt that the gateway must not take for a repetition.
-func (c *Core) StartCheckpointSave(s *Subscription, cursors wire.Spans, context any) error {
-	return c.queueCheckpointWrite(s.topic, s.filter.checkpoint, cursors, wire.NewSaveFlag, context)
+// SaveCheckpointWithFlags is SaveCheckpoint with some of wire.SaveFlags.
+func (c *Core) SaveCheckpointWithFlags(s *Subscription, cursors wire.Spans, flags uint32, context any) error {
+	return c.queueCheckpointWrite(s.topic, s.filter.checkpoint, cursors, flags, context)
 }
 
 // WriteCheckpoint is SaveCheckpoint without a subscription. With wire.DeletionCursors, it deletes the checkpoint.
@@ -178,7 +178,7 @@ func (c *Core) queueCheckpointWrite(pattern, name string, cursors wire.Spans, re
 	if c.egress == nil {
 		return cmp.Or(c.closeErr, ErrDisconnected)
 	}
-	c.lastCheckpointRequest = (c.lastCheckpointRequest + 1) &^ wire.NewSaveFlag
+	c.lastCheckpointRequest = (c.lastCheckpointRequest + 1) &^ wire.SaveFlags
 	frame := wire.SaveCheckpoint{Request: c.lastCheckpointRequest | requestFlags, Filter: []byte(pattern), Checkpoint: []byte(name), Cursors: cursors}
 	c.checkpointSaves = append(c.checkpointSaves, checkpointSave{frame, context})
 	if len(c.checkpointSaves) <= maxSentSaveCount {

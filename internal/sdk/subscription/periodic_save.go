@@ -12,3 +12,15 @@ func WithPeriodicSave(ctx context.Context) context.Context {
 
 // IsPeriodicSave reports whether ctx derives from WithPeriodicSave.
 func IsPeriodicSave(ctx context.Context) bool { return ctx.Value(periodicSaveKey{}) != nil }
+
+type forwardSaveKey struct{}
+
+// WithForwardSave makes a checkpoint save with the returned context keep the stored cursors that are further, as a periodic one does.
+func WithForwardSave(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forwardSaveKey{}, true)
+}
+
+// IsForwardSave reports whether ctx derives from WithForwardSave or WithPeriodicSave.
+func IsForwardSave(ctx context.Context) bool {
+	return ctx.Value(forwardSaveKey{}) != nil || IsPeriodicSave(ctx)
+}
