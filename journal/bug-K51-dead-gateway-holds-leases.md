@@ -12,4 +12,6 @@ A worker that survives reconnects, and its topics move within 100 ms of that.
 **Failed attempt.** A timeout of 1.5 s, with renewals every 250 ms, cut the test's pause to 1.5 s. But a gateway that was paused for 2 s then lost its member, and another member got all four messages whose calls were still running.
 `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` shows that. No other node can tell such a pause from a machine's death, so the timeout stays, as W6 states it.
 
+Proof of a death, such as the supervisor's, would add little. It exists only if the gateway's machine survives, and then its workers normally do too and reconnect.
+
 The record's other case, a shard that continued 49 s after a drain had timed out, is [K18](bug-K18-drain-timeout-repeats-call.md).

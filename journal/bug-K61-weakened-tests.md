@@ -13,3 +13,6 @@ From the project's earlier records. Each earlier check is restored.
 | The second dial | `TestSecondDialFollowsAnUnansweredOneWhateverTheKeepalive` covers the unanswered dial again, for the same three keepalives, with exact times |
 
 No promise names the two limits, and neither mechanism was changed.
+
+**Failed attempt for the retries.** A limit of 100 passed the simulator's overload scenarios, but lengthens a pause. While a producer's 250 topics were answered "busy", each waited up to 3 s for its next attempt instead of 1 s,
+and 500 topics 5 s instead of 2 s. The limit stays at 256.
