@@ -40,6 +40,8 @@ type retainedRead struct {
 	// reportedGap is the reason of the last notice of missing successors, which covers the shard.
 	reportedGap wire.GapReason
 	preview     archivePreview
+	// omissions is nil unless the sink has called FindOmittedMessages.
+	omissions *omissionSearch
 }
 
 // startRetained holds every shard whose pages have not ended. It reads the first pages at once if they may choose the cursors.
@@ -92,6 +94,8 @@ func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
 		command.Before = streamEnd
 	case p.retained.needsStreamEnd:
 		command.Before, command.AfterTopic = streamEnd, []byte(wire.AfterAllTopics)
+	case p.retained.omissions.isReading():
+		command.Before, command.AfterTopic = p.retained.omissions.before, p.retained.omissions.afterTopic
 	default:
 		command.Before = s.cursors[p.shardIndex].get()
 	}
@@ -115,7 +119,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	switch {
 	case read.isFirstPage:
 		read.start = cursor
-	case p.startPreview(list.Messages):
+	case !read.omissions.acceptPage(&list), p.startPreview(list.Messages):
 		return false
 	case cursor.Compare(read.end) > 0:
 		read.end = cursor
@@ -145,6 +149,7 @@ func (p *shardStartup) deliverPage() bool {
 			read.pageEnd, read.isLastPage = read.afterTopic, false
 			break
 		}
+		read.omissions.removePosition(message.Position)
 		read.afterTopic = message.Topic
 		if p.startup.readsSuccessors {
 			read.afterTopic = wire.MakeMessageKey(message.Topic, message.Position)

@@ -1,7 +1,9 @@
 package mqtt
 
 import (
+	"bytes"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -14,13 +16,14 @@ const (
 	backlogShareBytes = maxBacklogBytes / 8
 	// From maxSharedBacklogBytes on, no share is granted. A few of the largest messages do not reach it.
 	maxSharedBacklogBytes = 4 * wire.MaxPayloadBytes
+	// awaitedTopicTimeout bounds the wait for backlog.awaitedTopic once the client has room, since its shard may be unavailable.
+	awaitedTopicTimeout = time.Second
 )
 
 // chargeDelivery counts a delivery that is queued if sign is 1, and one that is removed if sign is -1.
 func (b *backlog) chargeDelivery(queued *delivery, sign int) {
 	byteCount := sign * queued.countBytes()
 	b.byteCount += byteCount
-	b.isDraining = b.isDraining && b.byteCount > 0
 	queued.subscription.backlogBytes += int32(byteCount)
 	switch {
 	case queued.subscription.feed != nil:
@@ -38,18 +41,41 @@ func (b *backlog) acceptsTopics() bool {
 }
 
 // queueTopicMessage returns false if the message must be sent at once, or wait behind its cursor. If it cannot have a
-// share for lack of memory, the wildcards wait until the backlog is empty.
+// share for lack of memory, the wildcards wait until it has been sent.
 func (c *connection) queueTopicMessage(next *delivery) bool {
 	waiting := c.outbox.backlog
 	if !waiting.acceptsTopics() || c.IsClosed() {
 		return false
 	}
 	if !c.server.gateway.HasSpareBuffers(next.countBytes()) {
-		waiting.isDraining = true
+		waiting.awaitedTopic = next.subscription
 		return false
 	}
 	c.queueDelivery(*next)
 	return true
+}
+
+// startAwaitedTopicTimeout follows a resume with an empty backlog. Egress may have to fetch the message again.
+func (c *connection) startAwaitedTopicTimeout() {
+	waiting := c.outbox.backlog
+	if waiting == nil || waiting.awaitedTopic == nil || waiting.awaitedUntil != 0 {
+		return
+	}
+	deadline := c.server.clock.Now + awaitedTopicTimeout
+	waiting.awaitedUntil = deadline
+	c.server.schedule(awaitedTopicTimeout, func() {
+		if waiting.awaitedUntil == deadline {
+			c.endTopicWait(waiting.awaitedTopic)
+		}
+	})
+}
+
+// endTopicWait resumes the wildcards if they wait for target.
+func (c *connection) endTopicWait(target *subscription) {
+	if waiting := c.outbox.backlog; waiting != nil && waiting.awaitedTopic == target {
+		waiting.awaitedTopic, waiting.awaitedUntil = nil, 0
+		c.server.schedule(0, c.resumeDeliveries)
+	}
 }
 
 // queueFilterMessage lets the waiting topics join a backlog that begins with next, since the next PUBACK may already end it.
@@ -68,7 +94,7 @@ func (b *backlog) acceptsRetained() bool {
 // hasBacklogCapacity reports whether a wildcard may queue another frame.
 func (s *subscription) hasBacklogCapacity() bool {
 	byteCount := s.connection.outbox.getBacklogBytes()
-	if byteCount > 0 && s.connection.outbox.backlog.isDraining {
+	if waiting := s.connection.outbox.backlog; waiting != nil && waiting.awaitedTopic != nil {
 		return false
 	}
 	return byteCount < maxBacklogBytes || s.backlogBytes < backlogShareBytes && byteCount < maxSharedBacklogBytes && s.connection.CanBuffer(backlogShareBytes)
@@ -95,8 +121,25 @@ func (c *connection) resumeBacklogShares() {
 
 // findQueuedMessage returns a topic's first live message in the backlog from position on, or nil.
 func (c *connection) findQueuedMessage(target *subscription, position wire.Position) *delivery {
-	for index := 0; target.backlogBytes > 0 && index < c.outbox.backlog.deliveries.Len(); index++ {
-		if queued := c.outbox.backlog.deliveries.Get(index); queued.subscription == target && queued.kind == kindLive && !queued.position.Before(position) {
+	if target.backlogBytes == 0 {
+		return nil
+	}
+	return c.outbox.backlog.findLiveMessage(target, []byte(target.filter), position, c.outbox.backlog.deliveries.Len())
+}
+
+// findQueuedSuccessor is findQueuedMessage for a wildcard's retained message. Its feed has delivered no later message of that shard.
+func (c *connection) findQueuedSuccessor(retained *delivery) *delivery {
+	if retained.subscription.backlogBytes == 0 {
+		return nil
+	}
+	return c.outbox.backlog.findLiveMessage(retained.subscription, retained.topic, retained.position, c.outbox.backlog.precedingCount)
+}
+
+// findLiveMessage searches the first deliveryCount deliveries.
+func (b *backlog) findLiveMessage(target *subscription, topic []byte, position wire.Position, deliveryCount int) *delivery {
+	for index := range deliveryCount {
+		queued := b.deliveries.Get(index)
+		if queued.subscription == target && queued.kind == kindLive && !queued.position.Before(position) && bytes.Equal(queued.topic, topic) {
 			return queued
 		}
 	}
@@ -108,6 +151,9 @@ func (b *backlog) moveLastBefore(successor *delivery) {
 	for index := b.deliveries.Len() - 1; successor != nil && index > 0; index-- {
 		earlier, later := b.deliveries.GetPointer(index-1), b.deliveries.GetPointer(index)
 		if *earlier, *later = *later, *earlier; *later == successor {
+			if index <= b.precedingCount {
+				b.precedingCount++
+			}
 			return
 		}
 	}

@@ -52,20 +52,3 @@ func TestQoS0DeliveryAfterTheLastSaveIsNotRepeated(t *testing.T) {
 	payload := string(expect[*packets.Publish](rider).Payload)
 	knownbug.Expect(t, "K16", payload == "once", "the next connection starts with %q", payload)
 }
-
-func TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	rider, pricing := c.connect(0, "rider", withSession(300)), c.connect(1, "pricing")
-	rider.subscribe("price/#")
-	pricing.publish("price", "unacknowledged")
-	for _, payload := range []string{"1", "2", "3"} {
-		pricing.send(&packets.Publish{Topic: "price", Payload: []byte(payload), Retain: true})
-	}
-	c.run(time.Second)
-	rider.closeSocket()
-	payloads := c.resubscribeWhileBlocked("price/#").collectRetained()
-	if payloads != "123" {
-		checkEqual(t, "retained messages", payloads, "3")
-	}
-	knownbug.Expect(t, "WMQ-2", payloads == "123", "the retained messages are %s", payloads)
-}

@@ -65,9 +65,12 @@ type backlog struct {
 	byteCount  int
 	// filterBytes is the part of byteCount from wildcards, topicBytes that of the topics' live messages, and retainedBytes that of their retained ones.
 	filterBytes, topicBytes, retainedBytes int
-	// isDraining refuses the wildcards until byteCount is 0.
-	isDraining bool
-	scans      []*retainedScan
+	// awaitedTopic, if set, refuses the wildcards until its next message is sent, or until awaitedUntil if that is not 0.
+	awaitedTopic *subscription
+	awaitedUntil time.Duration
+	scans        []*retainedScan
+	// precedingCount is the number of first deliveries that may precede the latest restart of a wildcard's retained messages.
+	precedingCount int
 }
 
 // outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
@@ -171,6 +174,7 @@ func (c *connection) resumeDeliveries() {
 			sent := waiting.deliveries.Pop()
 			waiting.chargeDelivery(sent, -1)
 			c.releaseCopy(sent.reference)
+			waiting.precedingCount = max(waiting.precedingCount-1, 0)
 			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
 				source.member.endBacklogWait()
 			}
@@ -179,7 +183,7 @@ func (c *connection) resumeDeliveries() {
 			invariant.Panicf("the backlog has %d deliveries and byteCount=%d", waiting.deliveries.Len(), waiting.byteCount)
 		}
 		c.continueRetainedScans()
-		if !o.hasBacklog() && len(waiting.scans) == 0 {
+		if !o.hasBacklog() && len(waiting.scans) == 0 && waiting.awaitedTopic == nil {
 			o.backlog = nil
 		}
 	}
@@ -191,6 +195,7 @@ func (c *connection) resumeDeliveries() {
 		return
 	}
 	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
+	c.startAwaitedTopicTimeout()
 	c.resumeFilters()
 	o.isBlocked = len(c.subscriptions.blockedFilters) > 0
 	c.resumeRemainingMembers()

@@ -17,15 +17,25 @@ type retainedScan struct {
 // queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
 func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
-		if position := sessionCursor(message.Position); target.cursors[0].precedes(position) {
+		position, queued := sessionCursor(message.Position), c.findQueuedMessage(target, message.Position)
+		followsCursor := target.cursors[0].precedes(position)
+		if followsCursor || queued != nil && queued.position == message.Position {
 			target.omittedRetained = new(position)
-		} else if queued := c.findQueuedMessage(target, message.Position); queued != nil && queued.position == message.Position {
-			target.omittedRetained, queued.replacesRetained = new(position), true
-		} else {
-			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
-			c.outbox.backlog.moveLastBefore(queued)
+		}
+		if !followsCursor {
+			c.queueRetainedBefore(&delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content}, queued)
 		}
 	}
+}
+
+// queueRetainedBefore keeps the order with successor, the topic's first queued message from that position on, which may be nil.
+func (c *connection) queueRetainedBefore(retained, successor *delivery) {
+	if successor != nil && successor.position == retained.position {
+		successor.replacesRetained = true
+		return
+	}
+	c.queueDelivery(*retained)
+	c.outbox.backlog.moveLastBefore(successor)
 }
 
 // isRetainedOmittedAfter reports whether the live copy of an omitted retained message follows cursors.
@@ -49,6 +59,9 @@ func (c *connection) addRetainedScan(target *subscription) {
 	target.hasRetainedScan = true
 	switch {
 	case target.feed != nil:
+		if waiting := c.outbox.backlog; waiting != nil {
+			waiting.precedingCount = waiting.deliveries.Len()
+		}
 		target.feed.Close()
 		c.startSubscription(target)
 	case !hadScan && !filter.HasWildcard(target.filter):

@@ -23,8 +23,10 @@ func (c *client) recordMessages() map[string][]*packets.Publish {
 			return
 		}
 		messages[message.Topic] = append(messages[message.Topic], message)
-		c.unsent = append(c.unsent, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
-		c.flush()
+		if message.QoS > 0 {
+			c.unsent = append(c.unsent, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+			c.flush()
+		}
 	}
 	return messages
 }

@@ -234,6 +234,11 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	feed.SendGapReceipts()
 	feed.SendShardEnds()
+	for shard, arrivedUntil := range opened.arrivedUntil {
+		if opened.hasRetainedScan && opened.hasRetainedRequest && opened.cursors[shard].precedes(arrivedUntil) {
+			feed.FindOmittedMessages(shard, wire.ConvertToShardCursor(wire.Position(arrivedUntil)))
+		}
+	}
 	return nil
 }
 
@@ -313,6 +318,7 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 		}
 		return false
 	}
+	c.endTopicWait(target)
 	target.cursors[0] = next.cursorAfter
 	c.countCursorChange()
 	return true
@@ -364,14 +370,19 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	before := convertShardCursor(span.GetStart())
 	next := delivery{
 		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: convertShardCursor(span.GetEnd()),
-		topic: message.Topic, position: message.Position, content: message.Content, replacesRetained: s.hasRetainedScan,
+		topic: message.Topic, position: message.Position, content: message.Content,
+		replacesRetained: s.feed.IsOmittedMessage(span.Shard, message.Position),
 	}
+	var successor *delivery
 	if message.IsRetained() {
+		successor = c.findQueuedSuccessor(&next)
 		next.kind, next.cursorBefore = kindRetained, sessionCursor{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
 	} else {
 		s.recordLiveDelivery(span.Shard, message.Content)
 	}
-	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+	if successor != nil {
+		c.queueRetainedBefore(&next, successor)
+	} else if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.queueFilterMessage(&next)
 	}
 	s.advanceCursor(span)

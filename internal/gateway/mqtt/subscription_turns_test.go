@@ -170,3 +170,46 @@ func TestLargeTopicMessageLeavesMemoryForTheWildcards(t *testing.T) {
 	c.run(time.Second)
 	checkEqual(t, "evicted clients", c.gateways[0].engine.Gateway.GetStatistics().EvictedCount, 0)
 }
+
+// connectWithoutSpareMemory returns a client that is behind on "bulk/+" and also subscribes to "map". Stalled clients
+// hold over an eighth of its gateway's buffers.
+func connectWithoutSpareMemory(t *testing.T) (monitor, sensor *client) {
+	c := newCluster(t, 1, gateway.Config{MemoryLimitBytes: 1})
+	monitor, sensor = c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	for index := range 4 {
+		c.connect(0, fmt.Sprint("stalled-", index), withReceiveMaximum(1)).subscribe(fmt.Sprint("stalled/", index, "/#"))
+		sensor.publish(fmt.Sprint("stalled/", index), "unacknowledged", string(make([]byte, 1_000_000)))
+	}
+	monitor.subscribe("bulk/+")
+	monitor.subscribe("map")
+	sensor.publish("bulk/1", "1", "2", "3")
+	c.run(100 * time.Millisecond)
+	return monitor, sensor
+}
+
+func TestLargeTopicMessageDoesNotStarveWithoutSpareMemory(t *testing.T) {
+	const messageCount = 4
+	monitor, sensor := connectWithoutSpareMemory(t)
+	for range messageCount {
+		sensor.publish("map", string(make([]byte, 500_000)))
+	}
+	mapCount := 0
+	for range 45 {
+		// Each call outlasts wire.CacheLease, so egress must fetch the message again.
+		mapCount += monitor.handleSerially(1, 1100*time.Millisecond)["map"]
+		sensor.publish("bulk/1", "next")
+	}
+	checkEqual(t, "large messages", mapCount, messageCount)
+}
+
+func TestWildcardContinuesIfTheAwaitedTopicSendsNothing(t *testing.T) {
+	monitor, sensor := connectWithoutSpareMemory(t)
+	first := expect[*packets.Publish](monitor)
+	sensor.publish("map", string(make([]byte, 500_000)))
+	monitor.run(100 * time.Millisecond)
+	sensor.publish("bulk/1", "4")
+	monitor.send(&packets.Unsubscribe{PacketID: 9, Topics: []string{"map"}})
+	expect[*packets.Unsuback](monitor)
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	monitor.expectPayloads("2", "3", "4")
+}

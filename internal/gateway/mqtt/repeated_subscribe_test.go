@@ -1,0 +1,83 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+func TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained(t *testing.T) {
+	for _, payloads := range [][]string{{"1", "2", "3"}, {"1", "2", ""}} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, pricing := c.connect(0, "rider", withSession(300)), c.connect(1, "pricing")
+		rider.subscribe("price/#")
+		pricing.publish("price", "unacknowledged")
+		for _, payload := range payloads {
+			pricing.send(&packets.Publish{Topic: "price", Payload: []byte(payload), Retain: true})
+		}
+		c.run(time.Second)
+		rider.closeSocket()
+		checkEqual(t, "retained messages", c.resubscribeWhileBlocked("price/#").collectRetained(), payloads[2])
+	}
+}
+
+func TestRepeatedSubscribeGetsEachArrivedQoS0MessageOfManyPagesOnce(t *testing.T) {
+	const topicCount = 30
+	c := newCluster(t, 1, gateway.Config{})
+	rider, pricing := c.connect(0, "rider", withSession(300)), c.connect(1, "pricing")
+	rider.subscribe("price/#")
+	expected := map[string]string{}
+	for round := range 3 {
+		// Every third topic keeps the message that precedes the cursor.
+		for index := range topicCount {
+			if topic := findTopic(fmt.Sprint("price/", index, "/"), 0); round == 0 || index%3 > 0 {
+				pricing.send(&packets.Publish{Topic: topic, Payload: fmt.Appendf(nil, "%10000d", round), Retain: true})
+				expected[topic] = fmt.Sprint(round, "*")
+			}
+		}
+		c.run(time.Second)
+		pricing.publish(findTopic("price/", 0), "unacknowledged")
+	}
+	rider.closeSocket()
+	rider = c.dial(1)
+	messages := rider.recordMessages()
+	rider.send(makeConnect("rider", withSession(300)))
+	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "price/#", QoS: 1}}})
+	c.run(2 * time.Second)
+	for topic, payloads := range expected {
+		checkEqual(t, topic, formatPayloads(messages[topic]), payloads)
+	}
+}
+
+func TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages(t *testing.T) {
+	for name, isRetainedQueued := range map[string]bool{"sent": false, "queued": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			monitor, sensor := c.connect(0, "monitor", withSession(60), withReceiveMaximum(1)), c.connect(1, "sensor")
+			topics := []string{findTopic("trip/a", 0), findTopic("trip/b", 0)}
+			monitor.subscribe("trip/+")
+			if isRetainedQueued {
+				sensor.publish(topics[0], "unacknowledged")
+			}
+			sensor.retain(topics[0], "a1")
+			sensor.retain(topics[1], "b1")
+			if !isRetainedQueued {
+				monitor.expectPayloads("a1", "b1")
+				sensor.publish(findTopic("trip/c", 0), "unacknowledged")
+			}
+			first := expect[*packets.Publish](monitor)
+			sensor.publish(topics[0], "a2", "a3")
+			sensor.publish(topics[1], "b2")
+			c.run(time.Second)
+			monitor.subscribe("trip/+")
+			c.run(time.Second)
+			monitor.send(&packets.Puback{PacketID: first.PacketID})
+			monitor.expectPayloads(strings.Fields(map[bool]string{false: "a1 a2 a3 b1 b2", true: "a1 b1 a2 a3 b2"}[isRetainedQueued])...)
+		})
+	}
+}
