@@ -48,6 +48,8 @@ type connection struct {
 	closeReason packet.Reason
 	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
 	isMoving, isTakenOver bool
+	// awaitsDisconnect delays the close of a moving connection, and hasBufferedDisconnect leaves it to that packet.
+	awaitsDisconnect, hasBufferedDisconnect bool
 	// hasUnreadPacket is set while a packet waits. isSkippingPackets is set by DelayClose, and hasSkippedData by input since the last check.
 	hasUnreadPacket, isSkippingPackets, hasSkippedData bool
 	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts.
@@ -69,6 +71,10 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	c.checkSessionLease()
 	c.hasUnreadPacket = false
 	for c.CanRead() && consumedBytes < len(data) {
+		if c.isMoving && c.isSearchingDisconnect(data[consumedBytes:]) {
+			c.hasUnreadPacket = true
+			break
+		}
 		packetBytes, err := c.handleNextPacket(data[consumedBytes:])
 		if err != nil {
 			c.disconnect(err)
@@ -78,7 +84,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		}
 		consumedBytes += packetBytes
 	}
-	c.inbox.isSaveBatchOpen, c.hasUnreadPacket = false, !c.CanRead()
+	c.inbox.isSaveBatchOpen, c.hasUnreadPacket = false, c.hasUnreadPacket || !c.CanRead()
 	c.limitPipelinedInput()
 	c.expediteAcknowledgments()
 	c.releaseDeliveries()
@@ -161,7 +167,7 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 		return true, packet.NewError(packet.ReasonProtocolError, "DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
 	}
 	c.hasDisconnectedNormally = !reason.IsFailure()
-	if reason == packet.ReasonSuccess {
+	if reason == packet.ReasonSuccess && !c.will.replacesPublish {
 		c.discardWill()
 	}
 	// The session must include the subscriptions that the client asked for before.
@@ -201,6 +207,9 @@ func (c *connection) SendGoAway() {
 }
 
 func (c *connection) closeAfterAnswers() {
+	if !c.isMoving && c.will.isPending {
+		c.awaitDisconnect()
+	}
 	c.isMoving = true
 	c.sendDueAcks()
 }

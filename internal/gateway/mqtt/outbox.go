@@ -162,6 +162,11 @@ func (c *connection) queueDelivery(next delivery) {
 	c.UpdateUsage()
 }
 
+func (c *connection) releaseQueuedDelivery(removed *delivery) {
+	c.outbox.backlog.chargeDelivery(removed, -1)
+	c.releaseCopy(removed.reference)
+}
+
 // resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
 func (c *connection) resumeDeliveries() {
 	o := &c.outbox
@@ -172,8 +177,7 @@ func (c *connection) resumeDeliveries() {
 	if waiting := o.backlog; waiting != nil {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
 			sent := waiting.deliveries.Pop()
-			waiting.chargeDelivery(sent, -1)
-			c.releaseCopy(sent.reference)
+			c.releaseQueuedDelivery(sent)
 			waiting.precedingCount = max(waiting.precedingCount-1, 0)
 			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
 				source.member.endBacklogWait()
@@ -230,12 +234,12 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	}
 	verdict := c.addProperties(&message, next, &content)
 	packetBytes := message.CountBytes(c.version)
-	isOwn := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher)
-	isDropped := isOwn || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
+	isSkipped := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher) || message.QoS == 2 && c.isDiscardedDelivery(next, &content)
+	isDropped := isSkipped || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
 	switch {
 	case isDropped && message.QoS == 2 && !c.releaseReservation(next.computeKey()):
 		return false
-	case isOwn:
+	case isSkipped:
 		return true
 	case verdict.isExpired:
 		return c.replaceDelivery(next, wire.GapExpired.String())

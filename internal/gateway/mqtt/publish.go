@@ -101,7 +101,7 @@ type pendingAck struct {
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving || !c.inbox.hasCapacity() || c.throttlePublishes(len(raw.Body)) {
+	if c.requests != nil || c.isMoving && !c.hasBufferedDisconnect || !c.inbox.hasCapacity() || c.throttlePublishes(len(raw.Body)) {
 		return false, nil
 	}
 	var request packet.Publish
@@ -338,7 +338,7 @@ func (c *connection) sendDueAcks() {
 		}
 	}
 	// Paho repeats the PUBLISH of a PUBREL that has no answer, and that would be a new message.
-	if c.isMoving && acks.Len() == 0 && c.inbox.pendingReleaseCount == 0 {
+	if c.isMoving && !c.awaitsDisconnect && !c.hasBufferedDisconnect && acks.Len() == 0 && c.inbox.pendingReleaseCount == 0 {
 		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the gateway is shutting down or cannot reach the brokers"))
 	}
 }

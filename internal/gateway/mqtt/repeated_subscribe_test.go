@@ -81,3 +81,27 @@ func TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages(t *testing.T) {
 		})
 	}
 }
+
+func TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk/+")
+	monitor.subscribe("alarm")
+	sensor.retain("alarm", "1")
+	monitor.expectPayloads("1")
+	sensor.publish("bulk/1", "a", "b")
+	first := expect[*packets.Publish](monitor)
+	c.run(time.Second)
+	for _, payload := range []string{"2", "3"} {
+		sensor.send(&packets.Publish{Topic: "alarm", Payload: []byte(payload)})
+	}
+	c.run(time.Second)
+	sensor.publish("bulk/1", string(make([]byte, 300<<10)))
+	c.run(time.Second)
+	monitor.subscribe("alarm")
+	messages := monitor.recordMessages()
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	sensor.publish("alarm", "4")
+	c.run(time.Second)
+	checkEqual(t, "deliveries", formatPayloads(messages["alarm"]), "1* 2 3 4")
+}

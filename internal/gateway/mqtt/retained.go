@@ -53,6 +53,31 @@ func (c *connection) skipGap(target *subscription, end sessionCursor) {
 	}
 }
 
+// rewindQueuedMessages returns a topic's live messages from the backlog to egress, where they wait for its retained scan.
+// Those before a gap stay, since they could not be fetched again.
+func (c *connection) rewindQueuedMessages(target *subscription) {
+	if target.feed != nil || target.backlogBytes == 0 {
+		return
+	}
+	waiting := c.outbox.backlog
+	isLive := func(queued *delivery) bool { return queued.subscription == target && queued.kind == kindLive }
+	for index := waiting.deliveries.Len() - 1; index >= 0; index-- {
+		if queued := waiting.deliveries.Get(index); isLive(queued) && queued.cursorAfter == target.cursors[0] {
+			target.cursors[0] = queued.cursorBefore
+		}
+	}
+	for range waiting.deliveries.Len() {
+		if queued := waiting.deliveries.Pop(); isLive(queued) && target.cursors[0].precedes(queued.cursorAfter) {
+			c.releaseQueuedDelivery(queued)
+		} else {
+			waiting.deliveries.Push(queued)
+		}
+	}
+	waiting.precedingCount = min(waiting.precedingCount, waiting.deliveries.Len())
+	c.server.gateway.Egress.Unsubscribe(&c.subscriber, target.id)
+	c.startSubscription(target)
+}
+
 // addRetainedScan sends a subscription the retained messages that precede its cursors.
 func (c *connection) addRetainedScan(target *subscription) {
 	hadScan := target.hasRetainedScan

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // Session Present = 0 is the only gap notice of a client without positions, and its CONNACK can be lost. So a client
@@ -103,4 +104,31 @@ func (c *connection) updateConfirmation() {
 	if state := &c.session.confirmation; state.isPending && c.canConfirmSession() {
 		state.isPending, state.needsSubscribe = false, false
 	}
+}
+
+// optionReportedAbsent (extended) is a bit that MQTT reserves. It marks a subscription from Session Present = 0 until its next SUBSCRIBE.
+const optionReportedAbsent packet.Options = 1 << 7
+
+// markStateDiscarded precedes a Session Present = 0 for a session that continues. The client then discards its own part (MQTT-3.2.2-5).
+func (c *connection) markStateDiscarded() {
+	for _, resumed := range c.subscriptions.byID {
+		resumed.options |= optionReportedAbsent
+	}
+	for _, packetID := range c.outbox.reservedIDs {
+		if sent := c.outbox.inFlight[packetID]; sent.stage != stageAwaitsPuback {
+			sent.stage = stageDiscarded
+			c.outbox.inFlight[packetID] = sent
+		}
+	}
+}
+
+// isDiscardedDelivery reports whether the client could not recognize next as a repetition. One with positions can, and
+// a later SUBSCRIBE may have asked for it.
+func (c *connection) isDiscardedDelivery(next *delivery, content *wire.Content) bool {
+	if len(c.outbox.reservedIDs) == 0 || c.sendsPositions || !next.subscription.isResumed {
+		return false
+	}
+	packetID, found := c.outbox.reservedIDs[next.computeKey()]
+	isRequested := next.subscription.hasRetainedRequest && content.Flags&wire.PublishRetain != 0
+	return found && c.outbox.inFlight[packetID].stage == stageDiscarded && !isRequested
 }

@@ -193,3 +193,48 @@ func TestEndedSessionDoesNotReturnAfterAGatewaysDeath(t *testing.T) {
 	expect[*packets.Pubrec](driver)
 	dispatch.expectPayloads("12")
 }
+
+func TestAbsentSessionRepeatsNoQoS2Delivery(t *testing.T) {
+	for name, isInterrupted := range map[string]bool{"same connection": false, "next connection": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			dispatch, driver := c.connect(1, "dispatch"), c.dial(0)
+			driver.send(makeConnect("driver", withSession(600)))
+			driver.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 2}}})
+			c.run(time.Second)
+			dispatch.publish("offers", "first")
+			dispatch.publishAtQoS2("offers", "once")
+			c.run(time.Second)
+			checkEqual(t, "packets", len(driver.received), 4)
+			driver.closeSocket()
+			dispatch.publishAtQoS2("offers", "unsent")
+
+			driver = c.connect(1, "driver", withSession(600), withReceiveMaximum(1))
+			if isInterrupted {
+				expect[*packets.Publish](driver)
+				driver.publish("location", "1")
+				driver = c.resume(0, "driver", withSession(600))
+			}
+			messages := driver.recordMessages()
+			c.run(time.Second)
+			driver.send(&packets.Pubcomp{PacketID: expect[*packets.Pubrel](driver).PacketID})
+			c.run(time.Second)
+			checkEqual(t, "deliveries", formatPayloads(messages["offers"]), "first unsent")
+		})
+	}
+}
+
+func TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage(t *testing.T) {
+	for _, filter := range []string{"state", "state/#"} {
+		c := newCluster(t, 1, gateway.Config{})
+		c.connect(1, "dispatch").retain("state", "current")
+		options := packets.SubOptions{Topic: filter, RetainHandling: 1}
+		c.connectPipelined(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{options}})
+		c.connect(1, "driver", withSession(600)).publish("location", "1")
+		driver := c.resume(0, "driver", withSession(600))
+		driver.trySubscribe(nil, options)
+		driver.expectPayloads("current")
+		driver.trySubscribe(nil, options)
+		driver.expectPayloads()
+	}
+}

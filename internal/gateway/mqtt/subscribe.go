@@ -262,6 +262,9 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 			return refusal
 		}
 	}
+	if existing.options&optionReportedAbsent != 0 {
+		granted.Options &^= packet.OptionRetainedIfNew
+	}
 	existing.options, existing.identifier = granted.Options, granted.identifier
 	existing.holdCount++
 	existing.isPinned = existing.isPinned || granted.isPinned
@@ -385,6 +388,7 @@ func (q *requestQueue) activateEntry(granted *entry) {
 		q.queueRetained(target, granted.retained)
 	default:
 		// A repeated filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
+		q.rewindQueuedMessages(target)
 		q.addRetainedScan(target)
 	}
 	target.holdCount--

@@ -194,10 +194,10 @@ func TestLargeTopicMessageDoesNotStarveWithoutSpareMemory(t *testing.T) {
 		sensor.publish("map", string(make([]byte, 500_000)))
 	}
 	mapCount := 0
-	for range 45 {
+	for index := range 45 {
 		// Each call outlasts wire.CacheLease, so egress must fetch the message again.
 		mapCount += monitor.handleSerially(1, 1100*time.Millisecond)["map"]
-		sensor.publish("bulk/1", "next")
+		sensor.publish(fmt.Sprint("bulk/", index), "next")
 	}
 	checkEqual(t, "large messages", mapCount, messageCount)
 }

@@ -197,10 +197,13 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
 		}
 		for _, resumed := range stored.subscriptions {
-			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
+			resumed.isResumed, resumed.sentUntilUnixMicro = true, h.outbox.sentUntilUnixMicro
 			h.addSubscription(resumed)
 		}
 		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
+		if !h.isSessionPresent {
+			h.markStateDiscarded()
+		}
 	}
 }
 

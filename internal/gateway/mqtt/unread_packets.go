@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
@@ -13,11 +14,38 @@ const (
 	// skipIdleTimeout ends that search. It is within unlinkedReleaseTimeout.
 	skipIdleTimeout = 5 * time.Millisecond
 	maxSkipDuration = releaseTimeout / 4
+	// maxSearchedBytes limits the input that a moving connection buffers behind a publish.
+	maxSearchedBytes = 16 << 10
 )
+
+// awaitDisconnect lets a moving connection read a DISCONNECT that is in its socket.
+func (c *connection) awaitDisconnect() {
+	c.awaitsDisconnect = true
+	c.server.schedule(disconnectReadDelay, func() {
+		c.awaitsDisconnect = false
+		c.sendDueAcks()
+	})
+}
+
+// isSearchingDisconnect reports whether a moving connection keeps reading behind a publish at the start of data.
+// Its client repeats that publish on another gateway, unless a DISCONNECT follows. This gateway then accepts it.
+func (c *connection) isSearchingDisconnect(data []byte) bool {
+	if c.phase != phaseConnected || c.hasBufferedDisconnect || packet.Type(data[0]>>4) != packet.TypePublish {
+		return false
+	}
+	for rest := data; !c.hasBufferedDisconnect; {
+		request, packetBytes, _ := packet.Split(rest, c.server.maxPacketBytes)
+		if packetBytes == 0 {
+			return len(data) < maxSearchedBytes
+		}
+		rest, c.hasBufferedDisconnect = rest[packetBytes:], request.Type == packet.TypeDisconnect
+	}
+	return false
+}
 
 // DelayClose implements gateway.CloseDelayer.
 func (c *connection) DelayClose() bool {
-	mayHaveDisconnect := c.hasUnreadPacket && (c.will.isPending || c.isPersistent()) || c.isTakenOver && c.will.isPending
+	mayHaveDisconnect := c.hasUnreadPacket && (c.will.isPending || c.isPersistent()) || (c.isTakenOver || c.isMoving) && c.will.isPending
 	if c.phase != phaseConnected || !mayHaveDisconnect {
 		return false
 	}
@@ -51,6 +79,9 @@ func (c *connection) skipPackets(data []byte) (consumedBytes int) {
 			break
 		}
 		consumedBytes += packetBytes
+		if err == nil && request.Type == packet.TypePublish {
+			c.recordDroppedPublish(request)
+		}
 		if err == nil && request.Type == packet.TypeDisconnect {
 			_, _ = c.handleDisconnect(request.Body) // An invalid one has no effect, and the connection is closed already.
 		}
@@ -60,4 +91,13 @@ func (c *connection) skipPackets(data []byte) (consumedBytes int) {
 		}
 	}
 	return consumedBytes
+}
+
+// recordDroppedPublish keeps the will if the publish may have been meant to replace it, as "offline" before a DISCONNECT is.
+// After a takeover, the client's next connection publishes its state.
+func (c *connection) recordDroppedPublish(raw packet.Packet) {
+	var dropped packet.Publish
+	if !c.isTakenOver && dropped.Decode(raw, c.version) == nil && c.aliases.resolveInbound(&dropped) == nil && bytes.Equal(dropped.Topic, c.will.topic) {
+		c.will.replacesPublish = true
+	}
 }

@@ -39,6 +39,8 @@ type will struct {
 	isUnsettled bool
 	// replacesEarlier is set once the handshake cancels a delayed will. This one then stands even without a CONNACK.
 	replacesEarlier bool
+	// replacesPublish is set once a close has dropped a publish to topic. The will then stands even if a DISCONNECT follows.
+	replacesPublish bool
 	// earlier are the delayed wills that the handshake has yet to cancel.
 	earlier         []willReference
 	version         wire.RecordVersion
