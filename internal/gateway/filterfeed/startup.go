@@ -35,8 +35,10 @@ type startup struct {
 	heldCount int
 	// waiting shards have a read to propose, parked ones wait for the retry timer, and answered ones for the sink.
 	waiting, parked, answered fifo.Queue[*shardStartup]
-	slotCount                 int
-	answeredBytes             int
+	// continued shards have a further page to read. They precede waiting, so that few shards need a name in a wire.RetainedProgress.
+	continued     fifo.Queue[*shardStartup]
+	slotCount     int
+	answeredBytes int
 	// pageBytes is a moving average.
 	pageBytes int
 	// previewer is nil until a shard needs an archivePreview.
@@ -100,8 +102,10 @@ func (u *startup) advance() {
 	if s.startup != u {
 		return
 	}
-	for u.waiting.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) {
-		u.waiting.Pop().proposeRead()
+	for _, reads := range [...]*fifo.Queue[*shardStartup]{&u.continued, &u.waiting} {
+		for reads.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) {
+			reads.Pop().proposeRead()
+		}
 	}
 	switch {
 	case !s.isConfirmed && s.feed.unknownHeadCount == 0:
@@ -151,9 +155,17 @@ func (p *shardStartup) deliverAnswer() bool {
 	if isComplete {
 		u.releaseShard(p.shardIndex)
 	} else {
-		u.waiting.Push(p)
+		u.queueRead(p)
 	}
 	return true
+}
+
+func (u *startup) queueRead(p *shardStartup) {
+	if len(p.retained.afterTopic) > 0 {
+		u.continued.Push(p)
+	} else {
+		u.waiting.Push(p)
+	}
 }
 
 func (p *shardStartup) getShard() wire.ShardID {
@@ -198,7 +210,7 @@ func (p *shardStartup) park() {
 	}
 	u.subscription.feed.tier.schedule(startupRetryDelay, func() {
 		for u.parked.Len() > 0 {
-			u.waiting.Push(u.parked.Pop())
+			u.queueRead(u.parked.Pop())
 		}
 		u.scheduleAdvance()
 	})
@@ -218,7 +230,7 @@ func (p *shardStartup) HandleResult(_ ingress.Tag, status wire.Status, position 
 	case p.pastEnd.isPending && p.acceptPastEnd(cursor), !p.pastEnd.isPending && p.acceptPage(cursor, value):
 		u.answered.Push(p)
 	default:
-		u.waiting.Push(p)
+		u.queueRead(p)
 	}
 }
 

@@ -8,6 +8,9 @@ import "github.com/hivelane/hivelane/internal/wire"
 // hasArrivedAtMostOnce reports whether a previous connection is known to have delivered the message. A client with
 // positions has asked to miss nothing, and recognizes a repetition.
 func (c *connection) hasArrivedAtMostOnce(next *delivery) bool {
+	if next.kind == kindRetained {
+		return !c.sendsPositions && next.subscription.retainedProgress.hasArrived(next.cursorIndex, next.topic)
+	}
 	arrivedUntil, found := next.subscription.arrivedUntil[next.cursorIndex]
 	return found && next.kind == kindLive && !c.sendsPositions && !arrivedUntil.precedes(next.cursorAfter)
 }

@@ -97,6 +97,8 @@ type outbox struct {
 	isInFlightMapSmall bool
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
+	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
+	lacksFinalSave bool
 	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.
 	countedCopyBytes int32
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
@@ -248,7 +250,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case message.QoS > 0:
 		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
 		c.updateCrashReset()
-		message.Duplicate = message.Duplicate || next.kind == kindLive && content.UnixMicro <= next.subscription.sentUntilUnixMicro
+		message.Duplicate = message.Duplicate || c.mayHaveBeenSent(next, content.UnixMicro)
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
 	}
 	if c.aliases.maxOutboundCount > 0 && packetBytes+aliasPropertyBytes <= int(c.maxPacketBytes) {
@@ -273,6 +275,21 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		c.UpdateUsage()
 	}
 	return true
+}
+
+// mayHaveBeenSent reports whether a delivery without a reserved packet identifier needs the DUP flag.
+func (c *connection) mayHaveBeenSent(next *delivery, unixMicro int64) bool {
+	source := next.subscription
+	switch next.kind {
+	case kindLive:
+		return unixMicro <= source.sentUntilUnixMicro
+	case kindRetained:
+		return c.outbox.lacksFinalSave && source.isResumed && !source.hasRetainedRequest
+	case kindGapNotice:
+		return c.outbox.lacksFinalSave && source.isResumed && c.getAge() < reservationLifetime
+	default:
+		return false
+	}
 }
 
 // isOwnMessage also compares the subject, because another subject can find a client ID with the same origin.

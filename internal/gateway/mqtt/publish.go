@@ -145,6 +145,9 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	if refusal != nil {
 		// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
 		c.removeReceipt(c.findReceipt(request.PacketID))
+		if request.Duplicate && refusal.Reason == packet.ReasonNotAuthorized && c.version == packet.Version5 {
+			refusal = convertToUnknown(refusal) // An earlier token may have permitted it.
+		}
 		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, c.version < packet.Version5
 	} else if !c.addPublish(target, &message, ack, digest) {
 		return false, nil
@@ -169,9 +172,9 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 	if message.Headers, refusal = appendHeaders(c.server.headers[:0], request.Properties); refusal != nil {
 		return nil, refusal
 	}
-	if c.subscriptions.usesNoLocal {
-		var origin [16]byte
-		message.Headers = wire.AppendBytes16(wire.AppendBytes16(message.Headers, headerOrigin), c.appendOrigin(origin[:0]))
+	// A client with positions can later subscribe from before this message.
+	if c.subscriptions.usesNoLocal || c.sendsPositions {
+		message.Headers = c.appendOriginHeader(message.Headers)
 	}
 	c.server.headers = message.Headers
 
@@ -184,6 +187,11 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 		c.inbox.own = newPublisher(c, c.session.producer)
 	}
 	return c.inbox.own, nil
+}
+
+func (c *connection) appendOriginHeader(headers wire.Headers) wire.Headers {
+	var origin [16]byte
+	return wire.AppendBytes16(wire.AppendBytes16(headers, headerOrigin), c.appendOrigin(origin[:0]))
 }
 
 // appendOrigin appends the value of headerOrigin, a digest that does not reveal the session's producer.
@@ -302,6 +310,9 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
 		}
 	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
+		if ack.isDuplicate && ack.qos == 1 && !ack.isNamed {
+			failure = convertToUnknown(failure)
+		}
 		ack.isDue, ack.refusal = true, failure
 		c.saveRefusal(ack, &outcome.Request)
 		return

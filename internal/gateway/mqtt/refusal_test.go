@@ -131,3 +131,35 @@ func TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedRepetitionThatMayBeStoredIsUnknown(t *testing.T) {
+	c := newClusterWithTokens(t)
+	phone := c.connect(0, "phone", withToken("ann"), withSession(60))
+	fare := packets.Publish{Topic: "ann/fares", Payload: make([]byte, testTopicQuotaBytes/16)}
+	checkEqual(t, "reason of the first copy", phone.tryPublish(fare).ReasonCode, 0)
+	for phone.tryPublish(fare).ReasonCode != packets.PubackQuotaExceeded {
+		checkEqual(t, "the quota is exceeded", phone.lastPacketID > 17, false)
+	}
+	fare.Duplicate = true
+	for _, token := range []string{"ann", narrowToken} {
+		phone = c.resume(1, "phone", withToken(token), withSession(60))
+		checkEqual(t, "reason of the repetition", phone.tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+		phone.publish("ann/trip", "later")
+	}
+}
+
+func TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	refused := packets.Publish{Topic: "trip", Payload: make([]byte, testTopicQuotaBytes/16), Properties: makeUser("producer_id", "driver", "counter", "1")}
+	filler, driver := c.connect(1, "filler"), c.connect(0, "driver", withSession(600))
+	for range 15 {
+		filler.publish("trip", string(refused.Payload))
+	}
+	checkEqual(t, "first reason", driver.tryPublish(refused).ReasonCode, packets.PubackQuotaExceeded)
+	driver.publishAtQoS2("trip", "successor")
+	c.gateways[0].Kill()
+	// The quota is free again after the window.
+	c.run(testRetention * 3 / 2)
+	refused.Duplicate = true
+	checkEqual(t, "reason of the repetition", c.resume(1, "driver", withSession(600)).tryPublish(refused).ReasonCode, packets.PubackQuotaExceeded)
+}

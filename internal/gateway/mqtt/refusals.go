@@ -21,7 +21,7 @@ func computeQoS1Digest(topic, payload []byte) uint64 {
 
 // saveRefusal precedes the later attempts.
 func (c *connection) saveRefusal(refused *pendingAck, request *producer.Request) {
-	if refused.isNamed || c.getStateLifetime() == 0 {
+	if c.getStateLifetime() == 0 {
 		return
 	}
 	added := &receipt{packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, refusal: refused.refusal.Reason, isLocal: true}
@@ -75,4 +75,10 @@ func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
 		c.holdAttemptsUntilSaved()
 	}
 	return false
+}
+
+// convertToUnknown replaces the refusal of a repetition whose first copy may be stored. A close would make
+// the client repeat it, and hold back its later publishes, for as long as the cause lasts.
+func convertToUnknown(refusal *packet.Error) *packet.Error {
+	return packet.NewError(packet.ReasonUnspecified, "an earlier copy of the publish may be delivered, and this one is refused: %s", refusal.Detail)
 }

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	// A topic takes progressEntryBytes of memory besides its name, and savedProgressEntryBytes of the record.
 	progressEntryBytes      = 32
 	savedProgressEntryBytes = 4
+	// maxBytesWithProgress limits the saved subscriptions together with their progress.
+	maxBytesWithProgress = maxSavedSubscriptionBytes + 64<<10
 )
 
 // retainedProgress lets a resumed wildcard continue its retained messages, which each shard lists in order of topic.
@@ -26,6 +29,8 @@ type retainedProgress struct {
 	// sent has the later ones. The first has the number firstNumber, which is the cursorBefore.Sequence of its delivery.
 	sent        fifo.Queue[shardTopic]
 	firstNumber uint64
+	// arrivedTopics has the later topic of some shards up to which they have arrived, so that none at QoS 0 is repeated.
+	arrivedTopics map[wire.ShardID]string
 	// byteCount is the encoded size of lastTopics.
 	byteCount int32
 	// trimmedCount is the length of sent after its last trim.
@@ -59,7 +64,7 @@ func (p *retainedProgress) setLastTopic(shard wire.ShardID, topic string, freeBy
 	return growthBytes
 }
 
-// getByteCount and encodeLastTopics accept a nil receiver.
+// getByteCount, hasArrived, encodeLastTopics and encodeArrivedTopics accept a nil receiver.
 func (p *retainedProgress) getByteCount() int32 {
 	if p == nil {
 		return 0
@@ -67,23 +72,41 @@ func (p *retainedProgress) getByteCount() int32 {
 	return p.byteCount
 }
 
-func (p *retainedProgress) encodeLastTopics() (encoded wire.RetainedProgress) {
+func (p *retainedProgress) hasArrived(shard wire.ShardID, topic []byte) bool {
+	return p != nil && string(topic) <= p.arrivedTopics[shard]
+}
+
+func (p *retainedProgress) encodeLastTopics() wire.RetainedProgress {
 	if p == nil {
 		return nil
 	}
-	for _, shard := range slices.Sorted(maps.Keys(p.lastTopics)) {
-		encoded = encoded.Add(shard, p.lastTopics[shard])
+	return encodeShardTopics(p.lastTopics)
+}
+
+func (p *retainedProgress) encodeArrivedTopics() wire.RetainedProgress {
+	if p == nil {
+		return nil
+	}
+	return encodeShardTopics(p.arrivedTopics)
+}
+
+func encodeShardTopics(topics map[wire.ShardID]string) (encoded wire.RetainedProgress) {
+	for _, shard := range slices.Sorted(maps.Keys(topics)) {
+		encoded = encoded.Add(shard, topics[shard])
 	}
 	return encoded
 }
 
-// decodeRetainedProgress returns nil if encoded is empty.
-func decodeRetainedProgress(encoded wire.RetainedProgress) *retainedProgress {
-	if len(encoded) == 0 {
+// decodeRetainedProgress returns nil if both lists are empty.
+func decodeRetainedProgress(lastTopics, arrivedTopics wire.RetainedProgress) *retainedProgress {
+	if len(lastTopics)+len(arrivedTopics) == 0 {
 		return nil
 	}
-	p := new(retainedProgress)
-	for shard, topic := range encoded.All() {
+	p := &retainedProgress{arrivedTopics: make(map[wire.ShardID]string)}
+	for shard, topic := range arrivedTopics.All() {
+		p.arrivedTopics[shard] = string(topic)
+	}
+	for shard, topic := range lastTopics.All() {
 		p.setLastTopic(shard, string(topic), math.MaxInt32)
 		p.listedShards.Add(int(shard))
 	}
@@ -154,26 +177,51 @@ func (s *subscription) resetRetainedProgress() {
 	s.retainedProgress = nil
 }
 
-// trimRetainedProgress moves the topics before the first unacknowledged one from sent to lastTopics.
-func (s *subscription) trimRetainedProgress() {
-	p, set, endNumber := s.retainedProgress, &s.connection.subscriptions, uint64(math.MaxUint64)
-	for pending := range s.connection.outbox.listUnacknowledged {
+// findFirstRetainedNumber returns math.MaxUint64 if deliveries has none of the subscription's retained messages.
+func (s *subscription) findFirstRetainedNumber(deliveries iter.Seq[*origin]) uint64 {
+	number := uint64(math.MaxUint64)
+	for pending := range deliveries {
 		if pending.subscription == s && pending.kind == kindRetained {
-			endNumber = min(endNumber, pending.cursorBefore.Sequence)
+			number = min(number, pending.cursorBefore.Sequence)
 		}
 	}
+	return number
+}
+
+// listArrivedTopics returns the arrivedTopics to save, and takes their size from freeBytes.
+func (s *subscription) listArrivedTopics(freeBytes *int32) map[wire.ShardID]string {
+	p, endNumber := s.retainedProgress, s.findFirstRetainedNumber(s.connection.outbox.listUndelivered)
+	arrived := make(map[wire.ShardID]string)
+	maps.Copy(arrived, p.arrivedTopics)
+	for index := 0; index < p.sent.Len() && p.firstNumber+uint64(index) < endNumber; index++ {
+		sent := p.sent.Get(index)
+		arrived[sent.shard] = max(arrived[sent.shard], sent.topic)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(arrived)) {
+		if entryBytes := int32(len(arrived[shard])) + savedProgressEntryBytes; arrived[shard] > p.lastTopics[shard] && entryBytes <= *freeBytes {
+			*freeBytes -= entryBytes
+		} else {
+			delete(arrived, shard)
+		}
+	}
+	return arrived
+}
+
+// trimRetainedProgress moves the topics before the first unacknowledged one from sent to lastTopics.
+func (s *subscription) trimRetainedProgress() {
+	p, set, endNumber := s.retainedProgress, &s.connection.subscriptions, s.findFirstRetainedNumber(s.connection.outbox.listUnacknowledged)
 	for ; p.sent.Len() > 0 && p.firstNumber < endNumber; p.firstNumber++ {
 		acknowledged := p.sent.Pop()
 		set.sentTopicBytes -= countProgressBytes(acknowledged.topic)
-		set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, maxSavedSubscriptionBytes-set.savedBytes-set.progressBytes)
+		set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, maxBytesWithProgress-set.savedBytes-set.progressBytes)
 	}
 	p.trimmedCount = p.sent.Len()
 }
 
 // saveRetainedProgress sets retainedProgress in copies, the subscriptions to save, which are indexed by ID and may be nil.
-// It omits the progress for which later subscriptions have left no room.
-func (c *connection) saveRetainedProgress(copies []*subscription) {
-	freeBytes := maxSavedSubscriptionBytes - c.subscriptions.savedBytes
+// It omits the progress for which later subscriptions have left no room. excessBytes is the part beyond maxSavedSubscriptionBytes.
+func (c *connection) saveRetainedProgress(copies []*subscription) (excessBytes int) {
+	freeBytes := maxBytesWithProgress - c.subscriptions.savedBytes
 	for id, saved := range copies {
 		source := c.subscriptions.byID[id]
 		switch {
@@ -182,9 +230,15 @@ func (c *connection) saveRetainedProgress(copies []*subscription) {
 			source.resetRetainedProgress()
 		default:
 			if source.trimRetainedProgress(); source.retainedProgress.byteCount <= freeBytes {
-				saved.retainedProgress = source.retainedProgress
+				saved.retainedProgress = &retainedProgress{lastTopics: source.retainedProgress.lastTopics}
 				freeBytes -= source.retainedProgress.byteCount
 			}
 		}
 	}
+	for id, saved := range copies {
+		if saved != nil && saved.retainedProgress != nil {
+			saved.retainedProgress.arrivedTopics = c.subscriptions.byID[id].listArrivedTopics(&freeBytes)
+		}
+	}
+	return max(maxBytesWithProgress-maxSavedSubscriptionBytes-int(freeBytes), 0)
 }

@@ -162,3 +162,90 @@ func (c *memoryConn) acknowledgeDeliveries(t *testing.T, maxCount int) (count in
 	}
 	return count
 }
+
+func TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message(t *testing.T) {
+	for shard := range wire.ShardID(testShardCount) {
+		t.Run(fmt.Sprint("shard=", shard), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+			listed, live := findTopic("trip/b", shard), findTopic("trip/c", shard)
+			driver.retain(findTopic("trip/a", 1), "unacknowledged")
+			driver.send(&packets.Publish{Topic: listed, Payload: []byte("b1"), Retain: true})
+			c.run(time.Second)
+			rider.subscribe("trip/+")
+			driver.send(&packets.Publish{Topic: listed, Payload: []byte("b2")})
+			driver.send(&packets.Publish{Topic: live, Payload: []byte("c1"), Retain: true})
+			c.run(time.Second)
+			checkEqual(t, "deliveries", len(rider.received), 4)
+			for range 2 {
+				rider.closeSocket()
+				rider = c.resume(1, "rider", withSession(600))
+				c.run(time.Second)
+			}
+			rider.expectPayloads("unacknowledged")
+			rider.subscribe("trip/+")
+			checkEqual(t, "retained bytes after a SUBSCRIBE", len(rider.collectRetained()), len("unacknowledged"+"b1"+"c1"))
+		})
+	}
+}
+
+// countRepeatedRetainedMessages resumes a session whose subscriptions are at their limit, halfway through the retained
+// messages of its filters. Each shard has two pages of long names.
+func countRepeatedRetainedMessages(t *testing.T, filters ...string) int {
+	const shardCount, topicCount = 256, 2048
+	n := newShardedSingleNode(gateway.Config{}, shardCount)
+	driver := n.open()
+	driver.deliver(t, encodePackets(makeConnect("driver")))
+	for index := range topicCount {
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprintf("a/a/a/%01000d", index), Payload: make([]byte, 16<<10), QoS: 1, PacketID: 1, Retain: true}))
+	}
+	subscribe := &packets.Subscribe{PacketID: 1}
+	for index := range 512 {
+		filters = append(filters, fmt.Sprintf("%01000d", index))
+	}
+	for _, filter := range filters {
+		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1})
+	}
+	rider, deliveryCount := n.open(), (len(filters)-512)*topicCount
+	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+	rider.deliver(t, encodePackets(subscribe))
+	checkEqual(t, "first deliveries", rider.acknowledgeDeliveries(t, deliveryCount/2), deliveryCount/2)
+	rider.handler.HandleClose(nil)
+	rider = n.open()
+	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+	return rider.acknowledgeDeliveries(t, deliveryCount) - deliveryCount/2
+}
+
+func TestFullSessionRepeatsNoRetainedMessage(t *testing.T) {
+	t.Parallel()
+	checkEqual(t, "repeated messages", countRepeatedRetainedMessages(t, "a/#"), 0)
+}
+
+func TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage(t *testing.T) {
+	t.Parallel()
+	checkEqual(t, "repeated messages", countRepeatedRetainedMessages(t, "a/#", "a/a/#", "a/+/#", "a/a/a/#", "a/+/a/#", "a/a/+/#", "a/+/+/#", "+/a/#"), 0)
+}
+
+func TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider", withSession(600), withPositions), c.connect(1, "driver")
+	rider.subscribe("trip")
+	rider.closeSocket()
+	driver.publish("trip", "expired")
+	driver.retain("price", "12")
+	c.run(2 * testRetention)
+	rider = c.resume(0, "rider", withSession(600), withPositions)
+	checkEqual(t, "DUP of the first notice", expect[*packets.Publish](rider).Duplicate, false)
+	c.gateways[0].Kill()
+	rider = c.resume(1, "rider", withSession(600), withPositions)
+	notice := expect[*packets.Publish](rider)
+	checkEqual(t, "DUP of the repeated notice", notice.Duplicate, true)
+	rider.send(&packets.Puback{PacketID: notice.PacketID})
+	c.gateways[0] = c.startGateway("replacement")
+	c.run(time.Second)
+
+	rider.subscribe("price")
+	checkEqual(t, "DUP of the first retained message", expect[*packets.Publish](rider).Duplicate, false)
+	c.gateways[1].Kill()
+	checkEqual(t, "DUP of its repetition", c.resume(0, "rider", withSession(600), withPositions).expectPayloads("12")[0].Duplicate, true)
+}

@@ -147,6 +147,7 @@ func (r *sessionRecord) encode() []byte {
 		}
 		if r.isExtended {
 			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
+			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeArrivedTopics())
 		}
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
@@ -249,7 +250,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 			saved.cursors = append(saved.cursors, sessionCursor(r.ReadPosition()))
 		}
 		if record.isExtended {
-			saved.retainedProgress = decodeRetainedProgress(r.ReadBytes32())
+			saved.retainedProgress = decodeRetainedProgress(r.ReadBytes32(), r.ReadBytes32())
 		}
 		if format >= sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {

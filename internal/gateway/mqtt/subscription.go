@@ -287,9 +287,9 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 			saved.lacksRetained = true
 		}
 	}
-	c.saveRetainedProgress(copies)
 	c.recordArrivals(copies)
-	receiptCount := 0
+	// The retained progress takes its excess from the receipts' part of the record.
+	receiptCount := c.saveRetainedProgress(copies) / savedReceiptBytes
 	for id, saved := range copies {
 		if saved != nil && receiptCount+len(saved.cursors) <= maxSavedReceiptCount {
 			saved.gapReceipts = c.subscriptions.byID[id].gapReceipts.selectValid(saved.cursors)

@@ -194,6 +194,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 		h.outbox.sentUntilUnixMicro = stored.sentUntilUnixMicro
 		if stored.owner != 0 {
 			// The previous connection made no final save, so it may have sent anything until now.
+			h.outbox.lacksFinalSave = true
 			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
 		}
 		for _, resumed := range stored.subscriptions {

@@ -110,6 +110,9 @@ func (h *handshake) storeWill() {
 		h.abort("store the will", wire.StatusTooOld)
 		return
 	}
+	if h.version == packet.Version5 && (h.isPersistent() || h.sendsPositions) {
+		content.Headers = h.appendOriginHeader(content.Headers)
+	}
 	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
