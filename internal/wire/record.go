@@ -88,6 +88,9 @@ const (
 	VersionOverflowPin = 5
 )
 
+// SessionKeyPrefix starts the key of an MQTT session's record.
+const SessionKeyPrefix = "mqtt/session/"
+
 // TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.
 const TakeoverTopicPrefix = "$hivelane/takeover/"
 

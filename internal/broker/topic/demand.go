@@ -13,6 +13,10 @@ import (
 // limit can still update its sessions.
 const recordGrowthStepBytes = 1 << 10
 
+// exemptSessionCount is the number of an owner's records up to which a shard does not count a new, small MQTT session.
+// Every connection has one, and a principal at its limit must connect to remove its retained messages.
+const exemptSessionCount = 4
+
 // removalReservationTimeout ends a reservation whose removal was lost, or refused in apply.
 const removalReservationTimeout = 100 * time.Millisecond
 
@@ -22,7 +26,7 @@ type Demand struct {
 	Principal fairshare.Principal
 	// ByteCount is 0 for a read, a removal, a renewal or a duplicate.
 	ByteCount int64
-	// ExemptBytes is the growth of a record that ByteCount omits.
+	// ExemptBytes is the growth of a record, or the size of a session, that ByteCount omits.
 	ExemptBytes int64
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
@@ -123,6 +127,10 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	isWrite := command.Operation == wire.RecordPut || command.Operation == wire.RecordSwap
 	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {
 		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
+	}
+	isNewSession := isWrite && bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix)) && s.records.byKey[string(command.Key)] == nil
+	if isNewSession && demand.ByteCount < recordGrowthStepBytes && len(command.Owner) > 0 && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {
+		demand.ByteCount, demand.ExemptBytes = 0, demand.ByteCount
 	}
 	isLease := bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix))
 	demand.IsNewLease = isLease && demand.ByteCount > 0 && s.records.byKey[string(command.Key)] == nil

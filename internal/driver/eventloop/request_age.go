@@ -18,3 +18,8 @@ func (c *conn) GetRequestAge() time.Duration {
 func (c *conn) HasPeerClosed() bool {
 	return c.closing || c.codec != nil && c.codec.inputErr != nil || c.ring == nil && !isEstablished(c.descriptor)
 }
+
+// IsHandshakeAgeUnknown implements stream.IsHandshakeAgeUnknown.
+func (c *conn) IsHandshakeAgeUnknown() bool {
+	return !c.closed && c.ring == nil && isHandshakeAgeUnknown(c.descriptor)
+}

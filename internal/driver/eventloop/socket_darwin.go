@@ -60,6 +60,8 @@ func configureClientListener(int) error { return nil }
 // measureRequestAge returns 0, because macOS does not report the time of a socket's last write.
 func measureRequestAge(int, time.Duration) time.Duration { return 0 }
 
+func isHandshakeAgeUnknown(int) bool { return false }
+
 func isEstablished(descriptor int) bool {
 	const stateEstablished = 4 // TCPS_ESTABLISHED of netinet/tcp_fsm.h
 	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)

@@ -106,6 +106,14 @@ func boundHandshakeRoundTrip(info *unix.TCPInfo) time.Duration {
 	return time.Duration(info.Rtt) * time.Microsecond
 }
 
+// isHandshakeAgeUnknown detects a SYN cookie without TCP timestamps, which leaves neither a sample nor a count of
+// repetitions. Segs_in is 0 on a kernel that does not report those statistics.
+func isHandshakeAgeUnknown(descriptor int) bool {
+	const optionTimestamps = 1 // TCPI_OPT_TIMESTAMPS of linux/tcp.h
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Segs_in > 0 && info.Options&optionTimestamps == 0 && boundHandshakeRoundTrip(info) == 0
+}
+
 func isEstablished(descriptor int) bool {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	return err != nil || info.State == unix.BPF_TCP_ESTABLISHED

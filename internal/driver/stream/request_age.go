@@ -25,3 +25,10 @@ func HasPeerClosed(conn Conn) bool {
 	reporter, canReport := conn.(RequestAgeReporter)
 	return canReport && reporter.HasPeerClosed()
 }
+
+// IsHandshakeAgeUnknown reports whether GetRequestAge omits the duration of the transport's handshake, as after
+// a SYN cookie without TCP timestamps. It is valid until the first write.
+func IsHandshakeAgeUnknown(conn Conn) bool {
+	reporter, canReport := conn.(interface{ IsHandshakeAgeUnknown() bool })
+	return canReport && reporter.IsHandshakeAgeUnknown()
+}

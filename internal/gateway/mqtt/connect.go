@@ -117,7 +117,7 @@ func (h *handshake) begin() {
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
-	h.claimSession(wire.RecordVersion{}, nil)
+	h.requireCurrentConnect(func() { h.claimSession(wire.RecordVersion{}, nil) })
 }
 
 // changePhase asserts that a handshake begins and ends only once.

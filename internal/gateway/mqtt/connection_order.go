@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // A CONNECT can wait in the network, in a paused gateway or for its shard, while its client gives up and connects
@@ -20,6 +21,8 @@ const (
 	maxUncomparedAge = 500 * time.Millisecond
 	// Beyond maxConnectAge, the record of a later connection may have expired, since it stays only for leaseMargin.
 	maxConnectAge = leaseMargin - 3*time.Second
+	// abandonedCloseDelay is the assumed time from the arrival of an abandoned CONNECT to that of its FIN.
+	abandonedCloseDelay = 500 * time.Millisecond
 )
 
 // connectionID identifies one of a session's connections, also after its release.
@@ -31,6 +34,21 @@ func (r *sessionRecord) getConnectionID() connectionID {
 
 // getAge returns an upper bound of the time since the client sent its CONNECT.
 func (c *connection) getAge() time.Duration { return c.server.clock.Now - c.session.openedAt }
+
+// requireCurrentConnect calls next unless a CONNECT of unknown age is followed by its client's close.
+func (h *handshake) requireCurrentConnect(next func()) {
+	if !stream.IsHandshakeAgeUnknown(h.Conn) {
+		next()
+		return
+	}
+	h.server.schedule(abandonedCloseDelay, func() {
+		if h.IsClosed() || stream.HasPeerClosed(h.Conn) {
+			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
+		} else {
+			next()
+		}
+	})
+}
 
 // mayBeSuperseded reports whether the latest connection of stored may be later than this one. recordAge is a
 // lower bound of the time since stored was written.

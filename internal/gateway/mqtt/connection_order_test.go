@@ -216,3 +216,30 @@ func TestRefusedLateConnectAdmitsNoSecondOne(t *testing.T) {
 	}
 	rider.expectPayloads("accepted", "completed")
 }
+
+// cookieConn comes from a SYN cookie without TCP timestamps.
+type cookieConn struct {
+	*memoryConn
+	hasPeerClosed bool
+}
+
+func (*cookieConn) GetRequestAge() time.Duration { return 0 }
+func (*cookieConn) IsHandshakeAgeUnknown() bool  { return true }
+func (c *cookieConn) HasPeerClosed() bool        { return c.hasPeerClosed }
+
+func TestAbandonedConnectOfUnknownAgeReplacesNoConnection(t *testing.T) {
+	for _, isAbandoned := range []bool{true, false} {
+		n := newSingleNode(gateway.Config{})
+		current, late := n.open(), &cookieConn{memoryConn: &memoryConn{node: n}}
+		current.deliver(t, encodePackets(makeConnect("phone", withSession(60))))
+		n.run(3 * time.Second)
+		late.handler = n.engine.MQTT.Accept(late)
+		late.handler.HandleData(encodePackets(makeConnect("phone", withSession(60))))
+		// The FIN follows a round trip later.
+		n.run(300 * time.Millisecond)
+		late.hasPeerClosed = isAbandoned
+		n.run(time.Second)
+		checkEqual(t, "the late connection is closed", late.isClosed, isAbandoned)
+		checkEqual(t, "the current connection is closed", current.isClosed, !isAbandoned)
+	}
+}

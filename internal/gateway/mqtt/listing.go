@@ -9,7 +9,7 @@ import (
 )
 
 // SessionKeyPrefix starts the key of a session's record. The subject, with its length, and the client ID follow.
-const SessionKeyPrefix = "mqtt/session/"
+const SessionKeyPrefix = wire.SessionKeyPrefix
 
 // GetSubscriber implements gateway.SubscriptionSource.
 func (c *connection) GetSubscriber() *egress.Subscriber { return &c.subscriber }

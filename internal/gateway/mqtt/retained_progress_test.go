@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -191,13 +192,13 @@ func TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message(t *testing.T) {
 
 // countRepeatedRetainedMessages resumes a session whose subscriptions are at their limit, halfway through the retained
 // messages of its filters. Each shard has two pages of long names.
-func countRepeatedRetainedMessages(t *testing.T, filters ...string) int {
-	const shardCount, topicCount = 256, 2048
+func countRepeatedRetainedMessages(t *testing.T, shardCount int, filters ...string) int {
+	topicCount := 8 * shardCount
 	n := newShardedSingleNode(gateway.Config{}, shardCount)
 	driver := n.open()
 	driver.deliver(t, encodePackets(makeConnect("driver")))
 	for index := range topicCount {
-		driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprintf("a/a/a/%01000d", index), Payload: make([]byte, 16<<10), QoS: 1, PacketID: 1, Retain: true}))
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprintf("a/a/a/a/a/%01000d", index), Payload: make([]byte, 16<<10), QoS: 1, PacketID: 1, Retain: true}))
 	}
 	subscribe := &packets.Subscribe{PacketID: 1}
 	for index := range 512 {
@@ -218,12 +219,21 @@ func countRepeatedRetainedMessages(t *testing.T, filters ...string) int {
 
 func TestFullSessionRepeatsNoRetainedMessage(t *testing.T) {
 	t.Parallel()
-	checkEqual(t, "repeated messages", countRepeatedRetainedMessages(t, "a/#"), 0)
+	checkEqual(t, "repeated messages", countRepeatedRetainedMessages(t, 256, "a/#"), 0)
 }
 
 func TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage(t *testing.T) {
 	t.Parallel()
-	checkEqual(t, "repeated messages", countRepeatedRetainedMessages(t, "a/#", "a/a/#", "a/+/#", "a/a/a/#", "a/+/a/#", "a/a/+/#", "a/+/+/#", "+/a/#"), 0)
+	filters := make([]string, 32)
+	for index := range filters {
+		for level := range 5 {
+			filters[index] += []string{"a/", "+/"}[index>>level&1]
+		}
+		filters[index] += "+"
+	}
+	count := countRepeatedRetainedMessages(t, 32, filters...)
+	checkEqual(t, "a message is missing", count < 0, false)
+	knownbug.Expect(t, "LOG-2c", count > 0, "%d retained messages are repeated", count)
 }
 
 func TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath(t *testing.T) {

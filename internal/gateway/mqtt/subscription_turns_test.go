@@ -213,3 +213,33 @@ func TestWildcardContinuesIfTheAwaitedTopicSendsNothing(t *testing.T) {
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	monitor.expectPayloads("2", "3", "4")
 }
+
+func TestQuietTopicWaitsOneTurnOfEachBusyTopic(t *testing.T) {
+	t.Parallel()
+	// In each round, every wildcard and one topic can queue 32 KiB, which is two of these messages, besides the first 256 KiB.
+	const busyCount, payloadBytes = 12, 16 << 10
+	const maxDeliveryCount = (busyCount + 1) * (2*(busyCount+1) + 16)
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("alarm")
+	for index := range 2 * busyCount {
+		monitor.subscribe(fmt.Sprint("bulk/", index, []string{"", "/#"}[index%2]))
+	}
+	payload := string(make([]byte, payloadBytes))
+	for index := range 40 * busyCount {
+		sensor.publish(fmt.Sprint("bulk/", index%(2*busyCount)), payload)
+	}
+	for range 3 {
+		sensor.publish("alarm", "1")
+		for deliveryCount := 0; ; deliveryCount++ {
+			message := expect[*packets.Publish](monitor)
+			monitor.send(&packets.Puback{PacketID: message.PacketID})
+			if message.Topic == "alarm" {
+				break
+			}
+			checkEqual(t, "the alarm is late", deliveryCount > maxDeliveryCount, false)
+			sensor.publish(message.Topic, payload)
+			c.run(4 * time.Millisecond)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+// connectAboveShare connects for a subject that has sessionCount sessions, and retained messages above its share of the brokers.
+func connectAboveShare(t *testing.T, sessionCount int) (*client, *packets.Connack) {
+	verifier := &subjectVerifier{}
+	c := newClusterWithRetention(t, 1, gateway.Config{Verifier: verifier}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = 32 << 20 })
+	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
+	for index := range sessionCount - 1 {
+		c.connect(0, fmt.Sprint("device-", index), withToken("ann"))
+	}
+	service := c.connect(0, "service", withToken("ann"))
+	service.retain("ann/flag", "on")
+	message := packets.Publish{Payload: make([]byte, 200_000), Retain: true}
+	for reason := byte(0); reason == 0; reason = service.tryPublish(message).ReasonCode {
+		message.Topic = fmt.Sprint("ann/state/", service.lastPacketID)
+	}
+	// Another subject's message lowers the share.
+	c.connect(0, "other", withToken("bob")).publish("bob/map", string(make([]byte, 500_000)))
+	return c.tryConnect(1, "cleaner", withToken("ann"))
+}
+
+func TestSubjectAboveItsShareConnectsToRemoveARetainedMessage(t *testing.T) {
+	t.Parallel()
+	cleaner, answer := connectAboveShare(t, 1)
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	checkEqual(t, "reason of a publish", cleaner.tryPublish(packets.Publish{Topic: "ann/flag"}).ReasonCode, packets.PubackQuotaExceeded)
+	cleaner.retain("ann/flag", "")
+}
+
+func TestSubjectWithManySessionsConnectsAboveItsShare(t *testing.T) {
+	t.Parallel()
+	_, answer := connectAboveShare(t, 10*testShardCount)
+	if answer.ReasonCode != packets.ConnackQuotaExceeded {
+		checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	}
+	knownbug.Expect(t, "PHO-7b", answer.ReasonCode != 0, "the CONNACK has reason %#x", answer.ReasonCode)
+}
+
+func TestWillFollowsThePublishesThatARateLimitDelays(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{MaxPublishRate: 1})
+	dispatch, driver := c.connect(1, "dispatch"), c.connect(0, "driver", withWill("status", 0))
+	dispatch.subscribe("status")
+	for index := range 5 {
+		driver.send(&packets.Publish{Topic: "status", Payload: fmt.Append(nil, index)})
+	}
+	driver.closeSocket()
+	checkEqual(t, "the publishes are delayed", len(dispatch.received) < 5, true)
+	dispatch.expectPayloads("0", "1", "2", "3", "4", "offline")
+}
