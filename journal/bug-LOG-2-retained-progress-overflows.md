@@ -10,6 +10,6 @@ Found by an independent model tester. A QoS 2 session reconnected after 15,000 o
 
 **Fix.** Those names are now trimmed as the client acknowledges them, so the limits on deliveries bound them. A shard whose pages have ended is saved as one byte instead of a name. The limit counts the encoded bytes, since 16 wildcards exceeded it with their estimated memory.
 
-**Limit.** The names of the shards with further pages must fit the session's 512 KiB. With one wildcard and 1,024 shards, exceeding that takes names of over 490 bytes and tens of MiB of retained messages. Only the shards without room then repeat.
+[LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) covers the names of the shards with further pages.
 
 **Scripts.** `log2_retained_progress_overflows.py` and its control hold.

@@ -8,6 +8,6 @@ Found by an independent model tester. The path failed for 4 s after the SYN-ACK,
 
 **Cause.** The socket exists only from the client's late ACK, so the delay shows only as its round trip. After a repeated SYN-ACK, the kernel takes no such sample without timestamps.
 
-**Fix.** The number of repetitions then bounds that time. A connection from a SYN cookie has neither, and its age still counts from the ACK.
+**Fix.** The number of repetitions then bounds that time. A connection from a SYN cookie has neither; see [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md).
 
 **Scripts.** `late_connect_after_partition.py` and its control hold. The test covers only the computation, since the case needs a firewall rule and a kernel setting.

@@ -10,7 +10,6 @@ Found by an independent model tester. A message of 1 MB on a common topic closed
 
 **Fix.** It is queued only while the gateway has spare memory. Otherwise it waits behind its cursor, and the connection's wildcards wait until the backlog is empty.
 
-**Limit.** A first attempt relied on that wait for every message above 32 KiB. In the simulator the message then starved, since a wildcard refilled the backlog first. So a large message can still wait
-for as long as the gateway has no spare memory and its client stays behind.
+That wait was too short; see [VSE-6b](bug-VSE-6b-large-message-starves.md).
 
 **Scripts.** `topic_backlog_evicts_clients.py` and its control hold.

@@ -7,6 +7,6 @@
 Found by an independent model tester: 80 of 900 clients were closed.
 
 After [VSE-6](bug-VSE-6-queued-topic-message-evicts-clients.md), the copies of a topic's message could take seven eighths of the gateway's buffers, and the wildcards then exceeded the rest.
-A message above 32 KiB is now queued only within the first eighth. Beyond that, the limit of VSE-6 applies to it.
+A message above 32 KiB is now queued only within the first eighth. Beyond that, it waits behind its cursor.
 
 **Scripts.** `topic_backlog_then_wildcards.py` and its control hold.

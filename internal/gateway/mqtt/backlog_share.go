@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -121,25 +120,8 @@ func (c *connection) resumeBacklogShares() {
 
 // findQueuedMessage returns a topic's first live message in the backlog from position on, or nil.
 func (c *connection) findQueuedMessage(target *subscription, position wire.Position) *delivery {
-	if target.backlogBytes == 0 {
-		return nil
-	}
-	return c.outbox.backlog.findLiveMessage(target, []byte(target.filter), position, c.outbox.backlog.deliveries.Len())
-}
-
-// findQueuedSuccessor is findQueuedMessage for a wildcard's retained message. Its feed has delivered no later message of that shard.
-func (c *connection) findQueuedSuccessor(retained *delivery) *delivery {
-	if retained.subscription.backlogBytes == 0 {
-		return nil
-	}
-	return c.outbox.backlog.findLiveMessage(retained.subscription, retained.topic, retained.position, c.outbox.backlog.precedingCount)
-}
-
-// findLiveMessage searches the first deliveryCount deliveries.
-func (b *backlog) findLiveMessage(target *subscription, topic []byte, position wire.Position, deliveryCount int) *delivery {
-	for index := range deliveryCount {
-		queued := b.deliveries.Get(index)
-		if queued.subscription == target && queued.kind == kindLive && !queued.position.Before(position) && bytes.Equal(queued.topic, topic) {
+	for index := 0; target.backlogBytes > 0 && index < c.outbox.backlog.deliveries.Len(); index++ {
+		if queued := c.outbox.backlog.deliveries.Get(index); queued.subscription == target && queued.kind == kindLive && !queued.position.Before(position) {
 			return queued
 		}
 	}
@@ -151,9 +133,6 @@ func (b *backlog) moveLastBefore(successor *delivery) {
 	for index := b.deliveries.Len() - 1; successor != nil && index > 0; index-- {
 		earlier, later := b.deliveries.GetPointer(index-1), b.deliveries.GetPointer(index)
 		if *earlier, *later = *later, *earlier; *later == successor {
-			if index <= b.precedingCount {
-				b.precedingCount++
-			}
 			return
 		}
 	}

@@ -69,8 +69,6 @@ type backlog struct {
 	awaitedTopic *subscription
 	awaitedUntil time.Duration
 	scans        []*retainedScan
-	// precedingCount is the number of first deliveries that may precede the latest restart of a wildcard's retained messages.
-	precedingCount int
 }
 
 // outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
@@ -180,7 +178,6 @@ func (c *connection) resumeDeliveries() {
 		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
 			sent := waiting.deliveries.Pop()
 			c.releaseQueuedDelivery(sent)
-			waiting.precedingCount = max(waiting.precedingCount-1, 0)
 			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
 				source.member.endBacklogWait()
 			}

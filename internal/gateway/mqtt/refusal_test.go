@@ -9,6 +9,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestUnresolvedQoS2RepetitionWaitsForBrokerMemory(t *testing.T) {
@@ -143,7 +144,11 @@ func TestRefusedRepetitionThatMayBeStoredIsUnknown(t *testing.T) {
 	fare.Duplicate = true
 	for _, token := range []string{"ann", narrowToken} {
 		phone = c.resume(1, "phone", withToken(token), withSession(60))
-		checkEqual(t, "reason of the repetition", phone.tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+		reason := phone.tryPublish(fare).ReasonCode
+		if reason != 0 {
+			checkEqual(t, "reason of the repetition", reason, packets.PubackUnspecifiedError)
+		}
+		knownbug.Expect(t, "PHO-5b", reason != 0, "a stored publish gets the failure code %#x", reason)
 		phone.publish("ann/trip", "later")
 	}
 }

@@ -2,7 +2,6 @@ package mqtt_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -75,9 +74,8 @@ func TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages(t *testing.T) {
 			sensor.publish(topics[1], "b2")
 			c.run(time.Second)
 			monitor.subscribe("trip/+")
-			c.run(time.Second)
 			monitor.send(&packets.Puback{PacketID: first.PacketID})
-			monitor.expectPayloads(strings.Fields(map[bool]string{false: "a1 a2 a3 b1 b2", true: "a1 b1 a2 a3 b2"}[isRetainedQueued])...)
+			monitor.expectPayloads("a1", "b1", "a2", "a3", "b2")
 		})
 	}
 }

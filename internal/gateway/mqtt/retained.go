@@ -17,25 +17,15 @@ type retainedScan struct {
 // queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
 func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
-		position, queued := sessionCursor(message.Position), c.findQueuedMessage(target, message.Position)
-		followsCursor := target.cursors[0].precedes(position)
-		if followsCursor || queued != nil && queued.position == message.Position {
+		if position := sessionCursor(message.Position); target.cursors[0].precedes(position) {
 			target.omittedRetained = new(position)
-		}
-		if !followsCursor {
-			c.queueRetainedBefore(&delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content}, queued)
+		} else if queued := c.findQueuedMessage(target, message.Position); queued != nil && queued.position == message.Position {
+			target.omittedRetained, queued.replacesRetained = new(position), true
+		} else {
+			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
+			c.outbox.backlog.moveLastBefore(queued)
 		}
 	}
-}
-
-// queueRetainedBefore keeps the order with successor, the topic's first queued message from that position on, which may be nil.
-func (c *connection) queueRetainedBefore(retained, successor *delivery) {
-	if successor != nil && successor.position == retained.position {
-		successor.replacesRetained = true
-		return
-	}
-	c.queueDelivery(*retained)
-	c.outbox.backlog.moveLastBefore(successor)
 }
 
 // isRetainedOmittedAfter reports whether the live copy of an omitted retained message follows cursors.
@@ -53,29 +43,34 @@ func (c *connection) skipGap(target *subscription, end sessionCursor) {
 	}
 }
 
-// rewindQueuedMessages returns a topic's live messages from the backlog to egress, where they wait for its retained scan.
-// Those before a gap stay, since they could not be fetched again.
+// rewindQueuedMessages returns a subscription's live messages from the backlog to their source, so that they follow
+// the retained scan that the caller adds. Those before a gap stay, since they could not be fetched again.
 func (c *connection) rewindQueuedMessages(target *subscription) {
-	if target.feed != nil || target.backlogBytes == 0 {
+	if target.backlogBytes == 0 || c.session.loss != nil {
 		return
 	}
-	waiting := c.outbox.backlog
-	isLive := func(queued *delivery) bool { return queued.subscription == target && queued.kind == kindLive }
-	for index := waiting.deliveries.Len() - 1; index >= 0; index-- {
-		if queued := waiting.deliveries.Get(index); isLive(queued) && queued.cursorAfter == target.cursors[0] {
-			target.cursors[0] = queued.cursorBefore
+	deliveries := &c.outbox.backlog.deliveries
+	deliveryCount, firstIndex := deliveries.Len(), deliveries.Len()
+	for ; firstIndex > 0; firstIndex-- {
+		queued := deliveries.Get(firstIndex - 1)
+		if queued.subscription == target && queued.kind == kindGapNotice {
+			break
+		}
+		if queued.subscription == target && queued.kind == kindLive {
+			target.cursors[queued.cursorIndex] = queued.cursorBefore
 		}
 	}
-	for range waiting.deliveries.Len() {
-		if queued := waiting.deliveries.Pop(); isLive(queued) && target.cursors[0].precedes(queued.cursorAfter) {
+	for index := range deliveryCount {
+		if queued := deliveries.Pop(); index >= firstIndex && queued.subscription == target && queued.kind == kindLive {
 			c.releaseQueuedDelivery(queued)
 		} else {
-			waiting.deliveries.Push(queued)
+			deliveries.Push(queued)
 		}
 	}
-	waiting.precedingCount = min(waiting.precedingCount, waiting.deliveries.Len())
-	c.server.gateway.Egress.Unsubscribe(&c.subscriber, target.id)
-	c.startSubscription(target)
+	if target.feed == nil {
+		c.server.gateway.Egress.Unsubscribe(&c.subscriber, target.id)
+		c.startSubscription(target)
+	}
 }
 
 // addRetainedScan sends a subscription the retained messages that precede its cursors.
@@ -84,9 +79,6 @@ func (c *connection) addRetainedScan(target *subscription) {
 	target.hasRetainedScan = true
 	switch {
 	case target.feed != nil:
-		if waiting := c.outbox.backlog; waiting != nil {
-			waiting.precedingCount = waiting.deliveries.Len()
-		}
 		target.feed.Close()
 		c.startSubscription(target)
 	case !hadScan && !filter.HasWildcard(target.filter):

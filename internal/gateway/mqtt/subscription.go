@@ -375,16 +375,12 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		topic: message.Topic, position: message.Position, content: message.Content,
 		replacesRetained: s.feed.IsOmittedMessage(span.Shard, message.Position),
 	}
-	var successor *delivery
 	if message.IsRetained() {
-		successor = c.findQueuedSuccessor(&next)
 		next.kind, next.cursorBefore = kindRetained, sessionCursor{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
 	} else {
 		s.recordLiveDelivery(span.Shard, message.Content)
 	}
-	if successor != nil {
-		c.queueRetainedBefore(&next, successor)
-	} else if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.queueFilterMessage(&next)
 	}
 	s.advanceCursor(span)

@@ -1,0 +1,11 @@
+# PHO-5b: a delivered QoS 1 publish can get a failure code
+
+- **State:** open
+- **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
+- **Known issue:** If an MQTT 5 client repeats a stored publish after a reconnect, and a quota (QoS 1 without `counter`) or its new token refuses the repetition, its only answer is a failure code. With the DUP flag that is 0x80, which means unknown.
+
+The rest of [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md).
+
+The gateway cannot know whether a QoS 1 packet was stored before ([K13](bug-K13-repeated-publish-stored-twice.md)), and MQTT has three answers. Success could be false. A failure code is this bug.
+A close makes the client repeat that packet first on every connection, as in [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md). If retained messages fill its share, their removals
+then never pass, and if its token forbids the topic, nothing does. So each answer breaks a promise, and the failure code is the only one that neither loses a message nor stops the client.
