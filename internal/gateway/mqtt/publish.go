@@ -310,7 +310,7 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
 		}
 	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
-		if ack.isDuplicate && ack.qos == 1 && !ack.isNamed {
+		if ack.isDuplicate && (ack.qos == 1 || ack.isNamed) {
 			failure = convertToUnknown(failure)
 		}
 		ack.isDue, ack.refusal = true, failure

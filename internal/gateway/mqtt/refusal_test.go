@@ -168,3 +168,17 @@ func TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor(t *testing.T)
 	refused.Duplicate = true
 	checkEqual(t, "reason of the repetition", c.resume(1, "driver", withSession(600)).tryPublish(refused).ReasonCode, packets.PubackQuotaExceeded)
 }
+
+func TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	fare := packets.Publish{Topic: "trip", Payload: make([]byte, testTopicQuotaBytes/16), QoS: 1, PacketID: 1, Properties: makeUser("producer_id", "driver", "counter", "1")}
+	filler, driver := c.connect(1, "filler"), c.connect(0, "driver", withSession(600))
+	for range 15 {
+		filler.publish("trip", string(fare.Payload))
+	}
+	driver.subscribe("offers")
+	c.gateways[0].Pause()
+	driver.send(&fare)
+	fare.Duplicate = true
+	checkEqual(t, "reason of the repetition", c.resume(1, "driver", withSession(600)).tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+}
