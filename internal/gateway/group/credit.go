@@ -70,13 +70,12 @@ func (m *Member) computeShardLimit() int {
 	return max(m.credit.computeLimit(m.tier.getTime())/m.credit.concurrency, 1)
 }
 
-// hasShardCredit reports whether the lease's own deliveries permit another. The shards of a concurrent worker each take
-// only a part of the unused maxPendingBytes, so that slow calls leave some for the others.
+// hasShardCredit reports whether the lease's own deliveries permit another. The second half of maxPendingBytes is
+// divided among the worker's calls, so that slow ones leave some for the others.
 func (l *lease) hasShardCredit() bool {
-	const maxShareDivisor = 16
 	m := l.member
-	otherCallCount := min(m.credit.concurrency-1, maxShareDivisor)
-	return int(l.inFlightCount) < m.computeShardLimit() && l.inFlightBytes*otherCallCount <= max(maxPendingBytes-m.pendingBytes, 0)
+	hasBytes := m.credit.concurrency == 1 || m.pendingBytes < maxPendingBytes/2 || l.inFlightBytes < maxPendingBytes/2/m.credit.concurrency
+	return hasBytes && int(l.inFlightCount) < m.computeShardLimit()
 }
 
 // DisableRetries records that the worker reports no failure without leaving, so a shard can have several

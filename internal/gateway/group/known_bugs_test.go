@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,4 +64,19 @@ func TestDrainThatTimesOutRepeatsNoCall(t *testing.T) {
 		h.checkEqual("deliveries", received, "[slow#1 next#1]")
 	}
 	knownbug.Expect(t, "K18b", len(received) == 2, "the other member got %v", received)
+}
+
+func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.startWorker()
+	w.grantCredit(4, shardCount)
+	for _, shard := range []int{0, 0, 0, 0, 1, 2, 3, 4} {
+		h.publish(shard, strings.Repeat("x", 1<<20))
+	}
+	running := w.takeBatch()
+	h.publish(shardCount-1, "other")
+	h.runFor(time.Second)
+	knownbug.Expect(t, "CON-8b", len(w.received) == 0, "the other shard has %d deliveries", len(w.received))
+	w.finishBatch(wire.GroupAcknowledged, running...)
+	w.expectBatch("other#1")
 }
